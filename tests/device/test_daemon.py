@@ -158,7 +158,9 @@ def test_a_failing_flash_refuses_aloud_and_seals_once_it_works(bench: Bench) -> 
         sensor.submit(b"during")
     bench.wait_for_log(0, f"the flash is failing: cannot write {bench.folder(0) / 'flash'}: File too large")
     assert "cannot write" in frostline("sensor", "status", bench.folder(0)).stdout
+    wait_until(lambda: "the flash is failing" in sensor.status()["troubles"][0], "it has stepped out")
     resource.prlimit(daemon, resource.RLIMIT_FSIZE, limits)
+    wait_until(lambda: "the flash has failed" in sensor.status()["troubles"][0], "it is back")
     after = sensor.submit(b"after")
     bench.kill(0)
     bench.start(*range(6))

@@ -20,6 +20,7 @@ from frostline.mote.storage.log import BLOCK_ROOM_BYTES, BLOCKS, FlashLog, footp
 from frostline.mote.storage.store import Store
 from frostline.testbed.flash import MemoryFlash, PowerCut, Snapshot, deployed
 from tests.mote.test_freshness import ROW, WITHOUT_ANOTHER, go_through_round
+from tests.mote.test_source import PartlyUnreadable
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import FULL_SIZE
 
@@ -241,6 +242,24 @@ def test_a_codeword_lost_before_its_vote_is_not_read_back(host: MoteHost, fill: 
     assert store.add_codeword(BatchName(0, 1, 1, 0), store.clock.timestamp(), ROW)
     assert host.mote.freshness.make_durable()
     assert store.read_back(RoundName(0, 1)) == 0b10
+
+
+@pytest.mark.parametrize("block", [0, 40], ids=["of the log", "blank"])
+def test_a_mote_gives_the_rest_while_a_block_cannot_be_read_and_loses_nothing_by_it(block: int) -> None:
+    host = MoteHost(flash := PartlyUnreadable(deployed()))
+    first = host.offer()
+    go_through_round(host, 1)
+    open_blocks(host.mote.store, 1)
+    second = host.offer()
+    go_through_round(host, 2)
+    whole = len(host.pull().codewords)
+    flash.failing = range(block * BLOCK_BYTES, (block + 1) * BLOCK_BYTES)
+    answer = host.pull()
+    assert [reading_id(own.raw) for own in answer.readings] == ([first, second] if block else [second])
+    assert len(answer.codewords) == (whole if block else whole // 2) > 0
+    assert host.visit().current == bool(block)
+    flash.failing = ()
+    assert host.visit().current and len(host.pull().codewords) == whole
 
 
 # Any blocks, at any point of a log's life

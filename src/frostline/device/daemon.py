@@ -39,6 +39,7 @@ from frostline.mote.events import (
 )
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent, Refused
+from frostline.mote.storage.flash import succeeds
 
 _WARNED_OF = ClockGap, DamageFound, ReadingRefused, ReadingsExpired, TwinFound
 _TEND_EVERY_REAL_S = 10.0
@@ -57,7 +58,9 @@ def run_daemon(
         check_battery(battery)
     socket_path = socket_path or folder.socket
     if flash_path and flash_path.resolve() in (folder.first_image.resolve(), folder.fates.resolve()):
-        raise UserError(f"{flash_path} cannot be the flash, as the daemon deletes that file; leave --flash out")
+        raise UserError(
+            f"{flash_path} cannot be the flash, as the daemon deletes that file; leave --flash out"
+        )
     with ExitStack() as stack:
         stack.callback(os.close, open_locked(path, os.O_RDONLY, "another daemon; stop that one first"))
         flash = stack.enter_context(closing(open_flash(flash_path or folder.flash)))
@@ -208,11 +211,11 @@ class Daemon:
         return {"state": "unknown"} if self._fates.is_read else {"error": self._fates.trouble}
 
     def _flash_trouble(self) -> str:
-        try:
-            self._flash.check()
-        except OSError:
-            return f"the flash is failing: {self._flash.last_error}"
+        is_failing = not succeeds(self._flash.check, tries=1) or self._mote.is_flash_failing
         error = self._flash.last_error
+        if is_failing:
+            why = error or "it is full, or does not keep what is written"
+            return f"the flash is failing, so this mote takes no readings and does not vote: {why}"
         return error and f"the flash has failed since the daemon started: {error}"
 
     def _status(self) -> dict[str, Any]:

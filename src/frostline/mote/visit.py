@@ -197,7 +197,7 @@ class VisitServer:
 
 
 class MoteView:
-    """The `StoreView` of a real mote. A flash that cannot be written does not stop it giving what it has."""
+    """The `StoreView` of a real mote. A flash that fails does not stop it giving what it can read."""
 
     def __init__(
         self,
@@ -303,12 +303,15 @@ class MoteView:
 
     def rows(self, name: RoundName, number: int) -> tuple[bytes, ...]:
         index = self._store.rounds.get(name)
-        row = self._store.row_of(index, number) if index and number in index.addresses else None
+        if not index or number not in index.addresses or self._store.is_unread(index.addresses[number]):
+            return ()
+        row = self._store.row_of(index, number)
         return self._shape.gf256_rows(row) if row else ()
 
     def readings(self, sealed_too: bool) -> Iterator[SourceReading]:
         for reading in (self._store.readings if sealed_too else self._store.pending).values():
-            if reading.state != ReadingState.EXPIRED and (raw := self._store.raw_of(reading)):
+            is_given = reading.state != ReadingState.EXPIRED and not self._store.is_unread(reading.address)
+            if is_given and (raw := self._store.raw_of(reading)):
                 yield SourceReading(raw, reading.state == ReadingState.SEALED)
 
     def take_time_sync(self, sync: TimeSync) -> None:

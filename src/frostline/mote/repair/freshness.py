@@ -131,7 +131,8 @@ class Freshness:
         return self._lost_s(lost_until), self._missed_s(is_on_every_roster)
 
     def _lost_s(self, lost_until: Timestamp) -> int:
-        return self._clock.latest_s(max(lost_until, self._store.suspect_until, self._booted))
+        store = self._store
+        return self._clock.latest_s(max(lost_until, store.unread_until(), store.suspect_until, self._booted))
 
     def _missed_s(self, is_on_every_roster: bool) -> int:
         return self._clock.latest_s(self._missed_until) if is_on_every_roster else LAST_S

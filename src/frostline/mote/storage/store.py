@@ -78,6 +78,7 @@ class Store(LogIndex):
         self._log = FlashLog(self._flash)
         super().__init__(self._log, ROUNDS_MAX)
         self._block_sums = self._log.replayed_sums  # the boot has served as a scrub
+        self._unread_blocks = 0  # a bitmap of those that the chip would not give at the last scrub
         state = self.state or _NO_STATE
         self.clock = self._resume_clock(state, hardware_s)
         self.booted_s = self.clock.monotonic_s
@@ -366,12 +367,31 @@ class Store(LogIndex):
 
     def scrub(self) -> None:
         """Read the codewords of each block that has changed since the last scrub, to find damage early."""
-        sums = [crc32(self._flash.read(block * BLOCK_BYTES, BLOCK_BYTES)) for block in range(BLOCKS)]
-        changed = {block for block in range(BLOCKS) if sums[block] != self._block_sums[block]}
+        sums = [0] * BLOCKS
+
+        def read(block: int) -> None:
+            sums[block] = crc32(self._flash.read(block * BLOCK_BYTES, BLOCK_BYTES))
+
+        unread = [block for block in range(BLOCKS) if not succeeds(partial(read, block))]
+        self._unread_blocks = sum(1 << block for block in unread)
+        changed = {block for block in range(BLOCKS) if sums[block] != self._block_sums[block]} - {*unread}
         for index in self.rounds.values():
             for number in [n for n, address in index.addresses.items() if address // BLOCK_BYTES in changed]:
                 self.row_of(index, number)
         self._block_sums[:] = sums  # only now, so that a read that fails is made again
+
+    def is_unread(self, address: int) -> bool:
+        """Whether the last scrub could not read its block. That is not lost, since the next one may."""
+        return bool(self._unread_blocks >> address // BLOCK_BYTES & 1)
+
+    def unread_until(self) -> Timestamp:
+        """As `lost_until`, for the pinned codewords that are unread."""
+        lacking = [
+            index.created
+            for index in (self.rounds.values() if self._unread_blocks else ())
+            if any(self.is_unread(at) and index.is_pinned(number) for number, at in index.addresses.items())
+        ]
+        return max(lacking, default=NEVER)
 
     # The order of rounds
 
