@@ -212,10 +212,10 @@ def test_the_first_sortie_to_learn_that_the_archive_is_old_says_so_and_ends_the_
     assert said.exit_code == 1 and "OLD ARCHIVE" in said.output
 
 
-def test_the_word_that_the_archive_is_the_newest_holds_for_the_whole_flight(desk: Desk) -> None:
+def test_a_recovery_holds_for_the_whole_flight(desk: Desk) -> None:
     desk.kill(8)
     desk.fly("--roll-call", out="thiefs")
-    desk.fly("--sortie", "first", "--newest-archive", "--new-key", route=[0, 1, 2, 3])
+    desk.fly("--sortie", "first", "--recover", "0-7", route=[0, 1, 2, 3])
     last = desk.facts("--sortie", "last", route=[4, 5, 6, 7])
     assert not last["has_old_record"] and last["key"] == {"in_use": 1, "next": 1}
 
@@ -266,3 +266,13 @@ def test_no_fault_between_sorties_hides_a_reading_or_writes_off_a_mote_that_answ
         desk.sealed = {reading: hour for at_s, reading, hour in seals if at_s <= last["at"] * HOUR_S}
         complete += "complete" in desk.verdicts()  # which fails if such an hour lacks one of those
     assert complete
+
+
+@pytest.mark.parametrize("route", [[0], THIRDS[2]], ids=["a mote that the first set", "other motes"])
+def test_a_flight_whose_sorties_had_different_clocks_covers_nothing(desk: Desk, route) -> None:
+    desk.fly()
+    desk.fly("--sortie", "first", "--trust-clock", route=THIRDS[0], lead_hours=5)
+    desk.wait(6 * HOUR_S)
+    last = desk.fly("--sortie", "last", "--trust-clock", route=route)
+    assert last.exit_code == 1 and "CLOCK IN DOUBT" in last.stdout and "complete" not in desk.verdicts()
+    assert desk.facts("--trust-clock")["complete"]

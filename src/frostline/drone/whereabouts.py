@@ -122,5 +122,5 @@ def _out_of_reach(home: Path, folder: Path) -> UserError:
         f"this survey's archive was in {folder}, and is there no longer; give its folder as --out of `fly`"
         f" or in its line of {NOTE},"
         " name it to any other command, or put it back."
-        f" If it is lost, and every backup too, delete {home / NOTE} to begin another"
+        f" If it is lost, and every backup too, delete {home / NOTE} to begin another, and fly with --recover"
     )
