@@ -16,7 +16,7 @@ import shapely
 
 from frostline.cli.main import main
 from frostline.csv_files import rows_of
-from frostline.drone.archive import Health, open_archive
+from frostline.drone.archive import Archive, Health, open_archive
 from frostline.drone.coverage import Cover
 from frostline.drone.decode import Recovered
 from frostline.drone.exports.folder import write_exports
@@ -255,3 +255,32 @@ def test_a_second_export_into_a_folder_is_refused_until_the_first_has_ended(expo
     first = sorted(contents(Path("out")))
     export(*DECLARED)
     assert sorted(contents(Path("out"))) == first and not list(Path("out").glob(".*"))
+
+
+def test_an_exports_own_points_are_taken_as_a_layout(export):
+    add(reading(3, 3620, bytes(64)))  # it has no place
+    export(*DECLARED)
+    before = features()
+    with open_archive(Path("archive"), create=True) as archive, archive.saving():
+        archive.keep_geography(Geography(Origin.at(-145.5, 65)))
+    export("--places", str(shutil.copy("out/motes.geojson", ".")), *DECLARED[:2])
+    assert features() == before
+
+
+def test_a_flight_that_moves_the_origin_as_an_export_begins_moves_no_mote(export, monkeypatch):
+    def place(origin: Origin, west_m: float) -> None:
+        with open_archive(Path("archive"), create=True) as archive, archive.saving():
+            archive.resume_flight([(x_m + west_m, y_m) for x_m, y_m in PLACES_M])
+            archive.keep_geography(Geography(origin))
+
+    def then_fly(archive: Archive) -> Geography:
+        monkeypatch.setattr(Archive, "geography", read)
+        found = read(archive)
+        place(Origin.at(*origin.locate(-1_500, 0)), 1_500)
+        return found
+
+    origin, read = Origin.at(10.76, 46.8), Archive.geography
+    place(origin, 0)
+    monkeypatch.setattr(Archive, "geography", then_fly)
+    export()
+    assert features()[0]["geometry"]["coordinates"] == pytest.approx([10.76, 46.8], abs=1e-6)
