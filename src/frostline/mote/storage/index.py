@@ -32,7 +32,7 @@ from frostline.formats.records import (
     SyncRecord,
 )
 from frostline.formats.survey import BLOCK_BYTES
-from frostline.mote.storage.log import FlashLog, footprint
+from frostline.mote.storage.log import BLOCKS, FlashLog, footprint
 from frostline.mote.time.clock import GAP_S, NEVER, Timestamp
 
 # A small survey's log holds thousands of evicted rounds. A boot has no open codewords, and so room for some.
@@ -132,10 +132,12 @@ class LogIndex:
         return kinds - {OwnerRecord} == {DeploymentRecord} and not self.is_damaged
 
     def _may_lack_last_state(self, log: FlashLog) -> bool:
-        """A newest block that went back to before it dropped the oldest shows only as the loss of that."""
-        return (
-            not self.state or self._has_gap_since_state(log) or (self.is_damaged and self._has_gap_at_start)
-        )
+        """A newest block that went back to before it dropped the oldest shows only as the loss of that.
+
+        Blocks are dropped only from a log that is nearly full.
+        """
+        may_have_dropped = self.is_damaged and self._has_gap_at_start and 2 * log.free_blocks < BLOCKS
+        return not self.state or self._has_gap_since_state(log) or may_have_dropped
 
     def _has_gap_since_state(self, log: FlashLog) -> bool:
         return log.gaps_passed > self._gaps_discounted
