@@ -22,6 +22,15 @@ def require_replaceable(path: Path, opening: bytes) -> None:
             raise in_the_way(path)
 
 
+def sync(path: Path) -> None:
+    """Make a file's bytes, or the names in a folder, safe from a power cut."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
 def in_the_way(path: Path) -> UserError:
     return UserError(
         f"{path} is in the way, and may be the only copy; write elsewhere, or move it if it is not in use"

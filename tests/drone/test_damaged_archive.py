@@ -138,6 +138,13 @@ def test_an_earlier_releases_killed_flight_keeps_its_readings(earlier: Path, pat
     assert held(earlier)[0] == held(path)[0]
 
 
+@pytest.mark.parametrize("change", ["at_s = x''", "at_s = 1e18", "in_round_s = 'a'"])
+def test_an_earlier_releases_archive_with_a_senseless_row_is_damaged(earlier: Path, path: Path, change: str):
+    with closing(sqlite3.connect(earlier)) as connection, connection:
+        connection.execute(f"UPDATE flights SET {change}")
+    assert held(earlier) == (held(path)[0], ["unconfirmed"]) and exported(earlier).says_damaged
+
+
 def test_the_flight_that_upgrades_an_archive_checks_its_readings(earlier: Path, path: Path) -> None:
     readings, _ = held(path)
     flip(earlier, readings[0].payload)

@@ -6,7 +6,6 @@ alone. A reader goes on with its copy, and never writes to the drone's folder. A
 once that is known to be whole, and keeps beside it whatever it had to set aside.
 """
 
-import os
 import secrets
 import shutil
 import sqlite3
@@ -17,6 +16,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
+from frostline.atomic_write import sync
 from frostline.drone.archive_mending import (
     UNREADABLE,
     head_of,
@@ -114,19 +114,19 @@ def _make_sound(path: Path, folder: Path, survey: Survey | None) -> None:
         has_taken_log = sound != path and sound in images.own
         if sound not in images.own and _records_damage(sound):
             shutil.copyfile(path, kept := _free_name(path, "damaged"))
-            _sync(kept)
+            sync(kept)
     else:
         with _new_image(sound := folder / "new"):
             pass
     if sound != path:
-        _sync(sound)
+        sync(sound)
         sound.replace(path)
-        _sync(path.parent)
+        sync(path.parent)
     if has_taken_log:
         log.unlink()
     _set_aside(path, _LOG, "-journal")
     _beside(path, "-shm").unlink(missing_ok=True)
-    _sync(path.parent)
+    sync(path.parent)
 
 
 def _is_blank(path: Path, log: Path) -> bool:
@@ -271,11 +271,3 @@ def _size_of(path: Path) -> int:
 def _header_of(image: Path) -> bytes:
     with image.open("rb") as file:
         return file.read(100)
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -4,6 +4,7 @@ The new archive records what was lost in its table `damage`. The hours named the
 alone, and the next flight fetches again all that the motes hold.
 """
 
+import re
 import sqlite3
 import struct
 from collections import defaultdict
@@ -20,6 +21,7 @@ from frostline.drone.archive_tables import (
     ARCHIVE_FORMAT,
     COLUMNS,
     LAST_HOUR,
+    TYPES,
     Head,
     Part,
     Row,
@@ -30,9 +32,11 @@ from frostline.drone.archive_tables import (
 from frostline.drone.coverage import Cover, spans_of
 from frostline.drone.rosters import Rosters
 from frostline.formats.batch import NAME_BYTES
+from frostline.formats.health import Battery
 from frostline.formats.reading import describe_reading, is_authentic, raw_of
 from frostline.formats.survey import HOUR_S, MOTES_MAX, Survey
 from frostline.geo.geography import Geography
+from frostline.mote.time.clock import LAST_S
 
 UNREADABLE = sqlite3.Error, UnicodeError, MemoryError  # what SQLite makes of a damaged file
 STRUCTURE = "structure"  # damage that cost no row
@@ -42,6 +46,15 @@ _OF_VERDICTS = {"flights", "open_rounds", "missing", "damage"}  # any hour may r
 _EVERY_HOUR = "flights", 0
 _OF_ONE_ROW = "survey", "start", "geography"
 _TWINS = "rosters", "rosters_copy"
+_CLASSES = {"INT": int, "REAL": float, "TEXT": str, "BLOB": bytes}
+_MAY_BE_NULL = {*COLUMNS["motes"], *Battery._fields, "due_at_flight"} - {"mote", "state"}
+_LIMITS = {
+    "mote": MOTES_MAX,
+    "flight": 1 << 20,
+    "at_s": 10 * LAST_S,
+    "heard_s": 10 * LAST_S,
+    "unix_s": 1 << 35,
+}
 _NEW_COLUMNS = {"missing": (None,), "batches": (0,)}  # as an earlier format's rows are filled up
 
 
@@ -205,14 +218,22 @@ def _is_plausible(table: str, row: Row, survey: Survey | None) -> bool:
     if len(row) != len(COLUMNS[table]):
         return False
     named = dict(zip(COLUMNS[table], row, strict=True))
+    for (column, value), kind in zip(named.items(), TYPES[table], strict=True):
+        if value is None and column in _MAY_BE_NULL and (table, column) != ("health", "heard_s"):
+            continue
+        # A page has a float that is a whole number as an integer.
+        if type(value) not in (_CLASSES[kind], int if kind == "REAL" else None):
+            return False
+        if column in _LIMITS and not abs(value) < _LIMITS[column]:
+            return False
     try:
         if table == "readings":
             raw = raw_of(row[0], row[3])
             is_true = describe_reading(raw) == row[:4] and (not survey or is_authentic(survey, raw))
-            return is_true and row[4] in ("sealed", "pending") and tuple(map(type, row[5:])) == (str, int)
+            return is_true and row[4] in ("sealed", "pending") and bool(re.fullmatch(r"[\w-]*", row[5]))
         if table in ("rosters", "geography"):
             msgspec.json.decode(row[0], type=Rosters if table == "rosters" else Geography)
         has_a_name = table == "survey" or "name" not in named or len(named["name"]) == NAME_BYTES
-        return has_a_name and 0 <= named.get("mote", 0) < MOTES_MAX
+        return has_a_name and named.get("mote", 0) >= 0
     except (TypeError, ValueError, AttributeError, OverflowError, struct.error, msgspec.DecodeError):
         return False

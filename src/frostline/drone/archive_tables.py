@@ -53,6 +53,7 @@ _TABLES = {
     "rosters_copy": "record TEXT",  # no flight can fetch this record again
 }
 COLUMNS = {table: [column.split()[0] for column in text.split(", ")] for table, text in _TABLES.items()}
+TYPES = {table: [column.split()[1] for column in text.split(", ")] for table, text in _TABLES.items()}
 SCHEMA = [
     "CREATE TABLE head (format INT, total INT, session BLOB, began_at_total INT, changes INT)",
     "CREATE TABLE totals (name TEXT, hour INT, total INT, PRIMARY KEY (name, hour))",

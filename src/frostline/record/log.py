@@ -10,6 +10,7 @@ from typing import Any
 
 import msgspec
 
+from frostline.atomic_write import sync
 from frostline.errors import UserError, writing
 
 EVENTS = "events.jsonl"  # the log of a run, in its folder
@@ -58,15 +59,6 @@ def whole_lines(path: Path, offset: int) -> bytes:
         file.seek(offset)
         written = file.read().partition(b"\0")[0]
     return written[: written.rfind(b"\n") + 1]
-
-
-def sync(path: Path) -> None:
-    """Make a file's bytes, or the names in a folder, safe from a power cut."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def replace_durably(path: Path, content: bytes) -> None:

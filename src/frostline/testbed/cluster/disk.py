@@ -8,9 +8,10 @@ from pathlib import Path
 
 import msgspec
 
+from frostline.atomic_write import sync
 from frostline.errors import UserError, writing
 from frostline.formats.survey import FLASH_BYTES
-from frostline.record.log import replace_durably, sync
+from frostline.record.log import replace_durably
 from frostline.testbed.cluster.config import Cluster
 from frostline.testbed.process import machine
 

@@ -23,11 +23,11 @@ from copy import deepcopy
 from pathlib import Path
 from threading import Semaphore
 
+from frostline.atomic_write import sync
 from frostline.drone.dump import Drone
 from frostline.drone.rosters import Rosters
 from frostline.errors import writing
 from frostline.formats.answer import parse_answer_file
-from frostline.record.log import sync
 from frostline.testbed.cluster.config import Cluster
 from frostline.testbed.cluster.disk import make_folder
 from frostline.testbed.cluster.events import AnswersStored, Landed

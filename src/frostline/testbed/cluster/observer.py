@@ -12,8 +12,9 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 from threading import Event, Lock
 
+from frostline.atomic_write import sync
 from frostline.errors import UserError
-from frostline.record.log import EventLog, read_events, sync
+from frostline.record.log import EventLog, read_events
 from frostline.testbed.cluster.config import Cluster
 from frostline.testbed.cluster.directory import Directory
 from frostline.testbed.cluster.disk import make_folder

@@ -11,8 +11,9 @@ from itertools import count, islice
 from pathlib import Path
 from threading import Condition
 
+from frostline.atomic_write import sync
 from frostline.record.events import Event
-from frostline.record.log import EventLog, read_events, sync
+from frostline.record.log import EventLog, read_events
 from frostline.record.state import RunState
 from frostline.testbed.cluster.events import HostEvent, OutboxEntry
 
