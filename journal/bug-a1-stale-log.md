@@ -12,4 +12,4 @@ An archive from before checksums has no head. Its verdicts are taken from the fi
 
 **Tests.** `tests/device/test_backups.py` takes what a kill would leave at and within each commit and checkpoint, restores it in eight ways, and flies again. `test_reading_writes_nothing_so_a_protected_archive_can_be_read` is in `tests/drone/test_damaged_archive.py`.
 
-**Cost.** A reader needs room for a copy of the archive in `TMPDIR`, and for two while there is a log.
+**Cost.** Every command needs room for a copy of the archive, in `TMPDIR` or beside it, and for two while there is a log. An upgrade or a repair needs room for one more on the drone's card.

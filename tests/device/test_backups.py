@@ -93,6 +93,7 @@ def test_no_backup_of_a_killed_flight_hides_or_loses_a_reading(tmp_path: Path, m
         ]
         for files, backed_up in restores:
             put(files, drone)
+            shutil.rmtree(tmp_path / "exports", ignore_errors=True)
             sealed, desk.sealed = desk.sealed, {}
             readings, hours = desk.export()
             assert backed_up <= readings and files_in(drone) == files

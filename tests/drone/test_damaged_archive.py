@@ -1,12 +1,17 @@
 """An archive that was damaged, or made before checksums, gives the right data or says what it has lost."""
 
+import errno
 import gzip
 import os
 import random
+import shutil
 import sqlite3
+import subprocess
+import sys
+import tempfile
 import warnings
-from collections.abc import Callable
-from contextlib import closing
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -98,6 +103,86 @@ def test_a_backup_is_flown_with_beside_the_log_of_a_much_longer_file(path: Path)
     log.write_bytes(left)
     assert held(path) == before and not fly(basin(3.5), path.parent, QUORUM).outcome.gaps
     assert path.with_name("archive.sqlite.stray-log-1").read_bytes() == left
+
+
+def test_a_page_that_the_disk_cannot_read_is_damage_like_any_other(path: Path, monkeypatch) -> None:
+    readings, _ = held(path)
+    bad, inode = path.read_bytes().index(readings[0].payload) // PAGE_BYTES * PAGE_BYTES, path.stat().st_ino
+    pread = os.pread
+
+    def failing(file: int, size: int, at: int) -> bytes:
+        if os.fstat(file).st_ino == inode and at <= bad < at + size:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return pread(file, size, at)
+
+    monkeypatch.setattr(os, "pread", failing)
+    assert exported(path).says_damaged
+    assert fly(basin(3.5), path.parent, QUORUM).readings == readings
+
+
+def test_a_damaged_archive_does_not_replace_an_export_that_has_what_it_lost(path: Path, tmp_path: Path):
+    frostline("export", path, "--out", tmp_path / "good")
+    before = contents(tmp_path / "good")
+    flip(path, held(path)[0][0].payload)
+    with pytest.raises(UserError, match="another --out"):
+        frostline("export", path, "--out", tmp_path / "good")
+    assert contents(tmp_path / "good") == before
+    assert "DAMAGED" in frostline("export", path, "--out", tmp_path / "another").stdout
+    fly(basin(3.5), path.parent, QUORUM)
+    assert frostline("export", path, "--out", tmp_path / "good").exit_code == 0
+
+
+@contextmanager
+def open_elsewhere(path: Path) -> Iterator[None]:
+    """As in a notebook, after one query."""
+    script = "c = __import__('sqlite3').connect(input()); print(*c.execute('SELECT 1 FROM head')); input()"
+    command = sys.executable, "-uc", script
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as client:
+        assert client.stdin and client.stdout
+        print(path, file=client.stdin, flush=True)
+        assert client.stdout.readline()
+        try:
+            yield
+        finally:
+            client.communicate("\n")
+
+
+def test_a_program_that_has_the_archive_open_undoes_no_write(path: Path) -> None:
+    name = BatchName(1, 1, 0, 0)
+    with open_elsewhere(path), suppress(KeyboardInterrupt), open_for_flight(path) as archive:
+        with archive.saving():
+            archive.add_codeword(name, 0, b"row")
+        raise KeyboardInterrupt
+    with open_archive(path) as archive:
+        assert archive.codewords(name)
+    readings, _ = held(path)
+    flip(path, readings[0].payload)
+    with open_elsewhere(path), pytest.raises(UserError, match="close that"):
+        fly(basin(3.5), path.parent, QUORUM)
+    assert fly(basin(3.5), path.parent, QUORUM).readings == readings
+
+
+@pytest.mark.parametrize("full", ["the card", "TMPDIR"])
+def test_an_archive_and_its_log_are_checked_wherever_there_is_room(
+    path: Path, monkeypatch, full: str
+) -> None:
+    with open_for_flight(path) as archive:
+        archive.keep_paused(b"")
+        left = {file: file.read_bytes() for file in path.parent.iterdir()}
+    for file, raw in left.items():
+        file.write_bytes(raw)
+    place = path.parent if full == "the card" else Path(tempfile.gettempdir())
+    usage, copy = shutil.disk_usage(place), shutil.copyfile
+
+    def copy_if_there_is_room(source: Path, target: Path) -> None:
+        assert place not in target.parents[:2]
+        copy(source, target)
+
+    monkeypatch.setattr(
+        shutil, "disk_usage", lambda at: usage._replace(free=0) if Path(at) == place else usage
+    )
+    monkeypatch.setattr(shutil, "copyfile", copy_if_there_is_room)
+    assert held(path)[0] and not fly(basin(3.5), path.parent, QUORUM).outcome.gaps
 
 
 def test_reading_writes_nothing_so_a_protected_archive_can_be_read(path: Path) -> None:

@@ -206,6 +206,9 @@ class Archive:
         told = f"it lost {', and '.join(lost)}; {way_on}" if lost else "all that it held could still be read"
         return [f"DAMAGED: {self.path} was found damaged: {told}"]
 
+    def was_ever_damaged(self) -> bool:
+        return bool(self._run(select("damage")).fetchone())
+
     def has_lost_its_rosters(self) -> bool:
         was_damaged = self._run("SELECT 1 FROM damage WHERE what = 'rosters'").fetchone()
         return bool(was_damaged) and self.rosters() is None

@@ -2,18 +2,21 @@
 
 SQLite does not tie its log to its file. It lays any log that it finds over the file, and writes the result
 back. So the two are first examined as copies, the *images*: the file with the log laid over it, and the file
-alone. A reader goes on with its copy, and never writes to the drone's folder. A flight opens the file itself,
+alone. A reader goes on with its copy, and leaves the drone's files alone. A flight opens the file itself,
 once that is known to be whole, and keeps beside it whatever it had to set aside.
 """
 
+import errno
+import fcntl
+import os
 import secrets
 import shutil
 import sqlite3
 from collections.abc import Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from itertools import count
 from pathlib import Path
-from tempfile import TemporaryDirectory
+from tempfile import TemporaryDirectory, gettempdir
 from typing import NamedTuple
 
 from frostline.atomic_write import sync
@@ -37,13 +40,15 @@ from frostline.drone.archive_tables import (
     is_sound,
     keep_checksums,
 )
-from frostline.errors import UserError, writing
+from frostline.errors import UserError
 from frostline.formats.survey import Survey, mac
 from frostline.formats.version import NewerFormat
 
 _LOG = "-wal"
 _LOG_HEADER_BYTES = 32  # which change whenever SQLite begins the log anew
 _COPIES_MAX = 30
+_CHUNK_BYTES = 256 * PAGE_BYTES
+_SQLITES_LOCK = 510, 0x40000002  # the length and the offset of what each of its connections holds
 # The fields of SQLite's header that never change, by their offsets.
 _HEADER = {
     0: b"SQLite format 3\0" + PAGE_BYTES.to_bytes(2) + bytes([2, 2, 0, 64, 32, 32]),
@@ -73,31 +78,23 @@ def stamp_of(path: Path) -> tuple[tuple[int, int, int], ...]:
 @contextmanager
 def reading(path: Path) -> Iterator[sqlite3.Connection]:
     """A sound copy of the archive as it was at one instant."""
-    with TemporaryDirectory(prefix="frostline-") as folder:
-        try:
-            alone = _copy(path, Path(folder))
-        except OSError as error:
-            raise UserError(f"cannot copy {path} into {Path(folder).parent}: {error.strerror}") from error
-        sound = _sound_image(path, _images(alone, _beside(alone, _LOG), Path(folder)), Path(folder), None)
-        with closing(open_as_it_is(sound)) as connection:
-            yield connection
+    with _examining(path, None) as (_, sound), closing(open_as_it_is(sound)) as connection:
+        yield connection
 
 
 @contextmanager
 def updating(path: Path, survey: Survey | None, is_durable: bool) -> Iterator[sqlite3.Connection]:
     """The archive itself, which is first made, mended or upgraded if need be. One program at a time."""
-    folder = _beside(path, ".drafts")
-    with writing(path):
-        shutil.rmtree(folder, ignore_errors=True)
-        folder.mkdir()
-        try:
-            _make_sound(path, folder, survey)
-        finally:
-            shutil.rmtree(folder)
+    try:
+        _make_sound(path, survey)
+    except OSError as error:
+        raise UserError(f"cannot write {path}: {error.strerror}; make room, but keep {path.name}*") from error
     with closing(sqlite3.connect(path, isolation_level=None)) as connection:
         connection.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'OFF'}")
+        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")  # so that a log is of one session
         keep_checksums(connection)
         yield connection
+        connection.execute("PRAGMA wal_checkpoint(PASSIVE)")  # closing does not, if it is open elsewhere
 
 
 def begin_session(connection: sqlite3.Connection) -> None:
@@ -105,28 +102,74 @@ def begin_session(connection: sqlite3.Connection) -> None:
     connection.execute("UPDATE head SET session = ?, began_at_total = total", (secrets.token_bytes(16),))
 
 
-def _make_sound(path: Path, folder: Path, survey: Survey | None) -> None:
-    """No log is left for SQLite to find. One that a kill leaves here is judged again by the next flight."""
-    log, has_taken_log = _beside(path, _LOG), False
-    if path.exists() and not _is_blank(path, log):
-        images = _images(path, log, folder)
-        sound = _sound_image(path, images, folder, survey)
-        has_taken_log = sound != path and sound in images.own
-        if sound not in images.own and _records_damage(sound):
-            shutil.copyfile(path, kept := _free_name(path, "damaged"))
-            sync(kept)
-    else:
-        with _new_image(sound := folder / "new"):
+def _make_sound(path: Path, survey: Survey | None) -> None:
+    """A log is left for SQLite to find only if it was whole with the file, as copies."""
+    log, draft = _beside(path, _LOG), _beside(path, ".part")
+    draft.unlink(missing_ok=True)
+    if not path.exists() or _is_blank(path, log):
+        with _new_image(draft):
             pass
-    if sound != path:
-        sync(sound)
-        sound.replace(path)
-        sync(path.parent)
-    if has_taken_log:
-        log.unlink()
-    _set_aside(path, _LOG, "-journal")
-    _beside(path, "-shm").unlink(missing_ok=True)
+        sync(draft)
+        draft.replace(path)
+    else:
+        with _examining(path, survey) as (images, sound):
+            if sound == images.own[0] and not images.stray:
+                _set_aside(path, "-journal")
+                return
+            _require_closed(path)
+            if sound not in images.own:
+                _replace(path, sound, draft)
+    _set_aside(path, _LOG, "-journal")  # if a kill leaves it, the next flight judges it again
     sync(path.parent)
+
+
+def _replace(path: Path, mended: Path, draft: Path) -> None:
+    try:
+        shutil.copyfile(mended, draft)
+        sync(draft)
+        if _records_damage(mended):
+            kept = _free_name(path, "damaged")
+            try:
+                os.link(path, kept)
+            except OSError:  # as on FAT
+                path.replace(kept)
+        draft.replace(path)
+    finally:
+        draft.unlink(missing_ok=True)
+    sync(path.parent)
+
+
+def _require_closed(path: Path) -> None:
+    """A program that has the old file open would take the new one's log for its own, and delete it."""
+    with path.open("r+b") as file:
+        try:
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, *_SQLITES_LOCK)
+        except (BlockingIOError, PermissionError) as error:
+            raise UserError(f"another program has {path} open; close that, and fly again") from error
+
+
+@contextmanager
+def _examining(path: Path, survey: Survey | None) -> Iterator[tuple[_Images, Path]]:
+    """The images, and a sound one. They are in `TMPDIR`, or beside the archive if only that has room."""
+    log_bytes = _size_of(_beside(path, _LOG))
+    needed_bytes = (3 if log_bytes else 2) * (_size_of(path) + log_bytes)  # enough to mend it
+    free_bytes = {
+        place: shutil.disk_usage(place).free
+        for place in (gettempdir(), str(path.parent))
+        if os.access(place, os.W_OK)
+    }
+    place = max(free_bytes, key=lambda place: min(free_bytes[place], needed_bytes), default=None)
+    with ExitStack() as stack:
+        try:
+            folder = Path(stack.enter_context(TemporaryDirectory(prefix=".frostline-", dir=place)))
+            images = _images(_copy(path, folder), folder)
+            sound = _sound_image(path, images, folder, survey)
+        except (OSError, sqlite3.OperationalError) as error:
+            raise UserError(
+                f"cannot check a copy of {path} in {place} ({error}); if that is full, set TMPDIR to a folder"
+                f" with {needed_bytes:,} bytes free"
+            ) from error
+        yield images, sound
 
 
 def _is_blank(path: Path, log: Path) -> bool:
@@ -149,21 +192,38 @@ def _copy(path: Path, folder: Path) -> Path:
 
     for _ in range(_COPIES_MAX):
         before = stamp()
-        shutil.copyfile(path, copy)
+        _copy_file(path, copy)
         _beside(copy, _LOG).unlink(missing_ok=True)
         with suppress(FileNotFoundError):
-            shutil.copyfile(log, _beside(copy, _LOG))
+            _copy_file(log, _beside(copy, _LOG))
         if stamp() == before:
             return copy
     raise UserError(f"{path} changes faster than it can be read; try again when the flight has landed")
 
 
-def _images(alone: Path, log: Path, folder: Path) -> _Images:
-    if not _size_of(log):
+def _copy_file(source: Path, copy: Path) -> None:
+    """A page that the disk cannot read becomes zeros, which the checksums then show."""
+
+    def read(at: int, size: int) -> bytes:
+        try:
+            return os.pread(file.fileno(), size, at)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            return read(at, PAGE_BYTES) if size > PAGE_BYTES else bytes(PAGE_BYTES)
+
+    with source.open("rb") as file, copy.open("wb") as written:
+        size = os.fstat(file.fileno()).st_size
+        while written.tell() < size and (chunk := read(written.tell(), _CHUNK_BYTES)):
+            written.write(chunk)
+
+
+def _images(alone: Path, folder: Path) -> _Images:
+    if not _size_of(log := _beside(alone, _LOG)):
         return _Images([alone], [])
     logged = folder / "logged"
     shutil.copyfile(alone, logged)
-    shutil.copyfile(log, _beside(logged, _LOG))
+    log.replace(_beside(logged, _LOG))
     try:
         with closing(sqlite3.connect(logged)) as connection:
             connection.execute("PRAGMA synchronous = OFF")

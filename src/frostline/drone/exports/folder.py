@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from frostline.atomic_write import atomic_writes, require_replaceable, sole_writer
+from frostline.csv_files import rows_of
 from frostline.drone.archive import Archive
 from frostline.drone.exports.boreholes import Borehole, LeftOut, read_boreholes, write_tsp
 from frostline.drone.exports.geojson import write_motes
@@ -62,6 +63,7 @@ def write_exports(
             require_replaceable(path, _OPENINGS.get(path.name) or _OPENINGS[path.suffix])
             return draft_of(path)
 
+        _require_no_loss(archive, folder / "readings.csv")
         motes = archive.motes()
         for mote, place_m in zip(range(len(motes)), metadata.places_m or (), strict=False):
             x_m, y_m = place_m or (None, None)
@@ -99,3 +101,14 @@ def write_exports(
             motes_with_health=reporting,
             damage=archive.damage(),
         )
+
+
+def _require_no_loss(archive: Archive, earlier: Path) -> None:
+    """An earlier export may be the only copy of what damage has taken from the archive."""
+    if archive.was_ever_damaged() and earlier.is_file():
+        held = {found.reading for found in archive.readings()}
+        if lost := sum(row.get("reading") not in held for row in rows_of(earlier)):
+            raise UserError(
+                f"{archive.path} was damaged, and lacks {lost:,} readings that {earlier} has; keep that"
+                " export, and choose another --out"
+            )
