@@ -15,15 +15,15 @@ from array import array
 from typing import NamedTuple
 
 DRONE = 0xFFFD
-_EVERYONE = 0xFFFF
+EVERYONE = 0xFFFF
 _NETWORK = "127.255.255.255"
-_HEADER = struct.Struct(">HH")  # source and destination
+HEADER = struct.Struct(">HH")  # source and destination
 _LOSS = 0.1
 _DRONE_LOSS = 0.02  # each costs a tenth of a real second
 _REPLAY_CHANCE = 0.05
 _FORGERY_CHANCE = 0.02
 _REPLAY_DELAYS_S = 0.1, 2, 60  # real: within a phase, a round, and two hours
-_CALL = _HEADER.pack(DRONE, _EVERYONE) + b"\xff"  # which excuses nobody
+_CALL = HEADER.pack(DRONE, EVERYONE) + b"\xff"  # which excuses nobody
 _PLAY_EVERY_S = 0.002  # real
 _CALL_EVERY = 8  # frames that are played
 _SO_ATTACH_FILTER = 26
@@ -49,7 +49,7 @@ class Air:
     def __init__(self, links, seed):
         self._links = links
         self._rng = random.Random(seed)
-        self._sockets = {address: _bound(address) for address in (*links, DRONE)}
+        self._sockets = {address: bind_port(address) for address in (*links, DRONE)}
         self._is_cut = _FORK.RawArray("b", max(links) + 1)
         self._is_in_reach = _FORK.RawArray("b", [1] * (max(links) + 1))
         self._requests = _FORK.RawValue("l")
@@ -114,7 +114,7 @@ class Air:
                 datagram = key.fileobj.recv(2048)
                 seconds, microseconds = struct.unpack("ll", fcntl.ioctl(key.fd, _SIOCGSTAMP, bytes(16)))
                 lags_s.append(time.time() - (at_s := seconds + microseconds / 1e6))
-                longest = max(longest, len(datagram) - _HEADER.size)
+                longest = max(longest, len(datagram) - HEADER.size)
                 self._take(datagram, at_s)
             while self._replays and self._replays[0][0] <= time.time():
                 self._deliver(heapq.heappop(self._replays)[1])
@@ -126,8 +126,8 @@ class Air:
 
     def _take(self, datagram, at_s):
         rng = self._rng
-        sender, to = _HEADER.unpack_from(datagram)
-        self._requests.value += sender == DRONE and to != _EVERYONE
+        sender, to = HEADER.unpack_from(datagram)
+        self._requests.value += sender == DRONE and to != EVERYONE
         self._deliver(datagram)
         if sender == DRONE:
             self._recording.append(datagram)
@@ -141,13 +141,13 @@ class Air:
             heapq.heappush(self._replays, (at_s + rng.choice(_REPLAY_DELAYS_S) * rng.random(), datagram))
         if rng.random() < _FORGERY_CHANCE:
             forged = bytearray(datagram)
-            forged[rng.randrange(_HEADER.size, len(forged))] ^= 1 << rng.randrange(8)
+            forged[rng.randrange(HEADER.size, len(forged))] ^= 1 << rng.randrange(8)
             self._deliver(forged)
 
     def _deliver(self, datagram):
-        sender, to = _HEADER.unpack_from(datagram)
+        sender, to = HEADER.unpack_from(datagram)
         if sender == DRONE:
-            heard = [mote for mote in self._links if self._is_in_reach[mote] and to in (mote, _EVERYONE)]
+            heard = [mote for mote in self._links if self._is_in_reach[mote] and to in (mote, EVERYONE)]
         elif to == DRONE:
             heard = [DRONE] * self._is_in_reach[sender]
         else:
@@ -158,7 +158,7 @@ class Air:
                 link.sendto(datagram, link.getsockname())
 
 
-def _bound(address):
+def bind_port(address):
     """The kernel picks a port that nobody has. Only then may a daemon share it."""
     link = socket.socket(type=socket.SOCK_DGRAM)
     link.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)

@@ -1,0 +1,1 @@
+"""A seeded load on real daemons under faults, and a checker of its record. Neither imports the vault."""

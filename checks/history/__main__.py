@@ -1,0 +1,78 @@
+"""Load real daemons with readings, flights and faults, record it all, and exit 1 if a promise was broken.
+
+The seed fixes the readings, faults and flights that are drawn. It cannot fix the processes' timing.
+"""
+
+import argparse
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+from checks.history import faults, flights
+from checks.history.judge import report
+from checks.history.load import play
+from checks.history.mutations import report_mutations
+from checks.history.record import read_record
+
+_SETTINGS = [
+    ("seed", 1, "Of all that is drawn."),
+    ("motes", 8, "At the start."),
+    ("k", 24, "Readings an hour. At 28 a flash fills in about 70 hours."),
+    ("quorum", 4, "Motes that must decode."),
+    ("holders", 3, "Motes that a seal needs."),
+    ("window", 12, "In hours."),
+    ("speed", 600, "Survey seconds to a real one."),
+    ("hours", 30.0, "Of faults."),
+    ("loss", 0.05, "On every link."),
+    ("load", 0.95, "The share of k that is offered."),
+    ("sources", 99, "Only so many motes take readings."),
+    ("columns", 0, "Of a grid of motes. With 0 all are within reach."),
+    ("faults", faults.KINDS, "The kinds to draw from."),
+    ("fault-every", 2.0, "In hours."),
+    ("aim", 0.5, "The share of faults that wait for a round."),
+    ("longest", 999.0, "The hours that a fault may last."),
+    ("at-once", 3, "No fault begins while so many motes have one."),
+    ("flights", flights.KINDS, "The kinds to draw from. There are also restore and lose."),
+    ("fly-every", 0.0, "In hours. With 0, a third of the window."),
+    ("probe-every", 8.0, "Hours between tests of a bare quorum."),
+]
+
+
+def parse():
+    parser = argparse.ArgumentParser(prog="python -m checks.history", description=__doc__)
+    for name, default, text in _SETTINGS:
+        parser.add_argument(f"--{name}", type=type(default), default=default, help=f"{text} [{default}]")
+    parser.add_argument("--coprocessor", action="store_true", help="Radios that sleep, in place of UDP.")
+    parser.add_argument("--control", action="store_true", help="No faults, and plain flights.")
+    parser.add_argument("--out", help="A new folder for the record. By default one is made in runs/.")
+    parser.add_argument("--judge", metavar="DIR", help="Play nothing, and judge this record again.")
+    parser.add_argument("--mutate", metavar="DIR", help="Spoil this clean record, to test the rules.")
+    options = parser.parse_args()
+    if options.control:
+        options.faults, options.flights = "", "plain"
+    return options
+
+
+def new_folder(out):
+    if out:
+        Path(out).mkdir(parents=True)
+    else:
+        Path("runs").mkdir(exist_ok=True)
+    return Path(out or tempfile.mkdtemp(prefix="history-", dir="runs")).absolute()
+
+
+def main():
+    options = parse()
+    if options.mutate:
+        return report_mutations(read_record(Path(options.mutate)))
+    if options.judge:
+        return report(read_record(Path(options.judge)))
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))  # so that the daemons are ended too
+    root = new_folder(options.out)
+    print(f"Recording in {root}", flush=True)
+    play(root, options)
+    return report(read_record(root))
+
+
+sys.exit(0 if main() else 1)

@@ -1,0 +1,183 @@
+"""A survey of real processes in a folder of its own. All that is done through it goes on record."""
+
+import itertools
+import json
+import os
+import signal
+import subprocess
+import threading
+import time
+import tomllib
+import traceback
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+
+from checks.history.board import Board
+from checks.history.record import EVENTS_FILE, FRAMES_FILE
+from checks.history.relays import Air, Lines, emulator_hour
+from checks.program import PROGRAM, call
+
+SPARES = 3  # motes that may be added
+
+
+def wait_until(holds, what, real_s):
+    limit = time.time() + real_s
+    while not holds():
+        if time.time() > limit:
+            raise TimeoutError(f"waited in vain for {what}")
+        time.sleep(0.05)
+
+
+class Bench(ExitStack):
+    """`options` are those of the command line. Times are in survey hours, unless they end in `_s`."""
+
+    def __init__(self, root, options):
+        super().__init__()
+        self.root, self.options = root, options
+        self.survey = root / "survey" / "survey.toml"
+        self.boards, self.threads = [], []
+        self.air = self.lines = self.emulator = None
+        self._lock, self._hour, self._serials = threading.RLock(), 0.0, itertools.count(1)
+        self._shim = root / "shim.so"
+        self._record = self.enter_context((root / EVENTS_FILE).open("a", buffering=1))
+
+    def set_up(self):
+        options, source = self.options, Path(__file__).with_name("shim.c")
+        subprocess.run(["cc", "-shared", "-fPIC", "-O1", source, "-o", self._shim, "-ldl"], check=True)
+        motes = range(options.motes + SPARES)
+        if options.coprocessor:
+            self.lines = self.enter_context(closing(Lines(motes, self.root)))
+        else:
+            self.air = self.enter_context(closing(Air(motes, self.root / FRAMES_FILE, options.seed)))
+        settings = {
+            "motes": options.motes,
+            "readings-per-hour": options.k,
+            "quorum": options.quorum,
+            "holders": options.holders,
+            "window-hours": options.window,
+            "speed": options.speed,
+            "radio": "coprocessor" if options.coprocessor else "always-on",
+        }
+        call("survey", "new", self.survey.parent, *(f"--{name}={value}" for name, value in settings.items()))
+        self._start_s = tomllib.loads(self.survey.read_text())["start_unix_s"]
+        self.provision()
+        self.note("survey", **{name: value for name, value in vars(options).items() if name != "out"})
+        if options.coprocessor:
+            self.start_emulator()
+        for _ in range(options.motes):
+            self.add_board()
+
+    # Time and the record
+
+    def real_s(self, hours):
+        return hours * 3600 / self.options.speed
+
+    def hour(self):
+        """True survey time. The emulator owns it, if there is one."""
+        if not self.lines:
+            return (time.time() - self._start_s) / self.real_s(1)
+        with self._lock:
+            with suppress(OSError):
+                spare = self.options.motes + SPARES
+                self._hour = max(self._hour, emulator_hour(self.root / "radios.sock", spare))
+            return self._hour
+
+    def sleep(self, hours):
+        self.sleep_until(self.hour() + hours)
+
+    def sleep_until(self, hour):
+        limit = time.time() + 60 + 20 * self.real_s(hour - self.hour())
+        while (left := hour - self.hour()) > 0 and time.time() < limit:
+            time.sleep(min(self.real_s(left) + 0.001, 1))
+
+    def await_round(self, rng):
+        """Rounds take a few minutes of each hour, so a fault at a random time seldom meets one."""
+        sizes = {board.log: board.log.stat().st_size for board in self.boards if board.log.exists()}
+        limit = time.time() + self.real_s(1.2)
+        while time.time() < limit:
+            for log, size in sizes.items():
+                if log.stat().st_size > size and b"RoundStarted" in log.read_bytes()[size:]:
+                    time.sleep(rng.uniform(0, 200) / self.options.speed)
+                    return
+            time.sleep(0.01)
+
+    def now(self):
+        return time.time(), self.hour()
+
+    def note(self, kind, began=None, **fields):
+        t1, h1 = self.now()
+        t0, h0 = began or (t1, h1)
+        event = {"kind": kind, "t0": t0, "t1": t1, "h0": round(h0, 5), "h1": round(h1, 5), **fields}
+        with self._lock:
+            self._record.write(json.dumps(event) + "\n")
+
+    # Threads, programs and folders
+
+    def go(self, work, *arguments):
+        """In a thread. If it fails, that goes on record, and the check fails."""
+
+        def guarded():
+            try:
+                work(*arguments)
+            except Exception:
+                self.note("harness", error=traceback.format_exc())
+
+        thread = threading.Thread(target=guarded, daemon=True)
+        thread.start()
+        with self._lock:
+            self.threads = [*(other for other in self.threads if other.is_alive()), thread]
+        return thread
+
+    def spawn(self, *words, **options):
+        process = subprocess.Popen([PROGRAM, *map(str, words)], cwd=self.root, **options)
+        self.callback(process.wait)
+        self.callback(process.kill)
+        return process
+
+    def new_path(self, stem):
+        return self.root / f"{stem}{next(self._serials)}"
+
+    # Boards
+
+    def provision(self, *options):
+        call("provision", self.survey, *options, "--out", self.root / "motes")
+
+    def add_board(self):
+        mote = len(self.boards)
+        self.boards.append(board := Board(mote, self.root / "motes" / str(mote)))
+        self.note("board", mote=mote)
+        return board
+
+    def radio(self, address):
+        return (self.air or self.lines).radio(address)
+
+    def start_emulator(self):
+        words = "radios", self.survey, "--socket", self.root / "radios.sock", "--loss", self.options.loss
+        before = self._hour
+        with (self.root / "radios.log").open("a") as log:
+            self.emulator = self.spawn(*words, stdout=log, stderr=log)
+        wait_until(lambda: self.hour() > before, "the emulator", 30)
+
+    def start(self, *boards):
+        began = self.now()
+        for board in boards:
+            words = "mote", board.folder, "--radio", self.radio(board.mote)
+            shim = {"LD_PRELOAD": str(self._shim), "KNOBS": str(board.knobs)}
+            with board.log.open("a") as log:
+                board.process = self.spawn(*words, stderr=log, env=os.environ | shim)
+        for board in boards:
+            wait_until(lambda one=board: one.process.poll() is not None or one.answers(), "a daemon", 60)
+            self.note("start", began, mote=board.mote, status=board.process.poll())
+
+    def kill(self, *boards, how=signal.SIGKILL):
+        began = self.now()
+        running = [(board, board.process) for board in boards if board.process]
+        for board, process in running:
+            board.process = None
+            if process.poll() is not None:
+                self.note("died", mote=board.mote, status=process.returncode)
+            process.send_signal(how)
+            process.send_signal(signal.SIGCONT)
+        for board, process in running:
+            process.wait(60)
+            self.note("kill", began, mote=board.mote, how=int(how))

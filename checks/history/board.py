@@ -1,0 +1,76 @@
+"""One device, as it is met from outside: its folder, its sensor's socket, its flash and shim.c's knobs."""
+
+import json
+import mmap
+import socket
+import struct
+
+from checks.history.record import FLASH_BYTES
+
+WRITES, SYNCS, READS = 1, 2, 4  # what can fail
+_BLOCK_BYTES = 4096
+_BLOCK_HEADER_BYTES = 4  # as its entry gives them (docs/flash-log.md)
+_REPLY_WITHIN_S = 10
+
+
+class Board:
+    def __init__(self, mote, folder):
+        self.mote, self.folder = mote, folder
+        self.process = None
+        self.flash, self.log = folder / "flash", folder.with_suffix(".log")
+        self.knobs = folder.with_suffix(".knobs")
+        self.knobs.write_bytes(bytes(24))
+        with self.knobs.open("r+b") as file:
+            self._knobs = mmap.mmap(file.fileno(), 0)
+        self._lead_s = 0.0
+
+    def ask(self, **request):
+        """The daemon's reply; or {"down": 1} if nothing was sent, and {"lost": 1} if no reply came."""
+        with socket.socket(socket.AF_UNIX) as link:
+            link.settimeout(_REPLY_WITHIN_S)
+            if link.connect_ex(str(self.folder / "sensor.sock")):
+                return {"down": 1}
+            try:
+                link.sendall(json.dumps(request).encode() + b"\n")
+                return json.loads(link.makefile("rb").readline())
+            except (OSError, ValueError):
+                return {"lost": 1}
+
+    def answers(self):
+        return "mote" in self.ask(do="status")
+
+    def jump_clock(self, real_s):
+        self._lead_s += real_s
+        self._knobs[:8] = struct.pack("q", round(self._lead_s * 1e9))
+
+    def fail_disk(self, what, one_in):
+        self._knobs[16:] = struct.pack("q", one_in)  # first, since the shim divides by it
+        self._knobs[8:16] = struct.pack("q", what)
+
+    def image(self):
+        """Of its flash at one instant, though the daemon may be writing."""
+        image = None
+        while image != (image := self.flash.read_bytes()):
+            pass
+        return image
+
+    def blocks_in_order(self):
+        """Of its log, oldest first."""
+        image = self.flash.read_bytes()
+        headers = [image[at : at + 6] for at in range(0, FLASH_BYTES, _BLOCK_BYTES)]
+        used = [block for block, header in enumerate(headers) if header[1] == _BLOCK_HEADER_BYTES]
+        return sorted(used, key=lambda block: headers[block][3:])
+
+    def fill_blocks(self, blocks, byte):
+        with self.flash.open("r+b", buffering=0) as file:
+            for block in blocks:
+                file.seek(block * _BLOCK_BYTES)
+                file.write(byte * _BLOCK_BYTES)
+
+    def flip_bits(self, count, rng):
+        with self.flash.open("r+b", buffering=0) as file:
+            for _ in range(count):
+                file.seek(at := rng.randrange(FLASH_BYTES))
+                byte = file.read(1)[0] ^ 1 << rng.randrange(8)
+                file.seek(at)
+                file.write(bytes([byte]))

@@ -1,0 +1,127 @@
+"""A record, put in order for the rules: each reading with its fates, and each flight with its export.
+
+Order comes from the real time of one machine. A reading counts as sealed from when its sensor was told so,
+and a flight as having taken off when its process was started, so that doubt always favours the vault.
+"""
+
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from math import inf
+from types import SimpleNamespace
+
+
+@dataclass
+class Reading:
+    """One submission, which took from `t0` to `t1` of real time, and `h0` to `h1` of survey time."""
+
+    id: str | None
+    mote: int
+    payload: str
+    t0: float
+    h0: float
+    t1: float = inf
+    h1: float = inf
+    sealed_t: float = inf
+    sealed_h: float = inf
+    fates: list = field(default_factory=list)
+
+
+class Flight(SimpleNamespace):
+    """The event of a flight, and what `History._follow_the_archive` adds to it."""
+
+    @property
+    def where(self):
+        return f"flight at hour {self.h0:.2f}"
+
+    @property
+    def has_landed(self):
+        return bool(self.facts and "motes" in self.facts)
+
+    @property
+    def is_clean(self):
+        """It was dated, and was one whole flight with no mishap and no loss."""
+        is_whole = self.has_landed and not self.mishap and "--sortie" not in self.options
+        return is_whole and self.facts["is_dated"] and self.delivery == 1
+
+    def state_of(self, mote):
+        return self.visits.get(str(mote), "silent")
+
+    def has_set_the_clock_of(self, mote):
+        return (
+            self.is_clean and self.state_of(mote) != "silent" and mote not in self.facts["clock"]["not_set"]
+        )
+
+
+class History:
+    def __init__(self, record):
+        self.record = record
+        self.of = defaultdict(list)  # events, by kind
+        for event in sorted(record.events, key=lambda event: event["t1"]):
+            self.of[event["kind"]].append(event)
+        self.survey = SimpleNamespace(**self.of["survey"][0])
+        self._timed = sorted((event["t1"], event["h1"]) for event in record.events)
+        self.last_hour = max(hour for _, hour in self._timed)
+        self.readings = {}  # those that were accepted, by id
+        self.unanswered = {}  # those that may have been, by payload
+        self.launched = [Flight(**event) for event in self.of["flight"]]
+        self.flights = []  # those after which an export worked
+        self._note_unfinished_faults()
+        self._follow_the_readings()
+        self._follow_the_archive()
+
+    def at(self, kind, mote, since=-inf, until=inf):
+        """The events of that kind at that mote which overlap this span of real time."""
+        during = (event for event in self.of[kind] if event["t1"] >= since and event["t0"] <= until)
+        return [event for event in during if mote in event.get("motes", [event.get("mote")])]
+
+    def faults(self, kinds, mote, since=-inf, until=inf):
+        return [event for event in self.at("fault", mote, since, until) if event["fault"] in kinds.split()]
+
+    def sealed_before(self, real):
+        return [one for one in self.readings.values() if one.sealed_t < real]
+
+    def hour_at(self, real):
+        return self._timed[min(bisect_left(self._timed, (real,)), len(self._timed) - 1)][1]
+
+    def _note_unfinished_faults(self):
+        ended = Counter((event["fault"], *event["motes"]) for event in self.of["fault"])
+        for event in self.of["fault begins"]:
+            ended[key := (event["fault"], *event["motes"])] -= 1
+            if ended[key] < 0:
+                self.of["fault"].append(event | {"t1": inf, "h1": inf})
+
+    def _follow_the_readings(self):
+        for event in self.of["submit"]:
+            reply, payload = event["reply"], event["payload"].ljust(128, "0")
+            one = Reading(reply.get("reading"), event["mote"], payload, event["t0"], event["h0"])
+            if one.id:
+                one.t1, one.h1 = event["t1"], event["h1"]
+                self.readings[one.id] = one
+            elif "lost" in reply or "flash failed" in reply.get("refused", ""):
+                self.unanswered[payload] = one
+        for fate in self.of["fate"]:
+            if one := self.readings.get(fate["reading"]):
+                one.fates.append(fate)
+                if fate["state"] == "sealed" and one.sealed_t == inf:
+                    one.sealed_t, one.sealed_h = fate["t1"], fate["h1"]
+
+    def _follow_the_archive(self):
+        before, first_sortie, take_offs = None, None, {}
+        for flight in self.launched:
+            flight.export = next((event for event in self.of["export"] if event["t0"] >= flight.t1), None)
+            if not flight.export or flight.export["status"]:
+                continue
+            if before and any(before.t1 < event["t0"] <= flight.t0 for event in self.of["archive"]):
+                before, take_offs = None, {}  # it was lost or restored
+            if "first" in flight.options:
+                first_sortie = flight
+            flight.take_off_t = (first_sortie if "--sortie" in flight.options and first_sortie else flight).t0
+            if flight.has_landed:
+                take_offs = take_offs | {str(flight.facts["flight"]): flight.take_off_t}
+            flight.before = before  # the last flight into the same archive
+            flight.take_offs = take_offs  # so far, by the archive's number for a flight
+            flight.rows = {row["reading"]: row for row in flight.export["readings"]}
+            flight.verdicts = {int(row["hour"]): row["verdict"] for row in flight.export["hours"]}
+            flight.complete = {hour for hour, verdict in flight.verdicts.items() if verdict == "complete"}
+            self.flights.append(before := flight)

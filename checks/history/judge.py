@@ -1,0 +1,38 @@
+"""Holds a record to every rule, and says what was tested and what broke."""
+
+from collections import Counter, defaultdict
+from math import inf
+
+from checks.history.history import History
+from checks.history.rules import RULES
+
+_BREACHES_SHOWN = 4  # of each name
+
+
+def judge(record):
+    """By name: how many cases there were, and those that broke."""
+    history, tested, breaches = History(record), Counter(), defaultdict(list)
+    for rule in RULES:
+        for name, holds, where in rule(history):
+            tested[name] += 1
+            if not holds:
+                breaches[name].append(where)
+    return tested, dict(breaches)
+
+
+def report(record):
+    """Whether every promise held."""
+    history, (tested, breaches) = History(record), judge(record)
+    faults = Counter(event["fault"] for event in history.of["fault"])
+    print(
+        f"{history.last_hour:.0f} hours, {len(history.readings)} readings,",
+        f"{len(history.sealed_before(inf))} sealed, {len(history.launched)} flights,",
+        f"{len(history.of['probe'])} probes. Faults: {dict(faults)}",
+    )
+    for name, count in sorted(tested.items()):
+        print(f"{count:>9,}  {name}")
+    for name, cases in breaches.items():
+        print(f"BREACH of {name}, {len(cases)} times:", *cases[:_BREACHES_SHOWN], sep="\n    ")
+    if not breaches:
+        print("No promise was broken.")
+    return not breaches

@@ -1,0 +1,56 @@
+"""One run: readings throughout; faults, flights and probes for some hours; then a calm that must seal."""
+
+import random
+from contextlib import suppress
+
+from checks.history.bench import Bench, wait_until
+from checks.history.drone import Drone, probe
+from checks.history.faults import Faults
+from checks.history.flights import Flights
+from checks.history.sensors import Sensors
+
+_CALM_BEFORE_HOURS = 2.5
+_CALM_AFTER_HOURS = 7
+
+
+def play(root, options):
+    with Bench(root, options) as bench:
+        bench.set_up()
+        faults, drone = Faults(bench), Drone(bench)
+        sensors = Sensors(bench, faults.living)
+        faults.connect()
+        bench.start(*bench.boards)
+        for board in bench.boards:
+            bench.go(sensors.follow_fates, board)
+        bench.go(sensors.offer)
+        bench.sleep(_CALM_BEFORE_HOURS)
+
+        end = bench.hour() + options.hours
+        for thread in (
+            bench.go(faults.strike_until, end),
+            bench.go(Flights(bench, drone, faults, sensors).fly_until, end),
+            bench.go(_probe_until, end, bench, faults),
+        ):
+            thread.join()
+        wait_until(lambda: not faults.busy, "the faults to end", 600)
+
+        drone.fly("--roll-call", "--trust-clock")
+        bench.sleep(_CALM_AFTER_HOURS)
+        sensors.is_over.set()
+        for thread in bench.threads:
+            thread.join(30)
+        sensors.ask_once_more()
+        drone.fly()
+        bench.note("end", flashes=[board.flash.stat().st_size for board in faults.living()])
+        bench.kill(*bench.boards)
+
+
+def _probe_until(end, bench, faults):
+    """Each probe is of a random quorum, or of those that were lately away."""
+    rng, every = random.Random(f"{bench.options.seed} probes"), bench.options.probe_every
+    while every and (due := bench.hour() + every * rng.uniform(0.5, 1.5)) < end:
+        bench.sleep_until(due)
+        living = faults.living()
+        order = dict.fromkeys([*faults.absentees[: rng.choice([0, 9])], *rng.sample(living, len(living))])
+        with suppress(FileNotFoundError):  # one was wiped just then
+            probe(bench, [board for board in order if board in living][: bench.options.quorum])

@@ -1,0 +1,44 @@
+"""The files that a run leaves for the checker.
+
+Each line of `record.jsonl` is an event of some `kind`, which took effect between `t0` and `t1` of real time,
+and between `h0` and `h1` of survey time. An export or a probe names the `folder` that holds its tables.
+"""
+
+import json
+import struct
+from collections import defaultdict
+from dataclasses import dataclass
+
+from checks.program import read_table
+
+EVENTS_FILE = "record.jsonl"
+FRAMES_FILE = "frames.bin"
+FRAME = struct.Struct("<dH")  # its real time, and the mote that sent it
+FLASH_BYTES = 262_144
+
+
+@dataclass
+class Record:
+    events: list
+    frames: dict  # by mote: the real time of each frame to its neighbours
+    logs: dict  # by the file's name
+
+
+def read_record(root):
+    """It may be of a run that is still going."""
+    lines = (root / EVENTS_FILE).read_text().split("\n")[:-1]
+    events = [json.loads(line) for line in lines]
+    for event in events:
+        if "folder" in event:
+            event["readings"] = rows_of(root / event["folder"] / "readings.csv")
+            event["hours"] = rows_of(root / event["folder"] / "hours.csv")
+    raw = (root / FRAMES_FILE).read_bytes() if (root / FRAMES_FILE).exists() else b""
+    frames = defaultdict(list)
+    for at, mote in FRAME.iter_unpack(raw[: len(raw) - len(raw) % FRAME.size]):
+        frames[mote].append(at)
+    logs = {path.name: path.read_text() for path in (*root.glob("*/*.log"), *root.glob("*.log"))}
+    return Record(events, frames, logs)
+
+
+def rows_of(path):
+    return read_table(path) if path.exists() else []

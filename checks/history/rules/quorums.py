@@ -1,0 +1,94 @@
+"""Promise 2: any quorum decodes; and which motes count towards one."""
+
+from math import inf
+
+_UNDATED_HOURS = 20  # after longer with no visit, a mote may have erased rounds that no visit has dated
+
+
+def any_quorum_decodes(history):
+    survey = history.survey
+    for probe in history.of["probe"]:
+        found, where = (
+            {row["reading"] for row in probe["readings"]},
+            f"{probe['motes']} at hour {probe['h0']:.2f}",
+        )
+        yield "S10 a flash always boots", len(probe["visited"]) == len(probe["motes"]), f"motes {where}"
+        taken_t, taken_h = probe["taken"]
+        sinces = sorted(_counts_since(history, mote, taken_t) for mote in probe["visited"])
+        if len(sinces) >= survey.quorum:
+            for one in history.sealed_before(probe["t0"]):
+                if one.h0 > max(sinces[survey.quorum - 1], taken_h - survey.window):
+                    yield "C2 any quorum decodes", one.id in found, f"motes {where} lack {one.id} of {one.h0}"
+
+
+def a_current_quorum_gives_the_window(history):
+    for flight in history.flights:
+        if list(flight.visits.values()).count("current") >= history.survey.quorum:
+            for one in history.sealed_before(flight.take_off_t):
+                if one.h0 > flight.facts["at"] - history.survey.window:
+                    yield (
+                        "B1 a current quorum gives the window",
+                        one.id in flight.rows,
+                        f"{flight.where}: {one.id}",
+                    )
+
+
+def motes_count_again(history):
+    """A mote is current a window after the first visit that followed its last trouble, or sooner."""
+    for flight in history.flights:
+        for mote in map(int, flight.visits):
+            if _is_a_calm_visit(history, flight, mote):
+                yield from _standing(history, flight, mote)
+
+
+def _standing(history, flight, mote):
+    troubles = history.at("start", mote, until=flight.t1) + history.faults(
+        "clock disk flaky", mote, until=flight.t1
+    )
+    last = max([*_doubts(history, mote, flight.t1), *(event["t1"] for event in troubles)], default=-inf)
+    since = [other for other in history.flights if other.is_clean and last < other.t0 < flight.t0]
+    is_current, where = flight.state_of(mote) == "current", f"{flight.where}: mote {mote}"
+    was = [other.h0 for other in since if other.state_of(mote) == "current"]
+    if was and flight.h0 - was[-1] < _UNDATED_HOURS:
+        yield "C16 a pause or a cut leaves it current", is_current, f"{where}, current at hour {was[-1]}"
+    dated = next((other.h1 for other in since if _is_a_calm_visit(history, other, mote)), inf)
+    if dated + history.survey.window + 1 < flight.h0:
+        yield "C16 current again in time", is_current, f"{where}, troubled until hour {history.hour_at(last)}"
+
+
+def _is_a_calm_visit(history, flight, mote):
+    return flight.has_set_the_clock_of(mote) and not history.at("fault", mote, flight.t0, flight.t1)
+
+
+def _counts_since(history, mote, until):
+    """The mote counts towards a quorum for readings that were taken after this survey hour."""
+    doubt = max(_doubts(history, mote, until), default=-inf)
+    since = history.hour_at(doubt) if doubt > -inf else -inf
+    for flight in history.flights:  # a mote that the drone calls current always counts
+        is_current = flight.t1 <= until and flight.state_of(mote) == "current"
+        if is_current and doubt < until and not history.at("loss", mote, flight.take_off_t, until):
+            since = min(since, flight.facts["at"] - history.survey.window)
+    return since
+
+
+def _doubts(history, mote, until):
+    """Real times at which the mote lost data, or was off the roster."""
+    times = [loss["t1"] for loss in history.at("loss", mote, until=until)]
+    times += [
+        min(fault["t1"], until) for fault in history.faults("wipe rollback flip blocks", mote, until=until)
+    ]
+    is_off, has_rejoined = any(loss["how"] == "added" for loss in history.at("loss", mote)), False
+    for flight in history.flights:
+        if flight.t0 > until:
+            break
+        if {"--roll-call", "--new-key"} & set(flight.options) and flight.state_of(mote) == "silent":
+            is_off, has_rejoined = True, False
+        elif is_off and flight.has_landed and not has_rejoined:
+            has_rejoined = (flight.facts["roll_call"] or {}).get("stands")
+        elif is_off and flight.has_landed and not flight.facts["motes"]["silent"]:
+            is_off = False  # the old roster has surely closed
+            times.append(flight.t1)
+    return times + [until] * is_off
+
+
+RULES = any_quorum_decodes, a_current_quorum_gives_the_window, motes_count_again

@@ -1,0 +1,63 @@
+"""Promise 3: what a sensor is told of its readings."""
+
+from collections import Counter
+
+_STOP_A_CLOCK = "kill term pause blackout rolling emulator disk flaky rollback flip blocks"
+_BOOT_HOURS = 0.2
+_EXPIRY_WITHIN_HOURS = 0.5
+
+
+def submissions(history):
+    given = Counter()
+    for event in history.of["submit"]:
+        reply = event["reply"]
+        if reading := reply.get("reading"):
+            given[reading] += 1
+            yield "C5 ids are unique", given[reading] == 1, reading
+        if "refused" in reply or "error" in reply:
+            has_cause = "no room" in reply.get("refused", "") or history.at(
+                "disk", event["mote"], until=event["t1"]
+            )
+            yield "S14 a refusal has a cause", has_cause, f"hour {event['h0']}: {reply}"
+
+
+def fates(history):
+    window = history.survey.window
+    for one in history.readings.values():
+        final = None
+        for fate in one.fates:
+            state, age, span = fate["state"], fate["h1"] - one.h0, (one.mote, one.t0, fate["t1"])
+            text = f"{one.id}, taken at hour {one.h0}, is {state} at hour {fate['h1']}"
+            is_lost = any(loss.get("bits") != 1 for loss in history.at("loss", *span))  # one bit is mended
+            has_jumped = history.at("jump", *span)
+            if not is_lost:
+                yield "C4 never silently dropped", state != "unknown", text
+                yield "C1 a fate is final", final in (None, state), f"{text}, after {final}"
+            if state == "expired" and not final and not has_jumped:
+                yield "C6 no early expiry", age >= window, text
+            if state == "pending" and age > window and not is_lost and not has_jumped:
+                due = one.h0 + window + _hours_down(history, one, fate) + _EXPIRY_WITHIN_HOURS
+                yield "C6 no late expiry", fate["h0"] < due, text
+            final = final or (state if state in ("sealed", "expired") else None)
+
+
+def _hours_down(history, one, fate):
+    """A mote that is cut off from its co-processor is without its clock too."""
+    kinds = _STOP_A_CLOCK + " cut" * history.survey.coprocessor
+    faults = history.faults(kinds, one.mote, one.t0, fate["t1"])
+    return sum(min(fault["h1"], fate["h1"]) - max(fault["h0"], one.h0) + _BOOT_HOURS for fault in faults)
+
+
+def pending_readings_reach_the_drone(history):
+    for flight in history.flights:
+        for one in history.readings.values():
+            if one.t1 < flight.take_off_t and flight.state_of(one.mote) == "current":
+                later = next((fate["state"] for fate in one.fates if fate["t0"] > flight.t1), None)
+                if later == "pending" and not history.faults(
+                    "rollback disk flaky flip blocks", one.mote, one.t0
+                ):
+                    name = "C5 a visited source gives its pending readings"
+                    yield name, one.id in flight.rows, f"{flight.where}: {one.id}"
+
+
+RULES = submissions, fates, pending_readings_reach_the_drone

@@ -1,0 +1,65 @@
+"""The sensors: they offer readings at a steady rate, and keep asking for their fates."""
+
+import random
+import threading
+from collections import defaultdict
+
+_PAYLOAD_BYTES = 64, 64, 12, 8, 6
+_SETTLED_ASKED_AT_THE_END = 300  # at each mote
+
+
+class Sensors:
+    """`living` gives the boards that are not dead for good."""
+
+    def __init__(self, bench, living):
+        self._bench, self._living = bench, living
+        self._open, self._settled = defaultdict(list), defaultdict(list)  # readings, by board
+        self.is_over = threading.Event()
+
+    def offer(self):
+        bench, options = self._bench, self._bench.options
+        rng, step, due = (
+            random.Random(f"{options.seed} readings"),
+            1 / (options.k * options.load),
+            bench.hour(),
+        )
+        while not self.is_over.is_set():
+            bench.sleep_until(due := max(due, bench.hour() - step / 2) + step)
+            board = rng.choice(self._living()[: options.sources])
+            bench.go(self._submit, board, rng.randbytes(rng.choice(_PAYLOAD_BYTES)).hex())
+
+    def follow_fates(self, board):
+        """Whenever its counts change, and at least once an hour. Two that have settled are asked for too."""
+        bench, pending, settled = self._bench, self._open[board], self._settled[board]
+        rng, before, asked = random.Random(f"{bench.options.seed} fates {board.mote}"), None, 0
+        while not self.is_over.is_set() and board in self._living():
+            bench.sleep(0.1)
+            status = board.ask(do="status")
+            counts = status.get("sealed"), status.get("expired")
+            if "mote" not in status or (counts == before and bench.hour() < asked + 1):
+                continue
+            before, asked = counts, bench.hour()
+            for reading in list(pending):
+                if self._fate(board, reading) not in ("pending", None):
+                    pending.remove(reading)
+                    settled.append(reading)
+            for reading in rng.sample(settled, min(2, len(settled))):
+                self._fate(board, reading)
+
+    def ask_once_more(self):
+        for board in self._living():
+            for reading in self._open[board] + self._settled[board][-_SETTLED_ASKED_AT_THE_END:]:
+                self._fate(board, reading)
+
+    def _submit(self, board, payload):
+        began = self._bench.now()
+        reply = board.ask(do="submit", payload=payload)
+        self._bench.note("submit", began, mote=board.mote, payload=payload, reply=reply)
+        if reading := reply.get("reading"):
+            self._open[board].append(reading)
+
+    def _fate(self, board, reading):
+        began = self._bench.now()
+        if state := board.ask(do="fate", reading=reading).get("state"):
+            self._bench.note("fate", began, mote=board.mote, reading=reading, state=state)
+        return state

@@ -1,0 +1,53 @@
+/* Preloaded into a daemon, this gives it a wrong system clock, or a disk that fails.
+   The bench turns the knobs in the file that KNOBS names, while the daemon runs. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { WRITES = 1, SYNCS = 2, READS = 4 };
+static volatile struct { long long lead_ns, failing, one_in; } none, *knobs = &none;
+
+__attribute__((constructor)) static void begin(void) {
+    int file = getenv("KNOBS") ? open(getenv("KNOBS"), O_RDONLY) : -1;
+    if (file >= 0) {
+        knobs = mmap(0, sizeof none, PROT_READ, MAP_SHARED, file, 0);
+        close(file);
+    }
+}
+
+#define NEXT(name) static typeof(name) *next; if (!next) next = dlsym(RTLD_NEXT, #name)
+#define FAIL_IF(kind) if (knobs->failing & kind && !(random() % knobs->one_in)) { errno = EIO; return -1; }
+
+int clock_gettime(clockid_t id, struct timespec *now) {
+    NEXT(clock_gettime);
+    int result = next(id, now);
+    if (!result && id == CLOCK_REALTIME) {
+        long long ns = now->tv_sec * 1000000000LL + now->tv_nsec + knobs->lead_ns;
+        now->tv_sec = ns / 1000000000LL;
+        now->tv_nsec = ns % 1000000000LL;
+    }
+    return result;
+}
+
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t at) {
+    NEXT(pwrite64);
+    FAIL_IF(WRITES);
+    return next(file, bytes, count, at);
+}
+
+int fdatasync(int file) {
+    NEXT(fdatasync);
+    FAIL_IF(SYNCS);
+    return next(file);
+}
+
+ssize_t pread64(int file, void *bytes, size_t count, off64_t at) {
+    NEXT(pread64);
+    FAIL_IF(READS);
+    return next(file, bytes, count, at);
+}
