@@ -3,9 +3,9 @@ BIN := .venv/bin
 PIP := $(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt
 PYTEST := $(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
 # The pages of the site, and the other files that they link to.
-PAGES := *.md benchmarks/README.md checks/README.md rivals/README.md docs journal examples LICENSE src/frostline/mote/events.py
+PAGES := *.md benchmarks/README.md checks/*.md rivals/README.md docs journal examples LICENSE src/frostline/mote/events.py
 
-.PHONY: install setup compiled demo lint quick test test-long docs blackbox devices torture torture-aimed weathers model watch-check fuzz peers ns3 scale clean
+.PHONY: install setup compiled demo lint quick test test-long docs blackbox history devices torture torture-aimed weathers model watch-check fuzz peers ns3 scale clean
 
 # All that a survey team uses, without the developers' tools, and without the minutes of compiling.
 install: .venv/program
@@ -108,6 +108,11 @@ scale: setup
 # SEASONS="clocks falling" plays just those. JOBS=2 plays fewer at a time.
 blackbox: setup
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks $(addprefix --jobs=,$(JOBS)) $(SEASONS)
+
+# Once on each kind of radio. WITH="--seed 7 --hours 60" passes options on.
+history: .venv/program
+	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history $(WITH)
+	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history --coprocessor --motes 6 --quorum 3 --speed 300 $(WITH)
 
 # It does not install qemu and the other tools. If any is missing, it says how. SPEED=15 suits a slow machine.
 devices: .venv/program

@@ -73,6 +73,8 @@ nav:
       - docs/results.md
       - docs/checking.md
       - checks/README.md
+      - checks/promises.md
+      - checks/suspects.md
       - docs/model.md
       - docs/sweeps.md
       - docs/weathers.md

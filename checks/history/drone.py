@@ -65,7 +65,7 @@ class Drone:
 def probe(bench, boards):
     """What these boards alone would give now. The survey sees none of it.
 
-    Copies of their flashes boot on a radio of their own, and a flight into a new archive takes what they hold.
+    Copies of their flashes boot on a radio of their own, and a flight into a new archive takes all they hold.
     """
     began, folder = bench.now(), bench.new_path("probe")
     copies = [_copy_of(board, folder / str(board.mote)) for board in boards]

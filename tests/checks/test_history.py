@@ -1,0 +1,71 @@
+"""The checker of `make history`, on the record of one reading that seals and is flown home."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from checks.history.judge import judge
+from checks.history.record import EVENTS_FILE, read_record
+from checks.program import write_table
+
+ROOT = Path(__file__).parents[2]
+MOTES = range(3)
+PAYLOAD = "ab" * 64
+LANDED = {
+    "flight": 0,
+    "at": 0.8,
+    "is_dated": True,
+    "motes": {"current": 3, "silent": 0},
+    "clock": {"not_set": []},
+    "gaps": [],
+    "open_gaps": [],
+    "suspects": [],
+    "has_old_record": False,
+}
+
+
+def event(hour: float, kind: str, **fields: object) -> dict[str, object]:
+    return {"kind": kind, "t0": hour * 6, "t1": hour * 6, "h0": hour, "h1": hour, **fields}
+
+
+def breaches(folder: Path, exported=(("r", 0, 0.1, PAYLOAD),), last_fate="sealed") -> set[str]:
+    flight = {"options": [], "delivery": 1, "mishap": None, "status": 0, "errors": "", "facts": LANDED}
+    events = [
+        event(0, "survey", k=6, quorum=2, holders=2, window=12, speed=600, coprocessor=False),
+        *(event(0, kind, mote=mote, status=None) for kind in ("board", "start") for mote in MOTES),
+        event(0.1, "submit", mote=0, payload=PAYLOAD, reply={"reading": "r"}),
+        event(0.5, "fate", mote=0, reading="r", state="sealed"),
+        event(0.8, "flight", visits=dict.fromkeys(MOTES, "current"), **flight),
+        event(0.8, "export", folder=".", status=0, output=""),
+        event(0.9, "fate", mote=0, reading="r", state=last_fate),
+    ]
+    (folder / EVENTS_FILE).write_text("".join(json.dumps(one) + "\n" for one in events))
+    write_table(folder / "readings.csv", "reading,mote,at,payload", exported)
+    hours = [(0, "complete", len(exported), 0)]
+    write_table(folder / "hours.csv", "hour,verdict,readings,complete_until_flight", hours)
+    return set(judge(read_record(folder))[1])
+
+
+def test_a_sound_history_breaks_nothing(tmp_path: Path) -> None:
+    assert breaches(tmp_path) == set()
+
+
+@pytest.mark.parametrize(
+    ("planted", "name"),
+    [
+        ({"exported": []}, "C8 complete lacks no sealed reading"),
+        ({"exported": [("r", 0, 0.1, "cd" * 64)]}, "C7 never a wrong value"),
+        ({"exported": [("r", 0, 0.13, PAYLOAD)]}, "C9 a reading's time"),
+        ({"last_fate": "pending"}, "C1 a fate is final"),
+    ],
+)
+def test_a_planted_breach_is_caught(tmp_path: Path, planted: dict[str, object], name: str) -> None:
+    assert name in breaches(tmp_path, **planted)
+
+
+def test_the_load_and_the_checker_import_nothing_of_the_vault() -> None:
+    code = "import sys; sys.modules['frostline'] = None; import checks.history.load, checks.history.mutations"
+    subprocess.run([sys.executable, "-c", code], cwd=ROOT, check=True)
