@@ -31,7 +31,9 @@ def event(hour: float, kind: str, **fields: object) -> dict[str, object]:
     return {"kind": kind, "t0": hour * 6, "t1": hour * 6, "h0": hour, "h1": hour, **fields}
 
 
-def breaches(folder: Path, exported=(("r", 0, 0.1, PAYLOAD),), last_fate="sealed") -> set[str]:
+def breaches(
+    folder: Path, exported=(("r", 0, 0.1, PAYLOAD),), last_fate="sealed", verdicts=("complete",)
+) -> set[str]:
     flight = {"options": [], "delivery": 1, "mishap": None, "status": 0, "errors": "", "facts": LANDED}
     events = [
         event(0, "survey", k=6, quorum=2, holders=2, window=12, speed=600, coprocessor=False),
@@ -44,7 +46,7 @@ def breaches(folder: Path, exported=(("r", 0, 0.1, PAYLOAD),), last_fate="sealed
     ]
     (folder / EVENTS_FILE).write_text("".join(json.dumps(one) + "\n" for one in events))
     write_table(folder / "readings.csv", "reading,mote,at,payload", exported)
-    hours = [(0, "complete", len(exported), 0)]
+    hours = [(hour, said, 0 if hour else len(exported), 0) for hour, said in enumerate(verdicts)]
     write_table(folder / "hours.csv", "hour,verdict,readings,complete_until_flight", hours)
     return set(judge(read_record(folder))[1])
 
@@ -59,6 +61,9 @@ def test_a_sound_history_breaks_nothing(tmp_path: Path) -> None:
         ({"exported": []}, "C8 complete lacks no sealed reading"),
         ({"exported": [("r", 0, 0.1, "cd" * 64)]}, "C7 never a wrong value"),
         ({"exported": [("r", 0, 0.13, PAYLOAD)]}, "C9 a reading's time"),
+        ({"verdicts": ["unconfirmed"]}, "X3 gaps are said aloud"),
+        ({"verdicts": []}, "D9 every hour is shown"),
+        ({"verdicts": ["complete", "unconfirmed"]}, "D9 a later hour is shown only for its readings"),
         ({"last_fate": "pending"}, "C1 a fate is final"),
     ],
 )

@@ -33,14 +33,32 @@ def complete_hides_nothing(history):
                 yield "X1 complete_until_flight is true", one.id in flight.rows, f"{flight.where}: {one.id}"
 
 
+def gaps_are_said_aloud(history):
+    """A long flight brings readings from hours after its take-off. Those hours are shown, and are no gap."""
+    for flight in filter(lambda flight: flight.has_landed, history.flights):
+        gaps = {hour for first, last in flight.facts["gaps"] for hour in range(first, last + 1)}
+        hours, judged = flight.export["hours"], _hours_judged(flight, gaps)
+        yield "X3 gaps are said aloud", gaps == set(range(judged)) - flight.complete, flight.where
+        yield "D9 every hour is shown", len(hours) >= judged, flight.where
+        if later := hours[judged:]:
+            is_due = int(later[-1]["readings"]) > 0 and int(later[-1]["hour"]) <= flight.h1
+            is_unconfirmed = {row["verdict"] for row in later} == {"unconfirmed"}
+            yield "D9 a later hour is shown only for its readings", is_due and is_unconfirmed, flight.where
+
+
+def _hours_judged(flight, gaps):
+    """Those up to its take-off. If it is undated, those that it speaks of, and no fewer than before."""
+    dated = flight
+    while dated and not (dated.has_landed and dated.facts["is_dated"]):
+        dated = dated.before
+    last = floor(dated.facts["at"]) if dated else -1
+    return 1 + (last if dated is flight else max({last} | gaps | flight.complete))
+
+
 def a_flight_tells_the_truth(history):
     for flight in filter(lambda flight: flight.has_landed, history.flights):
-        facts, where, hours = flight.facts, flight.where, len(flight.export["hours"])
-        gaps = {hour for first, last in facts["gaps"] for hour in range(first, last + 1)}
-        yield "X3 gaps are said aloud", gaps == set(range(hours)) - flight.complete, where
+        facts, where = flight.facts, flight.where
         yield "D4 fly's exit status", flight.status == bool(facts["open_gaps"]) or flight.mishap, where
-        if facts["is_dated"]:
-            yield "D9 every hour is shown", hours == floor(facts["at"]) + 1, where
         yield "C10 no mote gives a false codeword", not facts["suspects"], f"{where}: {facts['suspects']}"
         yield "O13 the only archive is not old", not facts["has_old_record"], where
 
@@ -58,4 +76,10 @@ def a_current_quorum_completes(history):
             yield "D10 an hour stays complete", not lapsed, f"{flight.where}: hours {sorted(lapsed)}"
 
 
-RULES = exports_work, complete_hides_nothing, a_flight_tells_the_truth, a_current_quorum_completes
+RULES = (
+    exports_work,
+    complete_hides_nothing,
+    gaps_are_said_aloud,
+    a_flight_tells_the_truth,
+    a_current_quorum_completes,
+)
