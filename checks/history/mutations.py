@@ -60,7 +60,11 @@ def _never_seal(record):
 
 
 def _unconfirm(place):
-    return lambda record: _last(record, "export")["hours"][place].update(verdict="unconfirmed")
+    def unconfirm(record):
+        complete = [row for row in _last(record, "export")["hours"] if row["verdict"] == "complete"]
+        complete[place]["verdict"] = "unconfirmed"
+
+    return unconfirm
 
 
 def _turn_the_exit(record):
