@@ -9,7 +9,8 @@ from frostline.formats.survey_file import read_survey
 from tests.support.bench import PATIENCE_S, SIX, SPEED, Bench, wait_until
 from tests.support.commands import frostline
 
-SOUND, STRUCK = (0, 1, 2), (3, 4, 5)  # each is a quorum
+SOUND = 0, 1, 2, 3  # a majority, or nothing would seal until the drone had ended the others' doubt
+STRUCK = 4, 5, 6  # a quorum
 FILLS = b"\xff", b"\0", b"\xff"  # what the lost block of each struck mote reads as
 _NO_COPY_HOURS = 3.7  # with a window of 2 hours, no neighbour then offers the first round
 
@@ -21,7 +22,7 @@ def seal(bench: Bench, *motes: int) -> set[str]:
 
 
 def test_the_hour_of_a_reading_that_went_with_it_is_not_complete(tmp_path: Path) -> None:
-    with Bench(tmp_path, [*SIX, "--window-hours", 2]) as bench:
+    with Bench(tmp_path, [*SIX, "--motes", 7, "--window-hours", 2]) as bench:
         start_unix_s = read_survey(bench.survey).start_unix_s
         bench.start(*SOUND, *STRUCK)
         first_hour = int((time.time() - start_unix_s) * SPEED / HOUR_S)
