@@ -1,0 +1,85 @@
+"""Promise 4: the archive's verdicts, as the export after each flight gives them."""
+
+from collections import Counter
+from math import floor, inf
+
+
+def exports_work(history):
+    for flight in history.launched:
+        if export := flight.export:
+            yield "X1 export works", export["status"] == 0, f"{flight.where}: {export['output']}"
+    for flight in history.flights:
+        hours, where = flight.export["hours"], flight.where
+        yield "D9 every hour is shown", [int(row["hour"]) for row in hours] == list(range(len(hours))), where
+        counts = Counter(floor(float(row["at"]) + 1e-5) for row in flight.export["readings"])
+        yield (
+            "X1 the counts add up",
+            all(int(row["readings"]) == counts[int(row["hour"])] for row in hours),
+            where,
+        )
+        if flight.before:
+            yield "D5 the archive loses nothing", flight.before.rows.keys() <= flight.rows.keys(), where
+
+
+def complete_hides_nothing(history):
+    for flight in history.flights:
+        for one in history.sealed_before(max(flight.take_offs.values(), default=-inf)):
+            if {floor(one.h0), floor(one.h1)} <= flight.complete:
+                text = f"{flight.where}: hour {floor(one.h0)} lacks {one.id}, sealed by {one.sealed_h}"
+                yield "C8 complete lacks no sealed reading", one.id in flight.rows, text
+        until = {int(row["hour"]): row["complete_until_flight"] for row in flight.export["hours"]}
+        for one in history.readings.values():
+            if all(one.sealed_t < flight.take_offs.get(until.get(floor(h)), -inf) for h in (one.h0, one.h1)):
+                yield "X1 complete_until_flight is true", one.id in flight.rows, f"{flight.where}: {one.id}"
+
+
+def gaps_are_said_aloud(history):
+    """A long flight brings readings from hours after its take-off. Those hours are shown, and are no gap."""
+    for flight in filter(lambda flight: flight.has_landed, history.flights):
+        gaps = {hour for first, last in flight.facts["gaps"] for hour in range(first, last + 1)}
+        hours, judged = flight.export["hours"], _hours_judged(flight, gaps)
+        yield "X3 gaps are said aloud", gaps == set(range(judged)) - flight.complete, flight.where
+        yield "D9 every hour is shown", len(hours) >= judged, flight.where
+        if later := hours[judged:]:
+            is_due = int(later[-1]["readings"]) > 0 and int(later[-1]["hour"]) <= flight.h1
+            is_unconfirmed = {row["verdict"] for row in later} == {"unconfirmed"}
+            yield "D9 a later hour is shown only for its readings", is_due and is_unconfirmed, flight.where
+
+
+def _hours_judged(flight, gaps):
+    """Those up to its take-off. If it is undated, those that it speaks of, and no fewer than before."""
+    dated = flight
+    while dated and not (dated.has_landed and dated.facts["is_dated"]):
+        dated = dated.before
+    last = floor(dated.facts["at"]) if dated else -1
+    return 1 + (last if dated is flight else max({last} | gaps | flight.complete))
+
+
+def a_flight_tells_the_truth(history):
+    for flight in filter(lambda flight: flight.has_landed, history.flights):
+        facts, where = flight.facts, flight.where
+        yield "D4 fly's exit status", flight.status == bool(facts["open_gaps"]) or flight.mishap, where
+        yield "C10 no mote gives a false codeword", not facts["suspects"], f"{where}: {facts['suspects']}"
+        yield "O13 the only archive is not old", not facts["has_old_record"], where
+
+
+def a_current_quorum_completes(history):
+    survey = history.survey
+    for flight in history.flights:
+        if not flight.has_landed or flight.facts["motes"]["current"] < survey.quorum:
+            continue
+        at, before = flight.facts["at"], flight.before
+        owed = set(range(max(floor(at - survey.window), 0), floor(at) + 1)) - flight.complete
+        yield "C8 a current quorum makes the window complete", not owed, f"{flight.where}: not {sorted(owed)}"
+        if before and before.has_landed and at - before.facts["at"] < survey.window:
+            lapsed = before.complete - flight.complete
+            yield "D10 an hour stays complete", not lapsed, f"{flight.where}: hours {sorted(lapsed)}"
+
+
+RULES = (
+    exports_work,
+    complete_hides_nothing,
+    gaps_are_said_aloud,
+    a_flight_tells_the_truth,
+    a_current_quorum_completes,
+)
