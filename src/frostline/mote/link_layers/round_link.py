@@ -115,6 +115,8 @@ class RoundLink(LinkLayer):
             self._cycle_at = hint[0] * _STEP_TICKS
             self._hint, self._tree_peers = hint, peers
             self._hint_until = self._station.clock.now + _HINT_S * TICKS_PER_S / 4
+        else:
+            snapshot.keep_as_lost(self._station, hint[1:])
         return self._has_resumed
 
     # Frames

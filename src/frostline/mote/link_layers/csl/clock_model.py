@@ -19,6 +19,7 @@ _RATE_AT_FIRST: Final = (25 * _PPM) ** 2  # two crystals, each uniform within 30
 _TREND_HOURS: Final = 3.0  # for which a trend goes on, since it is part of a daily swing
 _STEP_HOURS: Final = 0.25  # for which a step lasts, since the thermometer rounds up and down by turns
 _SURPRISE: Final = 3.0  # standard deviations, beyond which the filter was too sure of itself
+_SHIFT_ERROR: Final = 0.03 * TICKS_PER_S  # by which two crystals drift apart in half an hour or so
 
 
 class Wander(NamedTuple):
@@ -99,6 +100,11 @@ class ClockModel:
         self._advance(time)
         self.offset = offset
         self._oo, self._or, self._ot = _STAMP_VARIANCE, 0.0, 0.0
+
+    def shift(self, jump: float) -> None:
+        """This mote's clock has jumped. The neighbour's drift over that span was reckoned, but never was."""
+        self.offset += jump
+        self._oo += _SHIFT_ERROR**2
 
     def observe(self, time: float, offset: float) -> None:
         hours = max(time - self.at, 1.0) / _HOUR

@@ -23,6 +23,7 @@ class Peer:
         self.mote = mote
         self.clock = clock
         self.stray: tuple[float, float] | None = None  # the time and offset of a stamp that did not fit
+        self.placed_at = clock.at  # when it was met, or last found elsewhere than foreseen
         self.heard_at = clock.at
         self.level = STANDBY  # as it said then
         self.is_unsteady = False  # likewise
@@ -102,14 +103,17 @@ class Peers:
         elif not is_expected:
             self.on_doubt(peer.heard_at)
         peer.clock.restart(time, offset)
+        peer.placed_at = time
 
     def _follow_own_jump(self, found: Peer, jump: float) -> None:
         """If it was this mote's clock that jumped, all that it has lost are off by as much."""
         self.own_jump_until = -inf
-        is_alone = all(peer.heard_at <= self.doubted_at for peer in self.table.values())
+        # One that has been placed anew since the doubt does not bear this mote's clock out.
+        known = [peer for peer in self.table.values() if peer.placed_at <= self.doubted_at]
+        is_alone = all(peer.heard_at <= self.doubted_at for peer in known)
         for peer in self.table.values():
-            if peer is not found and (peer.failures or is_alone):
-                peer.clock.offset += jump
+            if peer is not found and (peer.failures or (is_alone and peer in known)):
+                peer.clock.shift(jump)
 
     def note_heard(self, peer: Peer, time: float) -> None:
         was_lost = peer.failures > 0 and time > peer.lost_at + _LONG_LOST

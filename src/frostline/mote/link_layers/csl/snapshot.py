@@ -60,6 +60,16 @@ def resume(station: Station, fields: tuple[int, ...]) -> bool:
     return True
 
 
+def keep_as_lost(station: Station, fields: tuple[int, ...]) -> None:
+    """If the clock was set back, the first to answer the sweep will show where those are that miss it."""
+    now = station.clock.now
+    if station.clock.hardware < fields[0]:
+        for packed in fields[3:]:
+            _unpack(station, packed, now)
+        for peer in station.peers.table.values():
+            peer.failures, peer.lost_at = 1, now
+
+
 def _unpack(station: Station, packed: int, at: float) -> None:
     packed, prr_out = divmod(packed, _PRRS)
     packed, prr_in = divmod(packed, _PRRS)
