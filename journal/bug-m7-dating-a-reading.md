@@ -14,7 +14,7 @@ from the moment at which it had read the last report, and by a clock that stands
 - A tick is taken only as a lower bound. While the co-processor is down, the time runs on from the best such bound, at the survey's speed and by `CLOCK_BOOTTIME`.
 - The emulator sets each clock by its first Hello.
 - The same mistake had a mirror, on every radio: a request that waited out a pause was dated by the pause's end. A Unix stream socket does not say when its bytes were written.
-  So after a pause of over 50 real seconds the daemon refuses the readings that it finds waiting. `Sensor` knows how long it has waited, and asks again if that is under 20 s.
+  So the daemon refuses a reading whose socket it last found idle over 50 real seconds ago. `Sensor` knows how long it has waited, and asks again if that is under 20 s.
 
 **The tests.** `tests/device/test_dating.py`.
 

@@ -19,6 +19,7 @@ from frostline.device.clock import SurveyClock
 from frostline.device.fates import Fates
 from frostline.device.first_image import first_image, owner_record, prepare_flash
 from frostline.device.flash import ERASED, ImageFlash, MtdFlash, open_flash
+from frostline.device.folder import MoteFolder
 from frostline.device.host import Host
 from frostline.device.radio import DRONE, open_radio, radio_opener
 from frostline.device.settings_file import MoteSettings
@@ -191,7 +192,7 @@ def test_a_clock_that_is_set_back_does_not_put_the_mote_to_sleep(
     radio = radio_opener(free_radio(), CONFIG.mote)
     with closing(open_flash(tmp_path / "flash")) as flash, socket.socket() as unused:
         monkeypatch.setattr(daemon, "SensorServer", lambda host, *_: host.later(60, give_up))
-        running = daemon.Daemon(settings, flash, radio, unused, Fates(tmp_path / "fates.txt"))
+        running = daemon.Daemon(settings, flash, radio, unused, MoteFolder(tmp_path))
         monkeypatch.setattr(running, "report", report)
         monkeypatch.setattr(time, "time", lambda: now_s - 86_400)
         with pytest.raises(_Woken):

@@ -7,9 +7,11 @@ from contextlib import suppress
 import pytest
 
 from frostline.csv_files import rows_of
+from frostline.device.clock import SurveyClock
 from frostline.device.sensor import NoDaemon, NoReply, NotAccepted
 from frostline.errors import UserError
-from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
+from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S
+from frostline.formats.survey_file import read_survey
 from tests.support.bench import Bench, wait_until
 from tests.support.commands import frostline
 
@@ -99,3 +101,29 @@ def test_a_mote_goes_on_with_a_copy_that_lacks_the_bad_block(bench: BadBench) ->
     bench.bad.write_text("")
     bench.start(0)
     assert {bench.sensor(0).fate(one) for one in (bench.last, bench.sensor(0).submit(b"on"))} == {"pending"}
+
+
+def test_old_damage_does_not_make_a_blank_bad_block_a_part_of_the_log(bench: BadBench) -> None:
+    bench.kill(0)
+    bench.flash.write_bytes(bench.flash.read_bytes().replace(b"first", bytes(5)))
+    bench.bad.write_text("40")
+    bench.start(0)
+    assert bench.sensor(0).fate(bench.sensor(0).submit(b"later")) == "pending"
+
+
+def test_a_clock_that_is_set_while_the_flash_takes_nothing_stays_set(bench: BadBench) -> None:
+    def is_right() -> bool:
+        return abs(bench.sensor(0).status()["hour"] * HOUR_S - clock.now_s()) < HOUR_S
+
+    clock, sound = SurveyClock.of(read_survey(bench.survey)), bench.launcher[2]
+    bench.launcher[2] = "import time; now = time.time; time.time = lambda: now() + 18_000" + sound
+    bench.bad.write_text("1")
+    bench.restart()
+    assert not is_right()
+    bench.flown_home()
+    bench.kill(0)
+    bench.bad.write_text("")
+    for _ in range(2):
+        bench.start(0)
+        assert is_right() and not (bench.folder(0) / "clock.txt").exists()
+        bench.kill(0)

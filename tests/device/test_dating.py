@@ -5,7 +5,7 @@ import signal
 import socket
 import time
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from threading import Thread
 from typing import Any
@@ -17,8 +17,8 @@ from frostline.device.clock import SurveyClock
 from frostline.device.coprocessor.line import Line
 from frostline.device.coprocessor.messages import Report
 from frostline.device.coprocessor.port import CoprocessorPort
-from frostline.device.fates import Fates
 from frostline.device.flash import open_flash
+from frostline.device.folder import MoteFolder
 from frostline.device.radio import radio_opener
 from frostline.device.sensor import Sensor
 from frostline.device.settings_file import MoteSettings
@@ -27,7 +27,7 @@ from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
 from tests.device.test_adapters import CONFIG
-from tests.support.bench import PATIENCE_S, free_radio
+from tests.support.bench import PATIENCE_S, Bench, free_radio
 from tests.support.emulated_radios import HandHost, emulated_radios
 from tests.support.sleeping_bench import SleepingBench
 
@@ -138,12 +138,12 @@ def running(made: daemon.Daemon) -> Iterator[None]:
 @pytest.fixture
 def idle_daemon(tmp_path: Path) -> Iterator[daemon.Daemon]:
     settings = MoteSettings("bench", "guided", int(time.time()), 1.0, CONFIG)
-    radio, fates = radio_opener(free_radio(), CONFIG.mote), Fates(tmp_path / "fates.txt")
+    radio = radio_opener(free_radio(), CONFIG.mote)
     with (
         closing(open_flash(tmp_path / "flash")) as flash,
         sensor_server.listen_at(tmp_path / "s") as listener,
     ):
-        yield daemon.Daemon(settings, flash, radio, listener, fates)
+        yield daemon.Daemon(settings, flash, radio, listener, MoteFolder(tmp_path))
 
 
 def test_a_reading_that_may_have_waited_out_a_long_pause_is_refused_and_a_new_one_is_not(
@@ -177,3 +177,52 @@ def test_a_clock_before_the_surveys_start_is_a_trouble(
         assert not Sensor(tmp_path / "s").status()["troubles"]
         monkeypatch.setattr(time, "time", lambda: 0.0)
         assert "before the survey's start" in Sensor(tmp_path / "s").status()["troubles"][0]
+
+
+def test_readings_that_wait_behind_slow_ones_are_refused_once_they_are_too_old(
+    idle_daemon: daemon.Daemon, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def submit_slowly(*_: object) -> str:
+        pauses.total_s += 30
+        return "an id"
+
+    pauses = Pauses(monkeypatch)
+    monkeypatch.setattr(idle_daemon._mote, "submit_reading", submit_slowly)
+    with ExitStack() as stack:
+        links = [stack.enter_context(connect(Sensor(tmp_path / "s"))) for _ in range(6)]
+        for link in links:
+            link.sendall(SUBMIT)
+        with running(idle_daemon):
+            assert 1 <= sum("reading" in json.loads(link.recv(1_000)) for link in links) <= 2
+
+
+def test_a_reading_that_waited_out_a_long_boot_is_refused(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def boot_slowly(*_: object) -> None:
+        links.append(connect(bench.sensor(0)))
+        links[0].sendall(SUBMIT)
+        pauses.total_s += HOUR_S
+
+    def run(made: daemon.Daemon) -> None:
+        monkeypatch.undo()
+        monkeypatch.setattr(time, "clock_gettime", paused)
+        with running(made), links[0] as link:
+            assert "refused" in json.loads(link.recv(1_000))
+
+    bench, pauses, links = Bench(tmp_path), Pauses(monkeypatch), list[socket.socket]()
+    paused = time.clock_gettime
+    monkeypatch.setattr(daemon, "prepare_flash", boot_slowly)
+    monkeypatch.setattr(daemon.Daemon, "run", run)
+    daemon.run_daemon(bench.folder(0), bench.radio, None, None)
+
+
+def test_an_emulator_that_was_paused_for_long_goes_on_from_the_surveys_clock(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    pauses = Pauses(monkeypatch)
+    with emulated_radios() as rig:
+        rig.host(0)  # whose report is unanswered
+        pauses.total_s += 20
+        rig.clock.at_s += HOUR_S
+        assert rig.host(1).next_report().tick / TICKS_PER_S == pytest.approx(rig.clock.at_s, abs=1)

@@ -146,3 +146,19 @@ def test_a_reading_that_cannot_be_read_as_it_expires_is_reported_once_it_can_be(
     flash.failing = ()
     host.wait(2 * HEARTBEAT_S)
     assert host.notices == [ReadingEvent(other, "expired"), ReadingEvent(unreadable, "expired")]
+
+
+def test_a_set_back_counts_once_however_often_its_sync_fails(monkeypatch: pytest.MonkeyPatch) -> None:
+    def fail_to_sync(_: MemoryFlash) -> None:
+        raise OSError("Input/output error")
+
+    host = MoteHost()
+    host.offer()
+    host.wait(5 * HOUR_S)
+    (reading,) = host.mote.store.pending.values()
+    created = reading.created
+    with monkeypatch.context() as failing:
+        failing.setattr(MemoryFlash, "sync", fail_to_sync)
+        host.mote.source.note_set_back(600)
+    host.mote.store.sync()
+    assert [one.created for one in host.reboot().mote.store.pending.values()] == [created + 600]

@@ -11,6 +11,8 @@ from socket import socket
 from typing import Any, NoReturn
 
 from frostline.device.battery import check_battery, read_battery
+from frostline.device.clock import uptime_s
+from frostline.device.clock_setting import ClockSetting
 from frostline.device.coprocessor.line import Line, line_opener
 from frostline.device.coprocessor.port import CoprocessorPort
 from frostline.device.fates import Fates
@@ -57,13 +59,15 @@ def run_daemon(
     if battery:
         check_battery(battery)
     socket_path = socket_path or folder.socket
-    if flash_path and flash_path.resolve() in (folder.first_image.resolve(), folder.fates.resolve()):
+    deleted = folder.first_image, folder.fates, folder.clock_setting
+    if flash_path and flash_path.resolve() in map(Path.resolve, deleted):
         raise UserError(
             f"{flash_path} cannot be the flash, as the daemon deletes that file; leave --flash out"
         )
     with ExitStack() as stack:
         stack.callback(os.close, open_locked(path, os.O_RDONLY, "another daemon; stop that one first"))
         flash = stack.enter_context(closing(open_flash(flash_path or folder.flash)))
+        listening_s = uptime_s()
         listener = stack.enter_context(listen_at(socket_path))
         stack.callback(socket_path.unlink, missing_ok=True)
         try:
@@ -72,7 +76,7 @@ def run_daemon(
             prepare_flash(flash, settings.config, folder.first_image)
             if not flash.is_partial:
                 flash.check()
-            daemon = Daemon(settings, flash, open_radio, listener, Fates(folder.fates), battery)
+            daemon = Daemon(settings, flash, open_radio, listener, folder, battery, listening_s)
         except OSError as error:
             if not flash.last_error:
                 raise
@@ -93,6 +97,7 @@ class Daemon:
     """Boots the mote when it is made, and is its host's `Outputs`.
 
     `open_radio` gives the `Line` to a co-processor, unless the survey's radios are always on.
+    `listening_s` is the uptime since which requests may have been waiting at `listener`.
     """
 
     def __init__(
@@ -101,13 +106,14 @@ class Daemon:
         flash: DeviceFlash,
         open_radio: Callable[[], Any],
         listener: socket,
-        fates: Fates,
+        folder: MoteFolder,
         battery: Path | None = None,
+        listening_s: float | None = None,
     ) -> None:
         self._battery = battery
         self._settings = settings
         self._flash = flash
-        self._fates = fates
+        self._fates = Fates(folder.fates)
         config = settings.config
         sleeps = config.link_layer != DIRECT
         coprocessor = CoprocessorPort(open_radio, config.mote, settings.clock) if sleeps else None
@@ -115,11 +121,12 @@ class Daemon:
         self._fresh_s = coprocessor.fresh_s if coprocessor else settings.clock.now_s
         self._host = Host(Mote, config, settings.protocol, flash, self._clock)
         self._mote = self._host.mote
+        self._setting = ClockSetting(folder.clock_setting, self._mote.store)
         self._keys = KeyWatch()
         if coprocessor:
             coprocessor.attach(self._host, self._take_frame)
         self._radio = coprocessor or RadioPort(self._host, open_radio, self._take_frame)
-        self._sensors = SensorServer(self._host, listener, self._answer_sensor)
+        self._sensors = SensorServer(self._host, listener, self._answer_sensor, listening_s or uptime_s())
         self._tend()
 
     def run(self) -> NoReturn:
@@ -155,6 +162,7 @@ class Daemon:
         if self._battery:
             mote.attach_to_health(pack_battery(read_battery(self._battery)))
         self._fates.add(())
+        self._setting.keep()
         with suppress(OSError):  # the flash has logged it, and the next tending tries again
             begin_life(mote.store, mote.config)
 
@@ -162,6 +170,7 @@ class Daemon:
         mote = self._mote
         if sender == DRONE:
             reply = list(mote.handle_request(frame, self._clock.now_s()))
+            self._setting.keep()
             self._keys.note_request(frame, mote.config.own_key)
             self._radio.send(reply, DRONE)
         else:
@@ -189,7 +198,7 @@ class Daemon:
         if len(payload) > PAYLOAD_BYTES:
             return {"error": f"a reading has {PAYLOAD_BYTES} bytes at most, and this has {len(payload)}"}
         clock_s = self._fresh_s()
-        if self._sensors.may_be_stale():
+        if self._sensors.is_request_stale():
             why = "the daemon was held up, and cannot tell when this was offered"
             _log.warning("a reading was refused: %s", why)
             return {"refused": f"{why}; offer it again", "held_up": True}

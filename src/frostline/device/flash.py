@@ -86,7 +86,7 @@ class _Device:
             log = FlashLog(ImageFlash(self._read(0, FLASH_BYTES)))
             if not list(log.replay()):
                 raise OSError(errno.EIO, self.last_error)
-            self.is_partial = log.damaged
+            self.is_partial = any(map(log.may_include, self._bad_blocks))
 
     def is_whole_again(self) -> bool:
         """Whether it `is_partial`, and a boot would now find it otherwise."""

@@ -12,4 +12,5 @@ class MoteFolder:
         self.first_image = path / "first-flash.img"  # the first start moves it onto the flash
         self.flash = path / "flash"  # unless the daemon is given another
         self.fates = path / "fates.txt"
+        self.clock_setting = path / "clock.txt"  # only while the flash will not take it
         self.socket = path / "sensor.sock"  # unless the daemon is given another

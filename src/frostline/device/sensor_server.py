@@ -20,7 +20,7 @@ _CLIENTS_MAX = 32  # that have yet to finish their request; the oldest is droppe
 _REQUEST_BYTES_MAX = 1_024
 _OWNER_AND_GROUP = 0o660
 _LOOK_EVERY_REAL_S = 10.0
-_HELD_UP_REAL_S = 50.0  # between two looks. A reading's time must be right to a minute
+_WAIT_REAL_S_MAX = 50.0  # a reading's time must be right to a minute
 
 
 def listen_at(path: Path) -> socket.socket:
@@ -51,37 +51,46 @@ def listen_at(path: Path) -> socket.socket:
 class SensorServer:
     """Reads one request from each connection, and replies with what `answer` makes of it."""
 
-    def __init__(self, host: Host[Any], listener: socket.socket, answer: Answer) -> None:
+    def __init__(self, host: Host[Any], listener: socket.socket, answer: Answer, listening_s: float) -> None:
         self._host = host
         self._listener = listener
         self._answer = answer
         self._received: dict[socket.socket, bytes] = {}
-        self._looked_s = uptime_s()
-        self._was_held_up = False  # since it last found no request waiting
+        # Nothing tells when a request was written, but it was after its socket was last found idle.
+        self._idle_s = {listener: listening_s}
+        self._request_s = listening_s  # that time, for the request in hand
         host.watch(listener.fileno(), self._accept)
         host.later(0, self._look)
 
-    def may_be_stale(self) -> bool:
-        """Whether the request in hand may have waited long. Nothing tells when it was written."""
-        before_s, self._looked_s = self._looked_s, uptime_s()
-        self._was_held_up |= self._looked_s - before_s > _HELD_UP_REAL_S
-        return self._was_held_up
+    def is_request_stale(self) -> bool:
+        """Whether the request in hand may have waited too long for its reading to be dated now."""
+        return uptime_s() - self._request_s > _WAIT_REAL_S_MAX
 
     def _look(self) -> None:
         self._host.later(_LOOK_EVERY_REAL_S, self._look)
-        if self.may_be_stale():
-            self._was_held_up = bool(select.select([self._listener, *self._received], (), (), 0)[0])
+        now_s = uptime_s()
+        ready = select.select(self._idle_s, (), (), 0)[0]
+        self._idle_s |= {one: now_s for one in self._idle_s if one not in ready}
 
     def _accept(self) -> None:
+        """Several at once, so that a busy listener is still found idle."""
+        self._accept_one()
+        while len(self._received) < _CLIENTS_MAX // 2 and self._accept_one():
+            pass
+        self._look()
+
+    def _accept_one(self) -> bool:
         try:
             client, _ = self._listener.accept()
         except OSError:
-            return
+            return False
         if len(self._received) >= _CLIENTS_MAX:
             self._drop(next(iter(self._received)))
         client.setblocking(False)
         self._received[client] = b""
+        self._idle_s[client] = self._idle_s[self._listener]
         self._host.watch(client.fileno(), partial(self._read, client))
+        return True
 
     def _read(self, client: socket.socket) -> None:
         try:
@@ -93,6 +102,7 @@ class SensorServer:
         self._received[client] += more
         line, newline, _ = self._received[client].partition(b"\n")
         if newline:
+            self._request_s = self._idle_s[client]
             self._drop(client, json.dumps(self._reply_to(line)).encode() + b"\n")
         elif not more or len(line) > _REQUEST_BYTES_MAX:
             self._drop(client)
@@ -106,8 +116,7 @@ class SensorServer:
 
     def _drop(self, client: socket.socket, reply: bytes = b"") -> None:
         self._host.unwatch(client.fileno())
-        del self._received[client]
+        del self._received[client], self._idle_s[client]
         with client, suppress(OSError):  # it has gone. Any reply fits an empty socket's buffer
             if reply:
-                self._look()  # before this client can come again
                 client.send(reply)

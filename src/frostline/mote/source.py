@@ -140,7 +140,9 @@ class Source:
         """Pending readings are so much younger, or a clock that went to and fro would expire them early."""
         if self._store.pending:
             record = SetBackRecord(self._clock.timestamp(), round(seconds))
-            if not succeeds(partial(self._store.write, record, sync=True)):
+            if succeeds(partial(self._store.write, record)):
+                succeeds(self._store.sync)  # not the write again, since a boot counts every copy
+            else:
                 self._store.make_younger(*record)
 
     def expire(self) -> None:

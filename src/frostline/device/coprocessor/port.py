@@ -77,11 +77,13 @@ class CoprocessorPort:
 
         It ends a turn, so it must not be called from within a call of the mote.
         """
+        began_s = self._reckoned_s()
         self.now_s()
         self._tell_mote()
         if (session := self._session) and session.report:
             self._end_turn(session, session.report.serial, self._clock_s)
-        return self.now_s()
+        self.now_s()
+        return max(began_s, self._clock_s) if self.trouble else self._clock_s  # it may have waited in vain
 
     def _reckoned_s(self, rate: float = 1.0) -> float:
         return self._known_s + (uptime_s() - self._known_at_s) * self._speed * rate

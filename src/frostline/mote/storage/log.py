@@ -265,6 +265,12 @@ class FlashLog:
     def damaged(self) -> bool:
         return self._is_broken or self._has_lost_blocks or self._damaged_until > 0
 
+    def may_include(self, index: int) -> bool:
+        """Whether that block may be of the log. Any may be if an end is lost, since more may lie beyond."""
+        return self._number_of(index) >= self._oldest or not (
+            self._has_header(self._oldest) and self._has_header(self._newest)
+        )
+
     def has_new_damage(self, known_sum: int) -> bool:
         return self._is_broken or (self.damaged and self.damage_sum != known_sum)
 

@@ -13,7 +13,7 @@ import socket
 import time
 from typing import NamedTuple
 
-from frostline.device.clock import SurveyClock
+from frostline.device.clock import SurveyClock, uptime_s
 from frostline.device.coprocessor.line import Line
 from frostline.device.coprocessor.messages import VERSION, Ask, Hello, Message, NoSession, Reply
 from frostline.device.radio import DRONE, RadioDown
@@ -25,6 +25,7 @@ from frostline.testbed.emulator.radios import Radios
 from frostline.testbed.emulator.visits import Visits
 
 _INSTANTS_A_STEP_MAX = 1_000  # between looks at the sockets
+_PAUSED_REAL_S = 9.0  # between two steps. A host may have given up, and gone on by the survey's clock
 
 _log = logging.getLogger("frostline.radios")
 
@@ -50,6 +51,7 @@ class Server:
         self._sessions: dict[Line, Session | None] = {}
         self._by_address: dict[int, Session] = {}  # the last of each, which may be over
         self._refusal = ""  # the last that was logged
+        self._stepped_s = uptime_s()
 
     def step(self) -> None:
         queue = self.radios.queue
@@ -58,6 +60,9 @@ class Server:
             wait_s = min(wait_s, self._clock.real_s_until(queue.next_s))
         sources: list[socket.socket | Line] = [self._listener, *self._sessions]
         ready = select.select(sources, (), (), wait_s)[0]
+        before_s, self._stepped_s = self._stepped_s, uptime_s()
+        if self._stepped_s - before_s > _PAUSED_REAL_S:  # so time goes on without the hosts, and never back
+            queue.run_until(self._clock.now_s())
         self._let_time_pass()
         for source in ready:
             if isinstance(source, Line):
