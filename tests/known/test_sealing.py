@@ -17,9 +17,9 @@ _LINE_BITS_PER_BYTE = 10
 
 
 @known_bug("S1")
-def test_readings_seal_in_time_on_links_that_lose_two_frames_in_five(tmp_path: Path) -> None:
-    radio = {"model": "cc2420", "neighbours": 8, "loss": 0.4}
-    play_mesh(tmp_path, motes=48, k=24, quorum=24, holders=16, hours=3.5, radio=radio)
+def test_readings_seal_in_time_on_links_that_lose_half_of_all_frames(tmp_path: Path) -> None:
+    radio = {"model": "cc2420", "neighbours": 8, "loss": 0.5}
+    play_mesh(tmp_path, motes=120, k=60, seed=3, hours=4.5, radio=radio)
     found = breaches(tmp_path)
     with promised():
         assert not found

@@ -2,10 +2,12 @@
 
 from pathlib import Path
 
+import pytest
+
 from frostline.formats.frames import Coded, Probe, RankReport
 from frostline.formats.survey import HOUR_S
 from frostline.mote.link.neighbours import NeighbourTable
-from tests.support.small_mesh import KindsSent, play_mesh
+from tests.support.small_mesh import KindsSent, breaches, play_mesh
 
 FOG = {"k": 800, "neighbours": 10, "loss": 0.5}
 
@@ -15,6 +17,13 @@ def test_the_full_rate_seals_in_time_with_half_of_all_frames_lost(tmp_path: Path
     due = [entry for entry in simulator.ledger if entry.offer.at_s < 2 * HOUR_S]
     in_time = [entry for entry in due if 0 < (entry.sealed_at_s or 0) - entry.offer.at_s <= 1.5 * HOUR_S]
     assert len(in_time) >= 0.99 * len(due) > 0
+
+
+@pytest.mark.parametrize("loss", [0.4, 0.5])
+def test_a_small_mesh_that_sleeps_seals_in_time_on_lossy_links(tmp_path: Path, loss: float) -> None:
+    radio = {"model": "cc2420", "neighbours": 8, "loss": loss}
+    play_mesh(tmp_path, motes=48, k=24, quorum=24, holders=16, hours=3.5, radio=radio)
+    assert not breaches(tmp_path)
 
 
 def test_with_half_of_all_frames_lost_asking_again_costs_less_than_the_codewords(tmp_path: Path) -> None:

@@ -42,6 +42,8 @@ _STRAGGLER_S = 60  # of real time: a leaf's vote finds a detour by then, and eac
 
 _SLEEPY_CROSSING = 2  # times as long, where each hop must wait for its peer to wake
 _SLEEPY_CROSSING_MAX = 6
+# Of real time. A timeout scale knows nothing of calls, of which each may take many samples on a poor link.
+_SLOW_CALLS_S = 4 * 60
 
 
 class Disseminating(RoundPhase):
@@ -87,7 +89,7 @@ class Disseminating(RoundPhase):
             crossing_s = min(max(crossing_s, _SLEEPY_CROSSING * least_s), _SLEEPY_CROSSING_MAX * least_s)
         elif self._tree.is_fading:  # the tree waited out fades too, which are allowed for below
             crossing_s = max(min(crossing_s, self._tree.fade_s / 2), least_s)
-        stalled_s = max(max(STALLED_S, crossing_s) + self._tree.fade_s, self._grafts_s)
+        stalled_s = max(max(STALLED_S, crossing_s) + self._tree.fade_s, self._grafts_s) + self._slow_calls_s
         wait_s = self.assignment.batches * slot_steps * STEP_S + stalled_s
         self._deadline_s = self._timers.now_s + wait_s
         self._timers.after(0 if self._has_every_batch else wait_s, self._finish)
@@ -101,6 +103,10 @@ class Disseminating(RoundPhase):
         self.disseminator.close()
 
     # Codewords
+
+    @property
+    def _slow_calls_s(self) -> float:
+        return _SLOW_CALLS_S / self._timers.timeout_scale if self._tree.radio.is_addressed else 0.0
 
     @property
     def _has_every_batch(self) -> bool:
@@ -128,7 +134,7 @@ class Disseminating(RoundPhase):
 
     def _store(self, number: int, row: bytes) -> None:
         self._participant.store_codeword(number, row)
-        stalled_s = max(STALLED_S + self._tree.fade_s, self._grafts_s)
+        stalled_s = max(STALLED_S + self._tree.fade_s, self._grafts_s) + self._slow_calls_s
         if self._has_every_batch:
             self._timers.after(0, self._finish)
         elif self._timers.now_s + stalled_s > self._deadline_s:

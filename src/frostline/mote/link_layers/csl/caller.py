@@ -34,6 +34,8 @@ from frostline.mote.link_layers.csl.timing import (
 )
 
 _TRIES: Final = 6  # to a failure, of which the last is at a standby sample
+_GOOD_ROUND_TRIP: Final = 0.81  # the chance of an acknowledgement, for which those tries are meant
+_REPEATS_MAX: Final = 3  # of each try on a poor link, which is enough where half of all frames are lost
 _BRIEF_TRIES: Final = 2  # where it matters little, or has failed before
 _UNSTEADY_FAILURES: Final = 3  # in a row, until which a keep-alive also tries whether that is the reason
 _BUSY_TRIES: Final = 4  # that find the channel busy count as one, or jamming would hold frames for ever
@@ -151,8 +153,8 @@ class Caller:
     def _aim(self, peer: Peer, queue: Queue, earliest: float) -> Aim:
         """Each try makes it likelier that the neighbour samples more slowly, or that its clock strays."""
         station = self.station
-        tries = queue.tries
-        is_last = tries + 1 >= self._tries_for(peer, queue)
+        tries = queue.tries // self._repeats(peer)
+        is_last = queue.tries + 1 >= self._tries_for(peer, queue)
         may_be_unsteady = is_last and queue.is_keep_alive and 0 < peer.failures <= _UNSTEADY_FAILURES
         is_untimed = (station.jumps.is_unsteady or peer.is_unsteady) and tries + peer.failures > 0
         if is_untimed or may_be_unsteady:
@@ -188,7 +190,14 @@ class Caller:
 
     def _tries_for(self, peer: Peer, queue: Queue) -> int:
         is_spent = not self.station.budget.bulk_left()  # its last frames are for answers
-        return _BRIEF_TRIES if queue.is_brief or peer.failures or is_spent else _TRIES
+        return _BRIEF_TRIES if queue.is_brief or peer.failures or is_spent else _TRIES * self._repeats(peer)
+
+    def _repeats(self, peer: Peer) -> int:
+        """On a poor link silence is mostly loss, so a try is repeated before it says anything of the aim."""
+        if peer.failures:
+            return 1
+        repeats = round(_GOOD_ROUND_TRIP / self.station.links[peer.mote].prr_round_trip)
+        return min(max(repeats, 1), _REPEATS_MAX)
 
     # What came of a call
 
