@@ -305,15 +305,22 @@ class Archive:
         return judged
 
     def hours(self) -> list[HourSummary]:
-        """Every hour since the survey began."""
+        """From the survey's start to the last take-off."""
+        return self.every_hour()[: len(self.chain().hours)]
+
+    def every_hour(self) -> list[HourSummary]:
+        """With the later ones from which a long flight has brought readings. The next flight judges those."""
         query = f"""
             SELECT CAST(at_s / {HOUR_S} AS INTEGER), count(*), sum(state = 'pending')
             FROM readings GROUP BY 1"""
         counts = {hour: counts for hour, *counts in self._run(query)}
-        return [
-            HourSummary(hour, one.verdict, *counts.get(hour, (0, 0)))
-            for hour, one in enumerate(self.judged())
-        ]
+        verdicts: list[Verdict] = [one.verdict for one in self.judged()]
+        # A clock that runs ahead stamps hours that have yet to begin.
+        (heard_s,) = self._run("SELECT coalesce(max(heard_s), 0) FROM motes").fetchone()
+        last = max((hour for hour in counts if hour * HOUR_S <= heard_s), default=-1)
+        while len(verdicts) <= last:
+            verdicts.append("unconfirmed")
+        return [HourSummary(hour, one, *counts.get(hour, (0, 0))) for hour, one in enumerate(verdicts)]
 
     def gaps(self) -> list[tuple[int, int]]:
         """The first and last of each run of hours that are not complete."""
@@ -404,7 +411,7 @@ class Archive:
         self._declare("survey", [(survey.name, fingerprint_of(survey))])
         self._declare("start", [] if survey.hour_0_unix_s is None else [(survey.hour_0_unix_s,)])
         self._declare("depths", zip(survey.depths_m))
-        self._place_motes(places_m or [None] * survey.motes)
+        self.place_motes(places_m or [None] * survey.motes)
         self._flight, last_s = self._run("SELECT count(*), coalesce(max(at_s), 0) FROM flights").fetchone()
         if is_provisional:
             at_s = max(at_s, nextafter(last_s, inf))  # two flights of one instant would share their verdicts
@@ -421,7 +428,7 @@ class Archive:
 
     def resume_flight(self, places_m: Sequence[Point | None]) -> int:
         """In place of `begin_flight`, for one that is `paused`. Motes may have been added meanwhile."""
-        self._place_motes(places_m)
+        self.place_motes(places_m)
         (self._flight,) = self._run("SELECT max(flight) FROM flights").fetchone()
         return int(self._flight)
 
@@ -444,6 +451,10 @@ class Archive:
         self._run(f"UPDATE motes SET heard_s = ? WHERE (mote, heard_s) IN ({reports})", (at_s, flight))
         self._run("UPDATE health SET heard_s = ? WHERE flight = ?", (at_s, flight))
         return at_s
+
+    def void_covers(self, from_s: float) -> None:
+        """The flights since then counted motes that a roster which could still seal had left out."""
+        self._run("UPDATE flights SET since_s = ?, given_up_s = 0 WHERE at_s + 1 >= ?", (inf, from_s))
 
     def keep_geography(self, geography: Geography) -> None:
         self._replace("geography", [(msgspec.json.encode(geography).decode(),)])
@@ -529,7 +540,7 @@ class Archive:
         done = waiting - set(self._run(query))
         self._connection.executemany("UPDATE flights SET in_round_s = 0 WHERE flight = ?", done)
 
-    def _place_motes(self, places_m: Sequence[Point | None]) -> None:
+    def place_motes(self, places_m: Sequence[Point | None]) -> None:
         rows = ((mote, *(place or (None, None))) for mote, place in enumerate(places_m))
         self._connection.executemany(_PLACE_MOTE, rows)
 

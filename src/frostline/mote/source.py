@@ -1,15 +1,17 @@
 """A mote's own readings, from their submission to their seal or expiry (promises 1 and 3)."""
 
-from collections.abc import Iterable, Iterator
-from contextlib import suppress
+from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 from math import inf
 from random import Random
 
-from frostline.formats.reading import SALT_BITS, reading_id, sign_reading
+from frostline.formats.frames import ACCEPTED_MAX
+from frostline.formats.reading import SALT_BITS, describe_reading, reading_id, sign_reading
 from frostline.formats.records import FinalStateRecord, ReadingRecord, ReadingState, SetBackRecord
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
 from frostline.mote.events import ReadingRefused, ReadingsExpired, Telemetry
 from frostline.mote.ports import ReadingEvent, Refused
+from frostline.mote.storage.flash import succeeds
 from frostline.mote.storage.index import READINGS_MAX, OwnReading
 from frostline.mote.storage.retention import CAPACITY_BYTES, READING_FOOTPRINT
 from frostline.mote.storage.store import SAVE_EVERY_S, Store
@@ -35,6 +37,7 @@ class Source:
         self._store = store
         self._rng = rng
         self._telemetry = telemetry
+        self._uncounted = [0] * config.stripes  # readings accepted since each stripe's last round
         self._asked_s = store.clock.monotonic_s
         self._stalled_s = store.clock.monotonic_s
         self._backlog_before_s = -inf  # in monotonic time
@@ -62,7 +65,13 @@ class Source:
             store.write(ReadingRecord(self._clock.timestamp(), ReadingState.PENDING, raw), sync=True)
         except OSError as error:
             raise self._refusal(f"the flash failed: {error}") from error
+        self._uncounted = [min(count + 1, ACCEPTED_MAX) for count in self._uncounted]
         return reading_id(raw)
+
+    def take_count(self, stripe: int) -> int:
+        """How many readings it has accepted since it was last asked for that stripe, or since its boot."""
+        count, self._uncounted[stripe] = self._uncounted[stripe], 0
+        return count
 
     def _refusal(self, reason: str) -> Refused:
         self._telemetry.report(ReadingRefused(reason))
@@ -90,15 +99,23 @@ class Source:
         urgent_s = min(max(self._clock.monotonic_s - self._stalled_s, _URGENT_S_MIN), _URGENT_S_MAX)
         urgent_s = min(urgent_s, self._clock.monotonic_s - self._backlog_before_s)
         for reading in self._store.pending.values():
-            if self.age_min_s and self._clock.age_s(reading.created) < self.age_min_s:
+            is_too_young = self.age_min_s and self._clock.age_s(reading.created) < self.age_min_s
+            if is_too_young or reading.has_passed:
                 continue
             if reading.was_sent and not (can_seal and self._clock.age_s(reading.created) < urgent_s):
                 backlog += 1
                 if not can_seal or self._rng.random() >= backlog_share:
                     continue
-            if self._store.raw_of(reading):
+            if self._store.readable(reading):
                 chosen.append(reading)
         return chosen, backlog
+
+    def age_max_s(self, reading: OwnReading) -> float:
+        """Its own time shows what monotonic time leaves out, for as long as the mote was down."""
+        raw = self._store.readable(reading)
+        return max(
+            self._clock.age_s(reading.created), self._clock.wall_s - describe_reading(raw)[2] if raw else 0
+        )
 
     def note_stall(self) -> None:
         """A round was too small to seal."""
@@ -123,8 +140,8 @@ class Source:
         """Pending readings are so much younger, or a clock that went to and fro would expire them early."""
         if self._store.pending:
             record = SetBackRecord(self._clock.timestamp(), round(seconds))
-            with suppress(OSError):
-                self._store.write(record, sync=True)
+            if not succeeds(partial(self._store.write, record, sync=True)):
+                self._store.make_younger(*record)
 
     def expire(self) -> None:
         """Expire the readings that are a window old, and keep the others' ages safe from a crash."""
@@ -137,6 +154,13 @@ class Source:
         is_stale = not store.state or self._clock.monotonic_s - store.state.monotonic_s >= SAVE_EVERY_S
         if is_stale and store.pending:
             store.save_state()
+
+    def seal(self, passed: Sequence[OwnReading] = ()) -> None:
+        """Seal these readings, and any whose seal the flash would not take. None of them is sent again."""
+        for reading in passed:
+            reading.has_passed = True
+        owed = [reading for reading in self._store.pending.values() if reading.has_passed]
+        succeeds(partial(self.finalise, owed, ReadingState.SEALED))
 
     def finalise(self, readings: list[OwnReading], state: ReadingState) -> None:
         """Write the readings' final state durably, then tell the sensor.
