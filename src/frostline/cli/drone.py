@@ -50,7 +50,6 @@ _RADIO_OPTIONS = {
     "newest_archive",
     "sortie",
     "start_over",
-    "trust_layout",
 }
 
 
@@ -111,7 +110,7 @@ _RADIO_OPTIONS = {
 @click.option(
     "--trust-layout",
     is_flag=True,
-    help="With --radio: your word that motes.csv is right, where the archive has another name or place.",
+    help="Your word that motes.csv is right, where the archive has another name or place.",
 )
 @click.option(
     "--newest-archive",
@@ -186,7 +185,7 @@ def fly(
         from frostline.cli.flying import testbed_lines
 
         facts = _fly_in_the_testbed(
-            run, flight, route, reach_m, loss, seed, roll_call, retire, reinstate, out
+            run, flight, route, reach_m, loss, seed, roll_call, retire, reinstate, out, trust_layout
         )
         lines_of = testbed_lines
     with open_archive(Path(facts["folder"]) / ARCHIVE) as archive:
@@ -206,6 +205,7 @@ def _fly_in_the_testbed(
     retire: list[int] | None,
     reinstate: list[int] | None,
     out: Path | None,
+    trust_layout: bool,
 ) -> dict[str, Any]:
     from frostline.cli.flying import fly_and_file, plan_route
     from frostline.testbed.drone_link import DroneLink
@@ -214,6 +214,7 @@ def _fly_in_the_testbed(
     from frostline.testbed.random_streams import stream
     from frostline.testbed.replayed_motes import ReplayedMotes
     from frostline.testbed.scenario.csv_inputs import mote_id
+    from frostline.testbed.scenario.layouts import MOTES_FILE
 
     if run.is_file():
         raise UserError(f"{run} is no run's folder; to fly over real motes, give --radio too")
@@ -231,7 +232,8 @@ def _fly_in_the_testbed(
         out = folder_to_fly_with(run, motes.setup.survey, out)
         motes.setup.rosters.reinstate(motes.setup.survey, reinstate or ())
         # A finished run may be flown again into any number of archives, so none is noted as its own.
-        return fly_and_file(motes.setup, link, plan, roll_call, retired, out, run if live else None)
+        home, layout = run if live else None, run / MOTES_FILE
+        return fly_and_file(motes.setup, link, plan, roll_call, retired, out, home, layout, trust_layout)
 
 
 @click.command()
