@@ -1,0 +1,65 @@
+# S1: links that lose 40% stopped most sealing on a radio that sleeps
+
+It is mended up to a loss of about 0.4, and at 0.5 for small meshes and on the board. The rest [is open](../README.md#known-issues).
+
+**Who found it.** An independent test of rehearsals, with a process for each mote.
+
+**How it showed.** With no fault, 48 motes on the cc2420 and links that lose 40%, 6 to 13 of 48 readings sealed within 90 minutes.
+
+**The causes.**
+
+1. A mote votes without a batch once its deadline has passed. That deadline is set by the timeout scale, which knows nothing of calls, and stays at its floor. So motes gave up batches that were on their way,
+   and the rounds that were then repeated spent the frames.
+2. A call had six tries on any link, and every second try aimed at a slower sample with a wider guard. On a poor link silence is mostly loss, so that was slow, dear and soon over.
+
+**The fix.** Where neighbours must be called, the deadline is four minutes longer (`round/commit.py`). It is a constant since a mote far downstream sees no progress by which to renew it, and asking would take
+frames where they are shortest. Each try is made up to three times, by the link's round trip, before the aim changes (`csl/caller.py`). No format changes.
+
+**The test.** `tests/mote/test_poor_links.py::test_a_small_mesh_that_sleeps_seals_in_time_on_lossy_links`.
+
+**Before and after.** Commit c4ef9a75, without and with this change alone. Simulated for 6 hours, with 8 neighbours and a reading an hour for every second mote. The shares are of seeds 1 to 3, and the energy is their median.
+
+| radio | motes | loss | % in 90 minutes, before | after | busiest 1%, mJ an hour, before | after |
+| --- | --: | --: | --- | --- | --: | --: |
+| cc2420 | 48 | 0.1 | 100, 100, 100 | 100, 100, 100 | 77 | 76 |
+| | | 0.3 | 100, 100, 100 | 100, 100, 100 | 165 | 118 |
+| | | 0.4 | **49.5, 35.8, 11.9** | 100, 100, 100 | 349 | 153 |
+| | | 0.5 | **0, 0, 0** | 100, 100, 100 | 462 | 234 |
+| | 120 | 0.1 | 100, 100, 100 | 100, 100, 100 | 76 | 75 |
+| | | 0.3 | 99.6, 100, 100 | 100, 100, 100 | 206 | 127 |
+| | | 0.4 | **7, 4.5, 0.4** | 100, 100, 100 | 360 | 178 |
+| | | 0.5 | **0, 0, 0** | **69.3, 68.3, 49.4** | 460 | 354 |
+| | 300 | 0.3 | 100, 100, **93.8** | 100, 99.9, 100 | 281 | 154 |
+| | | 0.4 | **0**, 100, **0** | 100, 100, **98.3** | 431 | 254 |
+| | | 0.5 | **0, 0, 0** | **5.6, 15.5, 5.6** | 543 | 423 |
+| board | 48 | 0.1 | 100, 100, 100 | 100, 100, 100 | 64 | 64 |
+| | | 0.3 | 100, 100, 100 | 100, 100, 100 | 73 | 71 |
+| | | 0.4 | 100, 100, 100 | 100, 100, 100 | 87 | 85 |
+| | | 0.5 | 100, 100, 100 | 100, 100, 100 | 122 | 92 |
+| | 120 | 0.1 | 100, 100, 100 | 100, 100, 100 | 67 | 72 |
+| | | 0.3 | 100, 100, 100 | 100, 100, 100 | 80 | 76 |
+| | | 0.4 | 100, 100, 100 | 100, 100, 100 | 91 | 85 |
+| | | 0.5 | 100, 100, 100 | 100, 100, 100 | 156 | 109 |
+| | 300 | 0.3 | 99.9, 100, 100 | 100, 100, 100 | 100 | 93 |
+| | | 0.4 | 100, 100, 100 | 100, 100, 100 | 136 | 126 |
+| | | 0.5 | 100, 100, 100 | 100, 100, 99.1 | 215 | 150 |
+
+No run broke another promise.
+
+**What it cost.** A round in which a batch is really lost ends four minutes later, and a dead neighbour beyond a poor link gets up to 18 tries. Neither was measured by itself.
+At 3,000 motes on the board and rough ground, over 12 hours of seed 1, the busiest 1% spent 156 mJ an hour before and 153 after, which is within the noise.
+
+**What was tried.** Each figure is one run on the cc2420.
+
+| trial | 48 motes at 0.5, two seeds | 120 motes at 0.4: mJ |
+| --- | --- | --: |
+| a deadline that grows with the mote's typical loss | 68, 97 | 253 |
+| and up to three times the tries | 94, 43 | 277 |
+| and the aim changes as much more slowly | 100, 100 | 176 |
+| and probes and watches are rarer on lossy links | 100, 100 | 162 |
+| and the round's own repeats are slower too | 100, 100 | 173 |
+
+So more tries gain nothing unless the aim changes more slowly, and the last two rules were left out. Going by a mote's typical link, for both the deadline and the tries, did as well on even loss but worse in the tortures.
+
+**What stays open.** At a loss of 0.5 a fifth of all calls are acknowledged. Most rounds of 120 motes then end `relay_budget`, some with no batch at all. The commonest calls carry the round's own `Ack`,
+a `TreeBeacon`, a `RankReport` or a `Probe`, and few carry a train. Fewer calls for each batch, and a less wary `RelayCost.batch_budget`, are still to be tried.
