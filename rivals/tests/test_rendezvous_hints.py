@@ -13,7 +13,7 @@ from frostline.mote.storage.log import FlashLog
 from frostline.record.mote_events import read_mote_events
 from frostline.rivals.rendezvous.mesh_time import MeshTime, signed
 from frostline.testbed.sim.simulator import Simulator
-from tests.support.small_mesh import CORNER, MOTES, breaches, small_mesh
+from tests.support.small_mesh import CORNER, MOTES, breaches, small_mesh, sparing_the_next_root
 
 SLEEPING = {"neighbours": 8, "loss": 0.1, "model": "cc2420", "link_layer": "rendezvous"}
 SWEEP_MJ = 400
@@ -77,13 +77,18 @@ def test_a_recalled_time_goes_on_learning_as_the_original_does() -> None:
     ids=["reboot", "blackout", "long blackout", "stale", "rollback"],
 )
 def test_motes_resume_without_a_sweep(tmp_path: Path, fault: dict[str, Any]) -> None:
-    simulator = mesh_with(tmp_path, fault["until"] + 2, {"at": 3.3} | fault)
+    fault = {"at": 3.3} | fault
+    if fault["kind"] == "rollback":  # a root that is rolled back rightly forgets its turn
+        fault = sparing_the_next_root(mesh_with(tmp_path / "calm", 4, fault), fault)
+    simulator = mesh_with(tmp_path, fault["until"] + 2, fault)
     so_far_mj = []
     for hour in 1, 3.3, fault["until"] - 1e-6:
         simulator.run_until(hour)
         so_far_mj.append(searched_mj(simulator))
     opening_mj, down_mj, back_mj = so_far_mj
-    excused_mj = back_mj - down_mj if "motes" in fault else 0  # the others search while one is down for hours
+    excused_mj = (
+        back_mj - down_mj if fault.get("motes") == LONE["motes"] else 0
+    )  # the others search while one is down for hours
     simulator.run()
     assert not breaches(tmp_path)
     assert searched_mj(simulator) - opening_mj - excused_mj < SWEEP_MJ

@@ -45,6 +45,7 @@ def test_a_mote_that_was_down_for_days_makes_no_other_give_up_newer_rounds_for_i
     assert not any(old & sealed_rounds(simulator, mote) for mote in range(5))
     # The one that came back has copied what it missed, and will give up its own old rounds before those.
     rounds = simulator.mesh.cores[5].store.rounds
+    assert not any(rounds.keys() & old & simulator.mesh.cores[mote].store.rounds.keys() for mote in range(5))
     own = old & sealed_rounds(simulator, 5)
     assert min(rounds[name].created for name in recent) > max(rounds[name].created for name in own)
 

@@ -15,7 +15,7 @@ from frostline.mote.storage.log import FlashLog
 from frostline.record.mote_events import read_mote_events
 from frostline.testbed.sim.simulator import Simulator
 from tests.support.in_step import out_of_step, out_of_step_by
-from tests.support.small_mesh import CORNER, MOTES, breaches, play_mesh, small_mesh
+from tests.support.small_mesh import CORNER, MOTES, breaches, play_mesh, small_mesh, sparing_the_next_root
 
 SLEEPING = {"neighbours": 8, "loss": 0.1, "model": "cc2420"}
 SWEEP_MJ = 400
@@ -49,15 +49,6 @@ def members_of_rounds(out: Path, after: float) -> list[int]:
 def hints_on_flash(simulator: Simulator, mote: int) -> list[HintRecord]:
     records = (RECORDS.unpack(raw) for _, raw in FlashLog(core(simulator, mote).store._flash).replay())
     return [record for record in records if isinstance(record, HintRecord)]
-
-
-def sparing_the_next_root(out: Path, fault: dict[str, Any]) -> dict[str, Any]:
-    """A root that is rolled back rightly forgets its turn, so the mote after it is struck in its place."""
-    calm = mesh_with(out, 4, fault)
-    calm.run_until(fault["at"] - 0.01)
-    roots = {mote for mote in range(MOTES) if core(calm, mote).election.hint().is_next_root}
-    struck = sorted({(mote + (mote in roots)) % MOTES for mote in calm.scenario.faults[0].motes})
-    return {key: fault[key] for key in fault if key != "fraction"} | {"motes": struck}
 
 
 def test_a_hint_survives_its_bytes_and_one_that_ends_early_is_refused() -> None:
@@ -135,8 +126,8 @@ def test_a_root_that_is_rolled_back_does_not_take_its_turn_again(tmp_path: Path)
 def test_motes_resume_without_a_sweep(tmp_path: Path, fault: dict[str, Any]) -> None:
     end = fault["until"] + 2  # the run goes on only for the trial of the links
     faults, flights = [{"at": 3.3} | fault], [{"at": end - 0.01}]
-    if fault["kind"] == "rollback":
-        faults = [sparing_the_next_root(tmp_path / "calm", faults[0])]
+    if fault["kind"] == "rollback":  # a root that is rolled back rightly forgets its turn
+        faults = [sparing_the_next_root(mesh_with(tmp_path / "calm", 4, faults[0]), faults[0])]
     simulator = small_mesh(tmp_path, hours=end + 0.2, radio=SLEEPING, fault=faults, flight=flights)
     so_far_mj = []
     for hour in 1, 3.3, fault["until"] - 1e-6, end:

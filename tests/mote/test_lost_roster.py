@@ -85,12 +85,13 @@ def test_damage_brings_doubt_only_if_it_may_have_taken_the_roster(
     assert reading and host.mote.store.is_damaged and is_in_doubt(host) == takes_the_roster
 
 
-def test_a_flash_of_format_2_keeps_its_state() -> None:
+@pytest.mark.parametrize("lost_until", [0, 400_000])
+def test_a_flash_of_format_2_keeps_its_state_and_any_loss_may_have_been_a_wipe(lost_until: int) -> None:
     flash = MemoryFlash(deployed())
     log = FlashLog(flash)
-    log.append(pack_integers((4, 500_000, 0, 14, 400_000, 0, 77, 0, 1, 2, 3)))
+    log.append(pack_integers((4, 500_000, 0, 14, lost_until, 0, 77, 0, 1, 2, 3)))
     log.sync()
     host = MoteHost(flash)
     store = host.mote.store
-    assert not store.is_damaged and not is_in_doubt(host)
-    assert (store.clock.correction_s, store.lost_until, store.last_vote) == (7, 400_000, 77)
+    assert not store.is_damaged and is_in_doubt(host) == (lost_until > 0)
+    assert (store.clock.correction_s, store.lost_until, store.last_vote) == (7, lost_until, 77)

@@ -1,7 +1,7 @@
 """Two devices under one id: neither counts in a seal, and they are named."""
 
 import random
-from itertools import pairwise
+from itertools import combinations, pairwise
 from pathlib import Path
 from typing import Any
 
@@ -27,8 +27,8 @@ from tests.support.stub_motes import traffic
 TWIN = 5  # the place of a board that runs as mote 0, in a survey of six whose mote 5 was never switched on
 
 
-def line_of(folder: Path, places: list[int], **changes: Any) -> Simulator:
-    """Each of these places hears only the next and the one before. Mote 1 has a reading every hour."""
+def line_of(folder: Path, places: list[int], pairs_of: Any = pairwise) -> Simulator:
+    """By default each place hears only the next and the one before. Mote 1 has a reading every hour."""
     configs: dict[int, MoteConfig] = {}
 
     class Board(Mote):
@@ -39,16 +39,14 @@ def line_of(folder: Path, places: list[int], **changes: Any) -> Simulator:
         def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
             super().receive_frame(0 if sender == TWIN else sender, frame, clock_s)
 
-    links = "".join(f"{one},{other},1\n{other},{one},1\n" for one, other in pairwise(places))
+    links = "".join(f"{one},{other},1\n{other},{one},1\n" for one, other in pairs_of(places))
     (folder / "links.csv").write_text(f"src,dst,delivery\n{links}")
     traffic(folder, *((hour + 0.1, 1, bytes([hour]) * 64) for hour in range(3)))
     files = {
         "radio": {"links": str(folder / "links.csv")},
         "traffic": {"readings": str(folder / "readings.csv")},
     }
-    return small_mesh(
-        folder / "run", factory=Board, motes=6, k=6, quorum=3, holders=3, hours=5, **files | changes
-    )
+    return small_mesh(folder / "run", factory=Board, motes=6, k=6, quorum=3, holders=3, hours=5, **files)
 
 
 @pytest.mark.parametrize(
@@ -62,6 +60,13 @@ def test_a_seal_takes_four_ids_besides_that_of_the_twins(
     assert {entry.sealed_at_s is not None for entry in simulator.ledger} == {seals}
     told = {place for place, core in simulator.mesh.cores.items() if "TwinFound" in core.telemetry.counters}
     assert told == ({0, TWIN} if TWIN in places else set())
+
+
+def test_twins_that_ask_one_parent_are_told(tmp_path: Path) -> None:
+    simulator = line_of(tmp_path, [0, 1, 2, 3, 4, TWIN], lambda places: combinations(places, 2))
+    simulator.run()
+    told = {place for place, core in simulator.mesh.cores.items() if "TwinFound" in core.telemetry.counters}
+    assert told == {0, TWIN}
 
 
 def test_a_twin_that_has_been_told_vouches_for_nothing_so_far_and_ends_its_life(tmp_path: Path) -> None:

@@ -37,6 +37,14 @@ def play_mesh(*arguments: Any, **changes: Any) -> Simulator:
     return simulator
 
 
+def sparing_the_next_root(trial: Simulator, fault: dict[str, Any]) -> dict[str, Any]:
+    """The trial's one fault, with the mote after the next root in its place if that was drawn."""
+    trial.run_until(fault["at"] - 0.01)
+    roots = {mote for mote, core in trial.mesh.cores.items() if core.election.hint().is_next_root}
+    struck = sorted({(mote + (mote in roots)) % MOTES for mote in trial.scenario.faults[0].motes})
+    return {key: fault[key] for key in fault if key != "fraction"} | {"motes": struck}
+
+
 class KindsSent(Counter[type]):
     """Frames by their kind. `count` is a tap for a simulator."""
 

@@ -138,6 +138,7 @@ class Collecting(RoundPhase):
             readings=len(self.collector.forwarded) // READING_BYTES,
             readings_crc=crc32(self.collector.forwarded),
             serial=participant.serial,
+            twin=self._tree.twin,
             in_doubt=int(participant.is_in_doubt),
         )
 

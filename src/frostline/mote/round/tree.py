@@ -80,6 +80,7 @@ class Tree:
         self.heard_s: dict[int, float] = {}  # by peer; one that is dropped is struck out
         self.is_fading = is_fading
         self.has_assignment = False
+        self.twin = 0  # one more than the id of a child that has asked to join under two nonces
         self.has_changed_parent = False  # so that it may be in two reports
         self.router = Router(radio, timers)
         self.helper = DetourHelper(radio, timers)

@@ -140,6 +140,8 @@ class TreeBuilder:
             link.take_report(join.prr_in / 100)
             link.told = min(join.prr_out / 100, 1.0)
         is_child = sender in self._tree.children
+        if is_child and self._tree.children[sender].join_nonce != join.join_nonce:
+            self._tree.twin = sender + 1  # or it has rebooted, as it will know
         may_join = (self.is_open or is_child) and join.join_nonce < JOIN_NONCES
         is_mistaken = not radio.is_addressed and radio.neighbours.is_mistaken(sender)
         if link and self.is_open and not is_child and is_mistaken:

@@ -103,6 +103,7 @@ class LogIndex:
         self._spare_state_address = -1  # of the newest that is in an earlier block
         self._gaps_discounted = 0
         self._has_gap_at_start = False
+        self._has_former_state = False  # the last is of format 2
         self._sync_record = SyncRecord(())
         self._sync_address = -1
         self.keys = KeyRecord(0, 0, NEVER, b"")
@@ -116,6 +117,8 @@ class LogIndex:
             self._has_gap_at_start |= not kinds and log.gaps_passed > 0
             try:
                 record = RECORDS.unpack(raw)
+                if isinstance(record, FormerStateRecord | StateRecord):
+                    self._has_former_state = isinstance(record, FormerStateRecord)
                 if isinstance(record, FormerStateRecord):
                     record = record.updated()
                 kinds.add(type(record))

@@ -83,6 +83,8 @@ class Store(LogIndex):
         self.clock = self._resume_clock(state, hardware_s)
         self.booted_s = self.clock.monotonic_s
         is_in_doubt = self._may_lack_last_state(self._log) and not self.is_first_boot
+        if self._has_former_state:  # which does not say whether a loss was a wipe
+            is_in_doubt |= self.clock.latest_s(state.lost_until) == LAST_S
         self.roster_version = LOST_ROSTER if is_in_doubt else state.roster_version
         self._discount_gaps(self._log, int(self.clock.monotonic_s))
         self.lost_until = max(
@@ -404,7 +406,11 @@ class Store(LogIndex):
         """If the mote has missed that round's decision, this is the least that it can be."""
         if outcome := self._outcome(index):
             return outcome.serial
-        earlier = [serial + 1 for serial, other in self._sealed_serials() if other.created < index.created]
+        earlier = [
+            serial + 1
+            for serial, other in self._sealed_serials()
+            if other.created < index.created and not other.is_copy  # which may be placed too early
+        ]
         return min(max(earlier, default=0), SERIAL_MAX)
 
     def place_for_copy(self, serial: int, age_s: float) -> Timestamp | None:

@@ -103,13 +103,13 @@ class Peers:
         elif not is_expected:
             self.on_doubt(peer.heard_at)
         peer.clock.restart(time, offset)
-        peer.placed_at = time
+        peer.placed_at = max(time, self.doubted_at)
 
     def _follow_own_jump(self, found: Peer, jump: float) -> None:
         """If it was this mote's clock that jumped, all that it has lost are off by as much."""
         self.own_jump_until = -inf
-        # One that has been placed anew since the doubt does not bear this mote's clock out.
-        known = [peer for peer in self.table.values() if peer.placed_at <= self.doubted_at]
+        # One that has been placed anew since the doubt, or that raised it, does not bear this mote's clock out.
+        known = [peer for peer in self.table.values() if peer.placed_at < self.doubted_at]
         is_alone = all(peer.heard_at <= self.doubted_at for peer in known)
         for peer in self.table.values():
             if peer is not found and (peer.failures or (is_alone and peer in known)):
