@@ -34,6 +34,7 @@ class KeepAlive:
 
     def __init__(self, station: Station, outbox: Outbox) -> None:
         self.due_at = -inf
+        self._in_reach_until = -inf  # the lost are then worth a call, though a sweep has nearly spent it
         self._station = station
         self._outbox = outbox
         self._bucket = TokenBucket(_BUCKET, _RATE)
@@ -53,6 +54,7 @@ class KeepAlive:
         for peer in self._station.peers.lost():
             if peer.lost_at >= since:
                 self.renew()
+                self._in_reach_until = self._station.clock.now + _CALL_LOST_WITHIN
                 self.call_within(peer, _CALL_LOST_WITHIN)
 
     def note_unanswered(self, peer: Peer, window: int) -> None:
@@ -100,6 +102,7 @@ class KeepAlive:
             if peer.keep_alive_at <= now + TICKS_PER_S:
                 self.call_within(peer, _RETRY_MAX / peer.hope(now))
                 is_wanted = self._is_worth_a_call(peer) if peer.failures else station.peers.is_kept(mote)
-                if is_wanted and not station.budget.is_nearly_spent:
+                is_urgent = peer.failures > 0 and now <= self._in_reach_until and station.budget.bulk_left()
+                if is_wanted and (is_urgent or not station.budget.is_nearly_spent):
                     self._outbox.queue_for(mote).is_keep_alive = True
             self.due_at = min(self.due_at, peer.keep_alive_at)

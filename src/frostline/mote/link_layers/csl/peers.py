@@ -108,9 +108,9 @@ class Peers:
     def _follow_own_jump(self, found: Peer, jump: float) -> None:
         """If it was this mote's clock that jumped, all that it has lost are off by as much."""
         self.own_jump_until = -inf
-        # One that has been placed anew since the doubt, or that raised it, does not bear this mote's clock out.
+        # Only a stamp bears this mote's clock out, from one that has not been placed anew since the doubt.
         known = [peer for peer in self.table.values() if peer.placed_at < self.doubted_at]
-        is_alone = all(peer.heard_at <= self.doubted_at for peer in known)
+        is_alone = all(peer.clock.at <= self.doubted_at for peer in known)
         for peer in self.table.values():
             if peer is not found and (peer.failures or (is_alone and peer in known)):
                 peer.clock.shift(jump)
