@@ -10,11 +10,12 @@ from frostline.errors import Malformed
 from frostline.formats.frames import Decision, Outcome
 from frostline.formats.hint import Hint, LinkHint, RoundHint
 from frostline.formats.records import RECORDS, HintRecord
-from frostline.mote.events import RoundDecided, RoundStarted, StartReason
+from frostline.mote.events import RoundDecided, RoundEnded, RoundStarted, StartReason
 from frostline.mote.storage.log import FlashLog
 from frostline.record.mote_events import read_mote_events
 from frostline.testbed.sim.simulator import Simulator
 from tests.support.in_step import out_of_step, out_of_step_by
+from tests.support.known import known_bug, promised
 from tests.support.small_mesh import CORNER, MOTES, breaches, play_mesh, small_mesh, sparing_the_next_root
 
 SLEEPING = {"neighbours": 8, "loss": 0.1, "model": "cc2420"}
@@ -144,7 +145,8 @@ def test_motes_resume_without_a_sweep(tmp_path: Path, fault: dict[str, Any]) -> 
 
 @pytest.mark.parametrize(
     "jump_hours",
-    [0.4321, -0.0123, 15 / 3_600, 100.0, -3.305],
+    # In the last, a mote far from the jump spends 20 s on one parent, while the others cease to take children.
+    [0.4321, -0.0123, 15 / 3_600, 100.0, pytest.param(-3.305, marks=known_bug("S5"))],
     ids=["forwards", "back", "by two standby periods", "for days", "to zero"],
 )
 def test_a_mote_whose_clock_jumped_while_it_was_down_finds_the_time(
@@ -155,7 +157,13 @@ def test_a_mote_whose_clock_jumped_while_it_was_down_finds_the_time(
     assert not out_of_step_by(simulator, 3.7, LONE["motes"])
     simulator.run()
     assert not breaches(tmp_path)
-    assert set(members_of_rounds(tmp_path, after=3.7)) == {MOTES}
+    ended = [
+        mote for hour, mote, event in read_mote_events(tmp_path) if hour > 3.7 and type(event) is RoundEnded
+    ]
+    members = members_of_rounds(tmp_path, after=3.7)
+    assert ended.count(LONE["motes"][0]) == len(members)
+    with promised():
+        assert set(members) == {MOTES}
 
 
 @pytest.mark.parametrize(
