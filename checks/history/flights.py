@@ -111,17 +111,26 @@ class Flights:
         bench.start(new)
         faults.busy.discard(new)
         bench.go(self._sensors.follow_fates, new)
-        retired = ",".join(str(board.mote) for board in faults.gone)
-        self.plain(["--retire", retired, "--roll-call", *options], rng)
-
-    def lose(self, options, rng, is_restored=False):
-        """The archive is lost. Safety assumes its record of rosters, so use this without roll calls."""
-        if self._backups:
-            shutil.rmtree(self._drone.folder)
-            if is_restored:
-                shutil.copytree(rng.choice(self._backups), self._drone.folder)
-            self._bench.note("archive", how="restore" if is_restored else "lose")
-        self.plain(options, rng)
+        self.plain(["--retire", _ids(faults.gone), "--roll-call", *options], rng)
 
     def restore(self, options, rng):
-        self.lose(options, rng, is_restored=True)
+        """Safety assumes the archive's record of rosters, so use this only where no flight changes them."""
+        if self._backups:
+            shutil.rmtree(self._drone.folder)
+            shutil.copytree(rng.choice(self._backups), self._drone.folder)
+            self._bench.note("archive", how="restore")
+        self.plain(options, rng)
+
+    def lose(self, options, rng):
+        """The archive and its backups are lost, and the operator does as `fly` then advises."""
+        if self._backups:
+            self._backups = []
+            shutil.rmtree(self._drone.folder)
+            self._bench.survey.with_name("archives.txt").unlink()
+            self._bench.note("archive", how="lose")
+            options = ["--recover", _ids(self._faults.living()), *options]
+        self.plain(options, rng)
+
+
+def _ids(boards):
+    return ",".join(str(board.mote) for board in boards)

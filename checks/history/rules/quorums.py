@@ -2,6 +2,7 @@
 
 from math import inf
 
+_CALL_THE_ROLL = {"--roll-call", "--new-key", "--recover"}
 _UNDATED_HOURS = 20  # after longer with no visit, a mote may have erased rounds that no visit has dated
 
 
@@ -45,6 +46,11 @@ def _standing(history, flight, mote):
     troubles = history.at("start", mote, until=flight.t1) + history.faults(
         "clock disk flaky", mote, until=flight.t1
     )
+    troubles += [
+        event
+        for event in history.of["flight"]
+        if "--recover" in event["options"] and event["t0"] <= flight.t0
+    ]
     last = max([*_doubts(history, mote, flight.t1), *(event["t1"] for event in troubles)], default=-inf)
     since = [other for other in history.flights if other.is_clean and last < other.t0 < flight.t0]
     is_current, where = flight.state_of(mote) == "current", f"{flight.where}: mote {mote}"
@@ -81,7 +87,7 @@ def _doubts(history, mote, until):
     for flight in history.flights:
         if flight.t0 > until:
             break
-        if {"--roll-call", "--new-key"} & set(flight.options) and flight.state_of(mote) == "silent":
+        if _CALL_THE_ROLL & set(flight.options) and flight.state_of(mote) == "silent":
             is_off, has_rejoined = True, False
         elif is_off and flight.has_landed and not has_rejoined:
             has_rejoined = (flight.facts["roll_call"] or {}).get("stands")

@@ -4,6 +4,7 @@ from collections import Counter
 
 _STOP_A_CLOCK = "kill term pause blackout rolling emulator disk flaky rollback flip blocks"
 _BOOT_HOURS = 0.2
+_LONG_PAUSE_S = 50  # real (docs/deploy.md)
 _EXPIRY_WITHIN_HOURS = 0.5
 
 
@@ -15,10 +16,16 @@ def submissions(history):
             given[reading] += 1
             yield "C5 ids are unique", given[reading] == 1, reading
         if "refused" in reply or "error" in reply:
-            has_cause = "no room" in reply.get("refused", "") or history.at(
-                "disk", event["mote"], until=event["t1"]
-            )
-            yield "S14 a refusal has a cause", has_cause, f"hour {event['h0']}: {reply}"
+            yield "S14 a refusal has a cause", _has_a_cause(history, event), f"hour {event['h0']}: {reply}"
+
+
+def _has_a_cause(history, submit):
+    """A full flash, a disk that has failed, or a long pause in which the request was waiting."""
+    reply, mote = submit["reply"], submit["mote"]
+    if reply.get("held_up"):
+        pauses = history.faults("pause", mote, submit["t0"], submit["t1"])
+        return any(pause["t1"] - pause["t0"] > _LONG_PAUSE_S for pause in pauses)
+    return "no room" in reply.get("refused", "") or history.at("disk", mote, until=submit["t1"])
 
 
 def fates(history):

@@ -7,6 +7,8 @@ makes seals late. The co-processors' time waits for the daemons, so trust the de
 from collections import Counter, defaultdict
 from math import floor, inf
 
+_UPKEEP = {"--new-key", "--retire", "--recover"}
+
 
 def holders_were_alive(history):
     for one in history.sealed_before(inf):
@@ -74,7 +76,7 @@ def _is_overloaded(history):
 
 
 def _owed_until(history):
-    changes = [flight.h0 for flight in history.launched if {"--new-key", "--retire"} & set(flight.options)]
+    changes = [flight.h0 for flight in history.launched if _UPKEEP & set(flight.options)]
     return 0 if _is_overloaded(history) else min([history.last_hour, *changes])
 
 
