@@ -190,3 +190,14 @@ def test_a_retired_mote_is_shown_as_retired_and_not_as_heard(desk: Desk) -> None
     assert "No sign of trouble" in watched.words("header")
     assert "the loss of 2 of the 5 motes" in watched.words("header")
     assert frostline("health", "survey").stdout.splitlines()[-1].split()[:2] == ["5", "retired"]
+
+
+@pytest.mark.parametrize("name", ["next.csv", "next.waypoints"])
+def test_a_later_flight_keeps_a_teams_own_next_route(desk: Desk, name: str) -> None:
+    desk.seal(2)
+    desk.fly()
+    notes = desk.folder / "drone" / name
+    notes.write_text("borehole,notes\n")
+    with pytest.raises(UserError, match="in the way"):
+        desk.fly()
+    assert notes.rename(desk.folder / name).read_text() and desk.fly().exit_code == 0

@@ -74,6 +74,8 @@ def test_a_flipped_bit_costs_one_reading_and_its_hour_until_the_next_flight(path
     flown = fly(basin(3.5), path.parent, QUORUM)
     assert flown.readings == readings and not flown.outcome.gaps
     assert path.with_name("archive.sqlite.damaged-1").read_bytes() == damaged
+    said = frostline("export", path, "--out", tmp_path / "exports").stdout
+    assert "has since fetched again" in said and "restore" not in said
 
 
 def test_an_hour_that_the_motes_no_longer_hold_stays_unconfirmed(path: Path) -> None:
@@ -233,6 +235,10 @@ def test_an_earlier_releases_archive_with_a_senseless_row_is_damaged(earlier: Pa
 def test_the_flight_that_upgrades_an_archive_checks_its_readings(earlier: Path, path: Path) -> None:
     readings, _ = held(path)
     flip(earlier, readings[0].payload)
+    before, other = contents(earlier.parent), replace(SURVEY, master_key=b"another")
+    with pytest.raises(UserError, match="another survey"), open_for_flight(earlier, other):
+        pass
+    assert contents(earlier.parent) == before
     with open_for_flight(earlier, SURVEY) as archive:
         assert list(archive.readings()) == readings[1:] and archive.gaps() == [(0, 0)]
     assert fly(basin(3.5), earlier.parent, QUORUM).readings == readings

@@ -17,6 +17,8 @@ from frostline.formats.survey import Survey
 def make_drone_folder(folder: Path) -> None:
     """Before take-off, so that no flight ends by adding to a team's own file, or deleting one."""
     require_replaceable(folder / VISITS_CSV, rb"flight,at,order,mote,")
+    require_replaceable(folder / NEXT_CSV, rb"x,y(,longitude,latitude)?\r?\n")
+    require_replaceable(folder / NEXT_MISSION, rb"QGC WPL ")
     for path in folder / NEXT_CSV, folder / NEXT_MISSION:
         if path.exists() and not (folder / VISITS_CSV).exists():  # a flight writes its visits first
             raise in_the_way(path)

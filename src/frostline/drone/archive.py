@@ -19,7 +19,7 @@ from typing import Any, Literal, NamedTuple
 
 import msgspec
 
-from frostline.drone.archive_file import begin_session, fingerprint_of, reading, updating
+from frostline.drone.archive_file import begin_session, fingerprint_of, of_another_survey, reading, updating
 from frostline.drone.archive_mending import STRUCTURE
 from frostline.drone.archive_tables import COLUMNS, LAST_HOUR, into, select
 from frostline.drone.coverage import Cover, CoverChain, name_spans, spans_of
@@ -187,8 +187,7 @@ class Archive:
 
     def require_of(self, survey: Survey) -> None:
         if not self.is_of(survey):
-            name = self.survey_name()
-            raise UserError(f"{self.path} belongs to another survey ({name}); name another archive")
+            raise of_another_survey(self.path, self.survey_name())
 
     def damage(self) -> list[str]:
         """What it was found to have lost, since before its last flight. Each is a line for the user."""
@@ -202,7 +201,14 @@ class Archive:
             lost.append("perhaps readings of any hour")
         elif spans := [span for _, what, *span in rows if what == "readings"]:
             lost.append(f"readings of {name_spans(spans, Calendar(self.start()))}")
-        way_on = "restore a backup, or fly at once: a flight fetches again what the motes still hold"
+        has_flown = self._run(
+            "SELECT 1 FROM flights WHERE finished AND flight >= ?", (rows[-1][0],)
+        ).fetchone()
+        way_on = (
+            "a flight has since fetched again what it could, and only a GAP may still lack readings"
+            if has_flown
+            else "restore a backup, or fly at once: a flight fetches again what the motes still hold"
+        )
         told = f"it lost {', and '.join(lost)}; {way_on}" if lost else "all that it held could still be read"
         return [f"DAMAGED: {self.path} was found damaged: {told}"]
 

@@ -66,6 +66,10 @@ def fingerprint_of(survey: Survey) -> bytes:
     return mac(survey.master_key, b"archive", b"", 16)
 
 
+def of_another_survey(path: Path, name: str) -> UserError:
+    return UserError(f"{path} belongs to another survey ({name}); name another archive")
+
+
 def stamp_of(path: Path) -> tuple[tuple[int, int, int], ...]:
     """It changes when the file or its log does."""
     stats = []
@@ -116,6 +120,8 @@ def _make_sound(path: Path, survey: Survey | None) -> None:
             if sound == images.own[0] and not images.stray:
                 _set_aside(path, "-journal")
                 return
+            if survey:
+                _refuse_another_surveys(path, sound, survey)
             _require_closed(path)
             if sound not in images.own:
                 _replace(path, sound, draft)
@@ -137,6 +143,14 @@ def _replace(path: Path, mended: Path, draft: Path) -> None:
     finally:
         draft.unlink(missing_ok=True)
     sync(path.parent)
+
+
+def _refuse_another_surveys(path: Path, image: Path, survey: Survey) -> None:
+    """Before anything is replaced, since this survey's key cannot check its readings."""
+    with closing(open_as_it_is(image)) as connection:
+        for name, fingerprint in connection.execute("SELECT name, fingerprint FROM survey").fetchall():
+            if fingerprint != fingerprint_of(survey):
+                raise of_another_survey(path, name)
 
 
 def _require_closed(path: Path) -> None:
