@@ -1,7 +1,7 @@
 # The journal
 
 One page a decision: the problem, the options with their numbers, the choice, and the wrong guesses. Figures are of the commit that each
-page names; [verification.md](verification.md) has the latest, and what is known to be broken.
+page names; [verification.md](verification.md) has the checks before the latest mends.
 
 | | |
 | --- | --- |
@@ -13,3 +13,71 @@ page names; [verification.md](verification.md) has the latest, and what is known
 | size | [a small board](small-board.md), [scale](scale.md), [a lower quorum](quorum.md), [processes](processes.md), [hosts](hosts.md), [the observer](observer.md), [a full window on many machines](full-window.md) |
 | tools | [the simulator](simulator.md), [its speed](simulator-speed.md), [a live mesh](live.md), [one runner](one-runner.md), [planning](planning.md), [a plan to buy hardware from](hardware-plan.md), [a plan for the field](field-plan.md), [a live page](watch.md), [the data in their tools](data-in-their-tools.md), [second ways](second-ways.md) |
 | checking | [the adversary](adversary.md), [cheap trials of the weather](weathers.md), [a torture that aims](aimed-torture.md), [a model of standing](model.md), [testing the mote](testing-the-mote.md), [six guards](guards.md), [the radio's meter](radio-meter.md), [ns-3](ns3.md), [an independent check](independent-check.md), [an audit from the documents](outside-audit.md), [one black-box suite](one-black-box-suite.md), [replaced tests](replaced-tests.md), [the time that tests take](test-time.md), [a second hunt](second-hunt.md), [a third](third-hunt.md) |
+
+## Bugs
+One page each: who found it, how it showed, its cause, its mend and its test. Those that are open are in [the README](../README.md#known-issues).
+
+- [A1: a killed flight's log was laid over a restored backup](bug-a1-stale-log.md)
+- [A2: a flipped bit in the archive was exported as a sealed value](bug-a2-damaged-archive.md)
+- [A3: readers took another archive than `fly`](bug-a3-one-way-to-find-the-archive.md)
+- [A4: a backup gave one version of the roster two meanings](bug-a4-forked-roster.md)
+- [A5: an added mote's readings were in no table](bug-a5-unlisted-motes-in-tables.md)
+- [A5: a flight never asked the motes that its survey's file lacked](bug-a5-unlisted-motes-unheard.md)
+- [A6: a mistyped `--retire` was kept for good](bug-a6-mistyped-retire.md)
+- [A7: a backup made an old key again](bug-a7-key-made-twice.md)
+- [A8: the drone knew of sealed batches that it lacked, and said `complete`](bug-a8-known-missing-batch.md)
+- [A9: with the archive lost, the way on was falsely `complete`, and gave a stolen mote the key](bug-a9-lost-archive.md)
+- [M1: a mote that had been down passed old rounds off as young](bug-m1-old-rounds-passed-for-young.md)
+- [M2: under fast clocks every mote erased sealed readings of the window](bug-m2-fast-clocks-evict-the-window.md)
+- [M3, in the daemon: a failed read made a fate `unknown`](bug-m3-fates-and-failed-reads.md)
+- [M3: one bad flash stopped the whole survey](bug-m3-one-bad-flash.md)
+- [M4: two devices under one id were both counted](bug-m4-twins.md)
+- [M5: a wiped mote helped a closed roster to seal](bug-m5-wiped-mote-seals-under-closed-roster.md)
+- [M6: a block that went back to an earlier content passed for whole](bug-m6-reverted-blocks.md)
+- [M7: a reading was dated by a time that had passed](bug-m7-dating-a-reading.md)
+- [M8: the daemon believed in its flash file after that had changed](bug-m8-flash-file-changed.md)
+- [S1: links that lose 40% stopped most sealing on a radio that sleeps](bug-s1-lossy-links.md)
+- [T1: the live mesh unpickled its socket and its checkpoint](bug-t1-nothing-is-unpickled.md)
+- [T2: commands destroyed what had one copy](bug-t2-what-has-one-copy.md)
+- [T3: a borehole came out under another's name or place](bug-t3-names-and-places.md)
+- [T4: advice that dropped a logger's rows, and a mean that was falsely complete](bug-t4-resuming-and-periods.md)
+- [T5: `watch` said more, or less, than it knew](bug-t5-watch-said-too-much.md)
+- [One unreadable sector hid the whole archive](bug-bad-sector-hides-the-archive.md)
+- [A battery's life did not count down between flights](bug-battery-life-stands-still.md)
+- [A clock at 1970 made a series into one profile, dated hour 0](bug-boot-in-1970-collapses-profiles.md)
+- [A clock that was set while the flash failed was unset by the next start](bug-clock-set-in-ram-only.md)
+- [Compared means included time that the boreholes did not share](bug-compared-means-span-gaps.md)
+- [A curve was drawn across gaps of three days](bug-curve-bridges-gaps.md)
+- [The export of a damaged archive replaced the last good one](bug-damaged-archive-replaces-the-export.md)
+- [An export took the old origin with the new metres](bug-export-mixes-two-instants.md)
+- [The first image, given as the flash, was deleted under the daemon](bug-first-image-as-flash.md)
+- [A row with a wrong year was the latest profile for good](bug-future-row-is-latest-for-good.md)
+- [A geocentric layout was put on the equator](bug-geocentric-layout-lands-on-equator.md)
+- [After a killed flight, a card that was over half full grounded the drone](bug-half-full-card-grounds-the-drone.md)
+- [Readings from hours after the take-off were in no hour's count](bug-hours-after-take-off-show-no-readings.md)
+- [A period was complete though its late profiles were lost in a gap](bug-late-profiles-in-a-gap.md)
+- [Every flight but the first deleted a team's own `next.csv`](bug-later-flight-deletes-next-csv.md)
+- [A flight in the testbed wrote an edited layout over the archive's](bug-live-mesh-takes-any-layout.md)
+- [With its archive lost, the drone trusted a wrong clock](bug-lost-archive-trusts-a-wrong-clock.md)
+- [A change of key put motes on the roster that never got the key](bug-members-without-the-key.md)
+- [A mended archive still advised restoring a backup](bug-mended-archive-says-restore.md)
+- [Old damage made a blank bad block stop a mote](bug-old-damage-and-a-bad-block.md)
+- [One block that could not be read hid a whole mote](bug-one-bad-block.md)
+- [A program that had the archive open deleted what a sortie had saved](bug-open-sqlite-client-undoes-a-flight.md)
+- [Two exports into one folder published each other's files](bug-overlapping-exports-mix-flights.md)
+- [A survey's own layout was refused](bug-own-layout-is-refused.md)
+- [A period was complete before it had ended](bug-period-complete-before-it-ends.md)
+- [A feature with no point shifted every later mote](bug-point-without-geometry-shifts-motes.md)
+- [Readings that waited in a queue, or through a boot, were dated late](bug-queued-readings-misdated.md)
+- [A mesh smaller than its quorum sealed what it could not decode](bug-quorum-above-motes.md)
+- [Reading a write-protected archive grounded the drone](bug-reader-of-protected-archive.md)
+- [A refused flight upgraded another survey's archive unchecked](bug-refused-flight-upgrades-unchecked.md)
+- [A second `--retire` dropped the first](bug-repeated-retire.md)
+- [A roll call put to use a key that a retired mote had](bug-retired-mote-holds-the-waiting-key.md)
+- [A set-back was counted once for each try to sync it](bug-set-back-counted-ten-times.md)
+- [A flight kept a take-off that its last sortie showed to be wrong](bug-sorties-of-two-clocks.md)
+- [A paused emulator turned a mote's clock back](bug-stalled-emulator-misdates.md)
+- [A team's row went to an added mote](bug-teams-row-goes-to-the-added-mote.md)
+- [Two boreholes had one site_id](bug-two-boreholes-one-site-id.md)
+- [Readings that wipes had destroyed were called saved](bug-watch-calm-after-wipes.md)
+- [On a real survey `watch` never said that sealing had stopped](bug-watch-silent-on-stopped-sealing.md)

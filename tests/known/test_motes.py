@@ -12,6 +12,7 @@ from frostline.device.coprocessor.line import Line, pack
 from frostline.device.coprocessor.messages import Report
 from frostline.device.radio import RadioDown
 from frostline.formats.frames import RosterRequest
+from frostline.formats.reading import TICK_S
 from frostline.formats.survey import BLOCK_BYTES, FRAMES_PER_HOUR, HOUR_S
 from frostline.mote.ports import Refused
 from frostline.mote.storage.log import number_in_header
@@ -162,3 +163,14 @@ def test_a_fast_clock_expires_no_reading_within_its_window(host: MoteHost) -> No
     host.visit(30 * HOUR_S)
     with promised():
         assert (reading, "expired") not in host.notices
+
+
+@known_bug("M10")
+def test_a_clock_that_was_set_while_nothing_could_be_written_stays_set(host: MoteHost) -> None:
+    image = host.flash.snapshot()
+    host = MoteHost(FailingFlash(MemoryFlash(image), "program"), 5 * HOUR_S)
+    host.visit(0)
+    host = MoteHost(MemoryFlash(image), host.clock_s + 1)
+    dated_s = int(host.offer().split("-")[1], 16) * TICK_S
+    with promised():
+        assert dated_s < MINUTE_S
