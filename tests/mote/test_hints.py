@@ -145,7 +145,7 @@ def test_motes_resume_without_a_sweep(tmp_path: Path, fault: dict[str, Any]) -> 
 
 @pytest.mark.parametrize(
     "jump_hours",
-    # In the last, a mote far from the jump spends 20 s on one parent, while the others cease to take children.
+    # In the last, a mote far from the jump spends 20 s on one parent, while the others stop taking children.
     [0.4321, -0.0123, 15 / 3_600, 100.0, pytest.param(-3.305, marks=known_bug("S5"))],
     ids=["forwards", "back", "by two standby periods", "for days", "to zero"],
 )
