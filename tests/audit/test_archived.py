@@ -45,8 +45,10 @@ def test_a_sound_archive_is_kept(run: Path) -> None:
 def test_wrong_hours(
     run: Path, monkeypatch: pytest.MonkeyPatch, change: Callable[[HourSummary, int], HourSummary], flaw: str
 ) -> None:
-    hours = Archive.hours
-    monkeypatch.setattr(Archive, "hours", lambda self: [change(one, len(hours(self))) for one in hours(self)])
+    hours = Archive.every_hour
+    monkeypatch.setattr(
+        Archive, "every_hour", lambda self: [change(one, len(hours(self))) for one in hours(self)]
+    )
     assert flaw in breaches_of(run, "A")
 
 
