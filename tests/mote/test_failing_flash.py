@@ -81,7 +81,8 @@ def test_a_mote_votes_for_nothing_if_its_flash_fails_after_its_report(operation:
     assert not host.said(Vote)[-1].backed
 
 
-def test_a_seal_that_the_flash_would_not_take_is_written_later_and_not_sought_again() -> None:
+@pytest.mark.parametrize("hours", [0.2, 50])
+def test_a_seal_that_the_flash_would_not_take_is_written_later_and_not_sought_again(hours: float) -> None:
     host = MoteHost(FailingFlash(MemoryFlash(deployed()), "nothing"))
     reading = host.offer()
     joined(host)
@@ -90,7 +91,7 @@ def test_a_seal_that_the_flash_would_not_take_is_written_later_and_not_sought_ag
     program, host.flash.program = host.flash.program, fail
     passed = 2 * host.said(SubtreeReport)[-1].join_nonce + 1
     host.hear(PARENT, Decision(Outcome.SEALED, passed=1, children=(passed,)))
-    host.wait(600)
+    host.wait(hours * HOUR_S)
     assert not host.notices and host.mote.source.choose(can_seal=True, backlog_share=1) == ([], 0)
     host.flash.program = program
     host.wait(600)

@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 
 from frostline.drone.rosters import Rosters
-from frostline.formats.frames import FragmentRequest, SubtreeReport, TreeBeacon
+from frostline.formats.frames import Assignment, FragmentRequest, SubtreeReport, TreeBeacon
 from frostline.formats.id_set import ID_SET_BYTES, NAMED_IDS, pack_ids, unpack_ids
 from frostline.formats.records import OwnerRecord
 from frostline.formats.survey import HOUR_S, MoteConfig
@@ -76,6 +76,14 @@ def test_a_twin_that_has_been_told_vouches_for_nothing_so_far_and_ends_its_life(
     store.write(OwnerRecord(0, 77, b""))
     simulator.run()
     assert store.owner.life == 0 and store.clock.age_s(store.lost_until) < 1.1 * HOUR_S
+
+
+def test_a_twin_that_no_parent_took_is_told_by_the_assignment_that_it_overhears(host: MoteHost) -> None:
+    host.wait(2 * HOUR_S)
+    host.hear(CHILD, TreeBeacon(0, 7, 0, 8))
+    for _ in range(2):
+        host.hear(CHILD, blank(Assignment, twin=1))
+    assert host.mote.telemetry.counters["TwinFound"] == 1
 
 
 def visit(host: MoteHost, hour: float, rosters: Rosters) -> bool:

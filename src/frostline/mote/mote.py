@@ -324,6 +324,7 @@ class Mote:
         self._hints.save()
         if self.store.pending:
             self.election.mind_deadlines()
+            self.source.seal()  # any that the flash would not take, which must not be called expired
             self.source.expire()
         if self.store.failures > self._failures_made_good:
             self._make_good()
@@ -331,7 +332,6 @@ class Mote:
     def _make_good(self) -> None:
         """Write what a failure of the flash may have left in RAM alone."""
         self._failures_made_good = self.store.failures
-        self.source.seal()
         self.keys.save()
         self.store.save_visits()
         self.store.save_setting()

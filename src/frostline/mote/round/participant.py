@@ -60,6 +60,7 @@ class Participant:
         self._last = last
         self._membership = freshness.membership_in(beacon.nonce, beacon.roster_version)
         self._sent: list[OwnReading] = []
+        self._has_twin = False
         self._held_back = 0
         self._assignment: Assignment | None = None
         self._assigned = NEVER  # the timestamp of this round's codewords
@@ -124,7 +125,8 @@ class Participant:
 
     def note_twin(self) -> None:
         """This mote's id was in the round twice. Soon after a boot, both may have been this device."""
-        if self.joined_s - self._store.booted_s > HOUR_S:
+        if not self._has_twin and self.joined_s - self._store.booted_s > HOUR_S:
+            self._has_twin = True
             self._telemetry.report(TwinFound(self.name.nonce))
             succeeds(self._store.disown)
 

@@ -150,6 +150,8 @@ class Round:
             reported.send()
             return
         self._root = root = self._new_root(report, self._builder.age_s)
+        if report.twin == self.tree.radio.mote + 1:
+            self.participant.note_twin()
         if assignment := root.assignment():
             self._disseminate(assignment, report)
         else:
@@ -159,8 +161,6 @@ class Round:
         collector = self._collecting.collector
         self._phase.stop()
         self.participant.take_assignment(assignment)
-        if assignment.twin == self.tree.radio.mote + 1 and not self.tree.has_changed_parent:
-            self.participant.note_twin()
         self.tree.is_fading |= assignment.is_fading > 0
         self.tree.has_assignment = True
         self.ranges = ranges = IndexRanges(assignment, self.tree, collector, self.participant)
@@ -407,6 +407,9 @@ class Round:
             self._report_if_ready()
 
     def _on_assignment(self, sender: int, assignment: Assignment) -> None:
+        # A parent's refusal of one twin may have put both out of the round, so they only overhear this.
+        if assignment.twin == self.tree.radio.mote + 1 and not self.tree.has_changed_parent:
+            self.participant.note_twin()
         report = self.report
         if sender != self.tree.parent:
             if not self.has_ended:
