@@ -82,7 +82,6 @@ def fork(desk: Desk) -> None:
     restore(desk)
 
 
-@known_bug("A4")
 def test_motes_do_not_take_two_rosters_of_one_version_for_the_same(tmp_path: Path, monkeypatch) -> None:
     """No flight meets mote 0, which the others' roster lacks."""
     desk = deploy(tmp_path, monkeypatch, 6, holders=2)
@@ -92,8 +91,16 @@ def test_motes_do_not_take_two_rosters_of_one_version_for_the_same(tmp_path: Pat
     desk.frozen, desk.apart = set(), {0, 1, 2}
     reading = desk.awake()[1].offer()
     desk.wait(2.5 * HOUR_S)
-    with promised():
-        assert (reading, "sealed") not in desk.hosts[1].notices
+    assert (reading, "sealed") not in desk.hosts[1].notices
+    desk.apart = set()
+    desk.wait(2.5 * HOUR_S)
+    assert (reading, "sealed") in desk.hosts[1].notices  # the others do not wait for mote 0
+    own = desk.awake()[0].offer()
+    assert "OLD ARCHIVE: motes 0 " in desk.fly("--trust-clock").stdout
+    desk.fly("--trust-clock", "--recover", "0-5")
+    desk.wait(2.5 * HOUR_S)
+    assert (own, "sealed") in desk.hosts[0].notices
+    assert_goes_on(desk, 6)
 
 
 @pytest.mark.parametrize("roll_calls", [1, 2])

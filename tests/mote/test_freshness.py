@@ -7,6 +7,7 @@ from frostline.formats.frames import TreeBeacon
 from frostline.formats.records import CodewordRecord
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S, WINDOW_S
+from frostline.mote.storage.roster import digest_of, parts_of
 from frostline.mote.time.clock import LAST_S, NEVER
 from frostline.testbed.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
@@ -16,13 +17,19 @@ ROW = bytes(range(1, 100))
 WRITTEN_OFF = Roster.of(1, range(1, MOTES), MOTES)
 REJOINED = Roster.of(2, range(MOTES), MOTES)
 WITHOUT_ANOTHER = Roster.of(1, range(MOTES - 1), MOTES)
+RIVAL = Roster.of(1, range(MOTES - 2), MOTES)  # as a backup of the drone's record might make it
+
+
+def mark_of(roster: Roster) -> bytes:
+    return digest_of(parts_of(roster))
 
 
 def vote_in(host: MoteHost, nonce: int) -> bool:
     """Round n follows round n - 1. True if the mote is a witness to that."""
     host.wait(60)
     host.call("handle_timer")
-    membership = host.mote.freshness.membership_in(nonce, host.mote.freshness.roster.version)
+    roster = host.mote.freshness.roster
+    membership = host.mote.freshness.membership_in(nonce, roster.version, roster.mark)
     assert host.mote.store.add_codeword(BatchName(0, nonce, 0, 0), host.mote.clock.timestamp(), ROW)
     is_witness = host.mote.freshness.note_vote(membership, nonce - 1)
     assert host.mote.freshness.make_durable()
@@ -137,11 +144,29 @@ def test_a_mote_joins_no_round_of_an_older_roster_and_none_twice(host: MoteHost)
     host.mote.freshness.adopt(WITHOUT_ANOTHER)
     joined = []
     for nonce, version in (1, 0), (2, 1), (3, 1), (2, 1):
-        host.hear(1, TreeBeacon(0, nonce, version, 8))
+        host.hear(1, TreeBeacon(0, nonce, version, 8, roster_mark=mark_of(WITHOUT_ANOTHER) * version))
         joined.append(host.mote.election.round and host.mote.election.round.name.nonce)
         while host.mote.election.running:
             host.wait(10)
     assert joined == [None, 2, 3, 3]
+
+
+def test_a_mote_joins_no_round_of_another_roster_of_the_same_version(host: MoteHost) -> None:
+    host.mote.freshness.adopt(WITHOUT_ANOTHER)
+    host.hear(1, TreeBeacon(0, 1, 1, 8, roster_mark=mark_of(RIVAL)))
+    assert not host.mote.election.round
+
+
+@pytest.mark.parametrize("adopted", [WITHOUT_ANOTHER, RIVAL])
+def test_a_roster_that_comes_during_a_round_counts_only_if_it_is_the_rounds(host: MoteHost, adopted) -> None:
+    go_through_round(host, 1)
+    host = host.reboot()
+    freshness = host.mote.freshness
+    freshness.adopt(adopted)
+    membership = freshness.membership_in(2, 1, mark_of(WITHOUT_ANOTHER))
+    freshness.note_vote(membership, 1)
+    freshness.confirm_continuity(2, True)
+    assert freshness.is_counted(membership) == (lost_s(host) == 0) == (adopted is WITHOUT_ANOTHER)
 
 
 def test_visits_do_not_prolong_a_doubt() -> None:

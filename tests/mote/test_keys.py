@@ -177,7 +177,7 @@ def test_a_grant_that_is_repeated_drops_only_the_false_roster() -> None:
 def test_a_change_of_key_ends_the_round() -> None:
     host = MoteHost()
     meet(host, record(0, 1))
-    beacon = TreeBeacon(0, 7, TRUE.version, 8)
+    beacon = TreeBeacon(0, 7, TRUE.version, 8, roster_mark=host.mote.freshness.roster.mark)
     hear(host, 0, beacon)
     assert host.mote.election.running
     hear(host, 1, beacon)

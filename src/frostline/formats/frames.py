@@ -157,6 +157,7 @@ class TreeBeacon(NamedTuple):
     is_fading: int = 0  # as far as I know, or the motes above me
     follows: int = 0  # the `tag` of a round that I or they have seen decided, where decisions come slowly
     is_optional: int = 0  # its root has only lost touch, so a mesh whose rounds seal on time may decline it
+    roster_mark: bytes = b""  # tells rosters of one version apart (mote/storage/roster.py)
 
 
 # Within a round. A child goes by a random `join_nonce`, which a reboot or a change of parent renews.

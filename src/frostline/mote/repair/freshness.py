@@ -30,8 +30,13 @@ class Membership(NamedTuple):
 
     nonce: int
     roster_version: int  # the round's
+    roster_mark: bytes
     is_member: bool
     is_admitted: bool
+
+    @property
+    def roster(self) -> tuple[int, bytes]:
+        return self.roster_version, self.roster_mark
 
 
 class _LastVote(NamedTuple):
@@ -149,9 +154,9 @@ class Freshness:
 
     # In a round
 
-    def membership_in(self, nonce: int, roster_version: int) -> Membership:
-        is_member = roster_version == self.roster.version and self.roster.is_member
-        return Membership(nonce, roster_version, is_member, self._is_admitted)
+    def membership_in(self, nonce: int, roster_version: int, roster_mark: bytes = b"") -> Membership:
+        is_member = self.roster.is_standing(roster_version, roster_mark) and self.roster.is_member
+        return Membership(nonce, roster_version, roster_mark, is_member, self._is_admitted)
 
     def last_round_of(self, stripe: int) -> int:
         """The nonce of the last round of that stripe that could seal, as far as this mote saw; 0 if none."""
@@ -163,7 +168,7 @@ class Freshness:
 
     def is_counted(self, membership: Membership) -> bool:
         """A mote that has moved to a newer roster backs no seal under the old, so that the old one closes."""
-        return membership.is_member and membership.roster_version == self.roster.version
+        return membership.is_member and self.roster.is_standing(*membership.roster)
 
     def note_vote(self, membership: Membership, previous: int) -> bool:
         """Assume the worst until `confirm_continuity`. Return whether this vote is that of a witness."""
@@ -188,7 +193,7 @@ class Freshness:
         """That round's decision says that nothing sealed since the one before."""
         vote = self._vote
         self._vote = None
-        if not vote or vote.membership.nonce != nonce or vote.membership.roster_version < self.roster.version:
+        if not vote or vote.membership.nonce != nonce or self.roster.rules_out(*vote.membership.roster):
             return
         self.is_on_every_roster |= self.is_counted(vote.membership)
         if vote.follows_previous and holds_all:

@@ -7,8 +7,8 @@ earlier name wins. Motes share no clock, so every wait is relative, and a replay
 On a radio that sleeps, retries and elections keep to agreed times (retry_times.py).
 
 Rounds may overlap or be missed, since each seals on its own votes or not at all. Only two rules here bear on
-safety (repair/freshness.py). A mote never joins a round of an older roster than its own, and never returns to
-a round that it holds codewords of, or has left since its boot.
+safety (repair/freshness.py). A mote never joins a round of an older roster than its own, or of another of the
+same version, and never returns to a round that it holds codewords of, or has left since its boot.
 """
 
 from collections.abc import Callable, Iterable
@@ -239,7 +239,8 @@ class RootElection:
             self._enter(beacon).receive(sender, beacon)
 
     def _is_joinable(self, name: RoundName, beacon: TreeBeacon) -> bool:
-        if not name.is_valid() or beacon.roster_version < self._roster.version or name in self._store.rounds:
+        is_ruled_out = self._roster.rules_out(beacon.roster_version, beacon.roster_mark)
+        if not name.is_valid() or is_ruled_out or name in self._store.rounds:
             return False
         if name not in self._heard_s:
             self._remember(name, self._clock.monotonic_s)
@@ -547,6 +548,7 @@ class RootElection:
             nonce=draw * stripes + stripe,  # so that the name tells the stripe whose turn it is
             roster_version=self._roster.version,
             timeout_eighths=self._radio.rtt.timeout_eighths,
+            roster_mark=self._roster.mark,
         )
         if self._radio.is_addressed:  # where a round that nobody expects costs every mote twice the usual
             beacon = beacon._replace(is_optional=int(self._is_optional(reason)))

@@ -58,7 +58,7 @@ class Participant:
         self._source = source
         self._telemetry = telemetry
         self._last = last
-        self._membership = freshness.membership_in(beacon.nonce, beacon.roster_version)
+        self._membership = freshness.membership_in(beacon.nonce, beacon.roster_version, beacon.roster_mark)
         self._sent: list[OwnReading] = []
         self._held_back = 0
         self._assignment: Assignment | None = None
@@ -77,7 +77,7 @@ class Participant:
     def take_role(self) -> None:
         """A mote whose flash is failing says so now, so that the root reckons without it."""
         self.has_flash = self._store.works()
-        self._membership = self._freshness.membership_in(self.name.nonce, self._membership.roster_version)
+        self._membership = self._freshness.membership_in(self.name.nonce, *self._membership.roster)
         if self.stripe == self.config.stripe and self.has_flash:
             self.role = Role.MEMBER if self._membership.is_member else Role.NON_VOTING
 

@@ -76,6 +76,21 @@ class RosterStore:
     def is_in_doubt(self) -> bool:
         return self._store.roster_version == LOST_ROSTER
 
+    @property
+    def mark(self) -> bytes:
+        """What a round knows it by, since a backup of the drone's record can give a version two meanings.
+
+        The deployment's roster has only one, and needs none.
+        """
+        return self.digest if self.version else b""
+
+    def is_standing(self, version: int, mark: bytes) -> bool:
+        return version == self.version and mark == self.mark
+
+    def rules_out(self, version: int, mark: bytes) -> bool:
+        """Whether that roster is older than the standing one, or is another of the same version."""
+        return version <= self.version and not self.is_standing(version, mark)
+
     def end_doubt(self) -> None:
         """The drone says that the standing roster is the newest."""
         if self.is_in_doubt:
