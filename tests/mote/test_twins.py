@@ -16,6 +16,7 @@ from frostline.mote.mote import Mote
 from frostline.mote.round.aggregate import NO_REPORT
 from frostline.mote.round.census import Census
 from frostline.mote.round.tree import Child
+from frostline.mote.time.clock import LAST_S
 from frostline.testbed.flash import MemoryFlash
 from frostline.testbed.sim.simulator import Simulator
 from tests.support.known import known_bug, promised
@@ -69,13 +70,17 @@ def test_twins_that_ask_one_parent_are_told(tmp_path: Path) -> None:
     assert told == {0, TWIN}
 
 
-def test_a_twin_that_has_been_told_vouches_for_nothing_so_far_and_ends_its_life(tmp_path: Path) -> None:
+def test_a_twin_that_has_been_told_vouches_for_nothing_for_good_and_ends_its_life(tmp_path: Path) -> None:
     simulator = line_of(tmp_path, [0, 1, 2, 3, 4, TWIN])
     simulator.run_until(0.2)
     store = simulator.mesh.cores[0].store
     store.write(OwnerRecord(0, 77, b""))
     simulator.run()
-    assert store.owner.life == 0 and store.clock.age_s(store.lost_until) < 1.1 * HOUR_S
+    assert store.owner.life == 0
+    alone = MoteHost(MemoryFlash(store._flash._chip.snapshot()), 5 * HOUR_S, simulator.survey.config_of(0))
+    for hour in 6, 100:
+        alone.tell_time(hour * HOUR_S)
+    assert alone.mote.freshness.lost_s() == LAST_S
 
 
 def test_a_twin_that_no_parent_took_is_told_by_the_assignment_that_it_overhears(host: MoteHost) -> None:

@@ -134,7 +134,8 @@ def lines_of(
     if facts["replaced"]:
         yield (
             f"motes {some_motes(facts['replaced'], geography)} have another flash than when last met, and are"
-            " behind; if they were not wiped, restored or replaced, two devices share an id"
+            " behind; if they were not wiped, restored or replaced, two devices share an id: switch one"
+            " off, and erase the other's flash"
         )
     yield from retired_lines(facts, geography)
     if facts["suspects"]:

@@ -192,11 +192,11 @@ class Store(LogIndex):
             self.write(record)
 
     def disown(self) -> None:
-        """Seals may have counted another device under this id, so this flash vouches for nothing so far.
+        """Any seal may count another device under this id, so this flash vouches for nothing until erased.
 
         Its life ends too, by which the drone will name the mote.
         """
-        self.lost_until = self.clock.timestamp()
+        self.lost_until = _MONOTONIC_S_MAX
         self.save_state()
         if self.owner and self.owner.life:
             self.write(self.owner._replace(life=0), sync=True)
