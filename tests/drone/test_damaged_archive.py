@@ -213,6 +213,21 @@ def test_an_earlier_releases_archive_keeps_every_reading_and_verdict(earlier: Pa
     assert flown.readings == held(path)[0] and not flown.outcome.gaps and not flown.codewords
 
 
+@pytest.mark.parametrize("mode", [0o600, 0o664])
+def test_a_mend_or_an_upgrade_keeps_the_files_mode(earlier: Path, path: Path, mode: int) -> None:
+    flip(path, held(path)[0][0].payload)
+    for file in earlier, path:
+        file.chmod(mode)
+        inode = file.stat().st_ino
+        fly(basin(3.5), file.parent, QUORUM)
+        assert file.stat().st_ino != inode and file.stat().st_mode & 0o777 == mode
+
+
+def test_a_failed_write_says_to_keep_the_log(path: Path) -> None:
+    with pytest.raises(UserError, match=r"full.*archive\.sqlite-wal"), open_for_flight(path):
+        raise sqlite3.OperationalError("database or disk is full")
+
+
 def test_an_earlier_releases_killed_flight_keeps_its_readings(earlier: Path, path: Path) -> None:
     log = earlier.with_name("archive.sqlite-wal")
     with closing(sqlite3.connect(earlier, isolation_level=None)) as connection:

@@ -6,7 +6,9 @@ from pathlib import Path
 
 import pytest
 
+from frostline.drone.archive import open_archive
 from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL
+from frostline.drone.flight import Flight
 from frostline.drone.rosters import Rosters
 from frostline.formats.answer import Answer, BatchState, StoredCodeword
 from frostline.formats.frames import BATCHES_MAX, RoundName
@@ -15,6 +17,7 @@ from frostline.formats.visit import FetchRequest
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.guided import Guided
 from frostline.mote.visit import VisitServer
+from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.replayed_motes import AnswerView
 from tests.drone.flights import SURVEY, WIDTH, Basin, Flown, fly, kind_of_request, made_up, served_by
 from tests.drone.synthetic import Batch, close_batch, draw_batch, scramble, take_reading
@@ -254,6 +257,28 @@ def test_a_forged_reading_in_a_true_batch_is_dropped(rng: random.Random, tmp_pat
     batch = draw_batch(rng, 2.2, WIDTH)
     carrier = close_batch(batch.name, [*batch.readings, batch.readings[0][:-5] + bytes(5)], WIDTH)
     assert found(fly(made_up({mote: [carrier.mix(rng)] for mote in QUORUM}), tmp_path, QUORUM)) == ids(batch)
+
+
+@pytest.mark.parametrize("end", ["killed", "old archive", "undated"])
+def test_a_flight_that_covers_nothing_still_tells_the_next_what_is_missing(
+    rng: random.Random, tmp_path: Path, end: str
+) -> None:
+    batch = draw_batch(rng, 20.2, WIDTH)
+    nothing: dict[int, list[StoredCodeword]] = {mote: [] for mote in MORE}
+    fly(made_up(nothing, 19), tmp_path, QUORUM)
+    setup, serve, now_s = made_up(nothing | {mote: [batch.mix(rng)] for mote in range(2)}, 60)
+    with open_archive(tmp_path / "archive.sqlite", create=True) as archive:
+        flight = Flight(setup, DroneLink(serve, now_s, 0.1, random.Random(1)), archive)
+        list(flight.fly(list(QUORUM)))
+        if end == "old archive":
+            flight.rosters.outdated_by.add(0)
+        if end == "undated":
+            flight._is_dated = False
+        if end != "killed":
+            flight.land()
+    assert fly(made_up(nothing, 61), tmp_path, QUORUM).outcome.gaps == [(20, 20)]
+    flown = fly(made_up({mote: [batch.mix(rng)] for mote in QUORUM}, 62), tmp_path, QUORUM)
+    assert not flown.outcome.gaps and found(flown) == ids(batch)
 
 
 @pytest.mark.parametrize("first_route", [QUORUM, range(2)], ids=["a quorum", "two motes"])

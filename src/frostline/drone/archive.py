@@ -138,7 +138,10 @@ def open_archive(
         with updating(file, survey, not scratch) if create else reading(file) as connection:
             yield Archive(path, connection)
     except sqlite3.Error as error:
-        raise UserError(f"{path}: {error}; what earlier flights saved there is untouched") from error
+        raise UserError(
+            f"{path}: {error}; nothing that was saved is lost, but some may be only in {path.name}-wal,"
+            " so keep the two together"
+        ) from error
 
 
 @contextmanager
@@ -499,6 +502,14 @@ class Archive:
         self._run("DELETE FROM codewords WHERE name = ?", (packed,))
         self.note_found(name)
 
+    def note_lacking(self, name: BatchName) -> None:
+        """It has sealed, so no later flight is complete without it. `end_flight` may say more."""
+        packed, hours = name.pack(), name.hours()
+        self._run("DELETE FROM missing WHERE name = ? AND NOT spoils AND due_at_flight IS NULL", (packed,))
+        if not self._run("SELECT 1 FROM missing WHERE name = ?", (packed,)).fetchone():
+            row = packed, hours.start, hours.stop - 1, False, 0, self._flight + 1
+            self._run(f"INSERT {into('missing')}", row)
+
     def note_found(self, name: BatchName) -> None:
         """All the readings of this batch are here."""
         self._run("DELETE FROM missing WHERE name = ?", (name.pack(),))
@@ -526,6 +537,9 @@ class Archive:
         self._run("DELETE FROM missing WHERE NOT spoils AND due_at_flight IS NULL")
         for name, first_hour, last_hour, spoils, rank, due_in_flights in missing:
             packed = name.pack()
+            if spoils or due_in_flights is not None:  # in place of what this flight noted on its way
+                query = "DELETE FROM missing WHERE name = ? AND due_at_flight > ?"
+                self._run(query, (packed, self._flight))
             if not self._run("UPDATE missing SET rank = ? WHERE name = ?", (rank, packed)).rowcount:
                 due = None if due_in_flights is None else self._flight + due_in_flights
                 self._run(f"INSERT {into('missing')}", (packed, first_hour, last_hour, spoils, rank, due))

@@ -111,6 +111,7 @@ def _make_sound(path: Path, survey: Survey | None) -> None:
     log, draft = _beside(path, _LOG), _beside(path, ".part")
     draft.unlink(missing_ok=True)
     if not path.exists() or _is_blank(path, log):
+        _begin_draft(path, draft)
         with _new_image(draft):
             pass
         sync(draft)
@@ -131,6 +132,7 @@ def _make_sound(path: Path, survey: Survey | None) -> None:
 
 def _replace(path: Path, mended: Path, draft: Path) -> None:
     try:
+        _begin_draft(path, draft)
         shutil.copyfile(mended, draft)
         sync(draft)
         if _records_damage(mended):
@@ -143,6 +145,18 @@ def _replace(path: Path, mended: Path, draft: Path) -> None:
     finally:
         draft.unlink(missing_ok=True)
     sync(path.parent)
+
+
+def _begin_draft(path: Path, draft: Path) -> None:
+    """It is to be open to the same people as the file that it replaces."""
+    with suppress(FileNotFoundError):
+        was = path.stat()
+        draft.touch(0o600)
+        for owner in (-1, was.st_gid), (was.st_uid, -1):
+            with suppress(OSError):  # only root may give a file away
+                os.chown(draft, *owner)
+        with suppress(OSError):  # as on FAT
+            shutil.copymode(path, draft)
 
 
 def _refuse_another_surveys(path: Path, image: Path, survey: Survey) -> None:

@@ -299,7 +299,9 @@ class Flight:
                 self.at_s = archive.undate_flight(self.number)
                 self.hours = hours_in_window(self._survey, self.at_s)
             if not self._is_dated or self.has_met_a_newer_roster:
-                cover, missing = Cover(self.at_s), [one for one in missing if not one.spoils]
+                # What it found sealed stays as it was noted. Its clock and its horizons can add nothing.
+                cover = Cover(self.at_s)
+                missing = [one._replace(spoils=False, due_in_flights=None) for one in missing]
                 self._count_nobody()
             archive.end_flight(cover, missing, self.decoder.window_start_s, tried_all)
             archive.note_rounds(self.decoder.open_rounds(cover), self.decoder.settled_rounds())
@@ -442,7 +444,9 @@ class Flight:
         else:
             self.without_time.add(client.mote)
         fetcher = Fetcher(self.decoder, client.mote, policy, motes_to_come, self._rng)
-        for batches in self.decoder.take_index(client, index, self._link.now_s()):
+        with self._archive.saving():
+            rounds = self.decoder.take_index(client, index, self._link.now_s())
+        for batches in rounds:
             wanted = [batch for batch in batches if not only or client.mote in only(batch)]
             for some, request in fetcher.requests(wanted):
                 rows = list(parse_fetched((yield from client.fetch(request))))

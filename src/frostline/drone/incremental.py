@@ -109,6 +109,7 @@ class IncrementalDecoder:
         self._rng = rng
         self._rebuilt = archive.batches()
         self._awaiting_seal: set[BatchName] = set()  # rebuilt, or spoken of, since the last `after_visit`
+        self._known_sealed: set[BatchName] = set()  # while they were short of rank
         self._outcomes: dict[RoundName, int] = defaultdict(int)  # the batches that any mote calls sealed
         self._outcome_witnesses: dict[RoundName, set[int]] = defaultdict(set)
         self._awaited = archive.open_rounds()
@@ -166,6 +167,7 @@ class IncrementalDecoder:
                     state = entry.state_of(name.number)
                     self._note(name, MoteReport(mote, self._flight, client.is_current, state), now_s)
                 rounds.append([self.partial[name] for name in names if name in self.partial])
+                self._await_sealed(rounds[-1])
         return rounds
 
     def end_visit(self, mote: int, end: VisitEnd) -> None:
@@ -339,6 +341,15 @@ class IncrementalDecoder:
             self.partial[name] = batch
             for mote, row in self._archive.codewords(name):
                 batch.add(mote, row)
+
+    def _await_sealed(self, batches: Iterable[PartialBatch]) -> None:
+        """At once, since the flight may never land, and the next may meet nobody who knows of them."""
+        for name in (batch.name for batch in batches):
+            reports = self.reports[name]
+            is_news = name not in self._known_sealed and reports.sealed_by_s < inf
+            if is_news and was_sealed(reports.by_mote.values()):
+                self._known_sealed.add(name)
+                self._archive.note_lacking(name)
 
     def _finish(self, batch: PartialBatch, solved: Solved) -> None:
         name = batch.name
