@@ -1,7 +1,7 @@
 """Two devices under one id: neither counts in a seal, and they are named."""
 
 import random
-from itertools import pairwise
+from itertools import combinations, pairwise
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +13,7 @@ from frostline.formats.id_set import ID_SET_BYTES, NAMED_IDS, pack_ids, unpack_i
 from frostline.formats.records import OwnerRecord
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.mote import Mote
-from frostline.mote.round.aggregate import NO_REPORT, add_reports
+from frostline.mote.round.aggregate import NO_REPORT
 from frostline.mote.round.census import Census
 from frostline.mote.round.tree import Child
 from frostline.testbed.flash import MemoryFlash
@@ -27,8 +27,8 @@ from tests.support.stub_motes import traffic
 TWIN = 5  # the place of a board that runs as mote 0, in a survey of six whose mote 5 was never switched on
 
 
-def line_of(folder: Path, places: list[int], **changes: Any) -> Simulator:
-    """Each of these places hears only the next and the one before. Mote 1 has a reading every hour."""
+def line_of(folder: Path, places: list[int], pairs_of: Any = pairwise) -> Simulator:
+    """By default each place hears only the next and the one before. Mote 1 has a reading every hour."""
     configs: dict[int, MoteConfig] = {}
 
     class Board(Mote):
@@ -39,16 +39,14 @@ def line_of(folder: Path, places: list[int], **changes: Any) -> Simulator:
         def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
             super().receive_frame(0 if sender == TWIN else sender, frame, clock_s)
 
-    links = "".join(f"{one},{other},1\n{other},{one},1\n" for one, other in pairwise(places))
+    links = "".join(f"{one},{other},1\n{other},{one},1\n" for one, other in pairs_of(places))
     (folder / "links.csv").write_text(f"src,dst,delivery\n{links}")
     traffic(folder, *((hour + 0.1, 1, bytes([hour]) * 64) for hour in range(3)))
     files = {
         "radio": {"links": str(folder / "links.csv")},
         "traffic": {"readings": str(folder / "readings.csv")},
     }
-    return small_mesh(
-        folder / "run", factory=Board, motes=6, k=6, quorum=3, holders=3, hours=5, **files | changes
-    )
+    return small_mesh(folder / "run", factory=Board, motes=6, k=6, quorum=3, holders=3, hours=5, **files)
 
 
 @pytest.mark.parametrize(
@@ -62,6 +60,13 @@ def test_a_seal_takes_four_ids_besides_that_of_the_twins(
     assert {entry.sealed_at_s is not None for entry in simulator.ledger} == {seals}
     told = {place for place, core in simulator.mesh.cores.items() if "TwinFound" in core.telemetry.counters}
     assert told == ({0, TWIN} if TWIN in places else set())
+
+
+def test_twins_that_ask_one_parent_are_told(tmp_path: Path) -> None:
+    simulator = line_of(tmp_path, [0, 1, 2, 3, 4, TWIN], lambda places: combinations(places, 2))
+    simulator.run()
+    told = {place for place, core in simulator.mesh.cores.items() if "TwinFound" in core.telemetry.counters}
+    assert told == {0, TWIN}
 
 
 def test_a_twin_that_has_been_told_vouches_for_nothing_so_far_and_ends_its_life(tmp_path: Path) -> None:
@@ -113,12 +118,12 @@ def test_a_set_of_ids_is_packed_within_its_cap(count: int) -> None:
 
 
 def report_of(motes: list[int]) -> tuple[Census, SubtreeReport]:
-    """That of the first, whose children are the others."""
-    census, leaf = Census(), NO_REPORT._replace(motes=1, members=1)
-    children = {mote: Child(0, leaf) for mote in motes[1:]}
-    for mote, child in children.items():
-        census.collect(mote, child, leaf)
-    return census, census.close(motes[0], children, add_reports(leaf, [leaf] * len(children)))
+    """That of the first, whose one child has all the others."""
+    census = Census()
+    below = NO_REPORT._replace(motes=len(motes) - 1, ids=pack_ids(sum(1 << mote for mote in motes[1:])))
+    children = {motes[1]: Child(0, below)}
+    census.collect(motes[1], children, below)
+    return census, census.close(motes[0], children, NO_REPORT._replace(motes=len(motes)))
 
 
 @pytest.mark.parametrize(("shared", "uncounted", "twin"), [([], 0, 0), ([7], 2, 8), ([7, 10], 4, 0)])
@@ -127,15 +132,16 @@ def test_twins_are_found_in_branches_whose_ids_fill_the_room(
 ) -> None:
     branches = [list(range(first, 30_000, 3)) for first in (1, 2, 3)]
     branches[2] += shared
-    parent, children = Census(), {}
-    for motes in branches:
-        census, report = report_of(motes)
-        child = children[motes[0]] = Child(0)
-        while missing := parent.collect(motes[0], child, report):
-            for _ in range(missing):
-                census.next_fragment()  # every other one is lost
-                parent.hold(child, census.next_fragment(), children.values())
-        child.report = report
+    parent, children = Census(), {motes[0]: Child(0) for motes in branches}
+    sending = {motes[0]: report_of(motes) for motes in branches}
+    for _ in range(500):  # all send at once, and every other fragment is lost
+        for mote, (census, report) in sending.items():
+            if parent.collect(mote, children, report):
+                census.next_fragment()
+                parent.hold(children[mote], census.next_fragment(), children.values())
+            else:
+                children[mote].report = report
+    assert all(child.report for child in children.values())
     total = parent.close(0, children, NO_REPORT._replace(motes=30_000))
     assert (total.uncounted, total.twin) == (uncounted, twin)
 

@@ -32,7 +32,7 @@ from frostline.formats.records import (
     to_unsigned,
 )
 from frostline.formats.survey import BLOCK_BYTES
-from frostline.mote.events import DamageFound, FlashFailed, Telemetry
+from frostline.mote.events import DamageFound, Telemetry
 from frostline.mote.ports import Flash
 from frostline.mote.storage.flash import MonitoredFlash, succeeds
 from frostline.mote.storage.index import LogIndex, OwnReading, RoundIndex
@@ -83,6 +83,8 @@ class Store(LogIndex):
         self.clock = self._resume_clock(state, hardware_s)
         self.booted_s = self.clock.monotonic_s
         is_in_doubt = self._may_lack_last_state(self._log) and not self.is_first_boot
+        if self._has_former_state:  # which does not say whether a loss was a wipe
+            is_in_doubt |= self.clock.latest_s(state.lost_until) == LAST_S
         self.roster_version = LOST_ROSTER if is_in_doubt else state.roster_version
         self._discount_gaps(self._log, int(self.clock.monotonic_s))
         self.lost_until = max(
@@ -206,7 +208,7 @@ class Store(LogIndex):
         try:
             address = self._log.append(RECORDS.pack(record))
         except LogFull as error:
-            self._telemetry.report(FlashFailed("append"))
+            self._flash.note_failure("append")
             raise OSError("the flash is full") from error
         # Or a block that was blank at the last scrub, and was then written and lost, would seem unchanged.
         self._block_sums[address // BLOCK_BYTES] = 0
@@ -404,7 +406,11 @@ class Store(LogIndex):
         """If the mote has missed that round's decision, this is the least that it can be."""
         if outcome := self._outcome(index):
             return outcome.serial
-        earlier = [serial + 1 for serial, other in self._sealed_serials() if other.created < index.created]
+        earlier = [
+            serial + 1
+            for serial, other in self._sealed_serials()
+            if other.created < index.created and not other.is_copy  # which may be placed too early
+        ]
         return min(max(earlier, default=0), SERIAL_MAX)
 
     def place_for_copy(self, serial: int, age_s: float) -> Timestamp | None:
