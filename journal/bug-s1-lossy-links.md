@@ -1,6 +1,6 @@
 # S1: links that lose 40% stopped most sealing on a radio that sleeps
 
-It is mended up to a loss of about 0.4, and at 0.5 for small meshes and on the board. The rest [is open](../README.md#known-issues).
+With no fault and about eight neighbours, it is mended up to a loss of about 0.4, and at 0.5 for small meshes and on the board. The rest [is open](../README.md#known-issues).
 
 **Who found it.** An independent test of rehearsals, with a process for each mote.
 
@@ -46,6 +46,9 @@ frames where they are shortest. Each try is made up to three times, by the link'
 
 No run broke another promise.
 
+**The tortures,** on the cc2420. Of 40 seeds that nobody had looked at, two were late before (911003, 912001) and another after (911002): `--aimed --upkeep` 911001 to 911012, `--aimed --clocks` 912001 to 912012, and `--aimed --settings --ground shadowed` 913001 to 913016.
+Of 15 seeds of those kinds that were known to be late, a trial of the same two changes left four late: 901072, 902016, 903011 and 903089. Any change reshuffles a run, so some of the eleven pass by chance.
+
 **What it cost.** A round in which a batch is really lost ends four minutes later, and a dead neighbour beyond a poor link gets up to 18 tries. Neither was measured by itself.
 At 3,000 motes on the board and rough ground, over 12 hours of seed 1, the busiest 1% spent 156 mJ an hour before and 153 after, which is within the noise.
 
@@ -63,3 +66,5 @@ So more tries gain nothing unless the aim changes more slowly, and the last two 
 
 **What stays open.** At a loss of 0.5 a fifth of all calls are acknowledged. Most rounds of 120 motes then end `relay_budget`, some with no batch at all. The commonest calls carry the round's own `Ack`,
 a `TreeBeacon`, a `RankReport` or a `Probe`, and few carry a train. Fewer calls for each batch, and a less wary `RelayCost.batch_budget`, are still to be tried.
+
+An independent test of this mend found that at a loss of 0.4 a mote with two neighbours can stay deaf for hours after one dies. A mote that is alone makes one full sweep (`Search.wants_sweep`), and only brief ones if that is lost.

@@ -25,6 +25,18 @@ def test_readings_seal_in_time_on_links_that_lose_half_of_all_frames(tmp_path: P
         assert not found
 
 
+@known_bug("S1")
+def test_a_mote_on_lossy_links_finds_its_other_neighbour_when_one_dies(tmp_path: Path) -> None:
+    """Mote 30 hears only motes 2 and 8."""
+    radio = {"model": "cc2420", "neighbours": 8, "loss": 0.4}
+    faults = [{"at": round(1.05 + 0.52 * mote, 2), "kind": "destroy", "motes": [mote]} for mote in range(4)]
+    season = {"name": "s", "hours": 6, "quorum": 24, "holders": 16, "flight": [{"at": 5.9}]}
+    play_mesh(tmp_path, motes=48, k=24, radio=radio, fault=faults, **season)
+    found = breaches(tmp_path)
+    with promised():
+        assert not found
+
+
 @known_bug("S2")
 def test_a_train_is_ordered_early_enough_to_cross_the_serial_line(tmp_path: Path, monkeypatch) -> None:
     carry_out, spare_s = TimedAir.carry_out, []
