@@ -13,7 +13,14 @@ from frostline.mote.storage.log import FlashLog
 from frostline.record.mote_events import read_mote_events
 from frostline.rivals.rendezvous.mesh_time import MeshTime, signed
 from frostline.testbed.sim.simulator import Simulator
-from tests.support.small_mesh import CORNER, MOTES, breaches, small_mesh, sparing_the_next_root
+from tests.support.small_mesh import (
+    CORNER,
+    MOTES,
+    breaches,
+    small_mesh,
+    sparing_the_next_root,
+    turns_forgotten,
+)
 
 SLEEPING = {"neighbours": 8, "loss": 0.1, "model": "cc2420", "link_layer": "rendezvous"}
 SWEEP_MJ = 400
@@ -73,27 +80,28 @@ def test_a_recalled_time_goes_on_learning_as_the_original_does() -> None:
         {"kind": "crash", "until": 7.3},
         {"kind": "crash", "until": 7.3} | LONE,
         {"kind": "rollback", "until": 3.31, "to": 1.5, "fraction": 0.1},
+        {"kind": "rollback", "until": 3.31, "to": 1.5, "fraction": 0.1, "spares_the_root": True},
     ],
-    ids=["reboot", "blackout", "long blackout", "stale", "rollback"],
+    ids=["reboot", "blackout", "long blackout", "stale", "rollback", "rollback that spares the root"],
 )
 def test_motes_resume_without_a_sweep(tmp_path: Path, fault: dict[str, Any]) -> None:
-    fault = {"at": 3.3} | fault
-    if fault["kind"] == "rollback":  # a root that is rolled back rightly forgets its turn
-        fault = sparing_the_next_root(mesh_with(tmp_path / "calm", 4, fault), fault)
+    is_lone, fault = "motes" in fault, {"at": 3.3} | fault
+    if fault.pop("spares_the_root", False):
+        fault = sparing_the_next_root(mesh_with(tmp_path / "drawn", 4, fault), fault)
+    forgotten = turns_forgotten(mesh_with(tmp_path / "calm", 4, fault))
     simulator = mesh_with(tmp_path, fault["until"] + 2, fault)
     so_far_mj = []
     for hour in 1, 3.3, fault["until"] - 1e-6:
         simulator.run_until(hour)
         so_far_mj.append(searched_mj(simulator))
     opening_mj, down_mj, back_mj = so_far_mj
-    excused_mj = (
-        back_mj - down_mj if fault.get("motes") == LONE["motes"] else 0
-    )  # the others search while one is down for hours
+    excused_mj = back_mj - down_mj if is_lone else 0  # the others search while one is down for hours
     simulator.run()
     assert not breaches(tmp_path)
     assert searched_mj(simulator) - opening_mj - excused_mj < SWEEP_MJ
     assert spread_s(simulator) < 0.02
-    assert {reason for _, _, reason in round_starts(tmp_path)} == {StartReason.ITS_TURN}
+    reasons = [reason for _, _, reason in round_starts(tmp_path)]
+    assert reasons.count(StartReason.ITS_TURN) == len(reasons) - len(forgotten) > 0
 
 
 @pytest.mark.parametrize(

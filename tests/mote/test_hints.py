@@ -16,7 +16,15 @@ from frostline.record.mote_events import read_mote_events
 from frostline.testbed.sim.simulator import Simulator
 from tests.support.in_step import out_of_step, out_of_step_by
 from tests.support.known import known_bug, promised
-from tests.support.small_mesh import CORNER, MOTES, breaches, play_mesh, small_mesh, sparing_the_next_root
+from tests.support.small_mesh import (
+    CORNER,
+    MOTES,
+    breaches,
+    play_mesh,
+    small_mesh,
+    sparing_the_next_root,
+    turns_forgotten,
+)
 
 SLEEPING = {"neighbours": 8, "loss": 0.1, "model": "cc2420"}
 SWEEP_MJ = 400
@@ -121,26 +129,31 @@ def test_a_root_that_is_rolled_back_does_not_take_its_turn_again(tmp_path: Path)
         {"kind": "crash", "until": 7.3},
         {"kind": "crash", "until": 7.3} | LONE,
         {"kind": "rollback", "until": 3.31, "to": 1.5, "fraction": 0.1},
+        {"kind": "rollback", "until": 3.31, "to": 1.5, "fraction": 0.1, "spares_the_root": True},
     ],
-    ids=["reboot", "blackout", "long blackout", "stale", "rollback"],
+    ids=["reboot", "blackout", "long blackout", "stale", "rollback", "rollback that spares the root"],
 )
 def test_motes_resume_without_a_sweep(tmp_path: Path, fault: dict[str, Any]) -> None:
     end = fault["until"] + 2  # the run goes on only for the trial of the links
-    faults, flights = [{"at": 3.3} | fault], [{"at": end - 0.01}]
-    if fault["kind"] == "rollback":  # a root that is rolled back rightly forgets its turn
-        faults = [sparing_the_next_root(mesh_with(tmp_path / "calm", 4, faults[0]), faults[0])]
-    simulator = small_mesh(tmp_path, hours=end + 0.2, radio=SLEEPING, fault=faults, flight=flights)
+    is_lone, fault = "motes" in fault, {"at": 3.3} | fault
+    if fault.pop("spares_the_root", False):
+        fault = sparing_the_next_root(mesh_with(tmp_path / "drawn", 4, fault), fault)
+    forgotten = turns_forgotten(mesh_with(tmp_path / "calm", 4, fault))
+    simulator = small_mesh(
+        tmp_path, hours=end + 0.2, radio=SLEEPING, fault=[fault], flight=[{"at": end - 0.01}]
+    )
     so_far_mj = []
     for hour in 1, 3.3, fault["until"] - 1e-6, end:
         simulator.run_until(hour)
         so_far_mj.append(searched_mj(simulator))
     opening_mj, down_mj, back_mj, end_mj = so_far_mj
-    excused_mj = back_mj - down_mj if "motes" in fault else 0  # the others search while one is down for hours
+    excused_mj = back_mj - down_mj if is_lone else 0  # the others search while one is down for hours
     assert end_mj - opening_mj - excused_mj < SWEEP_MJ
     assert not out_of_step(simulator)
     simulator.run()
     assert not breaches(tmp_path)
-    assert {reason for _, _, reason in round_starts(tmp_path)} == {StartReason.ITS_TURN}
+    reasons = [reason for _, _, reason in round_starts(tmp_path)]
+    assert reasons.count(StartReason.ITS_TURN) == len(reasons) - len(forgotten) > 0
 
 
 @pytest.mark.parametrize(

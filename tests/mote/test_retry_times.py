@@ -71,10 +71,9 @@ def test_motes_that_were_cut_off_or_rebooted_listen_when_the_root_tries_again(
     again.run_until(retry)
     cores: Any = again.mesh.cores
     waiting = [core for core in cores.values() if not core.election.running]
-    # Some that rebooted may have joined the old round again. Those are still in it, and so awake.
-    rebooted = [core for core in waiting if core.config.mote in crash["motes"]]
-    assert len(waiting) > len(rebooted) > len(crash["motes"]) / 4
+    assert len(waiting) > len(crash["motes"])
     assert all(periods[core.config.mote] == pytest.approx(AWAITING_S, rel=0.01) for core in waiting)
+    rebooted = [cores[mote] for mote in crash["motes"]]
     assert all(core.election._quiet_until_s > core.clock.monotonic_s for core in rebooted)
 
 

@@ -8,7 +8,7 @@ from typing import Any
 from frostline.audit.check import check_run
 from frostline.csv_files import rows_of
 from frostline.formats.frames import kind_of
-from frostline.formats.survey import Survey
+from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, MoteFactory, ReadingEvent
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -37,12 +37,21 @@ def play_mesh(*arguments: Any, **changes: Any) -> Simulator:
     return simulator
 
 
+def turns_forgotten(trial: Simulator) -> set[int]:
+    """The next root, if the trial's one fault takes away the record that named it. It cannot know its turn."""
+    [fault] = trial.scenario.faults
+    if not fault.loses_data:
+        return set()
+    trial.run_until(fault.at_s / HOUR_S - 0.01)
+    cores: Any = trial.mesh.cores
+    return {mote for mote in fault.motes if cores[mote].election.hint().is_next_root}
+
+
 def sparing_the_next_root(trial: Simulator, fault: dict[str, Any]) -> dict[str, Any]:
-    """The trial's one fault, with the mote after the next root in its place if that was drawn."""
-    trial.run_until(fault["at"] - 0.01)
-    roots = {mote for mote, core in trial.mesh.cores.items() if core.election.hint().is_next_root}
-    struck = sorted({(mote + (mote in roots)) % MOTES for mote in trial.scenario.faults[0].motes})
-    return {key: fault[key] for key in fault if key != "fraction"} | {"motes": struck}
+    """The trial's one fault, with another mote in place of the next root if that was drawn."""
+    roots, drawn = turns_forgotten(trial), set(trial.scenario.faults[0].motes)
+    others = sorted(set(range(MOTES)) - drawn)[: len(roots)]
+    return {key: fault[key] for key in fault if key != "fraction"} | {"motes": [*drawn - roots, *others]}
 
 
 class KindsSent(Counter[type]):
