@@ -182,6 +182,76 @@ def test_a_recovery_gives_the_key_only_to_the_motes_that_are_named(desk: Desk, m
     assert keys_of(desk, 6) == keys_of(desk, 0)
 
 
+def test_a_new_archive_is_not_taken_for_the_newest(desk: Desk) -> None:
+    desk.fly("--trust-clock", "--retire", 5, "--roll-call", route=range(5))
+    lose(desk)
+    desk.fly("--trust-clock", route=range(5))
+    with pytest.raises(UserError, match="--recover"):
+        desk.fly("--trust-clock", "--newest-archive", "--new-key")
+    desk.fly("--trust-clock", "--recover", "0-4")
+    assert_goes_on(desk, 5)
+    assert keys_of(desk, 0).isdisjoint(keys_of(desk, 5))
+
+
+def test_a_later_sortie_of_a_recovery_gives_no_key_to_an_id_that_is_new_to_it(desk: Desk) -> None:
+    lose(desk)
+    desk.fly("--trust-clock", "--recover", "0-5", "--sortie", "first", route=range(3))
+    desk.provision("--add", 1)
+    desk.start(6)
+    before = keys_of(desk, 6)
+    assert desk.facts("--trust-clock", "--sortie", "last", route=range(3, 7))["roster"]["motes"] == 6
+    assert keys_of(desk, 6) == before
+
+
+def test_motes_seal_after_a_recovery_that_met_them_once_with_a_high_version(desk: Desk) -> None:
+    for call in range(18):
+        desk.frozen = set() if call % 2 else {5}
+        desk.fly("--trust-clock", "--roll-call")
+    lose(desk)
+    desk.kill(5)
+    desk.fly("--trust-clock", "--recover", "0-4", "--sortie", "first", route=range(3))
+    desk.fly("--trust-clock", "--sortie", "last", route=[3, 4])
+    desk.seal(0)
+    assert_goes_on(desk, 5)
+
+
+@pytest.mark.parametrize("way", [("--newest-archive",), ("--recover", "0-5")])
+def test_a_recovery_does_not_overlook_motes_that_the_surveys_file_lacks(desk: Desk, way: tuple[str]) -> None:
+    """Motes 5 to 11 can seal under the lost roster, out of the drone's reach."""
+    old_file = desk.survey.read_bytes()
+    desk.provision("--add", 6)
+    desk.start(*range(6, 12))
+    for missed in {0, 1}, {0, 1, 2}:
+        desk.frozen = missed
+        desk.fly("--trust-clock", "--roll-call")
+    restore(desk)
+    desk.survey.write_bytes(old_file)
+    desk.frozen, desk.apart, near = set(), set(range(5, 12)), range(5)
+    with pytest.raises(UserError, match="first fly without --recover"):
+        desk.fly("--trust-clock", "--recover", "0-11", route=near)
+    if "--newest-archive" in way:
+        desk.fly("--trust-clock", route=near)
+    with pytest.raises(UserError, match="--recover"):
+        desk.fly("--trust-clock", *way, route=near)
+    assert desk.facts("--trust-clock", "--recover", "0-11", route=near)["awaits_recovery"]
+    desk.wait(HOUR_S)
+    desk.seal(9)
+    desk.wait(HOUR_S)
+    desk.fly("--trust-clock", route=near)
+    assert "complete" not in desk.verdicts()
+    desk.apart = set()
+    desk.fly("--trust-clock", "--roll-call")
+    assert_goes_on(desk, 12)
+
+
+def test_a_recovery_does_not_presume_silent_a_named_id_that_an_earlier_one_did_not_know(desk: Desk) -> None:
+    desk.fly("--trust-clock", "--recover", "0-5")
+    desk.provision("--add", 3)
+    desk.fly("--trust-clock")
+    assert desk.facts("--trust-clock", "--recover", "0-8")["awaits_recovery"]
+    assert not desk.facts("--trust-clock", "--retire", "6-8")["awaits_recovery"]
+
+
 def test_a_new_archive_allows_a_clock_no_more_drift_than_since_it_was_set(
     tmp_path: Path, monkeypatch
 ) -> None:
@@ -237,10 +307,13 @@ def test_a_key_that_waits_is_not_put_to_use_once_a_mote_that_has_it_is_retired(d
     assert key["in_use"] == key["next"] and keys_of(desk, 0).isdisjoint(keys_of(desk, 3))
 
 
-def test_a_mote_whose_visit_ends_before_it_has_the_new_key_is_not_on_the_roster(desk: Desk, monkeypatch):
+@pytest.mark.parametrize("is_later", [False, True])
+def test_a_mote_whose_visit_ends_before_it_has_the_new_key_is_not_on_the_roster(desk, monkeypatch, is_later):
+    if is_later:
+        desk.fly("--trust-clock", "--new-key", route=range(5))
     ask = desk.hosts[5].ask
     monkeypatch.setattr(desk.hosts[5], "ask", lambda frame: ask(frame) if frame[:2] == b"\0\0" else [])
-    facts = desk.facts("--trust-clock", "--new-key")
+    facts = desk.facts("--trust-clock", "--roll-call" if is_later else "--new-key")
     assert facts["motes"]["behind"] == 1 and facts["roster"]["motes"] == 5
 
 

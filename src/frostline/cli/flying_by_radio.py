@@ -82,13 +82,17 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         _noting_signals() as is_cut_short,
     ):
         archive.require_of(survey)
-        # The survey's file may be a backup from before motes were added.
-        survey = replace(survey, added=max(survey.motes, len(archive.motes())) - survey.deployed)
-        positions_m, geography = _with_layout(archive.places(), survey_path, survey.motes, orders)
         rosters = archive.rosters() or Rosters.at_deployment(survey.deployed)
         rosters.is_lost |= archive.has_lost_its_rosters()
+        # The survey's file may be a backup from before motes were added.
+        named = (mote + 1 for mote in orders.recover or () if mote < rosters.known_ids)
+        survey = replace(survey, added=max(survey.motes, len(archive.motes()), *named) - survey.deployed)
+        positions_m, geography = _with_layout(archive.places(), survey_path, survey.motes, orders)
+        if orders.recover is None:  # or else the names are given anew
+            rosters.retire_the_unnamed(survey)
         if not goes_on:
-            orders = _obey(orders, rosters, survey)  # in memory, until a mote answers
+            may_be_new = all(cover.since_s == inf for cover in archive.chain().covers)
+            orders = _obey(orders, rosters, survey, may_be_new)  # in memory, until a mote answers
         motes = [mote for mote in range(survey.motes) if mote not in rosters.retired]
         link, speed = take_off()
         paused = read_paused(archive, survey, link.now_s()) if goes_on else None
@@ -157,15 +161,14 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
     }
 
 
-def _obey(orders: Orders, rosters: Rosters, survey: Survey) -> Orders:
+def _obey(orders: Orders, rosters: Rosters, survey: Survey, may_be_new: bool) -> Orders:
     """Change the record as the operator says. Return the orders with the roll call that this calls for."""
     # A key that waits has been given to motes, perhaps to those that are now retired.
     has_spoilt_a_key = rosters.next_key_epoch > rosters.key_epoch and set(orders.retire) - rosters.retired
-    rosters.retire_the_unnamed(survey)
     rosters.reinstate(survey, orders.reinstate)
     rosters.retire(survey, orders.retire, None)
     if orders.recover is not None or (orders.newest_archive and rosters.is_old):
-        rosters.recover(survey, orders.recover)
+        rosters.recover(survey, orders.recover, may_be_new)
         return orders._replace(roll_call=True)
     if orders.new_key or has_spoilt_a_key:
         rosters.change_key(may_be_a_backup=True)

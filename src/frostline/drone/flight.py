@@ -165,7 +165,7 @@ class Flight:
             _OPENINGS,
             clock=self.clock,
             roster_witnesses=setup.roster_witnesses,
-            backup_check=BackupCheck(self.rosters, self._keep) if setup.may_be_a_backup else None,
+            backup_check=BackupCheck(survey, self.rosters, self._keep) if setup.may_be_a_backup else None,
         )
         if paused:
             self._resume(paused)
@@ -254,9 +254,8 @@ class Flight:
             )
         if not self.clock.is_trusted or self.has_two_clocks:  # it could not say when the old roster closed
             return
-        # One that lacks the key which now comes into use would be a member that is cut off.
-        is_key_changing = self.rosters.next_key_epoch > self.rosters.key_epoch
-        answered = self.answered - self._without_key if is_key_changing else self.answered
+        # One that lacks the newest key would be a member that is cut off. All have the deployment's.
+        answered = self.answered - self._without_key if self.rosters.next_key_epoch else self.answered
         self.roll_call = self.rosters.call_roll(self._survey, answered, self._link.now_s())
         if self.rosters.news == news:
             return

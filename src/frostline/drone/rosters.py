@@ -23,7 +23,7 @@ from frostline.drone.coverage import date_of
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.stripes import stripe_sizes
-from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.survey import HOUR_S, Survey, ids_max
 from frostline.formats.visit import FreshnessReport, KeyReport
 from frostline.mote.storage.roster import digest_of, parts_of
 from frostline.mote.time.clock import LAST_S
@@ -34,6 +34,7 @@ _LEAP = 16  # of versions and keys, at a recovery: over those that only motes wh
 # A mote that shows more is lying, and there would be no room above it.
 _VERSION_MAX = 1 << 15
 _EPOCH_MAX = 1 << 48
+_IF_ADDED = ". If it was added, use the survey's newest file, or first fly without --recover"
 
 
 class RollCall(NamedTuple):
@@ -91,6 +92,7 @@ class Rosters:
     is_lost: bool = False
     strange_version: int = 0  # the highest that a mote has shown, of rosters that it never made
     strange_epoch: int = 0  # likewise, of keys
+    known_ids: int = 0  # the most that such a roster has shown the survey to have, or a recovery has known
     recovered_epoch: int = 0  # of the key that its last recovery made
     named: set[int] | None = None  # the only motes that get keys, since the operator has named them
     named_epoch: int = 0  # of the key that was made then
@@ -111,6 +113,10 @@ class Rosters:
     @property
     def is_old(self) -> bool:
         return self.is_lost or bool(self.outdated_by)
+
+    @property
+    def is_recovering(self) -> bool:
+        return self.recovered_epoch > self.key_epoch
 
     def change_key(self, may_be_a_backup: bool = False, leap: int = 1) -> None:
         """Make a mesh key that no mote which is retired by now will ever be given (docs/upkeep.md)."""
@@ -137,21 +143,37 @@ class Rosters:
         if not has_made_roster and told.roster_version < _VERSION_MAX:
             self.strange_version = max(self.strange_version, told.roster_version)
         is_proof = is_strange_key or (not has_made_roster and told.epoch >= self.recovered_epoch)
+        # A recovery that knew of too few motes would take a roster of the others to be closed.
+        if told.roster_ids > self.known_ids and (self.is_recovering or not has_made_roster):
+            self.known_ids, is_proof = told.roster_ids, True
         is_news = is_proof and mote not in self.outdated_by
         self.outdated_by.update([mote] if is_news else [])
         return is_news
 
-    def recover(self, survey: Survey, named: Collection[int] | None) -> None:
+    def surpass(self, survey: Survey) -> bool:
+        """Keep a recovery's roster above all that it meets. Return whether that took a new one.
+
+        Otherwise each mote would have to drop its own, and be in doubt until the drone came back.
+        """
+        if is_due := self.is_recovering and not self.is_old and self.strange_version >= self.standing.version:
+            self._move_to(survey, replace(self.standing, version=self.strange_version + _LEAP), None)
+        return is_due
+
+    def recover(self, survey: Survey, named: Collection[int] | None, may_be_new: bool = False) -> None:
         """Go on with a roster and a key above all that motes have shown, and vouch for nothing earlier.
 
-        With no motes `named`, the record's own list of the retired must do.
+        With no motes `named`, the record's own list of the retired must do. One that `may_be_new` has none.
         """
-        if named is None and (self.is_lost or self.strange_epoch > self.named_epoch):
+        has_missed = self.strange_epoch > self.named_epoch or self.known_ids > survey.motes
+        if named is None and (self.is_lost or may_be_new or has_missed):
             raise UserError(
-                "this archive cannot know which motes were shut out, since it missed a change of key or has"
-                " lost its record; fly with the newest, or else with --recover and the ids of all your motes"
+                "this archive cannot know which motes are yours, since it is new, has lost its record, or"
+                " missed a change of key or added motes; fly with the newest, or else with --recover and the"
+                " ids of all your motes"
             )
-        _require_ids(survey, named or (), "recover")
+        _require_ids(survey, named or (), "recover", _IF_ADDED)
+        self.known_ids = max(self.known_ids, survey.motes)
+        survey = replace(survey, added=min(self.known_ids, ids_max(survey.deployed)) - survey.deployed)
         members = (self.in_service(survey) if named is None else set(named)) - self.retired
         if not survey.is_quorum(members):
             raise UserError(f"it takes a quorum of {survey.quorum:,} motes to go on; name all that you have")
@@ -166,6 +188,9 @@ class Rosters:
         self.change_key(may_be_a_backup=True, leap=_LEAP)
         self.recovered_epoch = self.next_key_epoch
         if named is not None:
+            # An id that no roll call has heard may be retired only since an earlier recovery did not know it.
+            unheard = set(named) - self.added.union(range(survey.deployed))
+            self.speaking |= unheard & self.retired
             self.named, self.named_epoch = members, self.next_key_epoch
             self.retire_the_unnamed(survey)
         self.added.update(mote for mote in members if mote >= survey.deployed)
@@ -226,11 +251,7 @@ class Rosters:
         called = self._roster_of(survey, max(old.version, self.strange_version) + 1, heard)
         is_surpassed = self.strange_version >= max(old.version, 1)
         if stands and (is_surpassed or (called.members, called.in_service) != (old.members, old.in_service)):
-            sizes = stripe_sizes(survey.mesh_key, survey.stripes, old.members)
-            self.open.append(OpenRoster(old, set(), [size - size // 2 for size in sizes]))
-            self.digests[old.version] = digest_of(parts_of(old))
-            self.standing = called
-            self._presume_silent(survey, self.retired, now_s)
+            self._move_to(survey, called, now_s)
         return RollCall(stands, members, members_heard, len(heard))
 
     def note_version(self, survey: Survey, mote: int, version: int, now_s: float | None) -> None:
@@ -287,6 +308,14 @@ class Rosters:
     def _roster_of(self, survey: Survey, version: int, members: Iterable[int]) -> Roster:
         return replace(Roster.of(version, members, survey.deployed), in_service=len(self.in_service(survey)))
 
+    def _move_to(self, survey: Survey, roster: Roster, now_s: float | None) -> None:
+        old = self.standing
+        sizes = stripe_sizes(survey.mesh_key, survey.stripes, old.members)
+        self.open.append(OpenRoster(old, set(), [size - size // 2 for size in sizes]))
+        self.digests[old.version] = digest_of(parts_of(old))
+        self.standing = roster
+        self._presume_silent(survey, self.retired, now_s)
+
     def _presume_silent(self, survey: Survey, motes: Iterable[int], now_s: float | None) -> None:
         for mote in sorted(motes):
             self.note_version(survey, mote, self.standing.version, now_s)
@@ -312,6 +341,8 @@ class Rosters:
             self.presumed_closed.append(closed)
 
 
-def _require_ids(survey: Survey, motes: Iterable[int], purpose: str) -> None:
+def _require_ids(survey: Survey, motes: Iterable[int], purpose: str, way_on: str = "") -> None:
     if unknown := [mote for mote in motes if not 0 <= mote < survey.motes]:
-        raise UserError(f"there is no mote {min(unknown)} to {purpose}; ids run to {survey.motes - 1}")
+        raise UserError(
+            f"there is no mote {min(unknown)} to {purpose}; ids run to {survey.motes - 1}{way_on}"
+        )

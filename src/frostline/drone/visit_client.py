@@ -66,13 +66,14 @@ class BackupCheck:
     """Whether a real drone's record is an old copy. One mote may be all that is in reach to say so, and the
     next flight may meet none. So one mote's word is enough, and is kept at once."""
 
-    def __init__(self, rosters: Rosters, keep: Callable[[Rosters], None]) -> None:
+    def __init__(self, survey: Survey, rosters: Rosters, keep: Callable[[Rosters], None]) -> None:
         self.sound: set[int] = set()  # the motes that have shown this flight a roster of the record's own
+        self._survey = survey
         self._rosters = rosters
         self._keep = keep
 
     def hear(self, mote: int, told: KeyReport) -> None:
-        if self._rosters.note_strange(mote, told):
+        if self._rosters.note_strange(mote, told) or self._rosters.surpass(self._survey):
             self._keep(self._rosters)
         if self._rosters.has_made_roster(told):
             self.sound.add(mote)

@@ -219,6 +219,7 @@ class KeyReport(NamedTuple):
 
     epoch: int
     roster_version: int
+    roster_ids: int = 0  # the survey has at least so many, by this roster or one that it replaced
     roster_digest: bytes = b""  # since a backup of the drone's record can give a version a second meaning
 
 

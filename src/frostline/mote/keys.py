@@ -71,7 +71,7 @@ class MeshKeys:
                 self._doubt_the_past()
             self.use_next(is_late=is_new)
         self.save()
-        return KeyReport(self._next_epoch, roster.version, roster.digest)
+        return KeyReport(self._next_epoch, roster.version, roster.least_ids, roster.digest)
 
     def use_next(self, is_late: bool = False) -> None:
         self._epoch = self._next_epoch

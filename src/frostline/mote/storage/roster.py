@@ -65,6 +65,7 @@ class RosterStore:
         self._config = config
         self._store = store
         self.is_as_visit_found_it = False  # a visit sets this as it opens
+        self.least_ids = 0  # that the survey has, by any roster that the mote has held since its boot
         versions = sorted({version for version, _ in store.roster_parts if version < _VERSIONS}, reverse=True)
         stored = next(filter(None, map(self._read_committed, versions)), None)
         stored = stored or Roster.everyone(config.deployed)
@@ -186,6 +187,8 @@ class RosterStore:
         self.is_member = config.mote in roster
         self.stripe_sizes = stripe_sizes(config.mesh_key, config.stripes, roster.members)
         self._in_service = config.spread_against(roster.in_service)
+        ids = int.from_bytes(roster.members, "little").bit_length()
+        self.least_ids = max(self.least_ids, ids, roster.in_service)
         self._ids = 8 * len(roster.members)
         self._end = len(parts_of(roster))  # the number of the empty part
         self._keep_only(roster.version)
