@@ -554,6 +554,8 @@ def test_a_backup_never_makes_a_key_that_a_thief_has(desk: Desk, word) -> None:
 
 
 def test_a_forged_roster_is_dropped_on_the_operators_word(desk: Desk) -> None:
+    desk.seal(0)
+    desk.fly()  # or the archive could as well be a new one, in place of one that was lost
     forged = parts_of(Roster.of(9, [0, 1], 6))
     for host in desk.hosts.values():
         for part in forged:
