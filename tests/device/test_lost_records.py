@@ -244,6 +244,44 @@ def test_a_recovery_does_not_overlook_motes_that_the_surveys_file_lacks(desk: De
     assert_goes_on(desk, 12)
 
 
+@known_bug("A18")
+def test_a_recovery_does_not_overlook_added_motes_of_which_no_mote_in_reach_knows(desk: Desk) -> None:
+    old_file = desk.survey.read_bytes()
+    desk.provision("--add", 6)
+    desk.start(*range(6, 12))
+    desk.apart, near = set(range(5, 12)), range(5)
+    with pytest.MonkeyPatch.context() as patch:
+        for mote in near:
+            patch.setattr(desk.hosts[mote].mote._visit_server._view, "take_roster_part", lambda _: None)
+        for missed in {0, 1}, {0, 1, 2}:
+            desk.frozen = missed
+            desk.fly("--trust-clock", "--roll-call")
+    lose(desk)
+    desk.survey.write_bytes(old_file)
+    desk.frozen = set()
+    desk.fly("--trust-clock", "--recover", "0-5", route=near)
+    desk.fly("--trust-clock", route=near)
+    desk.wait((WINDOW_HOURS + 1) * HOUR_S)
+    reading = desk.awake()[9].offer()
+    desk.wait(HOUR_S)
+    assert (reading, "sealed") in desk.hosts[9].notices
+    desk.fly("--trust-clock", route=near)
+    readings, hours = desk.export()
+    with promised():
+        assert reading in readings or hours[int(desk.now_s // HOUR_S) - 1] != "complete"
+
+
+@known_bug("A19")
+def test_a_backup_that_is_called_the_newest_gives_no_key_to_a_mote_retired_since(desk: Desk) -> None:
+    desk.fly("--trust-clock", "--retire", 5, "--roll-call", route=range(5))
+    restore(desk)
+    desk.fly("--trust-clock", route=range(5))
+    before = keys_of(desk, 5)
+    desk.fly("--trust-clock", "--newest-archive", "--new-key")
+    with promised():
+        assert keys_of(desk, 5) == before
+
+
 def test_a_recovery_does_not_presume_silent_a_named_id_that_an_earlier_one_did_not_know(desk: Desk) -> None:
     desk.fly("--trust-clock", "--recover", "0-5")
     desk.provision("--add", 3)
