@@ -201,3 +201,12 @@ def test_a_later_flight_keeps_a_teams_own_next_route(desk: Desk, name: str) -> N
     with pytest.raises(UserError, match="in the way"):
         desk.fly()
     assert notes.rename(desk.folder / name).read_text() and desk.fly().exit_code == 0
+
+
+@pytest.mark.parametrize(("name", "text"), [("next.csv", "x,y\n1,2\n"), ("next.waypoints", "QGC WPL 110\n")])
+def test_a_teams_own_route_is_kept_though_it_looks_like_a_flights(desk: Desk, name: str, text: str) -> None:
+    desk.seal(2)
+    desk.fly()
+    (desk.folder / "drone" / name).write_text(text)
+    with pytest.raises(UserError, match="in the way"):
+        desk.fly()

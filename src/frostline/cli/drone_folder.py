@@ -5,9 +5,9 @@ from pathlib import Path
 
 import click
 
-from frostline.atomic_write import in_the_way, require_replaceable
+from frostline.atomic_write import require_replaceable
 from frostline.cli.flight_report import VISITS_CSV
-from frostline.cli.next_route import NEXT_CSV, NEXT_MISSION
+from frostline.cli.next_route import NEXT_CSV, NEXT_DIGESTS, NEXT_MISSION, require_own_next_route
 from frostline.drone.archive import ARCHIVE, open_archive
 from frostline.drone.whereabouts import NOTE, note_folder
 from frostline.errors import UserError, writing
@@ -17,11 +17,7 @@ from frostline.formats.survey import Survey
 def make_drone_folder(folder: Path) -> None:
     """Before take-off, so that no flight ends by adding to a team's own file, or deleting one."""
     require_replaceable(folder / VISITS_CSV, rb"flight,at,order,mote,")
-    require_replaceable(folder / NEXT_CSV, rb"x,y(,longitude,latitude)?\r?\n")
-    require_replaceable(folder / NEXT_MISSION, rb"QGC WPL ")
-    for path in folder / NEXT_CSV, folder / NEXT_MISSION:
-        if path.exists() and not (folder / VISITS_CSV).exists():  # a flight writes its visits first
-            raise in_the_way(path)
+    require_own_next_route(folder)
     with writing(folder):
         folder.mkdir(parents=True, exist_ok=True)
 
@@ -33,7 +29,7 @@ def delete_drone_folder(folder: Path, survey: Survey | None) -> None:
             if not survey or not archive.is_of(survey):
                 raise UserError(f"{archive.path} belongs to another survey; move it, or choose another --out")
         of_sqlite = (ARCHIVE + suffix for suffix in ("-wal", "-shm", "-journal", ""))
-        for name in NEXT_CSV, NEXT_MISSION, VISITS_CSV, *of_sqlite:
+        for name in NEXT_CSV, NEXT_MISSION, NEXT_DIGESTS, VISITS_CSV, *of_sqlite:
             (folder / name).unlink(missing_ok=True)
         with suppress(OSError):  # it has other files too
             folder.rmdir()

@@ -1,9 +1,11 @@
 """Where to fly next, after a flight that left an hour undecodable: as a CSV, as a mission and in words."""
 
 from collections.abc import Collection, Mapping
+from hashlib import sha256
 from pathlib import Path
 from typing import Any
 
+from frostline.atomic_write import in_the_way
 from frostline.cli.flight_report import some
 from frostline.csv_files import write_rows
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
@@ -13,8 +15,21 @@ from frostline.geo.geography import Geography
 
 NEXT_CSV = "next.csv"
 NEXT_MISSION = f"next{SUFFIX}"
+NEXT_DIGESTS = ".next-digests"  # of those two as a flight wrote them, since a team's own look the same
 _SPARE_WAYPOINTS = 3
 _HOLD_S = 3 * VISIT_S  # over each waypoint, so that a visit that breaks off can be begun afresh
+
+
+def require_own_next_route(folder: Path) -> None:
+    known = (folder / NEXT_DIGESTS).read_bytes() if (folder / NEXT_DIGESTS).exists() else b""
+    for path, digest in _digests(folder).items():
+        if digest not in known:
+            raise in_the_way(path)
+
+
+def _digests(folder: Path) -> dict[Path, bytes]:
+    paths = filter(Path.is_file, (folder / NEXT_CSV, folder / NEXT_MISSION))
+    return {path: sha256(path.read_bytes()).hexdigest().encode() for path in paths}
 
 
 def write_next_route(
@@ -26,18 +41,20 @@ def write_next_route(
     untried = [mote for mote in placed if mote in flight.rosters.standing and mote not in passed]
     places = outcome.motes_wanted and outcome.motes_wanted + _SPARE_WAYPOINTS
     waypoints = where_next(placed, heard, untried, places) if untried and places else []
-    for name in NEXT_CSV, NEXT_MISSION:
+    for name in NEXT_CSV, NEXT_MISSION, NEXT_DIGESTS:
         (folder / name).unlink(missing_ok=True)
-    origin = setup.geography.origin
+    origin, figures = setup.geography.origin, None
     if waypoints and origin:
         rows = [(*place_m, *origin.locate(*place_m)) for place_m in waypoints]
         write_rows(folder / NEXT_CSV, "x,y,longitude,latitude", rows)
         mission = Mission(waypoints, hold_s=_HOLD_S)
         write_mission(folder / NEXT_MISSION, mission, origin)
-        return {"next_waypoints": waypoints, "next_mission": mission.figures()}
-    if waypoints:
+        figures = mission.figures()
+    elif waypoints:
         write_rows(folder / NEXT_CSV, "x,y", waypoints)
-    return {"next_waypoints": waypoints, "next_mission": None}
+    if waypoints:
+        (folder / NEXT_DIGESTS).write_bytes(b"\n".join(_digests(folder).values()))
+    return {"next_waypoints": waypoints, "next_mission": figures}
 
 
 def advice_of(facts: Mapping[str, Any], geography: Geography, how: str = "") -> str | None:

@@ -162,7 +162,7 @@ class Daemon:
         if self._battery:
             mote.attach_to_health(pack_battery(read_battery(self._battery)))
         self._fates.add(())
-        self._setting.keep()
+        self._setting.tend()
         with suppress(OSError):  # the flash has logged it, and the next tending tries again
             begin_life(mote.store, mote.config)
 
@@ -170,7 +170,7 @@ class Daemon:
         mote = self._mote
         if sender == DRONE:
             reply = list(mote.handle_request(frame, self._clock.now_s()))
-            self._setting.keep()
+            self._setting.note()
             self._keys.note_request(frame, mote.config.own_key)
             self._radio.send(reply, DRONE)
         else:
