@@ -135,9 +135,10 @@ def test_a_damaged_archive_does_not_replace_an_export_that_has_what_it_lost(path
 
 
 @contextmanager
-def open_elsewhere(path: Path) -> Iterator[None]:
+def open_elsewhere(path: Path, fetch: str = "fetchall") -> Iterator[None]:
     """As in a notebook, after one query."""
-    script = "c = __import__('sqlite3').connect(input()); print(*c.execute('SELECT 1 FROM head')); input()"
+    rows = "__import__('sqlite3').connect(input()).execute('SELECT 1 FROM readings')"
+    script = f"rows = {rows}; print(len(rows.{fetch}())); input()"
     command = sys.executable, "-uc", script
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as client:
         assert client.stdin and client.stdout
@@ -162,6 +163,20 @@ def test_a_program_that_has_the_archive_open_undoes_no_write(path: Path) -> None
     with open_elsewhere(path), pytest.raises(UserError, match="close that"):
         fly(basin(3.5), path.parent, QUORUM)
     assert fly(basin(3.5), path.parent, QUORUM).readings == readings
+
+
+def test_an_unfinished_query_elsewhere_makes_the_archive_forget_no_flight(path: Path) -> None:
+    def flown_at() -> list[float]:
+        with open_archive(path) as archive:
+            return [round(flight.at_s / 3600, 1) for flight in archive.flights()]
+
+    with open_elsewhere(path, "fetchone"):
+        fly(basin(3.5), path.parent, QUORUM)
+        with pytest.raises(UserError, match="close that"):
+            fly(basin(4), path.parent, QUORUM)
+        assert flown_at() == [3, 3.5]
+    fly(basin(4), path.parent, QUORUM)
+    assert flown_at() == [3, 3.5, 4] and not list(path.parent.glob("*stray*"))
 
 
 @pytest.mark.parametrize("full", ["the card", "TMPDIR"])

@@ -165,3 +165,23 @@ def test_the_file_that_a_survey_was_made_from_is_taken_again_in_any_order(tmp_pa
     positions_m, _, geography = load_layout(table(tmp_path, "\n".join([header, *lines])))
     known, path = Places(positions_m, geography), table(tmp_path, "\n".join([header, *reversed(lines)]))
     assert add_layout(known, load_places(path, known, 3), path) == known
+
+
+@pytest.mark.parametrize("prefix", ["", "B"])
+def test_a_sheet_with_the_motes_ids_corrects_names_that_are_numbers_too(tmp_path: Path, prefix: str) -> None:
+    def sheet(holes: dict[int, int], header: str = "id,name,lon,lat") -> Path:
+        lines = (f"{mote},{prefix}{hole},10,46.00{hole}" for mote, hole in holes.items())
+        return table(tmp_path, "\n".join([header, *lines]))
+
+    def after(path: Path) -> Places:
+        return add_layout(known, load_places(path, known, 4), path, is_trusted=True)
+
+    positions_m, _, geography = load_layout(sheet({0: 1, 1: 2, 2: 3, 3: 4}))
+    known = Places(positions_m, geography)
+    for swapped in {0: 1, 1: 3, 2: 2, 3: 4}, {0: 1, 1: 3, 2: 2}:
+        names = after(sheet(swapped)).geography.names
+        assert [name or str(mote) for mote, name in enumerate(names)] == [prefix + hole for hole in "1324"]
+    with pytest.raises(UserError, match="add the row of mote 0"):
+        after(sheet({1: 3, 2: 2}))
+    assert after(sheet({1: 3, 2: 2}, "number,name,lon,lat")).geography.names == geography.names
+    assert after(sheet({1: 1, 2: 2})).geography.names == geography.names  # a team's ids, from 1

@@ -24,7 +24,7 @@ from frostline.geo.geography import Geography
 from tests.support.commands import frostline
 from tests.watch.watching import PROBE, Watched, record_flight, report
 
-SURVEY = Survey("basin", 6, 10, "guided", bytes(32))
+SURVEY = Survey("basin", 6, 10, "guided", bytes(32), holders=2)
 PLACES_M = [(100.0 * mote, 0.0) for mote in range(6)]
 GEOGRAPHY = Geography(Origin.at(10.75, 46.8), ("HEF-1", "<script>"))
 FULL = Battery(3_600, 100)
@@ -93,6 +93,7 @@ def test_pending_readings_have_the_cause_that_the_drone_can_tell(path: Path) -> 
     assert watched.metric("pending_readings", by="cause") == {
         "Its source did not answer": 7,
         "Its source has no good link": 3,
+        "Too few motes are left": 0,
         "Too many motes are silent": 0,
         "No round had sealed it yet": 1,
     }
@@ -271,9 +272,11 @@ def test_a_mote_that_is_off_the_roster_is_not_counted_as_spare(path: Path, tmp_p
     assert "the loss of 1 of the 4 motes" in Watched(tmp_path).words("header")
 
 
-def real_survey(folder: Path, hours_ago: int) -> Survey:
+def real_survey(folder: Path, hours_ago: int, holders: int = SURVEY.holders) -> Survey:
     start_unix_s = round(time.time()) - hours_ago * HOUR_S
-    survey = replace(SURVEY, chosen_quorum=3, start_unix_s=start_unix_s, depths_m=PROBE.depths_m)
+    survey = replace(
+        SURVEY, chosen_quorum=3, holders=holders, start_unix_s=start_unix_s, depths_m=PROBE.depths_m
+    )
     (folder / "survey.toml").write_bytes(pack_survey(survey))
     return survey
 
@@ -329,11 +332,17 @@ def test_compared_means_are_of_the_same_instants(path: Path) -> None:
     readings = [(at, mote, PROBE.pack(one)) for mote, of in enumerate(loggers) for at, one in of.items()]
     record_flight(path, SURVEY, 101, HEALTHY, readings=readings)
     first, *others = (one["x"] for one in Watched(path, PROBE).traces("means", compare="0,1,2").values())
-    shared = [at for at in loggers[2] if at < 10 or 40 < at < 100]
-    assert first == pytest.approx(
-        [fmean(shared), fmean(at for at in shared if at < 59), fmean(shared)], abs=1e-4
-    )
+    shared = [at for at in loggers[2] if at < 10 or 40 < at < 59]
+    assert first == pytest.approx([fmean(shared)] * 3, abs=1e-4)
     assert others == [first, first]
+
+
+def test_a_sensor_that_failed_early_changes_no_other_mean(path: Path) -> None:
+    readings = [(at, 0, PROBE.pack([at] * 3)) for at in range(1, 20)]
+    readings += [(at, 1, PROBE.pack([at, at if at < 4 else None, at])) for at in range(1, 20)]
+    record_flight(path, SURVEY, 20, HEALTHY, readings=readings)
+    means = [(one["y"], one["x"]) for one in Watched(path, PROBE).traces("means", compare="0,1").values()]
+    assert means == [([0, 0.5, 2], [10] * 3), ([0, 2], [10] * 2)]
 
 
 def test_a_batterys_life_counts_down_between_flights(path: Path, tmp_path: Path) -> None:
@@ -358,6 +367,15 @@ def test_readings_that_wait_for_silent_motes_call_for_a_roll_call(path: Path, tm
     with open_archive(path, create=True) as archive:
         archive.keep_rosters(Rosters.at_deployment(3))
     assert "roll call" not in watched.words("header")
+
+
+@pytest.mark.parametrize("answered", [4, 5])
+def test_the_page_says_when_too_few_answer_to_hold_a_seal(path: Path, tmp_path: Path, answered: int) -> None:
+    survey = real_survey(tmp_path, hours_ago=20, holders=4)
+    record_flight(path, survey, 10, {mote: report(mote, FULL, pending=1) for mote in range(answered)})
+    watched = Watched(tmp_path)
+    assert ("Sealing may be held up. Too few motes" in watched.words("header")) == (answered == 4)
+    assert ("A healthy mesh" in watched.words("pending")) == (answered == 5)
 
 
 def test_readings_from_hours_after_the_take_off_are_counted(path: Path, tmp_path: Path) -> None:

@@ -95,7 +95,10 @@ def updating(path: Path, survey: Survey | None, is_durable: bool) -> Iterator[sq
         raise UserError(f"cannot write {path}: {error.strerror}; make room, but keep {path.name}*") from error
     with closing(sqlite3.connect(path, isolation_level=None)) as connection:
         connection.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'OFF'}")
-        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")  # so that a log is of one session
+        # A log must be of one session, or `Head.follows` would take it for another file's.
+        is_busy, *_ = connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()
+        if is_busy:
+            raise _open_elsewhere(path)
         keep_checksums(connection)
         yield connection
         connection.execute("PRAGMA wal_checkpoint(PASSIVE)")  # closing does not, if it is open elsewhere
@@ -173,7 +176,11 @@ def _require_closed(path: Path) -> None:
         try:
             fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, *_SQLITES_LOCK)
         except (BlockingIOError, PermissionError) as error:
-            raise UserError(f"another program has {path} open; close that, and fly again") from error
+            raise _open_elsewhere(path) from error
+
+
+def _open_elsewhere(path: Path) -> UserError:
+    return UserError(f"another program has {path} open; close that, and fly again")
 
 
 @contextmanager

@@ -50,9 +50,16 @@ def add_layout(known: Places, layout: Places, path: Path, is_trusted: bool = Fal
         )
     positions_m = zip_longest(first.counted_from(origin).positions_m, second.counted_from(origin).positions_m)
     pairs = zip_longest(first.geography.names, second.geography.names, fillvalue="")
-    names = tuple(one or other for one, other in pairs)
-    require_distinct(names, f"{path}, with the archive's names for motes that it lacks", ", and a row")
+    where = f"{path}, with the archive's names for motes that it lacks"
+    names = checked_names([one or other for one, other in pairs], where, ", and a row")
     return Places([one or other for one, other in positions_m], Geography(origin, names))
+
+
+def checked_names(names: Sequence[str], where: object, more: str = "") -> tuple[str, ...]:
+    """By mote. A GPX file must name every waypoint, so a mote without a name has its id there."""
+    names = ["" if name == str(mote) else name for mote, name in enumerate(names)]
+    require_distinct(names, where, more)
+    return tuple(names) if any(names) else ()
 
 
 def require_distinct(names: Sequence[str], where: object, more: str = "") -> None:

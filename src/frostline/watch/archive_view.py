@@ -7,7 +7,8 @@ from itertools import groupby
 from frostline.audit.promises.p7_liveness import SLOW_TIER
 from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, HealthRow, MoteRow
 from frostline.drone.exports.metadata import SurveyMetadata
-from frostline.formats.survey import HOUR_S
+from frostline.formats.survey import HOUR_S, Survey
+from frostline.mote.seal_bound import fewest_holders
 from frostline.report.pending import Cause, Waiting
 from frostline.watch.batteries import flat_at
 from frostline.watch.profiles import may_be_latest
@@ -15,6 +16,10 @@ from frostline.watch.profiles import may_be_latest
 # An archive cannot tell who is dead, so its causes are fewer than a run's, and less sure.
 _SILENT = "Its source did not answer", "It may be dead. These were pending when it was last heard."
 _NO_LINK = "Its source has no good link", "Move the mote, or place another within its reach."
+_TOO_FEW = (
+    Cause.TOO_FEW.value[0],
+    "A seal needs more holders than answered. Unless the rest were only out of the drone's reach, add motes.",
+)
 _STALLED = (
     Cause.SILENT.value[0],
     f"Unless they were only out of the drone's reach, readings wait for them. {Cause.SILENT.value[1]}",
@@ -23,7 +28,7 @@ _UNDECIDED = (
     "No round had sealed it yet",
     "A healthy mesh seals within 90 minutes. The next flight will tell.",
 )
-CAUSES = _SILENT[0], _NO_LINK[0], _STALLED[0], _UNDECIDED[0]
+CAUSES = _SILENT[0], _NO_LINK[0], _TOO_FEW[0], _STALLED[0], _UNDECIDED[0]
 _UNHEARD = "silent", "retired"
 _TROUBLES = {
     "rounds_left": "it has left a round early since it booted",
@@ -84,9 +89,9 @@ class ArchiveView:
         """The hour of its latest reading."""
         return max((one.at_s / HOUR_S for one in self.last_readings), default=None)
 
-    def waiting(self, quorum: int | None) -> list[Waiting]:
+    def waiting(self, survey: Survey | None) -> list[Waiting]:
         """By the motes' own counts when they were last heard. The largest first."""
-        is_stalled = quorum is not None and 6 * self.silent_members > SLOW_TIER.silent_sixths * quorum
+        of_the_mesh = self._stoppage(survey) if survey else None
         sources = defaultdict(list)
         for row in self.motes:
             if row.health and row.health.pending:
@@ -95,9 +100,7 @@ class ArchiveView:
                     if row.state in _UNHEARD
                     else _NO_LINK
                     if row.mote in self.unlinked
-                    else _STALLED
-                    if is_stalled
-                    else _UNDECIDED
+                    else of_the_mesh or _UNDECIDED
                 )
                 sources[cause].append(row)
         lines = [
@@ -105,6 +108,13 @@ class ArchiveView:
             for cause, rows in sources.items()
         ]
         return sorted(lines, key=lambda line: -line.readings)
+
+    def _stoppage(self, survey: Survey) -> tuple[str, str] | None:
+        """Motes that no flight has called may well be there."""
+        in_service = max(len(self.motes), survey.motes) - self.visits["retired"]
+        if in_service - self.visits["silent"] < fewest_holders(in_service, 0, survey.holders):
+            return _TOO_FEW
+        return _STALLED if 6 * self.silent_members > SLOW_TIER.silent_sixths * survey.quorum else None
 
     def _troubles(self, rows: list[MoteRow]) -> Iterator[tuple[str, int]]:
         reported = [row for row in rows if row.mote in self.reports]

@@ -1,6 +1,6 @@
 """Means of several boreholes that can be set beside each other. A summer's beside a year's would mislead."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -8,28 +8,32 @@ from frostline.watch.profiles import Series
 
 
 def shared_means(boreholes: Sequence[Series], depths_m: Sequence[float]) -> list[dict[float, float]]:
-    """For each borehole, by depth. At one depth all are of the same instants."""
+    """For each borehole, by depth. All are of the same instants.
+
+    Loggers need not measure together. So the instants are the sparsest one's, and the rest are read off their
+    curves, which bridge no gap.
+    """
     means: list[dict[float, float]] = [{} for _ in boreholes]
-    for depth_m, rows in zip(depths_m, zip(*(one.by_depth() for one in boreholes), strict=True), strict=True):
-        for number, mean in _means_at_one_depth(boreholes, rows):
-            means[number][depth_m] = mean
-    return means
-
-
-def _means_at_one_depth(
-    boreholes: Sequence[Series], rows: Sequence[Sequence[float | None]]
-) -> Iterator[tuple[int, float]]:
-    """Loggers need not measure together. So the instants are the sparsest one's, and the rest are read off
-    their curves, which bridge no gap."""
-    curves = {number: np.array(row, float) for number, row in enumerate(rows) if set(row) != {None}}
-    # One that has no sensor at this depth has no mean there, but its time still counts.
-    spans = [
-        (one.times, curves.get(number, np.array([0 if profile else None for profile in one.profiles], float)))
-        for number, one in enumerate(boreholes)
-    ]
+    if not boreholes:
+        return means
     instants = np.unique(np.concatenate([one.times for one in boreholes]))
-    values = np.array([np.interp(instants, times, curve, np.nan, np.nan) for times, curve in spans])
-    is_shared = ~np.isnan(values).any(axis=0)
-    measured = (is_shared & np.isin(instants, boreholes[number].times) for number in curves)
-    if curves and (sparsest := min(measured, key=np.count_nonzero)).any():
-        yield from ((number, float(values[number, sparsest].mean())) for number in curves)
+    curves = {
+        (number, depth_m): np.interp(instants, one.times, np.array(row, float), np.nan, np.nan)
+        for number, one in enumerate(boreholes)
+        for depth_m, row in zip(depths_m, one.by_depth(), strict=True)
+    }
+    is_shared = np.ones(len(instants), bool)
+    for one in boreholes:
+        running = np.array([0 if profile else None for profile in one.profiles], float)
+        is_shared &= ~np.isnan(np.interp(instants, one.times, running, np.nan, np.nan))
+    is_shared = min((is_shared & np.isin(instants, one.times) for one in boreholes), key=np.count_nonzero)
+    # A sensor that was out for most of that time has no mean, so that it does not shorten the others'.
+    curves = {
+        key: curve for key, curve in curves.items() if 2 * np.isnan(curve[is_shared]).sum() < is_shared.sum()
+    }
+    for curve in curves.values():
+        is_shared &= ~np.isnan(curve)
+    if is_shared.any():
+        for (number, depth_m), curve in curves.items():
+            means[number][depth_m] = float(curve[is_shared].mean())
+    return means

@@ -148,7 +148,7 @@ class View:
     def waiting(self) -> list[Waiting]:
         if self.mesh:
             return self.mesh.waiting
-        return self.archive.waiting(self.survey.quorum if self.survey else None) if self.archive else []
+        return self.archive.waiting(self.survey) if self.archive else []
 
     @property
     def stoppage(self) -> Waiting | None:

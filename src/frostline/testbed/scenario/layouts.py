@@ -11,7 +11,7 @@ from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.geo.degrees import degree_keys, look_like_degrees, origin_of, origin_relating
 from frostline.geo.geography import UNKNOWN, Geography, Point
-from frostline.geo.places import Places, require_distinct
+from frostline.geo.places import Places, checked_names, require_distinct
 from frostline.testbed.scenario.csv_inputs import Row, read_rows
 from frostline.testbed.scenario.schema import require_file
 
@@ -57,15 +57,17 @@ def load_places(path: Path, known: Places, motes: int, named_by: str = "") -> Pl
     """
     rows = _rows_of(path, named_by)
     named, motes = _motes_by_name(known), max(motes, len(rows))
-    if _has_motes_ids(rows, named, motes):
+    if _has_motes_ids(rows, named, motes, path):
         by_mote = _by_id(rows, motes)
         names = {mote: row.text("name") for mote, row in by_mote.items()}
+        checked_names([names.get(mote, "") for mote in range(motes)], path)
     else:
         by_mote = _by_name(rows, named, path)
         names = {}
     positions_m, origin = places_in(list(by_mote.values()), path)
     placed, every = dict(zip(by_mote, positions_m, strict=True)), range(max(by_mote) + 1)
-    geography = Geography(origin, _checked_names([names.get(mote, "") for mote in every], path))
+    # A name that is its mote's id is still held against the known one. `add_layout` then drops it.
+    geography = Geography(origin, tuple(names.get(mote, "") for mote in every))
     return Places(list(map(placed.get, every)), geography)
 
 
@@ -147,7 +149,7 @@ def _numbered_layout(rows: list[Row], path: Path) -> Layout:
 
 def _layout_of(rows: list[Row], names: list[str], path: Path) -> Layout:
     """Both lists are by mote."""
-    checked = _checked_names(names, path)
+    checked = checked_names(names, path)
     positions_m, origin = places_in(rows, path)
     batteries_j = [
         row.number("battery_j", "0 or more joules", lambda joules: joules >= 0)
@@ -158,7 +160,7 @@ def _layout_of(rows: list[Row], names: list[str], path: Path) -> Layout:
     return Layout(positions_m, batteries_j, Geography(origin, checked))
 
 
-def _has_motes_ids(rows: list[Row], named: Mapping[str, int], motes: int) -> bool:
+def _has_motes_ids(rows: list[Row], named: Mapping[str, int], motes: int, path: Path) -> bool:
     """A team's own numbers usually start at 1 or higher, and a file of metres has never had such."""
     if list(rows[0].cells)[: len(_WRITTEN)] == _WRITTEN:
         return True
@@ -167,9 +169,19 @@ def _has_motes_ids(rows: list[Row], named: Mapping[str, int], motes: int) -> boo
         return False
     if not degree_keys(rows[0].cells):
         return True
-    # One that does start at 0 shows itself by a number that is no mote's id, or is another's name.
-    has_a_teams_number = any(int(one) >= motes or named.get(one, int(one)) != int(one) for one in ids)
-    return "0" in ids and not (has_a_teams_number and all(_own_name(row) in named for row in rows))
+    if not all(_own_name(row) in named for row in rows):
+        return "0" in ids
+    by_id, by_name = list(map(int, ids)), [named[_own_name(row)] for row in rows]
+    # An `id` that stands alone was made a name, so it is a team's if that is another mote's.
+    is_anothers = any(not row.text("name") and named[row.text("id")] != int(row.text("id")) for row in rows)
+    if max(by_id) >= motes or is_anothers:
+        return False
+    if "0" not in ids and by_id != by_name and sorted(by_id) == sorted(by_name):
+        raise UserError(
+            f"{path}: its ids give these motes each other's names; if they are the motes' ids,"
+            " add the row of mote 0, and if they are a team's own, leave out the column `id`"
+        )
+    return "0" in ids
 
 
 def _by_id(rows: list[Row], motes: int) -> dict[int, Row]:
@@ -203,13 +215,6 @@ def _by_name(rows: list[Row], motes: Mapping[str, int], path: Path) -> dict[int,
 
 def _own_name(row: Row) -> str:
     return row.text("name") or row.text("id")
-
-
-def _checked_names(names: list[str], path: Path) -> tuple[str, ...]:
-    # A GPX file must name every waypoint, so a mote without a name has its id there.
-    names = ["" if name == str(mote) else name for mote, name in enumerate(names)]
-    require_distinct(names, path)
-    return tuple(names) if any(names) else ()
 
 
 def places_in(rows: Sequence[Row], path: Path) -> tuple[list[Point], Origin | None]:
