@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 
 from frostline.drone.rosters import Rosters
-from frostline.formats.frames import FragmentRequest, SubtreeReport, TreeBeacon
+from frostline.formats.frames import Assignment, FragmentRequest, SubtreeReport, TreeBeacon
 from frostline.formats.id_set import ID_SET_BYTES, NAMED_IDS, pack_ids, unpack_ids
 from frostline.formats.records import OwnerRecord
 from frostline.formats.survey import HOUR_S, MoteConfig
@@ -16,6 +16,7 @@ from frostline.mote.mote import Mote
 from frostline.mote.round.aggregate import NO_REPORT
 from frostline.mote.round.census import Census
 from frostline.mote.round.tree import Child
+from frostline.mote.time.clock import LAST_S
 from frostline.testbed.flash import MemoryFlash
 from frostline.testbed.sim.simulator import Simulator
 from tests.support.known import known_bug, promised
@@ -69,13 +70,25 @@ def test_twins_that_ask_one_parent_are_told(tmp_path: Path) -> None:
     assert told == {0, TWIN}
 
 
-def test_a_twin_that_has_been_told_vouches_for_nothing_so_far_and_ends_its_life(tmp_path: Path) -> None:
+def test_a_twin_that_has_been_told_vouches_for_nothing_for_good_and_ends_its_life(tmp_path: Path) -> None:
     simulator = line_of(tmp_path, [0, 1, 2, 3, 4, TWIN])
     simulator.run_until(0.2)
     store = simulator.mesh.cores[0].store
     store.write(OwnerRecord(0, 77, b""))
     simulator.run()
-    assert store.owner.life == 0 and store.clock.age_s(store.lost_until) < 1.1 * HOUR_S
+    assert store.owner.life == 0
+    alone = MoteHost(MemoryFlash(store._flash._chip.snapshot()), 5 * HOUR_S, simulator.survey.config_of(0))
+    for hour in 6, 100:
+        alone.tell_time(hour * HOUR_S)
+    assert alone.mote.freshness.lost_s() == LAST_S
+
+
+def test_a_twin_that_no_parent_took_is_told_by_the_assignment_that_it_overhears(host: MoteHost) -> None:
+    host.wait(2 * HOUR_S)
+    host.hear(CHILD, TreeBeacon(0, 7, 0, 8))
+    for _ in range(2):
+        host.hear(CHILD, blank(Assignment, twin=1))
+    assert host.mote.telemetry.counters["TwinFound"] == 1
 
 
 def visit(host: MoteHost, hour: float, rosters: Rosters) -> bool:
