@@ -2,7 +2,7 @@
 
 A fault test's limits, timing, workload and seed may not be changed. One that is itself wrong is replaced by one as strict, and someone who did not
 write the change checks it. This page records the reviews of such edits, each made afterwards and apart from the edit, for everything since commit d994524. The promises changed then, so a test of the old wording was wrong.
-Later sections check [the restructuring](#the-restructuring) that followed, [the work on grafts, hints and daemons](#grafts-hints-and-daemons), [release 0.2.0](#release-020), [the field, the data and the co-processor](#the-field-the-data-and-the-co-processor), and last [everything since 31e1e7d](#everything-since-31e1e7d).
+Later sections check [the restructuring](#the-restructuring) that followed, [the work on grafts, hints and daemons](#grafts-hints-and-daemons), [release 0.2.0](#release-020), [the field, the data and the co-processor](#the-field-the-data-and-the-co-processor), [everything since 31e1e7d](#everything-since-31e1e7d), and last [the mends since c4ef9a75](#the-mends-since-c4ef9a75).
 
 ## What did not change
 - The fifteen seasons of `tests/audit/cases.py` were compared, key by key, with the files in which the breaches were first reported. Faults, seeds, sizes, hours, flights
@@ -459,3 +459,40 @@ Each is tightened, and passes, but for the last two.
 - **`test_graft`, `test_lagging`, `test_recovery`, `test_stability`, `test_replays`, `test_retry_times`, `test_following`** and the other twins of `test_vain_calls`. They guard the default layer, with the old faults and limits where the old test had any.
 
 Nothing guards what a receipt did on `rendezvous`, since `csl` has none. The small tables of `rendezvous` are no longer summed, and peers are not held to promise 6.
+
+## The mends since c4ef9a75
+Each edit was checked by someone who had not written it: in the review of its own mend, or in a last review, which also compared the whole diff of `tests`, `rivals/tests`, `checks`
+and `audit` with the edits that had been declared. That found no looser limit and no new excuse. The last review's own edits, in the first table, have had no second reader.
+
+### Three fault tests that failed when the frames changed
+New frames make a seed run differently. All three had been eased.
+
+| test | why it failed | what had been eased | now |
+| --- | --- | --- | --- |
+| `test_retry_times`: motes that were cut off or rebooted | At d1909df7 the crash left the root with 4 members, so it tried again while 82 other motes were still in the old round. The retry counted all 150. The test rests on the draw for its set-up | It asked for a quarter of the crashed motes, not all | **Restored** as it was. It passes, since the frames have changed again |
+| `test_hints`, `test_rendezvous_hints`: resuming after a rollback | The test was wrong. The tenth that is drawn now holds the next root, which loses the record that named it, so it cannot take its turn | That mote was spared | **The workload is restored,** with every limit. It demands exactly one election if the root was struck, and otherwise none. The case that spares the root is played too |
+| `test_hints`: a clock that jumped to zero | **The system is wrong.** Five calls of mote 11 to its chosen parent go unanswered, and `csl` aims the sixth at a standby sample, 15 s later. By then that parent and the two other candidates take no more children. The jump has no part in it | "Every round counts all 64" became an expected failure, under a known issue that did not describe it | **Not mended.** That assertion stays, expected to fail, and [S5](../README.md#known-issues) describes it. The case must still keep every promise, count the mote that jumped, and miss at most one other |
+
+A mend would have a mote turn to another candidate before a slow try. It has not been tried. Only this seed shows the bug, so a change of the mote may hide it: cutting a joining mote off for 6 s did not show it in four tries.
+
+### Checked in the review of their mend
+All are as strict, or stricter.
+
+| review of | tests | edit, and what it leaves |
+| --- | --- | --- |
+| A3 | `live/test_commands`: status | It had asserted the bug, and now demands the refusal |
+| T1, A1, A2, A8 | `live/test_commands`, `process_rig`; `drone/test_archive`, `test_versions`, `test_export`, `watch/test_archive`, `test_sorties` | New framing, and how an archive is opened. An hour with a lost batch stays `undecodable`. The test of format 0 now upgrades a reader's copy |
+| A4, A7, A9 | `test_mistakes`, `test_sorties`, `overflight`; `test_freshness`, `test_keys` | `--recover` for `--newest-archive`, which no test now shows on a backup or across sorties. Beacons carry the roster's mark |
+| M2, M3, M5 | `test_store`, `test_losing_blocks`, `test_mote_formats`, `test_declared_once`, `ram_tables`; `test_planted_bugs`, `test_round_states`; `test_fly`, `test_scale`, `test_rosters` | Eviction counts readings, and only `test_eviction_order` now shows that a backlog is recognised. Motes that store nothing replace dead flashes. A wipe of all breaks exactly promise 7. A planted quorum is nearer the true one |
+| the daemon | `test_asleep`, `test_adapters`, `test_lost_blocks` | The sorties go over motes that heard the first round, which 7 runs of 25 had wrongly assumed. A chip has mode 600. A seventh mote makes the sound ones a majority |
+| the exports | `watch/test_archive`, `test_in_a_browser`, `test_one_copy`, `test_analysis`, `checks/bench/rules`, `tally` | Profiles carry times of their own. A period that has not ended is not complete. The rule judges the same hours. An expected failure needs a known issue |
+
+### Checked in the last review, by reading
+| test or rule | edit | verdict |
+| --- | --- | --- |
+| `checks/history` | Hours after the take-off may be shown. A refusal may be `held_up`. A flight may lose its archive | As strict. Later hours must be `unconfirmed`, and the last must have readings. `held_up` needs a pause of over 50 s during the request. Only those two rules were read |
+| `audit/test_archived`: wrong hours | The bug is planted in `every_hour` | As strict: the export reads that, and the four flaws are the same |
+| `test_mistakes`: a forged roster | A sound flight comes first | The assertions are the same. It is narrower: with an archive that has never flown, the way on is now `--recover` |
+| `watch/test_archive`, `test_damaged_archive` | Compared means share one set of instants. The survey has 2 holders, and there is one more cause. The open query reads another table | As strict: the values are still exact. The test of the means is newer than c4ef9a75 |
+| `audit/monitor/holdings`, `p4_archive`, `probe`, `record` (not declared) | Copies have a record of their own, which is counted. A damaged archive is a breach | The same codewords count as before. The rest is stricter, or follows a signature |
+| `test_lost_records`, `test_targets`, `checks/bench/air`, `support/bench` (not declared) | A further case, new arguments and names | No demand is dropped |

@@ -17,6 +17,7 @@ from tests.support.small_mesh import (
     CORNER,
     MOTES,
     breaches,
+    elections,
     small_mesh,
     sparing_the_next_root,
     turns_forgotten,
@@ -100,8 +101,7 @@ def test_motes_resume_without_a_sweep(tmp_path: Path, fault: dict[str, Any]) -> 
     assert not breaches(tmp_path)
     assert searched_mj(simulator) - opening_mj - excused_mj < SWEEP_MJ
     assert spread_s(simulator) < 0.02
-    reasons = [reason for _, _, reason in round_starts(tmp_path)]
-    assert reasons.count(StartReason.ITS_TURN) == len(reasons) - len(forgotten) > 0
+    assert elections(round_starts(tmp_path)) == len(forgotten)
 
 
 @pytest.mark.parametrize(

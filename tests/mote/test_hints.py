@@ -20,6 +20,7 @@ from tests.support.small_mesh import (
     CORNER,
     MOTES,
     breaches,
+    elections,
     play_mesh,
     small_mesh,
     sparing_the_next_root,
@@ -152,13 +153,12 @@ def test_motes_resume_without_a_sweep(tmp_path: Path, fault: dict[str, Any]) -> 
     assert not out_of_step(simulator)
     simulator.run()
     assert not breaches(tmp_path)
-    reasons = [reason for _, _, reason in round_starts(tmp_path)]
-    assert reasons.count(StartReason.ITS_TURN) == len(reasons) - len(forgotten) > 0
+    assert elections(round_starts(tmp_path)) == len(forgotten)
 
 
 @pytest.mark.parametrize(
     "jump_hours",
-    # In the last, a mote far from the jump spends 20 s on one parent, while the others stop taking children.
+    # In the last, five calls of a mote far from the jump are lost. Its sixth, 15 s later, is too late.
     [0.4321, -0.0123, 15 / 3_600, 100.0, pytest.param(-3.305, marks=known_bug("S5"))],
     ids=["forwards", "back", "by two standby periods", "for days", "to zero"],
 )
@@ -174,7 +174,7 @@ def test_a_mote_whose_clock_jumped_while_it_was_down_finds_the_time(
         mote for hour, mote, event in read_mote_events(tmp_path) if hour > 3.7 and type(event) is RoundEnded
     ]
     members = members_of_rounds(tmp_path, after=3.7)
-    assert ended.count(LONE["motes"][0]) == len(members)
+    assert ended.count(LONE["motes"][0]) == len(members) and min(members) >= MOTES - 1
     with promised():
         assert set(members) == {MOTES}
 

@@ -2,6 +2,8 @@
 
 from collections import Counter
 from collections.abc import Container
+from itertools import pairwise
+from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -9,6 +11,7 @@ from frostline.audit.check import check_run
 from frostline.csv_files import rows_of
 from frostline.formats.frames import kind_of
 from frostline.formats.survey import HOUR_S, Survey
+from frostline.mote.events import StartReason
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, MoteFactory, ReadingEvent
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -38,7 +41,7 @@ def play_mesh(*arguments: Any, **changes: Any) -> Simulator:
 
 
 def turns_forgotten(trial: Simulator) -> set[int]:
-    """The next root, if the trial's one fault takes away the record that named it. It cannot know its turn."""
+    """The next root, if the trial's one fault takes away the record that named it."""
     [fault] = trial.scenario.faults
     if not fault.loses_data:
         return set()
@@ -52,6 +55,13 @@ def sparing_the_next_root(trial: Simulator, fault: dict[str, Any]) -> dict[str, 
     roots, drawn = turns_forgotten(trial), set(trial.scenario.faults[0].motes)
     others = sorted(set(range(MOTES)) - drawn)[: len(roots)]
     return {key: fault[key] for key in fault if key != "fraction"} | {"motes": [*drawn - roots, *others]}
+
+
+def elections(starts: list[tuple[float, int, StartReason]]) -> int:
+    """How often a round was begun out of turn. Several motes may contend, within the same minute."""
+    assert starts
+    hours = [hour for hour, _, reason in starts if reason != StartReason.ITS_TURN]
+    return sum(hour - before > 1 / 60 for before, hour in pairwise([-inf, *hours]))
 
 
 class KindsSent(Counter[type]):
