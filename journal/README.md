@@ -45,22 +45,32 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [One unreadable sector hid the whole archive](bug-bad-sector-hides-the-archive.md)
 - [A battery's life did not count down between flights](bug-battery-life-stands-still.md)
 - [A clock at 1970 made a series into one profile, dated hour 0](bug-boot-in-1970-collapses-profiles.md)
+- [`clock.txt` was deleted while the flash held an older setting](bug-clock-file-goes-too-soon.md)
 - [A clock that was set while the flash failed was unset by the next start](bug-clock-set-in-ram-only.md)
 - [Compared means included time that the boreholes did not share](bug-compared-means-span-gaps.md)
 - [A curve was drawn across gaps of three days](bug-curve-bridges-gaps.md)
 - [The export of a damaged archive replaced the last good one](bug-damaged-archive-replaces-the-export.md)
+- [A damaged `clock.txt` was believed](bug-damaged-clock-file.md)
+- [One borehole's dead sensor bent another's curve of means](bug-dead-sensor-bends-compared-means.md)
 - [An export took the old origin with the new metres](bug-export-mixes-two-instants.md)
 - [The first image, given as the flash, was deleted under the daemon](bug-first-image-as-flash.md)
 - [A row with a wrong year was the latest profile for good](bug-future-row-is-latest-for-good.md)
 - [A geocentric layout was put on the equator](bug-geocentric-layout-lands-on-equator.md)
 - [After a killed flight, a card that was over half full grounded the drone](bug-half-full-card-grounds-the-drone.md)
 - [Readings from hours after the take-off were in no hour's count](bug-hours-after-take-off-show-no-readings.md)
+- [Keeping the clock's setting hid a mote from the drone](bug-keeping-the-clock-hides-the-mote.md)
 - [A period was complete though its late profiles were lost in a gap](bug-late-profiles-in-a-gap.md)
 - [Every flight but the first deleted a team's own `next.csv`](bug-later-flight-deletes-next-csv.md)
+- [A later roll call took in motes that lacked the key](bug-later-roll-call-takes-in-keyless-motes.md)
 - [A flight in the testbed wrote an edited layout over the archive's](bug-live-mesh-takes-any-layout.md)
 - [With its archive lost, the drone trusted a wrong clock](bug-lost-archive-trusts-a-wrong-clock.md)
 - [A change of key put motes on the roster that never got the key](bug-members-without-the-key.md)
+- [A mended archive lost its mode, and a full disk was said to leave it untouched](bug-mended-archive-loses-its-mode.md)
 - [A mended archive still advised restoring a backup](bug-mended-archive-says-restore.md)
+- [The rival `csl-mesh` was slow to agree on one time](bug-mesh-time-agrees-slowly.md)
+- [A mote whose clock had jumped did not find the neighbours that missed its sweep](bug-neighbours-that-miss-a-sweep.md)
+- [`--newest-archive` with a new archive gave a retired mote the key](bug-newest-archive-rekeys-a-retired-mote.md)
+- [With boreholes called 1 to n, a sheet's ids were ignored](bug-numbered-names-outweigh-ids.md)
 - [Old damage made a blank bad block stop a mote](bug-old-damage-and-a-bad-block.md)
 - [One block that could not be read hid a whole mote](bug-one-bad-block.md)
 - [A program that had the archive open deleted what a sortie had saved](bug-open-sqlite-client-undoes-a-flight.md)
@@ -71,13 +81,20 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [Readings that waited in a queue, or through a boot, were dated late](bug-queued-readings-misdated.md)
 - [A mesh smaller than its quorum sealed what it could not decode](bug-quorum-above-motes.md)
 - [Reading a write-protected archive grounded the drone](bug-reader-of-protected-archive.md)
+- [A recovery in sorties gave its key to a mote that nobody had named](bug-recovery-in-sorties-rekeys-a-stolen-mote.md)
+- [A recovery overlooked the motes that a restored file lacked](bug-recovery-overlooks-added-motes.md)
+- [A recovery stopped all sealing, once the roster had reached version 16](bug-recovery-stops-sealing.md)
 - [A refused flight upgraded another survey's archive unchecked](bug-refused-flight-upgrades-unchecked.md)
 - [A second `--retire` dropped the first](bug-repeated-retire.md)
 - [A roll call put to use a key that a retired mote had](bug-retired-mote-holds-the-waiting-key.md)
 - [A set-back was counted once for each try to sync it](bug-set-back-counted-ten-times.md)
+- [Motes on slow disks gave the drone nothing](bug-slow-disks-give-nothing.md)
 - [A flight kept a take-off that its last sortie showed to be wrong](bug-sorties-of-two-clocks.md)
 - [A paused emulator turned a mote's clock back](bug-stalled-emulator-misdates.md)
+- [A flight deleted a team's own mission](bug-teams-own-mission-is-deleted.md)
 - [A team's row went to an added mote](bug-teams-row-goes-to-the-added-mote.md)
 - [Two boreholes had one site_id](bug-two-boreholes-one-site-id.md)
+- [An unfinished query in another program made the archive forget flights](bug-unfinished-query-loses-flights.md)
 - [Readings that wipes had destroyed were called saved](bug-watch-calm-after-wipes.md)
+- [`watch` was calm when too few motes were left to hold a seal](bug-watch-calm-with-too-few-holders.md)
 - [On a real survey `watch` never said that sealing had stopped](bug-watch-silent-on-stopped-sealing.md)
