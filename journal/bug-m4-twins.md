@@ -10,7 +10,7 @@
 and ends its flash's life, by which the next flight names it. The drone also learns of each mote when it was last visited. One that has missed the drone's last visit to its id is another device, or was rolled back:
 it is named and `behind`, even if the two share a life. [docs/seal.md](../docs/seal.md#no-id-counts-twice) has the details.
 
-Twins that ask one parent never both get into a report, so that parent names an id that asks under two nonces. An independent test of this fix found that case, and that a twin must not count again after a visit.
+Twins that ask one parent never both get into a report, so that parent names an id that asks under two nonces. An independent test of this fix found that case, and that a twin must not count again after a visit. [Only sure evidence](bug-m4-sound-mote-taken-for-a-twin.md) has that effect.
 
 The ids go with the reports and not the votes, since the root can then send more rank to make up for twins, and since no codeword is in RAM yet. A sum of hashes would be shorter, but cannot be checked without knowing who is absent.
 
@@ -24,6 +24,7 @@ A branch whose ids cannot be got through is not counted. No table grew but by ni
 - Take a device that is cut off, and a drone that has only ever met that device under its id. In one history it is alone, and a seal allowed for its absence. In the other a twin is in the mesh, and the seal counted that.
   The device and the drone hear the same in both, and promise 2 says that it counts in the first. So in the second a quorum that has it is one short.
   Only a roster that names each member's flash, and votes that prove it, could close this. Nothing would then seal before the first flight. A test that is expected to fail shows it.
+- So it is with a twin that is cut off before it is sure: one that a parent refused needs two rounds, and none is told in a round whose tree took half an hour, or below a graft.
 - In one visit the drone takes the first reply to its opening, and draws nothing from a second with another challenge.
 - Ids from 40,952 on are not named, for want of RAM. That is beyond the 30,000 motes to which sealing is promised, unless over 10,000 are added to so large a survey.
 - Where several pairs of twins meet at one mote, none is counted, but none is told in that round.

@@ -7,7 +7,7 @@
 **The cause.** The drone closes a roster once most of its members have told it of a later one. A wiped mote fell back to the deployment's roster, or took a neighbour's, and voted as if it had never held another.
 
 **The fix.** Each state on flash has the version of the mote's roster. A boot that finds no state, or a gap after the last one or at the start of a full log, or a lower version than that names, puts the mote *in doubt*.
-So does a state of format 2 with a loss that no visit has followed. That is written in the version's place, and only the drone's admission ends it. Reports count the members in doubt, and a seal takes most of the roster besides them.
+So does a state of format 2 with a loss that no visit has followed, [unless that was only a boot](bug-m5-upgrade-after-a-power-cut.md). That is written in the version's place, and only the drone's admission ends it. Reports count the members in doubt, and a seal takes most of the roster besides them.
 They still count as holders, and towards the quorum's inequality, so a few wipes cost nothing. [docs/freshness.md](../docs/freshness.md#a-lost-roster) has the rule.
 
 **The tests.** `tests/mote/test_lost_roster.py`. In [the model](../docs/model.md), `wipes` and `addition-and-wipes` hold without the fourth assumption, and two mutants of the rule fail.

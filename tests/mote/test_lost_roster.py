@@ -7,6 +7,7 @@ import pytest
 from frostline.drone.rosters import Rosters
 from frostline.formats.frames import SubtreeReport
 from frostline.formats.packing import pack_integers
+from frostline.formats.records import RECORDS, SyncRecord
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from frostline.mote.storage.log import FlashLog
@@ -87,7 +88,7 @@ def test_damage_brings_doubt_only_if_it_may_have_taken_the_roster(
 
 @pytest.mark.parametrize("lost_until", [0, 400_000])
 def test_a_flash_of_format_2_keeps_its_state_and_any_loss_may_have_been_a_wipe(lost_until: int) -> None:
-    flash = MemoryFlash(deployed())
+    flash = MemoryFlash()
     log = FlashLog(flash)
     log.append(pack_integers((4, 500_000, 0, 14, lost_until, 0, 77, 0, 1, 2, 3)))
     log.sync()
@@ -95,3 +96,34 @@ def test_a_flash_of_format_2_keeps_its_state_and_any_loss_may_have_been_a_wipe(l
     store = host.mote.store
     assert not store.is_damaged and is_in_doubt(host) == (lost_until > 0)
     assert (store.clock.correction_s, store.lost_until, store.last_vote) == (7, lost_until, 77)
+
+
+def former_state(at_s: int, lost_until: int = 0, known_damage: int = 0) -> bytes:
+    return pack_integers((4, at_s, 0, 0, lost_until, 0, 77, known_damage))
+
+
+VISIT = RECORDS.pack(SyncRecord((0, 300_000, 1_000)))
+AFTER_A_BOOT = former_state(500_000, 400_000)
+
+
+@pytest.mark.parametrize(
+    ("has_first_image", "records", "doubts"),
+    [
+        (True, [former_state(200_000), AFTER_A_BOOT], False),
+        (False, [former_state(200_000), VISIT, AFTER_A_BOOT], False),
+        (False, [former_state(200_000), AFTER_A_BOOT], True),
+        (False, [VISIT, AFTER_A_BOOT], True),
+        (True, [former_state(200_000), VISIT, former_state(400_000, 400_000, 9), AFTER_A_BOOT], True),
+    ],
+    ids=["never visited", "visited", "wiped", "log has turned over", "damaged since"],
+)
+def test_a_loss_under_format_2_brings_no_doubt_if_the_log_shows_that_it_was_only_a_boot(
+    has_first_image: bool, records: list[bytes], doubts: bool
+) -> None:
+    flash = MemoryFlash(deployed()) if has_first_image else MemoryFlash()
+    log = FlashLog(flash)
+    for record in records:
+        log.append(record)
+    log.sync()
+    host = MoteHost(flash)
+    assert not host.mote.store.is_damaged and is_in_doubt(host) == doubts

@@ -8,7 +8,16 @@ from typing import Any
 import pytest
 
 from frostline.drone.rosters import Rosters
-from frostline.formats.frames import Assignment, FragmentRequest, SubtreeReport, TreeBeacon
+from frostline.formats.frames import (
+    Ack,
+    Assignment,
+    FragmentRequest,
+    Join,
+    Phase,
+    Reject,
+    SubtreeReport,
+    TreeBeacon,
+)
 from frostline.formats.id_set import ID_SET_BYTES, NAMED_IDS, pack_ids, unpack_ids
 from frostline.formats.records import OwnerRecord
 from frostline.formats.survey import HOUR_S, MoteConfig
@@ -21,7 +30,7 @@ from frostline.testbed.flash import MemoryFlash
 from frostline.testbed.sim.simulator import Simulator
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost, blank
-from tests.support.scripted_round import CHILD, ask_to_join, joined, wait_for
+from tests.support.scripted_round import CHILD, PARENT, ask_to_join, assign, joined, wait_for
 from tests.support.small_mesh import MOTES, small_mesh
 from tests.support.stub_motes import traffic
 
@@ -50,6 +59,10 @@ def line_of(folder: Path, places: list[int], pairs_of: Any = pairwise) -> Simula
     return small_mesh(folder / "run", factory=Board, motes=6, k=6, quorum=3, holders=3, hours=5, **files)
 
 
+def is_disowned(mote: Mote) -> bool:
+    return mote.store.lost_until > mote.clock.timestamp()
+
+
 @pytest.mark.parametrize(
     ("places", "seals"), [([0, 1, 2, 3], True), ([0, 1, 2, TWIN], False), ([0, 1, 2, 3, 4, TWIN], True)]
 )
@@ -61,6 +74,7 @@ def test_a_seal_takes_four_ids_besides_that_of_the_twins(
     assert {entry.sealed_at_s is not None for entry in simulator.ledger} == {seals}
     told = {place for place, core in simulator.mesh.cores.items() if "TwinFound" in core.telemetry.counters}
     assert told == ({0, TWIN} if TWIN in places else set())
+    assert told == {place for place, core in simulator.mesh.cores.items() if is_disowned(core)}
 
 
 def test_twins_that_ask_one_parent_are_told(tmp_path: Path) -> None:
@@ -68,6 +82,7 @@ def test_twins_that_ask_one_parent_are_told(tmp_path: Path) -> None:
     simulator.run()
     told = {place for place, core in simulator.mesh.cores.items() if "TwinFound" in core.telemetry.counters}
     assert told == {0, TWIN}
+    assert told == {place for place, core in simulator.mesh.cores.items() if is_disowned(core)}
 
 
 def test_a_twin_that_has_been_told_vouches_for_nothing_for_good_and_ends_its_life(tmp_path: Path) -> None:
@@ -89,6 +104,77 @@ def test_a_twin_that_no_parent_took_is_told_by_the_assignment_that_it_overhears(
     for _ in range(2):
         host.hear(CHILD, blank(Assignment, twin=1))
     assert host.mote.telemetry.counters["TwinFound"] == 1
+
+
+@pytest.mark.parametrize("is_live", [False, True])
+def test_what_a_mote_overhears_disowns_it_only_in_a_second_round_that_has_answered_it(
+    host: MoteHost, is_live: bool
+) -> None:
+    for nonce in 7, 8:
+        assert not is_disowned(host.mote)
+        host.wait(2 * HOUR_S)
+        host.hear(PARENT, TreeBeacon(0, nonce, 0, 8))
+        host.sent.clear()
+        wait_for(host, lambda: host.said(Join))
+        host.hear(PARENT, Reject(0))
+        host.hear(PARENT, Ack(Phase.JOIN, 0, (host.said(Join)[-1].join_nonce + (not is_live),)))
+        for _ in range(2):
+            host.hear(PARENT, blank(Assignment, twin=1))
+    assert is_disowned(host.mote) == is_live
+
+
+def relay_that_has_reported(host: MoteHost) -> None:
+    joined(host)
+    wait_for(host, lambda: host.said(TreeBeacon))
+    ask_to_join(host, CHILD, 77)
+    host.hear(CHILD, blank(SubtreeReport, join_nonce=77, motes=1, members=1))
+    wait_for(host, lambda: host.said(SubtreeReport))
+
+
+@pytest.mark.parametrize("is_grafted", [False, True])
+def test_a_relay_that_has_changed_its_parent_passes_on_no_name(host: MoteHost, is_grafted: bool) -> None:
+    relay_that_has_reported(host)
+    tree = host.mote.election.round.tree
+    if is_grafted:
+        tree.change_parent(PARENT, tree.join_nonce)
+    assign(host, twin=CHILD + 1)
+    wait_for(host, lambda: host.said(Assignment))
+    assert host.said(Assignment)[-1].twin == (0 if is_grafted else CHILD + 1)
+
+
+def test_a_mote_that_has_reported_believes_only_its_own_assignment(host: MoteHost) -> None:
+    host.wait(2 * HOUR_S)
+    host.sent.clear()
+    relay_that_has_reported(host)
+    host.hear(CHILD + 1, blank(Assignment, twin=1))
+    assert not is_disowned(host.mote)
+    assign(host, twin=1)
+    assert is_disowned(host.mote)
+
+
+def test_a_mote_that_a_flood_of_replays_has_made_forget_its_round_is_not_disowned(host: MoteHost) -> None:
+    host.wait(2 * HOUR_S)
+    for nonce in range(100, 7, -1):
+        host.hear(PARENT, TreeBeacon(0, nonce, 0, 8))
+    host.sent.clear()
+    relay_that_has_reported(host)
+    assign(host, twin=1)
+    assert host.mote.election.round.ranges and not is_disowned(host.mote)
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_a_root_that_was_paused_for_long_names_nobody(host: MoteHost, is_paused: bool) -> None:
+    """The child may have rebooted so long ago that it would take the name for sure."""
+    host.offer()
+    wait_for(host, lambda: host.mote.election.last_decision)  # a first round of so few is aborted
+    host.sent.clear()
+    wait_for(host, lambda: host.said(TreeBeacon))
+    ask_to_join(host, CHILD, 77)
+    host.hear(CHILD, blank(SubtreeReport, join_nonce=77, motes=1, members=1))
+    host.jump(2 * HOUR_S * is_paused)
+    ask_to_join(host, CHILD, 78)
+    wait_for(host, lambda: host.said(Assignment))
+    assert host.said(Assignment)[-1].twin == (0 if is_paused else CHILD + 1)
 
 
 def visit(host: MoteHost, hour: float, rosters: Rosters) -> bool:

@@ -125,9 +125,10 @@ class RoundEnded(NamedTuple):
 
 
 class TwinFound(NamedTuple):
-    """Another device was in this round under this mote's id, so neither was counted."""
+    """This round names this mote's id as that of two devices. Unless that is sure, nothing comes of it."""
 
     round: int
+    is_sure: bool
 
 
 class LinkDropped(NamedTuple):

@@ -63,6 +63,7 @@ _NONCE_BITS = 32
 _NEWCOMERS_MAX = 16
 _CALLED_NEWCOMERS_MAX = 5  # where each must be called by itself
 _REMEMBERED_MAX = 40  # rounds, besides those on flash
+_LEFT_S = _JOINABLE_S + 1  # a round that is left counts as first heard of so long before
 
 
 class RootElection:
@@ -104,7 +105,7 @@ class RootElection:
         self._expected: set[int] | None = None  # the last tree joined everyone, so its links can again
         self._newcomers: set[int] = set()
         self._declined: tuple[int, TreeBeacon] | None = None
-        self._heard_s: dict[RoundName, float] = {}  # when each was first heard of; -inf once it is left
+        self._heard_s: dict[RoundName, float] = {}  # when each was first heard of, or left (`_LEFT_S`)
         self._due_s: float | None = None  # in monotonic time, if anyone has said
         self._is_recalled = False  # what it knows of the next round is only from its hint
         self._is_forced = False  # by overdue readings, so that only a round under way puts this one off
@@ -250,7 +251,8 @@ class RootElection:
         self._heard_s.pop(name, None)
         self._heard_s[name] = heard_s
         if len(self._heard_s) > _REMEMBERED_MAX:
-            del self._heard_s[next(iter(self._heard_s))]
+            forgotten_s = self._heard_s.pop(next(iter(self._heard_s))) + _LEFT_S
+            self._store.remembers_since_s = max(self._store.remembers_since_s, forgotten_s)
 
     def _is_stray(self, sender: int, beacon: TreeBeacon) -> bool:
         """An island's round must not draw a mote from rounds that seal on time. It is invited to the next."""
@@ -289,7 +291,7 @@ class RootElection:
         if before := self.round:
             before.abandon()
             self._gave_up_last = before.state is RoundState.LEFT
-            self._remember(before.name, -inf)
+            self._remember(before.name, self._clock.monotonic_s - _LEFT_S)
             if before.ranges:
                 self._expected = before.tree.neighbouring_peers()
                 self._is_fading = before.ranges.assignment.is_fading > 0

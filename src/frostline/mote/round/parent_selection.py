@@ -97,6 +97,9 @@ class SeekingParent(RoundPhase):
     def nonce_for(self, parent: int) -> int:
         return self._nonces.setdefault(parent, self._fresh_nonce())
 
+    def has_drawn(self, join_nonces: tuple[int, ...]) -> bool:
+        return any(nonce in join_nonces for nonce in self._nonces.values())
+
     def _fresh_nonce(self) -> int:
         """Two parents that knew this mote by one nonce would both count it."""
         nonce = self._rng.randrange(self._nonce_range)

@@ -5,7 +5,7 @@ and a reading is marked sealed only by a decision that says so. A reboot forgets
 which codewords were stored, so the next boot cannot vote for them.
 """
 
-from enum import Enum, auto
+from enum import Enum, IntEnum, auto
 from functools import partial
 
 from frostline.formats.batch import BatchName, pack_batch
@@ -27,6 +27,15 @@ class Role(Enum):
     RELAY_ONLY = auto()  # it is of another stripe, or its flash is failing, and it stores nothing
     NON_VOTING = auto()  # it stores codewords, but is not on the round's roster
     MEMBER = auto()
+
+
+class Evidence(IntEnum):
+    """What it shows that a round names this mote's id as a twin's (docs/seal.md)."""
+
+    NONE = auto()
+    HEARSAY = auto()  # it may be a replay, or come of a graft
+    LIVE = auto()  # the round has answered this boot, though perhaps only after it made the assignment
+    SURE = auto()  # the assignment was made from this boot's report
 
 
 class Participant:
@@ -60,7 +69,8 @@ class Participant:
         self._last = last
         self._membership = freshness.membership_in(beacon.nonce, beacon.roster_version, beacon.roster_mark)
         self._sent: list[OwnReading] = []
-        self._has_twin = False
+        self._joined_hardware_s = self.clock.hardware_s
+        self._evidence = Evidence.NONE
         self._held_back = 0
         self._assignment: Assignment | None = None
         self._assigned = NEVER  # the timestamp of this round's codewords
@@ -123,12 +133,24 @@ class Participant:
         if assignment.can_seal:
             self._note_previous(assignment.previous)
 
-    def note_twin(self) -> None:
-        """This mote's id was in the round twice. Soon after a boot, both may have been this device."""
-        if not self._has_twin and self.joined_s - self._store.booted_s > HOUR_S:
-            self._has_twin = True
-            self._telemetry.report(TwinFound(self.name.nonce))
-            succeeds(self._store.disown)
+    @property
+    def is_recent(self) -> bool:
+        """Whether it joined so lately that no mote can have been in the round and forgotten it an hour ago."""
+        return max(self.elapsed_s, abs(self.clock.hardware_s - self._joined_hardware_s)) < HOUR_S / 2
+
+    def note_twin(self, evidence: Evidence) -> None:
+        """This mote's id was in the round twice. Both may have been this device, if it has forgotten one."""
+        store = self._store
+        if evidence <= self._evidence or self.joined_s - store.remembers_since_s <= HOUR_S:
+            return
+        self._evidence = evidence
+        is_sure = evidence is Evidence.SURE
+        if evidence is Evidence.LIVE:
+            is_sure = store.named_in not in (None, self.name.nonce)
+            store.named_in = self.name.nonce
+        self._telemetry.report(TwinFound(self.name.nonce, is_sure))
+        if is_sure:
+            succeeds(store.disown)
 
     def _note_previous(self, previous: int) -> None:
         accepted = self._source.take_count(self.stripe)

@@ -28,7 +28,7 @@ from frostline.mote.round.commit import STALLED_S, Disseminating, Ended, passed_
 from frostline.mote.round.detour import Call
 from frostline.mote.round.graft import Adoptee, Adopter, Assigned, graft_nonce
 from frostline.mote.round.parent_selection import SeekingParent
-from frostline.mote.round.participant import Participant
+from frostline.mote.round.participant import Evidence, Participant
 from frostline.mote.round.phase import RoundPhase
 from frostline.mote.round.ranges import IndexRanges, has_data, own_assignment
 from frostline.mote.round.reporting import Collecting, Reported
@@ -79,6 +79,7 @@ class Round:
         self._adopter = Adopter(tree, telemetry, self._go_on)
         self._adoptee = Adoptee(tree, seeking.nonce_for)
         self._root: Root | None = None
+        self._is_live = False  # it has answered a join of this boot, which no replay can
         self._seal_rule = seal_rule
         self._new_root = new_root
         self._new_disseminator = new_disseminator
@@ -149,9 +150,10 @@ class Round:
         if self.tree.parent is not None:
             reported.send()
             return
-        self._root = root = self._new_root(report, self._builder.age_s)
         if report.twin == self.tree.radio.mote + 1:
-            self.participant.note_twin()
+            self.participant.note_twin(Evidence.SURE)
+        named = report if self.participant.is_recent else report._replace(twin=0)
+        self._root = root = self._new_root(named, self._builder.age_s)
         if assignment := root.assignment():
             self._disseminate(assignment, report)
         else:
@@ -336,6 +338,7 @@ class Round:
             return
         if ack.phase == Phase.JOIN:
             self._seeking.time_answer(ack.join_nonces[-1], ack.attempt)
+            self._is_live |= self._seeking.has_drawn(ack.join_nonces)
         if self.tree.join_nonce in ack.join_nonces:
             if self._seeking.take_acceptance(sender):
                 self._join(sender)
@@ -407,9 +410,10 @@ class Round:
             self._report_if_ready()
 
     def _on_assignment(self, sender: int, assignment: Assignment) -> None:
-        # A parent's refusal of one twin may have put both out of the round, so they only overhear this.
-        if assignment.twin == self.tree.radio.mote + 1 and not self.tree.has_changed_parent:
-            self.participant.note_twin()
+        if self.tree.has_changed_parent:  # so any mote of this subtree may be in two reports
+            assignment = assignment._replace(twin=0)
+        if assignment.twin == self.tree.radio.mote + 1:
+            self.participant.note_twin(self._evidence_in(assignment, sender))
         report = self.report
         if sender != self.tree.parent:
             if not self.has_ended:
@@ -423,6 +427,14 @@ class Round:
             must_ack = not is_overheard if report.motes > 1 else report.batches > 0
             if must_ack:
                 self.tree.router.send(Ack(Phase.ASSIGNMENT), sender)
+
+    def _evidence_in(self, assignment: Assignment, sender: int) -> Evidence:
+        """A parent's refusal of one twin may have put both out of the round, so that they only overhear."""
+        if not self.report:
+            return Evidence.LIVE if self._is_live else Evidence.HEARSAY
+        if sender == self.tree.parent and own_assignment(assignment, self.report, self.participant.config):
+            return Evidence.SURE
+        return Evidence.HEARSAY
 
     def _on_coded(self, sender: int, coded: frames.Coded) -> None:
         self.tree.helper.on_coded(sender, coded)

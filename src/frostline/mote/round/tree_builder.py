@@ -141,7 +141,7 @@ class TreeBuilder:
             link.told = min(join.prr_out / 100, 1.0)
         is_child = sender in self._tree.children
         if is_child and self._tree.children[sender].join_nonce != join.join_nonce:
-            self._tree.twin = sender + 1  # or it has rebooted, as it will know
+            self._tree.twin = sender + 1  # or it has rebooted, which `Participant.note_twin` allows for
         may_join = (self.is_open or is_child) and join.join_nonce < JOIN_NONCES
         is_mistaken = not radio.is_addressed and radio.neighbours.is_mistaken(sender)
         if link and self.is_open and not is_child and is_mistaken:

@@ -82,9 +82,10 @@ class Store(LogIndex):
         state = self.state or _NO_STATE
         self.clock = self._resume_clock(state, hardware_s)
         self.booted_s = self.clock.monotonic_s
+        self.remembers_since_s = self.booted_s  # every round that it has been in
+        self.named_in: int | None = None  # the last live round that it overheard name it as a twin
         is_in_doubt = self._may_lack_last_state(self._log) and not self.is_first_boot
-        if self._has_former_state:  # which does not say whether a loss was a wipe
-            is_in_doubt |= self.clock.latest_s(state.lost_until) == LAST_S
+        is_in_doubt |= self._has_former_state and self._may_have_lost_roster(state)
         self.roster_version = LOST_ROSTER if is_in_doubt else state.roster_version
         self._discount_gaps(self._log, int(self.clock.monotonic_s))
         self.lost_until = max(
@@ -100,6 +101,15 @@ class Store(LogIndex):
         self.has_stale_state = self.is_damaged and may_have_newer_state
         self._outnumbered = NEVER  # the newest round that is (retention.py)
         self._finish_boot()
+
+    def _may_have_lost_roster(self, former: StateRecord) -> bool:
+        """A state of format 2 names no roster, and does not say whether a loss was more than a boot.
+
+        It was not, if the log reaches back to before the last visit, and has had no new damage since.
+        """
+        visited = self.clock.visits[-1].timestamp if self.clock.visits else NEVER
+        has_undated_loss = self.clock.latest_s(former.lost_until) == LAST_S
+        return self.is_damaged or (has_undated_loss and self._unharmed_since_s >= visited)
 
     def _resume_clock(self, state: StateRecord, hardware_s: float) -> Clock:
         groups = in_groups(self._sync_record.fields, len(Visit._fields))
