@@ -16,4 +16,4 @@ since the readings may all be offered in one. [docs/time.md](../docs/time.md#era
 
 **What it cost.** Format 3. Up to three bytes in each vote and decision, for which a vote lists 27 shortfalls in place of 29. The counts of a round that fails, or that a mote misses, are lost, as are a source's at a boot.
 Rounds are then protected for longer, so a full flash depends more on the drone's visits. Rounds from before an upgrade have no tally, and are protected until the visits free them or a window's readings have been counted.
-An independent test of an upgrade near the full rate, with flights 40 hours apart, had readings refused for over a day for that; with two flights a day it had none. To count old rounds by the old rule would bring the bug back for them.
+An independent test of an upgrade near the full rate, with flights 40 hours apart, had readings refused for over a day for that; with two flights a day it had none. To count old rounds by the old rule would bring the bug back for them. That is [M16](bug-m16-upgrade-stops-sealing.md), which is open.

@@ -13,9 +13,11 @@ from frostline.device.coprocessor.messages import Report
 from frostline.device.radio import RadioDown
 from frostline.formats.frames import RosterRequest
 from frostline.formats.reading import TICK_S
+from frostline.formats.records import OutcomeRecord
 from frostline.formats.survey import BLOCK_BYTES, FRAMES_PER_HOUR, HOUR_S
 from frostline.mote.ports import Refused
 from frostline.mote.storage.log import number_in_header
+from frostline.mote.storage.store import Store
 from frostline.testbed.flash import MemoryFlash, snapshot_of
 from tests.support.bench import SIX
 from tests.support.desk import Desk
@@ -109,6 +111,25 @@ def test_an_upload_does_not_take_the_place_of_the_usual_readings(tmp_path, monke
         with suppress(Refused):
             host.offer()
     share = share_sealed(desk, 12, range(1, 53), flies_every=12)
+    with promised():
+        assert share >= 0.99
+
+
+@known_bug("M16")
+def test_sealing_goes_on_after_an_upgrade_from_format_2(tmp_path, monkeypatch) -> None:
+    def write_without_a_tally(store: Store, record, sync: bool = False) -> None:
+        write(store, record._replace(place=()) if isinstance(record, OutcomeRecord) else record, sync)
+
+    write = Store.write
+    desk = Desk(tmp_path, monkeypatch, (*SIX, "--readings-per-hour", 26))
+    desk.provision()
+    desk.start(*ALL)
+    with monkeypatch.context() as format_2:
+        format_2.setattr(Store, "write", write_without_a_tally)
+        assert share_sealed(desk, 26, range(1, 63), flies_every=40) >= 0.99
+    desk.kill(*ALL)
+    desk.start(*ALL)
+    share = share_sealed(desk, 26, range(66, 109), flies_every=40)
     with promised():
         assert share >= 0.99
 

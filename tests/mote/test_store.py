@@ -7,7 +7,7 @@ import pytest
 from frostline.drone.rosters import Rosters
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import BATCHES_MAX, RoundName
-from frostline.formats.records import CodewordRecord
+from frostline.formats.records import CodewordRecord, OutcomeRecord
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FLASH_BYTES
 from frostline.mote.events import Telemetry
@@ -115,6 +115,25 @@ def test_a_backlog_is_no_evidence_that_the_rounds_before_it_are_old(are_new: boo
     store.sync()
     for life in store, host.reboot().mote.store:
         assert (life.rounds[RoundName(1, 0)] in life.protected()) != are_new
+
+
+def test_rounds_of_format_2_are_no_evidence_of_age_but_are_outnumbered_like_any_others() -> None:
+    """They may be the same few readings, sealed again and again under a fast clock."""
+    host = MoteHost()
+    store = host.mote.store
+    for tick in range(1, 12):
+        assert store.add_codeword(BatchName(tick, 0, 0, 0), store.clock.timestamp(), bytes(50))
+        store.write(OutcomeRecord(tick, 0, (1 << BATCHES_MAX) - 1), sync=True)
+        host.wait(600)
+    assert 10 * (BATCHES_MAX - 1) * host.mote.shape.readings > store.retention.readings
+    host.wait(store.retention.period_s)
+    store.save_state()
+    store = host.reboot().mote.store
+    for tick, accepted in enumerate([0, store.retention.readings - 1, 1], 12):
+        assert len(store.protected()) == len(store.rounds) == tick - 1
+        assert store.add_codeword(BatchName(tick, 0, 0, 0), store.clock.timestamp(), bytes(50))
+        store.set_outcome(RoundName(tick, 0), 1, tick, accepted)
+    assert len(store.protected()) == 3
 
 
 def test_a_full_index_of_the_window_takes_no_more_and_gives_up_nothing() -> None:

@@ -1,0 +1,38 @@
+# M16: after an upgrade from format 2, a full flash refuses readings
+
+This bug is open. It is a cost of [M2's fix](bug-m2-fast-clocks-evict-the-window.md), which stays, since M2 lost sealed readings and this refuses new ones aloud.
+
+**Who found it.** An independent test of that fix, on daemons.
+
+**How it showed.** Six daemons took 26 readings an hour, with flights at hours 40 and 80, and were upgraded at hour 63. From hour 75 to the end at 109 they refused 868 of 2,812 readings.
+With two flights a day they refused none.
+
+**The cause.** Rounds of format 2 have no tally. They stay protected until two visits after them lie a window apart, or a window's readings have been counted since the upgrade.
+The flash fills before either, and then the tally stands still too.
+
+**Why no rule of eviction mends it.** At hour 75 a mote must erase its first round or refuse. These two histories leave it the same rounds, timestamps, visits and tally:
+
+| | up to the flight at hour 40 | the first round at hour 75 |
+| --- | --- | --- |
+| as above | sound clocks, and 26 readings an hour | 75 hours old. Promise 7 wants it gone |
+| its twin | the motes are switched on at hour 33, and their clocks run through 40 hours in seven. Others' readings seal again and again, as in M2 | 42 hours old. Promise 2 wants it kept |
+
+The mote's own readings, a sixth of 40 hours' worth, fit into those seven hours at k. Only the content of the batches differs, and one codeword of each does not show that. So the readings wait.
+
+**What was tried.** Each rule was built, and played in the first test below. The shares are of the readings offered in hours 66 to 108.
+
+| rule | sealed | safe |
+| --- | --: | --- |
+| as it is | 26% | yes |
+| count old rounds by their sealed batches, as format 2 did | 99% or more | no: it is M2 again, and fails the second test |
+| add the tally since the last visit to the age that the visits have shown | 26% | yes, but the flash is full before that visit, so there is nothing to add |
+| that, and count refused readings too | 72% | no: a reading that is offered again counts each time |
+
+As it is, all seal if no round is of format 2, or with a flight every twelve hours.
+
+One way was not built: a new exchange in which all sources count the readings of their own that came after an old round. Format 2 does not keep that order safe from clocks.
+A set-back moves a pending reading's timestamp, compaction moves its record, and a copy of a neighbour's round looks like the mote's own.
+
+**The tests.** `tests/known/test_motes.py`: `test_sealing_goes_on_after_an_upgrade_…` shows the bug. `tests/mote/test_store.py`: `test_rounds_of_format_2_…` fails if old rounds' batches are taken for evidence of age.
+
+**What it cost.** Nothing has changed in the motes. A survey near its k needs two flights a day, for two days before the upgrade and two after.
