@@ -5,7 +5,7 @@ This bug is open. It is a cost of [M2's fix](bug-m2-fast-clocks-evict-the-window
 **Who found it.** An independent test of that fix, on daemons.
 
 **How it showed.** Six daemons took 26 readings an hour, with flights at hours 40 and 80, and were upgraded at hour 63. From hour 75 to the end at 109 they refused 868 of 2,812 readings.
-With two flights a day they refused none.
+A second run refused 858 of 2,809, and its control, a restart on the old program, none. With two flights a day they refused none.
 
 **The cause.** Rounds of format 2 have no tally. They stay protected until two visits after them lie a window apart, or a window's readings have been counted since the upgrade.
 The flash fills before either, and then the tally stands still too.
