@@ -142,18 +142,22 @@ def test_a_relay_that_has_changed_its_parent_passes_on_no_name(host: MoteHost, i
     assert host.said(Assignment)[-1].twin == (0 if is_grafted else CHILD + 1)
 
 
-def test_a_mote_that_has_reported_believes_only_its_own_assignment(host: MoteHost) -> None:
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_mote_that_has_reported_believes_only_its_own_assignment(host: MoteHost, is_old: bool) -> None:
+    """And not even that, if the round began long ago by its own clock."""
     host.wait(2 * HOUR_S)
+    host.mote.clock.correction_s = 0 if is_old else -2 * HOUR_S
     host.sent.clear()
     relay_that_has_reported(host)
     host.hear(CHILD + 1, blank(Assignment, twin=1))
     assert not is_disowned(host.mote)
     assign(host, twin=1)
-    assert is_disowned(host.mote)
+    assert is_disowned(host.mote) != is_old
 
 
 def test_a_mote_that_a_flood_of_replays_has_made_forget_its_round_is_not_disowned(host: MoteHost) -> None:
     host.wait(2 * HOUR_S)
+    host.mote.clock.correction_s = -2 * HOUR_S  # so the round has just begun
     for nonce in range(100, 7, -1):
         host.hear(PARENT, TreeBeacon(0, nonce, 0, 8))
     host.sent.clear()

@@ -259,8 +259,8 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "AntiEntropy._halves": SmallTable(COPIES_PER_REQUEST, 32 + 1 + 8 * -(-shape.row_bytes // 2)),
         "RoundQueries._unanswered": SmallTable(query._QUERIES_MAX, 20 + 49),
         "RootElection._heard_s": SmallTable(
-            election._REMEMBERED_MAX, 56 + 12
-        ),  # an age of 25 minutes at most
+            election._REMEMBERED_MAX, 56 + 13
+        ),  # an age of 85 minutes at most
         "RootElection._expected": SmallTable(peers, 20),
         "RootElection._newcomers": SmallTable(newcomers, 20),
         "SeekingParent._candidates": SmallTable(candidates, 20 + 30),

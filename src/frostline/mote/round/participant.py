@@ -10,6 +10,7 @@ from functools import partial
 
 from frostline.formats.batch import BatchName, pack_batch
 from frostline.formats.frames import FULL_SHARE, Assignment, Decision, Outcome, RoundName, TreeBeacon, Vote
+from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.events import RoundEnded, Telemetry, TwinFound
@@ -135,7 +136,7 @@ class Participant:
 
     @property
     def is_recent(self) -> bool:
-        """Whether it joined so lately that no mote can have been in the round and forgotten it an hour ago."""
+        """Whether it joined so lately that no mote can have forgotten this round an hour ago."""
         return max(self.elapsed_s, abs(self.clock.hardware_s - self._joined_hardware_s)) < HOUR_S / 2
 
     def note_twin(self, evidence: Evidence) -> None:
@@ -144,8 +145,10 @@ class Participant:
         if evidence <= self._evidence or self.joined_s - store.remembers_since_s <= HOUR_S:
             return
         self._evidence = evidence
-        is_sure = evidence is Evidence.SURE
-        if evidence is Evidence.LIVE:
+        # A root whose clock stood still does not know that its round is old.
+        seems_old = self.clock.wall_s - self.name.start_tick * TICK_S > HOUR_S
+        is_sure = evidence is Evidence.SURE and not seems_old
+        if evidence >= Evidence.LIVE and not is_sure:
             is_sure = store.named_in not in (None, self.name.nonce)
             store.named_in = self.name.nonce
         self._telemetry.report(TwinFound(self.name.nonce, is_sure))

@@ -83,7 +83,7 @@ class Store(LogIndex):
         self.clock = self._resume_clock(state, hardware_s)
         self.booted_s = self.clock.monotonic_s
         self.remembers_since_s = self.booted_s  # every round that it has been in
-        self.named_in: int | None = None  # the last live round that it overheard name it as a twin
+        self.named_in: int | None = None  # the last live round that named it as a twin, unsurely
         is_in_doubt = self._may_lack_last_state(self._log) and not self.is_first_boot
         is_in_doubt |= self._has_former_state and self._may_have_lost_roster(state)
         self.roster_version = LOST_ROSTER if is_in_doubt else state.roster_version
