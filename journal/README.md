@@ -28,6 +28,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A8: the drone knew of sealed batches that it lacked, and said `complete`](bug-a8-known-missing-batch.md)
 - [A9: with the archive lost, the way on was falsely `complete`, and gave a stolen mote the key](bug-a9-lost-archive.md)
 - [M1: a mote that had been down passed old rounds off as young](bug-m1-old-rounds-passed-for-young.md)
+- [M16: after an upgrade from format 2, a full flash refuses readings](bug-m16-upgrade-stops-sealing.md)
 - [M2: under fast clocks every mote erased sealed readings of the window](bug-m2-fast-clocks-evict-the-window.md)
 - [M3, in the daemon: a failed read made a fate `unknown`](bug-m3-fates-and-failed-reads.md)
 - [M3: one bad flash stopped the whole survey](bug-m3-one-bad-flash.md)
