@@ -32,7 +32,9 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [M2: under fast clocks every mote erased sealed readings of the window](bug-m2-fast-clocks-evict-the-window.md)
 - [M3, in the daemon: a failed read made a fate `unknown`](bug-m3-fates-and-failed-reads.md)
 - [M3: one bad flash stopped the whole survey](bug-m3-one-bad-flash.md)
+- [M4's mend: a sound mote was taken for a twin, for good](bug-m4-sound-mote-taken-for-a-twin.md)
 - [M4: two devices under one id were both counted](bug-m4-twins.md)
+- [M5's mend: after a power cut, the upgrade stopped all sealing](bug-m5-upgrade-after-a-power-cut.md)
 - [M5: a wiped mote helped a closed roster to seal](bug-m5-wiped-mote-seals-under-closed-roster.md)
 - [M6: a block that went back to an earlier content passed for whole](bug-m6-reverted-blocks.md)
 - [M7: a reading was dated by a time that had passed](bug-m7-dating-a-reading.md)
