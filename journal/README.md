@@ -34,6 +34,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [M3: one bad flash stopped the whole survey](bug-m3-one-bad-flash.md)
 - [M4's mend: a sound mote was taken for a twin, for good](bug-m4-sound-mote-taken-for-a-twin.md)
 - [M4: two devices under one id were both counted](bug-m4-twins.md)
+- [A twin that was never sure stayed `current`, while seals counted the other](bug-m4-untold-twin.md)
 - [M5's mend: after a power cut, the upgrade stopped all sealing](bug-m5-upgrade-after-a-power-cut.md)
 - [M5: a wiped mote helped a closed roster to seal](bug-m5-wiped-mote-seals-under-closed-roster.md)
 - [M6: a block that went back to an earlier content passed for whole](bug-m6-reverted-blocks.md)
@@ -90,6 +91,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A refused flight upgraded another survey's archive unchecked](bug-refused-flight-upgrades-unchecked.md)
 - [A second `--retire` dropped the first](bug-repeated-retire.md)
 - [A roll call put to use a key that a retired mote had](bug-retired-mote-holds-the-waiting-key.md)
+- [Outages of single sensors took away every borehole's means](bug-sensor-gaps-erase-all-means.md)
 - [A set-back was counted once for each try to sync it](bug-set-back-counted-ten-times.md)
 - [Motes on slow disks gave the drone nothing](bug-slow-disks-give-nothing.md)
 - [A flight kept a take-off that its last sortie showed to be wrong](bug-sorties-of-two-clocks.md)

@@ -77,6 +77,16 @@ def test_a_seal_takes_four_ids_besides_that_of_the_twins(
     assert told == {place for place, core in simulator.mesh.cores.items() if is_disowned(core)}
 
 
+@pytest.mark.parametrize(("places", "seals"), [([0, 1, 2, 3], False), ([0, 1, 2, 3, 4], True)])
+def test_no_seal_counts_a_twin_that_has_been_told(tmp_path: Path, places: list[int], seals: bool) -> None:
+    """The other, which is out of reach, has not been told."""
+    simulator = line_of(tmp_path, places)
+    simulator.run_until(0.05)
+    simulator.mesh.cores[0].store.disown()
+    simulator.run()
+    assert {entry.sealed_at_s is not None for entry in simulator.ledger} == {seals}
+
+
 def test_twins_that_ask_one_parent_are_told(tmp_path: Path) -> None:
     simulator = line_of(tmp_path, [0, 1, 2, 3, 4, TWIN], lambda places: combinations(places, 2))
     simulator.run()

@@ -345,6 +345,15 @@ def test_a_sensor_that_failed_early_changes_no_other_mean(path: Path) -> None:
     assert means == [([0, 0.5, 2], [10] * 3), ([0, 2], [10] * 2)]
 
 
+def test_sensors_that_fail_in_turn_change_no_mean_of_a_whole_borehole(path: Path) -> None:
+    readings = [(at, 0, PROBE.pack([at] * 3)) for at in range(1, 22)]
+    for at in range(1, 22):
+        readings.append((at, 1, PROBE.pack([None if (at - 1) // 7 == one else at for one in range(3)])))
+    record_flight(path, SURVEY, 22, HEALTHY, readings=readings)
+    means = [one["x"] for one in Watched(path, PROBE).traces("means", compare="0,1").values()]
+    assert means[0] == [11] * 3
+
+
 def test_a_batterys_life_counts_down_between_flights(path: Path, tmp_path: Path) -> None:
     survey = real_survey(tmp_path, hours_ago=30)
     for hour, percents in (10, (60, 60)), (20, (40, 20)):

@@ -6,6 +6,8 @@ import numpy as np
 
 from frostline.watch.profiles import Series
 
+_SHARE_KEPT = 0.7  # of the shared time. A sensor whose gaps would leave the others less has no mean
+
 
 def shared_means(boreholes: Sequence[Series], depths_m: Sequence[float]) -> list[dict[float, float]]:
     """For each borehole, by depth. All are of the same instants.
@@ -27,12 +29,12 @@ def shared_means(boreholes: Sequence[Series], depths_m: Sequence[float]) -> list
         running = np.array([0 if profile else None for profile in one.profiles], float)
         is_shared &= ~np.isnan(np.interp(instants, one.times, running, np.nan, np.nan))
     is_shared = min((is_shared & np.isin(instants, one.times) for one in boreholes), key=np.count_nonzero)
-    # A sensor that was out for most of that time has no mean, so that it does not shorten the others'.
-    curves = {
-        key: curve for key, curve in curves.items() if 2 * np.isnan(curve[is_shared]).sum() < is_shared.sum()
-    }
-    for curve in curves.values():
-        is_shared &= ~np.isnan(curve)
+    least = _SHARE_KEPT * is_shared.sum()
+    for key in sorted(curves, key=lambda key: np.isnan(curves[key][is_shared]).sum()):
+        if (with_it := is_shared & ~np.isnan(curves[key])).sum() >= least:
+            is_shared = with_it
+        else:
+            del curves[key]
     if is_shared.any():
         for (number, depth_m), curve in curves.items():
             means[number][depth_m] = float(curve[is_shared].mean())

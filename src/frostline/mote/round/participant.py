@@ -90,7 +90,8 @@ class Participant:
         """A mote whose flash is failing says so now, so that the root reckons without it."""
         self.has_flash = self._store.works()
         self._membership = self._freshness.membership_in(self.name.nonce, *self._membership.roster)
-        if self.stripe == self.config.stripe and self.has_flash:
+        # A twin that knows it is one gives up the id, since the other may never learn, and be `current`.
+        if self.stripe == self.config.stripe and self.has_flash and not self._store.is_disowned:
             self.role = Role.MEMBER if self._membership.is_member else Role.NON_VOTING
 
     @property

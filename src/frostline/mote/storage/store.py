@@ -211,6 +211,10 @@ class Store(LogIndex):
         if self.owner and self.owner.life:
             self.write(self.owner._replace(life=0), sync=True)
 
+    @property
+    def is_disowned(self) -> bool:
+        return self.lost_until == _MONOTONIC_S_MAX
+
     def sync(self) -> None:
         self._log.sync()
 
