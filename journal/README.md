@@ -32,6 +32,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [M2: under fast clocks every mote erased sealed readings of the window](bug-m2-fast-clocks-evict-the-window.md)
 - [M3, in the daemon: a failed read made a fate `unknown`](bug-m3-fates-and-failed-reads.md)
 - [M3: one bad flash stopped the whole survey](bug-m3-one-bad-flash.md)
+- [Damage made a twin forget that it was one](bug-m4-damage-undoes-disowning.md)
 - [M4's mend: a sound mote was taken for a twin, for good](bug-m4-sound-mote-taken-for-a-twin.md)
 - [M4: two devices under one id were both counted](bug-m4-twins.md)
 - [A twin that was never sure stayed `current`, while seals counted the other](bug-m4-untold-twin.md)

@@ -87,6 +87,15 @@ def test_no_seal_counts_a_twin_that_has_been_told(tmp_path: Path, places: list[i
     assert {entry.sealed_at_s is not None for entry in simulator.ledger} == {seals}
 
 
+def test_damage_does_not_make_a_twin_forget_that_it_is_one(host: MoteHost) -> None:
+    for _ in range(60):
+        host.offer()
+    host.mote.store.disown()
+    host.flash.lose_blocks(1, 0, random.Random(1))
+    store = host.reboot().mote.store
+    assert store.is_damaged and store.is_disowned
+
+
 def test_twins_that_ask_one_parent_are_told(tmp_path: Path) -> None:
     simulator = line_of(tmp_path, [0, 1, 2, 3, 4, TWIN], lambda places: combinations(places, 2))
     simulator.run()

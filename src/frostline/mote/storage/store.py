@@ -89,7 +89,7 @@ class Store(LogIndex):
         self.roster_version = LOST_ROSTER if is_in_doubt else state.roster_version
         self._discount_gaps(self._log, int(self.clock.monotonic_s))
         self.lost_until = max(
-            self.lost_until, self.clock.timestamp() if self.is_damaged else state.lost_until
+            self.lost_until, state.lost_until, self.clock.timestamp() if self.is_damaged else NEVER
         )
         self.suspect_until = NEVER  # it is saved as lost, but a decision may clear it
         self.cleared_boot = state.cleared_boot  # a newer roster makes that boot suspect again
