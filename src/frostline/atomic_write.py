@@ -15,11 +15,15 @@ _OPENING_BYTES = 4_096
 
 def require_replaceable(path: Path, opening: bytes) -> None:
     """A command may replace only what it wrote itself. `opening` is a pattern for how such a file begins."""
-    if path.is_file():
-        with path.open("rb") as file:
-            found = file.read(_OPENING_BYTES)
-        if found and not re.match(opening, found, re.DOTALL):
-            raise in_the_way(path)
+    if path.is_file() and path.stat().st_size and not begins_as(path, opening):
+        raise in_the_way(path)
+
+
+def begins_as(path: Path, opening: bytes) -> bool:
+    if not path.is_file():
+        return False
+    with path.open("rb") as file:
+        return bool(re.match(opening, file.read(_OPENING_BYTES), re.DOTALL))
 
 
 def sync(path: Path) -> None:

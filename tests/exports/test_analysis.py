@@ -6,6 +6,7 @@ from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from importlib import import_module
 from pathlib import Path
+from zoneinfo import ZoneInfo
 
 import numpy as np
 import pytest
@@ -183,3 +184,9 @@ def test_a_later_gap_may_hide_the_only_profiles_that_came_late(tmp_path: Path) -
     data = load(path)
     assert list(data.hours.verdict[:3]) == ["complete", "complete", "undecodable"]
     assert data.to_xarray("1h").complete.values.tolist() == [[False]]
+
+
+def test_a_start_in_a_zone_with_summer_time_shifts_no_profile(tmp_path: Path) -> None:
+    start = datetime(2026, 10, 25, 2, 30, tzinfo=ZoneInfo("Europe/Vienna"))  # the clocks go back at 3
+    data = load(flown(tmp_path), start=start)
+    assert list(data.borehole(1).index) == [datetime(2026, 10, 25, 2, tzinfo=UTC)]

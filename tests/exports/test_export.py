@@ -23,7 +23,7 @@ from frostline.drone.exports.folder import write_exports
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.formats.origin import Origin
 from frostline.formats.probe import ProbeLayout
-from frostline.formats.reading import TICK_S, tick_of
+from frostline.formats.reading import TICK_S, reading_id, sign_reading, tick_of
 from frostline.geo.geography import Geography
 from frostline.testbed.scenario.outlines import load_outline
 from tests.drone.synthetic import SURVEY
@@ -284,3 +284,24 @@ def test_a_flight_that_moves_the_origin_as_an_export_begins_moves_no_mote(export
     monkeypatch.setattr(Archive, "geography", then_fly)
     export()
     assert features()[0]["geometry"]["coordinates"] == pytest.approx([10.76, 46.8], abs=1e-6)
+
+
+@pytest.mark.parametrize("salt", [0xF, 0xFF])
+def test_of_two_rows_with_one_time_and_stamp_the_first_stays(export, salt):
+    for later in 0, 1:
+        payload = PROBE.pack([later] * 4, START)
+        name = reading_id(sign_reading(bytes(32), 2, salt + later, 100, payload))
+        add(reading(2, 100, payload)._replace(reading=name))
+    export(*DECLARED)
+    assert Path("out/boreholes/mote-2.csv").read_text().endswith("Z,0.0,0.0,0.0,0.0\n")
+
+
+def test_no_file_of_an_earlier_export_stays_beside_a_newer_one(export):
+    export(*DECLARED, "--netcdf")
+    shutil.copy("out/boreholes/mote-0.nc", "out/boreholes/mote-0-june.nc")
+    Path("out/boreholes/mote-2.csv").write_text("the team's own\n")
+    assert "removed 2 of an earlier export's files" in export(*DECLARED)
+    kept = ["mote-0-june.nc", "mote-2.csv"]
+    assert sorted(contents(Path("out/boreholes"))) == sorted(["mote-0.csv", "mote-1.csv", *kept])
+    assert json.loads(export("--json"))["removed"] == ["boreholes/mote-0.csv", "boreholes/mote-1.csv"]
+    assert sorted(contents(Path("out/boreholes"))) == kept

@@ -1,4 +1,4 @@
-"""A logger's file that its mote takes only in part."""
+"""A logger's file: its times, and what is left when its mote takes only a part."""
 
 import random
 import re
@@ -9,6 +9,8 @@ import pytest
 
 from frostline.cli.logger_file import LoggerFile
 from frostline.csv_files import write_rows
+from frostline.errors import UserError
+from frostline.formats.dates import checked_start
 from frostline.formats.probe import ProbeLayout
 
 PROBE = ProbeLayout([0])
@@ -54,3 +56,21 @@ def test_the_advice_has_the_files_own_zone_too(tmp_path: Path) -> None:
 def test_the_ids_are_in_the_order_of_the_rows(tmp_path: Path) -> None:
     ids = logged(tmp_path, TIMES[::-1]).submit(lambda payload: str(PROBE.unpack(payload).time))
     assert ids == list(map(str, TIMES[::-1]))
+
+
+@pytest.mark.parametrize("rest", ["T06.5", " 06.30", "T06:30.5", "T0630.5", "-09:00", "T06:30+05.5"])
+def test_a_time_that_would_be_misread_is_refused(tmp_path: Path, rest: str) -> None:
+    write_rows(tmp_path / "logger.csv", "time,0", [(f"2026-08-01{rest}", 1)])
+    with pytest.raises(UserError, match="write it as 2026-08-01T14:00"):
+        LoggerFile(tmp_path / "logger.csv", [0])
+    with pytest.raises(UserError, match="make it a time such as"):
+        checked_start(f"2026-08-01{rest}", "--start")
+
+
+@pytest.mark.parametrize(
+    "time", ["2026-08-01T06:30", "2026-08-01 06:30:00.25Z", "20260801T083000+02", "2026-W31-6T01:00-05:30"]
+)
+def test_the_usual_forms_of_a_time_are_read(tmp_path: Path, time: str) -> None:
+    write_rows(tmp_path / "logger.csv", "time,0", [(time, 1)])
+    ids = LoggerFile(tmp_path / "logger.csv", [0]).submit(lambda payload: str(PROBE.unpack(payload).time))
+    assert ids == ["2026-08-01 06:30:00+00:00"]

@@ -5,10 +5,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from frostline.cli.logger_file import LoggerFile
 from frostline.device.sensor import NoReply, Sensor
-from frostline.errors import UserError
-from frostline.formats.probe import ProbeLayout
 from tests.support.commands import program
 from tests.support.known import known_bug, promised
 from tests.support.small_mesh import play_mesh
@@ -33,16 +30,6 @@ def test_check_names_a_file_of_the_run_that_was_cut_short(tmp_path: Path) -> Non
     done = program("check", tmp_path / "run")
     with promised():
         assert "ledger.csv" in done.stdout + done.stderr
-
-
-@known_bug("T8")
-def test_a_fraction_of_an_hour_is_not_read_as_one_of_a_second(tmp_path: Path) -> None:
-    (tmp_path / "logger.csv").write_text("time,0\n2026-08-01T06.5,1\n")
-    payloads: list[bytes] = []
-    with suppress(UserError):
-        LoggerFile(tmp_path / "logger.csv", [0]).submit(lambda payload: str(payloads.append(payload)))
-    with promised():
-        assert all(ProbeLayout([0]).unpack(payload).time.minute == 30 for payload in payloads)
 
 
 @known_bug("T9")

@@ -80,3 +80,13 @@ def test_a_mesh_in_real_time_takes_readings(tmp_path: Path) -> None:
     """Its segments are then shorter than a second."""
     with live_mesh(tmp_path, hour_seconds=3_600, **bench("cc2420")) as mesh:
         assert mesh.submit(0, b"slowly").state == "pending"
+
+
+def test_a_mote_that_is_stopped_refuses_and_says_why(tmp_path: Path) -> None:
+    with live_mesh(tmp_path, **bench("cc2420")) as mesh:
+        mesh.inject("destroy", motes=[0])
+        mesh.inject("freeze", motes=[1], for_hours=1_000)
+        for mote, why in enumerate(["it is destroyed", "it is down or frozen"]):
+            with pytest.raises(NotAccepted, match=why) as raised:
+                mesh.submit(mote, b"")
+            assert raised.value.refused

@@ -5,7 +5,6 @@ import os
 import signal
 from collections import Counter
 from dataclasses import asdict
-from datetime import datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -15,6 +14,7 @@ from frostline.cli.options import all_of, caution_about, given_or_shipped, json_
 from frostline.cli.progress import progress_bar
 from frostline.cli.run import check_pace, hours_option, print_summary, protocol_option, verbose_option
 from frostline.errors import UserError
+from frostline.formats.dates import parse_time
 
 if TYPE_CHECKING:
     from frostline.testbed.cluster.config import Cluster
@@ -28,7 +28,7 @@ def _parse_start(_context: click.Context, _option: click.Parameter, text: str) -
     except ValueError:
         pass
     try:
-        if (moment := datetime.fromisoformat(text)).tzinfo:
+        if (moment := parse_time(text)).tzinfo:
             return moment.timestamp()
     except ValueError:
         pass

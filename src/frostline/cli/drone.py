@@ -405,3 +405,8 @@ def _summary(exported: Exported, out: Path, calendar: Calendar) -> Iterator[str]
         yield f"{out / 'boreholes'}: {exported.profiles:,} profiles from {exported.boreholes:,} {motes}"
     for words in name_left_out(exported.other_payloads, exported.clashing, exported.undated):
         yield f"only in readings.csv: {words}"
+    if exported.removed:
+        yield (
+            f"removed {len(exported.removed):,} of an earlier export's files that this one does not renew,"
+            f" such as {exported.removed[-1]}; that export's options write them again"
+        )

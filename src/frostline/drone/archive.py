@@ -39,6 +39,7 @@ from frostline.geo.places import Places
 GOOD_LINK_PERCENT = 50  # both ways, as in promise 7
 ARCHIVE = "archive.sqlite"  # in the drone's folder
 
+_AS_TAKEN = "at_s, mote, length(reading), reading"  # within a stamp an id counts up, with no leading zeros
 _READING = ", ".join(Recovered._fields)
 # A flight that is not told a mote's place leaves the one that an earlier flight was told.
 _PLACE_MOTE = """
@@ -274,12 +275,12 @@ class Archive:
 
     def readings(self) -> Iterator[Recovered]:
         """In order of time."""
-        query = f"SELECT {_READING} FROM readings ORDER BY at_s, reading"
+        query = f"SELECT {_READING} FROM readings ORDER BY {_AS_TAKEN}"
         return map(Recovered._make, self._run(query))
 
     def readings_of(self, mote: int) -> Iterator[Recovered]:
         """In order of time."""
-        query = f"SELECT {_READING} FROM readings WHERE mote = ? ORDER BY at_s, reading"
+        query = f"SELECT {_READING} FROM readings WHERE mote = ? ORDER BY {_AS_TAKEN}"
         return map(Recovered._make, self._run(query, (mote,)))
 
     def reading_counts(self) -> dict[int, int]:

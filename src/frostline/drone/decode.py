@@ -77,8 +77,10 @@ def decode(survey: Survey, files: Iterable[bytes]) -> Decoded:
         except Malformed as error:
             ignored.append(Ignored(place, str(error)))
     verdicts = judge_hours(survey, decoder.answered, decoder.rebuild_all())
-    # Two stable sorts on plain keys take half as long as one on pairs.
+    # As in the archive. Stable sorts on plain keys are quicker than one on tuples.
     readings = sorted(decoder.readings.values(), key=attrgetter("reading"))
+    readings.sort(key=lambda one: len(one.reading))
+    readings.sort(key=attrgetter("mote"))
     readings.sort(key=attrgetter("at_s"))
     counts = Counter([reading.at_s // HOUR_S for reading in readings])
     pending = Counter([reading.at_s // HOUR_S for reading in readings if reading.state == "pending"])

@@ -1,5 +1,6 @@
 """Survey hours as dates, for people. Inside the program a time is always counted from hour 0."""
 
+import re
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
@@ -8,6 +9,10 @@ from frostline.errors import UserError
 from frostline.formats.survey import Survey
 
 _YEARS = range(1900, 2201)  # beyond them is a slip of the hand, and near 9999 the arithmetic overflows
+_ISO_TIME = re.compile(
+    r"\d{4}-?(\d\d-?\d\d|W\d\d(-?\d)?)"
+    r"([Tt _]\d\d(:?\d\d(:?\d\d([.,]\d+)?)?)? ?(Z|[+-]\d\d(:?\d\d){0,2})?)?"
+)
 
 
 class Calendar(NamedTuple):
@@ -44,10 +49,21 @@ def minute_of(time: datetime) -> str:
     return f"{time.astimezone(UTC):%Y-%m-%d %H:%M}"
 
 
+def parse_time(text: str) -> datetime:
+    """ISO 8601, or else `ValueError`. Python alone takes 06.30 and 06:00.5 for 06:00, and the zone of
+    2026-08-01-09:00 for its time of day."""
+    if not _ISO_TIME.fullmatch(text):
+        raise ValueError(f"{text!r} is no time")
+    return datetime.fromisoformat(text)
+
+
 def checked_start(given: str | datetime, named: str) -> datetime:
-    """Hour 0 as a person gave it, in ISO 8601. It is in UTC if it names no zone."""
+    """Hour 0 as a person gave it, in ISO 8601. It is in UTC if it names no zone.
+
+    The result is always in UTC, since Python adds hours to a time on the wall clock of its zone.
+    """
     with suppress(ValueError):
-        start = datetime.fromisoformat(given) if isinstance(given, str) else given
+        start = parse_time(given) if isinstance(given, str) else given
         if start.year in _YEARS:
-            return start.replace(tzinfo=start.tzinfo or UTC, microsecond=0)
+            return start.replace(tzinfo=start.tzinfo or UTC, microsecond=0).astimezone(UTC)
     raise UserError(f"{named} is {str(given)!r}; make it a time such as 2023-09-01T06:00:00Z")

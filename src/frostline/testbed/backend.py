@@ -18,6 +18,10 @@ class Receipt(NamedTuple):
     refusal: str = ""
 
 
+def refusal_of_stopped(at_s: float, is_destroyed: bool) -> Receipt:
+    return Receipt(at_s, "refused", refusal="it is destroyed" if is_destroyed else "it is down or frozen")
+
+
 class Backend(Protocol):
     """It counts frames in the meter that it was given, and adds `Finalised` events to the record.
 

@@ -1,11 +1,12 @@
 """An export's folder: every file that the site's declarations allow, all of one instant of the archive."""
 
+import re
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import NamedTuple
 
-from frostline.atomic_write import atomic_writes, require_replaceable, sole_writer
+from frostline.atomic_write import atomic_writes, begins_as, require_replaceable, sole_writer
 from frostline.csv_files import rows_of
 from frostline.drone.archive import Archive
 from frostline.drone.exports.boreholes import Borehole, LeftOut, read_boreholes, write_tsp
@@ -41,6 +42,7 @@ class Exported(NamedTuple):
     undated: int  # likewise, because neither their sensor nor their mote's clock gave a time
     motes_with_health: int
     damage: list[str]
+    removed: list[str]  # files of an earlier export that this one has no successor to
 
 
 def write_exports(
@@ -57,10 +59,12 @@ def write_exports(
         writers["nc"] = write_netcdf
     left_out: LeftOut = Counter()
     profiles = []
+    written: set[Path] = set()
     with sole_writer(folder), archive.snapshot(), atomic_writes() as draft_of:
 
         def draft(path: Path) -> Path:
-            require_replaceable(path, _OPENINGS.get(path.name) or _OPENINGS[path.suffix])
+            require_replaceable(path, _opening_of(path))
+            written.add(path)
             return draft_of(path)
 
         _require_no_loss(archive, folder / "readings.csv")
@@ -100,7 +104,27 @@ def write_exports(
             undated=left_out["undated"],
             motes_with_health=reporting,
             damage=archive.damage(),
+            removed=_remove_stale(folder, written),
         )
+
+
+def _opening_of(path: Path) -> bytes:
+    return _OPENINGS.get(path.name) or _OPENINGS[path.suffix]
+
+
+def _remove_stale(folder: Path, written: Collection[Path]) -> list[str]:
+    """Beside a newer hours.csv they would pass for complete. They go before that takes its place."""
+    boreholes = (
+        path for path in folder.glob("boreholes/*") if re.fullmatch(r"mote-\d+\.(csv|nc)", path.name)
+    )
+    stale = [
+        path
+        for path in (folder / "health.csv", folder / "links.csv", *sorted(boreholes))
+        if path not in written and begins_as(path, _opening_of(path))
+    ]
+    for path in stale:
+        path.unlink()
+    return [str(path.relative_to(folder)) for path in stale]
 
 
 def _require_no_loss(archive: Archive, earlier: Path) -> None:

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from frostline.errors import UserError
+from frostline.formats.dates import parse_time
 from frostline.formats.probe import ProbeLayout, name_depths, probe_at
 from frostline.testbed.scenario.csv_inputs import Row, read_rows
 
@@ -58,7 +59,7 @@ def _logged(probe: ProbeLayout, logged: ProbeLayout, row: Row) -> LoggedRow:
     given = {depth: row.number(column, mend) for depth, column in by_depth if row.text(column)}
     temperatures_c = list(map(given.get, probe.depths_m))
     try:
-        time = datetime.fromisoformat(row.text(time_column))
+        time = parse_time(row.text(time_column))
     except ValueError as error:
         raise UserError(f"{row.where}the first column is no time; write it as 2026-08-01T14:00") from error
     time = time.replace(tzinfo=time.tzinfo or UTC)

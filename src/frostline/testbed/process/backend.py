@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 from itertools import chain
 
 from frostline.record.state import Recorder
-from frostline.testbed.backend import Receipt
+from frostline.testbed.backend import Receipt, refusal_of_stopped
 from frostline.testbed.channel import Channel
 from frostline.testbed.meter import Meter, Tally
 from frostline.testbed.pcap import Sniffer
@@ -74,8 +74,7 @@ class ProcessBackend(PoolBackend):
         if self._shared.is_up(mote):
             self.rpc.call(mote, wire.OFFER, payload, answered)
         else:
-            why = "it is destroyed" if mote in self._destroyed else "it is down or frozen"
-            done(Receipt(self.now_s(), "refused", refusal=why))
+            done(refusal_of_stopped(self.now_s(), mote in self._destroyed))
 
     def exchange(
         self, motes: Sequence[int], request_for: Callable[[int], bytes]

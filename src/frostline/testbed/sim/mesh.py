@@ -14,7 +14,7 @@ from frostline.mote.ports import MoteFactory, MoteProtocol, Refused
 from frostline.record.events import Finalised
 from frostline.record.mote_events import MOTE_EVENTS, take_events
 from frostline.record.run_folder import RunFolder
-from frostline.testbed.backend import Receipt
+from frostline.testbed.backend import Receipt, refusal_of_stopped
 from frostline.testbed.channel import Channel, OversizedFrame, Tap
 from frostline.testbed.event_queue import EventQueue, Priority
 from frostline.testbed.flash import BLANK, MemoryFlash, PowerCut, Snapshot, deployed
@@ -54,6 +54,7 @@ class Mesh:
         self._mote_factory = mote_factory
         self._tap = tap
         self._is_stopped = [False] * motes
+        self._destroyed: set[int] = set()
         self._boots = [0] * motes
         self._skews_s = [0.0] * motes
         self._alarms_s = [math.inf] * motes  # by each mote's own clock
@@ -83,8 +84,11 @@ class Mesh:
 
     def submit(self, mote: int, payload: bytes, done: Callable[[Receipt], None]) -> None:
         now_s = self.now_s()
-        if not self.is_running(mote):
-            done(Receipt(now_s, "refused" if self._is_stopped[mote] else "unknown"))
+        if self._is_stopped[mote]:
+            done(refusal_of_stopped(now_s, mote in self._destroyed))
+            return
+        if mote not in self.cores:
+            done(Receipt(now_s, "unknown"))
             return
         core = self.cores[mote]
         try:
@@ -145,6 +149,7 @@ class Mesh:
             self.flashes[mote].cut_power(rng)
 
     def destroy(self, motes: Collection[int]) -> None:
+        self._destroyed.update(motes)
         for mote in motes:
             self._lose_core(mote)
 
