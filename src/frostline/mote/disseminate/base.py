@@ -32,6 +32,7 @@ _NACK_AGAIN_S = STEP_S / 2
 _NACKS_MAX = 6
 _DETOUR_NACKS_MAX = 2  # each goes in several copies at every hop
 _LULL_SLOTS = 5
+_CALLED_LULL_S = 10  # of real time at least, on good links, since each asking then takes four calls
 LONG_BURST = 8  # codewords, which are worth a call, or a probe first where links fade
 _FULL_S = 10 * STEP_S  # until a peer that had no room is asked again
 _BRIEFLY_FULL_S = 4 * STEP_S  # the same where no link fades, so that it only has a batch or two to pass on
@@ -459,10 +460,16 @@ class Disseminator(ABC):
         self._pass_on(number, batch)
         self._shrink(number, batch)
         self._make_room()
-        # Leaves are asked at the end. If the next batch is held up, that would be after they have voted.
-        is_last = not self._radio.overhears and self._timers.now_s > self._last_launch_s + self._lull_s
-        self._timers.after(2 * STEP_S if is_last else self._lull_s, self._probe_unacked)
+        self._timers.after(self._next_batch_s(), self._probe_unacked)
         return row
+
+    def _next_batch_s(self) -> float:
+        """Leaves are asked at the end, or when the next batch has not come for so long and may be held up."""
+        is_last = not self._radio.overhears and self._timers.now_s > self._last_launch_s + self._lull_s
+        lull_s = 2 * STEP_S if is_last else self._lull_s
+        if not self._radio.is_addressed:
+            return lull_s
+        return max(lull_s, _CALLED_LULL_S * self._radio.neighbours.tries_factor / self._timers.timeout_scale)
 
     def _pass_on(self, number: int, batch: OpenBatch) -> None:
         if not self._radio.overhears:

@@ -28,6 +28,7 @@ from frostline.mote.time.timers import STEP_S
 _COALESCE_S = 3 * STEP_S
 # What a link costs for the extra tries that a call takes. The square keeps large branches off poor links,
 # while the error in estimating a good one counts for little.
+_CALLS_MAX = 4  # for one message, on average, over the poorest link that promise 7 counts on
 _CALL_HOPS = 10.0
 _CALL_HOPS_SQUARED = 120.0
 _NO_SEQUENCE = -1
@@ -86,8 +87,9 @@ class Transceiver:
         return neighbours.link_cost(neighbour) + _CALL_HOPS * extra + _CALL_HOPS_SQUARED * extra**2
 
     def paced(self, policy: RetryPolicy, neighbour: int, timeout_scale: float = 1.0) -> RetryPolicy:
-        """The policy, slowed so that the neighbour has woken between any two tries."""
-        return policy.no_faster_than(self.layer.latency_s(neighbour) / timeout_scale)
+        """The policy, slowed so that each try has had time to reach the neighbour before the next."""
+        calls = min(1 / self.neighbours[neighbour].prr_round_trip, _CALLS_MAX) if self.is_addressed else 1.0
+        return policy.no_faster_than(calls * self.layer.latency_s(neighbour) / timeout_scale)
 
     def receive(self, sender: int, frame: bytes) -> Message | None:
         """The frame's message, if it is authentic."""

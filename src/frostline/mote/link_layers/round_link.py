@@ -62,7 +62,7 @@ class RoundLink(LinkLayer):
     is_addressed = True
     overhears = False
     shares_bursts = True
-    late_tries_s = 6.0  # since the later ones wait for slow samples
+    late_tries_s = 2 * STANDBY_PERIOD / TICKS_PER_S  # the last waits for one of the next two standby samples
     hint_fields = 1 + snapshot.FIELDS
     relayed_frames_max = RELAYED_FRAMES_MAX
 

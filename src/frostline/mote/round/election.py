@@ -387,6 +387,7 @@ class RootElection:
 
     def _after_abort(self, ended: Round, decision: Decision) -> None:
         self._last = decision
+        self._seek_other_ways()
         wait_s = min(max(decision.due_ticks * TICK_S, self._rate_limit.wait_s()), ROUND_LIMIT_S)
         wait_s = self._radio.layer.expect_round(wait_s)
         self._retry_times.note_appointment(wait_s)
@@ -408,7 +409,7 @@ class RootElection:
         must_wait = decision.starved >= STARVED_AT_A_NECK or decision.is_fading
         if must_wait or self._radio.layer.is_slow_to_wake:
             self._quiet_until_s = max(self._quiet_until_s, self._due_s)
-        if decision.starved and not decision.is_fading:
+        if decision.absent or (decision.starved and not decision.is_fading):
             self._seek_other_ways()
         if decision.outcome == Outcome.STORED_UNSEALED:
             self._source.note_stall()
@@ -416,7 +417,7 @@ class RootElection:
             self._source.note_overload(ended.participant.joined_s)
 
     def _seek_other_ways(self) -> None:
-        """A neck may only seem one, if the link beside it was unlucky in the few frames that measured it."""
+        """A neck or a split may only seem one, if a link was unlucky in the few frames that measured it."""
         for mote in self._radio.neighbours.doubtful_bridges():
             self._radio.layer.measure(mote)
 

@@ -35,6 +35,7 @@ _OFFSET_E_FOLDS_MAX = 3  # that apply to a penalty, at half their worth
 _SEVERAL_LISTENERS = 1.08  # a burst must go on until the unluckiest has enough
 _CONTROL_FRAMES_PER_BATCH = 2.4  # were none lost
 _POOR_LINK_MARGIN = 0.4
+_TYPICAL_DOUBT = 0.1  # in the PRR of even a typical link
 _HEADERS_PER_BURST = 4  # were none lost
 _CALLS_BESIDES_BATCHES = 2  # to each child: the assignment, and a last probe
 _OWN_BURSTS = 0.3  # that are not already reckoned among the control frames
@@ -151,8 +152,8 @@ class RelayCost:
         neighbours = self._radio.neighbours
         prr = min(map(neighbours.likely_prr_out, peers), default=neighbours.typical_prr)
         if self._radio.is_addressed:
-            # Too hopeful a guess fails the round, and a poor link is known least well.
-            prr -= _POOR_LINK_MARGIN * (1 - prr) * prr
+            # Too hopeful a guess fails the round, and a link that is worse than the rest is known least well.
+            prr -= _POOR_LINK_MARGIN * max(neighbours.typical_prr + _TYPICAL_DOUBT - prr, 0) * prr
         elif report.is_fading:
             prr = min(prr, _FADING_PRR)
         upwards = _frames_to_pass(self._strategy.shape(self._config).generation_size, prr)

@@ -22,6 +22,7 @@ from frostline.mote.time.timers import STEP_S, Timers
 CHILDREN_MAX = 48
 CALLED_CHILDREN_MAX = 16  # where each must be called by itself, and the link layer needs the RAM
 _QUIET_S = 48 * STEP_S
+_CALLED_QUIET_S = 4 * _QUIET_S  # where calls slow every phase, and each probe takes several frames
 _ORPHAN_S = 80 * STEP_S  # for the grandparent to notice the silence too, and to call
 _ORPHAN_CALLS = 2  # of the widest, for which it waits besides where helpers sleep
 _NAMES_PER_FRAME = 20
@@ -323,7 +324,8 @@ class Tree:
             self.timers.after(min(due_s for _, due_s in self._probes.values()) - now_s, self._send_probes)
 
     def _watch(self) -> None:
-        long_ago_s = self.timers.now_s - _QUIET_S * self.radio.neighbours.tries_factor
+        quiet_s = _CALLED_QUIET_S if self.radio.is_addressed else _QUIET_S
+        long_ago_s = self.timers.now_s - quiet_s * self.radio.neighbours.tries_factor
         for peer in self._awaited():
             # Where a fade stalls the round, frequent probes over detours would use up the backbone's frames.
             # But only a probe finds a child that never joined, or fetches a leaf's lost vote.

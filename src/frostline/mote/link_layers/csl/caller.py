@@ -38,6 +38,7 @@ _GOOD_ROUND_TRIP: Final = 0.81  # the chance of an acknowledgement, for which th
 _REPEATS_MAX: Final = 3  # of each try on a poor link, which is enough where half of all frames are lost
 _BRIEF_TRIES: Final = 2  # where it matters little, or has failed before
 _UNSTEADY_FAILURES: Final = 3  # in a row, until which a keep-alive also tries whether that is the reason
+_FRESH_TIMED_TRIES: Final = 4  # where clocks keep jumping, but the neighbour has just been heard
 _BUSY_TRIES: Final = 4  # that find the channel busy count as one, or jamming would hold frames for ever
 _FOLLOWED_FAILURES: Final = 2  # in a row, after which a collision is an unlikely reason for silence
 _UNTIMED_SPREAD: Final = 8  # periods, so that calls which need no aim seldom overlap
@@ -156,7 +157,10 @@ class Caller:
         tries = queue.tries // self._repeats(peer)
         is_last = queue.tries + 1 >= self._tries_for(peer, queue)
         may_be_unsteady = is_last and queue.is_keep_alive and 0 < peer.failures <= _UNSTEADY_FAILURES
-        is_untimed = (station.jumps.is_unsteady or peer.is_unsteady) and tries + peer.failures > 0
+        timed_tries = _FRESH_TIMED_TRIES if station.jumps.is_fresh(peer.heard_at) else 1
+        is_untimed = (station.jumps.is_unsteady or peer.is_unsteady) and (
+            tries >= timed_tries or peer.failures > 0
+        )
         if is_untimed or may_be_unsteady:
             period = period_of(UNSTEADY_LEVEL)
             queue.is_slow = False

@@ -13,6 +13,7 @@ from frostline.mote.link_layers.csl.sampler import Sampler
 
 UNSTEADY_LEVEL: Final = 1  # at which samples and a round's calls cost about the same
 UNSTEADY_FOR: Final = ticks(25 * 60)  # after a jump that came as soon after the one before
+_FRESH_FOR: Final = ticks(60)
 _NEIGHBOURS_FOR: Final = ticks(70 * 60)  # after an unsteady mote was heard, which outlasts its next round
 
 
@@ -28,6 +29,10 @@ class Jumps:
     @property
     def is_unsteady(self) -> bool:
         return self._clock.now < self._unsteady_until
+
+    def is_fresh(self, heard_at: float) -> bool:
+        """Whether what was heard then is too recent for either clock to be likely to have jumped since."""
+        return heard_at > max(self._clock.now - _FRESH_FOR, self._jumped_at)
 
     def note_jump(self) -> None:
         now = self._clock.now
