@@ -165,6 +165,6 @@ def test_damaged_answers_are_silent_motes_and_a_damaged_run_is_refused(run: Path
     (copy / "flights/1/0.bin").write_bytes(b"junk")
     shutil.copy(copy / "flights/1/5.bin", copy / "flights/1/4.bin")
     assert facts(copy, tmp_path, "--roll-call")["motes"] == {"current": 59, "behind": 0, "silent": 5}
-    (copy / "flights.csv").write_text("flight,at,roll_call\n0,noon,1\n")
+    (copy / "flights.csv").write_text("flight,at,roll_call\n0,noon,1\n1,noon,1\n")
     result = fly(copy, tmp_path)
     assert result.returncode == 2 and "is damaged" in result.stderr

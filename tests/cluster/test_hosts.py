@@ -1,6 +1,7 @@
 """Whole runs on several hosts, which are killed, paused and restarted."""
 
 import json
+import os
 import shutil
 import signal
 import socket
@@ -24,7 +25,7 @@ from frostline.testbed.cluster.config import make_secret
 from frostline.testbed.cluster.events import AnswersStored, Incarnation, Landed, Metered, OutboxEntry
 from tests.cluster.local_cluster import OBSERVER, LocalCluster
 from tests.support.commands import assert_one_line, program
-from tests.support.process_rig import GIVE_UP_S, wait_until
+from tests.support.process_rig import GIVE_UP_S, descendants, wait_until
 from tests.support.stub_motes import RECORD_BYTES, Beacon, Doomed, rows, write_toy
 
 FLIGHTS = "frostline.testbed.cluster.flights"
@@ -250,3 +251,17 @@ def test_what_a_person_can_mend_gets_one_line(tmp_path: Path, change: dict[str, 
     options |= {"--start": str(time.time()), "--hour-seconds": "100"} | change
     assert_one_line(program("host", "toy.toml", *map("=".join, options.items()), cwd=tmp_path), mend)
     assert not (tmp_path / "hosts").exists()
+
+
+def test_the_drone_sets_no_clock_that_stands_still(tmp_path: Path) -> None:
+    """The host's runner waits for its gateway, while its other threads and its motes could still answer."""
+    with LocalCluster(tmp_path, 1, 1, Mote, motes=8, flight=[{"at": 1}, {"at": 2}]) as cluster:
+        cluster.start_unobserved(0)
+        gateway = descendants(cluster.running[0].pid)[0]
+        os.kill(gateway, signal.SIGSTOP)
+        try:
+            cluster.observe_until_power_cut(f"{FLIGHTS}:FlightOperator.fly", 2)
+        finally:
+            os.kill(gateway, signal.SIGCONT)
+    [stored] = cluster.logged(AnswersStored)
+    assert not stored.answered

@@ -88,7 +88,7 @@ def rewrite_rows(path: Path, place: int, **cells: object) -> None:
     rows: list[dict[str, object]] = list(rows_of(path))
     rows[place].update(cells)
     path.write_text(
-        "\n".join(",".join(map(str, line)) for line in [rows[0], *(row.values() for row in rows)])
+        "".join(",".join(map(str, line)) + "\n" for line in [rows[0], *(row.values() for row in rows)])
     )
 
 

@@ -18,7 +18,7 @@ from frostline.formats.survey import DIRECT, HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.geo.geography import UNKNOWN, Geography
 from frostline.record.events import BoardRow, OnTimeRow, RadioRow
-from frostline.record.run_folder import COVERED, NEW_KEY, refresh_views
+from frostline.record.run_folder import COVERED, NEW_KEY, refresh_views, require_whole
 from frostline.testbed.fading import Fading
 from frostline.testbed.faults import KINDS, Fault
 from frostline.testbed.scenario.csv_inputs import read_links
@@ -140,6 +140,7 @@ def read_record(path: Path) -> Record:
         board = msgspec.convert(facts["board"], Board) if "board" in facts else None
     except (ValueError, KeyError, TypeError) as error:
         raise UserError(f"{path / 'run.json'} is damaged ({error!r}); run the scenario again") from error
+    require_whole(path)
     return _Reader(path, survey.motes).record(survey, hours, lag_hours, board)
 
 

@@ -2,7 +2,8 @@
 
 Events speak survey seconds, and the views survey hours. radio.csv, kinds.csv and flights.csv grow with the
 log. A row of ledger.csv or faults.csv may change later, so those two are written whole, by `refresh_views`.
-run.json comes last, so a folder without it is a run that did not finish.
+run.json comes last, so a folder without it is a run that did not finish. It has each file's number of lines,
+by which a copy that was cut short is known.
 """
 
 import fcntl
@@ -15,6 +16,7 @@ from pathlib import Path
 
 import msgspec
 
+from frostline.atomic_write import atomic_writes
 from frostline.csv_files import Cells, append_rows, write_rows
 from frostline.drone.dump import MoteDump
 from frostline.drone.rosters import Rosters
@@ -131,8 +133,9 @@ class RunFolder:
             facts |= {"radio": "cc2420", "link_layer": self.started.link_layer}
         if self.started.board:
             facts |= {"radio": "board", "board": msgspec.to_builtins(self.started.board)}
-        with writing(self.path / "run.json"):
-            (self.path / "run.json").write_text(json.dumps(facts | more, indent=2) + "\n")
+        more["lines"] = {name: _lines_in(self.path / name) for name in _counted_files(self.path)}
+        with writing(self.path / "run.json"), atomic_writes() as draft:
+            draft(self.path / "run.json").write_text(json.dumps(facts | more, indent=2) + "\n")
 
     def _apply(self, event: Event) -> None:
         self.state.apply(event)
@@ -150,16 +153,73 @@ class RunFolder:
 
 def refresh_views(run: Path) -> Started:
     """Write ledger.csv and faults.csv from the log as it is now. Anybody may, while the run goes on too."""
+    require_whole(run, EVENTS)  # or the views would be the only copy of what it has lost
     with (run / EVENTS).open("rb") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)  # so that an older view never replaces a newer
         started, events = _read_log(run)
-        state = RunState()
-        for event in events:
-            state.apply(event)
+        state = _state_after(events)
         keys = started.fault_keys
         write_rows(run / "ledger.csv", _LEDGER_HEADER, _ledger_rows(state.ledger))
         write_rows(run / "faults.csv", ",".join([_FAULTS_HEADER, *keys]), _fault_rows(state, keys))
     return started
+
+
+def require_whole(run: Path, *names: str) -> None:
+    """Refuse a finished run in which one of these files has lost its end. By default, any but the log."""
+    try:
+        lines = msgspec.json.decode((run / "run.json").read_bytes(), type=_Finished).lines
+    except FileNotFoundError:
+        return
+    except msgspec.DecodeError as error:
+        raise UserError(f"{run / 'run.json'} is damaged ({error}); run the scenario again") from error
+    if lines is None:
+        lines = _lines_by_the_log(run)
+    for name in names or sorted(lines.keys() - {EVENTS}):
+        if (found := _lines_in(run / name)) < lines.get(name, 0):
+            raise UserError(
+                f"{run / name} is cut short or missing: it has {found:,} of its {lines[name]:,} lines;"
+                " restore it, or remove run.json to take what is left as an unfinished run"
+            )
+
+
+class _Finished(msgspec.Struct):
+    """Of run.json."""
+
+    lines: dict[str, int] | None = None  # earlier releases did not count them
+
+
+def _counted_files(run: Path) -> list[str]:
+    of_flights = sorted(str(path.relative_to(run)) for path in run.glob("flights/*/*.csv"))
+    return [EVENTS, "links.csv", "ledger.csv", "faults.csv", *_GROWING_VIEWS, *of_flights]
+
+
+def _lines_in(path: Path) -> int:
+    """Half a line does not count."""
+    return path.read_bytes().count(b"\n") if path.is_file() else 0
+
+
+def _lines_by_the_log(run: Path) -> dict[str, int]:
+    """Of the views, with their headers."""
+    if not (run / EVENTS).is_file():
+        return {}
+    _, events = _read_log(run)
+    state = _state_after(events)
+    hours = {event.hour: event for event in reversed(events) if isinstance(event, HourClosed)}.values()
+    rows = {
+        "ledger.csv": len(state.ledger),
+        "faults.csv": len(list(_fault_rows(state, []))),
+        "radio.csv": sum(len(hour.radio) for hour in hours),
+        "kinds.csv": sum(len(hour.kinds) for hour in hours),
+        "flights.csv": len(state.flights),
+    }
+    return {name: 1 + count for name, count in rows.items()}
+
+
+def _state_after(events: Iterable[Event]) -> RunState:
+    state = RunState()
+    for event in events:
+        state.apply(event)
+    return state
 
 
 def _read_log(run: Path) -> tuple[Started, list[Event]]:

@@ -27,7 +27,7 @@ from frostline.formats.version import FORMAT
 from frostline.formats.visit import FreshnessReport, IndexEntry, KeyGrant, KeyReport, OpenReply, TimeSync
 from frostline.mote.time.clock import LAST_S
 from frostline.mote.visit import VisitServer
-from frostline.record.run_folder import ROSTERS
+from frostline.record.run_folder import ROSTERS, require_whole
 from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.layouts import layout_of_run
@@ -48,8 +48,13 @@ def fly_again(run: Path, number: int, archive_path: Path) -> FlightResult:
 
 def fly_all_again(run: Path, archive_path: Path) -> Iterator[FlightResult]:
     """Each of a run's flights in turn. The archive is closed whenever this yields."""
-    for flight, _ in enumerate(rows_of(run / "flights.csv")):
+    for flight, _ in enumerate(_flights_of(run)):
         yield fly_again(run, flight, archive_path)
+
+
+def _flights_of(run: Path) -> list[dict[str, str]]:
+    require_whole(run, "flights.csv")
+    return rows_of(run / "flights.csv")
 
 
 class ReplayedMotes:
@@ -60,7 +65,7 @@ class ReplayedMotes:
         self._survey = survey = read_survey(run / "survey.toml")
         positions_m, _, geography = layout_of_run(run)
         try:
-            flights = rows_of(run / "flights.csv")
+            flights = _flights_of(run)
             if not flights:
                 raise UserError(f"{run} had no flight; add a [[flight]] to its scenario and run it again")
             flight = len(flights) - 1 if flight is None else flight

@@ -11,6 +11,7 @@ from frostline.mote.events import MoteEvent
 from frostline.record.events import Drained, FaultBegan, HourClosed, RunEvent
 from frostline.record.log import EVENTS, read_events, whole_lines
 from frostline.record.mote_events import MOTE_EVENTS, parse_mote_events
+from frostline.record.run_folder import require_whole
 from frostline.record.state import RunState
 from frostline.testbed.faults import Fault
 from frostline.testbed.scenario.csv_inputs import read_links
@@ -22,6 +23,7 @@ class RunFollower:
     """A run's record so far. ledger.csv and faults.csv will not do, since they are written at the end."""
 
     def __init__(self, run: Path, survey: Survey) -> None:
+        require_whole(run, EVENTS, "links.csv", "flights.csv")
         self.run = run
         self.survey = survey
         self.state = RunState()

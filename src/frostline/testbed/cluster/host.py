@@ -11,7 +11,7 @@ from threading import Lock
 
 from frostline.mote.mote import Mote
 from frostline.testbed.cluster import rpc
-from frostline.testbed.cluster.config import Cluster
+from frostline.testbed.cluster.config import Cluster, ClusterConfig
 from frostline.testbed.cluster.directory import Directory
 from frostline.testbed.cluster.disk import Disk
 from frostline.testbed.cluster.events import Failed
@@ -21,18 +21,24 @@ from frostline.testbed.cluster.share import ShareRunner
 from frostline.testbed.process import machine, wire
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.rpc import RpcClient
+from frostline.testbed.process.shared_state import SharedState
 from frostline.testbed.process.wire import Address
 from frostline.testbed.process.worker import RunFailed, Worker
 
 _LINGER_PATIENCES = 4  # after the end and the observer's last request, in case it is being restarted
 _ANSWER_WALL_S = 2.0  # for a mote to answer the drone
+_CLOCK_POLL_WALL_S = 0.001
 
 
 class ObserverService:
     """Answers the observer, in the threads of `rpc.serve`. The drone's calls have a socket of their own."""
 
-    def __init__(self, outbox: Outbox, drone_client: RpcClient) -> None:
+    def __init__(
+        self, config: ClusterConfig, shared: SharedState, outbox: Outbox, drone_client: RpcClient
+    ) -> None:
         self.asked_wall_s = time.monotonic()
+        self._config = config
+        self._shared = shared
         self._outbox = outbox
         self._drone_client = drone_client
         self._visiting = Lock()
@@ -49,11 +55,16 @@ class ObserverService:
 
         def watch() -> None:
             if time.monotonic() > give_up_wall_s:
-                raise TimeoutError  # a mote was frozen in mid-call
+                raise TimeoutError  # the host has stalled, or a mote was frozen in mid-call
 
         answers = {}
-        replies = self._drone_client.call_each(requests, wire.SERVE, requests.__getitem__, watch)
+        asked_s = self._config.now_s()
         with suppress(TimeoutError):
+            # A clock that the drone set while it stood still would be ahead once it has caught up.
+            while self._shared.now_s() < asked_s:
+                watch()
+                time.sleep(_CLOCK_POLL_WALL_S)
+            replies = self._drone_client.call_each(requests, wire.SERVE, requests.__getitem__, watch)
             for mote, reply in replies:
                 if reply.granted:
                     answers[mote] = reply.body
@@ -81,7 +92,8 @@ def run_host(
         outbox = Outbox(disk.outbox, index)
         gateway = _start_gateway(cluster, index, directory, pool, outside, drone_link.getsockname())
         share = ShareRunner(cluster, pool, gateway, disk, outbox)
-        service = ObserverService(outbox, RpcClient(drone_link, pool.shared, pool.addresses, lambda _: None))
+        drone_client = RpcClient(drone_link, pool.shared, pool.addresses, lambda _: None)
+        service = ObserverService(cluster.config, pool.shared, outbox, drone_client)
         rpc.serve(listener, cluster.hosts_key, index, service.answer)
         try:
             share.run(on_progress)

@@ -23,6 +23,7 @@ from frostline.formats.survey import FLASH_BYTES, HOUR_S, PAYLOAD_BYTES, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.record.events import FaultBegan, RunEvent
 from frostline.record.log import EVENTS, read_events
+from frostline.record.run_folder import require_whole
 from frostline.record.state import RunState
 from frostline.testbed.backend import Receipt
 from frostline.testbed.live import control
@@ -96,6 +97,7 @@ class LiveMesh:
         while not self._is_running():
             with self._lock() as lock:
                 if lock:
+                    require_whole(self.run, EVENTS, "links.csv")
                     if not wipe_lost:
                         self._require_flash()
                     self._start_daemon(lock, "same" if hour_seconds is None else str(hour_seconds))
