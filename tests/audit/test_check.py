@@ -101,6 +101,8 @@ def test_absent_motes_count_as_holders_only_if_they_could_have_been(
 ) -> None:
     answers = run / "flights" / "0" / "answers.csv"
     answers.write_text("\n".join(answers.read_text().splitlines()[: 1 + 120]))
+    facts = json.loads((run / "run.json").read_text())
+    (run / "run.json").write_text(json.dumps(facts | {"lines": {}}))  # the cut is meant
     with (run / "faults.csv").open("a") as faults:
         faults.writelines(f"{at},,destroy,{mote},1,,,,,,\n" for mote in range(120, MOTES))
     rewrite_answers(run, range(35, 120), emptied)

@@ -93,7 +93,6 @@ def test_stand_ins_know_of_a_roll_call_whose_answers_stayed_on_another_host(tmp_
     destroy = {"at": 0.1, "kind": "destroy", "motes": [0]}
     simulator = play(tmp_path, 3.0, fault=[destroy], flight=[{"at": 0.5}, {"at": 3.0}])
     run = tmp_path / "run"
-    (run / "run.json").unlink()  # which has counted both flights
     shutil.rmtree(run / "flights/0")
     (run / "flights/1").rename(run / "flights/0")
     (run / "flights.csv").write_text("flight,at,roll_call\n0,3.0,1\n")

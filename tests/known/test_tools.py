@@ -6,19 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from frostline.device.sensor import NoReply, Sensor
-from tests.support.commands import program
 from tests.support.known import known_bug, promised
-
-
-@known_bug("T6")
-def test_degrees_are_not_taken_for_metres(tmp_path: Path) -> None:
-    """Forty boreholes in Svalbard, 206 m apart, with radios that reach 140 m."""
-    rows = [f"{11.8 + 0.0095 * mote:.5f},{78.9 + 0.0003 * (mote % 2):.5f},{mote}\n" for mote in range(40)]
-    (tmp_path / "boreholes.csv").write_text("".join(["X,Y,id\n", *rows]))
-    options = "-k", 10, "--range-m", 140, "--hours", 3, "--tries", 0, "--radio", "ideal"
-    done = program("plan", "boreholes.csv", *options, cwd=tmp_path)
-    with promised():
-        assert done.returncode != 0
 
 
 @known_bug("T9")

@@ -14,6 +14,8 @@ _AGREEMENT_M = 0.2  # between a place's metres and its degrees, which are each r
 _SCALE_ERROR_MAX = 0.05  # of a flat map. Up to 80° of latitude, a site may be 100 km from south to north
 _BASELINE_MIN_M = 10  # two places that are closer do not show the length of a degree
 _SPACING_MIN_M = 0.05  # no motes stand so close, and as degrees it is 5 km
+_SPAN_MAX_DEGREES = 10  # of any site. As metres it is a bench, which is measured from a corner of its room
+_ROOM_M = 20  # and as degrees, no cold ground is so near to 0, 0
 
 
 def degree_keys(keys: Collection[str]) -> tuple[str, str] | None:
@@ -62,14 +64,23 @@ def origin_relating(places_m: Sequence[Point], places: Sequence[Point]) -> Origi
     return origin if worst_m <= _AGREEMENT_M and _is_to_scale(origin, places[0][1]) else None
 
 
-def _is_to_scale(origin: Origin, latitude: float) -> bool:
+def map_scales(origin: Origin, latitude: float) -> tuple[float, float]:
+    """The map's metres to one on the ground there, eastwards and northwards."""
     true = Origin.at(origin.longitude, latitude)
-    errors = origin.east_degree_m / true.east_degree_m - 1, origin.north_degree_m / true.north_degree_m - 1
-    return max(map(abs, errors)) <= _SCALE_ERROR_MAX
+    return origin.east_degree_m / true.east_degree_m, origin.north_degree_m / true.north_degree_m
+
+
+def _is_to_scale(origin: Origin, latitude: float) -> bool:
+    return all(abs(scale - 1) <= _SCALE_ERROR_MAX for scale in map_scales(origin, latitude))
 
 
 def look_like_degrees(places_m: Sequence[Point]) -> bool:
     """Whether supposed metres are in the range of degrees, and would put the motes on top of each other."""
-    span_m = max(max(axis) - min(axis) for axis in zip(*places_m, strict=True))
-    in_range = all(abs(value) <= 360 for place in places_m for value in place)
-    return in_range and 0 < span_m / math.sqrt(len(places_m)) < _SPACING_MIN_M
+    if any(abs(value) > 360 for place in places_m for value in place):
+        return False
+    axes = list(zip(*places_m, strict=True))
+    if all(abs(x) > 180 - _SPAN_MAX_DEGREES for x in axes[0]):  # it may lie across the 180th meridian
+        axes[0] = tuple(x % 360 for x in axes[0])
+    span: float = max(max(axis) - min(axis) for axis in axes)
+    is_far_out = all(math.hypot(*place) > _ROOM_M for place in places_m)
+    return 0 < span < (_SPAN_MAX_DEGREES if is_far_out else _SPACING_MIN_M * math.sqrt(len(places_m)))

@@ -31,6 +31,18 @@ class Feature(NamedTuple):
     attributes: Mapping[str, Any]
 
 
+def polygons_in(shape: shapely.Geometry | None) -> list[shapely.Polygon]:
+    """Also those in a collection, as a GIS leaves them when it clips a shape or makes it valid."""
+    if isinstance(shape, shapely.MultiPolygon | shapely.GeometryCollection):
+        return [polygon for part in shape.geoms for polygon in polygons_in(part)]
+    return [shape] if isinstance(shape, shapely.Polygon) and shape else []
+
+
+def kinds_of(shape: shapely.Geometry | None) -> set[str]:
+    """A collection that has a polygon counts as one."""
+    return {shape.geom_type, *(one.geom_type for one in polygons_in(shape))} if shape else set()
+
+
 def is_installed() -> bool:
     return all(find_spec(name) for name in ("pyogrio", "pyproj"))
 
@@ -55,7 +67,7 @@ def _reading(path: Path, what: str) -> Iterator[list[str]]:
 def kinds_in(path: Path) -> set[str]:
     """Of all the shapes in the file."""
     with _reading(path, "an outline or a layout") as names:
-        return {shape.geom_type for name in names for shape, *_ in _read_rows(path, name)[1] if shape}
+        return {kind for name in names for row in _read_rows(path, name)[1] for kind in kinds_of(row[0])}
 
 
 def read_features(path: Path, kinds: Sequence[str], what: str, is_counted: bool = False) -> list[Feature]:
@@ -90,7 +102,7 @@ def _read_layer(path: Path, layer: str, kinds: Sequence[str], is_counted: bool) 
 
     facts, rows = _read_rows(path, layer)
     keys = [key.lower() for key in facts["fields"]]
-    wanted = [row for row in rows if row[0] and row[0].geom_type in kinds]
+    wanted = [row for row in rows if not kinds_of(row[0]).isdisjoint(kinds)]
     if not wanted:
         return []
     if is_counted:

@@ -45,7 +45,8 @@ class Budget(NamedTuple):
 def play(
     scenario: ResolvedScenario, site: Site, hours: int, out: Path, on_progress: Callable[[float], None]
 ) -> None:
-    Simulator(replace(scenario, basin=site.basin, hours=hours), out, DEFAULT_PROTOCOL).run(None, on_progress)
+    calm = replace(scenario, basin=site.basin, hours=hours).fully_loaded()
+    Simulator(calm, out, DEFAULT_PROTOCOL).run(None, on_progress)
 
 
 class CalmRun:

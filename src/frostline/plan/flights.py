@@ -14,6 +14,7 @@ from frostline.drone.missions import HEIGHT_M, SPEED_M_S, VISIT_S, Mission
 from frostline.drone.routes import length_of, met_along, stretch, sweep
 from frostline.errors import UserError
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, Survey
+from frostline.geo.degrees import map_scales
 from frostline.geo.geography import Geography, Point
 from frostline.geo.terrain import Terrain, bounds_around, load_terrain
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -30,7 +31,7 @@ _NARROWINGS = 6  # by that share again, while the terrain hides a mote. The last
 _LOOKS_PER_RANGE = 8  # places along a route from which a mote is looked for
 _VISIT_READINGS = 800 * DEFAULT_WINDOW_HOURS  # a visit takes `VISIT_S` when there are so many to fetch
 _SPEED_MIN_M_S = 0.1
-_MAP_ERROR = 0.01  # a site's flat map may understate a distance by this share (docs/gis.md)
+_MAP_ERROR_MIN = 0.01  # a sortie allows for at least this share more than the site's flat map says
 _CUT_WITHIN_M = 10  # a sortie ends so near to the farthest place that it could
 _PROGRESS_MIN_M = 100  # along the route. A sortie that gets less far is all transit
 
@@ -172,9 +173,17 @@ class Flights:
         take_off_m = min(self.take_offs_m, key=lambda one: sum(math.dist(one, end_m) for end_m in ends_m))
         return Mission([take_off_m, *path_m], self._height_m, speed_m_s, terrain=self._terrain)
 
+    def _least_scale(self, path_m: list[Point]) -> float:
+        """Of the map, wherever a sortie may fly. Far north it understates the site's southern edge."""
+        scales = [1 / (1 + _MAP_ERROR_MIN)]
+        if origin := self._geography.origin:
+            for place_m in *path_m, *self.take_offs_m:
+                scales += map_scales(origin, origin.locate(*place_m)[1])
+        return min(scales)
+
     def _split(self, path_m: list[Point], speed_m_s: float) -> list[Mission]:
         """Each sortie takes the path up where the last left it, and follows it as far as it can."""
-        endurance_s, whole_m = self._drone.endurance_s / (1 + _MAP_ERROR), length_of(path_m)
+        endurance_s, whole_m = self._drone.endurance_s * self._least_scale(path_m), length_of(path_m)
 
         def sortie(from_m: float, to_m: float) -> Mission:
             return self._mission(stretch(path_m, from_m, to_m), speed_m_s)

@@ -62,7 +62,7 @@ def landslides(
 ) -> list[Landslide]:
     """At these places, or else all over the site. The worst is first."""
     motes = len(site.basin)
-    buried = round(buried_percent / 100 * motes)
+    buried = min(round(buried_percent / 100 * motes), motes - survivors_of(motes))
     found = []
     places_m = places_m or far_apart(site.basin.positions_m, [], _TRIES)
     for number, place_m in enumerate(islice(cycle(places_m), max(_TRIES, len(places_m)))):
@@ -90,7 +90,7 @@ def play_landslide(
         faults=[Destroy(number=0, at_s=_LOSS_HOUR * HOUR_S, motes=lost, until_s=None)],
         flights=[FlightPlan(0, _ROLL_CALL_HOUR * HOUR_S, tuple(range(len(site.basin))), roll_call=True)],
     )
-    Simulator(trial, out, DEFAULT_PROTOCOL).run(None, on_progress)
+    Simulator(trial.fully_loaded(), out, DEFAULT_PROTOCOL).run(None, on_progress)
 
 
 class LandslideRun:

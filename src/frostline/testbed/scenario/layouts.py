@@ -38,6 +38,7 @@ def load_layout(path: Path, named_by: str = "") -> Layout:
     A team's own ids, such as HEF-1 or 101, are names, and the motes are then numbered in the file's order.
     """
     rows = _rows_of(path, named_by, is_counted=True)
+    _refuse_degrees_as_metres(rows, path)
     ids = {row.text("id") for row in rows}
     has_own_ids = degree_keys(rows[0].cells) or not any(one.lstrip("+-").isdecimal() for one in ids)
     if has_own_ids and ids != set(map(str, range(len(rows)))):
@@ -56,6 +57,8 @@ def load_places(path: Path, known: Places, motes: int, named_by: str = "") -> Pl
     Each row is for the mote with its id or, in a team's own file, for the one that is `known` by its name.
     """
     rows = _rows_of(path, named_by)
+    if not _is_as_written(rows):  # a survey that was made with these metres must still be flown over
+        _refuse_degrees_as_metres(rows, path)
     named, motes = _motes_by_name(known), max(motes, len(rows))
     if _has_motes_ids(rows, named, motes, path):
         by_mote = _by_id(rows, motes)
@@ -91,6 +94,7 @@ def load_route(path: Path, origin: Origin | None) -> list[Point]:
     if not rows and not places:
         raise UserError(f"{path}: no waypoints; add a line for each")
     if not places:
+        _refuse_degrees_as_metres(rows, path)
         return _metres_in(rows)
     if not origin:
         raise UserError(
@@ -160,9 +164,21 @@ def _layout_of(rows: list[Row], names: list[str], path: Path) -> Layout:
     return Layout(positions_m, batteries_j, Geography(origin, checked))
 
 
+def _is_as_written(rows: list[Row]) -> bool:
+    return list(rows[0].cells)[: len(_WRITTEN)] == _WRITTEN
+
+
+def _refuse_degrees_as_metres(rows: list[Row], path: Path) -> None:
+    if not degree_keys(rows[0].cells) and look_like_degrees(_metres_in(rows)):
+        raise UserError(
+            f"{path}: as metres, x and y put everything on one spot; if they are degrees, call the columns"
+            " longitude and latitude, and if they are a bench's metres, count them from one of its corners"
+        )
+
+
 def _has_motes_ids(rows: list[Row], named: Mapping[str, int], motes: int, path: Path) -> bool:
     """A team's own numbers usually start at 1 or higher, and a file of metres has never had such."""
-    if list(rows[0].cells)[: len(_WRITTEN)] == _WRITTEN:
+    if _is_as_written(rows):
         return True
     ids = [row.text("id") for row in rows]
     if not all(one.isdecimal() for one in ids):
@@ -221,13 +237,7 @@ def places_in(rows: Sequence[Row], path: Path) -> tuple[list[Point], Origin | No
     """In metres. Where a table has degrees too, its metres are kept only if they say the same."""
     places = degrees_in(rows)
     if not places:
-        places_m = _metres_in(rows)
-        if look_like_degrees(places_m):
-            raise UserError(
-                f"{path}: as metres, x and y put everything within centimetres;"
-                " if they are degrees, call the columns longitude and latitude"
-            )
-        return places_m, None
+        return _metres_in(rows), None
     origin = origin_of(places, path)
     if all(row.text("x") and row.text("y") for row in rows):
         places_m = _metres_in(rows)

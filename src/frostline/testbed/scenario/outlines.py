@@ -37,7 +37,9 @@ def load_outline(path: Path, named_by: str = "") -> Outline:
         shapes = _plain_geojson(path) or [
             feature.shape for feature in gdal.read_features(path, gdal.POLYGONS, "an outline")
         ]
-    polygons = [shape for shape in shapes if shape.geom_type in gdal.POLYGONS and shape.area > 0]
+    # The two lobes of one that crosses itself would count against each other.
+    valid = (shapely.make_valid(one) for shape in shapes for one in gdal.polygons_in(shape))
+    polygons = [one for shape in valid for one in gdal.polygons_in(shape)]
     if not polygons:
         raise UserError(f"{path}: holds no polygon with an area; give the site's outline as a polygon")
     origin = origin_of(shapely.get_coordinates(polygons).tolist(), path)
@@ -70,5 +72,5 @@ def is_outline(path: Path, is_to_be_filled: bool) -> bool:
         corners = degrees_in(list(read_rows(path, "", "", lambda _: True)))
         return len(corners) >= _CORNERS_MIN and (is_to_be_filled or corners[0] == corners[-1])
     shapes = _plain_geojson(path)
-    kinds = {shape.geom_type for shape in shapes} if shapes else gdal.kinds_in(path)
+    kinds = set().union(*map(gdal.kinds_of, shapes)) if shapes else gdal.kinds_in(path)
     return kinds.isdisjoint(gdal.POINTS) or (is_to_be_filled and not kinds.isdisjoint(gdal.POLYGONS))

@@ -8,6 +8,7 @@ of the whole one, and adding a flight moves no mote.
 from bisect import bisect_right
 from collections.abc import Container
 from dataclasses import dataclass, field, replace
+from math import ceil
 from typing import Literal
 
 from frostline.errors import UserError
@@ -147,8 +148,17 @@ class ResolvedScenario:
         """Where a run ends that was asked to stop early, or not."""
         return self.hours if stop_at is None else min(stop_at, self.hours)
 
-    def offers_in(self, hour: int, drained: Container[int] = ()) -> list[Offer]:
-        """One hour's offers in order of time. Drawn ones go to motes that are alive as the hour begins."""
+    def fully_loaded(self) -> "ResolvedScenario":
+        """With k drawn offers in every hour, even if fewer motes are left to make them."""
+        destroyed = {mote for fault in self.faults if fault.is_fatal for mote in fault.motes}
+        if self.traffic is not None or self.readings_per_hour <= self.deployed - len(destroyed):
+            return self
+        hours = range(ceil(self.hours))
+        return replace(self, traffic={hour: self.offers_in(hour, is_full=True) for hour in hours})
+
+    def offers_in(self, hour: int, drained: Container[int] = (), is_full: bool = False) -> list[Offer]:
+        """One hour's offers in order of time. Drawn ones go to motes that are alive as the hour begins,
+        and unless it `is_full`, to none twice."""
         if self.traffic is not None:
             return self.traffic.get(hour, [])
         start_s = hour * HOUR_S
@@ -158,7 +168,10 @@ class ResolvedScenario:
         placed = self.deployed + bisect_right(self.added_at_s, start_s)
         living = [mote for mote in range(placed) if mote not in destroyed and mote not in drained]
         rng = stream(self.seed, "offers", hour)
-        sources = rng.sample(living, min(self.readings_per_hour, len(living)))
+        each, more = divmod(self.readings_per_hour, len(living) or 1)
+        sources = rng.sample(living, len(living) if each else more)
+        if each and is_full:
+            sources = sources * each + sources[:more]
         return sorted(
             Offer(start_s + rng.random() * HOUR_S, mote, rng.randbytes(PAYLOAD_BYTES)) for mote in sources
         )

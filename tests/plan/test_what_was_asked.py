@@ -1,0 +1,104 @@
+"""A plan is of the whole load and the whole outline, in the units that they were given in."""
+
+import json
+from collections import Counter
+from pathlib import Path
+
+import pyogrio
+import pytest
+import shapely
+from pyproj import Geod
+
+from frostline.audit.record import read_record
+from frostline.errors import UserError
+from frostline.plan.flights import Drone, Flights
+from frostline.plan.landslides import landslides
+from frostline.plan.proposal import Options, read_proposal
+from frostline.plan.survey_plan import SurveyPlan
+from frostline.testbed.scenario.layouts import layout_of_run, load_layout, load_route
+from frostline.testbed.scenario.outlines import is_outline, load_outline
+
+CIRQUE = Path(__file__).parents[2] / "scenarios" / "cirque.geojson"
+WEST, EAST = shapely.box(10.75, 46.8, 10.756, 46.804), shapely.box(10.756, 46.8, 10.762, 46.804)
+EARTH = Geod(ellps="WGS84")
+
+
+def table(folder: Path, header: str, rows: list[tuple[float, ...]]) -> Path:
+    (folder / "motes.csv").write_text("\n".join([header, *(",".join(map(str, row)) for row in rows)]))
+    return folder / "motes.csv"
+
+
+def outline(path: Path, *shapes: shapely.Geometry) -> Path:
+    if path.suffix == ".gpkg":
+        pyogrio.raw.write(path, shapely.to_wkb(shapes), [], [], geometry_type="Unknown", crs="EPSG:4326")
+    else:
+        features = [{"type": "Feature", "geometry": json.loads(shapely.to_geojson(one))} for one in shapes]
+        path.write_text(json.dumps({"type": "FeatureCollection", "features": features}))
+    return path
+
+
+def test_both_runs_have_k_readings_an_hour_from_fewer_motes(tmp_path: Path) -> None:
+    options = Options(motes=12, readings_per_hour=28, range_m=900, window_hours=12)
+    SurveyPlan(read_proposal(CIRQUE, options, "ideal"), tmp_path, 2)
+    for run in "as-given", "landslide":
+        ledger = read_record(tmp_path / run).ledger
+        assert set(Counter(int(row.at) for row in ledger).values()) == {28}
+        assert set(Counter(row.mote for row in ledger if row.at < 1).values()) == {2, 3}
+
+
+@pytest.mark.parametrize("first", [11.8, 179.9, -148.0])
+@pytest.mark.parametrize("step", [0.0095, 0.1])
+def test_degrees_along_a_valley_are_not_taken_for_metres(tmp_path: Path, first: float, step: float) -> None:
+    places = [((first + step * mote + 180) % 360 - 180, 78.9 + 0.0003 * (mote % 2)) for mote in range(40)]
+    with pytest.raises(UserError, match="call the columns longitude and latitude"):
+        load_layout(table(tmp_path, "X,Y,id", [(*place, mote) for mote, place in enumerate(places)]))
+    with pytest.raises(UserError, match="call the columns longitude and latitude"):
+        load_route(table(tmp_path, "x,y", places), None)
+
+
+def test_a_bench_is_taken_from_its_corner_and_a_run_is_read_as_it_was_made(tmp_path: Path) -> None:
+    path = table(tmp_path, "id,x,y,battery_j", [(mote, 50 + mote / 2, 50, 1) for mote in range(4)])
+    with pytest.raises(UserError, match="count them from one of its corners"):
+        load_layout(path)
+    assert len(layout_of_run(tmp_path).positions_m) == 4
+    assert load_layout(table(tmp_path, "id,x,y", [(mote, mote / 2, 0) for mote in range(4)])).positions_m
+
+
+@pytest.mark.parametrize("suffix", ["geojson", "gpkg"])
+def test_polygons_in_a_collection_are_of_the_outline(tmp_path: Path, suffix: str) -> None:
+    stray = shapely.LineString([(10.762, 46.8), (10.77, 46.8)])
+    east = shapely.GeometryCollection([shapely.GeometryCollection([shapely.MultiPolygon([EAST])]), stray])
+    whole = load_outline(outline(tmp_path / f"plain.{suffix}", WEST, EAST)).ground
+    assert load_outline(outline(tmp_path / f"clipped.{suffix}", WEST, east)).ground.equals(whole)
+    assert is_outline(outline(tmp_path / f"both.{suffix}", WEST.centroid, east), is_to_be_filled=True)
+
+
+def test_both_lobes_of_a_polygon_that_crosses_itself_are_of_the_outline(tmp_path: Path) -> None:
+    crossed = shapely.Polygon([(10.756, 46.8), (10.762, 46.804), (10.762, 46.8), (10.756, 46.804)])
+    lobes, box = (load_outline(outline(tmp_path / "ice.geojson", one)).ground for one in (crossed, EAST))
+    assert lobes.area == pytest.approx(box.area / 2)
+
+
+@pytest.mark.parametrize("motes", range(40, 45))
+def test_a_landslide_may_bury_the_whole_loss(motes: int) -> None:
+    site = read_proposal(CIRQUE, Options(motes=motes, readings_per_hour=10, range_m=600)).site
+    assert {int(one.lost.sum()) for one in landslides(site, 1, buried_percent=40)} == {motes * 2 // 5}
+
+
+def test_far_north_no_sortie_outlasts_the_endurance(tmp_path: Path) -> None:
+    """The site is 50 km from south to north, and its map understates the southern edge by 2.5%."""
+    east, north = (
+        [EARTH.fwd(13, 79, heading, km * 1_000)[:2] for km in kms]
+        for heading, kms in ((90, range(2, 27, 2)), (0, range(0, 51, 2)))
+    )
+    options = Options(readings_per_hour=10, range_m=3_000)
+    proposal = read_proposal(table(tmp_path, "lon,lat", east + north), options)
+    origin = proposal.site.basin.geography.origin
+    inland = [(longitude, latitude) for longitude, _ in east[2::5] for _, latitude in north[5::5]]
+    take_offs_m = [origin.metres(*place) for place in east[2::5] + north[::4] + inland]
+    times_s = []
+    for flight in Flights(proposal, Drone(take_offs_m=take_offs_m, endurance_s=2_400)).all:
+        for sortie in flight.sorties:
+            flown = zip(*(origin.locate(*place_m) for place_m in sortie.round_trip_m), strict=True)
+            times_s.append(sortie.time_s + (EARTH.line_length(*flown) - sortie.length_m) / sortie.speed_m_s)
+    assert 2_300 < max(times_s) <= 2_400
