@@ -22,7 +22,15 @@ from frostline.formats.survey_file import read_survey
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
 from tests.support.commands import frostline
-from tests.support.small_mesh import FailingFlash, breaches, breaches_of, hasty, play_mesh, rewrite_rows
+from tests.support.small_mesh import (
+    FailingFlash,
+    breaches,
+    breaches_of,
+    hasty,
+    play_mesh,
+    rewrite_rows,
+    uncount_lines,
+)
 from tests.support.stub_motes import scenario
 
 MOTES, QUORUM, WIPED = 200, 63, 7
@@ -101,8 +109,7 @@ def test_absent_motes_count_as_holders_only_if_they_could_have_been(
 ) -> None:
     answers = run / "flights" / "0" / "answers.csv"
     answers.write_text("\n".join(answers.read_text().splitlines()[: 1 + 120]))
-    facts = json.loads((run / "run.json").read_text())
-    (run / "run.json").write_text(json.dumps(facts | {"lines": {}}))  # the cut is meant
+    uncount_lines(run)
     with (run / "faults.csv").open("a") as faults:
         faults.writelines(f"{at},,destroy,{mote},1,,,,,,\n" for mote in range(120, MOTES))
     rewrite_answers(run, range(35, 120), emptied)

@@ -15,7 +15,8 @@ from frostline.plan.flights import Drone, Flights
 from frostline.plan.landslides import landslides
 from frostline.plan.proposal import Options, read_proposal
 from frostline.plan.survey_plan import SurveyPlan
-from frostline.testbed.scenario.layouts import layout_of_run, load_layout, load_route
+from frostline.testbed.scenario import layouts
+from frostline.testbed.scenario.layouts import load_layout, load_route
 from frostline.testbed.scenario.outlines import is_outline, load_outline
 
 CIRQUE = Path(__file__).parents[2] / "scenarios" / "cirque.geojson"
@@ -60,7 +61,7 @@ def test_a_bench_is_taken_from_its_corner_and_a_run_is_read_as_it_was_made(tmp_p
     path = table(tmp_path, "id,x,y,battery_j", [(mote, 50 + mote / 2, 50, 1) for mote in range(4)])
     with pytest.raises(UserError, match="count them from one of its corners"):
         load_layout(path)
-    assert len(layout_of_run(tmp_path).positions_m) == 4
+    assert len(layouts.layout_of_run(tmp_path).positions_m) == 4
     assert load_layout(table(tmp_path, "id,x,y", [(mote, mote / 2, 0) for mote in range(4)])).positions_m
 
 

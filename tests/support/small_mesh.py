@@ -1,5 +1,6 @@
 """A simulated mesh of real motes, what its run shows, and motes and flash chips that fail."""
 
+import json
 from collections import Counter
 from collections.abc import Container
 from itertools import pairwise
@@ -90,6 +91,12 @@ def rewrite_rows(path: Path, place: int, **cells: object) -> None:
     path.write_text(
         "".join(",".join(map(str, line)) + "\n" for line in [rows[0], *(row.values() for row in rows)])
     )
+
+
+def uncount_lines(run: Path) -> None:
+    """For a test that shortens a finished run's files, and means them to be read as they are."""
+    facts = json.loads((run / "run.json").read_text())
+    (run / "run.json").write_text(json.dumps(facts | {"lines": {}}))
 
 
 def fail(*arguments: object) -> None:

@@ -17,7 +17,7 @@ from frostline.record.mote_events import MOTE_EVENTS
 from tests.drone.flights import fly, real
 from tests.report.runs import MOTES, SLID
 from tests.support.commands import frostline
-from tests.support.small_mesh import contents, play_mesh, small_mesh
+from tests.support.small_mesh import contents, play_mesh, small_mesh, uncount_lines
 from tests.watch.watching import Watched, samples_in
 
 
@@ -89,6 +89,7 @@ def test_the_list_for_the_next_trip_has_every_destroyed_mote_and_its_place(run: 
 def test_logs_that_grow_by_half_lines_give_the_same_figures_as_whole_ones(run: Path) -> None:
     whole = samples_in(Watched(run).client.get("/metrics").text)
     logs = {path: path.read_bytes() for path in (run / EVENTS, run / MOTE_EVENTS)}
+    uncount_lines(run)
     watched, sealed = Watched(run), []
     for sevenths in range(8):
         for path, log in logs.items():
