@@ -15,4 +15,5 @@ A mote is disowned only as the root, or by the assignment that answers its own r
 
 **What it cost.** No frame or record has changed its form. Twins that a parent refuses are disowned after two rounds and not one, and only if some parent has answered each. No seal counts both meanwhile.
 
-**What it rests on.** A round's age is known only by clocks. To disown a child that restarted in a paused root's open tree, the root's clock must stand still for the pause, and either the two clocks must also disagree by as much, or all this must happen in two rounds.
+**What it rested on.** A round's age was known only by clocks, so a root whose clock stood still could yet disown a child that had restarted in its tree. One round is now enough only if it follows a round in which this boot voted, which shows by order alone that it began after the boot.
+Such a child is now `behind` for a window at worst, as after any boot that nothing clears.

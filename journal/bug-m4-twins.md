@@ -24,7 +24,9 @@ A branch whose ids cannot be got through is not counted. No table grew but by ni
 - Take a device that is cut off, and a drone that has only ever met that device under its id. In one history it is alone, and a seal allowed for its absence. In the other a twin is in the mesh, and the seal counted that.
   The device and the drone hear the same in both, and promise 2 says that it counts in the first. So in the second a quorum that has it is one short.
   Only a roster that names each member's flash, and votes that prove it, could close this. Nothing would then seal before the first flight. A test that is expected to fail shows it.
-- So it is with a twin that is cut off before it is sure: one that a parent refused needs two rounds, and none is told in a round whose tree took half an hour, or below a graft.
+- Two other rules were weighed. If a device counted only once it had voted since its boot, every mote that reboots while cut off would be `behind` for good, against the promise of a window; and twins that take turns in the mesh would still pass.
+  If a seal counted only devices that the drone had met, nothing would seal before a flight over most of the basin; and a copy made after that visit would still pass, since it has all that the original has. No secret on flash tells a copy from its original.
+- So it is with twins that part before either is sure. None is told in its first hour, in a round whose tree took half an hour, or below a graft.
 - In one visit the drone takes the first reply to its opening, and draws nothing from a second with another challenge.
 - Ids from 40,952 on are not named, for want of RAM. That is beyond the 30,000 motes to which sealing is promised, unless over 10,000 are added to so large a survey.
 - Where several pairs of twins meet at one mote, none is counted, but none is told in that round.

@@ -11,3 +11,7 @@
 **Cost.** Such a mote stores nothing until its flash is erased. In three runs of four the other twin was still `current` and named by no flight, but the reading no longer sealed. Seals from before it was sure are part of [what stays open of M4](bug-m4-twins.md).
 
 **Test.** `tests/mote/test_twins.py::test_no_seal_counts_a_twin_that_has_been_told`.
+
+**The second mend.** The refusal now echoes the nonce, so it is live evidence, on a radio that sleeps too. A mote that has live evidence once takes all so far as lost and is named, and the second time it is sure.
+The twin that was accepted no longer votes in the round that tells it. That costs up to five bytes in such a refusal.
+The tests are `test_a_parent_tells_the_twin_that_it_refuses` and `test_a_twin_that_is_refused_is_behind_at_once_and_sure_the_second_time`.

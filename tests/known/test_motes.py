@@ -195,16 +195,3 @@ def test_a_clock_that_was_set_while_nothing_could_be_written_stays_set(host: Mot
     dated_s = int(host.offer().split("-")[1], 16) * TICK_S
     with promised():
         assert dated_s < MINUTE_S
-
-
-@known_bug("M17")
-def test_a_roll_call_lets_sealing_go_on_without_twins_that_only_relay(tmp_path, monkeypatch) -> None:
-    desk = Desk(tmp_path, monkeypatch, (*SIX, "--motes", 8, "--quorum", 2))
-    desk.provision()
-    desk.start(*range(8))
-    desk.seal(0)
-    for mote in 6, 7:
-        desk.awake()[mote].mote.store.disown()
-    desk.fly("--trust-clock", "--roll-call")
-    with promised():
-        desk.seal(0)

@@ -28,6 +28,8 @@ from frostline.mote.round.tree import Child
 from frostline.mote.time.clock import LAST_S
 from frostline.testbed.flash import MemoryFlash
 from frostline.testbed.sim.simulator import Simulator
+from tests.support.bench import SIX
+from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost, blank
 from tests.support.scripted_round import CHILD, PARENT, ask_to_join, assign, joined, wait_for
@@ -96,6 +98,64 @@ def test_damage_does_not_make_a_twin_forget_that_it_is_one(host: MoteHost) -> No
     assert store.is_damaged and store.is_disowned
 
 
+@pytest.mark.parametrize("place", [0, 1], ids=["oldest", "newest"])
+def test_no_one_block_holds_that_a_young_mote_is_a_twin(host: MoteHost, place: int) -> None:
+    host.mote.store.disown()
+    for _ in range(2):
+        host.flash.lose_blocks(1, place, random.Random(1))
+        host = host.reboot()
+        host.wait(1)
+        assert host.mote.store.is_damaged and host.mote.store.is_disowned
+
+
+def test_a_twin_starts_no_round(host: MoteHost) -> None:
+    """Its flash knows neither the round before nor how much room the others have."""
+    host.mote.store.disown()
+    host.offer()
+    host.wait(3 * HOUR_S)
+    assert "RoundStarted" not in host.mote.telemetry.counters
+
+
+def test_a_parent_tells_the_twin_that_it_refuses() -> None:
+    host = joined()
+    wait_for(host, lambda: host.said(TreeBeacon))
+    for nonce in 77, 78:
+        ask_to_join(host, CHILD, nonce)
+    assert host.said(Reject) == [Reject(CHILD, 0, (78,))]
+
+
+@pytest.mark.parametrize("is_live", [False, True])
+def test_a_twin_that_is_refused_is_behind_at_once_and_sure_the_second_time(
+    host: MoteHost, is_live: bool
+) -> None:
+    for nonce in 7, 8:
+        assert not is_disowned(host.mote)
+        host.wait(2 * HOUR_S)
+        host.hear(PARENT, TreeBeacon(0, nonce, 0, 8))
+        host.sent.clear()
+        wait_for(host, lambda: host.said(Join))
+        host.hear(PARENT, Reject(0, 0, (host.said(Join)[-1].join_nonce + (not is_live),)))
+        assert (host.mote.freshness.lost_s() == LAST_S) == is_live
+    assert is_disowned(host.mote) == is_live
+
+
+def test_a_roll_call_lets_sealing_go_on_without_twins_that_only_relay(tmp_path, monkeypatch) -> None:
+    desk = Desk(tmp_path, monkeypatch, (*SIX, "--motes", 8, "--quorum", 2))
+    desk.provision()
+    desk.start(*range(8))
+    desk.seal(0)
+    for mote in 6, 7:
+        desk.awake()[mote].mote.store.disown()
+    assert desk.facts("--trust-clock", "--roll-call")["twins"] == [6, 7]
+    desk.seal(0)
+    assert "TWINS: motes 6, 7" in desk.fly("--trust-clock").stdout
+    desk.kill(6, 7)
+    desk.wipe(6, 7)
+    desk.start(6, 7)
+    desk.fly("--trust-clock", "--roll-call")
+    assert all(host.mote.freshness.roster.is_member for host in desk.hosts.values())
+
+
 def test_twins_that_ask_one_parent_are_told(tmp_path: Path) -> None:
     simulator = line_of(tmp_path, [0, 1, 2, 3, 4, TWIN], lambda places: combinations(places, 2))
     simulator.run()
@@ -161,27 +221,34 @@ def test_a_relay_that_has_changed_its_parent_passes_on_no_name(host: MoteHost, i
     assert host.said(Assignment)[-1].twin == (0 if is_grafted else CHILD + 1)
 
 
-@pytest.mark.parametrize("is_old", [False, True])
-def test_a_mote_that_has_reported_believes_only_its_own_assignment(host: MoteHost, is_old: bool) -> None:
-    """And not even that, if the round began long ago by its own clock."""
+@pytest.mark.parametrize("has_rebooted", [False, True])
+def test_a_mote_that_has_reported_believes_only_its_own_assignment(
+    host: MoteHost, has_rebooted: bool
+) -> None:
+    """And not even that, if the round may be from before its boot, though every clock calls it young."""
+    host.mote.store.last_vote = 6
+    host.mote.store.save_state()
+    host = host.reboot() if has_rebooted else host
     host.wait(2 * HOUR_S)
-    host.mote.clock.correction_s = 0 if is_old else -2 * HOUR_S
+    host.mote.store.last_vote = 6
+    host.mote.clock.correction_s = -2 * HOUR_S
     host.sent.clear()
     relay_that_has_reported(host)
     host.hear(CHILD + 1, blank(Assignment, twin=1))
     assert not is_disowned(host.mote)
-    assign(host, twin=1)
-    assert is_disowned(host.mote) != is_old
+    assign(host, twin=1, previous=6)
+    assert is_disowned(host.mote) != has_rebooted
+    assert host.mote.election.round.participant.vote().backed == has_rebooted
 
 
 def test_a_mote_that_a_flood_of_replays_has_made_forget_its_round_is_not_disowned(host: MoteHost) -> None:
     host.wait(2 * HOUR_S)
-    host.mote.clock.correction_s = -2 * HOUR_S  # so the round has just begun
+    host.mote.store.last_vote = 6  # so the round has just begun
     for nonce in range(100, 7, -1):
         host.hear(PARENT, TreeBeacon(0, nonce, 0, 8))
     host.sent.clear()
     relay_that_has_reported(host)
-    assign(host, twin=1)
+    assign(host, twin=1, previous=6)
     assert host.mote.election.round.ranges and not is_disowned(host.mote)
 
 

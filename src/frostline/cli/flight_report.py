@@ -80,6 +80,7 @@ def facts_of(
         "has_old_record": flight.has_met_a_newer_roster,
         "newer_rosters": sorted(flight.newer_rosters),
         "replaced": sorted(flight.replaced),
+        "twins": sorted(flight.twins),
         "retired": len(flight.rosters.retired),
         "retired_but_heard": sorted(flight.rosters.retired.intersection(flight.decoder.heard)),
         "damage": archive.damage(),
@@ -131,6 +132,12 @@ def lines_of(
         motes = some_motes(facts["newer_rosters"], geography)
         why = f"motes {motes} have shown a roster or a key that it never made" if motes else why_old(())
         yield f"OLD ARCHIVE: {why}, so no mote counts; {WAY_ON}"
+    if facts["twins"]:
+        yield (
+            f"TWINS: motes {some_motes(facts['twins'], geography)} share an id with another device, so they"
+            " only relay, and a roll call writes them off; switch the other off, erase this one's flash, and"
+            " call the roll"
+        )
     if facts["replaced"]:
         yield (
             f"motes {some_motes(facts['replaced'], geography)} have another flash than when last met, and are"

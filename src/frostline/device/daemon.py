@@ -232,6 +232,10 @@ class Daemon:
         hour = (self._fresh_s() + mote.clock.correction_s) / HOUR_S
         fates = list(self._fates.states.values())
         troubles = [self._radio.trouble, self._flash_trouble(), self._fates.trouble, *self._keys.troubles()]
+        if mote.store.is_disowned:
+            troubles.append(
+                "another device has its id, so it only relays; switch that off, and erase this flash"
+            )
         if hour < 0:
             troubles.append("its clock is before the survey's start, so it dates no reading; set it, or fly")
         return {

@@ -100,6 +100,7 @@ class PausedFlight(NamedTuple):
     replaced: set[int]
     without_key: frozenset[int] = frozenset()
     was_overruled: bool = False  # most motes of some sortie disagreed with its confirmed clock
+    twins: frozenset[int] = frozenset()
 
 
 class FlightResult(NamedTuple):
@@ -199,6 +200,11 @@ class Flight:
         """The motes that have another flash than the drone last met."""
         return self._context.replaced
 
+    @property
+    def twins(self) -> set[int]:
+        """The motes that only relay, since another device has their id."""
+        return self._context.twins
+
     def retire(self, motes: Iterable[int]) -> None:
         """This also keeps whatever else the operator's orders have changed in the record."""
         self.rosters.retire(self._survey, motes, self._context.trusted_now_s())
@@ -256,7 +262,7 @@ class Flight:
             return
         # One that lacks the newest key would be a member that is cut off. All have the deployment's.
         answered = self.answered - self._without_key if self.rosters.next_key_epoch else self.answered
-        self.roll_call = self.rosters.call_roll(self._survey, answered, self._link.now_s())
+        self.roll_call = self.rosters.call_roll(self._survey, answered - self.twins, self._link.now_s())
         if self.rosters.news == news:
             return
         self._keep(self.rosters)
@@ -280,6 +286,7 @@ class Flight:
             self.replaced,
             frozenset(self._without_key),
             self.clock.has_overruled or bool(self._paused and self._paused.was_overruled),
+            frozenset(self.twins),
         )
 
     def land(self) -> FlightResult:
@@ -328,6 +335,7 @@ class Flight:
         self.other_formats.update(paused.other_formats)
         self._context.newer_rosters.update(paused.newer_rosters)
         self.replaced.update(paused.replaced)
+        self.twins.update(paused.twins)
         self._without_key |= paused.without_key
 
     def _date_once_trusted(self) -> None:

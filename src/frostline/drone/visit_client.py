@@ -95,6 +95,7 @@ class VisitContext:
     newer_rosters: set[int] = field(default_factory=set)  # the motes that showed one
     backup_check: BackupCheck | None = None
     replaced: set[int] = field(default_factory=set)  # the motes that had another flash when last met
+    twins: set[int] = field(default_factory=set)  # the motes that are sure that another device has their id
 
     @property
     def valid_s(self) -> float:
@@ -197,6 +198,8 @@ class VisitClient:
         sync = visit.TimeSync(*bracket_s, admitted, expected)
         self.freshness = yield from self._ask(sync, FreshnessReport)
         self.was_told_time = context.clock.is_trusted
+        if self.freshness.is_twin:
+            context.twins.add(self.mote)
         # If it missed the last visit, the drone met another device then, though the two may share a life.
         if has_missed_a_visit := self.freshness.visited_s + _PROMPT_S < rosters.set_s.get(self.mote, 0):
             context.replaced.add(self.mote)

@@ -203,10 +203,12 @@ class Reject(NamedTuple):
     """You are neither my parent nor my child.
 
     If `prr_in` is not 0, that is only because I get just so many percent of your frames. You may ask again.
+    If it has the nonce with which you asked, that is because I have a child of your id under another.
     """
 
     to: int
     prr_in: int = 0
+    join_nonces: tuple[int, ...] = ()
 
 
 class Fragment(NamedTuple):

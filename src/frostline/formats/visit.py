@@ -205,6 +205,7 @@ class FreshnessReport(NamedTuple):
     open_nonce: int
     pending: int  # its own readings that await a seal
     visited_s: int = 0  # the earliest true time of its last visit before this one
+    is_twin: int = 0  # it is sure that another device has its id, and so only relays
     digests: bytes = b""
 
 

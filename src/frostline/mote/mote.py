@@ -313,7 +313,7 @@ class Mote:
     def _on_damage(self) -> None:
         self.store.found_damage = False
         self.repair.start(_REPAIR_AFTER_S)
-        self.store.save_state()
+        self.store.save_setting()
 
     def _heartbeat(self) -> None:
         self._timers.after(HEARTBEAT_S, self._heartbeat)

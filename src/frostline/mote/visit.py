@@ -290,6 +290,7 @@ class MoteView:
             open_nonce=name.nonce,
             pending=len(self._store.pending),
             visited_s=self._visited_s,
+            is_twin=self._store.is_disowned,
         )
 
     def index(self) -> Iterator[IndexEntry]:

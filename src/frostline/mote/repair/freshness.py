@@ -158,6 +158,11 @@ class Freshness:
         is_member = self.roster.is_standing(roster_version, roster_mark) and self.roster.is_member
         return Membership(nonce, roster_version, roster_mark, is_member, self._is_admitted)
 
+    @property
+    def has_voted(self) -> bool:
+        """Whether its last vote is of this boot. A testbed's first boot has none before it."""
+        return self._booted == NEVER
+
     def last_round_of(self, stripe: int) -> int:
         """The nonce of the last round of that stripe that could seal, as far as this mote saw; 0 if none."""
         return self._store.last_vote if stripe == self._config.stripe else self._last_of_stripe[stripe]

@@ -478,7 +478,7 @@ class RootElection:
         self._timers.after(delay_s + _BACKOFF_S * max(1 - early, 0), self._ask_first)
 
     def _ask_first(self) -> None:
-        if self._store.is_failing:
+        if self._store.is_failing or self._store.is_disowned:
             self._back_off(_GRACE_S)
             return
         if wait_s := self._rate_limit.wait_s():
@@ -539,7 +539,8 @@ class RootElection:
 
     def _start_round(self, reason: StartReason) -> None:
         """No tree leads round its own root, whose flash says how much fits and which round came before."""
-        if (self._is_fading and self._radio.budget.is_nearly_spent) or not self._store.works():
+        is_spent = self._is_fading and self._radio.budget.is_nearly_spent
+        if is_spent or self._store.is_disowned or not self._store.works():
             self._back_off(_GRACE_S)
             return
         stripes = self._config.stripes

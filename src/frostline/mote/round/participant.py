@@ -10,7 +10,6 @@ from functools import partial
 
 from frostline.formats.batch import BatchName, pack_batch
 from frostline.formats.frames import FULL_SHARE, Assignment, Decision, Outcome, RoundName, TreeBeacon, Vote
-from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.events import RoundEnded, Telemetry, TwinFound
@@ -36,7 +35,7 @@ class Evidence(IntEnum):
     NONE = auto()
     HEARSAY = auto()  # it may be a replay, or come of a graft
     LIVE = auto()  # the round has answered this boot, though perhaps only after it made the assignment
-    SURE = auto()  # the assignment was made from this boot's report
+    SURE = auto()  # the assignment was made from this boot's report, in a round that began after the boot
 
 
 class Participant:
@@ -140,21 +139,22 @@ class Participant:
         """Whether it joined so lately that no mote can have forgotten this round an hour ago."""
         return max(self.elapsed_s, abs(self.clock.hardware_s - self._joined_hardware_s)) < HOUR_S / 2
 
+    def was_up_for(self, previous: int) -> bool:
+        """Whether this boot voted in that round. If the root did too, this round began after the boot."""
+        return previous != 0 and self._freshness.has_voted and self._store.last_vote == previous
+
     def note_twin(self, evidence: Evidence) -> None:
         """This mote's id was in the round twice. Both may have been this device, if it has forgotten one."""
         store = self._store
         if evidence <= self._evidence or self.joined_s - store.remembers_since_s <= HOUR_S:
             return
         self._evidence = evidence
-        # A root whose clock stood still does not know that its round is old.
-        seems_old = self.clock.wall_s - self.name.start_tick * TICK_S > HOUR_S
-        is_sure = evidence is Evidence.SURE and not seems_old
-        if evidence >= Evidence.LIVE and not is_sure:
-            is_sure = store.named_in not in (None, self.name.nonce)
-            store.named_in = self.name.nonce
+        is_again = evidence is Evidence.LIVE and store.named_in not in (None, self.name.nonce)
+        is_sure = evidence is Evidence.SURE or is_again
         self._telemetry.report(TwinFound(self.name.nonce, is_sure))
-        if is_sure:
-            succeeds(store.disown)
+        if evidence >= Evidence.LIVE:
+            store.named_in = self.name.nonce
+            succeeds(partial(store.disown, for_good=is_sure))
 
     def _note_previous(self, previous: int) -> None:
         accepted = self._source.take_count(self.stripe)
@@ -187,7 +187,7 @@ class Participant:
 
     def _vote_for_codewords(self) -> Vote:
         assert self._assignment
-        if not self._assignment.can_seal or self.role is Role.RELAY_ONLY:
+        if not self._assignment.can_seal or self.role is Role.RELAY_ONLY or self._store.is_disowned:
             return Vote()
         self._follows_previous = self._store.last_vote == self._assignment.previous
         is_witness = self._freshness.note_vote(self._membership, self._assignment.previous)

@@ -329,7 +329,7 @@ class Round:
         self._phase.on_beacon(sender)
 
     def _on_join(self, sender: int, join: frames.Join) -> None:
-        self._builder.on_join(sender, join)
+        self._builder.on_join(sender, join, self.participant.is_recent)
 
     def _on_ack(self, sender: int, ack: Ack) -> None:
         if not ack.join_nonces:
@@ -346,6 +346,8 @@ class Round:
 
     def _on_reject(self, sender: int, reject: Reject) -> None:
         if reject.to == self.tree.radio.mote:
+            if self.state is RoundState.SEEKING_PARENT and self._seeking.has_drawn(reject.join_nonces):
+                self.participant.note_twin(Evidence.LIVE)
             self._seeking.on_reject(sender, reject.prr_in)
             if not reject.prr_in:
                 self.tree.drop(sender, DropReason.REJECTED)
@@ -433,7 +435,7 @@ class Round:
         if not self.report:
             return Evidence.LIVE if self._is_live else Evidence.HEARSAY
         if sender == self.tree.parent and own_assignment(assignment, self.report, self.participant.config):
-            return Evidence.SURE
+            return Evidence.SURE if self.participant.was_up_for(assignment.previous) else Evidence.LIVE
         return Evidence.HEARSAY
 
     def _on_coded(self, sender: int, coded: frames.Coded) -> None:

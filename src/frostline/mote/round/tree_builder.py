@@ -129,7 +129,7 @@ class TreeBuilder:
         self.is_open = False
         self._on_closed()
 
-    def on_join(self, sender: int, join: Join) -> None:
+    def on_join(self, sender: int, join: Join, may_name_twins: bool) -> None:
         radio = self._radio
         if link := radio.neighbours.table.get(sender):
             link.load = join.load
@@ -140,7 +140,7 @@ class TreeBuilder:
             link.take_report(join.prr_in / 100)
             link.told = min(join.prr_out / 100, 1.0)
         is_child = sender in self._tree.children
-        if is_child and self._tree.children[sender].join_nonce != join.join_nonce:
+        if is_twin := is_child and self._tree.children[sender].join_nonce != join.join_nonce:
             self._tree.twin = sender + 1  # or it has rebooted, which `Participant.note_twin` allows for
         may_join = (self.is_open or is_child) and join.join_nonce < JOIN_NONCES
         is_mistaken = not radio.is_addressed and radio.neighbours.is_mistaken(sender)
@@ -149,7 +149,7 @@ class TreeBuilder:
         elif may_join and self._tree.adopt(sender, join.join_nonce):
             self._tree.ack(Phase.JOIN, sender, ANSWER_S if radio.overhears else 0, join.attempt & 0x7F)
         else:
-            radio.send(Reject(sender), (sender,))
+            radio.send(Reject(sender, 0, (join.join_nonce,) if is_twin and may_name_twins else ()), (sender,))
 
 
 class Inviter(TreeBuilder):

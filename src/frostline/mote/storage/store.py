@@ -62,6 +62,11 @@ def deploy(flash: Flash) -> None:
     log.sync()
 
 
+def _lasting(state: StateRecord) -> tuple[int, bool]:
+    """The clock's correction, and whether the mote is disowned."""
+    return state.correction_s, state.lost_until == _MONOTONIC_S_MAX
+
+
 class Store(LogIndex):
     """A mote's flash, and its clock, which resumes from what is there.
 
@@ -176,10 +181,10 @@ class Store(LogIndex):
         self.write(self._state_now(), sync=True)
 
     def save_setting(self) -> None:
-        """As `save_state`, and leave the clock's correction in two blocks, so that it outlasts either."""
+        """As `save_state`, and leave what only a wipe may undo in two blocks, so that it outlasts either."""
         self.save_state()
         spare = self._read(self._spare_state_address) if self._spare_state_address >= 0 else _NO_STATE
-        if not isinstance(spare, StateRecord) or spare.correction_s != to_unsigned(self.clock.correction_s):
+        if not isinstance(spare, StateRecord) or _lasting(spare) != _lasting(self._state_now()):
             self._log.close_block()
             self.save_state()
 
@@ -201,13 +206,13 @@ class Store(LogIndex):
         if record != self._sync_record:
             self.write(record)
 
-    def disown(self) -> None:
-        """Any seal may count another device under this id, so this flash vouches for nothing until erased.
+    def disown(self, for_good: bool = True) -> None:
+        """Seals may have counted another device under this id, so this flash vouches for nothing so far.
 
-        Its life ends too, by which the drone will name the mote.
+        If that is sure, it never will, until it is erased. Its life ends, by which the drone names the mote.
         """
-        self.lost_until = _MONOTONIC_S_MAX
-        self.save_state()
+        self.lost_until = max(self.lost_until, _MONOTONIC_S_MAX if for_good else self.clock.timestamp())
+        self.save_setting()
         if self.owner and self.owner.life:
             self.write(self.owner._replace(life=0), sync=True)
 
