@@ -7,12 +7,12 @@ flash that it has met before.
 """
 
 import logging
-import secrets
 from contextlib import suppress
 from pathlib import Path
 
 from frostline.device.files import sync_folder
 from frostline.device.flash import ERASED, DeviceFlash, ImageFlash
+from frostline.device.randomness import BootRandom
 from frostline.errors import Malformed, UserError
 from frostline.formats.records import RECORDS, OwnerRecord
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, MoteConfig, mac
@@ -33,7 +33,7 @@ def owner_record(config: MoteConfig) -> OwnerRecord:
 def begin_life(store: Store, config: MoteConfig) -> None:
     """Durably, if the flash is new, wiped or damaged. May raise OSError."""
     if not (store.owner and store.owner.life):
-        store.write(owner_record(config)._replace(life=1 + secrets.randbelow(_LIVES - 1)), sync=True)
+        store.write(owner_record(config)._replace(life=BootRandom().randrange(1, _LIVES)), sync=True)
 
 
 def first_image(config: MoteConfig) -> bytes:

@@ -13,6 +13,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Generic, NoReturn, Protocol, TypeVar
 
+from frostline.device.randomness import BootRandom, past_of
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.events import MoteEvent
 from frostline.mote.ports import Flash, MoteProtocol, ReadingEvent
@@ -56,8 +57,7 @@ class Host(Generic[Core]):
         clock: HardwareClock,
     ) -> None:
         self.clock = clock
-        # Seals rest on randomness that never repeats from boot to boot, so no seed is kept anywhere.
-        self.mote = factory(config, flash, random.SystemRandom(), clock.now_s(), protocol)
+        self.mote = factory(config, flash, BootRandom(past_of(flash, config)), clock.now_s(), protocol)
         self._readers: dict[int, Action] = {}
         self._chores: dict[Action, float] = {}  # and when each is due, by `time.monotonic`
         self._collect_s = clock.now_s() + config.mote % HOUR_S  # so that not all on a machine do it at once
