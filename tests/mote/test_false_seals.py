@@ -170,4 +170,4 @@ def test_a_second_boot_of_a_child_is_not_told_of_the_seal_of_the_first_one_s_rea
 
 def test_a_second_boot_of_a_child_is_refused_at_once() -> None:
     """Otherwise it would spend all its tries here before it asked another neighbour."""
-    assert _after_a_second_boot_has_asked_to_join().said(Reject) == [Reject(CHILD)]
+    assert _after_a_second_boot_has_asked_to_join().said(Reject) == [Reject(CHILD, 0, (78,))]
