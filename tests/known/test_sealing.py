@@ -17,21 +17,9 @@ _LINE_BITS_PER_BYTE = 10
 
 
 @known_bug("S1")
-def test_readings_seal_in_time_on_links_that_lose_half_of_all_frames(tmp_path: Path) -> None:
+def test_three_hundred_motes_seal_in_time_on_links_that_lose_half_of_all_frames(tmp_path: Path) -> None:
     radio = {"model": "cc2420", "neighbours": 8, "loss": 0.5}
-    play_mesh(tmp_path, motes=120, k=60, seed=3, hours=4.5, radio=radio)
-    found = breaches(tmp_path)
-    with promised():
-        assert not found
-
-
-@known_bug("S1")
-def test_a_mote_on_lossy_links_finds_its_other_neighbour_when_one_dies(tmp_path: Path) -> None:
-    """Mote 30 hears only motes 2 and 8."""
-    radio = {"model": "cc2420", "neighbours": 8, "loss": 0.4}
-    faults = [{"at": round(1.05 + 0.52 * mote, 2), "kind": "destroy", "motes": [mote]} for mote in range(4)]
-    season = {"name": "s", "hours": 6, "quorum": 24, "holders": 16, "flight": [{"at": 5.9}]}
-    play_mesh(tmp_path, motes=48, k=24, radio=radio, fault=faults, **season)
+    play_mesh(tmp_path, motes=300, k=150, seed=2, hours=4, radio=radio)
     found = breaches(tmp_path)
     with promised():
         assert not found

@@ -15,7 +15,6 @@ from frostline.mote.storage.log import FlashLog
 from frostline.record.mote_events import read_mote_events
 from frostline.testbed.sim.simulator import Simulator
 from tests.support.in_step import out_of_step, out_of_step_by
-from tests.support.known import known_bug, promised
 from tests.support.small_mesh import (
     CORNER,
     MOTES,
@@ -158,8 +157,7 @@ def test_motes_resume_without_a_sweep(tmp_path: Path, fault: dict[str, Any]) -> 
 
 @pytest.mark.parametrize(
     "jump_hours",
-    # In the last, five calls of a mote far from the jump are lost. Its sixth, 15 s later, is too late.
-    [0.4321, -0.0123, 15 / 3_600, 100.0, pytest.param(-3.305, marks=known_bug("S5"))],
+    [0.4321, -0.0123, 15 / 3_600, 100.0, -3.305],
     ids=["forwards", "back", "by two standby periods", "for days", "to zero"],
 )
 def test_a_mote_whose_clock_jumped_while_it_was_down_finds_the_time(
@@ -174,9 +172,8 @@ def test_a_mote_whose_clock_jumped_while_it_was_down_finds_the_time(
         mote for hour, mote, event in read_mote_events(tmp_path) if hour > 3.7 and type(event) is RoundEnded
     ]
     members = members_of_rounds(tmp_path, after=3.7)
-    assert ended.count(LONE["motes"][0]) == len(members) and min(members) >= MOTES - 1
-    with promised():
-        assert set(members) == {MOTES}
+    assert ended.count(LONE["motes"][0]) == len(members)
+    assert set(members) == {MOTES}
 
 
 @pytest.mark.parametrize(

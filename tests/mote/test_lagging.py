@@ -59,7 +59,8 @@ def test_rounds_that_lag_come_closer_unless_a_relay_is_spent(batch_budget: int, 
     assert decision.due_ticks * TICK_S == pytest.approx(60 * minutes, abs=TICK_S)
 
 
-def test_a_bridge_that_was_misjudged_is_measured_again(tmp_path: Path) -> None:
+@pytest.mark.parametrize("sign", ["starved", "absent"])
+def test_a_bridge_that_was_misjudged_is_measured_again(tmp_path: Path, sign: str) -> None:
     simulator = small_mesh(tmp_path, radio={"neighbours": 8, "loss": 0.1, "model": "cc2420"})
     simulator.run_until(0.5)
     mote = simulator.mesh.cores[5]
@@ -68,6 +69,6 @@ def test_a_bridge_that_was_misjudged_is_measured_again(tmp_path: Path) -> None:
     neighbours[other].recall(0.7, 17, 0.3)
     neighbours[other].shared = 0
     assert not neighbours.is_sound(other)
-    mote.election._after_votes(mote.election.round, mote.election.last_decision._replace(starved=1))
+    mote.election._after_votes(mote.election.round, mote.election.last_decision._replace(**{sign: 1}))
     simulator.run_until(0.53)
     assert neighbours.is_good(other)

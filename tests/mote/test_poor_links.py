@@ -26,6 +26,21 @@ def test_a_small_mesh_that_sleeps_seals_in_time_on_lossy_links(tmp_path: Path, l
     assert not breaches(tmp_path)
 
 
+def test_readings_seal_in_time_on_links_that_lose_half_of_all_frames(tmp_path: Path) -> None:
+    radio = {"model": "cc2420", "neighbours": 8, "loss": 0.5}
+    play_mesh(tmp_path, motes=120, k=60, seed=3, hours=4.5, radio=radio)
+    assert not breaches(tmp_path)
+
+
+def test_a_mote_on_lossy_links_finds_its_other_neighbour_when_one_dies(tmp_path: Path) -> None:
+    """Mote 30 hears only motes 2 and 8."""
+    radio = {"model": "cc2420", "neighbours": 8, "loss": 0.4}
+    faults = [{"at": round(1.05 + 0.52 * mote, 2), "kind": "destroy", "motes": [mote]} for mote in range(4)]
+    season = {"name": "s", "hours": 6, "quorum": 24, "holders": 16, "flight": [{"at": 5.9}]}
+    play_mesh(tmp_path, motes=48, k=24, radio=radio, fault=faults, **season)
+    assert not breaches(tmp_path)
+
+
 def test_with_half_of_all_frames_lost_asking_again_costs_less_than_the_codewords(tmp_path: Path) -> None:
     sent = KindsSent()
     simulator = play_mesh(tmp_path, tap=sent.count, name="fog", hours=1.3, motes=1_000, **FOG)
