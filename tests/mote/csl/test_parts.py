@@ -269,13 +269,11 @@ def test_a_mote_that_misses_a_neighbour_since_its_clock_jumped_sweeps() -> None:
     assert searched(search, 24, is_connected=True)[0] == 1
 
 
-def test_a_mote_that_loses_all_its_neighbours_sweeps_ever_more_seldom_since_a_sweep_may_be_lost() -> None:
+def test_a_mote_that_loses_all_its_neighbours_sweeps_once_in_case_a_jump_went_unnoticed() -> None:
     peers = peers_of(1, 2)
     lose(peers, 1, 2)
-    search = Search(peers)
-    first_day, partial_s = searched(search, 24, is_connected=False)
-    next_days, _ = searched(search, 48, is_connected=False, since=25 * HOUR)
-    assert 0 < next_days < first_day / 2 < 10 and partial_s
+    sweeps, partial_s = searched(Search(peers), 24, is_connected=False)
+    assert sweeps == 1 and partial_s
 
 
 def test_a_mote_that_boots_alone_sweeps_at_once_then_ever_more_seldom_but_never_gives_up() -> None:

@@ -63,19 +63,15 @@ class Search:
         is_alone = len(lost) == len(kept)
         if self._doubted_at == inf:  # but a jump may have been too small to notice
             since = max([peer.heard_at for peer in kept], default=self.connected_at)
-            return is_alone and self._may_sweep_again(now, since)
+            return is_alone and self._swept_at <= since and now >= self._swept_at + _SWEEP_AGAIN
         # A jump also hides a neighbour that was lost before it, which matters if that is the way to the mesh.
         since = -inf if self.is_cut_off(now) else self._sound_at
         has_lost = any(peer.heard_at <= self._doubted_at and peer.lost_at >= since for peer in lost)
         if not (self._is_new or is_alone or has_lost):
             return False
-        if not self._may_sweep_again(now, self._doubted_at):
+        if now < self._swept_at + max(_SWEEP_AGAIN, _SWEEP_AGAIN_SHARE * (self._swept_at - self._doubted_at)):
             return False
         return self._swept_at < self._doubted_at or is_alone or self.is_cut_off(now)
-
-    def _may_sweep_again(self, now: float, astray_since: float) -> bool:
-        """One sweep is often lost on a poor link, so they go on, ever more seldom."""
-        return now >= self._swept_at + max(_SWEEP_AGAIN, _SWEEP_AGAIN_SHARE * (self._swept_at - astray_since))
 
     def note_sweep(self, now: float) -> None:
         self._swept_at = now
