@@ -14,10 +14,9 @@ from frostline.drone.verdicts import window_start_s
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.protocols import PROTOCOLS
-from frostline.mote.time.clock import VISITS_MAX
+from frostline.mote.storage import retention
 
 _DAY_HOURS = 24
-_SPARE_HOURS = 12  # between twice-daily flights, and so from a round to the visit that dates it
 
 
 class HoldingTime(NamedTuple):
@@ -36,13 +35,13 @@ class HoldingTime(NamedTuple):
     def caution(self) -> str | None:
         """What a survey must be told before it starts, if the flash has too little to spare."""
         spare_hours = self.flash_hours - self.promised_hours
-        needed_hours = _spare_needed_hours(self.promised_hours)
+        needed_hours = retention.spare_hours(self.promised_hours)
         if spare_hours >= needed_hours:
             return None
         fitting = (
             hours
             for hours in range(self.flash_hours)
-            if hours + _spare_needed_hours(hours) <= self.flash_hours
+            if hours + retention.spare_hours(hours) <= self.flash_hours
         )
         room = f"only {spare_hours} hours" if spare_hours else "no room"
         return (
@@ -92,11 +91,6 @@ class NextFlight(NamedTuple):
             yield f"the flash may have lasted only until about {until}"
         else:
             yield f"the flash may last until about {until}, but that is no promise"
-
-
-def _spare_needed_hours(window_hours: int) -> int:
-    """In a long window a mote cannot keep every visit, and those that it keeps lie further apart."""
-    return max(_SPARE_HOURS, 2 * window_hours // (VISITS_MAX - 1))
 
 
 def next_flight(survey: Survey, flights: CoverChain, now_s: float) -> NextFlight:

@@ -12,13 +12,13 @@ from frostline.mote.storage.index import codeword_footprint
 from frostline.mote.storage.retention import (
     CAPACITY_BYTES,
     READING_FOOTPRINT,
-    ROUNDS_MAX,
     Retention,
     retention_s,
+    spare_hours,
 )
 
 _OWN_BYTES = 2 * PENDING_MIN * READING_FOOTPRINT  # a mote's own pending readings, and as much for rosters
-_USUAL_PERIOD_S_MIN = 35 * 60  # between the rounds of a stripe, over a whole window
+_INDEXED_S = 187 * HOUR_S  # of usual rounds fit the index, which is what a mote offers its neighbours
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,10 +78,10 @@ class BatchShape:
     def longest_window_hours(self, readings_per_hour: int) -> int:
         """The longest that fits the flash, and the index of rounds in RAM."""
         flash_s = HOUR_S * (CAPACITY_BYTES - _OWN_BYTES) / self.hour_bytes(readings_per_hour)
-        return int((min(flash_s, ROUNDS_MAX * _USUAL_PERIOD_S_MIN) - retention_s(0)) // HOUR_S)
+        return int((min(flash_s, _INDEXED_S) - retention_s(0)) // HOUR_S)
 
     def retention(self, config: MoteConfig) -> Retention:
         period_s = retention_s(config.window_s)
         readings = config.readings_per_hour * period_s // HOUR_S
         flash_bytes = int(self.hour_bytes(config.stripe_readings_per_hour) * period_s / HOUR_S)
-        return Retention(period_s, flash_bytes, readings)
+        return Retention(period_s, flash_bytes, readings, spare_hours(config.window_s // HOUR_S) * HOUR_S)

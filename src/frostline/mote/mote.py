@@ -340,6 +340,7 @@ class Mote:
         self._timers.after(_MAINTENANCE_S, self._maintain)
         self._maintenances += 1
         self.store.forget_finalised()
+        self.store.evict_overflow()
         if self._maintenances % (HOUR_S // _MAINTENANCE_S) == 0:
             neighbours = self.radio.neighbours
             neighbours.age()

@@ -13,7 +13,7 @@ from frostline.mote.events import ReadingRefused, ReadingsExpired, Telemetry
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.flash import succeeds
 from frostline.mote.storage.index import READINGS_MAX, OwnReading
-from frostline.mote.storage.retention import CAPACITY_BYTES, READING_FOOTPRINT
+from frostline.mote.storage.retention import CAPACITY_BYTES, READING_FOOTPRINT, Retention
 from frostline.mote.storage.store import SAVE_EVERY_S, Store
 from frostline.mote.time.clock import GAP_S
 
@@ -25,6 +25,14 @@ _URGENT_S_MAX = 3 * HOUR_S  # and so does one this young if it came after the la
 _URGENT_IN_OVERLOAD_S = 40 * 60  # as a round begins; such a reading has time for two more
 _STILL_IN_TIME_S = HOUR_S / 3
 _EXPIRY_MARGIN_S = GAP_S + 60  # a jump too small to notice must not expire a reading early
+_UPLOAD_SHARE = 0.75  # of its pending readings, so that an upload leaves room for the usual ones
+_UPLOAD_S = HOUR_S // 12  # an hour's readings within this time are an upload
+
+
+def pending_max(retention: Retention) -> int:
+    """A mote's own readings must leave room for a window of everybody's codewords."""
+    fitting = (CAPACITY_BYTES - retention.flash_bytes) // READING_FOOTPRINT
+    return min(max(fitting, PENDING_MIN), READINGS_MAX)
 
 
 class Source:
@@ -38,6 +46,7 @@ class Source:
         self._rng = rng
         self._telemetry = telemetry
         self._uncounted = [0] * config.stripes  # readings accepted since each stripe's last round
+        self._uncounted[config.stripe] = store.accepted_since_vote()
         self._asked_s = store.clock.monotonic_s
         self._stalled_s = store.clock.monotonic_s
         self._backlog_before_s = -inf  # in monotonic time
@@ -45,9 +54,7 @@ class Source:
         # A counter on flash would come back from the past with a rollback, so each later boot starts from a
         # random one. The first starts from 0, since a batch writes its readings' shared bytes only once.
         self._salt = 0 if store.is_first_boot else rng.randrange(_SALTS)
-        # Its own readings must leave room for a window of everybody's codewords.
-        fitting = (CAPACITY_BYTES - store.retention.flash_bytes) // READING_FOOTPRINT
-        self._pending_max = min(max(fitting, PENDING_MIN), READINGS_MAX)
+        self._pending_max = pending_max(store.retention)
         for reading in store.readings.values():
             if reading.state != ReadingState.PENDING:  # the power may have gone between that and its notice
                 self._notify(self._id_of(reading), reading.state)
@@ -59,6 +66,10 @@ class Source:
             raise self._refusal(f"a reading is {PAYLOAD_BYTES} bytes, not {len(payload)}")
         if len(store.pending) >= self._pending_max or store.room_bytes() < READING_FOOTPRINT:
             raise self._refusal("the flash has no room until pending readings seal")
+        if len(store.pending) >= _UPLOAD_SHARE * self._pending_max and self._has_had_an_hours_readings():
+            raise self._refusal(
+                "the flash has no room for more than the survey's rate until pending readings seal"
+            )
         self._salt = (self._salt + 1) % _SALTS
         raw = sign_reading(self._config.own_key, self._config.mote, self._salt, self._clock.wall_s, payload)
         try:
@@ -68,8 +79,12 @@ class Source:
         self._uncounted = [min(count + 1, ACCEPTED_MAX) for count in self._uncounted]
         return reading_id(raw)
 
+    def _has_had_an_hours_readings(self) -> bool:
+        recent = sum(self._clock.age_s(one.created) < _UPLOAD_S for one in self._store.pending.values())
+        return recent >= max(self._config.readings_per_hour, PENDING_MIN)
+
     def take_count(self, stripe: int) -> int:
-        """How many readings it has accepted since it was last asked for that stripe, or since its boot."""
+        """How many readings it has accepted since it was last asked for that stripe, or at least so many."""
         count, self._uncounted[stripe] = self._uncounted[stripe], 0
         return count
 

@@ -11,6 +11,8 @@ sending. A call or an opening cannot show it, so the reply to one is *unproven* 
 
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from heapq import merge
+from itertools import groupby
 from random import Random
 from typing import Protocol
 
@@ -41,6 +43,7 @@ from frostline.mote.keys import MeshKeys
 from frostline.mote.link.neighbours import percent
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.repair.freshness import Freshness
+from frostline.mote.storage.round_index import RoundIndex
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import LAST_S
 
@@ -196,6 +199,11 @@ class VisitServer:
         return (visit.pack_reading(reading) for reading in readings if reading.short_id in wanted)
 
 
+def _entry_of(name: RoundName, index: RoundIndex) -> IndexEntry:
+    outcome = 0 if index.sealed is None else 1 + index.sealed % (1 << BATCHES_MAX)
+    return IndexEntry(*name, index.max_age_hours, index.held, outcome)
+
+
 class MoteView:
     """The `StoreView` of a real mote. A flash that fails does not stop it giving what it can read."""
 
@@ -294,16 +302,16 @@ class MoteView:
         )
 
     def index(self) -> Iterator[IndexEntry]:
-        rounds, empty = self._store.rounds, self._freshness.empty_rounds
-        for name in sorted({*rounds, *empty}):
-            if (index := rounds.get(name)) and index.held:
-                outcome = 0 if index.sealed is None else 1 + index.sealed % (1 << BATCHES_MAX)
-                yield IndexEntry(*name, index.max_age_hours, index.held, outcome)
-            elif name in empty:
-                yield IndexEntry(*name, 0, 0, 1)
+        entries = merge(
+            (_entry_of(name, index) for name, index in self._store.all_rounds() if index.held),
+            (IndexEntry(*name, 0, 0, 1) for name in sorted(self._freshness.empty_rounds)),
+            key=lambda entry: entry[:2],
+        )
+        for _, alike in groupby(entries, lambda entry: entry[:2]):
+            yield next(alike)
 
     def rows(self, name: RoundName, number: int) -> tuple[bytes, ...]:
-        index = self._store.rounds.get(name)
+        index = self._store.find(name)
         if not index or number not in index.addresses or self._store.is_unread(index.addresses[number]):
             return ()
         row = self._store.row_of(index, number)

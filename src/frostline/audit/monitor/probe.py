@@ -1,14 +1,20 @@
 """What the monitor asks of a simulated mote's RAM, and of the drone. None of it changes either."""
 
 from collections.abc import Collection
+from contextlib import suppress
+from functools import partial
 
 from frostline.audit.monitor.holdings import RoundKey
 from frostline.drone.verdicts import window_start_s
+from frostline.errors import Malformed
+from frostline.formats.records import RECORDS, FlashRecord
 from frostline.formats.survey import FLASH_BYTES
 from frostline.formats.visit import FreshnessReport
 from frostline.mote.mote import Mote
 from frostline.mote.ports import MoteProtocol
+from frostline.mote.storage.overflow import Overflow
 from frostline.mote.storage.retention import ROUNDS_MAX
+from frostline.mote.storage.store import Store
 from frostline.testbed.sim.simulator import Simulator
 
 _FULL = 0.85  # the log keeps a few blocks spare
@@ -16,7 +22,20 @@ _FULL = 0.85  # the log keeps a few blocks spare
 
 def rounds_listed(core: MoteProtocol | None) -> Collection[RoundKey] | None:
     """The rounds whose codewords the mote would give."""
-    return core.store.rounds.keys() if isinstance(core, Mote) else None
+    if not isinstance(core, Mote):
+        return None
+    store = core.store
+    if not store.overflow.addresses:
+        return store.rounds.keys()
+    overflow = Overflow(partial(_record_at, store))  # so that the mote itself finds no damage by this
+    overflow.addresses = list(store.overflow.addresses)
+    return store.rounds.keys() | {name for name, _ in overflow.rounds()}
+
+
+def _record_at(store: Store, address: int) -> FlashRecord | None:
+    with suppress(Malformed):
+        return RECORDS.unpack(store._log.read(address) or b"")
+    return None
 
 
 def last_vote(simulator: Simulator, mote: int) -> int:

@@ -251,6 +251,8 @@ class AntiEntropy:
         wanted = entry.sealed or entry.held
         if index := self._store.rounds.get(_name(entry)):
             wanted = (wanted if index.sealed is None else index.sealed) & ~index.held
+        elif self._store.may_have_in_overflow(_name(entry)):
+            return []
         return batches_in(wanted & entry.held)
 
     # Copying

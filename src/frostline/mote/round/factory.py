@@ -14,7 +14,8 @@ from frostline.mote.link.rtt import timeout_scale
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.repair.freshness import Freshness
 from frostline.mote.round.collect import Collector
-from frostline.mote.round.pacing import Pacing, flash_batches
+from frostline.mote.round.flash_room import flash_room
+from frostline.mote.round.pacing import Pacing
 from frostline.mote.round.parent_selection import SeekingParent
 from frostline.mote.round.participant import Participant
 from frostline.mote.round.relay_cost import RelayCost, own_load
@@ -71,7 +72,7 @@ class RoundFactory(NamedTuple):
     def new_root(
         self, nonce: int, rule: SealRule, last: Decision | None, report: SubtreeReport, grew_s: float
     ) -> Root:
-        room = flash_batches(self.store, self.shape)
+        room = flash_room(self.store, self.shape, report)
         pacing = Pacing(
             self.config, self.shape, self.rng, self.radio, self.retry_times, room, last, report, grew_s
         )

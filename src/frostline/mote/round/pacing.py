@@ -21,10 +21,10 @@ from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.link.transceiver import Transceiver
+from frostline.mote.round.flash_room import FlashRoom
 from frostline.mote.round.relay_cost import LOAD_PER_E_FOLD, seconds_to_fill_backbone
 from frostline.mote.round.retry_times import RetryTimes
 from frostline.mote.seal_bound import usual_slack
-from frostline.mote.storage.store import Store
 
 _SEAL_WITHIN_S = 88 * 60  # promise 7 gives 90 minutes
 _ROUNDS_TO_SEAL = 2.7  # a reading must outlast a round that fails slowly, and the one that follows
@@ -62,28 +62,6 @@ _QUEUED_S_MAX = 70 * 60  # of traffic in one round, which is more than any perio
 _CALM = Decision(Outcome.SEALED, passed=1, due_ticks=_PERIOD_MAX_S // TICK_S)  # assumed after a boot
 
 
-def flash_batches(store: Store, shape: BatchShape) -> int:
-    """Batches that fit now and still leave room, in every hour to come, for the survey's usual rate.
-
-    Stripes take turns, so the root's own flash stands for that of any.
-    """
-    if not store.has_index_room():
-        return 0
-    retention_s = store.retention.period_s
-    bytes_per_s = store.retention.flash_bytes / retention_s
-    room = least = store.room_bytes()
-    expiries = sorted(
-        (max(retention_s - store.clock.age_s(index.created), 0), index.pinned_bytes)
-        for index in store.protected()
-    )
-    for left_s, freed in expiries:
-        least = min(least, int(room - left_s * bytes_per_s))
-        room += freed
-    least = min(least, int(room - retention_s * bytes_per_s))
-    usual = min(int(HOUR_S * bytes_per_s), store.room_bytes())
-    return max(least, usual, 0) // shape.footprint
-
-
 class Pacing:
     """Works from the whole tree's `report`, the `last` decision, and how long the tree took to grow."""
 
@@ -94,14 +72,15 @@ class Pacing:
         rng: Random,
         radio: Transceiver,
         retry_times: RetryTimes,
-        flash_batches: int,
+        room: FlashRoom,
         last: Decision | None,
         report: SubtreeReport,
         grew_s: float,
     ) -> None:
         self.report = report
         self.last = last or _CALM
-        self.flash_batches = flash_batches
+        self.flash_batches = room.batches
+        self._spare_batches = room.spare_batches
         self._config = config
         self._shape = shape
         self._rng = rng
@@ -276,7 +255,8 @@ class Pacing:
         stripes = self._config.stripes
         if report.backlog and self.last.outcome == Outcome.STORED_UNSEALED:
             return 0.0
-        has_backlog = report.backlog > self._shape.readings or self._is_overloaded(assignment)
+        has_backlog = self._backlog_that_fits(assignment) > self._shape.readings
+        has_backlog |= self._is_overloaded(assignment)
         if assignment.is_fading and self._is_addressed and not has_backlog:
             # A tree costs every mote many calls, so the next comes only when it can be filled.
             batches = _FADING_BATCHES_INVITED - (report.batches - assignment.batches)
@@ -334,6 +314,15 @@ class Pacing:
         last_s = self.last.due_ticks * TICK_S * self._config.stripes
         return min(max(_PERIOD_GROWTH * last_s, _WARY_PERIOD_S), _PERIOD_MAX_S)
 
+    def _backlog_that_fits(self, assignment: Assignment) -> int:
+        """On flash, after this round. The rest waits, or it would take the place of later readings."""
+        size, backlog = self._shape.readings, self.report.backlog
+        return (
+            backlog
+            if backlog <= size
+            else min(max(self._spare_batches - assignment.batches, 0) * size, backlog)
+        )
+
     def _backlog_share(self, assignment: Assignment, period_s: float) -> int:
         """At a neck any two rounds in a row draw on one budget, so each may take half of it."""
         report = self.report
@@ -349,4 +338,6 @@ class Pacing:
             fresh += self._config.readings_per_hour * self.last.age_min_s / HOUR_S
         # Some always goes, or the last few readings, too few to hurry for, could wait for ever.
         spare = max(batches * size - fresh, size)
+        if (fitting := self._backlog_that_fits(assignment)) < report.backlog:
+            spare = min(spare, fitting)
         return min(max(int(FULL_SHARE * spare / max(report.backlog, 1)), 0), FULL_SHARE)

@@ -212,8 +212,7 @@ class Participant:
             for reading in self._sent if decision.outcome == Outcome.SEALED else passed:
                 reading.was_sent = True
             sealed = passed if decision.sealed else []
-            # To a mote that did not vote in `previous`, those readings may be older than its own last round.
-            accepted = None if self._follows_previous is None else decision.accepted * self._follows_previous
+            accepted = self._newly_accepted(decision)
             succeeds(partial(self._store.set_outcome, self.name, decision.sealed, decision.serial, accepted))
             self._source.seal(sealed)
             if decision.proves_continuity:
@@ -224,6 +223,13 @@ class Participant:
             outcome = Outcome(decision.outcome).name
             event = RoundEnded(self.name.nonce, outcome, len(self._sent), len(sealed), self._held_back)
             self._telemetry.report(event)
+
+    def _newly_accepted(self, decision: Decision) -> int | None:
+        """The readings since `previous`, unless that round may be older than the mote's own last."""
+        if self._follows_previous is None:
+            return None
+        has_only_missed_it = decision.proves_continuity and decision.serial > self._store.serial + 1
+        return decision.accepted if self._follows_previous or has_only_missed_it else 0
 
     def _may_have_missed_a_round(self, decision: Decision) -> bool:
         """One that its root missed or forgot. Of many rounds without continuity, only the first is a sign."""

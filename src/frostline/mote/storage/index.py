@@ -5,12 +5,12 @@ or is replayed at a boot.
 """
 
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from hashlib import blake2s
 
 from frostline.errors import Malformed
-from frostline.formats.batch import NAME_BYTES, BatchName
-from frostline.formats.frames import BATCHES_MAX, SERIAL_MAX, RosterPart, RoundName
+from frostline.formats.batch import NAME_BYTES
+from frostline.formats.frames import SERIAL_MAX, RosterPart, RoundName
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.records import (
     KEY_BYTES,
@@ -33,40 +33,18 @@ from frostline.formats.records import (
 )
 from frostline.formats.survey import BLOCK_BYTES
 from frostline.mote.storage.log import BLOCKS, FlashLog, footprint
+from frostline.mote.storage.overflow import Overflow
+from frostline.mote.storage.round_index import CODEWORD_HEAD_BYTES, RoundIndex, round_of
 from frostline.mote.time.clock import GAP_S, NEVER, Timestamp
 
 # A small survey's log holds thousands of evicted rounds. A boot has no open codewords, and so room for some.
 EXTRA_ROUNDS_AT_BOOT = 320
 READINGS_MAX = 960  # its own; a finalised one makes way for a new one
-_CODEWORD_HEAD_BYTES = 5  # its record's kind and timestamp
-_OUTCOME_FOOTPRINT = 30
+_TIMESTAMP_LEAD_S = 3  # at most, of a timestamp on the whole seconds of monotonic time
 
 
 def codeword_footprint(row_bytes: int) -> int:
-    return footprint(_CODEWORD_HEAD_BYTES + NAME_BYTES + row_bytes)
-
-
-@dataclass(slots=True)
-class RoundIndex:
-    """Where one round's codewords are on flash, and which of its batches sealed."""
-
-    created: Timestamp
-    max_age_hours: int
-    footprint: int = 0  # of its longest codeword
-    addresses: dict[int, int] = field(default_factory=dict)  # by batch number
-    held: int = 0  # the same numbers, as a bitmap
-    sealed: int | None = None  # a bitmap too, which is unknown until the decision
-    outcome_address: int = -1
-    is_copy: bool = True  # all that the mote has of it came from neighbours
-
-    def is_pinned(self, number: int) -> bool:
-        """A codeword is pinned unless its batch is known not to have sealed."""
-        return self.sealed is None or bool(self.sealed >> number & 1)
-
-    @property
-    def pinned_bytes(self) -> int:
-        pinned = len(self.addresses) if self.sealed is None else (self.held & self.sealed).bit_count()
-        return pinned * self.footprint + _OUTCOME_FOOTPRINT
+    return footprint(CODEWORD_HEAD_BYTES + NAME_BYTES + row_bytes)
 
 
 @dataclass(slots=True)
@@ -84,9 +62,10 @@ class OwnReading:
 class LogIndex:
     """The tables, which are built by replaying the log."""
 
-    def __init__(self, log: FlashLog, rounds_max: int) -> None:
+    def __init__(self, log: FlashLog, rounds_max: int, overflow: Overflow) -> None:
         self._rounds_max = rounds_max
         self.rounds: dict[RoundName, RoundIndex] = {}
+        self.overflow = overflow
         self.readings: dict[bytes, OwnReading] = {}
         self.pending: dict[bytes, OwnReading] = {}  # those of the readings that are still pending
         self.state: StateRecord | None = None
@@ -97,6 +76,7 @@ class LogIndex:
         self.lost_until = NEVER  # repair/freshness.py
         self.serial = 0  # the highest of any round
         self.tally = 0  # retention.py
+        self._uncounted_after = NEVER  # a reading with a later timestamp was accepted after the last vote
         self._newest_replayed = NEVER  # of any round on flash, evicted or not
         self._owner_address = -1
         self._state_address = -1
@@ -160,11 +140,16 @@ class LogIndex:
             self.make_younger(monotonic_s + 1, max(span_s, 0) + GAP_S)
 
     def make_younger(self, now: Timestamp, seconds: int) -> None:
+        self._uncounted_after = max(self._uncounted_after, now)
         for reading in self.pending.values():
             reading.created = max(reading.created, min(reading.created + seconds, now))
 
+    def accepted_since_vote(self) -> int:
+        """For a boot: so many of its readings, at least, have yet to be counted (retention.py)."""
+        return sum(reading.created > self._uncounted_after for reading in self.readings.values())
+
     def _settle_rounds(self, log: FlashLog) -> None:
-        """Enter the outcomes of the rounds so far, and evict again those that there was no room for.
+        """Enter the outcomes of the rounds so far, and take out those that there is no room for.
 
         Outcomes take a pass of their own, since compaction may have copied a round to after its outcome.
         """
@@ -176,16 +161,22 @@ class LogIndex:
             [self._newest_replayed, *(index.created for index in self.rounds.values())]
         )
         for name in sorted(self.rounds, key=self._worth)[: -self._rounds_max]:
-            self._evict(name)
+            self._take_out(name)
 
     def _worth(self, name: RoundName) -> tuple[bool, bool, Timestamp]:
-        """At a boot, rounds of which nothing sealed are evicted first, then copies, and then the oldest."""
+        """At a boot, rounds of which nothing sealed are taken out first, then copies, and then the oldest."""
         index = self.rounds[name]
         return index.sealed != 0, not index.is_copy, index.created
 
+    def _take_out(self, name: RoundName) -> None:
+        """Of the index. It goes to the overflow, if a seal may count on it."""
+        if self.rounds[name].is_counted_on:
+            self.overflow.add(name, self.rounds[name])
+        del self.rounds[name]
+
     def _evict(self, name: RoundName) -> None:
         index = self.rounds.pop(name)
-        if not index.is_copy and any(map(index.is_pinned, index.addresses)):
+        if index.is_counted_on:
             self.lost_until = max(self.lost_until, index.created)
 
     def _enter(self, address: int, record: FlashRecord) -> None:
@@ -195,9 +186,8 @@ class LogIndex:
             case OutcomeRecord():
                 self.serial = min(max(self.serial, record.serial), SERIAL_MAX)
                 self.tally = max(self.tally, record.tally or 0)
-                if index := self.rounds.get(RoundName(record.start_tick, record.nonce)):  # unless evicted
-                    index.sealed = record.sealed
-                    index.outcome_address = address
+                if index := self.rounds.get(round_of(record)):  # unless evicted
+                    index.enter(address, record)
             case ReadingRecord():
                 self._enter_reading(address, record)
             case FinalStateRecord(state, keys):
@@ -209,6 +199,8 @@ class LogIndex:
             case StateRecord():
                 if address // BLOCK_BYTES != self._state_address // BLOCK_BYTES:
                     self._spare_state_address = self._state_address
+                if not self.state or self.state.last_vote != record.last_vote:
+                    self._uncounted_after = record.monotonic_s + _TIMESTAMP_LEAD_S
                 self.state = record
                 self._state_address = address
             case SyncRecord():
@@ -228,17 +220,10 @@ class LogIndex:
                 self.roster_parts[record.version, record.part] = address
 
     def _enter_codeword(self, address: int, record: CodewordRecord | CopyRecord) -> None:
-        name = BatchName.unpack(record.name_and_row[:NAME_BYTES])
-        if name.number >= BATCHES_MAX:
-            raise Malformed("no round has so many batches")
-        round_name = RoundName(name.start_tick, name.nonce)
-        if (index := self.rounds.get(round_name)) is None:
-            index = self.rounds[round_name] = RoundIndex(record.created, name.max_age_hours)
-        index.created = max(index.created, record.created)
-        index.is_copy &= isinstance(record, CopyRecord)
-        index.addresses[name.number] = address
-        index.held |= 1 << name.number
-        index.footprint = max(index.footprint, codeword_footprint(len(record.name_and_row) - NAME_BYTES))
+        name = round_of(record)
+        if (index := self.rounds.get(name)) is None:
+            index = self.rounds[name] = self.overflow.pop(name) or RoundIndex(NEVER, 0)
+        index.enter(address, record)
 
     def _enter_reading(self, address: int, record: ReadingRecord) -> None:
         if len(record.raw) != READING_BYTES:

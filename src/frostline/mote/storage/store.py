@@ -11,6 +11,7 @@ rounds' serials, and give way to the mote's own codewords whatever their age.
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
+from heapq import merge
 from zlib import crc32
 
 from frostline.errors import Malformed
@@ -35,8 +36,9 @@ from frostline.formats.survey import BLOCK_BYTES
 from frostline.mote.events import DamageFound, Telemetry
 from frostline.mote.ports import Flash
 from frostline.mote.storage.flash import MonitoredFlash, succeeds
-from frostline.mote.storage.index import LogIndex, OwnReading, RoundIndex
+from frostline.mote.storage.index import LogIndex, OwnReading
 from frostline.mote.storage.log import BLOCKS, FlashLog, LogFull
+from frostline.mote.storage.overflow import Overflow
 from frostline.mote.storage.retention import (
     CAPACITY_BYTES,
     READING_FOOTPRINT,
@@ -44,13 +46,15 @@ from frostline.mote.storage.retention import (
     ROUNDS_MAX,
     SPARE_BLOCKS,
     Retention,
+    SinceVisit,
 )
+from frostline.mote.storage.round_index import RoundIndex
 from frostline.mote.time.clock import LAST_S, NEVER, VISITS_MAX, Clock, Timestamp, Visit
 
 SAVE_EVERY_S = 6 * 60  # while it matters that a crash should lose little monotonic time
 SHORT_OUTAGE_S = 2 * SAVE_EVERY_S  # a boot so soon after the last save counts the time between
 _SLACK_BELOW = 0.8  # of the capacity
-_SPARE_ROUNDS = 8  # a root takes on nothing once its index is this near to full, as others' may be fuller
+_CROWDED_ABOVE = 0.95  # beyond which compaction would copy nearly all that it erases
 _MONOTONIC_S_MAX = 2 * LAST_S  # a float much larger is too coarse for a timer to move on
 _NO_STATE = StateRecord(0, 0, 0, NEVER, NEVER, 0, 0, 0, ())
 
@@ -81,7 +85,7 @@ class Store(LogIndex):
         self.is_failing = False  # when it was last put to the test
         self._failures_tested = 0
         self._log = FlashLog(self._flash)
-        super().__init__(self._log, ROUNDS_MAX)
+        super().__init__(self._log, ROUNDS_MAX, Overflow(self._read_overflow))
         self._block_sums = self._log.replayed_sums  # the boot has served as a scrub
         self._unread_blocks = 0  # a bitmap of those that the chip would not give at the last scrub
         state = self.state or _NO_STATE
@@ -105,6 +109,7 @@ class Store(LogIndex):
         may_have_newer_state = not self.state or self._log.is_damaged_after(self._state_address)
         self.has_stale_state = self.is_damaged and may_have_newer_state
         self._outnumbered = NEVER  # the newest round that is (retention.py)
+        self._since_visit = SinceVisit()
         self._finish_boot()
 
     def _may_have_lost_roster(self, former: StateRecord) -> bool:
@@ -112,9 +117,8 @@ class Store(LogIndex):
 
         It was not, if the log reaches back to before the last visit, and has had no new damage since.
         """
-        visited = self.clock.visits[-1].timestamp if self.clock.visits else NEVER
         has_undated_loss = self.clock.latest_s(former.lost_until) == LAST_S
-        return self.is_damaged or (has_undated_loss and self._unharmed_since_s >= visited)
+        return self.is_damaged or (has_undated_loss and self._unharmed_since_s >= self._visited)
 
     def _resume_clock(self, state: StateRecord, hardware_s: float) -> Clock:
         groups = in_groups(self._sync_record.fields, len(Visit._fields))
@@ -140,7 +144,10 @@ class Store(LogIndex):
         if self.is_damaged:
             self._telemetry.report(DamageFound(is_at_boot=True))
         self.forget_finalised()
+        for _, tally in self._tallies_after(self._visited):
+            self._since_visit = self._since_visit.after_round(self._visited, tally)
         self._find_outnumbered()
+        self.evict_overflow()
         if self.is_first_boot:
             with suppress(OSError):
                 self.save_state()  # or a rollback to now would pass for the deployment
@@ -244,9 +251,9 @@ class Store(LogIndex):
 
     def _add(self, name: BatchName, record: CodewordRecord | CopyRecord) -> bool:
         is_new = (name.start_tick, name.nonce) not in self.rounds
-        if is_new and len(self.rounds) >= ROUNDS_MAX and not self._evict_from_index(record):
-            return False
         try:
+            if is_new and len(self.rounds) >= ROUNDS_MAX and not self._make_way_for(record):
+                return False
             self.write(record)
         except OSError:
             return False
@@ -258,10 +265,12 @@ class Store(LogIndex):
         place = (serial,) if accepted is None else (serial, self.tally + min(accepted, ACCEPTED_MAX))
         record = OutcomeRecord(*name, sealed, place)
         index = self.rounds.get(name)
-        if index and index.sealed is None:
+        if index.sealed is None if index else accepted:
             self.write(record)
         elif not index:
-            self._enter(-1, record)  # the next outcome takes the serial and the tally to flash
+            self._enter(-1, record)  # the next outcome takes the serial to flash
+        if accepted is not None:
+            self._since_visit = self._since_visit.after_round(self._visited, self.tally)
         if accepted:
             self._find_outnumbered()
 
@@ -275,12 +284,14 @@ class Store(LogIndex):
 
     def _compact(self, block: range) -> None:
         self.forget_finalised()
+        self.evict_overflow()
         self._evict_for(block)
         for name in self._copies():
             if self.room_for_copies_bytes() >= 0:
                 break
             self._evict(name)
         has_slack = self._live_bytes() < _SLACK_BELOW * CAPACITY_BYTES
+        self.overflow.move_out_of(block, self._append)
         self._move_rounds(block, has_slack)
         self._move_readings(block, has_slack)
         for key in [key for key, address in self.roster_parts.items() if address in block]:
@@ -337,6 +348,27 @@ class Store(LogIndex):
         except Malformed:
             self._telemetry.report(DamageFound(is_at_boot=False))
             return None
+
+    def _read_overflow(self, address: int) -> FlashRecord | None:
+        if (record := self._read(address)) is None:
+            self.lost_until = max(self.lost_until, self.overflow.newest)
+            self.found_damage = True
+        return record
+
+    def all_rounds(self) -> Iterator[tuple[RoundName, RoundIndex]]:
+        """With those of the overflow, in the order of their names."""
+        indexed = [(name, self.rounds[name]) for name in sorted(self.rounds)]
+        yield from merge(self.overflow.rounds(self._unread_blocks), indexed, key=lambda pair: pair[0])
+
+    def find(self, name: RoundName) -> RoundIndex | None:
+        """In the index or the overflow."""
+        return self.rounds.get(name) or self.overflow.get(name, self._unread_blocks)
+
+    def may_have_in_overflow(self, name: RoundName) -> bool:
+        try:
+            return self.overflow.get(name) is not None
+        except OSError:
+            return True
 
     def row_of(self, index: RoundIndex, number: int) -> bytes | None:
         record = self._read(index.addresses[number])
@@ -399,6 +431,7 @@ class Store(LogIndex):
         for index in self.rounds.values():
             for number in [n for n, address in index.addresses.items() if address // BLOCK_BYTES in changed]:
                 self.row_of(index, number)
+        self.overflow.scrub(changed)
         self._block_sums[:] = sums  # only now, so that a read that fails is made again
 
     def is_unread(self, address: int) -> bool:
@@ -412,6 +445,8 @@ class Store(LogIndex):
             for index in (self.rounds.values() if self._unread_blocks else ())
             if any(self.is_unread(at) and index.is_pinned(number) for number, at in index.addresses.items())
         ]
+        if self._unread_blocks and self.overflow.is_in(self._unread_blocks):
+            lacking.append(self.overflow.newest)
         return max(lacking, default=NEVER)
 
     # The order of rounds
@@ -450,18 +485,48 @@ class Store(LogIndex):
                 return None
         return max(min(max(self.clock.timestamp(age_s), earliest), latest), NEVER + 1)
 
-    def _find_outnumbered(self) -> None:
-        later = [index for index in self.rounds.values() if index.created > self._outnumbered]
+    # The tally
+
+    @property
+    def _visited(self) -> Timestamp:
+        return self.clock.visits[-1].timestamp if self.clock.visits else NEVER
+
+    def _tally_of(self, index: RoundIndex) -> int | None:
+        outcome = None if index.is_copy else self._outcome(index)
+        return outcome.tally if outcome else None
+
+    def _tallies_after(self, timestamp: Timestamp) -> Iterator[tuple[Timestamp, int]]:
+        """Of the rounds in the index, oldest first."""
+        later = [index for index in self.rounds.values() if index.created > timestamp]
         for index in sorted(later, key=lambda index: index.created):
-            if (outcome := self._outcome(index)) and outcome.tally is not None:
-                if self.tally - outcome.tally < self.retention.readings:
-                    return
-                self._outnumbered = index.created
+            if (tally := self._tally_of(index)) is not None:
+                yield index.created, tally
+
+    def _find_outnumbered(self) -> None:
+        most = self.tally - self.retention.readings
+        with suppress(OSError):
+            for _, index in self.overflow.rounds() if most >= 0 else ():
+                if (tally := self._tally_of(index)) is not None and tally <= most:
+                    self._outnumbered = max(self._outnumbered, index.created)
+        for created, tally in self._tallies_after(self._outnumbered):
+            if tally > most:
+                return
+            self._outnumbered = created
 
     # Eviction
 
     def _protected_from(self) -> Timestamp:
-        return self.retention.protected_from(self.rounds.values(), self.clock, self._outnumbered)
+        since_visit = self._since_visit.readings(self._visited, self.tally)
+        return self.retention.protected_from(self.clock, self._outnumbered, since_visit)
+
+    def expiries(self) -> Iterator[tuple[float, int]]:
+        """For each protected round, how much longer it will be so at the survey's rate, and its bytes."""
+        retention, tally = self.retention, self.tally
+        for index in sorted(self.protected(), key=lambda index: -index.created):
+            if (own_tally := self._tally_of(index)) is not None:
+                tally = own_tally
+            age_s = min(self.clock.age_s(index.created), retention.takes_s(self.tally - tally))
+            yield max(retention.period_s - age_s, 0), index.pinned_bytes
 
     def protected(self) -> list[RoundIndex]:
         """The rounds that may not be evicted."""
@@ -476,18 +541,24 @@ class Store(LogIndex):
         copies = [name for name, index in self.rounds.items() if index.is_copy]
         return sorted(copies, key=lambda name: self.rounds[name].created)
 
-    def _evict_from_index(self, record: CodewordRecord | CopyRecord) -> bool:
-        """Make room for this record's round, if another must give way to it."""
+    def _make_way_for(self, record: CodewordRecord | CopyRecord) -> bool:
+        """Make room in the index for this record's round, unless it is a copy that is worth no other."""
+        self.evict_overflow()
         name = min(self.rounds, key=lambda name: (self.rounds[name].sealed != 0, self.rounds[name].created))
-        if self.rounds[name].sealed != 0 and self.rounds[name].created >= self._protected_from():
-            if isinstance(record, CopyRecord) or not (copies := self._copies()):
-                return False
-            name = copies[0]
-        self._evict(name)
+        index = self.rounds[name]
+        if index.sealed == 0 or index.created < self._protected_from():
+            self._evict(name)
+        elif isinstance(record, CopyRecord) and record.created <= index.created:
+            return False
+        else:
+            self._take_out(name)
         return True
 
-    def has_index_room(self) -> bool:
-        return len(self.protected()) < ROUNDS_MAX - _SPARE_ROUNDS
+    def evict_overflow(self) -> None:
+        """It is only for rounds that are protected."""
+        with suppress(OSError):
+            evicted = self.overflow.evict_before(self._protected_from())
+            self.lost_until = max(self.lost_until, evicted)
 
     def room_bytes(self) -> int:
         """How much more can be pinned, with no protected round evicted."""
@@ -498,27 +569,32 @@ class Store(LogIndex):
         return self._room_beside(self._of_the_window())
 
     def _room_beside(self, rounds: list[RoundIndex]) -> int:
-        return CAPACITY_BYTES - sum(index.pinned_bytes for index in rounds) - self._own_bytes()
+        pinned_bytes = sum(index.pinned_bytes for index in rounds) + self.overflow.pinned_bytes
+        return CAPACITY_BYTES - pinned_bytes - self._own_bytes()
 
     @property
     def blocks_written(self) -> int:
         return self._log.blocks_opened
 
     def _evict_for(self, block: range) -> None:
-        """The oldest rounds go, rather than be copied out of this block, if nearly all flash is pinned."""
+        """The oldest rounds go, rather than be copied out of this block, if nearly all flash is pinned.
+
+        One that has only just left the window stays until it is crowded, or its mote would be `behind`.
+        """
         protected_from = self._protected_from()
         in_block = [
             index.created
             for index in self.rounds.values()
             if index.created < protected_from and any(at in block for at in index.addresses.values())
         ]
-        excess_bytes = sum(index.pinned_bytes for index in self.rounds.values())
-        excess_bytes -= int(_SLACK_BELOW * (CAPACITY_BYTES - self._own_bytes()))
+        pinned_bytes = sum(index.pinned_bytes for index in self.rounds.values())
         for name in sorted(self.rounds, key=lambda name: self.rounds[name].created):
             index = self.rounds[name]
-            if excess_bytes <= 0 or index.created > max(in_block, default=-1):
+            is_wanted = self.clock.age_s(index.created) < self.retention.period_s + self.retention.spare_s
+            most = (_CROWDED_ABOVE if is_wanted else _SLACK_BELOW) * (CAPACITY_BYTES - self._own_bytes())
+            if pinned_bytes <= most or index.created > max(in_block, default=-1):
                 break
-            excess_bytes -= index.pinned_bytes
+            pinned_bytes -= index.pinned_bytes
             self._evict(name)
 
     def _own_bytes(self) -> int:
@@ -526,4 +602,4 @@ class Store(LogIndex):
 
     def _live_bytes(self) -> int:
         codeword_bytes = sum(len(index.addresses) * index.footprint for index in self.rounds.values())
-        return codeword_bytes + len(self.readings) * READING_FOOTPRINT
+        return codeword_bytes + self.overflow.pinned_bytes + len(self.readings) * READING_FOOTPRINT
