@@ -72,7 +72,7 @@ def test_a_request_under_another_key_gets_no_answer(host: MoteHost) -> None:
     for key in SURVEY.key_of(1), SURVEY.mesh_key, replace(SURVEY, master_key=b"other").key_of(0):
         for request in (
             OpenRequest(FORMAT, bytes(8)),
-            TimeSync(9_000, 9_000, 0, b""),
+            TimeSync(9_000, 9_000, 0),
             *parts_of(WITHOUT_MOTE_0),
         ):
             exchange = Exchange(key, host.mote._visit_server._challenge, request)

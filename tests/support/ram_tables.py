@@ -43,6 +43,7 @@ from frostline.mote.storage.log import BLOCKS
 from frostline.mote.storage.log_entry import OVERHEAD_BYTES
 from frostline.mote.storage.retention import READING_FOOTPRINT, ROUNDS_MAX, retention_s
 from frostline.mote.storage.roster import parts_max
+from frostline.mote.storage.round_index import OUTCOME_FOOTPRINT
 from frostline.mote.time import clock
 
 _TIMED_METHODS = 40  # that are ever handed to the mote's timers or its round's, with some to spare
@@ -55,7 +56,14 @@ _COUNTED_ELSEWHERE = {
     # Held to their caps by `tables`
     *("Disseminator._open", "Collector._collected", "Child.fragments", "Collector.forwarded"),
     *("Census._sets", "Census._packed", "Child.id_fragments"),
-    *("Store.readings", "Store.rounds", "RoundIndex.addresses", "Store.roster_parts", "NeighbourTable.table"),
+    *(
+        "Store.readings",
+        "Store.rounds",
+        "Overflow.addresses",
+        "RoundIndex.addresses",
+        "Store.roster_parts",
+        "NeighbourTable.table",
+    ),
     *("Tree.children", "Telemetry.events", "Telemetry.counters"),
     *("Peers.table", "Outbox.queues", "Queue.messages", "Queue.sent", "Queue.train", "Agenda.steps"),
     # Constants
@@ -108,9 +116,8 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
         "shelves": Table(ROUNDS_MAX, 56 + 30 + 8 + 8 + 42 + 43 + 7 + 1, lambda mote: len(mote.store.rounds)),
         # Readings that share most of their bytes make short codewords, and thrice as many. So an entry is
         # only the block, in which its name finds it. The flash is the cap, and own readings share that.
-        "codeword addresses": Table(
-            (FLASH_BYTES - READINGS_MAX * READING_FOOTPRINT) // shortest, 6, partial(_addresses, shortest)
-        ),
+        # A round of the overflow has nothing but these, and one more for its outcome.
+        "codeword addresses": Table(_addresses_max(shortest, READINGS_MAX), 6, partial(_addresses, shortest)),
         # Id; two sequence numbers; 0 to 2 followers, or no stray number; the streak; four counts; two
         # percentages; frames heard lately, which a budget and an hourly halving keep under 3,000; and load.
         "neighbours": Table(
@@ -424,8 +431,17 @@ def _collected_bytes(mote: Mote) -> int:
 
 def _addresses(shortest: int, mote: Mote) -> int:
     """An own reading's entry has the bits for all the codewords that could take its place on flash."""
-    in_place_of_readings = -(-(READINGS_MAX - len(mote.store.readings)) * READING_FOOTPRINT // shortest)
-    return sum(len(index.addresses) for index in mote.store.rounds.values()) - in_place_of_readings
+    store = mote.store
+    in_place_of_readings = _addresses_max(shortest, len(store.readings)) - _addresses_max(
+        shortest, READINGS_MAX
+    )
+    indexed = sum(len(index.addresses) for index in store.rounds.values())
+    return indexed + len(store.overflow.addresses) - in_place_of_readings
+
+
+def _addresses_max(shortest: int, readings: int) -> int:
+    room = FLASH_BYTES - readings * READING_FOOTPRINT
+    return max(room // shortest, 2 * room // (shortest + OUTCOME_FOOTPRINT) - ROUNDS_MAX)
 
 
 def _children(mote: Mote) -> int:

@@ -103,13 +103,13 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         check = ClockCheck(orders.trust_clock, len(motes), rosters.set_s)
         setup = FlightSetup(survey, positions_m, rosters, lambda _: None, geography, check, inf, True)
         encounters = Encounters(link.call, link.now_s, orders.wait_s * speed, is_cut_short)
-        if not find_a_mote(setup, link, encounters, motes):
+        if (rounds_before := find_a_mote(setup, link, encounters, motes)) is None:
             nothing = {"flight": None, "complete": False, "folder": str(out)}
             return nothing | _unvisited(setup, encounters, motes)
         if paused:
             link.traffic.update(paused.traffic)
             encounters.answered |= paused.answered
-        flight = Flight(setup, link, archive, paused and paused.flight)
+        flight = Flight(setup._replace(rounds_before=rounds_before), link, archive, paused and paused.flight)
         keep_note(survey_path.parent, survey, out)
         take_off_s = flight.at_s  # which it loses if it lands undated
         flight.retire(orders.retire)

@@ -26,6 +26,7 @@ from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_wind
 from frostline.drone.visit_client import (
     BackupCheck,
     Dialogue,
+    TakeOff,
     VisitClient,
     VisitContext,
     VisitFailed,
@@ -35,13 +36,14 @@ from frostline.drone.visit_client import (
 from frostline.errors import Malformed, UserError
 from frostline.formats.answer import FlightId
 from frostline.formats.survey import HOUR_S, Survey, ids_max
-from frostline.formats.visit import parse_fetched, short_id_of
+from frostline.formats.visit import ANY_ROUND, parse_fetched, short_id_of
 from frostline.geo.geography import UNKNOWN, Geography, Point
 from frostline.mote.protocols import PROTOCOLS
 
 # With a third of all frames lost, this takes a living mote for silent once in ten thousand times.
 TRIES_PER_REQUEST = 16
 _OPENINGS = 3  # of one visit, if the drone is paused or the link is slow while it opens
+_ABSTAINING_QUORUM_MAX = 64  # a flight that must meet more outlasts a round, so abstaining would gain nothing
 WAY_ON = (
     "fly with the survey's newest archive, or if that is lost, with --recover and the ids of all your motes"
 )
@@ -71,6 +73,7 @@ class FlightSetup(NamedTuple):
     clock: ClockCheck | None = None  # a real drone's. A testbed's clock is true, and never goes back
     roster_witnesses: float = WITNESSES_OF_A_SEAL  # so many motes with a newer roster prove `rosters` old
     may_be_a_backup: bool = False  # as a real archive may. Then one mote proves it, by a roster or a key
+    rounds_before: tuple[int, ...] = ()  # as a mote named them before the take-off
 
     @property
     def placed(self) -> dict[int, Point]:
@@ -101,6 +104,7 @@ class PausedFlight(NamedTuple):
     without_key: frozenset[int] = frozenset()
     was_overruled: bool = False  # most motes of some sortie disagreed with its confirmed clock
     twins: frozenset[int] = frozenset()
+    rounds_before: tuple[int, ...] = ()
 
 
 class FlightResult(NamedTuple):
@@ -157,6 +161,10 @@ class Flight:
         self._date_once_trusted()
         size = PROTOCOLS[survey.protocol].shape(survey.config_of(0)).coefficient_bytes
         self.decoder = IncrementalDecoder(survey, size, archive, FlightId(self.at_s, b""), self._rng)
+        rounds_before = setup.rounds_before
+        if paused:
+            rounds_before = () if paused.was_overruled else paused.rounds_before
+        abstain_from = ANY_ROUND if survey.quorum <= _ABSTAINING_QUORUM_MAX else 0
         self._context = VisitContext(
             survey,
             self.rosters,
@@ -167,6 +175,7 @@ class Flight:
             clock=self.clock,
             roster_witnesses=setup.roster_witnesses,
             backup_check=BackupCheck(survey, self.rosters, self._keep) if setup.may_be_a_backup else None,
+            take_off=TakeOff(date_of(self.at_s), rounds_before, abstain_from),
         )
         if paused:
             self._resume(paused)
@@ -287,6 +296,7 @@ class Flight:
             frozenset(self._without_key),
             self.clock.has_overruled or bool(self._paused and self._paused.was_overruled),
             frozenset(self.twins),
+            tuple(self._context.take_off.rounds_before),
         )
 
     def land(self) -> FlightResult:
@@ -492,19 +502,35 @@ class Flight:
             self.decoder.take_own(client.mote, readings)
 
 
-def find_a_mote(setup: FlightSetup, link: RadioLink, encounters: Encounters, motes: Sequence[int]) -> bool:
-    """Wait until a mote answers under its own key. Until then there is no flight to record."""
-    context = VisitContext(setup.survey, setup.rosters, link.now_s, 0, TRIES_PER_REQUEST)
-    found = set[int]()
+def find_a_mote(
+    setup: FlightSetup, link: RadioLink, encounters: Encounters, motes: Sequence[int]
+) -> tuple[int, ...] | None:
+    """Wait until a mote answers under its own key, and return the `rounds_before` that it names.
+
+    Until then there is no flight to record.
+    """
+    found: dict[int, tuple[int, ...] | None] = {}
 
     def opens(mote: int) -> bool:
-        with suppress(VisitFailed):
-            run_dialogue(VisitClient(context, mote).open(), partial(link.ask, mote))
-            found.add(mote)
-        found.update(context.other_formats)  # a refusal is an answer too
-        return mote in found
+        found[mote] = ask_for_rounds(setup, link, mote)
+        return found[mote] is not None
 
-    return any(mote in found for mote in encounters.meet(motes, opens, partial(_is_an_id, setup.survey)))
+    met = encounters.meet(motes, opens, partial(_is_an_id, setup.survey))
+    return next((found[mote] for mote in met if found.get(mote) is not None), None)
+
+
+def ask_for_rounds(setup: FlightSetup, link: RadioLink, mote: int) -> tuple[int, ...] | None:
+    """The `rounds_before` by this mote's word, or None if it does not answer. A refusal is an answer too."""
+    context = VisitContext(setup.survey, setup.rosters, link.now_s, 0, TRIES_PER_REQUEST)
+    client, ask = VisitClient(context, mote), partial(link.ask, mote)
+    try:
+        run_dialogue(client.open(), ask)
+    except VisitFailed:
+        return () if context.other_formats else None
+    with suppress(VisitFailed, Malformed):
+        if mote not in setup.rosters.retired:
+            return run_dialogue(client.fetch_last_rounds(), ask)
+    return ()
 
 
 def why_old(motes: Collection[int]) -> str:

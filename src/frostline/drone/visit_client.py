@@ -2,7 +2,7 @@
 sent the frames that came back. So it serves both a drone with one radio and a testbed with many sockets."""
 
 import secrets
-from collections.abc import Callable, Generator, Iterable
+from collections.abc import Callable, Generator, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import count
@@ -17,6 +17,7 @@ from frostline.formats import visit
 from frostline.formats.answer import SourceReading
 from frostline.formats.frames import RoundName
 from frostline.formats.health import LINKS_PER_REPLY, Battery, Link, Vitals, parse_health, parse_links
+from frostline.formats.packing import unpack_integers
 from frostline.formats.survey import Survey
 from frostline.formats.version import FORMAT, NewerFormat
 from frostline.formats.visit import (
@@ -79,6 +80,24 @@ class BackupCheck:
             self.sound.add(mote)
 
 
+@dataclass(slots=True)
+class TakeOff:
+    """What ties a flight's take-off to the order of the rounds, so that covers join (docs/drone.md)."""
+
+    at_s: int = 0
+    rounds_before: Sequence[int] = ()  # by stripe, the nonce of one that had been assigned by then
+    abstain_from: int = 0  # as in a `TimeSync`. Only the first round that the flight meets is spoilt
+
+    def told_to(self, mote: int, survey: Survey) -> tuple[int, int, int]:
+        stripe = survey.stripe_of(mote) if self.rounds_before else 0
+        nonce = self.rounds_before[stripe] if stripe < len(self.rounds_before) else 0
+        return self.at_s if nonce else 0, nonce, self.abstain_from
+
+    def hear(self, told: FreshnessReport) -> None:
+        if self.abstain_from == visit.ANY_ROUND and told.open_nonce:
+            self.abstain_from = told.open_nonce + 1
+
+
 @dataclass(frozen=True, slots=True)
 class VisitContext:
     """What all the visits of one flight share."""
@@ -96,6 +115,7 @@ class VisitContext:
     backup_check: BackupCheck | None = None
     replaced: set[int] = field(default_factory=set)  # the motes that had another flash when last met
     twins: set[int] = field(default_factory=set)  # the motes that are sure that another device has their id
+    take_off: TakeOff = field(default_factory=TakeOff)
 
     @property
     def valid_s(self) -> float:
@@ -195,8 +215,11 @@ class VisitClient:
         may_admit = rosters.may_admit(self.mote) and not context.has_old_record and not is_strange
         admitted = rosters.standing.version + 1 if may_admit else 0
         bracket_s = self._bracket_s if context.clock.is_trusted else NO_TIME_S
-        sync = visit.TimeSync(*bracket_s, admitted, expected)
+        sync = visit.TimeSync(
+            *bracket_s, admitted, *context.take_off.told_to(self.mote, context.survey), expected
+        )
         self.freshness = yield from self._ask(sync, FreshnessReport)
+        context.take_off.hear(self.freshness)
         self.was_told_time = context.clock.is_trusted
         if self.freshness.is_twin:
             context.twins.add(self.mote)
@@ -272,6 +295,11 @@ class VisitClient:
     def fetch_health(self) -> Dialogue[tuple[Vitals, Battery]]:
         """Raises `Malformed` at nonsense."""
         return parse_health((yield from self._ask(visit.HealthRequest(), Data)).raw)
+
+    def fetch_last_rounds(self) -> Dialogue[tuple[int, ...]]:
+        """Raises `Malformed` at nonsense."""
+        nonces = unpack_integers((yield from self._ask(visit.LastRoundsRequest(), Data)).raw)
+        return nonces[: self._context.survey.stripes]
 
     def fetch_links(self) -> Dialogue[list[Link]]:
         """Raises `Malformed` at nonsense."""

@@ -38,6 +38,7 @@ SHORT_ID_BYTES = MAC_BYTES  # a reading's short id is its MAC
 STAMP_S = 0.1  # the unit of a stamp. A drone whose clock is too slow to tell two frames apart counts on
 FETCHED_MAX = 24  # batches in one request, so that their codewords fit a reply
 PAGE_BYTES = 6_400  # with the longest item after it, this still fits a reply
+ANY_ROUND = 1 + (1 << 32)  # which no nonce is
 
 _BUCKET_TICKS = 7 * HOUR_S // TICK_S  # so that few buckets change between two flights
 _FRAGMENTS_MAX = 64
@@ -72,7 +73,10 @@ class TimeSync(NamedTuple):
     earliest_s: int
     latest_s: int
     admitted: int  # 0, or 1 more than the roster version for which the drone admits the mote
-    expected: bytes  # the `root_digest` that the drone expects, if any
+    take_off_s: int = 0  # if not 0, the round with the next field's nonce was assigned before then
+    earlier_round: int = 0
+    abstain_from: int = 0  # `ANY_ROUND`, or 1 more than the nonce of a round, or 0 for none
+    expected: bytes = b""  # the `root_digest` that the drone expects, if any
 
 
 class IndexRequest(NamedTuple):
@@ -134,6 +138,12 @@ class LinksRequest(NamedTuple):
     neighbour: int
 
 
+class LastRoundsRequest(NamedTuple):
+    """The reply is `Data`: for each stripe, the nonce of a late round that has been assigned, or 0."""
+
+    unused: int = 0
+
+
 class KeyGrant(NamedTuple):
     """A mesh key, for a mote that holds the drone's own roster. The reply is a `KeyReport`."""
 
@@ -171,6 +181,7 @@ Request = (
     | HealthRequest
     | LinksRequest
     | KeyGrant
+    | LastRoundsRequest
 )
 
 

@@ -107,9 +107,7 @@ class Mote:
             on_missed,
         )
         self._hints = Hints(store, radio, election)
-        self._view = MoteView(
-            shape, store, freshness, keys, radio, gossip.take_part, election.open_round, telemetry
-        )
+        self._view = MoteView(shape, store, freshness, keys, radio, gossip.take_part, election, telemetry)
         self._visit_server = VisitServer(config.own_key, self._view, rng)
         self.outbox = layer.outbox
         self.notices = source.notices

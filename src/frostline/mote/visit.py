@@ -43,6 +43,7 @@ from frostline.mote.keys import MeshKeys
 from frostline.mote.link.neighbours import percent
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.repair.freshness import Freshness
+from frostline.mote.round.election import RootElection
 from frostline.mote.storage.round_index import RoundIndex
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import LAST_S
@@ -78,6 +79,7 @@ class StoreView(Protocol):
         """As `pack_health` makes it. The drone asks for this and the links only if `has_health`."""
 
     def links(self) -> list[Link]: ...
+    def last_rounds(self) -> list[int]: ...
     def note_refusal(self, drone_format: int) -> None: ...
     def rows(self, name: RoundName, number: int) -> tuple[bytes, ...]: ...
     def readings(self, sealed_too: bool) -> Iterator[SourceReading]: ...
@@ -139,6 +141,8 @@ class VisitServer:
                 return visit.pack_data(reading.short_id for reading in readings)
             case visit.ReadingsRequest(short_ids):
                 return visit.pack_data(self._readings(short_ids))
+            case visit.LastRoundsRequest():
+                return visit.pack_data([pack_integers(self._view.last_rounds())])
             case visit.HealthRequest():
                 return visit.pack_data([self._view.health()])
             case visit.LinksRequest():
@@ -215,7 +219,7 @@ class MoteView:
         keys: MeshKeys,
         radio: Transceiver,
         take_roster_part: Callable[[RosterPart], None],
-        open_round: Callable[[], tuple[RoundName, int] | None],
+        election: RootElection,
         telemetry: Telemetry,
     ) -> None:
         self.attachment = b""  # the host's, which goes into the health report unread
@@ -227,7 +231,7 @@ class MoteView:
         self._neighbours = radio.neighbours
         self._take_roster_part = take_roster_part
         self._budget = radio.budget
-        self._open_round = open_round
+        self._election = election
         self._opened = store.clock.sample()
         self._opened_by_s = LAST_S  # in true time
         self._visited_s = 0  # likewise, as the visit found it
@@ -287,8 +291,11 @@ class MoteView:
         table = self._neighbours.table
         return [Link(mote, percent(link.prr_in), percent(link.prr_out)) for mote, link in table.items()]
 
+    def last_rounds(self) -> list[int]:
+        return self._freshness.last_rounds()
+
     def freshness(self) -> FreshnessReport:
-        name, since_s = self._open_round() or (RoundName(0, 0), LAST_S)
+        name, since_s = self._election.open_round() or (RoundName(0, 0), LAST_S)
         return FreshnessReport(
             roster_version=self._freshness.roster.version,
             lost_s=self._freshness.lost_s(),
@@ -325,9 +332,11 @@ class MoteView:
 
     def take_time_sync(self, sync: TimeSync) -> None:
         self._opened_by_s = sync.latest_s
+        self._election.abstain(sync.abstain_from)
         if (sync.earliest_s, sync.latest_s) != NO_TIME_S:
+            earlier = self._store.before_joining(sync.earlier_round), sync.take_off_s
             with suppress(OSError):
-                self._freshness.synchronise(self._opened, sync.earliest_s, sync.latest_s)
+                self._freshness.synchronise(self._opened, sync.earliest_s, sync.latest_s, earlier)
         if sync.admitted:
             self._freshness.admit(sync.admitted - 1)
 

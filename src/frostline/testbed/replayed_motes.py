@@ -148,6 +148,9 @@ class AnswerView:
     def links(self) -> list[Link]:
         return []
 
+    def last_rounds(self) -> list[int]:
+        return []
+
     def note_refusal(self, drone_format: int) -> None:
         pass
 

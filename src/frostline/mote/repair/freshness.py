@@ -70,11 +70,14 @@ class Freshness:
 
     # With the drone
 
-    def synchronise(self, sample: ClockSample, earliest_s: int, latest_s: int) -> None:
-        """Take the drone's time, durably."""
+    def synchronise(
+        self, sample: ClockSample, earliest_s: int, latest_s: int, earlier: tuple[Timestamp, int] = (NEVER, 0)
+    ) -> None:
+        """Take the drone's time, durably. `earlier` is a timestamp, and a true time that it came before."""
         store = self._store
         correction_s = self._clock.correction_s
         self._clock.synchronise(sample, earliest_s, latest_s)
+        self._clock.date_earlier(*earlier)
         losses = store.lost_until, store.suspect_until, store.cleared_boot, self._booted
         self._clock.thin_visits(losses, store.retention.period_s)
         store.save_visits()
@@ -166,6 +169,13 @@ class Freshness:
     def last_round_of(self, stripe: int) -> int:
         """The nonce of the last round of that stripe that could seal, as far as this mote saw; 0 if none."""
         return self._store.last_vote if stripe == self._config.stripe else self._last_of_stripe[stripe]
+
+    def last_rounds(self) -> list[int]:
+        """For the drone, by stripe. Of its own it names the last that sealed, which others hold too."""
+        sealed = [(index.created, name.nonce) for name, index in self._store.rounds.items() if index.sealed]
+        nonces = list(self._last_of_stripe)
+        nonces[self._config.stripe] = max(sealed, default=(NEVER, 0))[1]
+        return nonces
 
     def note_relayed(self, nonce: int) -> None:
         """The mote has relayed for a round of another stripe, which could seal."""

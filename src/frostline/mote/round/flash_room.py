@@ -37,6 +37,7 @@ def flash_room(store: Store, shape: BatchShape, report: SubtreeReport) -> FlashR
         least = min(least, room - left_s * bytes_per_s)
         room += freed
     least = min(least, room - retention.flash_bytes)
-    least -= min(_UPLOAD_S * bytes_per_s, _UPLOAD_SHARE_MAX * (CAPACITY_BYTES - retention.flash_bytes))
+    if report.backlog <= shape.readings:  # or else an upload has had its share
+        least -= min(_UPLOAD_S * bytes_per_s, _UPLOAD_SHARE_MAX * (CAPACITY_BYTES - retention.flash_bytes))
     usual = min(HOUR_S * bytes_per_s, room_beside(reserved))
     return FlashRoom(int(max(least, usual, 0) // shape.footprint), int(max(least, 0) // shape.footprint))

@@ -61,6 +61,7 @@ class Participant:
         self.joined_after_s = self.clock.visited_s  # by true time
         self.missed_something = False  # so that it should ask its neighbours for codewords
         self.has_flash = True  # that worked when it reported
+        self.abstains = False  # it has told the drone that no seal of this round will count it
         self._shape = shape
         self._store = store
         self._freshness = freshness
@@ -194,7 +195,7 @@ class Participant:
         if not self._freshness.make_durable():
             return Vote()
         self._stored &= self._store.read_back(self.name)  # the first may have been written minutes ago
-        lacking = self._assignment.every_batch & ~self._stored
+        lacking = self._assignment.every_batch & ~(0 if self.abstains else self._stored)
         if self.role is Role.NON_VOTING:
             return Vote(non_voting=0 if lacking else 1)
         return Vote(backed=1, witnesses=int(is_witness), short=lacking)

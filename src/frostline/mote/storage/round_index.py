@@ -10,7 +10,7 @@ from frostline.mote.storage.log import footprint
 from frostline.mote.time.clock import Timestamp
 
 CODEWORD_HEAD_BYTES = 5  # its record's kind and timestamp
-_OUTCOME_FOOTPRINT = 30
+OUTCOME_FOOTPRINT = 30
 
 RoundRecord = CodewordRecord | CopyRecord | OutcomeRecord
 
@@ -68,7 +68,7 @@ class RoundIndex:
     @property
     def pinned_bytes(self) -> int:
         pinned = len(self.addresses) if self.sealed is None else (self.held & self.sealed).bit_count()
-        return pinned * self.footprint + _OUTCOME_FOOTPRINT
+        return pinned * self.footprint + OUTCOME_FOOTPRINT
 
     def pinned_records(self) -> list[int]:
         """The addresses of its pinned codewords, and of its outcome."""

@@ -467,6 +467,12 @@ class Store(LogIndex):
         ]
         return min(max(earlier, default=0), SERIAL_MAX)
 
+    def before_joining(self, nonce: int) -> Timestamp:
+        """All up to this came before the mote joined that round. NEVER if it does not hold the round."""
+        own = [(index.created, name.nonce) for name, index in self.rounds.items() if not index.is_copy]
+        assigned = min((created for created, other in own if other == nonce), default=NEVER)
+        return max((created - 1 for created, _ in own if created < assigned), default=NEVER)
+
     def place_for_copy(self, serial: int, age_s: float) -> Timestamp | None:
         """The timestamp for a neighbour's round, or None if it came before one that has left the window.
 

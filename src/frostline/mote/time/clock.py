@@ -105,8 +105,14 @@ class Clock:
             self.correction_s = round(nearest_s - sample.hardware_s)
         if not self.visits or sample.timestamp > self.visits[-1].timestamp:
             # A visit dated after this one was misdated. The last is kept, in case it is this one that is.
-            self.visits[:-1] = [old for old in self.visits[:-1] if old.latest_s - old.uncertain_s <= latest_s]
+            self.visits[:-1] = [old for old in self.visits[:-1] if old.latest_s <= latest_s]
             self.visits.append(Visit(latest_s - earliest_s, sample.timestamp, latest_s))
+
+    def date_earlier(self, timestamp: Timestamp, latest_s: int) -> None:
+        """Between the last two visits, true time at this timestamp was at most that. It counts as one."""
+        before = self.visits[-2].timestamp if len(self.visits) > 1 else NEVER
+        if self.visits and before < timestamp < self.visits[-1].timestamp and 0 < latest_s <= self.visited_s:
+            self.visits.insert(-1, Visit(latest_s, timestamp, latest_s))
 
     def thin_visits(self, losses: Collection[Timestamp], window_s: int) -> None:
         """Keep to `VISITS_MAX`. What a forgotten visit dated is then dated by the next, which is safe.
@@ -115,14 +121,13 @@ class Clock:
         too. Otherwise the one goes whose neighbours are nearest, so that the rest stay evenly spread.
         """
         visits = self.visits
-        if len(visits) <= VISITS_MAX:
-            return
-        # By place, since a damaged record may give one visit many times.
-        kept = [visits.index(visit) for loss in losses if (visit := self._visit_after(loss))]
-        gone, *others = [place for place in range(len(visits) - 1) if place not in kept]
-        if visits[gone + 1].latest_s >= self.visited_s - window_s:
-            gone = min(others, key=lambda place: visits[place + 1].latest_s - visits[place - 1].latest_s)
-        del visits[gone]
+        while len(visits) > VISITS_MAX:
+            # By place, since a damaged record may give one visit many times.
+            kept = [visits.index(visit) for loss in losses if (visit := self._visit_after(loss))]
+            gone, *others = [place for place in range(len(visits) - 1) if place not in kept]
+            if visits[gone + 1].latest_s >= self.visited_s - window_s:
+                gone = min(others, key=lambda place: visits[place + 1].latest_s - visits[place - 1].latest_s)
+            del visits[gone]
 
     @property
     def visited_s(self) -> int:
