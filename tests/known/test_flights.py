@@ -120,20 +120,6 @@ def test_a_killed_flight_remembers_the_flashes_that_it_met(tmp_path, monkeypatch
         assert facts["motes"]["behind"] == 0
 
 
-@known_bug("A14")
-def test_motes_stay_current_with_no_fault_and_two_flights_a_day(tmp_path, monkeypatch) -> None:
-    """`survey new` reckons that the flash spares twelve hours at this rate, and gives no caution."""
-    k, behind = 27, []
-    desk = running(tmp_path, monkeypatch, (*SIX, "--readings-per-hour", k))
-    for offered in range(1, 84 * k + 1):
-        desk.until(offered / k)
-        desk.awake()[offered % 6].offer()
-        if offered % (12 * k) == 0:
-            behind.append(desk.facts("--trust-clock")["motes"]["behind"])
-    with promised():
-        assert not any(behind)
-
-
 @known_bug("A15")
 def test_a_sortie_that_is_left_out_writes_no_living_mote_off(tmp_path, monkeypatch) -> None:
     desk = running(tmp_path, monkeypatch, (*SIX, "--motes", 9), motes=9)

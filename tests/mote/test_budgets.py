@@ -159,10 +159,12 @@ def test_rounds_long_gone_do_not_crowd_out_new_ones(host: MoteHost, slept: bool)
     else:
         host.wait(KEEP_S + HOUR_S)
         host.tell_time(host.clock_s)  # which only dates them, since the clock may have raced
-        assert not host.mote.store.add_codeword(BatchName(0, 1, 0, 0), host.mote.clock.timestamp(), ROW)
+        assert host.mote.store.add_codeword(BatchName(0, 3, 0, 0), host.mote.clock.timestamp(), ROW)
+        assert len(host.pull().codewords) == ROUNDS_MAX + 1 and host.mote.store.lost_until == NEVER
         host.wait(KEEP_S + HOUR_S)
     host.tell_time(host.clock_s)
     assert host.mote.store.add_codeword(BatchName(0, 1, 0, 0), host.mote.clock.timestamp(), ROW)
+    assert not host.mote.store.overflow.addresses
     host.mote.store.sync()
     host = host.reboot()
     assert_within_caps(host.mote)

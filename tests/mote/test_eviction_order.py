@@ -102,7 +102,7 @@ def test_copies_give_way_to_the_rounds_that_a_mote_votes_for(batches: int) -> No
         assert all(
             store.add_copy(BatchName(tick, 0, n, 0), store.clock.timestamp(), ROW) for n in range(batches)
         )
-    assert store.room_bytes() == room_bytes and store.has_index_room()
+    assert store.room_bytes() == room_bytes
     own = [RoundName(tick, 1) for tick in range(tick - 10)]
     for name in own:
         assert all(

@@ -10,7 +10,7 @@ from frostline.drone.rosters import Rosters
 from frostline.drone.visit_client import TESTBED_VALID_S
 from frostline.errors import Malformed
 from frostline.formats.batch import BatchName
-from frostline.formats.frames import BATCHES_MAX, RoundName
+from frostline.formats.frames import BATCHES_MAX, RoundName, SubtreeReport
 from frostline.formats.reading import sign_reading
 from frostline.formats.records import ReadingRecord, ReadingState
 from frostline.formats.roster import Roster
@@ -30,6 +30,7 @@ from frostline.mote.storage.retention import ROUNDS_MAX
 from frostline.testbed.drone_link import DroneLink
 from tests.drone.flights import kind_of_request
 from tests.support.mote_host import PAYLOAD, MoteHost, call_on
+from tests.support.scripted_round import joined, wait_for
 from tests.support.small_mesh import SURVEY, FailingFlash
 
 ROW = bytes(range(1, 100))
@@ -186,8 +187,7 @@ def test_a_sleep_counts_as_time_in_a_round_though_the_clock_lost_some_of_it(
     if visited_s:
         host.wait(visited_s)
         host.visit()
-    while not host.mote.election.running:
-        host.wait(1)
+    wait_for(joined(host), lambda: host.said(SubtreeReport))
     true_s = host.clock_s + 8 * HOUR_S
     host.jump((8 - lost_hours) * HOUR_S)
     assert host.visit(true_s).body.in_round_s == true_s - visited_s

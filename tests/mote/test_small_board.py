@@ -86,7 +86,10 @@ def test_a_boot_keeps_the_best_of_thousands_of_rounds_and_never_holds_them_all(s
     wanted = [tick for tick, bits in sealed.items() if bits != 0]
     kept = {RoundName(tick, 0): sealed[tick] for tick in wanted[-ROUNDS_MAX:]}
     assert {name: index.sealed for name, index in store.rounds.items()} == kept
-    assert store.lost_until == wanted[-ROUNDS_MAX - 1]
+    assert [(name.start_tick, index.sealed) for name, index in store.all_rounds()] == [
+        (tick, sealed[tick]) for tick in wanted
+    ]
+    assert store.lost_until == 0
     assert max(sizes) <= ROUNDS_MAX + EXTRA_ROUNDS_AT_BOOT
 
 

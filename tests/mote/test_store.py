@@ -96,9 +96,9 @@ def test_a_fast_clock_and_light_rounds_evict_nothing_until_the_drone_has_dated_i
 
     assert all(map(takes, range(ROUNDS_MAX)))
     visit(32)
-    assert not takes(ROUNDS_MAX) and not store.has_index_room() and store.lost_until == NEVER
+    assert takes(ROUNDS_MAX) and len(list(store.all_rounds())) == ROUNDS_MAX + 1 and store.lost_until == NEVER
     visit(82)
-    assert takes(ROUNDS_MAX) and store.has_index_room()
+    assert takes(ROUNDS_MAX + 1) and len(list(store.all_rounds())) == ROUNDS_MAX
 
 
 @pytest.mark.parametrize("are_new", [True, False])
@@ -136,13 +136,14 @@ def test_rounds_of_format_2_are_no_evidence_of_age_but_are_outnumbered_like_any_
     assert len(store.protected()) == 3
 
 
-def test_a_full_index_of_the_window_takes_no_more_and_gives_up_nothing() -> None:
+def test_a_full_index_of_the_window_gives_up_nothing() -> None:
     store = MoteHost().mote.store
     taken = [
         store.add_codeword(BatchName(tick, 0, 0, 0), store.clock.timestamp(), bytes(50))
         for tick in range(400)
     ]
-    assert taken.count(True) == ROUNDS_MAX == len(store.rounds) and store.lost_until == NEVER
+    assert all(taken) and len(store.rounds) == ROUNDS_MAX and store.lost_until == NEVER
+    assert [name.start_tick for name, _ in store.all_rounds()] == list(range(400))
 
 
 def test_a_scrub_cut_short_by_the_chip_still_finds_the_damage_next_time() -> None:

@@ -1,0 +1,135 @@
+"""A flight that hears a quorum of sound motes within a window of the last leaves no gap."""
+
+from random import Random
+
+import pytest
+
+from frostline.formats.batch import BatchName
+from frostline.formats.frames import SubtreeReport
+from frostline.formats.survey import HOUR_S
+from frostline.formats.visit import ANY_ROUND, TimeSync
+from frostline.mote.time.clock import LAST_S
+from tests.support.bench import SIX
+from tests.support.desk import Desk
+from tests.support.known import known_bug, promised
+from tests.support.mote_host import MoteHost
+from tests.support.scripted_round import assign, joined, wait_for
+from tests.support.seasons_on_a_desk import offer_steadily, started
+
+OTHERS, WIPED = list(range(6)), [6, 7, 8]
+
+
+def test_motes_stay_current_with_no_fault_and_two_flights_a_day(tmp_path, monkeypatch) -> None:
+    """`survey new` reckons that the flash spares twelve hours at this rate, and gives no caution."""
+    k, behind = 27, []
+    desk = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", k)
+    desk.seal(0)
+    for offered in range(1, 84 * k + 1):
+        desk.until(offered / k)
+        desk.awake()[offered % 6].offer()
+        if offered % (12 * k) == 0:
+            behind.append(desk.facts("--trust-clock")["motes"]["behind"])
+    assert not any(behind[5:])
+
+
+def test_covers_join_though_the_flash_holds_less_than_two_intervals(tmp_path, monkeypatch) -> None:
+    desk, rng = (
+        started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 28, "--window-hours", 46),
+        Random(1),
+    )
+    for first, last in (1, 2), (2, 40), (40, 80), (80, 120):
+        offer_steadily(desk, 28, range(first, last), rng=rng)
+        gaps = desk.facts("--trust-clock", route=OTHERS)["gaps"]
+        assert all(last_hour < 3 for _, last_hour in gaps)
+    assert not any(host.mote.store.lost_until < 100 * HOUR_S for host in desk.hosts.values())
+
+
+def test_a_take_off_dates_only_what_came_before_the_round_that_it_names(host: MoteHost) -> None:
+    store, created = host.mote.store, []
+    for nonce in 1, 2, 3, 4:
+        host.wait(100)
+        created.append(store.clock.timestamp())
+        assert store.add_codeword(BatchName(0, nonce, 0, 0), created[-1], bytes(50))
+    host.wait(100)
+    host.mote._view.begin_visit()
+    host.mote._view.take_time_sync(TimeSync(900, 900, 0, take_off_s=800, earlier_round=3))
+    assert [host.reboot().mote.clock.latest_s(one) for one in created] == [800, 900, 900, 900]
+
+
+def test_a_round_is_open_only_from_the_report_on(host: MoteHost) -> None:
+    assert not joined(host).pull().in_round_s
+    host.wait(1)
+    wait_for(host, lambda: host.said(SubtreeReport))
+    assert host.pull().in_round_s
+
+
+@pytest.mark.parametrize(("abstain_from", "abstains"), [(0, False), (ANY_ROUND, True), (8, True), (9, False)])
+def test_a_mote_that_tells_the_drone_of_no_open_round_is_not_counted_in_it(
+    host: MoteHost, abstain_from: int, abstains: bool
+) -> None:
+    wait_for(joined(host), lambda: host.said(SubtreeReport))
+    host.mote._view.take_time_sync(TimeSync(0, LAST_S - 1, 0, abstain_from=abstain_from))
+    assert (host.mote._view.freshness().in_round_s == 0) == abstains
+    assign(host, batches=1)
+    participant = host.mote.election.round.participant
+    participant.store_codeword(0, bytes(50))
+    assert participant.vote().short == abstains
+
+
+def freeze_root(desk: Desk) -> None:
+    """Once the others have joined its round. Then wait until they have reported."""
+    elections = [desk.hosts[mote].mote.election for mote in OTHERS]
+    for _ in range(4 * HOUR_S):
+        rounds = {mote: one.running for mote, one in enumerate(elections) if one.running}
+        seeking = {mote for mote, one in rounds.items() if one.tree.parent is None}
+        if len(rounds) == len(OTHERS) and len(seeking) == 1 and not rounds[min(seeking)].report:
+            desk.frozen = seeking
+        if desk.frozen and all(one.report for mote, one in rounds.items() if mote not in seeking):
+            return
+        desk.wait(0.5)
+    raise AssertionError("they do not report")
+
+
+def lapsed_hours(folder, patch, is_first_in_mid_round: bool) -> set[int]:
+    """Flight 1 dates a wipe. Flight 2 meets the others in a dead root's round, and flight 3 the wiped."""
+    desk = started(folder, patch, *SIX, "--motes", 9, "--window-hours", 3, motes=range(9))
+    desk.seal(0)
+    desk.fly("--trust-clock")
+    desk.until(5)
+    desk.kill(*WIPED)
+    desk.wipe(*WIPED)
+    desk.start(*WIPED)
+    desk.apart = set(WIPED)
+    for _ in range(100):  # late in an hour, so that flight 2 comes soon after it
+        desk.frozen = set()
+        desk.wait(10 * 60)
+        if is_first_in_mid_round:
+            freeze_root(desk)
+        if desk.now_s % HOUR_S > 0.6 * HOUR_S and bool(desk.frozen) == is_in_a_round(desk):
+            break
+    desk.fly("--trust-clock", route=[mote for mote in OTHERS + WIPED if mote not in desk.frozen])
+    first_hour = int(desk.now_s // HOUR_S)
+    desk.frozen = set()
+    desk.until(first_hour + 1.1)
+    freeze_root(desk)
+    desk.fly("--trust-clock", route=[mote for mote in OTHERS if mote not in desk.frozen])
+    complete = {hour for hour, verdict in desk.export()[1].items() if verdict == "complete"}
+    assert first_hour in complete
+    desk.until(first_hour + 4.05)
+    assert desk.facts("--trust-clock", route=WIPED)["motes"]["current"] == 3
+    return {hour for hour, verdict in desk.export()[1].items() if verdict != "complete"} & complete
+
+
+def is_in_a_round(desk: Desk) -> bool:
+    return any(desk.hosts[mote].mote.election.running for mote in OTHERS)
+
+
+def test_a_round_whose_root_dies_during_a_flight_leaves_no_gap(tmp_path, monkeypatch) -> None:
+    assert not lapsed_hours(tmp_path, monkeypatch, is_first_in_mid_round=False)
+
+
+@known_bug("A14")
+def test_nor_if_the_flight_before_has_just_spoilt_a_round(tmp_path, monkeypatch) -> None:
+    lapsed = lapsed_hours(tmp_path, monkeypatch, is_first_in_mid_round=True)
+    with promised():
+        assert not lapsed

@@ -1,0 +1,131 @@
+"""No reading of the survey's usual rate is refused for room, or waits for it."""
+
+from contextlib import suppress
+from random import Random
+
+import pytest
+
+from frostline.formats.batch import BatchName
+from frostline.formats.frames import Decision, Outcome, RoundName, SubtreeReport, Vote
+from frostline.formats.survey import HOUR_S
+from frostline.mote.ports import Refused
+from tests.support.bench import SIX
+from tests.support.desk import Desk
+from tests.support.mote_host import MoteHost
+from tests.support.ram_tables import assert_within_caps
+from tests.support.scripted_round import PARENT, assign, joined, wait_for
+from tests.support.seasons_on_a_desk import fates, offer_steadily, share_sealed, started, upgraded_at_hour_66
+
+ALL = range(6)
+
+
+def test_sealing_goes_on_with_a_long_window_and_every_flight_on_time(tmp_path, monkeypatch) -> None:
+    desk = Desk(tmp_path, monkeypatch, (*SIX, "--readings-per-hour", 8, "--window-hours", 168))
+    desk.provision()
+    desk.start(*ALL)
+    share = share_sealed(desk, 3, range(1, 360), flies_every=140)
+    assert share >= 0.99
+
+
+def test_sealing_goes_on_for_sixteen_days_with_no_flight_and_all_comes_home(tmp_path, monkeypatch) -> None:
+    desk = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 28)
+    readings = offer_steadily(desk, 2, range(1, 384))
+    desk.wait(3 * HOUR_S)
+    assert fates(desk, readings) == {"sealed": 2 * 383}
+    assert_within_caps(desk.hosts[0].mote)
+    desk.kill(*ALL)
+    desk.start(3, 4, 5)
+    desk.fly("--trust-clock")
+    assert desk.export()[0] == set(readings)
+
+
+def test_an_upload_does_not_take_the_place_of_the_usual_readings(tmp_path, monkeypatch) -> None:
+    desk = Desk(tmp_path, monkeypatch, ("--motes", 12, "--readings-per-hour", 12))
+    desk.provision()
+    desk.start(*range(12))
+    for host in list(desk.awake().values()) * 168:
+        with suppress(Refused):
+            host.offer()
+    share = share_sealed(desk, 12, range(1, 53), flies_every=12)
+    assert share >= 0.99
+
+
+@pytest.mark.parametrize("uploading", [[0], [0, 1, 2], list(ALL)], ids=["one", "half", "all"])
+def test_an_upload_to_a_full_window_is_cut_short_at_once(tmp_path, monkeypatch, uploading: list[int]) -> None:
+    desk, rng = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 24), Random(1)
+    offer_steadily(desk, 24, range(1, 52), 12, rng)
+    for mote in uploading:
+        with pytest.raises(Refused):
+            for _ in range(1_000):
+                desk.awake()[mote].offer(rng.randbytes(64))
+    assert len(offer_steadily(desk, 24, range(53, 56), 12, rng)) == 3 * 24
+    assert share_sealed(desk, 24, range(56, 110), 12, rng) >= 0.99
+
+
+def test_a_backlog_does_not_take_the_place_of_the_usual_readings(tmp_path, monkeypatch) -> None:
+    options, rng = (*SIX, "--readings-per-hour", 28, "--window-hours", 46), Random(1)
+    desk = started(tmp_path, monkeypatch, *options, motes=range(3))
+    offer_steadily(desk, 28, range(1, 30), 12, rng)
+    desk.start(3, 4, 5)
+    assert share_sealed(desk, 28, range(30, 82), 12, rng) >= 0.99
+
+
+def test_after_an_upgrade_readings_wait_for_room_and_none_is_refused(tmp_path, monkeypatch) -> None:
+    desk = upgraded_at_hour_66(tmp_path, monkeypatch)
+    readings = offer_steadily(desk, 26, range(66, 109), flies_every=40)
+    offer_steadily(desk, 26, range(109, 124), flies_every=40)
+    assert len(readings) == 26 * 43 and fates(desk, readings)["sealed"] >= 0.99 * len(readings)
+
+
+def count_in_next_vote(host: MoteHost, previous: int) -> int:
+    wait_for(joined(host), lambda: host.said(SubtreeReport))
+    assign(host, previous=previous)
+    wait_for(host, lambda: host.said(Vote))
+    return host.said(Vote)[-1].accepted
+
+
+@pytest.mark.parametrize("is_set_back", [False, True])
+def test_a_boot_counts_the_readings_since_the_last_vote_and_no_others(
+    host: MoteHost, is_set_back: bool
+) -> None:
+    host.offer()
+    assert count_in_next_vote(host, 0) == 1
+    host.wait(60)
+    if is_set_back:  # which makes the first reading look as young as a later one
+        host.jump(-600)
+        host.wait(60)
+    host.offer()
+    assert count_in_next_vote(host.reboot(), 7) == 1
+
+
+@pytest.mark.parametrize(("is_proved", "serial", "tally"), [(1, 2, 5), (0, 2, 0), (1, 1, 0)])
+def test_a_mote_that_missed_a_round_adds_the_next_count_if_that_is_surely_later(
+    host: MoteHost, is_proved: int, serial: int, tally: int
+) -> None:
+    count_in_next_vote(host, 9)
+    children = (2 * host.said(Vote)[-1].join_nonce,)
+    host.hear(PARENT, Decision(Outcome.SEALED, 0, is_proved, serial=serial, accepted=5, children=children))
+    assert host.mote.store.tally == tally
+
+
+@pytest.mark.parametrize(
+    ("hours", "counted_hours", "is_old"), [(11, 11, True), (11, 8, False), (8, 11, False)]
+)
+def test_the_time_since_a_visit_counts_as_far_as_the_clock_and_the_tally_agree(
+    host: MoteHost, hours: int, counted_hours: int, is_old: bool
+) -> None:
+    """Two visits have shown the round to be ten hours short of old."""
+    store = host.mote.store
+    assert store.add_codeword(BatchName(1, 0, 0, 0), store.clock.timestamp(), bytes(50))
+    for true_s in HOUR_S, store.retention.period_s - 9 * HOUR_S:
+        host.wait(10)
+        host.tell_time(true_s)
+    counted = counted_hours * host.config.readings_per_hour
+    for tick, accepted in enumerate([store.retention.readings, store.retention.readings, counted], 2):
+        host.wait(10)
+        assert store.add_codeword(BatchName(tick, 0, 0, 0), store.clock.timestamp(), bytes(50))
+        store.set_outcome(RoundName(tick, 0), 1, tick, accepted)
+    host.wait(hours * HOUR_S)
+    store.save_state()
+    for life in store, host.reboot().mote.store:
+        assert (life.rounds[RoundName(1, 0)] not in life.protected()) == is_old
