@@ -7,11 +7,14 @@ from pathlib import Path
 
 import pytest
 
+from frostline.errors import UserError
+from frostline.record.events import FaultBegan
+from frostline.record.log import EVENTS, EventLog
 from frostline.testbed.live import NotAccepted
 from tests.live.test_flying import assert_promises_kept
 from tests.support.commands import told_in_json
 from tests.support.live_mesh import kill, live_mesh, processes_of
-from tests.support.process_rig import wait_until
+from tests.support.process_rig import state_of, wait_until
 from tests.support.stub_motes import rows
 
 
@@ -90,3 +93,39 @@ def test_a_mote_that_is_stopped_refuses_and_says_why(tmp_path: Path) -> None:
             with pytest.raises(NotAccepted, match=why) as raised:
                 mesh.submit(mote, b"")
             assert raised.value.refused
+
+
+def test_a_mote_that_is_killed_as_its_freeze_ends_only_boots_again(tmp_path: Path) -> None:
+    """The freeze is just shorter than a segment, at whose end the death would be acted on."""
+    with live_mesh(tmp_path, hour_seconds=60, **bench("cc2420")) as mesh:
+        for _ in range(3):
+            processes = processes_of(mesh)
+            freeze = mesh.inject("freeze", motes=[0], for_hours=0.008)
+            for process in processes:
+                if state_of(process) == "T":
+                    os.kill(process, signal.SIGKILL)
+            mesh.wait_until(freeze.until + 0.02)
+        assert mesh.submit(0, b"booted").state == "pending"
+
+
+def test_skews_that_no_radio_could_follow_are_refused(tmp_path: Path) -> None:
+    with live_mesh(tmp_path, **bench("cc2420")) as mesh:
+        mesh.inject("skew", motes=[1], hours=-1e6)
+        mesh.inject("skew", motes=[2], hours=1e6)
+        for mote, hours in (0, 1e7), (1, -1), (2, 1):
+            with pytest.raises(UserError, match="over 1,000,000 hours out"):
+                mesh.inject("skew", motes=[mote], hours=hours)
+        assert mesh.wait(mesh.submit(0, b"on").id).state == "sealed"
+        mesh.down()
+        assert mesh.up().running
+
+
+def test_a_mesh_that_an_earlier_release_let_a_vast_skew_stop_resumes(tmp_path: Path) -> None:
+    with live_mesh(tmp_path, **bench("cc2420")) as mesh:
+        sealed = mesh.wait(mesh.submit(0, b"frost").id)
+        at_s = mesh.down().hour * 3_600
+        EventLog(mesh.run / EVENTS).append(FaultBegan(at_s, 0, "skew", (1,), None, {"hours": 1e9}))
+        mesh.wait_until(mesh.up().hour + 0.1)
+        told_in_json("fly", mesh.run)
+        told_in_json("export", mesh.run, "--out", tmp_path / "exports")
+    assert sealed.id in (tmp_path / "exports/readings.csv").read_text()

@@ -8,7 +8,6 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
-from math import inf
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -23,9 +22,12 @@ from frostline.cli.options import (
     given_or_shipped,
     ids_option,
     json_option,
+    limit_s,
     patience_s,
     print_result,
     refuse_options,
+    timeout_option,
+    wait_option,
 )
 from frostline.device.radio import RADIO_HELP
 from frostline.device.sensor import NoReply, NotAccepted, Sensor
@@ -291,17 +293,12 @@ def sensor() -> None:
 
 
 _mote_argument = click.argument("client", metavar="MOTE", type=Sensor)
-_waiting_options = all_of(
-    click.option("--wait", is_flag=True, help="Wait for the seal, and exit 1 if none comes."),
-    click.option(
-        "--timeout", type=click.FloatRange(min=0), metavar="S", help="As --wait, for S real seconds at most."
-    ),
-    json_option,
-)
+_waiting_options = all_of(wait_option, timeout_option, json_option)
 
 
 def _wait(client: Sensor, reading: str, timeout: float | None, as_json: bool) -> None:
-    state = client.wait(reading, inf if timeout is None else timeout)
+    with _asking(lambda: f"; ask again for the fate of {reading}"):
+        state = client.wait(reading, limit_s(timeout))
     _print_fate(reading, state, as_json)
     if state != "sealed":
         sys.exit(NOT_SEALED)
@@ -338,8 +335,8 @@ def submit(
         raw = bytes.fromhex(payload) if in_hex else os.fsencode(payload)
     except ValueError as error:
         raise UserError("the payload is not hex; give two digits a byte, or leave --hex out") from error
-    with _offering():
-        reading = client.submit(raw)
+    with _asking():
+        reading = client.submit(raw, limit_s(timeout))
     _print_fate(reading, "pending", as_json)  # at once, so that the id outlives a wait that is cut short
     if wait or timeout is not None:
         _wait(client, reading, timeout, as_json)
@@ -348,13 +345,14 @@ def submit(
 def _submit_profiles(client: Sensor, path: Path, timeout_s: float | None, as_json: bool) -> None:
     from frostline.cli.logger_file import LoggerFile
 
-    with _offering():
-        found = client.status()
+    with _asking():
+        found = client.status(limit_s(timeout_s))
     file = LoggerFile(path, found.get("depths_m", ()))  # a daemon of 0.2.0 tells none
-    with _offering(lambda: f"; {file.describe_taken()}"):
-        ids = file.submit(client.submit)
+    with _asking(lambda: f"; {file.describe_taken()}"):
+        ids = file.submit(lambda payload: client.submit(payload, limit_s(timeout_s)))
     # The rows are on flash. So if nobody waits, a daemon that stops now must not make this fail.
-    states = ["pending"] * len(ids) if timeout_s is None else file.wait(client.wait, timeout_s)
+    with _asking(lambda: "; it had taken every row, so offer none again"):
+        states = ["pending"] * len(ids) if timeout_s is None else file.wait(client.wait, timeout_s)
     readings = [{"reading": reading, "state": state} for reading, state in zip(ids, states, strict=True)]
     print_result({"readings": readings}, [file.describe(found["mote"], states)], as_json)
     if timeout_s is not None and set(states) != {"sealed"}:
@@ -362,8 +360,8 @@ def _submit_profiles(client: Sensor, path: Path, timeout_s: float | None, as_jso
 
 
 @contextmanager
-def _offering(more: Callable[[], str] = str) -> Iterator[None]:
-    """The exit status tells a sensor's script whether the mote may have kept the reading."""
+def _asking(more: Callable[[], str] = str) -> Iterator[None]:
+    """The exit status tells a sensor's script whether the mote may have acted on the request."""
     try:
         yield
     except (NotAccepted, NoReply) as error:
@@ -383,7 +381,9 @@ def fate(client: Sensor, reading: str, wait: bool, timeout: float | None, as_jso
     if wait or timeout is not None:
         _wait(client, reading, timeout, as_json)
     else:
-        _print_fate(reading, client.fate(reading), as_json)
+        with _asking():
+            state = client.fate(reading)
+        _print_fate(reading, state, as_json)
 
 
 @sensor.command()
@@ -394,7 +394,8 @@ def status(client: Sensor, as_json: bool) -> None:
 
     For example: frostline sensor status motes/2
     """
-    found = client.status()
+    with _asking():
+        found = client.status()
     now = Calendar.from_unix(found.get("start_unix_s")).when(found["hour"])
     lines = [
         "mote {mote} of {survey} at {now}, with {neighbours} neighbours".format(now=now, **found),

@@ -17,8 +17,11 @@ from frostline.cli.options import (
     given_or_shipped,
     ids_option,
     json_option,
+    limit_s,
     patience_s,
     print_result,
+    timeout_option,
+    wait_option,
 )
 from frostline.cli.progress import status_line
 from frostline.cli.run import verbose_option
@@ -36,10 +39,6 @@ NOT_SEALED = 1
 
 
 mesh_argument = click.argument("mesh", metavar="RUN", type=LiveMesh)
-wait_option = click.option("--wait", is_flag=True, help="Wait for the seal, and exit 1 if none comes.")
-timeout_option = click.option(
-    "--timeout", type=click.FloatRange(min=0), metavar="S", help="As --wait, for S real seconds at most."
-)
 
 
 def print_status(mesh: LiveMesh, status: Status, as_json: bool, due: "NextFlight | None" = None) -> None:
@@ -76,7 +75,7 @@ def follow_reading(mesh: LiveMesh, reading_id: str, wait: bool, timeout: float |
     if waits:
         with status_line() as say:
             say(f"waiting for {reading_id} to seal")
-            reading = mesh.wait(reading_id, float("inf") if timeout is None else timeout)
+            reading = mesh.wait(reading_id, limit_s(timeout))
     else:
         reading = mesh.reading(reading_id)
     when = Calendar.of(mesh.survey()).when
@@ -84,7 +83,8 @@ def follow_reading(mesh: LiveMesh, reading_id: str, wait: bool, timeout: float |
         minutes = 60 * (reading.settled_at - reading.at)
         line = f"{reading.id} {reading.state} at {when(reading.settled_at)}, after {minutes:.0f} minutes"
     else:
-        hopeless = "; its source is destroyed, so it cannot seal" if reading.source_destroyed else ""
+        lost = "is destroyed" if reading.source_destroyed else "has lost it" if reading.source_wiped else ""
+        hopeless = f"; its source {lost}, so it cannot seal" if lost else ""
         line = f"{reading.id} pending since {when(reading.at)}{hopeless}"
     print_result(reading, [line], as_json)
     if waits and reading.state != "sealed":
@@ -222,7 +222,7 @@ def submit(
     except ValueError as error:
         raise UserError("the payload is not hex; give two digits a byte, or leave --hex out") from error
     try:
-        reading = mesh.submit(mote, raw)
+        reading = mesh.submit(mote, raw, limit_s(timeout))
     except NotAccepted as error:
         raise click.ClickException(f"{error}; try again later, or another mote") from error
     follow_reading(mesh, reading.id, wait, timeout, as_json)
@@ -233,7 +233,7 @@ def _submit_profiles(mesh: LiveMesh, mote: int, path: Path, timeout_s: float | N
 
     file = LoggerFile(path, mesh.survey().depths_m)
     try:
-        ids = file.submit(lambda payload: mesh.submit(mote, payload).id)
+        ids = file.submit(lambda payload: mesh.submit(mote, payload, limit_s(timeout_s)).id)
     except NotAccepted as error:
         raise click.ClickException(f"{error}; {file.describe_taken()}") from error
     states = file.wait(lambda one, left_s: mesh.wait(one, left_s).state, timeout_s)

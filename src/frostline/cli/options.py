@@ -6,6 +6,7 @@ from collections.abc import Callable, Container, Iterable
 from functools import reduce
 from itertools import islice
 from pathlib import Path
+from typing import Any
 
 import click
 from click.core import ParameterSource
@@ -109,6 +110,25 @@ scheduler_option = click.option(
 )
 jobs_option = click.option("--jobs", type=click.IntRange(min=1), help="Cores to use; all by default.")
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, for a script.")
+
+
+class Number(click.FloatRange):
+    """Without nan, which click lets through any range."""
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        if math.isnan(number := super().convert(value, param, ctx)):
+            self.fail(f"{value} is not a number.", param, ctx)
+        return number
+
+
+wait_option = click.option("--wait", is_flag=True, help="Wait for the seal, and exit 1 if none comes.")
+timeout_option = click.option(
+    "--timeout", type=Number(min=0), metavar="S", help="As --wait, for S real seconds at most."
+)
+
+
+def limit_s(timeout: float | None) -> float:
+    return math.inf if timeout is None else timeout
 
 
 def patience_s(wait: bool, timeout: float | None) -> float | None:

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any, get_args
 import click
 
 from frostline.cli.options import (
+    Number,
     depths_option,
     given_or_shipped,
     jobs_option,
@@ -36,17 +37,8 @@ if TYPE_CHECKING:
 OVER_BUDGET = 1
 
 
-class _Number(click.FloatRange):
-    """Without nan, which click lets through any range."""
-
-    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
-        if math.isnan(number := super().convert(value, param, ctx)):
-            self.fail(f"{value} is not a number.", param, ctx)
-        return number
-
-
 _COUNT = click.IntRange(1, MOTES_MAX)
-_POSITIVE = _Number(0, 1e9, min_open=True)
+_POSITIVE = Number(0, 1e9, min_open=True)
 
 
 @click.command()
@@ -60,21 +52,21 @@ _POSITIVE = _Number(0, 1e9, min_open=True)
 @click.option(
     "--range-m", type=_POSITIVE, metavar="M", help="The radio's: half of all frames arrive this far."
 )
-@click.option("--power-dbm", type=_Number(-50, 50), metavar="DBM", help="Or its power, 0 at most,")
-@click.option("--sensitivity-dbm", type=_Number(-150, -50), metavar="DBM", help="its sensitivity,")
+@click.option("--power-dbm", type=Number(-50, 50), metavar="DBM", help="Or its power, 0 at most,")
+@click.option("--sensitivity-dbm", type=Number(-150, -50), metavar="DBM", help="its sensitivity,")
 @click.option(
-    "--antenna-dbi", type=_Number(-20, 20), metavar="DBI", help="and each antenna's gain; 0 by default."
+    "--antenna-dbi", type=Number(-20, 20), metavar="DBI", help="and each antenna's gain; 0 by default."
 )
 @click.option("--links", type=Path, metavar="CSV", help="Or a layout's measured links: src,dst,delivery.")
 @click.option(
     "--shadowing", type=click.Choice(get_args(GradeName)), help="How uneven links are; rough by default."
 )
 @click.option(
-    "--loss", type=_Number(0, 1), metavar="P", help="Or all links in range miss this share of frames."
+    "--loss", type=Number(0, 1), metavar="P", help="Or all links in range miss this share of frames."
 )
 @click.option("--terrain", type=Path, metavar="GEOTIFF", help="An elevation model; flat ground by default.")
 @click.option(
-    "--antenna-m", type=_Number(0.01, 100), metavar="M", help="With it, the antennas' height; 2 by default."
+    "--antenna-m", type=Number(0.01, 100), metavar="M", help="With it, the antennas' height; 2 by default."
 )
 @click.option(
     "--origin", metavar="LON,LAT", callback=parse_origin, help="Where x = y = 0 is, for a site in metres."

@@ -24,6 +24,7 @@ Fate = Literal["pending", "sealed", "expired", "unknown"]
 
 _REPLY_WITHIN_S = 60.0
 _POLL_S = 0.5
+GRACE_S = 2.0  # for a reply, however little of a timeout is left
 _STILL_FRESH_S = 20.0  # a daemon that was held up cannot tell that a request is new, but its sensor can
 
 
@@ -47,39 +48,39 @@ class Sensor:
         self.socket = MoteFolder(Path(path)).socket if is_folder else Path(path)
         self._reply_within_s = reply_within_s
 
-    def submit(self, payload: bytes) -> str:
+    def submit(self, payload: bytes, timeout_s: float = inf) -> str:
         """Return the reading's id once it is on flash. Zeros fill the payload up to 64 bytes."""
         request, began_s = {"do": "submit", "payload": payload.hex()}, time.time()
-        reply = self._ask(request)
+        reply = self._ask(request, timeout_s)
         while reply.get("held_up") and 0 <= time.time() - began_s < _STILL_FRESH_S:
             time.sleep(_POLL_S)
-            reply = self._ask(request)
+            reply = self._ask(request, timeout_s)
         if "refused" in reply:
             raise NotAccepted(f"the mote refused the reading: {reply['refused']}")
         return str(reply["reading"])
 
-    def fate(self, reading: str) -> Fate:
-        return cast(Fate, self._ask({"do": "fate", "reading": reading})["state"])
+    def fate(self, reading: str, timeout_s: float = inf) -> Fate:
+        return cast(Fate, self._ask({"do": "fate", "reading": reading}, timeout_s)["state"])
 
     def wait(self, reading: str, timeout_s: float = inf) -> Fate:
         """The reading's fate once it is no longer pending, or as it stands after so many real seconds."""
         deadline_s = time.monotonic() + timeout_s
         while True:
-            is_last = time.monotonic() >= deadline_s
+            left_s = deadline_s - time.monotonic()
             try:
-                if (fate := self.fate(reading)) != "pending" or is_last:
+                if (fate := self.fate(reading, left_s)) != "pending" or left_s <= 0:
                     return fate
             except (NoDaemon, NoReply):
-                if is_last:
+                if time.monotonic() >= deadline_s:
                     raise
             time.sleep(_POLL_S)
 
-    def status(self) -> dict[str, Any]:
-        return self._ask({"do": "status"})
+    def status(self, timeout_s: float = inf) -> dict[str, Any]:
+        return self._ask({"do": "status"}, timeout_s)
 
-    def _ask(self, request: dict[str, str]) -> dict[str, Any]:
+    def _ask(self, request: dict[str, str], timeout_s: float = inf) -> dict[str, Any]:
         with socket.socket(socket.AF_UNIX) as link:
-            link.settimeout(self._reply_within_s)
+            link.settimeout(min(self._reply_within_s, max(timeout_s, GRACE_S)))
             try:
                 link.connect(os.fspath(self.socket))
             except PermissionError as error:

@@ -7,12 +7,13 @@ One with a default may be left out, and its cell is then empty.
 """
 
 import random
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from typing import Annotated, Any, ClassVar, get_args
 
 import msgspec
 from msgspec import Meta, Struct
 
+from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from frostline.record.events import FaultBegan
 from frostline.testbed.backend import Backend
@@ -24,6 +25,8 @@ from frostline.testbed.scenario.values import Count, Hour, Minutes, Share, Signe
 
 BROWN_OUT_S = 30.0
 BROWN_OUT_OPERATIONS = 4  # enough to reach the erase, the programs and the sync of one append
+# In all, for one mote. Ten times more does not fit an order to a radio, and a float then loses milliseconds.
+SKEW_HOURS_MAX = 1_000_000
 
 
 class Fault(Struct, frozen=True, kw_only=True):
@@ -189,6 +192,23 @@ class Skew(Fault, frozen=True):
 
     def apply(self, backend: Backend, rng: random.Random) -> None:
         backend.skew(self.motes, self.hours * HOUR_S)
+
+
+def vast_skews(faults: Iterable[Fault]) -> dict[int, float]:
+    """By mote, the sum of its skews in hours, if that is beyond `SKEW_HOURS_MAX`."""
+    sums: dict[int, float] = {}
+    for fault in faults:
+        if isinstance(fault, Skew):
+            for mote in fault.motes:
+                sums[mote] = sums.get(mote, 0) + fault.hours
+    return {mote: hours for mote, hours in sums.items() if abs(hours) > SKEW_HOURS_MAX}
+
+
+def refuse_vast_skew(fault: Fault, earlier: Iterable[Fault], where: str) -> None:
+    if isinstance(fault, Skew) and vast_skews([*earlier, fault]).keys() & fault.motes:
+        raise UserError(
+            f"{where}with any earlier skews, that puts a clock over {SKEW_HOURS_MAX:,} hours out; give fewer"
+        )
 
 
 class ChannelFault(Fault, frozen=True):

@@ -17,6 +17,7 @@ from os import PathLike
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, cast
 
+from frostline.device.sensor import GRACE_S
 from frostline.errors import UserError, writing
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import FLASH_BYTES, HOUR_S, PAYLOAD_BYTES, Survey
@@ -44,6 +45,7 @@ DEFAULT_SCENARIO = Path(__file__).with_name("default.toml")
 DEFAULT_HOUR_SECONDS = 60.0  # a seal takes about half a minute, and the window lasts 48
 
 _POLL_WALL_S = 0.05
+_OVERDUE_WINDOWS = 2  # a source that is down, damaged or set back may never tell of an expiry
 _OWNER_ONLY = 0o700
 
 
@@ -56,6 +58,18 @@ class NotAccepted(Exception):
         )
         super().__init__(f"mote {mote} {why}")
         self.refused = bool(refusal)
+
+
+def _is_still_on_flash(mote: int, at_s: float, faults: Iterable[FaultBegan]) -> bool:
+    """Of what the mote wrote then. A rollback may bring back what a wipe took."""
+    as_of_s = math.inf
+    for fault in sorted(faults, key=lambda one: -one.at_s):
+        if mote in fault.motes and at_s <= fault.at_s < as_of_s:
+            if fault.kind == "wipe":
+                return False
+            if fault.kind == "rollback":
+                as_of_s = fault.keys["to"] * HOUR_S
+    return at_s <= as_of_s or math.isclose(at_s, as_of_s)
 
 
 class LiveMesh:
@@ -190,12 +204,12 @@ class LiveMesh:
 
     # A sensor
 
-    def submit(self, mote: int, payload: bytes) -> Reading:
+    def submit(self, mote: int, payload: bytes, timeout_s: float = math.inf) -> Reading:
         """Returns once the reading is on the mote's flash, or raises `NotAccepted`. Zeros pad it."""
         request = control.Submit(int(mote), bytes(payload).ljust(PAYLOAD_BYTES, b"\0"))
         try:
-            receipt = self._call(request, Receipt)
-        except ConnectionError as error:
+            receipt = self._call(request, Receipt, max(timeout_s, GRACE_S))
+        except (ConnectionError, TimeoutError) as error:
             raise NotAccepted(mote, "") from error
         if not receipt.reading:
             raise NotAccepted(mote, receipt.refusal)
@@ -204,20 +218,25 @@ class LiveMesh:
     def reading(self, reading_id: str) -> Reading:
         dead = read_checkpoint(self.run).dead
         with self._state() as state:
-            found = state.ledger.find(reading_id)
+            found, faults = state.ledger.find(reading_id), state.faults_begun
         if found is None:
             raise UserError(f"no mote of {self.run} accepted {reading_id!r}; give an id that `submit` gave")
         at_s, mote, _ = found.offer
         settled_s = found.expired_at_s if found.sealed_at_s is None else found.sealed_at_s
         settled_at = None if settled_s is None else settled_s / HOUR_S
-        return Reading(reading_id, mote, at_s / HOUR_S, cast(State, found.state), settled_at, mote in dead)
+        fate, is_wiped = cast(State, found.state), not _is_still_on_flash(mote, at_s, faults)
+        return Reading(reading_id, mote, at_s / HOUR_S, fate, settled_at, mote in dead, is_wiped)
 
     def wait(self, reading_id: str, timeout_s: float = math.inf) -> Reading:
-        """Until it seals or expires, its source is destroyed, or that many real seconds have passed."""
+        """Until it seals or expires, its source has lost it, it is two windows old, or that many real seconds
+        have passed."""
         give_up_s = time.monotonic() + timeout_s
+        overdue_s = _OVERDUE_WINDOWS * self.survey().window_s
         while True:
+            oldest_s = read_checkpoint(self.run).now_s - overdue_s
             reading = self.reading(reading_id)
-            if reading.state != "pending" or reading.source_destroyed or time.monotonic() >= give_up_s:
+            is_hopeless = reading.source_destroyed or reading.source_wiped or reading.at * HOUR_S < oldest_s
+            if reading.state != "pending" or is_hopeless or time.monotonic() >= give_up_s:
                 return reading
             self._pause()
 
@@ -337,7 +356,7 @@ class LiveMesh:
         return control.is_attended(home_of(self.run))
 
     def _pause(self) -> None:
-        if not self._is_running():
+        if not control.is_attended(home_of(self.run), _POLL_WALL_S):  # one that is paused must not hold it up
             raise self._is_down()
         time.sleep(_POLL_WALL_S)
 
@@ -365,8 +384,9 @@ class LiveMesh:
             raise self._is_down()
         return link
 
-    def _call(self, request: control.Request, returns: Any = None) -> Any:
+    def _call(self, request: control.Request, returns: Any = None, timeout_s: float = math.inf) -> Any:
         with self._connect() as link:
+            link.settimeout(timeout_s if timeout_s < threading.TIMEOUT_MAX else None)
             return control.call(link, request, returns)
 
     def _operate(self, request: control.Request, returns: Any = None) -> Any:

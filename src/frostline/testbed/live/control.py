@@ -211,13 +211,13 @@ def connect(home: Path) -> socket.socket | None:
     return link
 
 
-def is_attended(home: Path) -> bool:
+def is_attended(home: Path, within_wall_s: float = _TAKEN_WITHIN_WALL_S) -> bool:
     """A killed daemon's socket listens until its last thread has gone, so a call must also be taken."""
     if not (link := connect(home)):
         return False
     with link, suppress(TimeoutError):  # one that is only slow, or stopped, is still there
         try:
-            link.settimeout(_TAKEN_WITHIN_WALL_S)
+            link.settimeout(within_wall_s)
             link.shutdown(socket.SHUT_WR)
             link.recv(1)
         except ConnectionError:

@@ -25,7 +25,7 @@ from frostline.record.events import FaultBegan, Flown, HourClosed, RostersKept, 
 from frostline.record.log import EVENTS, read_events
 from frostline.record.run_folder import RunFolder
 from frostline.testbed.event_queue import EventQueue
-from frostline.testbed.faults import KINDS, Crash, Destroy, Fault, Wipe
+from frostline.testbed.faults import KINDS, Crash, Destroy, Fault, Skew, Wipe, refuse_vast_skew, vast_skews
 from frostline.testbed.live import control
 from frostline.testbed.live.control import Command, ControlServer, receive
 from frostline.testbed.live.folder import NO_METER, Checkpoint, home_of, save_checkpoint
@@ -151,8 +151,11 @@ class LiveSession:
         self._backend.set_clock(max(self._saved.now_s, self._state.last_s))
         self._faults.flash_as_of_s = self._saved.now_s
         self._faults.destroy(self._state.drained)
-        for began in self._state.faults_unended:
-            self._faults.replay(Fault.of(began))
+        for fault in self._faults_in_force():
+            self._faults.replay(fault)
+        if self._survey.link_layer != DIRECT:  # an earlier release accepted these, and the mesh then stopped
+            for mote, hours in vast_skews(self._faults_in_force()).items():
+                self._faults.inject(self._new_fault(Skew, [mote], None, hours=-hours))
         # The operator has given their word that these files are lost, or the client would not have gone on.
         if lost := [mote for mote in self._living() if not is_image(self._pool.flash_of(mote))]:
             self._faults.inject(self._new_fault(Wipe, lost, self._saved.horizon_s))
@@ -252,6 +255,7 @@ class LiveSession:
             raise UserError(f"a fault of kind {fault.kind} has no end; remove --for")
         if not fault.motes:
             raise UserError("that selects no living mote; widen the selection")
+        refuse_vast_skew(fault, self._faults_in_force(), "")
         return replace(fault, at_s=now_s, until_s=None if for_hours is None else now_s + for_hours * HOUR_S)
 
     def _inject(self, fault: Fault) -> FaultBegan:
@@ -266,10 +270,14 @@ class LiveSession:
             for kind in [Crash] if is_image(self._pool.flash_of(mote)) else [Wipe, Crash]:
                 self._inject(self._new_fault(kind, [mote], self._backend.now_s()))
 
-    def _new_fault(self, kind: type[Fault], motes: Iterable[int], until_s: float | None) -> Fault:
-        return kind(
-            number=self._next_number(), at_s=self._backend.now_s(), motes=tuple(motes), until_s=until_s
-        )
+    def _faults_in_force(self) -> list[Fault]:
+        return list(map(Fault.of, self._state.faults_unended))
+
+    def _new_fault(
+        self, kind: type[Fault], motes: Iterable[int], until_s: float | None, **keys: Any
+    ) -> Fault:
+        now_s = self._backend.now_s()
+        return kind(number=self._next_number(), at_s=now_s, motes=tuple(motes), until_s=until_s, **keys)
 
     def _next_number(self) -> int:
         return len(self._state.faults_begun)

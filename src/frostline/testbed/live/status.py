@@ -19,6 +19,7 @@ class Reading(Struct, frozen=True):
     state: State
     settled_at: float | None  # when it sealed or expired
     source_destroyed: bool  # then a pending one stays so, though the drone may still return it
+    source_wiped: bool = False  # or rolled back to before it, with the same outcome
 
 
 class Injected(Struct, frozen=True):

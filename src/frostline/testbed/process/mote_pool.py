@@ -49,6 +49,7 @@ class MotePool(ExitStack):
         self.on_killed: Callable[[int], None] | None = None  # for a mote that is killed from outside
         self._in_lock_step = in_lock_step
         self._boots = 0
+        self._killed: set[int] = set()  # from outside, and not yet by `kill`
         self._shards: list[Worker] = []
         motes = share or range(len(basin))
         sockets = len(motes) + (0 if in_lock_step else machine.shards_for(len(motes))) + 1
@@ -118,7 +119,8 @@ class MotePool(ExitStack):
         self._fork_server.ask(ForkServer, shared, slots, client, name_of(factory), self._in_lock_step)
 
     def wake(self, motes: Collection[int]) -> None:
-        """Thaw those that are frozen, and boot the others."""
+        """Thaw those that are frozen, and boot the others. One that was killed awaits `on_killed`'s crash."""
+        motes = [mote for mote in motes if mote not in self._killed]
         shared = self.shared
         self._boots += 1
         off = [mote for mote in motes if shared.boot[mote] == OFF]
@@ -141,6 +143,7 @@ class MotePool(ExitStack):
 
     def kill(self, motes: Collection[int]) -> None:
         """They are gone when this returns."""
+        self._killed.difference_update(motes)
         for mote in motes:
             self.shared.switch_off(mote)
         self._fork_server.ask(ForkServer.send, list(motes), signal.SIGKILL)
@@ -165,6 +168,7 @@ class MotePool(ExitStack):
             if not self.on_killed:
                 raise RunFailed(f"mote {mote} {ending(exit_code)}")
             self.shared.switch_off(mote)
+            self._killed.add(mote)
             self.on_killed(mote)
 
     def dropped(self) -> int:

@@ -19,7 +19,7 @@ from frostline.formats.survey import HOUR_S, ids_max
 from frostline.geo.geography import UNKNOWN, Geography
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.settings import check_settings
-from frostline.testbed.faults import KINDS, Fault, Wipe
+from frostline.testbed.faults import KINDS, Fault, Wipe, refuse_vast_skew
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario import csv_inputs, placement
 from frostline.testbed.scenario.layouts import DEFAULT_BATTERY_J, load_layout
@@ -203,10 +203,13 @@ def _absences(scenario: Scenario, selector: _Selector) -> list[Fault]:
 
 
 def _faults(scenario: Scenario, selector: _Selector, path: Path) -> list[Fault]:
-    return [
-        _fault(table, number, scenario.seed, selector, f"{path}: fault {number + 1}: ")
-        for number, table in sorted(enumerate(scenario.fault), key=lambda entry: entry[1].at)
-    ]
+    faults: list[Fault] = []
+    for number, table in sorted(enumerate(scenario.fault), key=lambda entry: entry[1].at):
+        where = f"{path}: fault {number + 1}: "
+        fault = _fault(table, number, scenario.seed, selector, where)
+        refuse_vast_skew(fault, faults, where)
+        faults.append(fault)
+    return faults
 
 
 def _fault(table: FaultTable, number: int, seed: int, selector: _Selector, where: str) -> Fault:

@@ -1,0 +1,47 @@
+"""Every wait for a live mesh ends."""
+
+import os
+import signal
+import time
+from pathlib import Path
+
+from tests.support.commands import frostline, program
+from tests.support.live_mesh import live_mesh
+
+PATIENCE_S = 45
+
+
+def test_a_wait_ends_once_the_source_has_lost_the_reading(tmp_path: Path) -> None:
+    with live_mesh(tmp_path, hour_seconds=60) as mesh:
+        before = mesh.snapshot()
+        readings = [mesh.submit(mote, b"frost").id for mote in range(3)]
+        after = mesh.snapshot()
+        mesh.inject("wipe", motes=[0, 2], for_hours=0)
+        mesh.inject("rollback", motes=[1], to=before, for_hours=0)
+        mesh.inject("rollback", motes=[2], to=after, for_hours=0)
+        for reading in readings[:2]:
+            done = program("reading", mesh.run, reading, "--wait", timeout=PATIENCE_S)
+            assert done.returncode == 1 and "its source has lost it" in done.stdout
+        assert not mesh.reading(readings[2]).source_wiped
+
+
+def test_a_wait_ends_after_two_windows_if_the_source_never_tells(tmp_path: Path) -> None:
+    with live_mesh(tmp_path, window_hours=2) as mesh:
+        reading = mesh.submit(0, b"frost")
+        mesh.inject("freeze", motes=[0], for_hours=1e5)
+        done = program("reading", mesh.run, reading.id, "--wait", timeout=PATIENCE_S)
+        assert done.returncode == 1 and mesh.status().hour >= reading.at + 4
+
+
+def test_a_timeout_is_kept_while_the_mesh_is_paused(tmp_path: Path) -> None:
+    with live_mesh(tmp_path, hour_seconds=60) as mesh:
+        reading, daemon = mesh.submit(0, b"frost").id, mesh.status().process
+        os.kill(daemon, signal.SIGSTOP)
+        try:
+            done = program("submit", mesh.run, 0, "rime", "--timeout", 0.1, timeout=PATIENCE_S)
+            assert done.returncode == 1 and "may have kept" in done.stderr
+            began_s = time.monotonic()
+            assert frostline("reading", mesh.run, reading, "--timeout", 0.1).exit_code == 1
+            assert time.monotonic() - began_s < PATIENCE_S
+        finally:
+            os.kill(daemon, signal.SIGCONT)
