@@ -6,9 +6,8 @@ Every running mote hears every other. The drone hears them all, unless it flies 
 import json
 import random
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import closing
-from io import BytesIO
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +23,7 @@ from frostline.device.folder import MoteFolder
 from frostline.device.settings_file import read_settings
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
+from frostline.formats.visit import Exchange
 from tests.support.bench import SIX
 from tests.support.commands import frostline
 from tests.support.mote_host import MoteHost
@@ -117,7 +117,6 @@ class Desk:
     ) -> Result:
         """On a `route` the drone meets one mote at a time, and never comes back."""
         link = _Link(self, lead_hours * HOUR_S, route)
-        self._patch.setattr(flying_by_radio, "open_radio", lambda *_: BytesIO())
         self._patch.setattr(flying_by_radio, "DroneRadio", lambda *_: link)
         folder = ("--out", self.folder / out) if out else ()
         return frostline("fly", self.survey, "--radio", "-", "--wait", 2, *folder, *options)
@@ -144,6 +143,9 @@ class Desk:
 class _Link:
     """In place of `DroneRadio`."""
 
+    trouble, is_down, may_have_missed_motes = "", False, False
+    take_off = expect = close = staticmethod(lambda *_: None)
+
     def __init__(self, desk: Desk, lead_s: float, route: Sequence[int] | None) -> None:
         self.traffic: dict[int, Traffic] = defaultdict(Traffic)
         self._desk = desk
@@ -158,6 +160,12 @@ class _Link:
         if self._route and self._route[0] in excused:
             del self._route[0]
         return self._in_reach() - set(excused)
+
+    def verify(self, probe_for: Callable[[int], Exchange], heard: Collection[int], _: object) -> set[int]:
+        def replies(mote: int, probe: Exchange) -> bool:
+            return any(map(probe.is_answered_by, self.ask(mote, probe.request_frame(0))))
+
+        return {mote for mote in heard if replies(mote, probe_for(mote))}
 
     def ask(self, mote: int, frame: bytes) -> list[bytes]:
         return self._desk.awake()[mote].ask(frame) if mote in self._in_reach() else []

@@ -8,7 +8,7 @@ from contextlib import nullcontext
 from datetime import datetime
 from itertools import zip_longest
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import click
 
@@ -38,9 +38,6 @@ from frostline.formats.survey import HOUR_S
 from frostline.geo.geography import Point
 from frostline.geo.places import SAME_PLACE_M, Places, add_layout
 
-if TYPE_CHECKING:
-    from frostline.cli.sorties import Sortie
-
 _TESTBED_OPTIONS = {"flight", "route", "reach_m", "loss", "seed"}
 _RADIO_OPTIONS = {
     "recover",
@@ -66,8 +63,9 @@ _RADIO_OPTIONS = {
 )
 @click.option(
     "--sortie",
-    type=click.Choice(["first", "next", "last"]),
-    help="With --radio: one of several sorties of a flight. The last gives verdicts and calls the roll.",
+    metavar="N/M|first|next|last",
+    help="With --radio: one of several sorties of a flight. The last gives verdicts and calls the roll, which"
+    " writes motes off only if the sorties had numbers, such as 2/3.",
 )
 @click.option(
     "--start-over", is_flag=True, help="With --radio: abandon a flight that waits for another sortie."
@@ -128,7 +126,7 @@ def fly(
     run: Path,
     radio: str | None,
     wait_s: float,
-    sortie: "Sortie | None",
+    sortie: str | None,
     start_over: bool,
     flight: int | None,
     route: tuple[str, ...],
@@ -163,6 +161,7 @@ def fly(
         raise UserError(f"mote {min(both)} is in --retire and in --reinstate; leave it out of one")
     if radio:
         from frostline.cli.flying_by_radio import Orders, fly_by_radio, radio_lines
+        from frostline.cli.sorties import Sortie
 
         if not 0 < wait_s < math.inf:
             raise UserError(f"--wait is {wait_s:g}; make it a number of seconds above 0")
@@ -174,7 +173,7 @@ def fly(
             new_key,
             trust_clock,
             newest_archive,
-            sortie,
+            Sortie.parse("1/1" if sortie is None else sortie),
             start_over,
             trust_layout,
         )

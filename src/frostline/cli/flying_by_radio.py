@@ -4,6 +4,7 @@ import signal
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import astuple, replace
+from functools import partial
 from math import inf
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -20,17 +21,25 @@ from frostline.cli.flight_report import (
     traffic_line,
 )
 from frostline.cli.next_route import advice_of, write_next_route
-from frostline.cli.sorties import Paused, Sortie, paused_lines, read_paused, refuse_to_abandon
-from frostline.device.clock import SurveyClock
+from frostline.cli.sorties import (
+    Paused,
+    Sortie,
+    paused_lines,
+    read_paused,
+    refuse_to_abandon,
+    refuse_to_leave_out,
+)
+from frostline.device.clock import SurveyClock, uptime_s
 from frostline.device.coprocessor.drone import CoprocessorDrone
 from frostline.device.coprocessor.line import line_opener
 from frostline.device.drone_radio import DroneRadio, DroneTraffic
-from frostline.device.radio import DRONE, open_radio
+from frostline.device.radio import DRONE, RadioDown, open_radio
 from frostline.drone.archive import ARCHIVE, open_for_flight
 from frostline.drone.clock_check import ClockCheck
 from frostline.drone.encounters import Encounters
 from frostline.drone.flight import Flight, FlightSetup, find_a_mote
 from frostline.drone.rosters import Rosters
+from frostline.drone.visit_client import probe_for
 from frostline.drone.whereabouts import folder_to_fly_with
 from frostline.errors import UserError
 from frostline.formats.survey import DIRECT, HOUR_S, Survey
@@ -41,6 +50,7 @@ from frostline.mote.settings import most_in_service
 from frostline.testbed.scenario.layouts import MOTES_FILE, load_places
 
 _LANDING_SIGNALS = signal.SIGINT, signal.SIGTERM
+_LANDS_WITHIN_REAL_S = 2.0  # of a signal. The visit under way may come to its end meanwhile
 
 
 class Orders(NamedTuple):
@@ -52,7 +62,7 @@ class Orders(NamedTuple):
     new_key: bool
     trust_clock: bool
     newest_archive: bool
-    sortie: Sortie | None = None  # None for a flight of one
+    sortie: Sortie
     start_over: bool = False  # though a flight waits for another sortie
     trust_layout: bool = False
     reinstate: Sequence[int] = ()
@@ -65,7 +75,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
     clock = SurveyClock.of(survey)
     if clock.now_s() < 0:
         raise UserError("this machine's clock is before the survey's start; set it right")
-    goes_on, is_last = orders.sortie in ("next", "last"), orders.sortie in (None, "last")
+    goes_on, is_last = not orders.sortie.is_first, orders.sortie.is_last
     # The motes that were met before would not have the key.
     if goes_on and (orders.retire or orders.new_key or orders.reinstate or orders.recover):
         raise UserError(
@@ -73,13 +83,14 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             " --sortie first"
         )
     if goes_on and orders.start_over:
-        raise UserError(f"--start-over begins a flight, and --sortie {orders.sortie} does not; leave one out")
+        raise UserError("--start-over begins a flight, and only the first --sortie does; leave one out")
     out = folder_to_fly_with(survey_path.parent, survey, out)
     make_drone_folder(out)
+    link, speed = _link_to(radio_spec, survey, clock)
     with (
-        _opening(radio_spec, survey, clock) as take_off,
+        closing(link),
         open_for_flight(out / ARCHIVE, survey) as archive,
-        _noting_signals() as is_cut_short,
+        _noting_signals() as since_signal_s,
     ):
         archive.require_of(survey)
         rosters = archive.rosters() or Rosters.at_deployment(survey.deployed)
@@ -94,17 +105,32 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             may_be_new = all(cover.since_s == inf for cover in archive.chain().covers)
             orders = _obey(orders, rosters, survey, may_be_new)  # in memory, until a mote answers
         motes = [mote for mote in range(survey.motes) if mote not in rosters.retired]
-        link, speed = take_off()
+        link.take_off(lambda: since_signal_s() > _LANDS_WITHIN_REAL_S, orders.wait_s)
+
+        def is_cut_short() -> bool:
+            return since_signal_s() >= 0 or link.is_down
+
         paused = read_paused(archive, survey, link.now_s()) if goes_on else None
         if paused:
             orders = orders._replace(roll_call=orders.roll_call or paused.roll_call)
+            if orders.roll_call and is_last:
+                refuse_to_leave_out(paused, orders.sortie)
         elif not orders.start_over:
             refuse_to_abandon(archive, survey, link.now_s())
         check = ClockCheck(orders.trust_clock, len(motes), rosters.set_s)
         setup = FlightSetup(survey, positions_m, rosters, lambda _: None, geography, check, inf, True)
-        encounters = Encounters(link.call, link.now_s, orders.wait_s * speed, is_cut_short)
-        if not find_a_mote(setup, link, encounters, motes):
-            nothing = {"flight": None, "complete": False, "folder": str(out)}
+        setup = setup._replace(expect=link.expect)
+        encounters = Encounters(
+            link.call,
+            link.now_s,
+            orders.wait_s * speed,
+            is_cut_short,
+            lambda heard, unheard: link.verify(partial(probe_for, survey, link.now_s()), heard, unheard),
+        )
+        nothing = {"flight": None, "complete": False, "folder": str(out)}
+        if not find_a_mote(survey, encounters, motes):
+            if link.is_down:
+                raise RadioDown(link.trouble)
             return nothing | _unvisited(setup, encounters, motes)
         if paused:
             link.traffic.update(paused.traffic)
@@ -114,20 +140,32 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         take_off_s = flight.at_s  # which it loses if it lands undated
         flight.retire(orders.retire)
 
+        spared = set[int]()
+
         def briefings() -> Iterator[int]:
-            # Sooner, it would write off those not yet met.
+            # Sooner, it would write off those not yet met. So it might if it has not heard the whole basin.
             if orders.roll_call and is_last and not is_cut_short():
-                yield from flight.call_roll(encounters.meet)
+                if link.may_have_missed_motes or not orders.sortie.of:
+                    spared.update(mote for mote in set(motes) - flight.answered if mote in rosters.standing)
+                if not spared:
+                    yield from flight.call_roll(encounters.meet)
 
         show_progress(flight, survey.quorum, flight.fly_past(encounters, is_last), briefings())
+        if paused and not check.is_trusted and not check.leads_s:  # no visit got so far as to compare clocks
+            return nothing | _unvisited(setup, encounters, motes)
+        outage = {"radio_trouble": link.trouble, "may_have_missed_motes": link.may_have_missed_motes}
         # With its clock in doubt or its archive old the flight can cover nothing, so it lands and says that.
         is_in_doubt = not check.is_trusted or flight.has_two_clocks
         if not is_last and not is_in_doubt and not flight.has_met_a_newer_roster:
-            kept = orders.roll_call, False, link.traffic, encounters.answered
+            flown = paused.flown if paused else frozenset()
+            flown |= set() if link.may_have_missed_motes else {orders.sortie.number}
+            kept = orders.roll_call, False, link.traffic, encounters.answered, flown
             Paused(flight.pause(), link.now_s(), *kept).keep_in(archive)
             return {
                 "flight": flight.number,
                 "paused": True,
+                "lacks_numbers": orders.roll_call and not orders.sortie.of,
+                **outage,
                 "complete": False,
                 "new_readings": archive.flights()[flight.number].new_readings,
                 "met": len(flight.answered),
@@ -154,6 +192,8 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         "in_service": {"motes": len(rosters.in_service(survey)), "most": most_in_service(survey.deployed)},
         "awaits_recovery": sum(max(one.wanted) for one in rosters.open if one.is_unknown),
         "cut_short": is_cut_short(),
+        "spared": sorted(spared),
+        **outage,
         "clock": _clock_facts(flight, orders),
         **_unvisited(setup, encounters, silent - flight.other_formats.keys()),
         # A silent mote may be one that the route missed.
@@ -175,17 +215,11 @@ def _obey(orders: Orders, rosters: Rosters, survey: Survey, may_be_new: bool) ->
     return orders
 
 
-@contextmanager
-def _opening(
-    spec: str, survey: Survey, clock: SurveyClock
-) -> Iterator[Callable[[], tuple[DroneTraffic, float]]]:
-    """Open the radio, and yield what makes the link. With that come the survey seconds to one of its own."""
+def _link_to(spec: str, survey: Survey, clock: SurveyClock) -> tuple[DroneTraffic, float]:
+    """With the survey seconds to one of its own."""
     if survey.link_layer == DIRECT:
-        with closing(open_radio(spec, DRONE)) as radio:
-            yield lambda: (DroneRadio(radio, clock), clock.speed)
-    else:
-        with closing(line_opener(spec)()) as line:
-            yield lambda: (CoprocessorDrone(line, clock), 1.0)
+        return DroneRadio(lambda: open_radio(spec, DRONE), clock), clock.speed
+    return CoprocessorDrone(line_opener(spec), clock), 1.0
 
 
 def _clock_facts(flight: Flight, orders: Orders) -> dict[str, Any]:
@@ -224,12 +258,15 @@ def _with_layout(known: Places, survey_path: Path, motes: int, orders: Orders) -
 
 
 @contextmanager
-def _noting_signals() -> Iterator[Callable[[], bool]]:
-    """A flight that lands is sure of what it has heard so far, and one that is killed is sure of nothing."""
-    noted: list[int] = []
-    before = [signal.signal(number, lambda got, _: noted.append(got)) for number in _LANDING_SIGNALS]
+def _noting_signals() -> Iterator[Callable[[], float]]:
+    """A flight that lands is sure of what it has heard so far, and one that is killed is sure of nothing.
+
+    It yields the real time since the first signal, which is negative until there has been one.
+    """
+    noted_s: list[float] = []
+    before = [signal.signal(number, lambda *_: noted_s.append(uptime_s())) for number in _LANDING_SIGNALS]
     try:
-        yield lambda: bool(noted)
+        yield lambda: uptime_s() - noted_s[0] if noted_s else -inf
     finally:
         for number, handler in zip(_LANDING_SIGNALS, before, strict=True):
             signal.signal(number, handler)
@@ -244,15 +281,29 @@ def radio_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]
         return
     if facts.get("paused"):
         yield from paused_lines(facts)
+        yield from _outage_lines(facts)
         yield from _clock_lines(facts, geography)
         return
     of_the_link = [f"{traffic_line(facts)}, in {facts['flown_s']:g} s"]
     if facts["cut_short"]:
+        why = "" if facts["may_have_missed_motes"] else ", at a signal"
+        of_the_link.append(f"landed early{why}" + ("" if facts["roll_call"] else ", with no roll call"))
+    of_the_link += _outage_lines(facts)
+    if spared := facts["spared"]:
+        how = "" if facts["may_have_missed_motes"] else ", and number the sorties, as in --sortie 2/3"
         of_the_link.append(
-            "landed early, at a signal" + ("" if facts["roll_call"] else ", with no roll call")
+            f"NO ROLL CALL: it would write off motes {some_motes(spared, geography)}, which the drone may not"
+            f" have listened for; if they are gone, --retire them, or fly the roll call again{how}"
         )
     of_the_link += *_unvisited_lines(facts, geography), *_clock_lines(facts, geography), *_upkeep_lines(facts)
     yield from lines_of(facts, of_the_link, advice_of(facts, geography), geography)
+
+
+def _outage_lines(facts: Mapping[str, Any]) -> Iterator[str]:
+    if facts["may_have_missed_motes"]:
+        yield f"RADIO DOWN: {facts['radio_trouble']}. The drone may have passed motes unheard; fly this again"
+    elif facts["radio_trouble"]:
+        yield f"the radio was down for a moment: {facts['radio_trouble']}"
 
 
 def _unvisited_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]:
@@ -277,6 +328,9 @@ def _clock_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str
             "CLOCK IN DOUBT: the motes show that this sortie's clock is not that of an earlier one, so the"
             " flight has no date and covers nothing; check the clock, and fly again with --trust-clock"
         )
+        return
+    if not facts["is_dated"] and not clock["motes"]:
+        yield "UNDATED: no visit lasted until the clocks were compared; fly again, and nearer to the motes"
         return
     if not facts["is_dated"]:
         yield f"CLOCK IN DOUBT: only {votes}"

@@ -1,34 +1,46 @@
-"""The drone's link to real motes: requests and calls over a `Radio`, and true time.
+"""The drone's link to real motes: calls, probes and requests over a `Radio`, and true time.
+
+Anybody can send a frame under a mote's address. So only a frame whose MAC fits a recent request changes how
+long the drone waits, and only as often as that request was sent.
 
 The drone repeats a request when the mote has been quiet for a while. Silence cannot tell a loss from a slow
-mote, but a reply that comes twice can: the request was repeated too soon. Only that lengthens the wait, so
-a lossy link does not. A late reply still counts, during the request's next try.
-
-A mote on a slow disk may reply only after its visit was given up. It then answers each repeat as slowly, so
-the time between two such replies is how long to wait when it is met again.
+mote, but a reply that comes twice can: the request was repeated too soon. So can one that comes after its
+request was given up, as from a slow disk. Only those lengthen the wait, so a lossy link does not.
 """
 
+import heapq
 import select
 import time
 from abc import ABC, abstractmethod
-from collections import defaultdict, deque
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass, field
+from math import inf
 
-from frostline.device.clock import SurveyClock
-from frostline.device.radio import BROADCAST, Radio
-from frostline.formats.call import ANSWER, pack_call
+from frostline.device.clock import SurveyClock, uptime_s
+from frostline.device.radio import BROADCAST, Radio, RadioDown
+from frostline.formats.call import pack_call
+from frostline.formats.visit import Exchange
 
 # These are real seconds, or a co-processor's.
 _QUIET_S_MIN = 0.1  # a mote reads and perhaps syncs its flash before it replies
 _QUIET_S_MAX = 2.0
 _CALL_S = 0.25  # in which 50 answers have time on the air, with their back-offs
+_PROBE_S = 0.002  # on the air
+_UNHEARD_EVERY_S = 2.0  # between two probes of a mote that answers no call
+_REMEMBERED_S = 30.0  # a request, in case its reply is late
 
 _QUIET_GROWTH = 1.5  # at each try that meets a duplicate
 _QUIET_KEPT = 0.97  # at any other
-_OVERDUE_TRIES = 8  # in a row with no frame. A mote's replies are then timed for the rest of the flight
-_FRAMES_REMEMBERED = 64  # a whole reply
+_PROBES = 4  # of a mote that has answered a call
+_UNHEARD_AT_ONCE = 32
+_REQUESTS_REMEMBERED = 32  # of one mote
 _FRAMES_PER_TRY_MAX = 256  # so that a mote that never stops sending cannot keep the drone
+
+# These are always real.
+_REOPEN_EVERY_REAL_S = 0.2
+_OUTAGE_REAL_S_MIN = 1.0  # as it counts, for the frames that went with it
 
 
 @dataclass(slots=True)
@@ -39,20 +51,52 @@ class Traffic:
     sent_bytes: int = 0
 
 
-class DroneTraffic(ABC):
-    """Implements `drone.flight.RadioLink`, and the `call` of `drone.encounters.Encounters`, on any radio."""
+@dataclass(slots=True)
+class _Request:
+    exchange: Exchange
+    tries: int = 0
+    sent_s: float = -inf  # at its last try
+    is_overdue: bool = False  # that try brought nothing in time
+    copies: Counter[bytes] = field(default_factory=Counter)  # by frame of its reply
 
-    def __init__(self) -> None:
+
+class DroneTraffic(ABC):
+    """Implements `drone.flight.RadioLink`, and what `drone.encounters.Encounters` needs, on any radio.
+
+    A radio that goes down is opened again. Once that has failed for too long, or the drone must land, the
+    link sends nothing and waits for nothing.
+    """
+
+    _outages_real_s_max = 3.0  # in all. The drone may be over a mote for no longer
+
+    def __init__(self, clock: SurveyClock) -> None:
         self.traffic: dict[int, Traffic] = defaultdict(Traffic)  # by mote
         self.quiet_s = _QUIET_S_MIN
-        self._recent: deque[bytes] = deque(maxlen=_FRAMES_REMEMBERED)
-        self._unanswered: dict[int, int] = defaultdict(int)  # by mote: its tries since it was last heard
-        self._overdue: set[int] = set()
-        self._late: deque[tuple[bytes, float]] = deque(maxlen=_FRAMES_REMEMBERED)  # theirs, and when
+        self.trouble = ""  # why the radio was last down
+        self.is_down = False  # for good
+        self._must_land: Callable[[], bool] = lambda: False
+        self._patience_real_s = self._down_real_s = 0.0
+        self._speed = clock.speed
+        # The system's clock is read once, since the verdicts need the visits' times to be in order.
+        self._offset_s = clock.now_s() - self._speed * uptime_s()
+        self._requests: dict[int, deque[_Request]] = defaultdict(lambda: deque(maxlen=_REQUESTS_REMEMBERED))
+        self._longer_s = _QUIET_S_MIN  # what a duplicate makes of the wait
+        self._verified: set[int] = set()
 
-    @abstractmethod
+    def take_off(self, must_land: Callable[[], bool], patience_real_s: float) -> None:
+        """The patience is with a radio that is down."""
+        self._must_land, self._patience_real_s = must_land, patience_real_s
+
     def now_s(self) -> float:
         """True survey time."""
+        return self._offset_s + self._speed * uptime_s()
+
+    @abstractmethod
+    def close(self) -> None: ...
+
+    @abstractmethod
+    def _reopen(self) -> None:
+        """This, `_send` and `_receive` may raise `RadioDown`."""
 
     @abstractmethod
     def _link_s(self) -> float:
@@ -65,66 +109,139 @@ class DroneTraffic(ABC):
     def _receive(self, until_s: float) -> tuple[int, bytes] | None:
         """The sender and payload of the next frame, or None once it is that late."""
 
+    @property
+    def may_have_missed_motes(self) -> bool:
+        """Whether the radio was down for long enough."""
+        return self.is_down or self._down_real_s > self._outages_real_s_max
+
     def call(self, excused: Iterable[int]) -> set[int]:
-        """Any frame of a mote's shows that it is in reach."""
-        self._send(pack_call(excused), BROADCAST)
-        until_s = self._link_s() + max(_CALL_S, self.quiet_s)
-        heard = set()
-        while received := self._hear(until_s):
-            heard.add(received[0])
-        return heard
+        """Any frame under a mote's address is a sign that it may be in reach."""
+        old_s = self._link_s() - _REMEMBERED_S
+        for mote in [mote for mote, requests in self._requests.items() if requests[-1].sent_s < old_s]:
+            del self._requests[mote]
+        self._use(lambda: self._send(pack_call(excused), BROADCAST))
+        return set(self._listen(max(_CALL_S, self.quiet_s)))
+
+    def verify(
+        self, probe_for: Callable[[int], Exchange], heard: Collection[int], unheard: Iterable[int]
+    ) -> set[int]:
+        """The motes that have replied to a probe. All are asked before any is waited for, so a false answer
+        costs no more than its own probes. A few of the `unheard` are tried too, since calls may have used up
+        their answers."""
+        due_s = self._link_s() - _UNHEARD_EVERY_S
+        turns = ((self._asked_s(mote), mote) for mote in unheard)
+        for asked_s, mote in heapq.nsmallest(_UNHEARD_AT_ONCE, turns):
+            if asked_s <= due_s:
+                self._probe(mote, probe_for(mote))
+        for _ in range(_PROBES):
+            probes = {mote: self._probe(mote, probe_for(mote)) for mote in sorted({*heard} - self._verified)}
+            for _sender in self._listen(self.quiet_s) if probes.keys() - self._verified else ():
+                if probes.keys() <= self._verified:
+                    break
+            for probe in probes.values():
+                probe.is_overdue = not probe.copies
+        verified, self._verified = self._verified, set()
+        return verified
+
+    def expect(self, mote: int, exchange: Exchange) -> None:
+        """The frames that `ask` is given for this mote will be of this exchange."""
+        self._requests[mote].append(_Request(exchange))
 
     def ask(self, mote: int, frame: bytes) -> Iterator[bytes]:
-        """Its frames as they come, until it falls quiet. Those for its neighbours are among them."""
-        traffic = self.traffic[mote]
-        traffic.sent_bytes += len(frame)
-        self._send(frame, mote)
-        if self._unanswered[mote] >= _OVERDUE_TRIES:
-            self._overdue.add(mote)
-        self._unanswered[mote] += 1
-        longer_s = min(self.quiet_s * _QUIET_GROWTH, _QUIET_S_MAX)
+        """The new frames of the reply as they come, until the mote falls quiet."""
+        request = self._try(mote, frame)
+        self._longer_s = min(self.quiet_s * _QUIET_GROWTH, _QUIET_S_MAX)
         self.quiet_s = max(self.quiet_s * _QUIET_KEPT, _QUIET_S_MIN)
-        until_s = self._link_s() + self.quiet_s
-        frames = 0
-        while frames < _FRAMES_PER_TRY_MAX and (received := self._hear(until_s)):
-            sender, payload = received
-            if sender != mote or payload == ANSWER:
-                continue
-            if payload in self._recent:
-                self.quiet_s = max(self.quiet_s, longer_s)
-            self._recent.append(payload)
-            self._unanswered[mote] = 0
-            frames += 1
-            traffic.received_bytes += len(payload)
-            until_s = self._link_s() + self.quiet_s
-            yield payload
+        heard_s, frames = request.sent_s, 0
+        while frames < _FRAMES_PER_TRY_MAX and (received := self._hear(heard_s + self.quiet_s)):
+            if self._take(*received) is request:
+                heard_s, frames = self._link_s(), frames + 1
+                yield received[1]
+        request.is_overdue = not frames
+
+    def _asked_s(self, mote: int) -> float:
+        requests = self._requests.get(mote)
+        return requests[-1].sent_s if requests else -inf
+
+    def _probe(self, mote: int, exchange: Exchange) -> _Request:
+        self.expect(mote, exchange)
+        probe = self._try(mote, exchange.request_frame(0))
+        deque(self._listen(_PROBE_S), 0)
+        return probe
+
+    def _try(self, mote: int, frame: bytes) -> _Request:
+        self.traffic[mote].sent_bytes += len(frame)
+        self._use(lambda: self._send(frame, mote))
+        request = self._requests[mote][-1]
+        request.tries, request.sent_s, request.is_overdue = request.tries + 1, self._link_s(), False
+        return request
+
+    def _listen(self, seconds: float) -> Iterator[int]:
+        """The sender of each frame."""
+        until_s = self._link_s() + seconds
+        while received := self._hear(until_s):
+            if self._take(*received):
+                self._verified.add(received[0])
+            yield received[0]
+
+    def _take(self, sender: int, frame: bytes) -> _Request | None:
+        """The request that it answers, if it is new. It may lengthen the wait, whatever the drone is at."""
+        requests = reversed(self._requests.get(sender, ()))
+        request = next((one for one in requests if one.exchange.is_answered_by(frame)), None)
+        if not request or request.copies[frame] >= request.tries:
+            return None
+        self.traffic[sender].received_bytes += len(frame)
+        if request.is_overdue:
+            self.quiet_s = max(self.quiet_s, min(self._link_s() - request.sent_s, _QUIET_S_MAX))
+        request.copies[frame] += 1
+        if request.copies[frame] == 1:
+            return request
+        self.quiet_s = max(self.quiet_s, self._longer_s)
+        return None
 
     def _hear(self, until_s: float) -> tuple[int, bytes] | None:
-        """As `_receive`. An overdue reply lengthens the wait, whatever the drone is doing when it comes."""
-        received = self._receive(until_s)
-        if received and received[0] in self._overdue and (payload := received[1]) != ANSWER:
-            now_s = self._link_s()
-            apart_s = now_s - dict(self._late).get(payload, now_s)
-            self.quiet_s = max(self.quiet_s, min(apart_s, _QUIET_S_MAX))
-            self._late.append((payload, now_s))
-        return received
+        return self._use(lambda: self._receive(until_s))
+
+    def _use(self, radio: Callable[[], tuple[int, bytes] | None]) -> tuple[int, bytes] | None:
+        """What was under way when the radio went down is lost, like any frame."""
+        if self.is_down or self._must_land():
+            return None
+        began_s = uptime_s()
+        try:
+            return radio()
+        except RadioDown as error:
+            if not self._must_land():
+                self.trouble, self.is_down = str(error), not self._comes_back()
+                self._down_real_s += max(uptime_s() - began_s, _OUTAGE_REAL_S_MIN)
+            return None
+
+    def _comes_back(self) -> bool:
+        give_up_s = uptime_s() + self._patience_real_s
+        while uptime_s() < give_up_s and not self._must_land():
+            time.sleep(_REOPEN_EVERY_REAL_S)
+            with suppress(RadioDown):
+                self._reopen()
+                return True
+        return False
 
 
 class DroneRadio(DroneTraffic):
     """The link to motes that always listen."""
 
-    def __init__(self, radio: Radio, clock: SurveyClock) -> None:
-        super().__init__()
-        self._radio = radio
-        self._speed = clock.speed
-        # The system's clock is read once, since the verdicts need the visits' times to be in order.
-        self._offset_s = clock.now_s() - self._speed * _real_s()
+    def __init__(self, open_radio: Callable[[], Radio], clock: SurveyClock) -> None:
+        super().__init__(clock)
+        self._open_radio = open_radio
+        self._radio = open_radio()
 
-    def now_s(self) -> float:
-        return self._offset_s + self._speed * _real_s()
+    def close(self) -> None:
+        self._radio.close()
+
+    def _reopen(self) -> None:
+        self._radio.close()
+        self._radio = self._open_radio()
 
     def _link_s(self) -> float:
-        return _real_s()
+        return uptime_s()
 
     def _send(self, payload: bytes, to: int) -> None:
         if to == BROADCAST:
@@ -132,13 +249,8 @@ class DroneRadio(DroneTraffic):
         self._radio.send(payload, to)
 
     def _receive(self, until_s: float) -> tuple[int, bytes] | None:
-        while (left_s := until_s - _real_s()) > 0:
+        while (left_s := until_s - uptime_s()) > 0:
             if received := self._radio.receive():
                 return received
             select.select([self._radio], [], [], left_s)
         return None
-
-
-def _real_s() -> float:
-    """Unlike `time.monotonic`, this goes on while the machine is suspended."""
-    return time.clock_gettime(time.CLOCK_BOOTTIME)

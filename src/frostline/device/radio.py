@@ -85,6 +85,7 @@ def radio_opener(spec: str, address: int) -> Callable[[], Radio]:
 
 _LOOPBACK_BROADCAST = "127.255.255.255"
 _UDP_HEADER = struct.Struct(">HH")  # source and destination
+_PASSED_OVER_MAX = 1_024  # frames for others in one `receive`, so that a flood of them cannot hold the caller
 
 
 class UdpRadio:
@@ -106,7 +107,7 @@ class UdpRadio:
                 raise self._down(error) from error
 
     def receive(self) -> tuple[int, bytes] | None:
-        while True:
+        for _ in range(_PASSED_OVER_MAX):
             try:
                 datagram = self._socket.recv(_UDP_HEADER.size + FRAME_BYTES + 1)
             except BlockingIOError:
@@ -117,6 +118,7 @@ class UdpRadio:
                 sender, to = _UDP_HEADER.unpack_from(datagram)
                 if sender != self._address and to in (self._address, BROADCAST):
                     return sender, datagram[_UDP_HEADER.size :]
+        return None
 
     def check(self) -> None:
         self._bound().close()

@@ -1,7 +1,7 @@
 """The order in which a flight meets motes, when it is the pilot who chooses the route and not this program.
 
-The drone calls, visits those that answered, and calls again. A mote whose visit broke off is visited afresh
-when it next answers. One whose visit came to its end is left alone.
+The drone calls, verifies the answers, visits the motes that gave them, and calls again. A mote whose visit
+broke off is visited afresh when it next answers. One whose visit came to its end is left alone.
 """
 
 from collections import Counter, deque
@@ -12,6 +12,10 @@ from frostline.formats.call import EXCUSED_MAX
 
 Visit = Callable[[int], bool]  # visits a mote, and returns whether the visit came to its end
 Meet = Callable[[Sequence[int], Visit], Iterator[int]]  # visits these motes, and yields each after a visit
+# Takes the motes that were heard and those that were not, and returns those that are proved to be in reach.
+Verify = Callable[[Collection[int], Iterable[int]], Collection[int]]
+
+_CALLS_MIN = 3  # in a wait, however long failed visits or a pause of the drone have taken
 
 
 def in_turn(motes: Sequence[int], visit: Visit) -> Iterator[int]:
@@ -27,8 +31,9 @@ class Encounters:
 
     call: Callable[[Iterable[int]], Collection[int]]  # takes the motes to excuse, and returns those heard
     now_s: Callable[[], float]
-    wait_s: float  # since the last visit that came to its end, before the remaining motes are given up
+    wait_s: float  # since the last new mote, or visit that came to its end, before the rest are given up
     is_cut_short: Callable[[], bool] = lambda: False
+    verify: Verify = lambda heard, _unheard: heard
     answered: set[int] = field(default_factory=set)  # a call, which anybody could have forged
 
     def meet(
@@ -36,44 +41,42 @@ class Encounters:
     ) -> Iterator[int]:
         """Of those that are in reach together, the earlier in `motes` comes first.
 
-        A *guest* is visited if it answers, and is not waited for. Anybody can answer a call under such an id,
-        so each call is worth one failed visit to a guest, which does not keep the drone from the others.
+        A *guest* is visited if it answers, and is not waited for.
         """
         places = {mote: place for place, mote in enumerate(motes)}
-        waiting, ended, guests = set(motes), set[int](), set[int]()
+        waiting, ended, present = set(motes), set[int](), set[int]()
         failures = Counter[int]()
         done = deque[int](maxlen=EXCUSED_MAX)
-        deadline_s = self.now_s() + self.wait_s
+        waited_s = 0.0
+
+        def is_wanted(mote: int) -> bool:
+            return mote in waiting or (is_guest is not None and is_guest(mote) and mote not in ended)
 
         def is_anyone_left() -> bool:
-            has_a_new_guest = any(not failures[guest] for guest in guests - ended)
+            has_a_new_guest = any(not failures[mote] for mote in present - ended)
             return bool(waiting) or has_a_new_guest or (is_guest is not None and not ended)
 
-        while is_anyone_left() and self.now_s() < deadline_s and not self.is_cut_short():
+        while is_anyone_left() and waited_s < self.wait_s and not self.is_cut_short():
+            called_s, has_news = self.now_s(), False
             heard = self.call(done)
-            self.answered.update(heard)
-            guests = set(filter(is_guest, heard)) - waiting - ended if is_guest else set()
-            wanted = guests | waiting.intersection(heard)
+            wanted = set(filter(is_wanted, heard))
             # Those that are not wanted are excused too, since each answer comes out of a mote's budget.
             done.extend(mote for mote in sorted(heard) if mote not in wanted and mote not in done)
-            has_a_guest_failed = False
+            present = set(filter(is_wanted, self.verify(wanted, waiting - wanted)))
+            self.answered.update(heard, present)
             # A mote that answers calls but fails its visits must not keep the drone from the others.
             for mote in sorted(
-                wanted, key=lambda mote: (failures[mote], places.get(mote, len(places) + mote))
+                present, key=lambda mote: (failures[mote], places.get(mote, len(places) + mote))
             ):
-                if has_a_guest_failed and mote in guests:
-                    continue
                 has_ended = visit(mote)
                 yield mote
+                has_news |= has_ended or not failures[mote]
                 if not has_ended:
                     failures[mote] += 1
-                    if mote not in guests:
-                        break  # the drone has probably moved on, so the other answers are stale too
-                    has_a_guest_failed = True
-                    continue
+                    break  # the drone has probably moved on, so the other answers are stale too
                 waiting.discard(mote)
                 ended.add(mote)
                 done.append(mote)
-                deadline_s = self.now_s() + self.wait_s
                 if self.is_cut_short():
                     return
+            waited_s = 0.0 if has_news else waited_s + min(self.now_s() - called_s, self.wait_s / _CALLS_MIN)

@@ -26,9 +26,9 @@ from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_wind
 from frostline.drone.visit_client import (
     BackupCheck,
     Dialogue,
+    Expect,
     VisitClient,
     VisitContext,
-    VisitFailed,
     run_dialogue,
     visit_mote,
 )
@@ -71,6 +71,7 @@ class FlightSetup(NamedTuple):
     clock: ClockCheck | None = None  # a real drone's. A testbed's clock is true, and never goes back
     roster_witnesses: float = WITNESSES_OF_A_SEAL  # so many motes with a newer roster prove `rosters` old
     may_be_a_backup: bool = False  # as a real archive may. Then one mote proves it, by a roster or a key
+    expect: Expect = lambda _mote, _exchange: None
 
     @property
     def placed(self) -> dict[int, Point]:
@@ -166,6 +167,7 @@ class Flight:
             clock=self.clock,
             roster_witnesses=setup.roster_witnesses,
             backup_check=BackupCheck(survey, self.rosters, self._keep) if setup.may_be_a_backup else None,
+            expect=setup.expect,
         )
         if paused:
             self._resume(paused)
@@ -484,19 +486,9 @@ class Flight:
             self.decoder.take_own(client.mote, readings)
 
 
-def find_a_mote(setup: FlightSetup, link: RadioLink, encounters: Encounters, motes: Sequence[int]) -> bool:
-    """Wait until a mote answers under its own key. Until then there is no flight to record."""
-    context = VisitContext(setup.survey, setup.rosters, link.now_s, 0, TRIES_PER_REQUEST)
-    found = set[int]()
-
-    def opens(mote: int) -> bool:
-        with suppress(VisitFailed):
-            run_dialogue(VisitClient(context, mote).open(), partial(link.ask, mote))
-            found.add(mote)
-        found.update(context.other_formats)  # a refusal is an answer too
-        return mote in found
-
-    return any(mote in found for mote in encounters.meet(motes, opens, partial(_is_an_id, setup.survey)))
+def find_a_mote(survey: Survey, encounters: Encounters, motes: Sequence[int]) -> bool:
+    """Wait until a mote answers a probe under its own key. Until then there is no flight to record."""
+    return next(encounters.meet(motes, lambda _: True, partial(_is_an_id, survey)), None) is not None
 
 
 def why_old(motes: Collection[int]) -> str:

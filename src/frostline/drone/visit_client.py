@@ -56,6 +56,7 @@ _Reply = TypeVar("_Reply", OpenReply, FreshnessReport, Data, KeyReport)
 
 # It takes no more frames than it needs, so a radio may yield them as they come.
 Dialogue = Generator[bytes, Iterable[bytes], _Result]
+Expect = Callable[[int, Exchange], None]  # tells a radio which of a mote's frames are worth waiting for
 
 
 class VisitFailed(Exception):
@@ -95,6 +96,7 @@ class VisitContext:
     newer_rosters: set[int] = field(default_factory=set)  # the motes that showed one
     backup_check: BackupCheck | None = None
     replaced: set[int] = field(default_factory=set)  # the motes that had another flash when last met
+    expect: Expect = lambda _mote, _exchange: None
 
     @property
     def valid_s(self) -> float:
@@ -157,8 +159,7 @@ class VisitClient:
         context = self._context
         self._challenge = b""
         self._began_s = context.now_s()
-        began = min(max(date_of(self._began_s), 0), LAST_S).to_bytes(4) + next(_OPENINGS).to_bytes(4)
-        request = visit.OpenRequest(FORMAT, began + secrets.token_bytes(CHALLENGE_BYTES))
+        request = visit.OpenRequest(FORMAT, _nonce_at(self._began_s))
         try:
             self.report = yield from self._ask(request, OpenReply)
         except NewerFormat as newer:
@@ -306,6 +307,7 @@ class VisitClient:
         """Repeat a request until every fragment of its reply is in."""
         parts: dict[int, bytes] = {}
         fruitless = 0
+        self._context.expect(self.mote, exchange)
         while True:
             fruitless += 1
             if fruitless > self._context.tries:
@@ -321,6 +323,16 @@ class VisitClient:
                     fruitless = 0
                     if (reply := exchange.join(parts)) is not None:
                         return reply
+
+
+def _nonce_at(now_s: float) -> bytes:
+    began = min(max(date_of(now_s), 0), LAST_S).to_bytes(visit.NONCE_TIME_BYTES)
+    return began + next(_OPENINGS).to_bytes(4) + secrets.token_bytes(CHALLENGE_BYTES)
+
+
+def probe_for(survey: Survey, now_s: float, mote: int) -> Exchange:
+    """A mote of an earlier release takes it for an opening, and so replies too."""
+    return Exchange(survey.key_of(mote), b"", visit.OpenRequest(FORMAT, _nonce_at(now_s) + visit.PROBE_MARK))
 
 
 def visit_mote(

@@ -32,6 +32,9 @@ from frostline.formats.survey import FRAME_BYTES, HOUR_S, MESH_KEY_BYTES, mac
 from frostline.formats.version import refuse_newer
 
 CHALLENGE_BYTES = 8
+NONCE_TIME_BYTES = 4
+NONCE_BYTES = NONCE_TIME_BYTES + 4 + CHALLENGE_BYTES  # of an opening: the drone's time, a counter and chance
+PROBE_MARK = b"?"  # after those
 DIGEST_BYTES = 8
 BUCKETS = 8
 SHORT_ID_BYTES = MAC_BYTES  # a reading's short id is its MAC
@@ -61,6 +64,11 @@ class OpenRequest(NamedTuple):
 
     format: int
     nonce: bytes  # it begins with the drone's time, so that a later opening has a greater one
+
+    @property
+    def is_probe(self) -> bool:
+        """A *probe* opens nothing. Its reply has no challenge, and only shows that the mote is in reach."""
+        return self.nonce[NONCE_BYTES:] == PROBE_MARK
 
 
 class TimeSync(NamedTuple):
@@ -408,6 +416,13 @@ class Exchange:
         if not part or part[0] & ~_LAST >= _FRAGMENTS_MAX:
             raise Malformed("a frame has no place in a reply")
         return part[0] & ~_LAST, part
+
+    def is_answered_by(self, frame: bytes) -> bool:
+        try:
+            self.open_frame(frame)
+        except Malformed:
+            return False
+        return True
 
     def join(self, parts: Mapping[int, bytes]) -> VisitReply | None:
         """None while a frame is missing. Frames of two replies, as after a change of mind, are malformed."""

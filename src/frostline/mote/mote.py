@@ -220,7 +220,7 @@ class Mote:
                 yield from self._visit_server.serve(request)
             elif call.is_excused(request, self.config.mote):
                 return
-            elif self.radio.budget.take_unproven(is_new=False):
+            elif self.radio.budget.take_answer():
                 yield call.ANSWER
         except (Malformed, OSError):
             pass  # the drone takes a reply that has no last frame for none

@@ -25,6 +25,7 @@ from frostline.formats.records import ReadingState
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
+    NONCE_TIME_BYTES,
     SHORT_ID_BYTES,
     STAMP_S,
     FreshnessReport,
@@ -45,6 +46,7 @@ from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import LAST_S
 
 NO_TIME_S = 0, LAST_S - 1  # the `TimeSync` of a drone that doubts its own clock
+_FIRST_REQUEST_S = 5  # after an opening. Until then the visit counts as going on
 
 
 class StoreView(Protocol):
@@ -56,8 +58,8 @@ class StoreView(Protocol):
     def open_for_s(self) -> float:
         """How long ago the visit began."""
 
-    def take_unproven(self, is_new: bool) -> bool:
-        """Whether the reply to an opening may go. If so, it is counted."""
+    def take_unproven(self, is_new: bool, is_probe: bool) -> bool:
+        """Whether the reply to an opening or a probe may go. If so, it is counted."""
 
     def refund_unproven(self, frames: int) -> None:
         """So many of those went to the real drone after all."""
@@ -100,10 +102,11 @@ class VisitServer:
         """The frames that answer this one. Raises `Malformed` if it deserves none."""
         exchange, had, stamp = visit.parse_request_frame(self._own_key, self._challenge, frame)
         if isinstance(exchange.request, visit.OpenRequest):
-            nonce = exchange.request.nonce
+            nonce, is_probe = exchange.request.nonce, exchange.request.is_probe
             is_new = nonce > self._greatest_nonce  # which a recording can be only once
             self._greatest_nonce = max(nonce, self._greatest_nonce)
-            if (nonce == self._nonce and self._stamp) or not self._view.take_unproven(is_new):
+            is_replay = not is_probe and self._would_break_off(nonce)
+            if is_replay or not self._view.take_unproven(is_new, is_probe):
                 raise Malformed("an opening is a replay, or one too many")
         elif stamp <= self._stamp or self._view.open_for_s() > stamp * STAMP_S:
             raise Malformed("a request is a replay, or was held back")
@@ -111,6 +114,13 @@ class VisitServer:
             self._view.refund_unproven(self._unproven)
             self._stamp, self._unproven = stamp, 0
         return exchange.fragments(self._reply(exchange.request), had)
+
+    def _would_break_off(self, nonce: bytes) -> bool:
+        """Whether it is this visit's own opening over again, or an earlier one while the visit goes on."""
+        if nonce == self._nonce:
+            return self._stamp > 0
+        is_earlier = nonce[:NONCE_TIME_BYTES] < self._nonce[:NONCE_TIME_BYTES]
+        return is_earlier and self._view.open_for_s() < max(self._stamp * STAMP_S, _FIRST_REQUEST_S)
 
     def _reply(self, request: visit.Request) -> Iterator[bytes]:
         match request:
@@ -148,6 +158,7 @@ class VisitServer:
     def _open(self, request: visit.OpenRequest) -> OpenReply:
         if request.format > FORMAT:
             self._view.note_refusal(request.format)
+        if request.format > FORMAT or request.is_probe:
             return self._view.report()
         nonce = request.nonce
         if nonce != self._nonce or not self._challenge:  # a repeat must not undo the reply that got through
@@ -235,8 +246,8 @@ class MoteView:
         clock = self._store.clock
         return max(clock.monotonic_s - self._opened.monotonic_s, clock.hardware_s - self._opened.hardware_s)
 
-    def take_unproven(self, is_new: bool) -> bool:
-        return self._budget.take_unproven(is_new)
+    def take_unproven(self, is_new: bool, is_probe: bool) -> bool:
+        return self._budget.take_unproven(is_new, is_probe)
 
     def refund_unproven(self, frames: int) -> None:
         self._budget.refund_unproven(frames)

@@ -52,7 +52,7 @@ class PlannedFlight(NamedTuple):
     purpose: str
     sorties: list[Mission]
     motes: int
-    wait_s: int  # for `fly --wait`: no sortie goes so long without coming to a mote that is new to it
+    wait_s: int  # for `fly --wait`: no sortie goes so long without a living mote that is new to it
 
     @property
     def title(self) -> str:
@@ -126,10 +126,14 @@ class Flights:
         nearest_m = sorted(positions_m, key=lambda one: math.dist(one, home_m))
         pull_m = sweep(nearest_m[:wanted], lane_m, home_m)
         next_m = sweep(nearest_m[: 2 * wanted][-wanted:], lane_m, home_m)
+        # A pull can spare only so many, and a roll call that has lost half of the motes writes nobody off.
+        spare, half = wanted - survey.quorum, len(positions_m) // 2
         self.all = [
-            self._flight("pull", "the usual flight, over a quorum", pull_m, survey),
-            self._flight("next", "a quorum further out, if a pull fell short", next_m, survey),
-            self._flight("roll-call", "over every mote, after losses or to replace motes", path_m, survey),
+            self._flight("pull", "the usual flight, over a quorum", pull_m, survey, spare),
+            self._flight("next", "a quorum further out, if a pull fell short", next_m, survey, spare),
+            self._flight(
+                "roll-call", "over every mote, after losses or to replace motes", path_m, survey, half
+            ),
         ]
 
     def notes(self) -> list[str]:
@@ -141,8 +145,12 @@ class Flights:
         if self._drone.endurance_s == math.inf:
             notes.append("No endurance was given, so each flight is one sortie; --endurance-min splits them.")
         if any(len(flight.sorties) > 1 for flight in self.all):
-            notes.append("Several sorties make one flight with fly's --sortie: first, then next, and last.")
-        notes.append(f"Give fly a --wait of {max(flight.wait_s for flight in self.all)} s or more.")
+            notes.append("Several sorties make one flight with fly's --sortie: 1/3, 2/3 and 3/3 for three.")
+        *pulls, roll_call = self.all
+        notes.append(
+            f"Give fly a --wait of {max(pull.wait_s for pull in pulls)} s or more, and of {roll_call.wait_s} s"
+            " for the roll call, which may cross a landslide. Leave it running near a mote until it ends."
+        )
         if hidden := len(self._positions_m) - self.all[-1].motes:
             notes.append(
                 f"The terrain hides {counted(hidden, 'mote')} from the roll call, which would write them off."
@@ -153,7 +161,9 @@ class Flights:
     def _geography(self) -> Geography:
         return self._proposal.site.basin.geography
 
-    def _flight(self, name: str, purpose: str, path_m: list[Point], survey: Survey) -> PlannedFlight:
+    def _flight(
+        self, name: str, purpose: str, path_m: list[Point], survey: Survey, dead: int
+    ) -> PlannedFlight:
         """Slow enough that motes come into reach no faster than they can be visited."""
         visit_s = VISIT_S * survey.readings_per_hour * survey.window_hours / _VISIT_READINGS
         flown_m = met_along(path_m, self._positions_m, self._reach_m)
@@ -163,7 +173,7 @@ class Flights:
         )
         ways = self._split(path_m, speed_m_s), self._split(path_m[::-1], speed_m_s)
         sorties = min(ways, key=lambda way: (len(way), round(sum(one.time_s for one in way))))
-        wait_s = max(map(self._longest_lull_s, sorties))
+        wait_s = max(self._longest_lull_s(sortie, dead) for sortie in sorties)
         return PlannedFlight(name, purpose, sorties, self._reached(sorties), 60 * (int(wait_s // 60) + 1))
 
     def _mission(self, path_m: list[Point], speed_m_s: float) -> Mission:
@@ -201,13 +211,14 @@ class Flights:
             sorties.append(sortie(from_m, fits_m))
             from_m = fits_m
 
-    def _longest_lull_s(self, sortie: Mission) -> float:
-        """From the take-off to the last mote. The way home does not count, since nothing is left to do."""
+    def _longest_lull_s(self, sortie: Mission, dead: int) -> float:
+        """If so many motes in a row are dead. The way home does not count, since nothing is left to do."""
         met_m = met_along(sortie.path_m, self._positions_m, self._reach_m).values()
         waypoints = sortie.waypoints_m
         along_m = np.cumsum([0, *np.hypot(*np.diff(waypoints[:, :2], axis=0).T)])
         met_s = np.interp(list(met_m), along_m, sortie.arrivals_s)
-        return float(np.diff(met_s, prepend=0).max(initial=0))
+        last_living_s = np.concatenate([np.zeros(dead + 1), met_s])[: len(met_s)]
+        return float((met_s - last_living_s).max(initial=0))
 
     def _reached(self, sorties: list[Mission]) -> int:
         """How many motes come within the radio's range, less what the terrain takes of it."""

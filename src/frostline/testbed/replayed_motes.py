@@ -152,7 +152,7 @@ class AnswerView:
     def open_for_s(self) -> float:
         return 0
 
-    def take_unproven(self, is_new: bool) -> bool:
+    def take_unproven(self, is_new: bool, is_probe: bool) -> bool:
         return True
 
     def refund_unproven(self, frames: int) -> None:

@@ -1,6 +1,7 @@
 """The drone's link to motes that sleep. Its co-processor always listens, and keeps its time."""
 
 from collections import deque
+from collections.abc import Callable
 
 from frostline.device.clock import SurveyClock
 from frostline.device.coprocessor.line import Line
@@ -18,15 +19,38 @@ _OVERDUE_REAL_S = 0.1  # after its alarm, a report is asked for
 class CoprocessorDrone(DroneTraffic):
     """Between its calls it is the host's turn, so an emulated radio's time waits while the drone decodes."""
 
-    def __init__(self, line: Line, system_clock: SurveyClock) -> None:
-        super().__init__()
-        self._session = Session(line, DRONE)
+    _outages_real_s_max = DRONE_CALL_S + 2  # a reset costs the call that is under way
+
+    def __init__(self, open_line: Callable[[], Line], system_clock: SurveyClock) -> None:
+        super().__init__(system_clock)
+        self._open_line = open_line
+        self._line: Line | None = open_line()
         self._heard: deque[tuple[int, bytes]] = deque()
-        self._tick = self._note(self._session.wait(system_clock.now_s()))
+        self._tick = 0
+
+    def take_off(self, must_land: Callable[[], bool], patience_real_s: float) -> None:
+        super().take_off(must_land, patience_real_s)
+        self._begin_session()
 
     def now_s(self) -> float:
-        self._sleep(0.0)
+        self._use(lambda: self._sleep(0.0))
         return self._link_s()
+
+    def close(self) -> None:
+        line, self._line = self._line, None
+        if line:
+            line.close()
+
+    def _reopen(self) -> None:
+        self.close()
+        self._line = self._open_line()
+        self._begin_session()
+
+    def _begin_session(self) -> None:
+        """It takes its time from the system's clock."""
+        assert self._line
+        self._session = Session(self._line, DRONE)
+        self._note(self._session.wait(max(super().now_s(), self._link_s()), 0.0, self._must_land))
 
     def _link_s(self) -> float:
         return self._tick / TICKS_PER_S
@@ -47,9 +71,9 @@ class CoprocessorDrone(DroneTraffic):
     def _sleep(self, seconds: float, burst: Burst | None = None) -> None:
         """Until the next report, which comes after so long at the latest."""
         self._session.reply(self._tick + ticks(seconds), None, burst)
-        self._tick = self._note(self._session.wait(self._link_s(), seconds + _OVERDUE_REAL_S))
+        self._note(self._session.wait(self._link_s(), seconds + _OVERDUE_REAL_S, self._must_land))
 
-    def _note(self, report: Report) -> int:
+    def _note(self, report: Report) -> None:
         if heard := report.visit_frame:
             self._heard.append((heard.sender, heard.frame))
-        return report.tick
+        self._tick = max(self._tick, report.tick)

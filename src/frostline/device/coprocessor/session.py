@@ -3,6 +3,7 @@
 import secrets
 import select
 import time
+from collections.abc import Callable
 from math import floor
 
 from frostline.device.coprocessor.line import Line
@@ -56,18 +57,20 @@ class Session:
             self.line.send(last, _PATIENCE_REAL_S)
         return None if before else self.report
 
-    def wait(self, clock_s: float, due_in_s: float = 0.0) -> Report:
+    def wait(self, clock_s: float, due_in_s: float = 0.0, gives_up: Callable[[], bool] = bool) -> Report:
         """Until it is the host's turn. A report is due in so long, and after that it is asked for."""
         began_s = time.monotonic()
         prompt_s = began_s + due_in_s
         prompts_left = round(_PATIENCE_REAL_S / _REPEAT_REAL_S)  # counted, since this process may be paused
         while not self.report:
+            if gives_up():
+                raise RadioDown("the host no longer waits for its co-processor")
             if (now_s := time.monotonic()) >= prompt_s:
                 if not prompts_left:
                     raise RadioDown(f"the co-processor on {self.line.name} does not answer; check its power")
                 self.prompt(clock_s + now_s - began_s)
                 prompt_s, prompts_left = now_s + _REPEAT_REAL_S, prompts_left - 1
-            if select.select([self.line], (), (), prompt_s - now_s)[0]:
+            if select.select([self.line], (), (), min(prompt_s - now_s, _REPEAT_REAL_S))[0]:
                 self.read()
         return self.report
 

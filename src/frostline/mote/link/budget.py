@@ -31,6 +31,10 @@ _JOIN_EVERY_S = 15
 _UNPROVEN_EVERY_S = 15
 _UNPROVEN_AT_ONCE = 60
 _KEPT_FOR_NEW = 10  # of either limit, or calls and replays would keep the drone from opening a visit
+_KEPT_FOR_OPENINGS = 4  # of those, or its own probes would
+# The drone may not hear the answers to its calls until it is overhead, so most of them are spread out.
+_ANSWERS_AT_ONCE = 10
+_ANSWER_EVERY_S = 2.5
 
 
 class TxBudget:
@@ -49,6 +53,7 @@ class TxBudget:
         self._spent = 0
         self._joins_repaid_s = 0.0  # in monotonic time
         self._unproven = TokenBucket(_UNPROVEN_AT_ONCE, 1 / _UNPROVEN_EVERY_S)
+        self._unproven_s = 0.0  # when the last went, in monotonic time
         self._reported_slot = -1
         self._overpaid_s = 0.0  # by which set-backs have been rounded up to whole slots
 
@@ -127,15 +132,23 @@ class TxBudget:
         self._joins_repaid_s = self._clock.monotonic_s + owed_s
         return True
 
-    def take_unproven(self, is_new: bool) -> bool:
-        """Whether the answer to a call, or to the opening of a visit, may go. If so, it is charged.
+    def take_answer(self) -> bool:
+        """Whether the answer to a call may go. If so, it is charged."""
+        now_s = self._clock.monotonic_s
+        is_early = self._unproven.tokens(int(now_s)) > _UNPROVEN_AT_ONCE - _ANSWERS_AT_ONCE
+        return (is_early or now_s >= self._unproven_s + _ANSWER_EVERY_S) and self.take_unproven(is_new=False)
 
-        An opening `is_new` if it is later than any that the mote has heard.
+    def take_unproven(self, is_new: bool, is_probe: bool = False) -> bool:
+        """Whether the reply to a probe, or to the opening of a visit, may go. If so, it is charged.
+
+        Either `is_new` if it is later than any that the mote has heard.
         """
         now_s = int(self._clock.monotonic_s)
         left = min(self._unproven.tokens(now_s), FRAMES_PER_HOUR - self.spent())
-        if left < (1 if is_new else 1 + _KEPT_FOR_NEW):
+        kept = (_KEPT_FOR_OPENINGS if is_probe else 0) if is_new else _KEPT_FOR_NEW
+        if left < 1 + kept:
             return False
+        self._unproven_s = self._clock.monotonic_s
         self._unproven.spend(now_s, 1)
         self.charge()
         self.reserve()
