@@ -12,10 +12,14 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import pytest
+
 from frostline.csv_files import rows_of
+from frostline.device.coprocessor.messages import Burst
+from frostline.device.coprocessor.session import Session
 from tests.device.test_guide import script_of
 from tests.support.bench import PATIENCE_S, wait_until
-from tests.support.commands import frostline
+from tests.support.commands import frostline, told_in_json
 from tests.support.shell import run_script
 from tests.support.sleeping_bench import SleepingBench
 
@@ -103,12 +107,32 @@ def test_sorties_make_one_quorum_and_one_roll_call_over_coprocessors(tmp_path: P
         near = in_the_first_round(bench, 3)
         far = [mote for mote in range(6) if mote not in near]
         bench.kill(*far)
-        assert bench.fly(tmp_path / "drone", "--sortie", "first", "--roll-call")["met"] == 3
+        assert bench.fly(tmp_path / "drone", "--sortie", "1/2", "--roll-call")["met"] == 3
         bench.kill(*near)
         bench.start(*far[:2])
-        last = bench.fly(tmp_path / "drone", "--sortie", "last")
+        last = bench.fly(tmp_path / "drone", "--sortie", "2/2")
     assert last["complete"] and exported(tmp_path) == sealed
     assert (last["flight"], last["roster"]) == (0, {"version": 1, "motes": 5, "called": True})
+
+
+def test_a_flight_goes_on_when_its_coprocessor_is_back(tmp_path: Path) -> None:
+    with SleepingBench(tmp_path) as bench:
+        bench.deploy(*range(6))
+        sealed = seal(bench, [0], "frost")
+        reply, bursts = Session.reply, []
+
+        def reset_once(session: Session, alarm: int, order: None, burst: Burst | None) -> None:
+            bursts.extend([burst] if burst else [])
+            if burst and len(bursts) == 25:
+                session._number ^= 1  # which the co-processor does not know
+            reply(session, alarm, order, burst)
+
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Session, "reply", reset_once)
+            options = "--radio", bench.radio, "--out", tmp_path / "drone", "--roll-call"
+            facts = told_in_json("fly", bench.survey, *options)
+    assert "reset" in facts["radio_trouble"] and facts["roster"]["motes"] == 6
+    assert facts["roll_call"]["stands"] and exported(tmp_path) == sealed
 
 
 @contextmanager

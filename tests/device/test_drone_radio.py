@@ -1,37 +1,62 @@
 """How long the drone waits for a mote."""
 
 from collections import deque
-from itertools import islice, repeat
+from collections.abc import Iterable, Iterator
+from itertools import count, islice, repeat
 from types import SimpleNamespace
 
 from frostline.device.clock import SurveyClock
 from frostline.device.drone_radio import DroneRadio, DroneTraffic
 
 
-def link_hearing(frames) -> DroneRadio:
+def expect(link: DroneTraffic, mote: int, request: bytes) -> None:
+    """A reply has a valid MAC if it begins with its request."""
+    link.expect(mote, SimpleNamespace(is_answered_by=lambda frame: frame.startswith(request)))
+
+
+def link_hearing(frames: Iterator[bytes]) -> DroneRadio:
     radio = SimpleNamespace(send=lambda *_: None, receive=lambda: (7, next(frames)))
-    return DroneRadio(radio, SurveyClock(0))
+    link = DroneRadio(lambda: radio, SurveyClock(0))
+    expect(link, 7, b"request")
+    return link
+
+
+def waits_s(frames: Iterable[bytes], tries: int) -> list[float]:
+    """After each try, which ends at the first new frame."""
+    link = link_hearing(iter(frames))
+    return [link.quiet_s, *(link.quiet_s for _ in range(tries) if next(link.ask(7, b"request")))]
+
+
+def replies(numbers: Iterable[int]) -> Iterator[bytes]:
+    return (b"request %d" % number for number in numbers)
 
 
 def test_replies_that_come_twice_lengthen_the_wait_and_others_shorten_it_again() -> None:
-    link = link_hearing(iter([b"twice"] * 5 + [bytes([number]) * 5 for number in range(99)]))
+    least_s, *later_s = waits_s(replies([0, 0, 1, 1, 2, 2, 3, 3, *range(4, 104)]), 104)
+    assert later_s[0] == later_s[-1] == least_s and later_s[4] > 4 * least_s
+
+
+def test_frames_with_no_mac_do_not_lengthen_it() -> None:
+    frames = (frame for reply in replies(count()) for frame in (b"xx", b"xx", reply))
+    assert len(set(waits_s(frames, 10))) == 1
+
+
+def test_nor_do_recordings_of_a_reply_that_was_asked_for_once() -> None:
+    link = link_hearing(replies([0] * 9 + [1]))
     least_s = link.quiet_s
-    waits_s = []
-    for _ in range(104):
-        next(link.ask(7, b"request"))
-        waits_s.append(link.quiet_s)
-    assert waits_s[0] == waits_s[-1] == least_s and waits_s[4] > 4 * least_s
+    assert len(list(islice(link.ask(7, b"request"), 2))) == 2 and link.quiet_s == least_s
 
 
 def test_a_mote_that_never_stops_sending_does_not_keep_the_drone() -> None:
-    assert len(list(islice(link_hearing(repeat(b"noise")).ask(7, b"request"), 1_000))) < 1_000
+    for frames in repeat(b"noise"), repeat(b"request"), replies(count()):
+        assert len(list(islice(link_hearing(frames).ask(7, b"request"), 1_000))) < 1_000
 
 
 class SlowMote(DroneTraffic):
     """The link to mote 7, which takes 2 s over each request, and over each repeat of it."""
 
     def __init__(self) -> None:
-        super().__init__()
+        super().__init__(SurveyClock(0))
         self.at_s = 0.0
         self.replies: deque[tuple[float, bytes]] = deque()
 
@@ -39,6 +64,7 @@ class SlowMote(DroneTraffic):
         return self.at_s
 
     _link_s = now_s
+    close = _reopen = None
 
     def _send(self, payload: bytes, to: int) -> None:
         begun_s = max(self.at_s, self.replies[-1][0] if self.replies else 0)
@@ -53,6 +79,7 @@ class SlowMote(DroneTraffic):
         return 7, payload
 
     def is_answered(self, mote: int, request: bytes) -> bool:
+        expect(self, mote, request)
         return any(request in self.ask(mote, request) for _ in range(16))
 
 

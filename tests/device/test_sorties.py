@@ -43,21 +43,46 @@ def fly_and_lose_power(desk: Desk, *options: object, route: Sequence[int]) -> No
 
 def test_sorties_make_one_quorum_and_one_roll_call(desk: Desk) -> None:
     desk.kill(4)
-    first = desk.fly("--sortie", "first", "--roll-call", route=THIRDS[0])
+    first = desk.fly("--sortie", "1/3", "--roll-call", route=THIRDS[0])
     assert first.exit_code == 0 and "3 of 9 motes met" in first.output
     assert "complete" not in desk.verdicts()
     desk.seal(1)  # while the battery is changed
-    assert desk.facts("--sortie", "next", route=[3, 5])["met"] == 5
+    assert desk.facts("--sortie", "2/3", route=[3, 5])["met"] == 5
     with open_archive(desk.folder / "drone/archive.sqlite") as archive:
         assert archive.rosters().standing.version == 0
         assert "silent" not in {row.state for row in archive.motes()}
-    last = desk.facts("--sortie", "last", route=[0, *THIRDS[2]])
+    last = desk.facts("--sortie", "3/3", route=[0, *THIRDS[2]])
     assert (last["flight"], last["complete"]) == (0, True)
     assert last["motes"] == {"current": 8, "behind": 0, "silent": 1}
     assert last["roster"] == {"version": 1, "motes": 8, "called": True}
     assert desk.verdicts() == {"complete"}
     visits = rows_of(desk.folder / "drone/visits.csv")
     assert [int(row["mote"]) for row in visits] == [0, 1, 2, 3, 5, 6, 7, 8, 4]
+
+
+def test_a_sortie_that_is_left_out_is_asked_for(desk: Desk) -> None:
+    desk.kill(4)
+    desk.fly("--sortie", "1/3", "--roll-call", route=THIRDS[0])
+    desk.fly("--sortie", "next", route=THIRDS[0])
+    with pytest.raises(UserError, match=r"lacks sorties 2,.* fly --sortie 2/3"):
+        desk.fly("--sortie", "3/3", route=THIRDS[2])
+    desk.fly("--sortie", "2/3", route=[3, 5])
+    assert desk.facts("--sortie", "3/3", route=THIRDS[2])["roster"]["motes"] == 8
+
+
+def test_sorties_without_numbers_write_nobody_off(desk: Desk) -> None:
+    first = desk.fly("--sortie", "first", "--roll-call", route=THIRDS[0])
+    last = desk.fly("--sortie", "last", route=THIRDS[2])
+    desk.seal(4)
+    assert desk.facts("--trust-clock", route=THIRDS[1])["motes"]["current"] == 3
+    assert "will write nobody off" in first.output
+    assert last.exit_code == 0 and "NO ROLL CALL: it would write off motes 3, 4, 5," in last.output
+
+
+@pytest.mark.parametrize("sortie", ["0/3", "4/3", "2", "second", ""])
+def test_a_sortie_is_named_or_numbered(desk: Desk, sortie: str) -> None:
+    with pytest.raises(UserError, match="such as 2/3"):
+        desk.fly("--sortie", sortie)
 
 
 def test_the_same_routes_as_flights_of_their_own_confirm_nothing(desk: Desk) -> None:
@@ -146,7 +171,7 @@ def test_only_the_last_flight_can_go_on(desk: Desk) -> None:
         desk.fly("--sortie", "last")
 
 
-@pytest.mark.parametrize(("sortie", "current"), [("next", 6), ("last", 3)])
+@pytest.mark.parametrize(("sortie", "current"), [("next", 6), ("2/2", 3)])
 def test_a_mote_that_answered_a_sortie_which_was_killed_is_not_written_off(
     desk: Desk, sortie: str, current: int
 ) -> None:
@@ -256,11 +281,11 @@ def test_no_fault_between_sorties_hides_a_reading_or_writes_off_a_mote_that_answ
         for route in routes[1:-1]:
             meanwhile()
             if rng.random() < 1 / 3:
-                fly_and_lose_power(desk, "--sortie", rng.choice(["next", "last"]), route=route)
+                fly_and_lose_power(desk, "--sortie", rng.choice(["next", "2/2"]), route=route)
             else:
                 desk.fly("--sortie", "next", route=route)
         meanwhile()
-        last = desk.facts("--sortie", "last", route=routes[-1])
+        last = desk.facts("--sortie", "2/2", route=routes[-1])
         assert last["roll_call"]["heard"] == len(set().union(*routes))
         assert {one["verdict"] for one in last["hours"]} == {"complete"} or last["motes"]["current"] < 6
         desk.sealed = {reading: hour for at_s, reading, hour in seals if at_s <= last["at"] * HOUR_S}

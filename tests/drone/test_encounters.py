@@ -44,6 +44,18 @@ def test_the_wait_begins_again_with_each_new_mote() -> None:
     assert passing.now_s() == 9
 
 
+def test_and_with_each_new_mote_whose_visit_breaks_off() -> None:
+    passing = encounters([0], [], [1], [], [2], [], [3], wait_s=3)
+    assert list(passing.meet(range(4), lambda mote: mote == 3)) == [0, 1, 2, 3]
+
+
+def test_one_pause_of_the_drone_does_not_use_up_the_wait() -> None:
+    passing = encounters([], [], [0])
+    calls = passing.now_s
+    passing.now_s = lambda: calls() + HOUR_S * (calls() > 0)
+    assert list(passing.meet([0], lambda _: True)) == [0]
+
+
 def test_a_mote_that_fails_every_visit_keeps_the_drone_neither_from_others_nor_for_ever() -> None:
     met = list(encounters(range(4)).meet(range(4), lambda mote: mote > 1))
     assert met[:4] == [0, 1, 2, 3] and set(met[4:]) == {0, 1}

@@ -1,9 +1,11 @@
 """Whoever records the drone, or calls as it does, gets no frame outside the budget (promise 6)."""
 
 from dataclasses import replace
+from itertools import pairwise
 
 import pytest
 
+from frostline.drone.visit_client import probe_for
 from frostline.formats.call import ANSWER, pack_call
 from frostline.formats.frames import RosterRequest
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
@@ -95,6 +97,42 @@ def test_a_replayed_opening_reopens_nothing() -> None:
     opening, *others = record_a_visit(host)
     record_a_visit(host)
     assert len(host.ask(opening)) == 1 and not any(map(host.ask, others))
+
+
+def test_an_old_opening_does_not_break_off_a_visit() -> None:
+    host = stocked(20)
+    opening, *_ = record_a_visit(host)
+    host.wait(HOUR_S)
+
+    def ask(frame: bytes) -> list[bytes]:
+        reply = host.ask(frame)
+        host.ask(opening)
+        return reply
+
+    assert call_on(ask, host.config, host.clock_s, is_real=True)
+
+
+def test_but_a_drone_whose_clock_was_set_back_opens_one_once_the_last_is_over(host: MoteHost) -> None:
+    assert call_on(host.ask, host.config, host.clock_s + HOUR_S, is_real=True)
+    host.wait(VALID_S + 1)
+    assert call_on(host.ask, host.config, host.clock_s, is_real=True)
+
+
+def test_probes_neither_break_off_a_visit_nor_take_the_replies_of_the_next(host: MoteHost) -> None:
+    request = open_a_visit(host)
+    replies = [host.ask(probe_for(SURVEY, 0, host.config.mote).request_frame(0)) for _ in range(100)]
+    assert replies[0] and not replies[-1] and host.ask(request.request_frame(0))
+    while host.ask(probe_for(SURVEY, 0, host.config.mote).request_frame(0)):
+        pass
+    assert host.visit().current
+
+
+def test_calls_that_never_cease_are_answered_every_few_seconds_for_two_minutes(host: MoteHost) -> None:
+    answered_s = []
+    for _ in range(4 * 120):
+        answered_s += [host.clock_s] * len(host.ask(CALL))
+        host.wait(0.25)
+    assert max(later - earlier for earlier, later in pairwise([*answered_s, host.clock_s - 5])) < 3
 
 
 @pytest.mark.parametrize("up_s", [2, 600, HOUR_S], ids=["a crash loop", "reboots", "no reboot"])

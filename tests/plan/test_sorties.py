@@ -1,6 +1,7 @@
 """Routes that are split to fit the drone's endurance."""
 
 import math
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
@@ -71,3 +72,14 @@ def test_the_testbed_calls_one_roll_over_several_routes(tmp_path: Path) -> None:
     with pytest.raises(UserError, match="leaves out"):
         frostline("fly", run, "--roll-call", "--reach", 1, *routes[:2])
     assert told_in_json("fly", run, "--roll-call", "--reach", 1, *routes)["roll_call"]["heard"] == MOTES
+
+
+def test_the_roll_calls_wait_outlasts_the_way_over_any_landslide(tongue: Proposal) -> None:
+    places_m = tongue.site.basin.positions_m
+    roll_call = Flights(tongue, Drone()).all[-1]
+    (sortie,) = roll_call.sorties
+    met_m = met_along(sortie.path_m, places_m, math.sqrt(200**2 - 30**2))
+    for middle_m in places_m[::10]:
+        buried = sorted(met_m, key=lambda mote: math.dist(places_m[mote], middle_m))[: len(met_m) // 4]
+        living_m = [0, *(along_m for mote, along_m in met_m.items() if mote not in buried)]
+        assert max(b - a for a, b in pairwise(living_m)) / sortie.speed_m_s < roll_call.wait_s

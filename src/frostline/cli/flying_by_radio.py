@@ -128,7 +128,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             lambda heard, unheard: link.verify(partial(probe_for, survey, link.now_s()), heard, unheard),
         )
         nothing = {"flight": None, "complete": False, "folder": str(out)}
-        if not find_a_mote(survey, encounters, motes):
+        if not find_a_mote(setup, link, encounters, motes):
             if link.is_down:
                 raise RadioDown(link.trouble)
             return nothing | _unvisited(setup, encounters, motes)
@@ -152,7 +152,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
 
         show_progress(flight, survey.quorum, flight.fly_past(encounters, is_last), briefings())
         if paused and not check.is_trusted and not check.leads_s:  # no visit got so far as to compare clocks
-            return nothing | _unvisited(setup, encounters, motes)
+            return nothing | _unvisited(setup, encounters, set(motes) - paused.flight.answered)
         outage = {"radio_trouble": link.trouble, "may_have_missed_motes": link.may_have_missed_motes}
         # With its clock in doubt or its archive old the flight can cover nothing, so it lands and says that.
         is_in_doubt = not check.is_trusted or flight.has_two_clocks

@@ -29,6 +29,7 @@ from frostline.drone.visit_client import (
     Expect,
     VisitClient,
     VisitContext,
+    VisitFailed,
     run_dialogue,
     visit_mote,
 )
@@ -486,9 +487,19 @@ class Flight:
             self.decoder.take_own(client.mote, readings)
 
 
-def find_a_mote(survey: Survey, encounters: Encounters, motes: Sequence[int]) -> bool:
-    """Wait until a mote answers a probe under its own key. Until then there is no flight to record."""
-    return next(encounters.meet(motes, lambda _: True, partial(_is_an_id, survey)), None) is not None
+def find_a_mote(setup: FlightSetup, link: RadioLink, encounters: Encounters, motes: Sequence[int]) -> bool:
+    """Wait until a mote answers under its own key. Until then there is no flight to record."""
+    context = VisitContext(setup.survey, setup.rosters, link.now_s, 0, TRIES_PER_REQUEST, expect=setup.expect)
+    found = set[int]()
+
+    def opens(mote: int) -> bool:
+        with suppress(VisitFailed):
+            run_dialogue(VisitClient(context, mote).open(), partial(link.ask, mote))
+            found.add(mote)
+        found.update(context.other_formats)  # a refusal is an answer too
+        return mote in found
+
+    return any(mote in found for mote in encounters.meet(motes, opens, partial(_is_an_id, setup.survey)))
 
 
 def why_old(motes: Collection[int]) -> str:

@@ -146,9 +146,9 @@ class Flights:
             notes.append("No endurance was given, so each flight is one sortie; --endurance-min splits them.")
         if any(len(flight.sorties) > 1 for flight in self.all):
             notes.append("Several sorties make one flight with fly's --sortie: 1/3, 2/3 and 3/3 for three.")
-        *pulls, roll_call = self.all
+        *pulls_s, roll_call_s = (flight.wait_s for flight in self.all)
         notes.append(
-            f"Give fly a --wait of {max(pull.wait_s for pull in pulls)} s or more, and of {roll_call.wait_s} s"
+            f"Give fly a --wait of {max(pulls_s)} s or more, and of {roll_call_s} s"
             " for the roll call, which may cross a landslide. Leave it running near a mote until it ends."
         )
         if hidden := len(self._positions_m) - self.all[-1].motes:

@@ -33,7 +33,7 @@ _UNPROVEN_AT_ONCE = 60
 _KEPT_FOR_NEW = 10  # of either limit, or calls and replays would keep the drone from opening a visit
 _KEPT_FOR_OPENINGS = 4  # of those, or its own probes would
 # The drone may not hear the answers to its calls until it is overhead, so most of them are spread out.
-_ANSWERS_AT_ONCE = 10
+_ANSWERS_AT_ONCE = 12
 _ANSWER_EVERY_S = 2.5
 
 

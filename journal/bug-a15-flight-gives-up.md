@@ -1,0 +1,20 @@
+# A15: a flight gave living motes up, and its roll call wrote them off
+
+**Found by** independent tests of the drone, of radios, of the rehearsal and of the admitted suspects.
+
+| how it showed | cause | mend |
+| --- | --- | --- |
+| It landed in mid-route, though it met a new mote every 4 s | `--wait` began again only when a visit came to its end | It begins again at each new mote too. One round of calling and visiting counts for a third of it at most, so a long failed visit or a pause cannot use it up |
+| Motes that had heard the drone for 20 s, unheard, were silent when it was overhead | Four calls a second took all 50 answers, and the drone never tried the frames that are kept for it | After 12 answers a mote answers every 2.5 s. The drone also [probes](bug-a16-false-frames.md) motes that it has not heard |
+| A sortie that heard one reply ended its flight as `CLOCK IN DOUBT: 0 of 0` | No votes counted as votes against | Such a sortie is as one that heard nobody. A first sortie or a whole flight says `UNDATED`, and does not blame the clock |
+| One reset of the co-processor ended `fly` | Nothing caught `RadioDown`, on either kind of radio | The link opens its radio again, for up to `--wait` real seconds, and then the flight lands. After a long outage no roll call writes anybody off |
+| The plan's `--wait` ran out over a landslide | It was reckoned with every mote alive | The roll call's outlasts half of all motes dead in a row, beyond which it would not stand. A pull's outlasts those that it can spare |
+| A sortie was left out | Nothing told the drone how many there were | `--sortie 2/3`. The last is refused, before it takes off, until the others have been flown. Without numbers, a roll call that would write off a member is not called |
+
+The motes' own tables of links cannot show that a sortie was left out, since after a landslide they list the dead for a while too.
+
+**Tests.** `tests/device/test_in_the_air.py` flies through the real link on made-up time. The others are `test_and_with_each_new_mote_whose_visit_breaks_off` and `test_one_pause_of_the_drone_does_not_use_up_the_wait` in `tests/drone/test_encounters.py`, `test_a_flight_goes_on_when_its_coprocessor_is_back` in `tests/device/test_asleep.py`, `test_the_roll_calls_wait_outlasts_the_way_over_any_landslide` in `tests/plan/test_sorties.py`, and `test_a_sortie_that_is_left_out_is_asked_for` and `test_sorties_without_numbers_write_nobody_off` in `tests/device/test_sorties.py`.
+
+**Cost.** A roll call in sorties writes the dead off only if the sorties have numbers. The plan's `--wait` for a roll call is about half of its route, and a roll call that misses anybody ends so long after its last mote. A paused flight's record gains a field, and an older one is read as before.
+
+**What no mend can do.** Promise 6 bounds what a mote may send to a drone that has not shown that it hears. So one that has answered unheard for about two minutes is heard only once in 15 s, and a drone that is over it for less may miss it. A drone that is paused, or whose radio is deaf and does not say so, cannot tell the motes that it passed from dead ones.

@@ -1,0 +1,190 @@
+"""Whole flights through the drone's real link, on a radio whose time is made up: who keeps it, and whom it
+passes over."""
+
+import json
+import signal
+import time
+from collections import deque
+from collections.abc import Callable, Collection, Iterable
+from itertools import count
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+import pytest
+
+from frostline.cli import flying_by_radio
+from frostline.device import drone_radio
+from frostline.device.clock import SurveyClock
+from frostline.device.radio import BROADCAST, RadioDown
+from frostline.errors import UserError
+from frostline.formats.call import ANSWER, pack_call
+from tests.support.commands import frostline
+from tests.support.desk import Desk
+
+LIVING = range(24, 30)  # the ids below are of dead motes, under which a stranger can answer
+_FRAME_S = 0.002
+
+
+class Air:
+    """The drone's radio, and its clocks. The functions are of the seconds since the take-off."""
+
+    def __init__(self, desk: Desk, patch: pytest.MonkeyPatch) -> None:
+        self.desk = desk
+        self.reach: Callable[[float], Collection[int]] = lambda _: LIVING
+        self.overhears: Collection[int] = ()  # out of reach, they hear the drone all the same
+        self.is_down: Callable[[float], bool] = lambda _: False
+        self.stranger: Callable[[int], Iterable[tuple[int, bytes]]] = lambda _to: ()  # replies to each frame
+        self.noise: Callable[[], Iterable[tuple[int, bytes]]] = tuple  # twenty times a second
+        self.passes: Callable[[int], bool] = lambda _to: True
+        self._frames: deque[tuple[int, bytes]] = deque()
+        self._took_off_s = desk.now_s
+        patch.setattr(flying_by_radio, "open_radio", lambda *_: self.check() or self)
+        patch.setattr(drone_radio, "select", SimpleNamespace(select=lambda *given: self._wait(given[-1])))
+        patch.setattr(SurveyClock, "now_s", lambda _: desk.now_s)
+        patch.setattr(time, "clock_gettime", lambda _: desk.now_s)
+        patch.setattr(time, "sleep", desk.wait)
+
+    @property
+    def flown_s(self) -> float:
+        return self.desk.now_s - self._took_off_s
+
+    def fly(self, *options: object, wait_s: float = 10) -> str:
+        self._took_off_s = self.desk.now_s
+        return frostline("fly", self.desk.survey, "--radio", "-", "--wait", wait_s, *options).stdout
+
+    def facts(self, *options: object, wait_s: float = 10) -> Any:
+        return json.loads(self.fly("--json", "--trust-clock", *options, wait_s=wait_s))
+
+    def check(self) -> None:
+        if self.is_down(self.flown_s):
+            raise RadioDown("wpan0 is down")
+
+    def send(self, payload: bytes, to: int) -> None:
+        self.check()
+        self._frames += self.stranger(to)
+        reach = self.reach(self.flown_s)
+        for mote, host in self.desk.awake().items():
+            if to in (mote, BROADCAST) and mote in (*reach, *self.overhears) and self.passes(to):
+                self._frames += [(mote, frame) for frame in host.ask(payload) if mote in reach]
+
+    def receive(self) -> tuple[int, bytes] | None:
+        assert self.flown_s < 600, "it does not land"
+        if self._frames:
+            self.desk.wait(_FRAME_S)
+        return self._frames.popleft() if self._frames else None
+
+    def close(self) -> None:
+        self._frames.clear()
+
+    def _wait(self, seconds: float) -> None:
+        self.desk.wait(min(seconds + 1e-6, 0.05))
+        self._frames += self.noise()
+
+
+@pytest.fixture
+def air(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Air:
+    desk = Desk(
+        tmp_path, monkeypatch, ("--motes", 30, "--readings-per-hour", 6, "--quorum", 3, "--holders", 3)
+    )
+    desk.provision()
+    desk.start(*LIVING)
+    desk.wait(60)
+    return Air(desk, monkeypatch)
+
+
+def in_turn(from_s: float = 0) -> Callable[[float], Collection[int]]:
+    """Four seconds over each mote."""
+    return lambda flown_s: LIVING[int(flown_s - from_s) // 4 :][:1] if flown_s >= from_s else ()
+
+
+def met(facts: Any) -> int:
+    return facts["health"]["motes"] if facts["flight"] is not None else 0
+
+
+def test_frames_with_no_mac_do_not_hold_the_drone(air: Air) -> None:
+    air.noise = lambda: [(0, b"xx")]
+    assert met(air.facts()) == len(LIVING) and air.flown_s < 15
+
+
+@pytest.mark.parametrize("at_once", [1, 24])
+def test_false_answers_do_not_crowd_out_motes_that_are_in_reach_for_seconds(air: Air, at_once: int) -> None:
+    ids = count()
+    air.stranger = lambda to: [(next(ids) % 24, ANSWER) for _ in range(at_once * (to == BROADCAST))]
+    air.reach = in_turn()
+    assert met(air.facts()) == len(LIVING)
+
+
+def test_nor_do_false_calls_that_have_used_up_their_answers(air: Air) -> None:
+    def call() -> tuple[()]:
+        for host in air.desk.awake().values():
+            host.ask(pack_call([]))
+        return ()
+
+    for _ in range(300):
+        call()
+        air.desk.wait(1)
+    air.noise, air.reach = call, in_turn()
+    assert met(air.facts()) == len(LIVING)
+
+
+def test_the_drones_own_calls_do_not_silence_motes_that_it_cannot_hear_yet(air: Air) -> None:
+    air.overhears, air.reach = LIVING, in_turn(from_s=60)
+    assert met(air.facts(wait_s=70)) == len(LIVING)
+
+
+def test_a_signal_lands_it_within_seconds_though_a_visit_goes_on(air: Air) -> None:
+    """One request in fifteen gets through, so the visit neither fails nor ends."""
+    requests, signalled_s = count(), []
+
+    def passes(to: int) -> bool:
+        if to == LIVING[1] and air.flown_s > 3 and not signalled_s:
+            signalled_s.append(air.flown_s)
+            signal.raise_signal(signal.SIGINT)
+        return to != LIVING[1] or next(requests) % 15 < 1 + 3 * (air.flown_s < 1)
+
+    air.passes, air.reach = passes, lambda _: LIVING[:2]
+    facts = air.facts("--roll-call")
+    assert facts["cut_short"] and facts["roll_call"] is None and air.flown_s < signalled_s[0] + 3
+
+
+def test_a_radio_that_is_down_for_a_moment_costs_nothing(air: Air) -> None:
+    air.reach, air.is_down = in_turn(), lambda flown_s: 5 < flown_s < 6
+    facts = air.facts("--roll-call", "--retire", "0-22")
+    assert (facts["roster"]["motes"], facts["radio_trouble"]) == (len(LIVING), "wpan0 is down")
+
+
+@pytest.mark.parametrize("until_s", [21, 1_000], ids=["over a mote", "for good"])
+def test_one_that_is_down_for_longer_writes_nobody_off(air: Air, until_s: int) -> None:
+    air.reach, air.is_down = in_turn(), lambda flown_s: 15 < flown_s < until_s
+    said = air.fly("--trust-clock", "--roll-call", "--retire", "0-23")
+    assert "RADIO DOWN: wpan0 is down" in said and "roll call: the roster" not in said
+    air.reach, air.is_down = lambda _: LIVING[:5], lambda _: False
+    assert air.facts("--roll-call")["roll_call"]["members"] == len(LIVING)
+
+
+def test_nor_does_its_sortie_count_as_flown(air: Air) -> None:
+    air.fly("--sortie", "1/3", "--roll-call", "--retire", "0-23")
+    air.is_down = lambda flown_s: 2 < flown_s < 8
+    air.reach = lambda _: LIVING[:1]
+    assert "RADIO DOWN" in air.fly("--sortie", "2/3")
+    with pytest.raises(UserError, match="lacks sorties 2,"):
+        air.fly("--sortie", "3/3")
+    air.is_down = lambda _: False
+    air.fly("--sortie", "2/3")
+    assert air.facts("--sortie", "3/3")["roll_call"]["stands"]
+
+
+@pytest.mark.parametrize("sortie", ["next", "last"])
+@pytest.mark.parametrize("replies", [1, 2, 3])
+def test_a_sortie_that_compares_no_clock_leaves_the_flight_waiting(
+    air: Air, sortie: str, replies: int
+) -> None:
+    air.reach = lambda _: LIVING[:5]
+    air.fly("--sortie", "first", "--roll-call", "--retire", "0-23")
+    requests = count()
+    air.reach, air.passes = lambda _: LIVING[5:], lambda to: to == BROADCAST or next(requests) < replies
+    assert "CLOCK IN DOUBT" not in air.fly("--sortie", sortie)
+    air.reach, air.passes = lambda _: LIVING, lambda _: True
+    facts = air.facts("--sortie", "last")
+    assert facts["is_dated"] and facts["roll_call"]["heard"] == len(LIVING)
