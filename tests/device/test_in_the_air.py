@@ -138,10 +138,11 @@ def test_a_signal_lands_it_within_seconds_though_a_visit_goes_on(air: Air) -> No
     requests, signalled_s = count(), []
 
     def passes(to: int) -> bool:
-        if to == LIVING[1] and air.flown_s > 3 and not signalled_s:
+        number = next(requests) if to == LIVING[1] else 0
+        if number == 3:
             signalled_s.append(air.flown_s)
             signal.raise_signal(signal.SIGINT)
-        return to != LIVING[1] or next(requests) % 15 < 1 + 3 * (air.flown_s < 1)
+        return number < 3 or number % 15 == 0
 
     air.passes, air.reach = passes, lambda _: LIVING[:2]
     facts = air.facts("--roll-call")
@@ -177,9 +178,7 @@ def test_nor_does_its_sortie_count_as_flown(air: Air) -> None:
 
 @pytest.mark.parametrize("sortie", ["next", "last"])
 @pytest.mark.parametrize("replies", [1, 2, 3])
-def test_a_sortie_that_compares_no_clock_leaves_the_flight_waiting(
-    air: Air, sortie: str, replies: int
-) -> None:
+def test_a_sortie_that_compares_no_clock_ends_no_flight(air: Air, sortie: str, replies: int) -> None:
     air.reach = lambda _: LIVING[:5]
     air.fly("--sortie", "first", "--roll-call", "--retire", "0-23")
     requests = count()
