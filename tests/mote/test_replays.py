@@ -114,7 +114,7 @@ def test_an_old_opening_does_not_break_off_a_visit() -> None:
 
 def test_but_a_drone_whose_clock_was_set_back_opens_one_once_the_last_is_over(host: MoteHost) -> None:
     assert call_on(host.ask, host.config, host.clock_s + HOUR_S, is_real=True)
-    host.wait(VALID_S + 1)
+    host.wait(1.5)  # in which it tries sixteen times
     assert call_on(host.ask, host.config, host.clock_s, is_real=True)
 
 

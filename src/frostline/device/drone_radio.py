@@ -28,12 +28,12 @@ _QUIET_S_MIN = 0.1  # a mote reads and perhaps syncs its flash before it replies
 _QUIET_S_MAX = 2.0
 _CALL_S = 0.25  # in which 50 answers have time on the air, with their back-offs
 _PROBE_S = 0.002  # on the air
+_PROBING_S = 0.4  # of waiting for the probes of those that answered one call, unless one try takes longer
 _UNHEARD_EVERY_S = 2.0  # between two probes of a mote that answers no call
 _REMEMBERED_S = 30.0  # a request, in case its reply is late
 
 _QUIET_GROWTH = 1.5  # at each try that meets a duplicate
 _QUIET_KEPT = 0.97  # at any other
-_PROBES = 4  # of a mote that has answered a call
 _UNHEARD_AT_ONCE = 32
 _REQUESTS_REMEMBERED = 32  # of one mote
 _FRAMES_PER_TRY_MAX = 256  # so that a mote that never stops sending cannot keep the drone
@@ -133,7 +133,7 @@ class DroneTraffic(ABC):
         for asked_s, mote in heapq.nsmallest(_UNHEARD_AT_ONCE, turns):
             if asked_s <= due_s:
                 self._probe(mote, probe_for(mote))
-        for _ in range(_PROBES):
+        for _ in range(max(round(_PROBING_S / self.quiet_s), 1)):
             probes = {mote: self._probe(mote, probe_for(mote)) for mote in sorted({*heard} - self._verified)}
             for _sender in self._listen(self.quiet_s) if probes.keys() - self._verified else ():
                 if probes.keys() <= self._verified:

@@ -46,7 +46,9 @@ from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import LAST_S
 
 NO_TIME_S = 0, LAST_S - 1  # the `TimeSync` of a drone that doubts its own clock
-_FIRST_REQUEST_S = 5  # after an opening. Until then the visit counts as going on
+# A visit *goes on* for a while after each frame. A drone whose clock was set back outlasts that by its tries.
+_GOES_ON_S = 1.0  # after its opening
+_GOES_ON_SHARE = 0.2  # of the time for which a request is valid
 
 
 class StoreView(Protocol):
@@ -96,6 +98,7 @@ class VisitServer:
         self._greatest_nonce = b""
         self._challenge = b""
         self._stamp = 0  # of the last request of this visit
+        self._goes_on_until_s = 0.0  # from its opening
         self._unproven = 0  # replies to its opening
 
     def serve(self, frame: bytes) -> Iterator[bytes]:
@@ -113,6 +116,8 @@ class VisitServer:
         else:
             self._view.refund_unproven(self._unproven)
             self._stamp, self._unproven = stamp, 0
+            now_s = self._view.open_for_s()
+            self._goes_on_until_s = now_s + (stamp * STAMP_S - now_s) * _GOES_ON_SHARE
         return exchange.fragments(self._reply(exchange.request), had)
 
     def _would_break_off(self, nonce: bytes) -> bool:
@@ -120,7 +125,7 @@ class VisitServer:
         if nonce == self._nonce:
             return self._stamp > 0
         is_earlier = nonce[:NONCE_TIME_BYTES] < self._nonce[:NONCE_TIME_BYTES]
-        return is_earlier and self._view.open_for_s() < max(self._stamp * STAMP_S, _FIRST_REQUEST_S)
+        return is_earlier and self._view.open_for_s() < self._goes_on_until_s
 
     def _reply(self, request: visit.Request) -> Iterator[bytes]:
         match request:
@@ -165,7 +170,7 @@ class VisitServer:
             self._challenge = b""  # a challenge stands for one instant, even if the flash now fails
             self._stamp = self._unproven = 0
             self._view.begin_visit()
-            self._nonce = nonce
+            self._nonce, self._goes_on_until_s = nonce, _GOES_ON_S
             self._challenge = self._rng.randbytes(CHALLENGE_BYTES)
         self._unproven += 1
         return self._view.report()._replace(challenge=self._challenge)
