@@ -26,6 +26,7 @@ from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_wind
 from frostline.drone.visit_client import (
     BackupCheck,
     Dialogue,
+    Expect,
     TakeOff,
     VisitClient,
     VisitContext,
@@ -73,6 +74,7 @@ class FlightSetup(NamedTuple):
     clock: ClockCheck | None = None  # a real drone's. A testbed's clock is true, and never goes back
     roster_witnesses: float = WITNESSES_OF_A_SEAL  # so many motes with a newer roster prove `rosters` old
     may_be_a_backup: bool = False  # as a real archive may. Then one mote proves it, by a roster or a key
+    expect: Expect = lambda _mote, _exchange: None
     rounds_before: tuple[int, ...] = ()  # as a mote named them before the take-off
 
     @property
@@ -175,6 +177,7 @@ class Flight:
             clock=self.clock,
             roster_witnesses=setup.roster_witnesses,
             backup_check=BackupCheck(survey, self.rosters, self._keep) if setup.may_be_a_backup else None,
+            expect=setup.expect,
             take_off=TakeOff(date_of(self.at_s), rounds_before, abstain_from),
         )
         if paused:
@@ -521,7 +524,7 @@ def find_a_mote(
 
 def ask_for_rounds(setup: FlightSetup, link: RadioLink, mote: int) -> tuple[int, ...] | None:
     """The `rounds_before` by this mote's word, or None if it does not answer. A refusal is an answer too."""
-    context = VisitContext(setup.survey, setup.rosters, link.now_s, 0, TRIES_PER_REQUEST)
+    context = VisitContext(setup.survey, setup.rosters, link.now_s, 0, TRIES_PER_REQUEST, expect=setup.expect)
     client, ask = VisitClient(context, mote), partial(link.ask, mote)
     try:
         run_dialogue(client.open(), ask)
