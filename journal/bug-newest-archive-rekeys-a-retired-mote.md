@@ -6,7 +6,7 @@
 
 **Cause.** It trusted the list of the retired, which is empty in a new archive.
 
-**Mend.** It is refused unless some flight of the archive has covered any time, and the refusal names `--recover`. For a backup it remains the operator's word that no retirement was missed, since a retirement need leave no trace on any mote. That case stays open as A19.
+**Mend.** It is refused unless some flight of the archive has covered any time, and the refusal names `--recover`. For a backup it remains the operator's word that no retirement was missed, since a retirement need leave no trace on any mote. That case was [mended later](bug-a19-backup-rekeys-a-retired-mote.md).
 
 **Test.** `test_a_new_archive_is_not_taken_for_the_newest`, in `tests/device/test_lost_records.py`.
 

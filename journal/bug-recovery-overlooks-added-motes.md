@@ -8,7 +8,7 @@
 
 **Mend.** A mote tells the drone how many ids its rosters have shown. A recovery counts them all, `--recover` may name them, and `--newest-archive` is refused. A recovery that learns of more ids on its way stops, and must be given again.
 
-If no mote that the drone meets has held a roster with the added motes, nothing can tell it of them. Only the survey's newest file does. That case stays open as A18.
+If no mote that the drone meets has held a roster with the added motes, nothing can tell it of them. Only the survey's newest file does. That case was [mended later](bug-a18-added-motes-out-of-reach.md).
 
 **Test.** `test_a_recovery_does_not_overlook_motes_that_the_surveys_file_lacks`, in `tests/device/test_lost_records.py`.
 

@@ -7,13 +7,16 @@ import subprocess
 import sys
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 
 from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
+from frostline.drone.flight import Flight
 from frostline.testbed.replayed_motes import fly_all_again
-from tests.support.commands import assert_one_line, program, shown_on_a_terminal
+from tests.drone.overflight import Killed
+from tests.support.commands import assert_one_line, frostline, program, shown_on_a_terminal
 from tests.support.small_mesh import breaches, play_mesh
 
 # The program itself, which is killed inside the transaction of its hundredth codeword.
@@ -79,6 +82,27 @@ def test_it_says_what_is_missing_and_flying_there_mends_it(run: Path, tmp_path: 
     assert {hour["verdict"] for hour in mended["hours"]} == {"unconfirmed"}
     assert_has_all_that_sealed(run, tmp_path)
     assert not (tmp_path / "next.csv").exists()
+
+
+def fly_short(run: Path, folder: Path) -> None:
+    """In this process, and so that it has a route to advise."""
+    (folder / "path.csv").write_text("x,y\n0,0\n40,40\n")
+    frostline("fly", run, "--out", folder, "--route", folder / "path.csv", "--reach", 50)
+
+
+def test_a_route_that_is_saved_during_a_flight_is_kept(run: Path, tmp_path: Path, monkeypatch) -> None:
+    land, own = Flight.land, tmp_path / "next.csv"
+    monkeypatch.setattr(Flight, "land", lambda flight: own.write_text("x,y\n1,2\n") and land(flight))
+    fly_short(run, tmp_path)
+    assert own.read_text() == "x,y\n1,2\n"
+
+
+def test_a_kill_as_the_next_route_is_written_grounds_no_flight(run: Path, tmp_path: Path) -> None:
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(Killed):
+        patch.setattr(Path, "write_bytes", Mock(side_effect=Killed))
+        fly_short(run, tmp_path)
+    fly_short(run, tmp_path)
+    assert (tmp_path / "next.csv").exists()
 
 
 def test_a_roll_call_that_falls_short_says_so_and_stands_once_the_dead_are_retired(tmp_path: Path) -> None:

@@ -11,7 +11,6 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from tests.support.bench import SIX
 from tests.support.desk import Desk
-from tests.support.known import known_bug, promised
 
 WINDOW_HOURS = 3
 
@@ -116,13 +115,13 @@ def test_a_roster_that_the_archive_never_made_does_not_pass_for_its_own(desk: De
     assert_goes_on(desk, 6)
 
 
-def test_the_word_that_a_backup_is_the_newest_makes_a_roster_above_both(nine: Desk) -> None:
+def test_a_recovery_with_a_backup_makes_a_roster_above_both(nine: Desk) -> None:
     nine.fly("--trust-clock", "--roll-call", route=range(5))
     nine.fly("--trust-clock")
     restore(nine)
     nine.kill(8)
     assert "OLD ARCHIVE" in nine.fly("--trust-clock").stdout
-    version = nine.facts("--trust-clock", "--newest-archive", "--roll-call")["roster"]["version"]
+    version = nine.facts("--trust-clock", "--recover", "0-8")["roster"]["version"]
     assert version > 1 and {host.mote.freshness.roster.version for host in nine.hosts.values()} == {version}
     assert "complete" not in nine.verdicts()
     assert_goes_on(nine, 8)
@@ -227,8 +226,6 @@ def test_a_recovery_does_not_overlook_motes_that_the_surveys_file_lacks(desk: De
     restore(desk)
     desk.survey.write_bytes(old_file)
     desk.frozen, desk.apart, near = set(), set(range(5, 12)), range(5)
-    with pytest.raises(UserError, match="first fly without --recover"):
-        desk.fly("--trust-clock", "--recover", "0-11", route=near)
     if "--newest-archive" in way:
         desk.fly("--trust-clock", route=near)
     with pytest.raises(UserError, match="--recover"):
@@ -244,8 +241,8 @@ def test_a_recovery_does_not_overlook_motes_that_the_surveys_file_lacks(desk: De
     assert_goes_on(desk, 12)
 
 
-@known_bug("A18")
-def test_a_recovery_does_not_overlook_added_motes_of_which_no_mote_in_reach_knows(desk: Desk) -> None:
+@pytest.mark.parametrize("is_named_at_once", [False, True])
+def test_a_recovery_does_not_overlook_added_motes_whose_roster_is_out_of_reach(desk: Desk, is_named_at_once):
     old_file = desk.survey.read_bytes()
     desk.provision("--add", 6)
     desk.start(*range(6, 12))
@@ -259,7 +256,12 @@ def test_a_recovery_does_not_overlook_added_motes_of_which_no_mote_in_reach_know
     lose(desk)
     desk.survey.write_bytes(old_file)
     desk.frozen = set()
-    desk.fly("--trust-clock", "--recover", "0-5", route=near)
+    desk.kill(*near)
+    desk.start(*near)
+    for advice in () if is_named_at_once else ("--recover", "name each of motes 6-11"):
+        with pytest.raises(UserError, match=advice):
+            desk.fly("--trust-clock", "--recover", "0-5", route=near)
+    desk.fly("--trust-clock", "--recover", "0-11", route=near)
     desk.fly("--trust-clock", route=near)
     desk.wait((WINDOW_HOURS + 1) * HOUR_S)
     reading = desk.awake()[9].offer()
@@ -267,19 +269,41 @@ def test_a_recovery_does_not_overlook_added_motes_of_which_no_mote_in_reach_know
     assert (reading, "sealed") in desk.hosts[9].notices
     desk.fly("--trust-clock", route=near)
     readings, hours = desk.export()
-    with promised():
-        assert reading in readings or hours[int(desk.now_s // HOUR_S) - 1] != "complete"
+    assert reading in readings or hours[int(desk.now_s // HOUR_S) - 1] != "complete"
+    desk.apart = set()
+    desk.fly("--trust-clock", "--roll-call")
+    assert_goes_on(desk, 12)
 
 
-@known_bug("A19")
+def test_a_mote_that_a_recovery_overlooked_is_believed_once(desk: Desk) -> None:
+    """All the motes that knew of it were wiped."""
+    old_file = desk.survey.read_bytes()
+    desk.provision("--add", 1)
+    desk.start(6)
+    desk.fly("--trust-clock", "--roll-call")
+    lose(desk)
+    desk.survey.write_bytes(old_file)
+    desk.kill(*range(6))
+    desk.wipe(*range(6))
+    desk.start(*range(6))
+    desk.frozen = {6}
+    desk.fly("--trust-clock", "--recover", "0-5")
+    desk.frozen = set()
+    assert "OLD ARCHIVE: motes 6 " in desk.fly("--trust-clock", route=[6]).stdout
+    desk.fly("--trust-clock", "--recover", "0-5", "--retire", 6)
+    assert_goes_on(desk, 6)
+
+
 def test_a_backup_that_is_called_the_newest_gives_no_key_to_a_mote_retired_since(desk: Desk) -> None:
     desk.fly("--trust-clock", "--retire", 5, "--roll-call", route=range(5))
     restore(desk)
     desk.fly("--trust-clock", route=range(5))
     before = keys_of(desk, 5)
-    desk.fly("--trust-clock", "--newest-archive", "--new-key")
-    with promised():
-        assert keys_of(desk, 5) == before
+    with pytest.raises(UserError, match="--recover"):
+        desk.fly("--trust-clock", "--newest-archive", "--new-key")
+    desk.fly("--trust-clock", "--recover", "0-4")
+    assert_goes_on(desk, 5)
+    assert keys_of(desk, 5) == before and before.isdisjoint(keys_of(desk, 0))
 
 
 def test_a_recovery_does_not_presume_silent_a_named_id_that_an_earlier_one_did_not_know(desk: Desk) -> None:
@@ -325,17 +349,20 @@ def test_a_backup_makes_no_key_again_after_one_was_made_by_a_fast_clock(desk: De
     assert key["in_use"] == key["next"] and keys_of(desk, 0).isdisjoint(keys_of(desk, 4))
 
 
-@known_bug("A17")
-def test_a_backup_that_is_refused_does_not_make_the_true_archive_look_old(desk: Desk) -> None:
+@pytest.mark.parametrize("missed", [("--new-key",), ("--retire", 5, "--roll-call")])
+def test_a_backup_that_is_refused_does_not_make_the_true_archive_look_old(desk: Desk, missed) -> None:
     """It has by then given its own key to a wiped mote, which could not know better."""
-    desk.fly("--trust-clock", "--new-key")
+    desk.fly("--trust-clock", *missed)
     desk.kill(0)
     desk.wipe(0)
     desk.start(0)
     with pytest.raises(UserError, match="newest archive"):
         desk.fly("--trust-clock", "--new-key", out="backup", route=[0, 1])
-    with promised():
-        assert not desk.facts("--trust-clock")["has_old_record"]
+    assert not desk.facts("--trust-clock")["has_old_record"]
+    desk.kill(0)
+    desk.start(0)
+    assert keys_of(desk, 0) == keys_of(desk, 1)
+    desk.seal(0)
 
 
 def test_a_key_that_waits_is_not_put_to_use_once_a_mote_that_has_it_is_retired(desk: Desk) -> None:

@@ -11,6 +11,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from frostline.device.ledger import LEDGER_FILE
 from frostline.drone.archive import open_archive
 from frostline.drone.rosters import Rosters
 from frostline.drone.visit_client import VisitClient
@@ -21,6 +22,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
 from frostline.mote.storage.roster import parts_of
 from tests.support.bench import SIX
+from tests.support.commands import frostline
 from tests.support.desk import Desk
 from tests.support.mote_host import blank
 from tests.support.roots import decide, root_of
@@ -280,6 +282,61 @@ def test_provisioning_onto_a_full_disk_can_be_done_again(new: Desk, monkeypatch,
             assert "make room" in str(error) and contents(new.folder) == before
     assert room > 2 * len(motes) and images_in(new.folder / "motes") == motes
     assert read_survey(new.survey).motes == motes[-1] + 1
+
+
+@pytest.mark.parametrize("is_unmarked", [False, True])
+def test_the_ledger_of_a_new_survey_does_not_vouch_for_a_restored_file(new: Desk, is_unmarked: bool) -> None:
+    new.provision()
+    backup = new.survey.read_bytes()
+    shutil.rmtree(new.survey.parent)
+    frostline("survey", "new", new.survey.parent, *SIX)
+    if is_unmarked:
+        unmark_ledger(new)
+    new.survey.write_bytes(backup)
+    with pytest.raises(UserError, match="--again"):
+        new.provision(out="again")
+    with pytest.raises(UserError, match="--first-id"):
+        new.provision("--add", 1, out="again")
+    new.provision("--again", out="again")
+    new.provision("--add", 1, "--first-id", 9, out="again")
+    assert images_in(new.folder / "again") == [9]
+
+
+def unmark_ledger(desk: Desk) -> None:
+    """As earlier versions wrote it."""
+    path = desk.survey.with_name(LEDGER_FILE)
+    path.write_text(re.sub("# of survey .*\n", "", path.read_text()))
+
+
+def test_a_ledger_of_an_earlier_version_is_still_the_original(new: Desk) -> None:
+    new.provision("--motes", "0-4")
+    unmark_ledger(new)
+    new.provision("--motes", 5)
+    assert images_in(new.folder / "motes") == [*ALL]
+
+
+@pytest.mark.parametrize("call", ["open", "replace", "fsync"])
+def test_a_disk_that_is_full_at_any_one_step_costs_no_first_image(tmp_path, monkeypatch, call: str) -> None:
+    real = getattr(os, call)
+    for step in count():
+        desk, calls = Desk(tmp_path / str(step), monkeypatch), count()
+
+        def fill(*words, step=step, calls=calls, **keys):
+            if next(calls) == step:
+                raise OSError(errno.ENOSPC, "No space left on device")
+            return real(*words, **keys)
+
+        with pytest.MonkeyPatch.context() as patch, suppress(UserError, OSError):
+            patch.setattr(os, call, fill)
+            desk.provision("--motes", "0-1")
+        for mote in 0, 1:
+            if not (desk.folder / f"motes/{mote}/mote.toml").exists():
+                desk.provision("--motes", mote)
+            with pytest.raises(UserError, match="provisioned before"):
+                desk.provision("--motes", mote, out="again")
+        assert images_in(desk.folder / "motes") == [0, 1]
+        if next(calls) <= step:
+            break
 
 
 # Lists of motes
@@ -555,7 +612,7 @@ def test_a_backup_never_makes_a_key_that_a_thief_has(desk: Desk, word) -> None:
 
 def test_a_forged_roster_is_dropped_on_the_operators_word(desk: Desk) -> None:
     desk.seal(0)
-    desk.fly()  # or the archive could as well be a new one, in place of one that was lost
+    desk.fly()
     forged = parts_of(Roster.of(9, [0, 1], 6))
     for host in desk.hosts.values():
         for part in forged:
@@ -563,7 +620,7 @@ def test_a_forged_roster_is_dropped_on_the_operators_word(desk: Desk) -> None:
     desk.kill(5)
     with pytest.raises(UserError, match="newest archive"):
         desk.fly("--retire", 5, "--new-key")
-    facts = desk.facts("--retire", 5, "--new-key", "--newest-archive")
+    facts = desk.facts("--retire", 5, "--new-key", "--recover", "0-4")
     rosters = [host.mote.freshness.roster for host in desk.hosts.values()]
     assert facts["key"]["in_use"] and facts["roster"]["motes"] == 5
     assert all(roster.parts() == parts_of(rosters_of(desk).standing) for roster in rosters)

@@ -112,11 +112,7 @@ _RADIO_OPTIONS = {
     is_flag=True,
     help="Your word that motes.csv is right, where the archive has another name or place.",
 )
-@click.option(
-    "--newest-archive",
-    is_flag=True,
-    help="With --radio, after OLD ARCHIVE: as --recover with all motes, if no change of key was missed.",
-)
+@click.option("--newest-archive", is_flag=True, hidden=True)  # of 0.2.0. It only points to --recover
 @click.option(
     "--out",
     type=Path,

@@ -29,11 +29,11 @@ from frostline.device.radio import DRONE, open_radio
 from frostline.drone.archive import ARCHIVE, open_for_flight
 from frostline.drone.clock_check import ClockCheck
 from frostline.drone.encounters import Encounters
-from frostline.drone.flight import Flight, FlightSetup, find_a_mote
+from frostline.drone.flight import WAY_ON, Flight, FlightSetup, find_a_mote
 from frostline.drone.rosters import Rosters
 from frostline.drone.whereabouts import folder_to_fly_with
 from frostline.errors import UserError
-from frostline.formats.survey import DIRECT, HOUR_S, Survey
+from frostline.formats.survey import DIRECT, HOUR_S, Survey, ids_max
 from frostline.formats.survey_file import read_survey
 from frostline.geo.geography import Geography
 from frostline.geo.places import Places, add_layout
@@ -85,14 +85,14 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         rosters = archive.rosters() or Rosters.at_deployment(survey.deployed)
         rosters.is_lost |= archive.has_lost_its_rosters()
         # The survey's file may be a backup from before motes were added.
-        named = (mote + 1 for mote in orders.recover or () if mote < rosters.known_ids)
+        listed = () if orders.recover is None else (*orders.recover, *orders.retire)
+        named = (mote + 1 for mote in listed if mote < ids_max(survey.deployed))
         survey = replace(survey, added=max(survey.motes, len(archive.motes()), *named) - survey.deployed)
         positions_m, geography = _with_layout(archive.places(), survey_path, survey.motes, orders)
         if orders.recover is None:  # or else the names are given anew
             rosters.retire_the_unnamed(survey)
         if not goes_on:
-            may_be_new = all(cover.since_s == inf for cover in archive.chain().covers)
-            orders = _obey(orders, rosters, survey, may_be_new)  # in memory, until a mote answers
+            orders = _obey(orders, rosters, survey)  # in memory, until a mote answers
         motes = [mote for mote in range(survey.motes) if mote not in rosters.retired]
         link, speed = take_off()
         paused = read_paused(archive, survey, link.now_s()) if goes_on else None
@@ -161,15 +161,17 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
     }
 
 
-def _obey(orders: Orders, rosters: Rosters, survey: Survey, may_be_new: bool) -> Orders:
+def _obey(orders: Orders, rosters: Rosters, survey: Survey) -> Orders:
     """Change the record as the operator says. Return the orders with the roll call that this calls for."""
     # A key that waits has been given to motes, perhaps to those that are now retired.
     has_spoilt_a_key = rosters.next_key_epoch > rosters.key_epoch and set(orders.retire) - rosters.retired
     rosters.reinstate(survey, orders.reinstate)
     rosters.retire(survey, orders.retire, None)
-    if orders.recover is not None or (orders.newest_archive and rosters.is_old):
-        rosters.recover(survey, orders.recover, may_be_new)
+    if orders.recover is not None:
+        rosters.recover(survey, orders.recover)
         return orders._replace(roll_call=True)
+    if orders.newest_archive and rosters.is_old:
+        raise UserError(f"--newest-archive is no longer taken, since a backup may lack a --retire; {WAY_ON}")
     if orders.new_key or has_spoilt_a_key:
         rosters.change_key(may_be_a_backup=True)
     return orders

@@ -1,17 +1,21 @@
 """Where to fly next, after a flight that left an hour undecodable: as a CSV, as a mission and in words."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from hashlib import sha256
 from pathlib import Path
 from typing import Any
 
-from frostline.atomic_write import in_the_way
+import click
+
+from frostline.atomic_write import atomic_writes, in_the_way, sync
 from frostline.cli.flight_report import some
 from frostline.csv_files import write_rows
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.missions import SUFFIX, VISIT_S, Mission, write_mission
 from frostline.drone.routes import where_next
-from frostline.geo.geography import Geography
+from frostline.errors import writing
+from frostline.formats.origin import Origin
+from frostline.geo.geography import Geography, Point
 
 NEXT_CSV = "next.csv"
 NEXT_MISSION = f"next{SUFFIX}"
@@ -21,15 +25,18 @@ _HOLD_S = 3 * VISIT_S  # over each waypoint, so that a visit that breaks off can
 
 
 def require_own_next_route(folder: Path) -> None:
+    if foreign := _foreign_files(folder):
+        raise in_the_way(foreign[0])
+
+
+def _foreign_files(folder: Path) -> list[Path]:
     known = (folder / NEXT_DIGESTS).read_bytes() if (folder / NEXT_DIGESTS).exists() else b""
-    for path, digest in _digests(folder).items():
-        if digest not in known:
-            raise in_the_way(path)
-
-
-def _digests(folder: Path) -> dict[Path, bytes]:
     paths = filter(Path.is_file, (folder / NEXT_CSV, folder / NEXT_MISSION))
-    return {path: sha256(path.read_bytes()).hexdigest().encode() for path in paths}
+    return [path for path in paths if _digest_of(path) not in known]
+
+
+def _digest_of(path: Path) -> bytes:
+    return sha256(path.read_bytes()).hexdigest().encode()
 
 
 def write_next_route(
@@ -41,20 +48,34 @@ def write_next_route(
     untried = [mote for mote in placed if mote in flight.rosters.standing and mote not in passed]
     places = outcome.motes_wanted and outcome.motes_wanted + _SPARE_WAYPOINTS
     waypoints = where_next(placed, heard, untried, places) if untried and places else []
+    foreign = _foreign_files(folder)  # which were saved there during the flight
     for name in NEXT_CSV, NEXT_MISSION, NEXT_DIGESTS:
-        (folder / name).unlink(missing_ok=True)
-    origin, figures = setup.geography.origin, None
-    if waypoints and origin:
-        rows = [(*place_m, *origin.locate(*place_m)) for place_m in waypoints]
-        write_rows(folder / NEXT_CSV, "x,y,longitude,latitude", rows)
-        mission = Mission(waypoints, hold_s=_HOLD_S)
-        write_mission(folder / NEXT_MISSION, mission, origin)
-        figures = mission.figures()
+        if folder / name not in foreign:
+            (folder / name).unlink(missing_ok=True)
+    figures = None
+    if waypoints and foreign:
+        click.echo(f"frostline: {foreign[0]} is not this drone's, so no route was written", err=True)
     elif waypoints:
-        write_rows(folder / NEXT_CSV, "x,y", waypoints)
-    if waypoints:
-        (folder / NEXT_DIGESTS).write_bytes(b"\n".join(_digests(folder).values()))
+        figures = _write_route(folder, waypoints, setup.geography.origin)
     return {"next_waypoints": waypoints, "next_mission": figures}
+
+
+def _write_route(folder: Path, waypoints: Sequence[Point], origin: Origin | None) -> dict[str, Any] | None:
+    """Returns the mission's figures. No file has its name until its digest is on disk."""
+    mission = Mission(waypoints, hold_s=_HOLD_S)
+    with writing(folder), atomic_writes() as draft:
+        drafts = [draft(folder / NEXT_CSV)]
+        if origin:
+            rows = [(*place_m, *origin.locate(*place_m)) for place_m in waypoints]
+            write_rows(drafts[0], "x,y,longitude,latitude", rows)
+            drafts.append(draft(folder / NEXT_MISSION))
+            write_mission(drafts[1], mission, origin)
+        else:
+            write_rows(drafts[0], "x,y", waypoints)
+        (folder / NEXT_DIGESTS).write_bytes(b"\n".join(map(_digest_of, drafts)))
+        for path in *drafts, folder / NEXT_DIGESTS, folder:
+            sync(path)
+    return mission.figures() if origin else None
 
 
 def advice_of(facts: Mapping[str, Any], geography: Geography, how: str = "") -> str | None:

@@ -1,8 +1,8 @@
 """Making a survey for real devices, and each of its motes' folders. This runs on the engineer's computer."""
 
-import itertools
 import secrets
 from collections.abc import Callable, Collection, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
@@ -12,7 +12,7 @@ from frostline.device.clock import SurveyClock
 from frostline.device.files import make_private_folder, sync_folder, write_private
 from frostline.device.first_image import first_image
 from frostline.device.folder import MoteFolder
-from frostline.device.ledger import Ledger, open_ledger
+from frostline.device.ledger import Ledger, sole_provisioner
 from frostline.device.radio import DRONE
 from frostline.device.settings_file import MoteSettings, write_settings
 from frostline.errors import UserError, writing
@@ -25,6 +25,7 @@ from frostline.mote.settings import check_settings
 SURVEY_FILE = "survey.toml"
 
 _KEY_BYTES = 32
+_NOT_ORIGINAL = "is missing, is a copy or is another survey's"
 
 
 def new_master_key() -> bytes:
@@ -38,11 +39,11 @@ def create_survey(folder: Path, survey: Survey) -> Path:
     _check(survey)
     with writing(folder):
         make_private_folder(folder)
-    with open_ledger(folder) as ledger:
+    with sole_provisioner(folder):
         _refuse_to_replace(path)  # another `survey new` may have come and gone
-        if ledger.motes:  # an earlier survey's, whose file may only be away
-            names = (ledger.path.with_suffix(f".{number}.txt") for number in itertools.count(1))
-            ledger.path.rename(next(name for name in names if not name.exists()))
+        ledger = Ledger(folder, survey)
+        if ledger.motes:  # an earlier survey's, with no mark to show it
+            ledger.set_aside()
         ledger.write(())
         write_private(path, pack_survey(survey))
     return path
@@ -83,8 +84,9 @@ def provision_motes(path: Path, motes: Sequence[int] | None, out: Path, again: b
 
     `again` is the operator's word that no other device will ever run under one of these ids.
     """
-    with open_ledger(path.resolve().parent) as ledger:
+    with sole_provisioner(home := path.resolve().parent):
         survey = read_survey(path)
+        ledger = Ledger(home, survey)
         motes = range(survey.deployed) if motes is None else motes
         if unknown := [mote for mote in motes if mote >= survey.motes]:
             raise UserError(
@@ -95,17 +97,29 @@ def provision_motes(path: Path, motes: Sequence[int] | None, out: Path, again: b
         _check_folders(survey, motes, out)
         if given and not again:
             why = "was" if ledger.is_original else "may have been"
-            doubt = "" if ledger.is_original else f"{ledger.path} is missing or is a copy, so "
+            doubt = "" if ledger.is_original else f"{ledger.path} {_NOT_ORIGINAL}, so "
             raise UserError(
                 f"{doubt}mote {given[0]} {why} provisioned before. Two devices under one id make false seals;"
                 " give a new board a new id with --add, or give --again if no other will ever run under it"
             )
-        with writing(out), atomic_writes() as draft:
-            _draft_folders(survey, motes, new, out, draft)
-            if new:
-                ledger.write(ledger.motes | new)
+        try:
+            with writing(out), atomic_writes() as draft:
+                _draft_folders(survey, motes, new, out, draft)
+                if new:
+                    ledger.write(ledger.motes | new)
+        except (UserError, KeyboardInterrupt):
+            with suppress(UserError, OSError):
+                _take_back(Ledger(home, survey), new, out)
+            raise
         _sync_folders(motes, out)
     return Provisioned(motes, given, not ledger.is_original)
+
+
+def _take_back(ledger: Ledger, new: set[int], out: Path) -> None:
+    """After a failure: an id whose settings never got their name has not been given."""
+    unmade = {mote for mote in new & ledger.motes if not MoteFolder(out / str(mote)).settings.exists()}
+    if unmade and ledger.is_original:
+        ledger.write(ledger.motes - unmade)
 
 
 def add_motes(path: Path, count: int, out: Path, first: int | None = None) -> Provisioned:
@@ -114,8 +128,9 @@ def add_motes(path: Path, count: int, out: Path, first: int | None = None) -> Pr
     `first` is the operator's word that no id from there on has been given.
     """
     path = path.resolve()
-    with open_ledger(path.parent) as ledger:
+    with sole_provisioner(path.parent):
         survey = read_survey(path)
+        ledger = Ledger(path.parent, survey)
         motes = _new_ids(survey, ledger, count, first)
         survey = replace(survey, added=motes.stop - survey.deployed)
         _check_folders(survey, motes, out)
@@ -132,7 +147,7 @@ def _new_ids(survey: Survey, ledger: Ledger, count: int, first: int | None) -> r
     least = max(survey.motes, max(ledger.motes, default=0) + 1)  # the survey's file may be an older copy
     if first is None and not ledger.is_original:
         raise UserError(
-            f"{ledger.path} is missing or is a copy, so ids from {least} on may have been given already; add"
+            f"{ledger.path} {_NOT_ORIGINAL}, so ids from {least} on may have been given already; add"
             " motes in the survey's own folder or, if that is lost, give a --first-id above every mote's"
         )
     if first is not None and first < least:

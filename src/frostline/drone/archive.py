@@ -22,9 +22,10 @@ import msgspec
 from frostline.drone.archive_file import begin_session, fingerprint_of, of_another_survey, reading, updating
 from frostline.drone.archive_mending import STRUCTURE
 from frostline.drone.archive_tables import COLUMNS, LAST_HOUR, into, select
-from frostline.drone.coverage import Cover, CoverChain, name_spans, spans_of
+from frostline.drone.coverage import Cover, CoverChain, date_of, name_spans, spans_of
 from frostline.drone.decode import HourSummary, Recovered
 from frostline.drone.rosters import Rosters
+from frostline.drone.slow_clocks import SlowClocks
 from frostline.drone.verdicts import Verdict
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
@@ -391,6 +392,9 @@ class Archive:
         rows = self._run("SELECT name, sealed FROM batches WHERE NOT is_in_doubt")
         return {BatchName.unpack(name): bool(sealed) for name, sealed in rows}
 
+    def names_of_codewords(self) -> set[BatchName]:
+        return {BatchName.unpack(name) for (name,) in self._run("SELECT DISTINCT name FROM codewords")}
+
     def codewords(self, name: BatchName) -> list[tuple[int, bytes]]:
         """Each with its mote, of a batch that is not yet rebuilt."""
         return self._run("SELECT mote, row FROM codewords WHERE name = ?", (name.pack(),)).fetchall()
@@ -584,7 +588,11 @@ class Archive:
 
     def _covers(self) -> list[Cover]:
         query = "SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"
-        return list(map(Cover._make, self._run(query)))
+        slow = rosters.slow_clocks if (rosters := self.rosters()) else SlowClocks()
+        return [
+            Cover(at_s, slow.latest_s(since_s, date_of(at_s)), in_round_s)
+            for at_s, since_s, in_round_s in self._run(query)
+        ]
 
 
 def _health_row(row: tuple[Any, ...]) -> HealthRow:

@@ -21,6 +21,7 @@ class ClockCheck:
     set_s: Mapping[int, int] = field(default_factory=dict)  # by mote: when its clock was set, if after hour 0
     leads_s: dict[int, float] = field(default_factory=dict)  # by mote: of the drone's clock on that mote's
     agreeing: set[int] = field(default_factory=set)
+    lags_s: dict[int, float] = field(default_factory=dict)  # by mote: at most, if that is beyond its drift
 
     def agrees_only_by_drift(self, mote: int, wall_s: float, earliest_s: float, latest_s: float) -> bool:
         """Whether its vote, which is yet to be heard, turns on when it was last set."""
@@ -33,9 +34,10 @@ class ClockCheck:
         if mote in self.leads_s:  # the drone may have set it since
             return
         self.leads_s[mote] = lead_s = _lead_s(wall_s, earliest_s, latest_s)
-        # 0 stands for any time before the survey.
-        if wall_s and abs(lead_s) <= self._allowed_s(mote, earliest_s, set_s):
-            self.agreeing.add(mote)
+        allowed_s = self._allowed_s(mote, earliest_s, set_s)
+        if wall_s:  # 0 stands for any time before the survey
+            self.lags_s[mote] = lead_s + allowed_s if lead_s > allowed_s else 0
+            self.agreeing.update([mote] if abs(lead_s) <= allowed_s else [])
         self.is_trusted |= 2 * len(self.agreeing) > self.motes
 
     def conclude(self) -> None:

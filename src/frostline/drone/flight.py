@@ -135,6 +135,9 @@ class Flight:
         self._without_key: set[int] = set()  # of `answered`: those that may lack the newest
         self._paused, self._set_before_s = paused, dict(self.rosters.set_s)
         self._is_dated = setup.clock is None
+        self._is_real = setup.clock is not None
+        self._began_s = date_of(link.now_s() if paused else self.at_s)  # this sortie
+        self._slow_before = self.rosters.slow_clocks
         self._survey = survey
         self._link = link
         self._archive = archive
@@ -166,6 +169,7 @@ class Flight:
             clock=self.clock,
             roster_witnesses=setup.roster_witnesses,
             backup_check=BackupCheck(survey, self.rosters, self._keep) if setup.may_be_a_backup else None,
+            keep_news=self._keep_news,
         )
         if paused:
             self._resume(paused)
@@ -286,9 +290,7 @@ class Flight:
         self._finish_decoding()  # however the flight ended, since its cover counts on all that its rows give
         archive = self._archive
         self._is_dated &= not self.has_two_clocks
-        for mote, end in self.decoder.heard.items():  # a roster may have opened again since its visit
-            if end and (doubted_s := self.rosters.doubted_until_s(mote)) > end.horizon_s:
-                self.decoder.end_visit(mote, end._replace(horizon_s=doubted_s))
+        self._revise_horizons()
         cover = self.decoder.cover()
         missing = self.decoder.missing(cover)
         tried_all = self.rosters.in_service(self._survey) <= self.visits.keys()
@@ -335,7 +337,30 @@ class Flight:
             with self._archive.saving():
                 self.misdated = self._archive.date_flight(self.at_s)
             self.rosters.bring_back_to(self._link.now_s())
-            self._is_dated = True
+            self._slow_before, self._is_dated = self.rosters.slow_clocks, True
+            self._keep_news(True)
+
+    def _keep_news(self, has_news: bool) -> None:
+        """Make what the visits have shown outlast a kill."""
+        self._date_once_trusted()
+        if self._is_real and self.clock.is_trusted:
+            slow_clocks = self._slow_before.after(self.clock, self._began_s)
+            has_news |= slow_clocks != self.rosters.slow_clocks
+            self.rosters.slow_clocks = slow_clocks
+        if has_news:
+            self._keep(self.rosters)
+
+    def _revise_horizons(self) -> None:
+        """Since a mote's visit a roster may have opened again, or an earlier clock have proved slow."""
+        rosters = self.rosters
+        for mote, end in self.decoder.heard.items():
+            if end:
+                horizon_s = max(rosters.slow_clocks.latest_s(end.horizon_s), rosters.doubted_until_s(mote))
+                self.decoder.end_visit(mote, end._replace(horizon_s=horizon_s))
+                if horizon_s > max(end.horizon_s, self.decoder.window_start_s):
+                    self.visits[mote].state = "behind"
+                    with self._archive.saving():
+                        self._archive.note_mote(mote, "behind", None)
 
     def _count_nobody(self) -> None:
         """Who is current was judged by a clock or a record that has proved doubtful."""

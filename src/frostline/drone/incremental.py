@@ -194,6 +194,8 @@ class IncrementalDecoder:
         for batch in batches:
             if batch.name in self.partial and (solved := batch.solve()):
                 self._finish(batch, solved)
+            elif batch.name in self.partial and batch.is_full_rank:
+                self._salvage(batch)  # at once, since the flight may never land
 
     def after_visit(self, at_any_cost: bool = False) -> None:
         """Search the polluted batches, and mark as sealed those that enough motes now say are."""
@@ -207,10 +209,9 @@ class IncrementalDecoder:
 
     def salvage(self) -> None:
         """At the end of a flight: keep the readings that verify, of batches that too few motes gave."""
-        for name, batch in self.partial.items():
-            self._archive.add_readings(_recovered(batch.salvage(), str(name)))
-            if batch.is_upheld():
-                self._archive.note_found(name)
+        unlisted = self._archive.names_of_codewords() - self.partial.keys()
+        for batch in *self.partial.values(), *map(self._read_back, unlisted):
+            self._salvage(batch)
 
     def is_sure(self) -> bool:
         """Whether it covers all that the archive needs, with no sealed batch short of rank."""
@@ -261,8 +262,8 @@ class IncrementalDecoder:
             reports = self.reports[name].by_mote.values()
             hours = name.hours()
             is_false = cover.since_s <= self.window_start_s and batch.is_polluted
-            # One that most of its holders uphold has decoded, however few they are.
-            is_lacking = was_sealed(reports) and not batch.is_upheld()
+            has_decoded = batch.is_upheld()  # by most of its holders, however few they are
+            is_lacking = was_sealed(reports) and not has_decoded
             if (was_sealed(reports) and is_false) or (is_lacking and self._horizon_after_seal_s(name) == 0):
                 affected = hours_affected(name, window)
                 first = min(hours.start, affected.start)
@@ -272,7 +273,7 @@ class IncrementalDecoder:
                 due_in_flights = 0 if is_old or self._horizon_after_seal_s(name) < inf else 1
                 last = min(hours.stop - 1, window.stop)
                 found.append(MissingBatch(name, hours.start, last, False, batch.missing_rank, due_in_flights))
-            elif may_be_sealed(reports):
+            elif may_be_sealed(reports) and not has_decoded:
                 found.append(MissingBatch(name, hours.start, hours.stop - 1, False, batch.missing_rank))
         return found
 
@@ -337,10 +338,20 @@ class IncrementalDecoder:
         if name in self._rebuilt:
             self._awaiting_seal.add(name)
         elif name not in self.partial:
-            batch = PartialBatch(name, self.generation_size, self._survey, self.suspects)
-            self.partial[name] = batch
-            for mote, row in self._archive.codewords(name):
-                batch.add(mote, row)
+            self.partial[name] = self._read_back(name)
+
+    def _read_back(self, name: BatchName) -> PartialBatch:
+        batch = PartialBatch(name, self.generation_size, self._survey, self.suspects)
+        for mote, row in self._archive.codewords(name):
+            batch.add(mote, row)
+        return batch
+
+    def _salvage(self, batch: PartialBatch) -> None:
+        name, has_decoded = batch.name, batch.is_upheld()
+        is_sealed = has_decoded and self.reports.get(name, BatchReports()).sealed_by_s < inf
+        self._archive.add_readings(_recovered(batch.salvage(), str(name), is_sealed))
+        if has_decoded:
+            self._archive.note_found(name)
 
     def _await_sealed(self, batches: Iterable[PartialBatch]) -> None:
         """At once, since the flight may never land, and the next may meet nobody who knows of them."""
@@ -365,8 +376,10 @@ class IncrementalDecoder:
                     other.drop_suspects()
 
 
-def _recovered(readings: Iterable[bytes], batch: str) -> list[Recovered]:
-    return [Recovered(*describe_reading(raw), "pending", batch) for raw in readings]
+def _recovered(readings: Iterable[bytes], batch: str, is_sealed: bool = False) -> list[Recovered]:
+    return [
+        Recovered(*describe_reading(raw), "sealed" if is_sealed else "pending", batch) for raw in readings
+    ]
 
 
 def _round_of(name: BatchName) -> tuple[int, int, int]:

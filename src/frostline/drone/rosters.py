@@ -20,6 +20,7 @@ from math import inf
 from typing import NamedTuple
 
 from frostline.drone.coverage import date_of
+from frostline.drone.slow_clocks import SlowClocks
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.stripes import stripe_sizes
@@ -34,7 +35,6 @@ _LEAP = 16  # of versions and keys, at a recovery: over those that only motes wh
 # A mote that shows more is lying, and there would be no room above it.
 _VERSION_MAX = 1 << 15
 _EPOCH_MAX = 1 << 48
-_IF_ADDED = ". If it was added, use the survey's newest file, or first fly without --recover"
 
 
 class RollCall(NamedTuple):
@@ -83,6 +83,7 @@ class Rosters:
     lives: dict[int, int] = field(default_factory=dict)  # the `life` of the flash that it was last met with
     replaced_s: dict[int, int] = field(default_factory=dict)  # when that was found in place of another
     digests: dict[int, bytes] = field(default_factory=dict)  # by version, of the rosters that were replaced
+    slow_clocks: SlowClocks = field(default_factory=SlowClocks)
     # What the retired have shown:
     speaking: set[int] = field(default_factory=set)  # they were heard since the operator last named them
     presumed_closed: list[OpenRoster] = field(default_factory=list)  # only while the others stay silent
@@ -134,6 +135,15 @@ class Rosters:
         made = digest_of(parts_of(self.standing)) if is_standing else self.digests.get(version)
         return version <= self.standing.version and (not made or told.roster_digest in (b"", made))
 
+    def is_stray_key(self, told: KeyReport) -> bool:
+        """Whether the mote's next key is from a copy of this record which had missed one of its roll calls.
+
+        No roll call of that copy can put the key to use, since it would meet a mote that knows better.
+        """
+        is_waiting = told.epoch_in_use in self.key_epochs and told.epoch not in self.key_epochs
+        has_missed = told.roster_version < self.standing.version or told.epoch_in_use < self.key_epoch
+        return is_waiting and has_missed and self.has_made_roster(told) and not self.is_old
+
     def note_strange(self, mote: int, told: KeyReport) -> bool:
         """Return whether this is news that the record is old. What a recovery has yet to replace is none."""
         is_strange_key = told.epoch > self.named_epoch and told.epoch not in self.key_epochs
@@ -144,7 +154,8 @@ class Rosters:
             self.strange_version = max(self.strange_version, told.roster_version)
         is_proof = is_strange_key or (not has_made_roster and told.epoch >= self.recovered_epoch)
         # A recovery that knew of too few motes would take a roster of the others to be closed.
-        if told.roster_ids > self.known_ids and (self.is_recovering or not has_made_roster):
+        # A mote that has the recovery's key was asked before, and may since have been told of later ids.
+        if told.roster_ids > self.known_ids and (told.epoch < self.recovered_epoch or not has_made_roster):
             self.known_ids, is_proof = told.roster_ids, True
         is_news = is_proof and mote not in self.outdated_by
         self.outdated_by.update([mote] if is_news else [])
@@ -159,22 +170,16 @@ class Rosters:
             self._move_to(survey, replace(self.standing, version=self.strange_version + _LEAP), None)
         return is_due
 
-    def recover(self, survey: Survey, named: Collection[int] | None, may_be_new: bool = False) -> None:
-        """Go on with a roster and a key above all that motes have shown, and vouch for nothing earlier.
-
-        With no motes `named`, the record's own list of the retired must do. One that `may_be_new` has none.
-        """
-        has_missed = self.strange_epoch > self.named_epoch or self.known_ids > survey.motes
-        if named is None and (self.is_lost or may_be_new or has_missed):
+    def recover(self, survey: Survey, named: Collection[int]) -> None:
+        """Go on with a roster and a key above all that motes have shown, and vouch for nothing earlier."""
+        _require_ids(survey, named, "recover")
+        if (ids := min(self.known_ids, ids_max(survey.deployed))) > survey.motes:
             raise UserError(
-                "this archive cannot know which motes are yours, since it is new, has lost its record, or"
-                " missed a change of key or added motes; fly with the newest, or else with --recover and the"
-                " ids of all your motes"
+                f"motes have shown that ids run to {ids - 1}, so the survey's file is an old one; use the"
+                f" newest, or name each of motes {survey.motes}-{ids - 1} in --recover or in --retire"
             )
-        _require_ids(survey, named or (), "recover", _IF_ADDED)
         self.known_ids = max(self.known_ids, survey.motes)
-        survey = replace(survey, added=min(self.known_ids, ids_max(survey.deployed)) - survey.deployed)
-        members = (self.in_service(survey) if named is None else set(named)) - self.retired
+        members = set(named) - self.retired
         if not survey.is_quorum(members):
             raise UserError(f"it takes a quorum of {survey.quorum:,} motes to go on; name all that you have")
         everyone = Roster.everyone(survey.motes)
@@ -187,15 +192,18 @@ class Rosters:
         self.next_key_epoch = max(self.next_key_epoch, self.strange_epoch)
         self.change_key(may_be_a_backup=True, leap=_LEAP)
         self.recovered_epoch = self.next_key_epoch
-        if named is not None:
-            # An id that no roll call has heard may be retired only since an earlier recovery did not know it.
-            unheard = set(named) - self.added.union(range(survey.deployed))
-            self.speaking |= unheard & self.retired
-            self.named, self.named_epoch = members, self.next_key_epoch
-            self.retire_the_unnamed(survey)
+        # An id that no roll call has heard may be retired only since an earlier recovery did not know it.
+        unheard = set(named) - self.added.union(range(survey.deployed))
+        self.speaking |= unheard & self.retired
+        self.named, self.named_epoch = members, self.next_key_epoch
+        self.retire_the_unnamed(survey)
         self.added.update(mote for mote in members if mote >= survey.deployed)
         self.standing = self._roster_of(survey, version, members)
         self._presume_silent(survey, self.retired, None)
+
+    def may_be_overlooked(self, mote: int) -> bool:
+        """Whether its id is new since a recovery. It may be on a lost roster, even if it is shut out."""
+        return self.recovered_epoch > 0 and mote >= self.known_ids and mote not in self.added
 
     def is_shut_out(self, mote: int) -> bool:
         """Whether the drone must not believe it. A change of key says that a retired mote may be captured."""
@@ -266,23 +274,23 @@ class Rosters:
             if now_s is not None and max(one.wanted) <= 0 and (has_moved or one in self.open):
                 self._close(survey, one, now_s)
 
-    def note_life(self, mote: int, life: int, now_s: float | None, is_another: bool = False) -> float:
-        """Return the time before which this flash vouches for nothing, whatever it says itself.
+    def note_life(self, mote: int, life: int, now_s: float | None, is_another: bool = False) -> bool:
+        """Return whether it is news. Such a flash vouches for nothing before now, whatever it says itself.
 
-        One that replaced another lacks what that voted for, even if it began as a first image.
+        One that replaced another lacks what that voted for, even if it began as a first image. If the time is
+        not known, `bring_back_to` dates it.
         """
-        if life and mote not in self.lives:
+        if is_first := bool(life) and mote not in self.lives:
             self.lives[mote] = life
-        if is_another or self.lives.get(mote, 0) != life:
-            if now_s is None:
-                return inf
-            self.lives[mote], self.replaced_s[mote] = life, date_of(now_s)
-        return self.replaced_s.get(mote, 0)
+        if is_news := is_another or self.lives.get(mote, 0) != life:
+            self.lives[mote], self.replaced_s[mote] = life, LAST_S if now_s is None else date_of(now_s)
+        return is_news or is_first
 
     def bring_back_to(self, now_s: float) -> None:
         """All that is recorded has happened by now, whatever an earlier flight's clock said."""
         for times_s in self.off_until_s, self.set_s, self.replaced_s, self.doubted_s:
             times_s.update({mote: date_of(now_s) for mote, at_s in times_s.items() if at_s > now_s})
+        self.slow_clocks = self.slow_clocks.brought_back_to(date_of(now_s))
         for one in self.presumed_closed:
             if one.closed_s is not None and one.closed_s > now_s:  # so it is not known when
                 one.closed_s = 0
@@ -302,7 +310,8 @@ class Rosters:
         if told.roster_version != self.standing.version or mote not in self.standing or mote in self.retired:
             return inf
         off_until_s = self.off_until_s.get(mote, 0) if self.may_admit(mote) else inf
-        horizon_s = max(told.lost_s, min(off_until_s, told.missed_s), self.doubted_until_s(mote))
+        lost_s = max(told.lost_s, self.replaced_s.get(mote, 0))
+        horizon_s = max(lost_s, min(off_until_s, told.missed_s), self.doubted_until_s(mote))
         return horizon_s if horizon_s < LAST_S else inf
 
     def _roster_of(self, survey: Survey, version: int, members: Iterable[int]) -> Roster:
@@ -341,8 +350,6 @@ class Rosters:
             self.presumed_closed.append(closed)
 
 
-def _require_ids(survey: Survey, motes: Iterable[int], purpose: str, way_on: str = "") -> None:
+def _require_ids(survey: Survey, motes: Iterable[int], purpose: str) -> None:
     if unknown := [mote for mote in motes if not 0 <= mote < survey.motes]:
-        raise UserError(
-            f"there is no mote {min(unknown)} to {purpose}; ids run to {survey.motes - 1}{way_on}"
-        )
+        raise UserError(f"there is no mote {min(unknown)} to {purpose}; ids run to {survey.motes - 1}")

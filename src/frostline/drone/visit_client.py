@@ -68,11 +68,13 @@ class BackupCheck:
 
     def __init__(self, survey: Survey, rosters: Rosters, keep: Callable[[Rosters], None]) -> None:
         self.sound: set[int] = set()  # the motes that have shown this flight a roster of the record's own
+        self.ids: dict[int, int] = {}  # by mote: how many it knows the survey to have
         self._survey = survey
         self._rosters = rosters
         self._keep = keep
 
     def hear(self, mote: int, told: KeyReport) -> None:
+        self.ids[mote] = told.roster_ids
         if self._rosters.note_strange(mote, told) or self._rosters.surpass(self._survey):
             self._keep(self._rosters)
         if self._rosters.has_made_roster(told):
@@ -95,6 +97,7 @@ class VisitContext:
     newer_rosters: set[int] = field(default_factory=set)  # the motes that showed one
     backup_check: BackupCheck | None = None
     replaced: set[int] = field(default_factory=set)  # the motes that had another flash when last met
+    keep_news: Callable[[bool], None] = lambda _: None  # of the clocks' votes, and of `rosters` if it has any
 
     @property
     def valid_s(self) -> float:
@@ -179,7 +182,7 @@ class VisitClient:
         if is_believed:
             self._note_report()
             yield from self._compare_clocks()
-        check = context.backup_check if is_believed else None
+        check = context.backup_check if is_believed or rosters.may_be_overlooked(self.mote) else None
         if check and self.report.roster_version > rosters.standing.version:
             check.sound.discard(self.mote)
         yield from self._check_record(check)
@@ -190,10 +193,14 @@ class VisitClient:
             if self.has_newest_key and rosters.next_key_epoch > rosters.key_epoch:
                 self.has_newest_key = yield from self._hand_key(rosters.next_key_epoch)
             yield from self._check_record(check)  # a key replaces a roster that was left from before it
+            if check and self.has_newest_key and check.ids.get(self.mote, inf) < context.survey.motes:
+                yield from self._ask(visit.IdsNotice(context.survey.motes), Data)
         is_strange = check is not None and self.mote not in check.sound
         may_admit = rosters.may_admit(self.mote) and not context.has_old_record and not is_strange
         admitted = rosters.standing.version + 1 if may_admit else 0
         bracket_s = self._bracket_s if context.clock.is_trusted else NO_TIME_S
+        # Setting the clock wipes out its vote, and starts the window after which a new flash must count.
+        context.keep_news(rosters.note_life(self.mote, self.report.life, context.trusted_now_s()))
         sync = visit.TimeSync(*bracket_s, admitted, expected)
         self.freshness = yield from self._ask(sync, FreshnessReport)
         self.was_told_time = context.clock.is_trusted
@@ -205,8 +212,9 @@ class VisitClient:
         now_s = context.trusted_now_s()
         if not is_strange:
             rosters.note_version(context.survey, self.mote, self.freshness.roster_version, now_s)
-        replaced_s = rosters.note_life(self.mote, self.report.life, now_s, has_missed_a_visit)
-        self.horizon_s = inf if is_strange else max(rosters.horizon_s(self.mote, self.freshness), replaced_s)
+        if has_missed_a_visit:
+            context.keep_news(rosters.note_life(self.mote, self.report.life, now_s, is_another=True))
+        self.horizon_s = inf if is_strange else rosters.horizon_s(self.mote, self.freshness)
 
     def _note_report(self) -> None:
         """What the opening shows of the drone's own record."""
@@ -229,7 +237,10 @@ class VisitClient:
 
     def _check_record(self, check: BackupCheck | None) -> Dialogue[None]:
         if check and self.mote not in check.sound:
-            check.hear(self.mote, (yield from self._ask(_WHICH_KEY, KeyReport)))
+            told = yield from self._ask(_WHICH_KEY, KeyReport)
+            if self._context.rosters.is_stray_key(told):
+                told = yield from self._ask(KeyGrant(told.epoch, 0, 0, b""), KeyReport)
+            check.hear(self.mote, told)
 
     def _hand_roster(self, its_version: int) -> Dialogue[None]:
         """Not from a record that is old, since it may have forked from the true one."""

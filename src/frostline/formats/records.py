@@ -135,6 +135,12 @@ class SetBackRecord(NamedTuple):
     seconds: int
 
 
+class IdsRecord(NamedTuple):
+    """The drone has said that the survey has so many ids. Only the newest counts."""
+
+    ids: int
+
+
 FlashRecord = (
     CodewordRecord
     | OutcomeRecord
@@ -150,6 +156,7 @@ FlashRecord = (
     | SetBackRecord
     | CopyRecord
     | StateRecord
+    | IdsRecord
 )
 RECORDS: Codec[FlashRecord] = Codec(get_args(FlashRecord))
 

@@ -135,7 +135,10 @@ class LinksRequest(NamedTuple):
 
 
 class KeyGrant(NamedTuple):
-    """A mesh key, for a mote that holds the drone's own roster. The reply is a `KeyReport`."""
+    """A mesh key, for a mote that holds the drone's own roster. The reply is a `KeyReport`.
+
+    One with no body withdraws that key, if the mote has it as its next.
+    """
 
     epoch: int  # a later key has a higher one
     is_in_use: int  # or else the mote is to keep it as its next
@@ -148,6 +151,12 @@ class KeyGrant(NamedTuple):
 
     def key_for(self, own_key: bytes) -> bytes:
         return wrap_key(own_key, self.epoch, self.body[DIGEST_BYTES:])
+
+
+class IdsNotice(NamedTuple):
+    """The survey has so many ids, which the drone's own files may forget. The reply is empty `Data`."""
+
+    ids: int
 
 
 def wrap_key(own_key: bytes, epoch: int, key: bytes) -> bytes:
@@ -171,6 +180,7 @@ Request = (
     | HealthRequest
     | LinksRequest
     | KeyGrant
+    | IdsNotice
 )
 
 
@@ -219,7 +229,8 @@ class KeyReport(NamedTuple):
 
     epoch: int
     roster_version: int
-    roster_ids: int = 0  # the survey has at least so many, by this roster or one that it replaced
+    roster_ids: int = 0  # the survey has at least so many, by its rosters or an `IdsNotice`
+    epoch_in_use: int = 0
     roster_digest: bytes = b""  # since a backup of the drone's record can give a version a second meaning
 
 

@@ -58,7 +58,9 @@ class MeshKeys:
     def take_grant(self, grant: KeyGrant) -> KeyReport:
         roster = self._freshness.roster
         is_new = grant.epoch > self._next_epoch
-        if is_new and digest_of(roster.parts()) == grant.roster_digest:
+        if not grant.body and self._epoch < grant.epoch == self._next_epoch:
+            self._layer.next_key, self._next_epoch = b"", self._epoch
+        elif is_new and digest_of(roster.parts()) == grant.roster_digest:
             roster.forget_arriving()
             self._layer.next_key = grant.key_for(self._config.own_key)
             self._next_epoch = grant.epoch
@@ -71,7 +73,8 @@ class MeshKeys:
                 self._doubt_the_past()
             self.use_next(is_late=is_new)
         self.save()
-        return KeyReport(self._next_epoch, roster.version, roster.least_ids, roster.digest)
+        ids = max(roster.least_ids, self._store.ids)
+        return KeyReport(self._next_epoch, roster.version, ids, self._epoch, roster.digest)
 
     def use_next(self, is_late: bool = False) -> None:
         self._epoch = self._next_epoch
@@ -93,7 +96,7 @@ class MeshKeys:
         """If the flash fails the keys stay in RAM until it works, and a boot is then like a rollback."""
         store = self._store
         record = KeyRecord(self._epoch, self._next_epoch, store.doubted_until, self.key + self.next_key)
-        if self._next_epoch and record != store.keys:
+        if (self._next_epoch or store.keys.next_epoch) and record != store.keys:
             with suppress(OSError):
                 store.write(record)  # twice, so that one damaged record cannot bring the old key back
                 store.write(record, sync=True)

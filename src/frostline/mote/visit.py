@@ -21,7 +21,7 @@ from frostline.formats.answer import SourceReading
 from frostline.formats.frames import BATCHES_MAX, RosterPart, RoundName, batches_in
 from frostline.formats.health import LINKS_PER_REPLY, Link, Vitals, pack_health
 from frostline.formats.packing import pack_integers
-from frostline.formats.records import ReadingState
+from frostline.formats.records import IdsRecord, ReadingState
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
@@ -81,6 +81,7 @@ class StoreView(Protocol):
     def take_time_sync(self, sync: TimeSync) -> None: ...
     def take_roster_part(self, part: RosterPart) -> None: ...
     def take_key_grant(self, grant: KeyGrant) -> KeyReport: ...
+    def take_ids(self, ids: int) -> None: ...
 
 
 class VisitServer:
@@ -121,6 +122,9 @@ class VisitServer:
                 return visit.pack_data(())
             case KeyGrant():
                 return visit.pack_reply(self._view.take_key_grant(request))
+            case visit.IdsNotice(ids):
+                self._view.take_ids(ids)
+                return visit.pack_data(())
             case TimeSync():
                 return visit.pack_reply(self._take_time_sync(request))
             case visit.FreshnessRequest():
@@ -328,3 +332,8 @@ class MoteView:
 
     def take_key_grant(self, grant: KeyGrant) -> KeyReport:
         return self._keys.take_grant(grant)
+
+    def take_ids(self, ids: int) -> None:
+        if ids > self._store.ids:
+            with suppress(OSError):  # the next visit tells it again
+                self._store.write(IdsRecord(ids), sync=True)

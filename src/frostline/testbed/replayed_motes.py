@@ -164,5 +164,8 @@ class AnswerView:
     def take_roster_part(self, part: RosterPart) -> None:
         pass
 
+    def take_ids(self, ids: int) -> None:
+        pass
+
     def take_key_grant(self, grant: KeyGrant) -> KeyReport:
         return KeyReport(grant.epoch, self._answer.roster_version)

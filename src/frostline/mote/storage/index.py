@@ -22,6 +22,7 @@ from frostline.formats.records import (
     FlashRecord,
     FormerStateRecord,
     HintRecord,
+    IdsRecord,
     KeyRecord,
     OutcomeRecord,
     OwnerRecord,
@@ -93,12 +94,14 @@ class LogIndex:
         self.hint: HintRecord | None = None  # compaction drops it, since it is of use only for some hours
         self.roster_parts: dict[tuple[int, int], int] = {}  # addresses, by version and part
         self.owner: OwnerRecord | None = None  # only a real device has one
+        self.ids = 0  # as in its `IdsRecord`
         self.is_damaged = False  # at this boot, beyond what earlier ones found
         self.lost_until = NEVER  # repair/freshness.py
         self.serial = 0  # the highest of any round
         self.tally = 0  # retention.py
         self._newest_replayed = NEVER  # of any round on flash, evicted or not
         self._owner_address = -1
+        self._ids_address = -1
         self._state_address = -1
         self._spare_state_address = -1  # of the newest that is in an earlier block
         self._gaps_discounted = 0
@@ -219,6 +222,9 @@ class LogIndex:
             case OwnerRecord():
                 self.owner = record
                 self._owner_address = address
+            case IdsRecord():
+                self.ids = record.ids
+                self._ids_address = address
             case KeyRecord():
                 self.keys = record
                 self._keys_address = address

@@ -23,6 +23,7 @@ from frostline.formats.records import (
     CopyRecord,
     DeploymentRecord,
     FlashRecord,
+    IdsRecord,
     OutcomeRecord,
     ReadingRecord,
     ReadingState,
@@ -285,6 +286,8 @@ class Store(LogIndex):
             self._sync_address = self._append(self._sync_record)
         if self.owner and self._owner_address in block:
             self._owner_address = self._append(self.owner)
+        if self._ids_address in block:
+            self._ids_address = self._append(IdsRecord(self.ids))
         if self._keys_address in block:
             self._append(self.keys)  # twice, as it was written
             self._keys_address = self._append(self.keys)

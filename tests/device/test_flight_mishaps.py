@@ -1,0 +1,128 @@
+"""Flights that are killed, meet few motes, or are flown with a slow clock that was confirmed."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import pytest
+
+from frostline.csv_files import rows_of
+from frostline.drone.flight import Flight
+from frostline.drone.incremental import IncrementalDecoder
+from frostline.formats.survey import HOUR_S
+from tests.drone.overflight import Killed
+from tests.support.bench import SIX
+from tests.support.desk import Desk
+
+ALL = range(6)
+
+
+def running(folder: Path, patch: pytest.MonkeyPatch, *options: object) -> Desk:
+    desk = Desk(folder, patch, (*SIX, *options))
+    desk.provision()
+    desk.start(*ALL)
+    return desk
+
+
+def fly_and_die(desk: Desk, route: Sequence[int] | None = None, lead_hours: float = 0) -> None:
+    def kill(_: Flight) -> None:
+        raise Killed
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(Killed):
+        patch.setattr(Flight, "land", kill)
+        desk.fly("--trust-clock", route=route, lead_hours=lead_hours)
+
+
+def wipe(desk: Desk, *motes: int) -> None:
+    desk.kill(*motes)
+    desk.wipe(*motes)
+    desk.start(*motes)
+
+
+@pytest.mark.parametrize("killed", [None, 0, -1])
+@pytest.mark.parametrize("slow_hours", [[2], [2, 2], [2, 1], [2, -500]], ids=str)
+def test_a_right_flight_undoes_what_a_slow_clock_dated(tmp_path, monkeypatch, slow_hours, killed) -> None:
+    desk = running(tmp_path, monkeypatch)
+    desk.seal(0)
+    desk.until(3.02)
+    reading = desk.seal(0)
+    desk.kill(0, 1, 2)
+    wipe(desk, 3, 4, 5)
+    leads = [*(-hours for hours in slow_hours), 0]
+    for place, lead_hours in enumerate(leads):
+        if killed is not None and place == killed % len(leads):
+            fly_and_die(desk, lead_hours=lead_hours)
+        else:
+            desk.fly("--trust-clock", lead_hours=lead_hours)
+    for _ in range(2):
+        readings, hours = desk.export()
+        assert reading not in readings and hours[3] != "complete"
+        desk.fly("--trust-clock")
+    desk.until(6)
+    later = desk.awake()[3].offer()
+    desk.fly()
+    readings, hours = desk.export()
+    assert later in readings and hours[6] == "complete"
+
+
+def test_a_slow_clock_is_found_out_by_the_few_motes_that_it_met(tmp_path, monkeypatch) -> None:
+    """Its own cover would join the flight before it to those after."""
+    desk = running(tmp_path, monkeypatch, "--quorum", 2)
+    desk.until(3.02)
+    desk.fly()
+    desk.seal(0)
+    wipe(desk, 4, 5)
+    desk.apart = {4, 5}
+    desk.fly("--trust-clock", lead_hours=-2, route=[4, 5])
+    wipe(desk, 0, 1, 2, 3)
+    desk.fly(route=[0, 1])
+    desk.fly()
+    assert desk.export()[1][3] != "complete"
+
+
+def test_a_slow_clock_that_dated_no_loss_leaves_no_gap(tmp_path, monkeypatch) -> None:
+    desk = running(tmp_path, monkeypatch)
+    desk.seal(0)
+    desk.fly()
+    desk.until(5)
+    for lead_hours in -2, 0:
+        desk.fly("--trust-clock", lead_hours=lead_hours)
+    assert desk.verdicts() == {"complete"}
+
+
+def test_a_batch_that_few_motes_gave_is_neither_undecodable_nor_pending(tmp_path, monkeypatch) -> None:
+    desk = running(tmp_path, monkeypatch, "--quorum", 2)
+    readings = {desk.seal(2), desk.seal(3)}
+    desk.fly(route=[0])
+    assert desk.export()[0] == readings and desk.verdicts() == {"unconfirmed"}
+    desk.fly(route=[0, 1])
+    assert desk.verdicts() == {"complete"}
+    assert {row["state"] for row in rows_of(tmp_path / "exports/readings.csv")} == {"sealed"}
+
+
+def test_what_a_killed_flight_had_of_two_motes_is_readings_at_once(tmp_path, monkeypatch) -> None:
+    desk = running(tmp_path, monkeypatch)
+    reading = desk.seal(4)
+    fly_and_die(desk, route=[0, 1])
+    assert reading in desk.export()[0] and desk.verdicts() == {"unconfirmed"}
+
+
+def test_codewords_that_an_earlier_version_left_undecoded_become_readings(tmp_path, monkeypatch) -> None:
+    desk = running(tmp_path, monkeypatch)
+    reading = desk.seal(4)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(IncrementalDecoder, "_salvage", lambda *_: None, raising=False)
+        fly_and_die(desk, route=[0, 1])
+    wipe(desk, *ALL)
+    desk.fly()
+    assert reading in desk.export()[0]
+
+
+def test_a_killed_flight_remembers_the_flashes_that_it_met(tmp_path, monkeypatch) -> None:
+    desk = running(tmp_path, monkeypatch, "--window-hours", 2)
+    desk.seal(1)
+    desk.fly("--trust-clock")
+    wipe(desk, 0)
+    desk.wait(60)
+    fly_and_die(desk)
+    desk.wait(3.1 * HOUR_S)
+    assert desk.facts("--trust-clock")["motes"]["behind"] == 0
