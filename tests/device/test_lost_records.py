@@ -444,3 +444,17 @@ def test_a_retired_mote_that_answers_keeps_its_roster_open(tmp_path: Path, monke
     desk.kill(1, 2)
     desk.fly("--trust-clock", "--retire", "1,2", route=[3, 4, 5])
     assert not record_of(desk).open
+
+
+def test_a_retired_mote_of_another_format_keeps_its_roster_open(tmp_path: Path, monkeypatch) -> None:
+    desk = deploy(tmp_path, monkeypatch, 5, holders=2)
+    desk.provision("--add", 1)
+    desk.start(5)
+    desk.apart = {0, 1, 2}
+    desk.fly("--trust-clock", "--roll-call", "--retire", "1,2", route=range(3, 6))
+    assert not record_of(desk).open
+    for mote in 1, 2:
+        view = desk.hosts[mote].mote._visit_server._view
+        monkeypatch.setattr(view, "report", lambda told=view.report: told()._replace(format=2))
+    assert "refused this drone" in desk.fly("--trust-clock", route=range(1, 6)).stdout
+    assert record_of(desk).open

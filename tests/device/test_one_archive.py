@@ -63,9 +63,22 @@ def test_of_two_archives_neither_is_chosen_but_a_backup_is_no_second(desk: Desk)
     desk.fly(out="one")
     shutil.copytree("one", "survey/backup")
     assert desk.facts(out=None)["folder"].endswith("one")
+    shutil.copytree("one", "two")
     desk.fly(out="two")
     with pytest.raises(UserError, match=r"archives in \S+one and \S+two"):
         desk.fly(out=None)
+
+
+@pytest.mark.parametrize("has_a_note", [True, False])
+def test_a_mistyped_folder_does_not_begin_a_second_archive(desk: Desk, has_a_note: bool) -> None:
+    desk.fly(out=None)
+    if not has_a_note:
+        Path("survey/archives.txt").unlink()
+    with pytest.raises(UserError, match="move that folder there"):
+        desk.fly(out="card")
+    assert archives() == ["survey/drone"]
+    shutil.move("survey/drone", "card")
+    assert desk.facts(out="card")["flight"] == 1
 
 
 def assert_every_command_refuses(desk: Desk, watched: Watched, words: str) -> None:

@@ -276,3 +276,12 @@ def test_a_flight_whose_sorties_had_different_clocks_covers_nothing(desk: Desk, 
     last = desk.fly("--sortie", "last", "--trust-clock", route=route)
     assert last.exit_code == 1 and "CLOCK IN DOUBT" in last.stdout and "complete" not in desk.verdicts()
     assert desk.facts("--trust-clock")["complete"]
+
+
+def test_sorties_with_one_clock_make_one_flight_though_the_first_overruled_its_motes(desk: Desk) -> None:
+    desk.fly()
+    desk.kill(0, 1)
+    desk.start(0, 1, lead_hours=5)
+    desk.fly("--sortie", "first", "--trust-clock", "--roll-call", route=THIRDS[0])
+    facts = desk.facts("--sortie", "last", "--trust-clock")
+    assert facts["is_dated"] and facts["roll_call"]["stands"]

@@ -13,7 +13,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from frostline.device.files import OWNER_ONLY, open_locked, sync_folder, write_private
-from frostline.errors import writing
+from frostline.errors import UserError, writing
 from frostline.formats.survey import Survey, mac
 
 LEDGER_FILE = "provisioned.txt"

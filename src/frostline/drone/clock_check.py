@@ -54,11 +54,12 @@ class ClockCheck:
 
     def differs_from_earlier(self, set_earlier: Collection[int], was_overruled: bool) -> bool:
         """Whether it is another clock than an earlier sortie's. Most of the motes which that one set then
-        disagree with it. Or that one overruled the motes, and most of the others agree with this."""
+        disagree with it. Or they do not show it, that one overruled the motes, and most others agree."""
         set_by_it = self.leads_s.keys() & set_earlier
         others = self.leads_s.keys() - set_by_it
         is_upheld = 2 * len(others & self.agreeing) > len(others)
-        return 2 * len(set_by_it & self.agreeing) < len(set_by_it) or (was_overruled and is_upheld)
+        margin = 2 * len(set_by_it & self.agreeing) - len(set_by_it)
+        return margin < 0 or (margin == 0 and was_overruled and is_upheld)
 
     @property
     def median_lead_s(self) -> float:

@@ -413,7 +413,10 @@ class Flight:
                 yield self._visit(mote, policy, 0, passed_over if policy == FETCH_ALL else None)
 
     def _call_on(self, mote: int, work: Callable[[VisitClient], Dialogue[_Result]]) -> _Result | None:
-        return run_dialogue(visit_mote(self._context, mote, work), partial(self._link.ask, mote))
+        result = run_dialogue(visit_mote(self._context, mote, work), partial(self._link.ask, mote))
+        if mote in self.other_formats:  # a refusal is under its own key too
+            self._note_speaking(mote)
+        return result
 
     def _visit(
         self,
@@ -444,9 +447,12 @@ class Flight:
             rosters.retire_the_unnamed(self._survey)
             with self._archive.saving():
                 self._archive.place_motes([None] * self._survey.motes)
-        if mote in rosters.retired - rosters.speaking:
-            rosters.note_speaking(self._survey, mote)
-            self._keep(rosters)
+        self._note_speaking(mote)
+
+    def _note_speaking(self, mote: int) -> None:
+        if mote in self.rosters.retired - self.rosters.speaking:
+            self.rosters.note_speaking(self._survey, mote)
+            self._keep(self.rosters)
 
     def _pull(
         self,

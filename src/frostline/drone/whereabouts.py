@@ -61,11 +61,20 @@ def find_archive(home: Path, survey: Survey | None) -> Path:
 
 
 def folder_to_fly_with(home: Path, survey: Survey, out: Path | None) -> Path:
-    """`out` is the operator's choice. The place of a card that is out must not get a second archive."""
+    """`out` is the operator's choice. Neither a card that is out nor a slip may begin a second archive."""
     if out is None:
         return find_archive(home, survey).parent
-    if _noted_folders(home, survey)[-1:] == [out.resolve()] and not _has_flights(out, None):
+    if _has_flights(out, None):
+        return out
+    noted = _noted_folders(home, survey)
+    if noted[-1:] == [out.resolve()]:
         raise _out_of_reach(home, out)
+    # A testbed has a record of rosters of its own.
+    if survey.start_unix_s is not None and (noted or _has_flights(home / DRONE_FOLDER, survey)):
+        raise UserError(
+            f"{out} has no archive, and this survey must keep to its own,"
+            f" {find_archive(home, survey)}; leave --out out, or first move that folder there"
+        )
     return out
 
 
