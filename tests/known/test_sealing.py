@@ -1,11 +1,13 @@
 """Open bugs that make seals or refills late."""
 
 import json
+from dataclasses import replace
 from pathlib import Path
 
 from frostline.device.coprocessor.line import DEFAULT_BAUD
 from frostline.formats.cc2420 import TICKS_PER_S
 from frostline.formats.survey import HOUR_S
+from frostline.formats.survey_file import pack_survey, read_survey
 from frostline.mote.link.timed_orders import TimedOrder, Transmit
 from frostline.testbed.timed_air import TimedAir
 from tests.support.commands import program
@@ -57,8 +59,9 @@ def test_a_train_is_ordered_early_enough_to_cross_the_serial_line(tmp_path: Path
 
 
 @known_bug("S3")
-def test_a_survey_that_has_grown_seals_through_the_deaths_that_it_was_promised(tmp_path, monkeypatch) -> None:
+def test_a_survey_of_an_earlier_version_that_has_grown_seals_through_as_many_deaths(tmp_path, monkeypatch):
     desk = Desk(tmp_path, monkeypatch, ("--motes", 30, "--readings-per-hour", 30))
+    desk.survey.write_bytes(pack_survey(replace(read_survey(desk.survey), shape=None)))
     desk.provision()
     desk.provision("--add", 6)
     desk.start(*range(36))

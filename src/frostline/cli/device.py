@@ -180,10 +180,11 @@ def _create(
     folder: Path, made: Survey, places: "Layout | None", quorum: int | None, holders: int | None
 ) -> None:
     from frostline.device.provision import SURVEY_FILE, create_survey
+    from frostline.mote.settings import shaped_to_grow
     from frostline.plan.sizing import describe_settings, settled
     from frostline.testbed.scenario.layouts import MOTES_FILE, write_layout
 
-    made = settled(made, quorum, holders)
+    made = shaped_to_grow(settled(replace(made, shape=None), quorum, holders))
     if places and (folder / MOTES_FILE).exists() and not (folder / SURVEY_FILE).exists():
         raise UserError(
             f"{folder / MOTES_FILE} is where the survey keeps its own layout; rename the one there"

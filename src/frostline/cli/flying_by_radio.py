@@ -37,7 +37,7 @@ from frostline.formats.survey import DIRECT, HOUR_S, Survey, ids_max
 from frostline.formats.survey_file import read_survey
 from frostline.geo.geography import Geography
 from frostline.geo.places import Places, add_layout
-from frostline.mote.settings import most_in_service
+from frostline.mote.settings import most_suited
 from frostline.testbed.scenario.layouts import MOTES_FILE, load_places
 
 _LANDING_SIGNALS = signal.SIGINT, signal.SIGTERM
@@ -151,7 +151,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             "in_use": rosters.key_epochs.index(rosters.key_epoch),
             "next": rosters.key_epochs.index(rosters.next_key_epoch),
         },
-        "in_service": {"motes": len(rosters.in_service(survey)), "most": most_in_service(survey.deployed)},
+        "in_service": {"motes": len(rosters.in_service(survey)), "most": most_suited(survey)},
         "awaits_recovery": sum(max(one.wanted) for one in rosters.open if one.is_unknown),
         "cut_short": is_cut_short(),
         "clock": _clock_facts(flight, orders),

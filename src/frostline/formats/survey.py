@@ -119,6 +119,7 @@ class Survey:
     added: int = 0  # motes provisioned after the deployment, whose ids follow those of the others
     depths_m: tuple[float, ...] = ()  # of a probe's sensors, if the payloads are its profiles (probe.py)
     testbed_start_unix_s: int | None = None  # the date given to hour 0 in the testbed. No clock follows it
+    shape: tuple[int, int, int] | None = None  # of a batch, if not the one that suits the number deployed
 
     @property
     def hour_0_unix_s(self) -> int | None:
@@ -181,4 +182,5 @@ class Survey:
             holders=self.holders,
             has_default_quorum=self.quorum == quorum_of(self.readings_per_hour),
             link_layer=self.link_layer,
+            shape=self.shape,
         )

@@ -97,6 +97,7 @@ def _constants(survey: Survey) -> dict[str, object]:
         **({} if survey.link_layer == DIRECT else {"link_layer": survey.link_layer}),
         "quorum": survey.quorum,
         "holders": survey.holders,
+        **({"shape": list(survey.shape)} if survey.shape else {}),
         **(striped if survey.stripes > 1 else {}),
         **({} if survey.start_unix_s is None else {"start_unix_s": survey.start_unix_s}),
         **({} if survey.clock_speed == 1 else {"clock_speed": float(survey.clock_speed)}),

@@ -23,4 +23,4 @@ DEFAULT_PROTOCOL = "guided"
 
 def with_shape(config: MoteConfig, protocol: str) -> MoteConfig:
     """The settings to provision a mote with, so that it need not search for the shape of a batch."""
-    return replace(config, shape=astuple(PROTOCOLS[protocol].choose_shape(config)))
+    return replace(config, shape=astuple(PROTOCOLS[protocol].shape(config)))

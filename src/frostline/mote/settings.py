@@ -7,12 +7,13 @@ docs/settings.md has the limits. They are those of the default protocol.
 
 from bisect import bisect_left
 from collections.abc import Callable
-from dataclasses import replace
+from dataclasses import astuple, replace
 
 from frostline.errors import UserError
 from frostline.formats.stripes import STRIPE_MOTES_MIN
 from frostline.formats.survey import DEFAULT_HOLDERS, Survey
 from frostline.mote.disseminate.guided import Guided, has_room_for_silent
+from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.seal_bound import fewest_holders, most_silent
 
 _SEARCHED_QUORUM_MAX = 2_000  # of a stripe. A million motes need 580, and higher ones are slow to work out
@@ -23,6 +24,7 @@ def check_settings(survey: Survey, where: str = "") -> None:
 
     With the default quorum and holders only the window is checked, though a basin may be too small to seal.
     """
+    survey = replace(survey, shape=None)  # as other settings would have another
     is_default = survey.chosen_quorum is None and survey.holders == DEFAULT_HOLDERS
     checks = [] if is_default else [_quorum_too_high, _stripes_too_small, _quorum_too_low, _too_many_holders]
     for check in (*checks, _window_too_long):
@@ -31,8 +33,31 @@ def check_settings(survey: Survey, where: str = "") -> None:
 
 
 def most_in_service(deployed: int) -> int:
-    """How far a basin may grow. Its batches keep the shape that suits the number deployed."""
+    """How far a basin may grow. Its batches keep one shape for all its life."""
     return deployed + -(-deployed // 2)
+
+
+def shaped_to_grow(survey: Survey) -> Survey:
+    """With batches that still seal, through the deaths of promise 7, in a basin that has grown so far.
+
+    A larger basin has larger blind sets. The usual shape stays if it will do, or if no other holds a window.
+    """
+    survey, grown = replace(survey, shape=None), most_in_service(survey.deployed)
+    if survey.protocol != DEFAULT_PROTOCOL or _has_room(survey, grown):
+        return survey
+    shape = Guided.choose_shape(replace(survey.config_of(0), deployed=grown))
+    narrower = (replace(shape, generation_size=size) for size in range(shape.generation_size, 0, -1))
+    others = (replace(survey, shape=astuple(one)) for one in narrower)
+    other = next((one for one in others if _has_room(one, grown)), survey)
+    return other if survey.window_hours <= _longest_window_hours(other) else survey
+
+
+def most_suited(survey: Survey) -> int:
+    """The most motes in service that this survey's batches suit."""
+    grown = most_in_service(survey.deployed)
+    if survey.protocol != DEFAULT_PROTOCOL or not _has_room(survey):
+        return grown
+    return _last(survey.deployed, grown, lambda motes: _has_room(survey, motes))
 
 
 def _highest_quorum(survey: Survey) -> int:
@@ -80,9 +105,11 @@ def _quorum_too_low(survey: Survey) -> str | None:
     )
 
 
-def _has_room(survey: Survey) -> bool:
+def _has_room(survey: Survey, motes: int = 0) -> bool:
+    """With so many in service, or those deployed."""
     config = survey.config_of(0)
-    return has_room_for_silent(config.stripe_motes, config.quorum, Guided.shape(config))
+    stripe_motes = replace(config, deployed=motes or survey.deployed).stripe_motes
+    return has_room_for_silent(stripe_motes, config.quorum, Guided.shape(config))
 
 
 def _too_many_holders(survey: Survey) -> str | None:

@@ -6,7 +6,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import DEFAULT_HOLDERS, Survey, quorum_of
 from frostline.mote.disseminate.guided import FULL_RANK, Guided
 from frostline.mote.seal_bound import backed_needed, fewest_holders, most_silent, usual_slack
-from frostline.mote.settings import check_settings
+from frostline.mote.settings import check_settings, most_in_service, most_suited
 
 LOST_PERCENT = 40  # promise 2
 
@@ -118,6 +118,8 @@ def describe_settings(survey: Survey, quorum: int | None, holders: int | None) -
     )
     if alive < motes - silent:
         lines[-1] += f" With more, they may wait for the drone's roll call, which needs {alive:,} alive."
+    if (most := most_suited(survey)) < most_in_service(motes):
+        lines.append(f"With this quorum and window, that holds for up to {most:,} motes in service.")
     if better := better_settings(survey):
         lines.append(f"Sealing would stop after a loss of {LOST_PERCENT}%. With {better} it could resume.")
     return lines

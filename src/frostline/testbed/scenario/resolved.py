@@ -23,6 +23,7 @@ from frostline.formats.survey import (
 )
 from frostline.geo.geography import UNKNOWN, Geography
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING, LINK_LAYERS
+from frostline.mote.settings import shaped_to_grow
 from frostline.record.ledger import Offer
 from frostline.testbed.faults import Fault
 from frostline.testbed.random_streams import stream
@@ -135,9 +136,10 @@ class ResolvedScenario:
     def survey(self, protocol: str, master_key: bytes) -> Survey:
         settings = self.window_hours, self.chosen_quorum, self.holders, self.link_layer
         survey = Survey(self.name, self.deployed, self.readings_per_hour, protocol, master_key, *settings)
-        return replace(
+        survey = replace(
             survey, added=len(self.added_at_s), depths_m=self.depths_m, testbed_start_unix_s=self.start_unix_s
         )
+        return shaped_to_grow(survey) if survey.added else survey
 
     @property
     def deployed(self) -> int:
