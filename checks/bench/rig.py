@@ -250,9 +250,18 @@ class Rig(ExitStack):
         """With another archive than the survey's own."""
         return self._fly(name, self.air, out, options)
 
-    def _fly(self, name, air, out, options=(), upset=None, clock_off=0):
+    def _fly(self, name, air, out, options=(), upset=None, clock_off=0, survey=None):
         at, due = self.hour, air.requests + self.rng.randint(10, 120)
-        words = "fly", self.survey, "--radio", air.radio(DRONE), "--out", out, "--wait", _DRONE_WAIT_S
+        words = (
+            "fly",
+            survey or self.survey,
+            "--radio",
+            air.radio(DRONE),
+            "--out",
+            out,
+            "--wait",
+            _DRONE_WAIT_S,
+        )
         wrongly = sys.executable, "-c", _WITH_A_WRONG_CLOCK, clock_off * 3600 / SPEED
         command = list(map(str, (*(wrongly if clock_off else [PROGRAM]), *words, "--json", *options)))
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as drone:
@@ -313,5 +322,7 @@ class Rig(ExitStack):
             daemons.start(list(images))
             for way, order in orders.items():
                 air.let_the_drone_reach(order[:QUORUM])
-                flight = self._fly(f"{folder.name}-{way}", air, folder / way)
+                (folder / way).mkdir()  # with a copy of the survey's file, which has no archive yet
+                survey = shutil.copy(self.survey, folder / way)
+                flight = self._fly(f"{folder.name}-{way}", air, folder / way, survey=survey)
                 self.record.probes.append(Probe(hour, order[:QUORUM], flight))

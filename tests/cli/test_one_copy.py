@@ -95,6 +95,7 @@ def test_a_flight_spares_the_teams_files(run: Path, name: str) -> None:
 
 
 def test_a_real_flight_does_too(flown: Desk, tmp_path: Path) -> None:
+    flown.forget_archives()
     assert_spared(tmp_path / "card/next.csv", lambda: flown.fly(out="card"), "x,y\n0,0\n")
 
 

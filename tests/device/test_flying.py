@@ -24,7 +24,7 @@ RUNNING = range(5)  # mote 5 is never started
 
 
 @pytest.fixture(scope="module")
-def sealed(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Bench, set[str]]]:
+def running(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Bench, set[str]]]:
     with Bench(tmp_path_factory.mktemp("bench")) as bench:
         gauge = tmp_path_factory.mktemp("gauge")
         (gauge / "voltage_now").write_text("3712000\n")
@@ -34,6 +34,13 @@ def sealed(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Bench, se
         for reading, mote in readings.items():
             assert bench.sensor(mote).wait(reading, PATIENCE_S) == "sealed"
         yield bench, set(readings)
+
+
+@pytest.fixture
+def sealed(running: tuple[Bench, set[str]]) -> tuple[Bench, set[str]]:
+    """Each test begins an archive of its own."""
+    running[0].survey.with_name("archives.txt").unlink(missing_ok=True)
+    return running
 
 
 def flight(bench: Bench, out: Path, *options: object) -> list[str]:

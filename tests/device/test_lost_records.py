@@ -43,7 +43,7 @@ def restore(desk: Desk) -> None:
 
 def lose(desk: Desk) -> None:
     shutil.rmtree(desk.folder / "drone")
-    desk.survey.with_name("archives.txt").unlink()
+    desk.forget_archives()
 
 
 def record_of(desk: Desk) -> Rosters:
@@ -452,6 +452,7 @@ def test_a_retired_mote_of_another_format_keeps_its_roster_open(tmp_path: Path, 
     desk.start(5)
     desk.apart = {0, 1, 2}
     desk.fly("--trust-clock", "--roll-call", "--retire", "1,2", route=range(3, 6))
+    desk.fly("--trust-clock", route=[3, 4, 5])
     assert not record_of(desk).open
     for mote in 1, 2:
         view = desk.hosts[mote].mote._visit_server._view

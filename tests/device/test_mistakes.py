@@ -110,6 +110,7 @@ def test_a_surveys_file_from_before_motes_were_added_loses_none_of_them(desk: De
     assert desk.facts("--roll-call")["roster"]["motes"] == 7
     desk.survey.write_bytes(backup)
     assert desk.facts("--roll-call")["roster"] == {"version": 1, "motes": 7, "called": True}
+    desk.forget_archives()
     assert "heard motes 6, which this survey's file lacks" in desk.fly(out="another").stdout
 
 

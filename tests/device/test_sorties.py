@@ -72,10 +72,14 @@ def test_a_mote_that_two_sorties_meet_counts_once(desk: Desk) -> None:
     assert last["motes"]["current"] == 5 and not last["complete"]
 
 
-def test_a_batch_that_only_an_earlier_sortie_heard_of_is_still_missed(desk: Desk) -> None:
-    """Two motes are too few to vouch for a batch, and the one that the last sortie meets was wiped."""
-    desk.fly("--sortie", "first", route=[1, 2])
-    desk.kill(*range(9))
+def test_a_batch_that_only_an_earlier_sortie_heard_of_is_still_missed(tmp_path: Path, monkeypatch) -> None:
+    """One mote has too little rank of these batches, and the one that the last sortie meets was wiped."""
+    desk = Desk(tmp_path, monkeypatch, ("--motes", 30, "--readings-per-hour", 30))
+    desk.provision()
+    desk.start(*range(30))
+    desk.seal(0)
+    desk.fly("--sortie", "first", route=[1])
+    desk.kill(*range(30))
     desk.wipe(8)
     desk.start(8)
     desk.fly("--sortie", "last", route=[8])
@@ -208,6 +212,7 @@ def test_a_mote_that_is_added_between_sorties_is_in_the_archive(desk: Desk) -> N
 def test_the_first_sortie_to_learn_that_the_archive_is_old_says_so_and_ends_the_flight(desk: Desk) -> None:
     desk.kill(8)
     desk.fly("--roll-call", out="newest")
+    desk.forget_archives()
     said = desk.fly("--sortie", "first", route=THIRDS[0])
     assert said.exit_code == 1 and "OLD ARCHIVE" in said.output
 
@@ -215,6 +220,7 @@ def test_the_first_sortie_to_learn_that_the_archive_is_old_says_so_and_ends_the_
 def test_a_recovery_holds_for_the_whole_flight(desk: Desk) -> None:
     desk.kill(8)
     desk.fly("--roll-call", out="thiefs")
+    desk.forget_archives()
     desk.fly("--sortie", "first", "--recover", "0-7", route=[0, 1, 2, 3])
     last = desk.facts("--sortie", "last", route=[4, 5, 6, 7])
     assert not last["has_old_record"] and last["key"] == {"in_use": 1, "next": 1}

@@ -8,7 +8,7 @@ from pymavlink import mavwp
 
 from frostline.csv_files import rows_of, write_rows
 from frostline.errors import UserError
-from tests.support.bench import PATIENCE_S, SIX, Bench
+from tests.support.bench import SIX
 from tests.support.commands import frostline, told_in_json
 from tests.support.desk import Desk
 from tests.support.small_mesh import MOTES, play_mesh
@@ -69,22 +69,16 @@ def test_a_real_survey_made_from_a_layout_gives_the_drone_its_places(tmp_path: P
     assert_exported(survey, tmp_path / "out", 6)
 
 
-def test_a_real_flight_that_falls_short_is_sent_to_motes_that_it_missed(tmp_path: Path) -> None:
-    with Bench(tmp_path, ["--layout", layout(tmp_path, 6), *SIX[2:]]) as bench:
-        bench.start(*range(6))
-        readings = {
-            bench.sensor(mote).submit(bytes([mote, n])): mote for mote in range(1, 6) for n in range(2)
-        }
-        for reading, mote in readings.items():
-            assert bench.sensor(mote).wait(reading, PATIENCE_S) == "sealed"
-        bench.kill(*range(1, 6))
-        said = frostline(
-            "fly", bench.survey, "--radio", bench.radio, "--wait", 3, "--out", tmp_path / "drone"
-        )
-    assert "next.waypoints, " in said.output
+def test_a_real_flight_that_falls_short_is_sent_to_motes_that_it_missed(tmp_path: Path, monkeypatch) -> None:
+    """One mote has too little rank of these batches."""
+    desk = Desk(tmp_path, monkeypatch, ["--layout", layout(tmp_path, 30), "--readings-per-hour", 30])
+    desk.provision()
+    desk.start(*range(30))
+    desk.seal(1)
+    assert "next.waypoints, " in desk.fly(route=[0]).output
     rows = rows_of(tmp_path / "drone/next.csv")
     places = {(round(float(row["longitude"]), 6), round(float(row["latitude"]), 6)) for row in rows}
-    assert places and places <= set(PLACES[1:6])
+    assert places and places <= set(PLACES[1:30])
 
 
 def test_a_runs_edited_layout_does_not_replace_the_archives_unasked(tmp_path: Path) -> None:

@@ -122,6 +122,10 @@ class Desk:
         folder = ("--out", self.folder / out) if out else ()
         return frostline("fly", self.survey, "--radio", "-", "--wait", 2, *folder, *options)
 
+    def forget_archives(self) -> None:
+        """As the operator does once the archive is lost, so that `fly` may begin another."""
+        self.survey.with_name("archives.txt").unlink()
+
     def facts(self, *options: object, **keys: Any) -> Any:
         return json.loads(self.fly("--json", *options, **keys).stdout)
 
