@@ -457,5 +457,6 @@ def test_a_retired_mote_of_another_format_keeps_its_roster_open(tmp_path: Path, 
     for mote in 1, 2:
         view = desk.hosts[mote].mote._visit_server._view
         monkeypatch.setattr(view, "report", lambda told=view.report: told()._replace(format=2))
-    assert "refused this drone" in desk.fly("--trust-clock", route=range(1, 6)).stdout
+    desk.frozen = {0}
+    assert "motes 1, 2 refused this drone" in desk.fly("--trust-clock").stdout
     assert record_of(desk).open

@@ -343,7 +343,8 @@ class IncrementalDecoder:
     def _read_back(self, name: BatchName) -> PartialBatch:
         batch = PartialBatch(name, self.generation_size, self._survey, self.suspects)
         for mote, row in self._archive.codewords(name):
-            batch.add(mote, row)
+            if len(row) > self.generation_size:
+                batch.add(mote, row)
         return batch
 
     def _salvage(self, batch: PartialBatch) -> None:
