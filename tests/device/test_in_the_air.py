@@ -115,7 +115,13 @@ def test_false_answers_do_not_crowd_out_motes_that_are_in_reach_for_seconds(air:
     assert met(air.facts()) == len(LIVING)
 
 
-def test_nor_do_false_calls_that_have_used_up_their_answers(air: Air) -> None:
+def test_false_answers_make_no_retired_mote_speak_and_no_mote_unknown(air: Air) -> None:
+    air.stranger = lambda to: [(0, ANSWER), (31, ANSWER)] * (to == BROADCAST)
+    facts = air.facts("--retire", "0-23")
+    assert not facts["retired_but_heard"] and not facts["unknown_but_heard"]
+
+
+def test_false_calls_that_use_up_their_answers_hide_no_motes(air: Air) -> None:
     def call() -> tuple[()]:
         for host in air.desk.awake().values():
             host.ask(pack_call([]))

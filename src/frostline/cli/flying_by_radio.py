@@ -135,6 +135,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         if paused:
             link.traffic.update(paused.traffic)
             encounters.answered |= paused.answered
+            encounters.verified |= paused.flight.answered
         flight = Flight(setup, link, archive, paused and paused.flight)
         keep_note(survey_path.parent, survey, out)
         take_off_s = flight.at_s  # which it loses if it lands undated
@@ -197,7 +198,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         "clock": _clock_facts(flight, orders),
         **_unvisited(setup, encounters, silent - flight.other_formats.keys()),
         # A silent mote may be one that the route missed.
-        **write_next_route(out, setup, flight, outcome, passed=encounters.answered),
+        **write_next_route(out, setup, flight, outcome, passed=encounters.verified),
     }
 
 
@@ -235,12 +236,12 @@ def _clock_facts(flight: Flight, orders: Orders) -> dict[str, Any]:
 
 
 def _unvisited(setup: FlightSetup, encounters: Encounters, silent: Iterable[int]) -> dict[str, list[int]]:
-    """The motes that answered a call, and had no visit."""
-    answered = encounters.answered
+    """The motes that answered a call, and had no visit. Only the first list may rest on false answers."""
+    answered, verified = encounters.answered, encounters.verified
     return {
         "heard_but_not_visited": sorted(answered.intersection(silent)),
-        "retired_but_heard": sorted(answered & setup.rosters.retired),
-        "unknown_but_heard": sorted(mote for mote in answered if mote >= setup.survey.motes),
+        "retired_but_heard": sorted(verified & setup.rosters.retired),
+        "unknown_but_heard": sorted(mote for mote in verified if mote >= setup.survey.motes),
     }
 
 

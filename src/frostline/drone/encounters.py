@@ -35,6 +35,7 @@ class Encounters:
     is_cut_short: Callable[[], bool] = lambda: False
     verify: Verify = lambda heard, _unheard: heard
     answered: set[int] = field(default_factory=set)  # a call, which anybody could have forged
+    verified: set[int] = field(default_factory=set)  # of those
 
     def meet(
         self, motes: Sequence[int], visit: Visit, is_guest: Callable[[int], bool] | None = None
@@ -64,6 +65,7 @@ class Encounters:
             done.extend(mote for mote in sorted(heard) if mote not in wanted and mote not in done)
             present = set(filter(is_wanted, self.verify(wanted, waiting - wanted)))
             self.answered.update(heard, present)
+            self.verified |= present
             # A mote that answers calls but fails its visits must not keep the drone from the others.
             for mote in sorted(
                 present, key=lambda mote: (failures[mote], places.get(mote, len(places) + mote))
