@@ -1,6 +1,5 @@
 """Open bugs of the mote and its daemon."""
 
-import shutil
 import socket
 from contextlib import closing, suppress
 
@@ -27,22 +26,6 @@ from tests.support.small_mesh import FailingFlash
 
 ALL = range(6)
 MINUTE_S = 60
-
-
-@known_bug("M9")
-def test_boards_that_are_all_set_up_again_before_any_flight_hide_no_loss(tmp_path, monkeypatch) -> None:
-    desk = Desk(tmp_path, monkeypatch)
-    desk.provision()
-    shutil.copytree(tmp_path / "motes", tmp_path / "copies")
-    desk.start(*ALL)
-    hour = desk.sealed.pop(reading := desk.seal(2))  # so that the desk leaves the judging to this test
-    desk.kill(*ALL)
-    desk.start(*ALL, out="copies")
-    desk.seal(3)
-    desk.fly()
-    readings, verdicts = desk.export()
-    with promised():
-        assert reading in readings or verdicts[hour] != "complete"
 
 
 def blocks_in_order(image: bytes) -> list[int]:

@@ -62,6 +62,7 @@ def facts_of(
         "complete": not outcome.gaps,
         "gaps": outcome.gaps,
         "open_gaps": outcome.open_gaps,
+        "unwatched_hours": archive.chain().unwatched_s // HOUR_S,
         "new_readings": archive.flights()[flight.number].new_readings,
         "hours": [
             hour._asdict() | {"missing_rank": outcome.missing_rank.get(hour.hour, 0)}
@@ -151,8 +152,11 @@ def lines_of(
     yield from facts["damage"]
     if facts["is_dated"]:
         yield f"next flight: {NextFlight(**facts['next_flight']).describe()}"
+    is_only_the_start = all(last < facts["unwatched_hours"] for _, last in facts["gaps"])
     if facts["gaps"]:
         old = "" if facts["open_gaps"] else "; an earlier flight found that no quorum still holds them"
+        if is_only_the_start:
+            old = "; no mote vouches for the time before the drone first met it, so no flight can close this"
         yield f"GAP: {name_spans(facts['gaps'], calendar)} of the archive may lack sealed readings{old}"
     if not facts["is_dated"] or facts["has_old_record"]:
         return  # no other route would help
@@ -162,9 +166,11 @@ def lines_of(
         yield advice
     elif short or not motes["current"] + motes["behind"]:
         yield "fly again later, or elsewhere: no mote on this route that answered has what is missing"
+    elif set(verdicts) != {"complete"} and is_only_the_start:
+        yield "all that is known of is rebuilt; a mote is behind until a window after the drone first met it"
     elif set(verdicts) != {"complete"}:
         yield f"all that is known of is rebuilt; to be sure, one flight must hear {facts['quorum']:,} current"
-    elif facts["open_gaps"]:
+    elif facts["open_gaps"] and not is_only_the_start:
         yield f"no {facts['quorum']:,} motes on this route still hold all that sealed since those hours"
 
 

@@ -25,7 +25,6 @@ from frostline.drone.archive_tables import COLUMNS, LAST_HOUR, into, select
 from frostline.drone.coverage import Cover, CoverChain, date_of, name_spans, spans_of
 from frostline.drone.decode import HourSummary, Recovered
 from frostline.drone.rosters import Rosters
-from frostline.drone.slow_clocks import SlowClocks
 from frostline.drone.verdicts import Verdict
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
@@ -341,7 +340,13 @@ class Archive:
         return spans_of([hour for hour, one in enumerate(self.judged()) if one.verdict != "complete"])
 
     def chain(self) -> CoverChain:
-        return CoverChain(self._covers())
+        rosters = self.rosters() or Rosters.at_deployment(0)
+        query = "SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"
+        covers = [
+            Cover(at_s, rosters.slow_clocks.latest_s(since_s, date_of(at_s)), in_round_s)
+            for at_s, since_s, in_round_s in self._run(query)
+        ]
+        return CoverChain(covers, rosters.unwatched_s or 0)
 
     def given_up_s(self) -> float:
         """A flight that called every mote has failed to close any gap before this."""
@@ -349,7 +354,8 @@ class Archive:
 
     def needed_s(self) -> float:
         """How far back the next flight must cover to leave no gap, but for those that were given up."""
-        chain, from_s = self.chain(), self.given_up_s()
+        chain = self.chain()
+        from_s = max(self.given_up_s(), chain.unwatched_s)
         needed_s = [chain.covered_until_s(from_s)]
         for flight, first_hour, last_hour in self._run("SELECT flight, first_hour, last_hour FROM damage"):
             if max(first_hour * HOUR_S, from_s) < (last_hour + 1) * HOUR_S:
@@ -586,14 +592,6 @@ class Archive:
         hours = self.chain().hours
         rows = self._run("SELECT flight, first_hour, last_hour FROM damage ORDER BY flight")
         return {hour: flight for flight, first, last in rows for hour in hours[max(first, 0) : last + 1]}
-
-    def _covers(self) -> list[Cover]:
-        query = "SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"
-        slow = rosters.slow_clocks if (rosters := self.rosters()) else SlowClocks()
-        return [
-            Cover(at_s, slow.latest_s(since_s, date_of(at_s)), in_round_s)
-            for at_s, since_s, in_round_s in self._run(query)
-        ]
 
 
 def _health_row(row: tuple[Any, ...]) -> HealthRow:

@@ -21,6 +21,11 @@ def date_of(at_s: float) -> int:
     return ceil(round(at_s, 3))
 
 
+def whole_hour_s(at_s: float) -> int:
+    """The start of the first hour that does not begin before this."""
+    return ceil(at_s / HOUR_S) * HOUR_S
+
+
 class Cover(NamedTuple):
     """What one flight made sure of. One that was cut off made sure of nothing."""
 
@@ -65,8 +70,9 @@ def best_cover(
 class CoverChain:
     """Flights in order of time. Each *reaches back* as far as its cover and those before it are unbroken."""
 
-    def __init__(self, covers: Sequence[Cover]) -> None:
+    def __init__(self, covers: Sequence[Cover], unwatched_s: int = 0) -> None:
         self.covers = covers
+        self.unwatched_s = unwatched_s  # no flight can cover the hours before a real survey's first
         self.backs_s: list[float] = []
         for cover in covers:
             earlier = zip(covers, self.backs_s, strict=False)
@@ -79,7 +85,9 @@ class CoverChain:
 
     def without_those_before(self, flight: int) -> "CoverChain":
         """As if the earlier flights had made sure of nothing."""
-        return CoverChain([*(Cover(cover.at_s) for cover in self.covers[:flight]), *self.covers[flight:]])
+        return CoverChain(
+            [*(Cover(cover.at_s) for cover in self.covers[:flight]), *self.covers[flight:]], self.unwatched_s
+        )
 
     def complete_until(self, hour: int) -> int | None:
         """The last flight before which every seal of this hour is known to be archived, if there is one."""
@@ -96,7 +104,7 @@ class CoverChain:
 
     def covered_until_s(self, from_s: float) -> float:
         """How far back another flight must cover, for the hours from this time on to be complete."""
-        start_s = ceil(from_s / HOUR_S) * HOUR_S
+        start_s = whole_hour_s(from_s)
         pairs = zip(self.covers, self.backs_s, strict=True)
         return max([start_s, *(cover.until_s for cover, back_s in pairs if back_s <= start_s)])
 

@@ -10,12 +10,12 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
-from math import floor
+from math import floor, inf
 from typing import NamedTuple, Protocol, TypeVar
 
 from frostline.drone.archive import Archive, Health, HealthRow, MoteState
 from frostline.drone.clock_check import ClockCheck
-from frostline.drone.coverage import Cover, date_of
+from frostline.drone.coverage import Cover, date_of, whole_hour_s
 from frostline.drone.encounters import Encounters, Meet, in_turn
 from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL, NULL_VECTORS_ONLY, Fetcher, FetchPolicy
 from frostline.drone.incremental import HeardSoFar, IncrementalDecoder, VisitEnd
@@ -301,7 +301,7 @@ class Flight:
         cover = self.decoder.cover()
         missing = self.decoder.missing(cover)
         tried_all = self.rosters.in_service(self._survey) <= self.visits.keys()
-        given_up_hour = int(archive.given_up_s() // HOUR_S)
+        given_up_s = archive.given_up_s()
         with archive.saving():
             if not self._is_dated:
                 self.at_s = archive.undate_flight(self.number)
@@ -311,6 +311,9 @@ class Flight:
                 cover = Cover(self.at_s)
                 missing = [one._replace(spoils=False, due_in_flights=None) for one in missing]
                 self._count_nobody()
+            if cover.since_s < inf:
+                given_up_s = max(given_up_s, self.rosters.unwatched_s or 0)
+                self._note_first_cover(cover)
             archive.end_flight(cover, missing, self.decoder.window_start_s, tried_all)
             archive.note_rounds(self.decoder.open_rounds(cover), self.decoder.settled_rounds())
         self._keep(self.rosters)
@@ -320,9 +323,16 @@ class Flight:
             one.rank for one in missing if any(one.first_hour <= hour <= one.last_hour for hour in ranks)
         )
         verdicts = {hour: judged[hour].verdict for hour in self.hours}
-        gaps = archive.gaps()
+        gaps, given_up_hour = archive.gaps(), int(given_up_s // HOUR_S)
         open_gaps = [(max(first, given_up_hour), last) for first, last in gaps if last >= given_up_hour]
         return FlightResult(verdicts, ranks, max(short, default=0), gaps, open_gaps)
+
+    def _note_first_cover(self, cover: Cover) -> None:
+        """No flight can close the gap before a real survey's first, so that fails no later one."""
+        rosters = self.rosters
+        if rosters.unwatched_s is None and rosters.lives and not rosters.recovered_epoch:
+            is_first = all(earlier.since_s == inf for earlier in self._archive.chain().covers)
+            rosters.unwatched_s = whole_hour_s(cover.since_s) if is_first else None
 
     def _resume(self, paused: PausedFlight) -> None:
         self.decoder.recall(paused.heard)

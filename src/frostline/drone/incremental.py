@@ -165,7 +165,7 @@ class IncrementalDecoder:
                 names = [entry.name_of(number) for number in batches_in(held)]
                 for name in names:
                     state = entry.state_of(name.number)
-                    self._note(name, MoteReport(mote, self._flight, client.is_current, state), now_s)
+                    self._note(name, MoteReport(mote, self._flight, client.is_witness, state), now_s)
                 rounds.append([self.partial[name] for name in names if name in self.partial])
                 self._await_sealed(rounds[-1])
         return rounds

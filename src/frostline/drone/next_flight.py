@@ -115,7 +115,11 @@ def next_flight(survey: Survey, flights: CoverChain, now_s: float) -> NextFlight
 def _unfetched_since_s(survey: Survey, flights: CoverChain) -> float:
     """A flight that does not reach back to its window's start, for want of a quorum, puts nothing off."""
     pairs = zip(flights.covers, flights.backs_s, strict=True)
-    sure = (cover for cover, back_s in pairs if back_s <= window_start_s(survey, cover.at_s))
+    sure = (
+        cover
+        for cover, back_s in pairs
+        if back_s <= max(window_start_s(survey, cover.at_s), flights.unwatched_s)
+    )
     return max((cover.at_s for cover in sure), default=0.0)
 
 

@@ -19,7 +19,7 @@ from dataclasses import dataclass, field, replace
 from math import inf
 from typing import NamedTuple
 
-from frostline.drone.coverage import date_of
+from frostline.drone.coverage import date_of, whole_hour_s
 from frostline.drone.slow_clocks import SlowClocks
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
@@ -81,7 +81,8 @@ class Rosters:
     outdated_by: set[int] = field(default_factory=set)  # it showed a roster or a key that this record lacks
     set_s: dict[int, int] = field(default_factory=dict)  # when its clock was last set
     lives: dict[int, int] = field(default_factory=dict)  # the `life` of the flash that it was last met with
-    replaced_s: dict[int, int] = field(default_factory=dict)  # when that was found in place of another
+    replaced_s: dict[int, int] = field(default_factory=dict)  # when that was first met
+    unwatched_s: int | None = None  # the start of the first hour that a quorum of those could vouch for
     digests: dict[int, bytes] = field(default_factory=dict)  # by version, of the rosters that were replaced
     slow_clocks: SlowClocks = field(default_factory=SlowClocks)
     # What the retired have shown:
@@ -277,19 +278,19 @@ class Rosters:
     def note_life(self, mote: int, life: int, now_s: float | None, is_another: bool = False) -> bool:
         """Return whether it is news. Such a flash vouches for nothing before now, whatever it says itself.
 
-        One that replaced another lacks what that voted for, even if it began as a first image. If the time is
-        not known, `bring_back_to` dates it.
+        Even the first that the drone meets may be a first image, put in place of a flash that had voted.
+        If the time is not known, `bring_back_to` dates it.
         """
-        if is_first := bool(life) and mote not in self.lives:
-            self.lives[mote] = life
         if is_news := is_another or self.lives.get(mote, 0) != life:
             self.lives[mote], self.replaced_s[mote] = life, LAST_S if now_s is None else date_of(now_s)
-        return is_news or is_first
+        return is_news
 
     def bring_back_to(self, now_s: float) -> None:
         """All that is recorded has happened by now, whatever an earlier flight's clock said."""
         for times_s in self.off_until_s, self.set_s, self.replaced_s, self.doubted_s:
             times_s.update({mote: date_of(now_s) for mote, at_s in times_s.items() if at_s > now_s})
+        if self.unwatched_s:
+            self.unwatched_s = min(self.unwatched_s, whole_hour_s(now_s))
         self.slow_clocks = self.slow_clocks.brought_back_to(date_of(now_s))
         for one in self.presumed_closed:
             if one.closed_s is not None and one.closed_s > now_s:  # so it is not known when
@@ -310,8 +311,7 @@ class Rosters:
         if told.roster_version != self.standing.version or mote not in self.standing or mote in self.retired:
             return inf
         off_until_s = self.off_until_s.get(mote, 0) if self.may_admit(mote) else inf
-        lost_s = max(told.lost_s, self.replaced_s.get(mote, 0))
-        horizon_s = max(lost_s, min(off_until_s, told.missed_s), self.doubted_until_s(mote))
+        horizon_s = max(told.lost_s, min(off_until_s, told.missed_s), self.doubted_until_s(mote))
         return horizon_s if horizon_s < LAST_S else inf
 
     def _roster_of(self, survey: Survey, version: int, members: Iterable[int]) -> Roster:

@@ -122,7 +122,8 @@ class VisitClient:
 
     def __init__(self, context: VisitContext, mote: int) -> None:
         self.mote = mote
-        self.horizon_s = inf  # to be relied on only after `close`
+        self._own_horizon_s = inf  # by its own word and the rosters
+        self._met_s = 0  # when the drone first met this flash, if it is a real one
         self.was_told_time = False
         self.has_newest_key = False
         self.opened_s = 0.0  # when the mote's reply to the opening came
@@ -133,6 +134,16 @@ class VisitClient:
         self._has_data = False
         self._began_s = 0.0
         self._stamp = 0
+
+    @property
+    def horizon_s(self) -> float:
+        """To be relied on only after `close`."""
+        return max(self._own_horizon_s, self._met_s)
+
+    @property
+    def is_witness(self) -> bool:
+        """Whether its word that a batch has sealed is worth a current mote's."""
+        return self._own_horizon_s <= self._context.window_start_s
 
     @property
     def is_current(self) -> bool:
@@ -217,7 +228,9 @@ class VisitClient:
             rosters.note_version(context.survey, self.mote, self.freshness.roster_version, now_s)
         if has_missed_a_visit:
             context.keep_news(rosters.note_life(self.mote, self.report.life, now_s, is_another=True))
-        self.horizon_s = inf if is_strange else rosters.horizon_s(self.mote, self.freshness)
+        # One that is yet to be dated was met by now, and no cover rests on a clock that stays in doubt.
+        self._met_s = min(rosters.replaced_s.get(self.mote, 0), date_of(context.now_s()))
+        self._own_horizon_s = inf if is_strange else rosters.horizon_s(self.mote, self.freshness)
 
     def _note_report(self) -> None:
         """What the opening shows of the drone's own record."""
@@ -299,7 +312,7 @@ class VisitClient:
         """Ask again how fresh it is, since reading may have found damage. After a reboot it is silent."""
         if self._has_data:
             told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)
-            self.horizon_s = max(self.horizon_s, self._context.rosters.horizon_s(self.mote, told))
+            self._own_horizon_s = max(self._own_horizon_s, self._context.rosters.horizon_s(self.mote, told))
 
     def _ask(self, request: Request, kind: type[_Reply]) -> Dialogue[_Reply]:
         exchange = Exchange(self._own_key, self._challenge, request)

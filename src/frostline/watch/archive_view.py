@@ -80,6 +80,16 @@ class ArchiveView:
         self.unlinked = self.reports.keys() - linked
 
     @property
+    def unwatched_hours(self) -> int:
+        """Those before a real survey's first flight, which are never complete."""
+        return min(self.chain.unwatched_s // HOUR_S, len(self.judged))
+
+    @property
+    def is_sure_since_first_met(self) -> bool:
+        """Whether a quorum lacked nothing since then. They are `behind` for a window all the same."""
+        return any(0 < cover.since_s <= self.chain.unwatched_s for cover in self.chain.covers[-1:])
+
+    @property
     def hour(self) -> float:
         """Of the last flight."""
         return self.flights[-1].at_s / HOUR_S if self.flights else 0.0

@@ -49,6 +49,8 @@ def _of_any(view: View) -> Iterator[Metric]:
     yield _counts("epochs", "Survey hours since the survey began.", "verdict", VERDICT_COLOURS, verdicts)
     gaps = sum(last - first + 1 for first, last in view.gaps)
     yield _gauge("gap_epochs", "Survey hours up to the last flight that may lack sealed readings.", gaps)
+    unwatched = view.archive.unwatched_hours if view.archive else 0
+    yield _gauge("unwatched_epochs", "Of those, the hours before a real survey's first flight.", unwatched)
     if due := view.next_flight:
         meaning = "Time left until the next flight must take off; negative once it is overdue."
         yield _gauge("next_flight_due_seconds", meaning, due.hours_left * HOUR_S)

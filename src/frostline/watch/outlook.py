@@ -25,6 +25,8 @@ class Outlook(NamedTuple):
     sound: int  # of them, those on the roster that are known to have lost nothing
     spare: int | None  # beyond a quorum, if those are one
     has_too_few_sound: bool  # though a quorum stands
+    is_young: bool  # so that a quorum vouches for all but the hours before the first flight
+    has_later_gaps: bool  # than those hours
 
 
 def outlook_of(view: View) -> Outlook:
@@ -40,6 +42,7 @@ def outlook_of(view: View) -> Outlook:
         standing = archive.visits["current"] + archive.visits["behind"]
         at_most = standing + archive.visits["unvisited"]
     quorum = view.survey.quorum if view.survey else None
+    is_young = bool(archive and archive.is_sure_since_first_met)
     return Outlook(
         boreholes=len(archive.reading_counts) if archive else 0,
         newest_at=archive.newest_at if archive else None,
@@ -54,5 +57,7 @@ def outlook_of(view: View) -> Outlook:
         lacks_a_quorum=quorum is not None and at_most < quorum,
         sound=sound,
         spare=sound - quorum if quorum and sound >= quorum else None,
-        has_too_few_sound=quorum is not None and sound < quorum <= standing,
+        has_too_few_sound=quorum is not None and sound < quorum <= standing and not is_young,
+        is_young=is_young,
+        has_later_gaps=any(last >= (archive.unwatched_hours if archive else 0) for _, last in view.gaps),
     )

@@ -1,0 +1,89 @@
+"""No flash vouches for the time before the drone first met it, since a first image may be a copy."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from frostline.formats.survey import HOUR_S
+from tests.support.bench import SIX
+from tests.support.desk import Desk
+from tests.watch.watching import Watched
+
+ALL = range(6)
+
+
+def deployed(folder: Path, patch: pytest.MonkeyPatch, *options: object) -> Desk:
+    desk = Desk(folder, patch, (*SIX, "--window-hours", 6, *options), is_met_at_once=False)
+    desk.provision()
+    shutil.copytree(folder / "motes", folder / "copies")
+    desk.start(*ALL)
+    return desk
+
+
+@pytest.fixture
+def desk(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:
+    return deployed(tmp_path, monkeypatch)
+
+
+@pytest.mark.parametrize("had_flown", ["never", "with an archive that is lost", "with this one"])
+def test_boards_that_are_all_set_up_again_from_copies_hide_no_loss(desk: Desk, had_flown: str) -> None:
+    if had_flown != "never":
+        desk.fly()
+    if had_flown == "with an archive that is lost":
+        shutil.rmtree(desk.folder / "drone")
+        desk.forget_archives()
+    desk.until(1)
+    lost = desk.seal(2)
+    desk.kill(*ALL)
+    desk.start(*ALL, out="copies")
+    later = desk.seal(3)
+    assert desk.fly().exit_code == 1
+    readings, verdicts = desk.export()
+    assert later in readings and lost not in readings and verdicts[1] == "unconfirmed"
+
+
+def test_a_flight_straight_after_deploying_costs_only_its_own_hour(desk: Desk) -> None:
+    first = desk.fly()
+    assert first.exit_code == 1 and "GAP" in first.stdout and "before the drone first met it" in first.stdout
+    for hour, current in (4, 0), (8, 6):
+        reading = desk.seal(1)
+        desk.until(hour)
+        facts = desk.facts()
+        readings, verdicts = desk.export()
+        assert reading in readings and list(verdicts.values()) == ["unconfirmed", *["complete"] * hour]
+        assert not facts["open_gaps"] and facts["motes"]["current"] == current
+        assert facts["next_flight"]["hours_left"] > 5.5
+        watched = Watched(desk.survey)
+        assert "No sign of trouble" in watched.words("header") and "Gap" in watched.words("header")
+        assert watched.metric("gap_epochs") == watched.metric("unwatched_epochs") == 1
+
+
+def test_a_late_first_flight_returns_all_and_its_gap_fails_no_later_one(desk: Desk) -> None:
+    reading = desk.seal(1)
+    desk.until(9.5)
+    first = desk.fly()
+    assert first.exit_code == 1 and "OVERDUE" not in first.stdout and reading in desk.export()[0]
+    desk.until(11.5)
+    assert desk.fly().exit_code == 0
+    assert list(desk.export()[1].values()) == [*["unconfirmed"] * 10, "complete", "complete"]
+
+
+def test_a_later_gap_is_not_excused_by_the_first(desk: Desk) -> None:
+    desk.fly()
+    desk.until(2)
+    desk.kill(*ALL)
+    desk.wipe(*ALL)
+    desk.start(*ALL)
+    assert desk.fly().exit_code == 1
+    assert "Hours may be missing" in Watched(desk.survey).words("header")
+
+
+def test_motes_that_are_met_before_the_clock_is_trusted_vouch_from_that_flight_too(tmp_path, monkeypatch):
+    """They are never told the time, and the quorum needs one of them."""
+    desk = deployed(tmp_path, monkeypatch, "--quorum", 4)
+    desk.seal(0)
+    for _ in range(2):
+        desk.fly(route=ALL)
+        desk.wait(2 * HOUR_S)
+    assert list(desk.export()[1].values()) == ["unconfirmed", "complete", "complete"]
