@@ -8,6 +8,6 @@
 
 **Mend.** The drone dates the first life that it meets of a mote as it dates any other: that flash vouches for nothing earlier. The date is on disk before the mote is told the time. A life that is met while the clock is in doubt is dated once the clock is trusted.
 
-**Test.** `tests/device/test_first_images.py`. Other tests at a desk take the first meeting to be at hour 0, so that they demand as much as before.
+**Test.** `tests/device/test_first_images.py`. Most other tests take the first meeting to be at hour 0 (`tests/support/met_at_once.py`), so that they demand as much as before.
 
 **Cost.** The hours up to a real survey's first flight are `unconfirmed` for good, and motes are `behind` for a window after it. So is a mote that a restored archive has not met. The gap is shown, but fails no later flight and raises no alert.

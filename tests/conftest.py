@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from tests.support.met_at_once import meet_at_once
 from tests.support.mote_host import MoteHost
 
 
@@ -16,3 +17,9 @@ def rng() -> random.Random:
 def host() -> MoteHost:
     """A mote that has just been deployed."""
     return MoteHost()
+
+
+@pytest.fixture
+def met_at_once(monkeypatch: pytest.MonkeyPatch) -> None:
+    """For flights in this process."""
+    meet_at_once(monkeypatch)

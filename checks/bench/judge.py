@@ -40,7 +40,9 @@ _MUTATIONS = {
     rules.a_quorum_of_flashes_decodes: lambda record: record.probes[-1].flight.readings.clear(),
     rules.exports_are_never_wrong: lambda record: setattr(one := _first_sealed(record), "at", one.at + 0.04),
     rules.exports_hide_nothing: lambda record: record.flights[0].readings.pop(_first_sealed(record).reading),
-    rules.a_current_quorum_completes_the_window: lambda record: record.flights[0].verdicts.update({0: ""}),
+    rules.a_current_quorum_completes_the_window: lambda record: (one := record.flights[0]).verdicts.update(
+        {int(one.at) - 1: ""}
+    ),
     rules.the_archive_keeps_its_readings: lambda record: record.flights[-1].readings.clear(),
     rules.an_old_or_empty_flash_does_not_count: _count_everyone,
     rules.every_mote_counts_again: lambda record: record.flights[-1].states.update({19: "behind"}),

@@ -125,7 +125,11 @@ class Rig(ExitStack):
     # Sensors
 
     def begin(self):
+        """No mote is current until a window after the drone first met it, so the season begins only then."""
         self.daemons.start(range(MOTES))
+        first = self.fly_aside("first-flight", self.folder / "drone", "--trust-clock")
+        self.wait(int(first.until) + 1 + WINDOW - self.hour)
+        self.began = self.hour
         for work in self._offer_readings, self._follow_fates:
             threading.Thread(target=work, daemon=True).start()
 

@@ -71,7 +71,7 @@ def _upkeep(rig):
     rig.roll_back(under_the_old_key)
     rig.wipe(18)
     rig.start(11, 27, 18)
-    rig.wait(max(0.5, WINDOW + 2 - rig.hour))
+    rig.wait(max(0.5, rig.began + WINDOW + 2 - rig.hour))
     rig.heal(_LONER)
     rig.keep_for_probes(rig.fly("--roll-call").current)
 
@@ -99,23 +99,20 @@ def _recovery_and_landslide(rig):
 
 
 def planted(folder):
-    """All motes get their first images back, which docs/threats.md forbids. The rules must see it.
+    """All motes are rolled back at once, which no mote can tell. The rules must see it.
 
     The record calls it a plain crash, as it would if the daemon itself had lost the flash and not known.
     """
-    victims = range(MOTES)
     with Rig(folder, seed=2) as rig:
-        paths = [rig.flash(mote).with_name("first-flash.img") for mote in victims]
-        images = [path.read_bytes() for path in paths]
         rig.begin()
-        while not any(offer.mote in victims for offer in rig.record.sealed(rig.hour)) and rig.hour < WINDOW:
+        hour, images = rig.back_up(range(MOTES))
+        while not any(offer.at > hour for offer in rig.record.sealed(rig.hour)) and rig.hour < hour + WINDOW:
             rig.wait(0.1)
         rig.kill(*range(MOTES))
-        for mote, path, image in zip(victims, paths, images, strict=True):
-            rig.flash(mote).unlink()
-            path.write_bytes(image)
-        rig.start(*victims)
-        rig.wait(1)  # for their first round, before which none is current
+        for mote, image in images.items():
+            rig.flash(mote).write_bytes(image)
+        rig.start(*range(MOTES))
+        rig.wait(1.5)  # for a round, before which none is current
         rig.keep_for_probes(rig.fly().current)
         rig.wait(WINDOW / 4)  # for the sensors to ask again
         return rig.finish()

@@ -77,6 +77,7 @@ class Trial:
         self._try_erasing()
         self._say(f"starting {MOTES} daemons on emulated radios and flash, under Linux {platform.release()}")
         self._daemons.start(range(MOTES))
+        self._fly()  # no mote vouches for the time before this
         first = self._hour()
         self._say("all are up")
         sensors = threading.Thread(target=self._offer_readings, args=[first], daemon=True)
@@ -87,7 +88,7 @@ class Trial:
         self._take_an_interface_down()
         sensors.join()
         self._destroy_in_a_round()
-        self._fly()
+        self._check("the drone calls every hour since its first flight complete", self._fly() == 0)
         self._judge()
 
     def _try_erasing(self):
@@ -188,8 +189,8 @@ class Trial:
             in_reach = wanted
             time.sleep(1)
         self._say(f"the drone has exited {drone.returncode}:\n" + (WORK / "logs" / "drone.log").read_text())
-        self._check("the drone calls every hour complete", drone.returncode == 0)
         call("export", WORK / "drone" / "archive.sqlite", "--out", WORK / "export", exits=(0, 1))
+        return drone.returncode
 
     def _judge(self):
         rows = read_table(WORK / "export" / "readings.csv")

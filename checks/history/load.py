@@ -20,6 +20,7 @@ def play(root, options):
         sensors = Sensors(bench, faults.living)
         faults.connect()
         bench.start(*bench.boards)
+        drone.fly()  # no mote vouches for the time before this
         for board in bench.boards:
             bench.go(sensors.follow_fates, board)
         bench.go(sensors.offer)

@@ -25,6 +25,8 @@ from tests.support.sleeping_bench import SleepingBench
 
 PAGE = Path(__file__).parents[2] / "docs" / "coprocessor.md"
 
+pytestmark = pytest.mark.usefixtures("met_at_once")
+
 
 def seal(bench: SleepingBench, motes: range | list[int], text: str) -> dict[str, bytes]:
     """The payloads, by the ids that they were given."""

@@ -4,6 +4,7 @@ import json
 import random
 import signal
 import subprocess
+import sys
 from collections.abc import Iterator
 from contextlib import suppress
 from datetime import datetime
@@ -18,7 +19,9 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
 from tests.support.bench import PATIENCE_S, SIX, Bench, free_radio, wait_until
-from tests.support.commands import PROGRAM, assert_one_line, frostline, program, told_in_json
+from tests.support.commands import assert_one_line, frostline, program, told_in_json
+
+pytestmark = pytest.mark.usefixtures("met_at_once")
 
 RUNNING = range(5)  # mote 5 is never started
 
@@ -98,7 +101,12 @@ def hover(bench: Bench, out: Path) -> subprocess.Popen[str]:
             return sum(row.health is not None for row in archive.motes()) == len(RUNNING)
         return False
 
-    command = [PROGRAM, *flight(bench, out, "--roll-call", "--json", "--wait", PATIENCE_S)]
+    command = [
+        sys.executable,
+        "-m",
+        "tests.support.met_at_once",
+        *flight(bench, out, "--roll-call", "--json", "--wait", PATIENCE_S),
+    ]
     drone = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
     wait_until(has_visited_all, "the drone has visited all")
     return drone

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
+from frostline.formats.survey import HOUR_S
 from tests.support.bench import PATIENCE_S, free_radio
 from tests.support.shell import run_script
 
@@ -45,11 +46,14 @@ def follow(script: str, tmp_path: Path) -> None:
     assert texts == [("2", "frost at 0.4 m"), ("2", "frost at 0.4 m"), ("6", "thaw at 0.1 m")]
     assert all(row["state"] == "sealed" and row["batch"] and row["time"] for row in readings)
     assert set(re.findall(r"^(\S+) sealed$", said, re.MULTILINE)) < {row["reading"] for row in readings}
-    assert {row["verdict"] for row in rows_of(exports / "hours.csv")} == {"complete"}
 
     with open_archive(tmp_path / "bench" / "drone" / "archive.sqlite") as archive:
         rosters = archive.rosters()
         last_flight = archive.flights()[-1].flight
+        unwatched = archive.chain().unwatched_s // HOUR_S
+        assert unwatched * HOUR_S <= archive.flights()[0].at_s + 2 * HOUR_S
+    verdicts = [row["verdict"] for row in rows_of(exports / "hours.csv")]
+    assert verdicts[:unwatched] == ["unconfirmed"] * unwatched and set(verdicts[unwatched:]) == {"complete"}
     assert {mote for mote in range(7) if mote in rosters.standing} == LEFT
     assert (rosters.retired, rosters.key_epochs.index(rosters.key_epoch)) == ({4, 5}, 1)
     changed = {mote for mote in range(7) if "KeyChanged" in (tmp_path / f"motes/{mote}.log").read_text()}

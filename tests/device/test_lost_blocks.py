@@ -3,11 +3,15 @@
 import time
 from pathlib import Path
 
+import pytest
+
 from frostline.drone.archive import open_archive
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
 from frostline.formats.survey_file import read_survey
 from tests.support.bench import PATIENCE_S, SIX, SPEED, Bench, wait_until
 from tests.support.commands import frostline
+
+pytestmark = pytest.mark.usefixtures("met_at_once")
 
 SOUND = 0, 1, 2, 3  # a majority, or nothing would seal until the drone had ended the others' doubt
 STRUCK = 4, 5, 6  # a quorum

@@ -1,9 +1,7 @@
 """A survey of real devices with no daemons and no waiting: the commands are real, and radio and time are not.
 
 Every running mote hears every other. The drone hears them all, unless it flies a `route`.
-
-No mote vouches for the time before the drone first met it. So that each test need not begin with a flight and
-a window's wait, the drone takes that meeting to have been at hour 0, unless `is_met_at_once` is false.
+It takes its first meeting with each to have been at hour 0 (`met_at_once.py`), unless told otherwise.
 """
 
 import json
@@ -24,23 +22,16 @@ from frostline.device.first_image import begin_life, prepare_flash
 from frostline.device.flash import ImageFlash, open_flash
 from frostline.device.folder import MoteFolder
 from frostline.device.settings_file import read_settings
-from frostline.drone.rosters import Rosters
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
 from frostline.formats.visit import Exchange
 from tests.support.bench import SIX
 from tests.support.commands import frostline
+from tests.support.met_at_once import meet_at_once
 from tests.support.mote_host import MoteHost
 
 _CALL_S = 0.25
 _SEALS_WITHIN_S = 3 * HOUR_S
-_NOTE_LIFE = Rosters.note_life
-
-
-def _note_life_at_hour_0(
-    rosters: Rosters, mote: int, life: int, now_s: float | None, is_another=False
-) -> bool:
-    return _NOTE_LIFE(rosters, mote, life, now_s if mote in rosters.lives or is_another else 0, is_another)
 
 
 class Desk:
@@ -63,7 +54,7 @@ class Desk:
         self._flash_paths: dict[int, Path] = {}
         self._leads_s: dict[int, float] = {}  # of each mote's hardware clock
         self._patch = patch
-        patch.setattr(Rosters, "note_life", _note_life_at_hour_0 if is_met_at_once else _NOTE_LIFE)
+        meet_at_once(patch, is_met_at_once)
         frostline("survey", "new", self.survey.parent, *options)
 
     def provision(self, *options: object, survey: Path | None = None, out: str = "motes") -> str:
