@@ -15,13 +15,20 @@ import numpy as np
 from frostline.drone.archive import Archive, open_archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.decode import HourSummary, Recovered
-from frostline.drone.exports.boreholes import LeftOut, Measurement, measurements_of, name_left_out
+from frostline.drone.exports.boreholes import (
+    LeftOut,
+    Measurement,
+    measurements_of,
+    name_left_out,
+    name_times_in_doubt,
+)
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.verdicts import Verdict
 from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError, how_to_install
 from frostline.formats.dates import checked_start
 from frostline.formats.probe import ProbeLayout, probe_at
+from frostline.formats.reading import stamp_s_of
 from frostline.formats.survey import HOUR_S
 
 try:
@@ -83,6 +90,10 @@ class SurveyData:
         self._gaps = name_spans(gaps, self._metadata.calendar) if gaps else ""
         if gaps:  # promise 4
             warnings.warn(f"GAP: {self._gaps} may lack sealed readings", SurveyWarning, stacklevel=3)
+        if in_doubt := sum(one.is_in_doubt for readings in self._readings.values() for one in readings):
+            warnings.warn(
+                f"{name_times_in_doubt(in_doubt)}; see `time_in_doubt`", SurveyWarning, stacklevel=3
+            )
 
     def __repr__(self) -> str:
         counts = [len(readings) for readings in self._readings.values() if readings]
@@ -98,6 +109,8 @@ class SurveyData:
         readings = [one for of_mote in self._readings.values() for one in of_mote]
         table = self._table_of(readings, self._times([one.at_s for one in readings]))
         table.insert(2, "payload", [one.payload for one in readings])
+        table["time_in_doubt"] = np.array([one.is_in_doubt for one in readings], bool)
+        table["stamp"] = self._times(stamp_s_of(one.reading) for one in readings)
         table["reading"] = [one.reading for one in readings]
         return table.sort_index(kind="stable")
 
@@ -142,11 +155,13 @@ class SurveyData:
         complete = complete.to_numpy(bool).reshape(shape[:2])
         if every and len(steps):
             complete = complete & self._lacks_nothing(pd.DatetimeIndex(steps, tz="UTC"), every)
+        in_doubt = profiles["time_in_doubt"].groupby(keys).any().reindex(cells, fill_value=False)
         places = self.motes.loc[motes]
         return xarray.Dataset(
             {
                 "temperature_c": (("mote", "time", "depth_m"), means_c.reshape(shape), {"units": "°C"}),
                 "complete": (("mote", "time"), complete),
+                "time_in_doubt": (("mote", "time"), in_doubt.to_numpy(bool).reshape(shape[:2])),
                 "verdict": ("hour", self.hours["verdict"].to_numpy(str)),
             },
             {
@@ -208,7 +223,9 @@ class SurveyData:
         depths_m, found = self._probe.depths_m, self._measurements
         times = pd.DatetimeIndex([one.time for one in found], dtype=_TIME)
         values_c = np.array([one.temperatures_c for one in found], float).reshape(-1, len(depths_m))
-        return self._table_of([one.reading for one in found], times), values_c, depths_m
+        table = self._table_of([one.reading for one in found], times)
+        table["time_in_doubt"] = np.array([one.is_in_doubt for one in found], bool)
+        return table, values_c, depths_m
 
     def _table_of(self, readings: list[Recovered], times: pd.DatetimeIndex) -> pd.DataFrame:
         motes = self.motes.loc[[one.mote for one in readings]]

@@ -6,19 +6,16 @@ from contextlib import closing, suppress
 
 import pytest
 
-from frostline.csv_files import rows_of
 from frostline.device.coprocessor import session
 from frostline.device.coprocessor.line import Line, pack
 from frostline.device.coprocessor.messages import Report
 from frostline.device.radio import RadioDown
 from frostline.formats.frames import RosterRequest
-from frostline.formats.reading import TICK_S
 from frostline.formats.records import OutcomeRecord
-from frostline.formats.survey import BLOCK_BYTES, FRAMES_PER_HOUR, HOUR_S
+from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
 from frostline.mote.ports import Refused
-from frostline.mote.storage.log import number_in_header
 from frostline.mote.storage.store import Store
-from frostline.testbed.flash import MemoryFlash, snapshot_of
+from frostline.testbed.flash import MemoryFlash
 from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
@@ -43,38 +40,6 @@ def test_boards_that_are_all_set_up_again_before_any_flight_hide_no_loss(tmp_pat
     readings, verdicts = desk.export()
     with promised():
         assert reading in readings or verdicts[hour] != "complete"
-
-
-def blocks_in_order(image: bytes) -> list[int]:
-    numbers = {block: number_in_header(held, block) for block, held in enumerate(snapshot_of(image)) if held}
-    return sorted(numbers, key=numbers.__getitem__)
-
-
-@known_bug("M10")
-def test_a_reading_is_dated_rightly_after_two_lost_blocks(tmp_path, monkeypatch) -> None:
-    desk = Desk(tmp_path, monkeypatch)
-    desk.provision()
-    desk.start(0, 1, 3, 4, 5)
-    desk.start(2, lead_hours=5)
-    while len(blocks_in_order(bytes(desk.hosts[2].flash.image))) < 3:  # so that the loss is no wipe
-        for _ in range(8):
-            desk.awake()[2].offer()
-        desk.seal(2)
-    desk.fly("--trust-clock")
-    assert abs(desk.error_s(2)) < MINUTE_S
-    desk.kill(2)
-    flash = tmp_path / "motes/2/flash"
-    with flash.open("r+b") as file:
-        for block in blocks_in_order(flash.read_bytes())[-2:]:
-            file.seek(block * BLOCK_BYTES)
-            file.write(b"\xff" * BLOCK_BYTES)
-    desk.start(2, lead_hours=5)
-    taken_at, reading = desk.now_s / HOUR_S, desk.awake()[2].offer()
-    desk.fly("--trust-clock")
-    desk.export()
-    [row] = [row for row in rows_of(tmp_path / "exports/readings.csv") if row["reading"] == reading]
-    with promised():
-        assert abs(float(row["at"]) - taken_at) < MINUTE_S / HOUR_S
 
 
 def share_sealed(desk: Desk, k: int, hours: range, flies_every: int) -> float:
@@ -184,17 +149,6 @@ def test_a_fast_clock_expires_no_reading_within_its_window(host: MoteHost) -> No
     host.visit(30 * HOUR_S)
     with promised():
         assert (reading, "expired") not in host.notices
-
-
-@known_bug("M10")
-def test_a_clock_that_was_set_while_nothing_could_be_written_stays_set(host: MoteHost) -> None:
-    image = host.flash.snapshot()
-    host = MoteHost(FailingFlash(MemoryFlash(image), "program"), 5 * HOUR_S)
-    host.visit(0)
-    host = MoteHost(MemoryFlash(image), host.clock_s + 1)
-    dated_s = int(host.offer().split("-")[1], 16) * TICK_S
-    with promised():
-        assert dated_s < MINUTE_S
 
 
 @known_bug("M17")

@@ -69,24 +69,33 @@ class Clocks:
                 most = max(most, lead)
         return self.jumps(mote, after, by).forward if most > _TO_AND_FRO_HOURS else 0.0
 
-    def error(self, mote: int, at: float) -> Jumps:
-        """How far the mote's time may be behind at that hour, and how far ahead."""
-        set_at = self.set_at(mote, at)
+    def error(self, mote: int, at: float, is_marked: bool = True) -> Jumps:
+        """How far the mote's time may be behind at that hour, and how far ahead.
+
+        Damage excuses only a time that `is_marked` as in doubt.
+        """
+        set_at = self.set_at(mote, at, is_marked)
         back, forward = self.jumps(mote, set_at, at)
         drift = self._drift * (at - max(set_at, 0))
         return Jumps(back + drift, forward + drift)
 
-    def set_at(self, mote: int, at: float) -> float:
+    def error_once_corrected(self, mote: int, at: float) -> Jumps:
+        """As `error`, for a time that is counted back from the next visit."""
+        by = min(self.next_setting(mote, at), self._timeline.record.hours)
+        back, forward = self.jumps(mote, at, by)
+        return Jumps(forward + self._drift * (by - at), back + self._drift * (by - at))
+
+    def set_at(self, mote: int, at: float, is_marked: bool = True) -> float:
         """The drone's last setting before that hour that the mote's flash must still hold."""
         for setting in reversed(self._settings[mote]):
-            if setting + self._lag_hours < at and not self._may_be_undone(mote, setting, at):
+            if setting + self._lag_hours < at and not self._may_be_undone(mote, setting, at, is_marked):
                 return setting
         return -math.inf
 
     def next_setting(self, mote: int, since: float) -> float:
         return next((at for at in self._settings[mote] if at >= since + self._lag_hours), math.inf)
 
-    def _may_be_undone(self, mote: int, setting: float, by: float) -> bool:
+    def _may_be_undone(self, mote: int, setting: float, by: float, is_marked: bool) -> bool:
         """Damage undoes it only with a boot, since it is in RAM too, and only by taking both its copies.
 
         They are in two blocks. One bit may take a copy, if another had flipped there before the setting.
@@ -96,4 +105,4 @@ class Clocks:
             return False
         losses = timeline.losses_of(mote, setting, max(boot.until for boot in boots))
         copies = sum(one.blocks + one.bits for one in losses)
-        return copies >= _COPIES or any(one.kind != "corrupt" for one in losses)
+        return (is_marked and copies >= _COPIES) or any(one.kind != "corrupt" for one in losses)

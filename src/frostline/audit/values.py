@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 
+from frostline.audit.clocks import Jumps
 from frostline.audit.finding import Finding
 from frostline.audit.history import History
 from frostline.audit.record import LedgerRow
@@ -43,16 +44,22 @@ class ValueCheck:
         if (rows[0].mote, rows[0].payload) != (found.mote, found.payload):
             return "has another source or payload than was offered"
         at = found.at_s / HOUR_S
-        if any(self._is_in_time(row, at) for row in rows):
+        if any(self._is_in_time(row, found) for row in rows):
             return ""
         row = min(rows, key=lambda row: abs(row.at - at))
-        back, forward = self._clocks.error(row.mote, row.at)
+        back, forward = self._error(row, found)
         clock = f"clock may have gone {back:.3f} back and {forward:.3f} forward since it was set"
         return f"is dated {at:.3f}, but was offered at {row.at:.3f} to a mote whose {clock}"
 
-    def _is_in_time(self, row: LedgerRow, at: float) -> bool:
+    def _error(self, row: LedgerRow, found: Recovered) -> Jumps:
+        if found.is_corrected:
+            return self._clocks.error_once_corrected(row.mote, row.at)
+        return self._clocks.error(row.mote, row.at, found.is_in_doubt)
+
+    def _is_in_time(self, row: LedgerRow, found: Recovered) -> bool:
+        at = found.at_s / HOUR_S
         slack = TIME_GOOD_TO_HOURS + self._lag_hours
         if abs(at - row.at) <= slack:
             return True
-        back, forward = self._clocks.error(row.mote, row.at)
+        back, forward = self._error(row, found)
         return -back - slack <= at - row.at <= forward + slack

@@ -401,6 +401,7 @@ def status(client: Sensor, as_json: bool) -> None:
         "readings: {pending:,} pending, {sealed:,} sealed, {expired:,} expired".format_map(found),
         "flash: room for {room_bytes:,} more bytes".format_map(found),
         *(f"trouble: {trouble}" for trouble in found["troubles"]),
+        *(f"in doubt: {doubt}" for doubt in found.get("doubts", ())),
     ]
     print_result(found, lines, as_json)
     if found["troubles"]:

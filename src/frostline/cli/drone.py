@@ -26,7 +26,7 @@ from frostline.cli.progress import status_line
 from frostline.device.radio import RADIO_HELP
 from frostline.drone.archive import ARCHIVE, GOOD_LINK_PERCENT, Archive, open_archive
 from frostline.drone.coverage import name_spans
-from frostline.drone.exports.boreholes import name_left_out
+from frostline.drone.exports.boreholes import name_left_out, name_times_in_doubt
 from frostline.drone.exports.folder import Exported, write_exports
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.whereabouts import archive_at, folder_to_fly_with
@@ -405,3 +405,5 @@ def _summary(exported: Exported, out: Path, calendar: Calendar) -> Iterator[str]
         yield f"{out / 'boreholes'}: {exported.profiles:,} profiles from {exported.boreholes:,} {motes}"
     for words in name_left_out(exported.other_payloads, exported.clashing, exported.undated):
         yield f"only in readings.csv: {words}"
+    if exported.times_in_doubt:
+        yield f"{name_times_in_doubt(exported.times_in_doubt)}; `dating` in readings.csv marks them"

@@ -11,7 +11,7 @@ from zlib import crc32
 
 from frostline.device.files import sync_folder, write_private
 from frostline.errors import UserError
-from frostline.formats.records import to_unsigned
+from frostline.formats.records import parse_setting
 from frostline.mote.storage.flash import succeeds
 from frostline.mote.storage.store import Store
 
@@ -30,6 +30,7 @@ class ClockSetting:
         self._kept_s: int | None = None  # what the file says
         try:
             store.clock.correction_s = self._kept_s = _parse(path.read_bytes())
+            store.clock.is_in_doubt = False
         except FileNotFoundError:
             self._is_flash_in_doubt = False
         except (OSError, ValueError) as error:
@@ -41,7 +42,7 @@ class ClockSetting:
         store = self._store
         if store.clock.correction_s != self._noted_s:
             self._noted_s = store.clock.correction_s
-            if not store.state or store.state.correction_s != to_unsigned(self._noted_s):
+            if not store.state or parse_setting(store.state.setting)[0] != self._noted_s:
                 self._is_flash_in_doubt = True
             self._write_file()
 

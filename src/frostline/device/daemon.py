@@ -4,7 +4,7 @@ import logging
 import os
 import sys
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from socket import socket
@@ -28,6 +28,7 @@ from frostline.device.sensor_server import SensorServer, listen_at
 from frostline.device.settings_file import MoteSettings, read_settings
 from frostline.errors import UserError
 from frostline.formats.health import pack_battery
+from frostline.formats.records import LOST_ROSTER
 from frostline.formats.survey import DIRECT, HOUR_S, PAYLOAD_BYTES
 from frostline.formats.version import NewerFormat
 from frostline.mote.events import (
@@ -227,6 +228,13 @@ class Daemon:
             return f"the flash is failing, so this mote takes no readings and does not vote: {why}"
         return error and f"the flash has failed since the daemon started: {error}"
 
+    def _doubts(self) -> Iterator[str]:
+        """What a loss of flash has left in doubt, until the drone comes."""
+        if self._mote.clock.is_in_doubt:
+            yield "its clock's setting, so its readings are marked; a flight before any restart dates them"
+        if self._mote.store.roster_version == LOST_ROSTER:
+            yield "its roster, so it is no part of a seal's majority until the drone has met it"
+
     def _status(self) -> dict[str, Any]:
         mote = self._mote
         hour = (self._fresh_s() + mote.clock.correction_s) / HOUR_S
@@ -234,6 +242,11 @@ class Daemon:
         troubles = [self._radio.trouble, self._flash_trouble(), self._fates.trouble, *self._keys.troubles()]
         if hour < 0:
             troubles.append("its clock is before the survey's start, so it dates no reading; set it, or fly")
+        if mote.store.is_disowned:
+            troubles.append(
+                "another device has had its id, so it counts towards no quorum; switch the other off, fly,"
+                " and then erase this one's flash"
+            )
         return {
             "survey": self._settings.survey,
             "start_unix_s": self._settings.start_unix_s,
@@ -247,5 +260,6 @@ class Daemon:
             "expired": fates.count("expired"),
             "room_bytes": max(mote.store.room_bytes(), 0),
             "troubles": [trouble for trouble in troubles if trouble],
+            "doubts": list(self._doubts()),
             "counters": mote.telemetry.counters,
         }

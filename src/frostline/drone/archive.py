@@ -7,13 +7,16 @@ no key. Times are survey seconds. `archive_file.py` checks the file before anyth
 """
 
 import fcntl
+import heapq
 import os
 import sqlite3
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from datetime import UTC, datetime
+from functools import lru_cache
 from math import inf, isfinite, nextafter
+from operator import attrgetter
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
@@ -22,6 +25,7 @@ import msgspec
 from frostline.drone.archive_file import begin_session, fingerprint_of, of_another_survey, reading, updating
 from frostline.drone.archive_mending import STRUCTURE
 from frostline.drone.archive_tables import COLUMNS, LAST_HOUR, into, select
+from frostline.drone.corrections import Correction, corrected
 from frostline.drone.coverage import Cover, CoverChain, name_spans, spans_of
 from frostline.drone.decode import HourSummary, Recovered
 from frostline.drone.rosters import Rosters
@@ -31,7 +35,7 @@ from frostline.formats.batch import BatchName
 from frostline.formats.dates import Calendar
 from frostline.formats.frames import RoundName
 from frostline.formats.health import Battery, Link, Vitals
-from frostline.formats.reading import is_authentic, raw_of
+from frostline.formats.reading import is_authentic, raw_of, stamp_s_of
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S, Survey
 from frostline.geo.geography import UNKNOWN, Geography, Point
 from frostline.geo.places import Places
@@ -39,7 +43,8 @@ from frostline.geo.places import Places
 GOOD_LINK_PERCENT = 50  # both ways, as in promise 7
 ARCHIVE = "archive.sqlite"  # in the drone's folder
 
-_READING = ", ".join(Recovered._fields)
+_READING = ", ".join(Recovered._fields[:-1])
+_BY_TIME = attrgetter("at_s", "reading")
 # A flight that is not told a mote's place leaves the one that an earlier flight was told.
 _PLACE_MOTE = """
 INSERT INTO motes (mote, x, y) VALUES (?, ?, ?) ON CONFLICT DO UPDATE
@@ -275,16 +280,33 @@ class Archive:
     def readings(self) -> Iterator[Recovered]:
         """In order of time."""
         query = f"SELECT {_READING} FROM readings ORDER BY at_s, reading"
-        return map(Recovered._make, self._run(query))
+        moved = {one.reading: one for one in self._corrected_readings()}
+        others = (Recovered(*row) for row in self._run(query) if row[0] not in moved)
+        return heapq.merge(others, sorted(moved.values(), key=_BY_TIME), key=_BY_TIME)
 
     def readings_of(self, mote: int) -> Iterator[Recovered]:
         """In order of time."""
         query = f"SELECT {_READING} FROM readings WHERE mote = ? ORDER BY at_s, reading"
-        return map(Recovered._make, self._run(query, (mote,)))
+        readings = (Recovered(*row) for row in self._run(query, (mote,)))
+        if corrections := self._corrections().get(mote):
+            return iter(sorted((corrected(one, corrections) for one in readings), key=_BY_TIME))
+        return readings
+
+    def _corrections(self) -> dict[int, list[Correction]]:
+        """A reading's row keeps the time that was signed."""
+        row = self._run("SELECT record FROM rosters").fetchone()
+        return _corrections_in(row[0]) if row else {}
+
+    def _corrected_readings(self) -> Iterator[Recovered]:
+        return (one for mote in self._corrections() for one in self.readings_of(mote) if one.is_corrected)
 
     def reading_counts(self) -> dict[int, int]:
         """By mote, for those that have any."""
         return dict(self._run("SELECT mote, count(*) FROM readings GROUP BY mote"))
+
+    def counts_in_doubt(self) -> Counter[int]:
+        """By mote: its readings whose times are."""
+        return Counter(one.mote for one in self.readings() if one.is_in_doubt)
 
     def judged(self) -> list[HourVerdict]:
         """By hour, from hour 0 to that of the last flight."""
@@ -326,10 +348,15 @@ class Archive:
             SELECT CAST(at_s / {HOUR_S} AS INTEGER), count(*), sum(state = 'pending')
             FROM readings GROUP BY 1"""
         counts = {hour: counts for hour, *counts in self._run(query)}
+        for one in self._corrected_readings():
+            for at_s, change in (stamp_s_of(one.reading), -1), (one.at_s, 1):
+                of_hour = counts.setdefault(int(at_s // HOUR_S), [0, 0])
+                of_hour[0] += change
+                of_hour[1] += change * (one.state == "pending")
         verdicts: list[Verdict] = [one.verdict for one in self.judged()]
         # A clock that runs ahead stamps hours that have yet to begin.
         (heard_s,) = self._run("SELECT coalesce(max(heard_s), 0) FROM motes").fetchone()
-        last = max((hour for hour in counts if hour * HOUR_S <= heard_s), default=-1)
+        last = max((hour for hour in counts if counts[hour][0] and hour * HOUR_S <= heard_s), default=-1)
         while len(verdicts) <= last:
             verdicts.append("unconfirmed")
         return [HourSummary(hour, one, *counts.get(hour, (0, 0))) for hour, one in enumerate(verdicts)]
@@ -488,7 +515,7 @@ class Archive:
         self._run(f"INSERT OR IGNORE {into('codewords')}", (name.pack(), mote, row))
 
     def add_readings(self, readings: Iterable[Recovered]) -> None:
-        self._connection.executemany(_ADD_READING, ((*reading, self._flight) for reading in readings))
+        self._connection.executemany(_ADD_READING, ((*reading[:-1], self._flight) for reading in readings))
 
     def add_batch(self, name: BatchName, readings: Sequence[Recovered]) -> None:
         """A rebuilt batch. Its readings stay pending until `seal_batch`, perhaps in a later flight."""
@@ -585,6 +612,11 @@ class Archive:
     def _covers(self) -> list[Cover]:
         query = "SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"
         return list(map(Cover._make, self._run(query)))
+
+
+@lru_cache(1)
+def _corrections_in(rosters: str) -> dict[int, list[Correction]]:
+    return msgspec.json.decode(rosters, type=Rosters).corrections
 
 
 def _health_row(row: tuple[Any, ...]) -> HealthRow:

@@ -16,7 +16,7 @@ from frostline.drone.verdicts import Failure, Verdict, judge_hours
 from frostline.errors import Malformed
 from frostline.formats.answer import AnswerFile, BatchState, CodewordShape, parse_answer_file
 from frostline.formats.batch import BatchName
-from frostline.formats.reading import describe_reading, is_authentic, source_of
+from frostline.formats.reading import IN_DOUBT, describe_reading, is_authentic, salt_of, source_of
 from frostline.formats.survey import HOUR_S, Survey
 
 
@@ -29,6 +29,16 @@ class Recovered(NamedTuple):
     payload: bytes
     state: Literal["sealed", "pending"]
     batch: str  # empty if only its source gave it
+    is_corrected: bool = False  # `at_s` is by a later visit (corrections.py), and not by its stamp alone
+
+    @property
+    def is_in_doubt(self) -> bool:
+        """Whether its time may be wrong by any amount, since its source may have lost its setting."""
+        return not self.is_corrected and salt_of(self.reading) >= IN_DOUBT
+
+    @property
+    def dating(self) -> Literal["stamped", "corrected", "in doubt"]:
+        return "corrected" if self.is_corrected else "in doubt" if self.is_in_doubt else "stamped"
 
 
 class HourSummary(NamedTuple):

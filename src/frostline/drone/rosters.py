@@ -19,6 +19,7 @@ from dataclasses import dataclass, field, replace
 from math import inf
 from typing import NamedTuple
 
+from frostline.drone.corrections import Correction
 from frostline.drone.coverage import date_of
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
@@ -77,6 +78,7 @@ class Rosters:
     key_epoch: int = 0  # of the mesh key in use
     next_key_epoch: int = 0  # if higher, of the key that the next roll call to stand will put to use
     key_epochs: list[int] = field(default_factory=lambda: [0])  # all that were ever made, in order
+    corrections: dict[int, list[Correction]] = field(default_factory=dict)  # by mote, of its readings' times
     # Of real devices only, by mote:
     outdated_by: set[int] = field(default_factory=set)  # it showed a roster or a key that this record lacks
     set_s: dict[int, int] = field(default_factory=dict)  # when its clock was last set
@@ -279,10 +281,18 @@ class Rosters:
             self.lives[mote], self.replaced_s[mote] = life, date_of(now_s)
         return self.replaced_s.get(mote, 0)
 
+    def note_correction(self, mote: int, correction: Correction) -> None:
+        """The first of a run stands, since the mote's clock has drifted least by then."""
+        known = self.corrections.setdefault(mote, [])
+        if all(old.first_salt != correction.first_salt for old in known):
+            known.append(correction)
+
     def bring_back_to(self, now_s: float) -> None:
         """All that is recorded has happened by now, whatever an earlier flight's clock said."""
         for times_s in self.off_until_s, self.set_s, self.replaced_s, self.doubted_s:
             times_s.update({mote: date_of(now_s) for mote, at_s in times_s.items() if at_s > now_s})
+        for known in self.corrections.values():
+            known[:] = [one for one in known if one.made_s <= date_of(now_s)]
         for one in self.presumed_closed:
             if one.closed_s is not None and one.closed_s > now_s:  # so it is not known when
                 one.closed_s = 0

@@ -10,6 +10,7 @@ from math import inf
 from typing import TypeVar
 
 from frostline.drone.clock_check import ClockCheck
+from frostline.drone.corrections import correction_of
 from frostline.drone.coverage import date_of
 from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed
@@ -200,6 +201,8 @@ class VisitClient:
         # If it missed the last visit, the drone met another device then, though the two may share a life.
         if has_missed_a_visit := self.freshness.visited_s + _PROMPT_S < rosters.set_s.get(self.mote, 0):
             context.replaced.add(self.mote)
+        if self.was_told_time and (found := correction_of(self.freshness, *bracket_s, has_missed_a_visit)):
+            rosters.note_correction(self.mote, found)
         if self.was_told_time and self.report.life:
             rosters.set_s[self.mote] = sync.earliest_s
         now_s = context.trusted_now_s()

@@ -2,17 +2,20 @@
 
 The MAC is under the source's own key, so other motes carry a reading without being able to check or
 forge it. Only the drone checks it.
+
+Its first bit says that the source's clock was in doubt. Here and in an id, that is the highest of the salt.
 """
 
 import struct
 from hmac import compare_digest
 
-from frostline.formats.survey import MOTES_MAX, PAYLOAD_BYTES, Survey, mac
+from frostline.formats.survey import PAYLOAD_BYTES, SOURCES_MAX, Survey, mac
 
 TICK_S = 20  # fine enough for a time good to a minute, and three bytes of it last ten years
 LAST_TICK = (1 << 24) - 1
 SALT_BITS = 36
-_HEAD_BYTES = 7  # source and salt
+SALTS = IN_DOUBT = 1 << SALT_BITS
+_HEAD_BYTES = 7  # that bit, source and salt
 _PAYLOAD_START = _HEAD_BYTES + 3
 MAC_BYTES = 4
 BODY_BYTES = _PAYLOAD_START + PAYLOAD_BYTES
@@ -31,10 +34,14 @@ def is_clamped(at_s: float) -> bool:
 
 
 def sign_reading(own_key: bytes, source: int, salt: int, at_s: float, payload: bytes) -> bytes:
-    if len(payload) != PAYLOAD_BYTES or not 0 <= source < MOTES_MAX or not 0 <= salt < 1 << SALT_BITS:
+    if len(payload) != PAYLOAD_BYTES or not 0 <= source < SOURCES_MAX or not 0 <= salt < 2 * SALTS:
         raise ValueError("a reading's source, salt or payload does not fit its field")
-    body = (source << SALT_BITS | salt).to_bytes(_HEAD_BYTES) + tick_of(at_s).to_bytes(3) + payload
+    body = _head_of(source, salt) + tick_of(at_s).to_bytes(3) + payload
     return body + _source_mac(own_key, body)
+
+
+def _head_of(source: int, salt: int) -> bytes:
+    return ((salt // IN_DOUBT * SOURCES_MAX + source) * SALTS + salt % SALTS).to_bytes(_HEAD_BYTES)
 
 
 def reading_id(raw: bytes) -> str:
@@ -47,7 +54,9 @@ def describe_reading(raw: bytes) -> tuple[str, int, float, bytes]:
     The id is the source, then time, salt and MAC in hex.
     """
     head, tick, payload, source_mac = _FIELDS.unpack(raw)
-    source, salt = divmod(int.from_bytes(head), 1 << SALT_BITS)
+    source, salt = divmod(int.from_bytes(head), SALTS)
+    if source >= SOURCES_MAX:
+        source, salt = source - SOURCES_MAX, salt | IN_DOUBT
     name = f"{source}-{tick.hex()}-{salt:x}{source_mac.hex()}"
     return name, source, float(int.from_bytes(tick) * TICK_S), payload
 
@@ -55,13 +64,21 @@ def describe_reading(raw: bytes) -> tuple[str, int, float, bytes]:
 def raw_of(reading: str, payload: bytes) -> bytes:
     """The reading with this id and payload. Raises `ValueError` or `OverflowError` if that is no id."""
     source, tick, rest = reading.split("-")
-    salt, source_mac = int(rest[: -2 * MAC_BYTES], 16), bytes.fromhex(rest[-2 * MAC_BYTES :])
-    head = (int(source) << SALT_BITS | salt).to_bytes(_HEAD_BYTES)
-    return _FIELDS.pack(head, bytes.fromhex(tick), payload, source_mac)
+    head = _head_of(int(source), salt_of(reading))
+    return _FIELDS.pack(head, bytes.fromhex(tick), payload, bytes.fromhex(rest[-2 * MAC_BYTES :]))
+
+
+def salt_of(reading: str) -> int:
+    return int(reading.rpartition("-")[2][: -2 * MAC_BYTES], 16)
+
+
+def stamp_s_of(reading: str) -> float:
+    """The time that its source signed."""
+    return float(int(reading.split("-")[1], 16) * TICK_S)
 
 
 def source_of(raw: bytes) -> int:
-    return int.from_bytes(raw[:_HEAD_BYTES]) >> SALT_BITS
+    return (int.from_bytes(raw[:_HEAD_BYTES]) >> SALT_BITS) % SOURCES_MAX
 
 
 def is_authentic(survey: Survey, raw: bytes) -> bool:

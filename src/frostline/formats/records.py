@@ -9,7 +9,8 @@ from frostline.formats.packing import Codec
 
 KEY_BYTES = 6  # enough of a reading's digest to tell it from its mote's others
 LOST_ROSTER = 1 << 16  # as a version: the mote may have held any, so it is above them all
-_SIGNED_MAX = 1 << 47
+_SIGNED_MAX = (1 << 47) - 1
+_SETTING_IN_DOUBT = 1 << 48
 
 
 class ReadingState(IntEnum):
@@ -72,7 +73,7 @@ class StateRecord(NamedTuple):
 
     monotonic_s: int
     hardware_s: int  # signed, as by `to_unsigned`
-    correction_s: int  # likewise
+    setting: int  # of the clock, as by `pack_setting`
     lost_until: int
     cleared_boot: int
     last_vote: int
@@ -158,6 +159,14 @@ def to_unsigned(value: int) -> int:
     """Zigzag coding: 0, -1, 1, -2 become 0, 1, 2, 3. A wrong clock can say anything, so it is clamped."""
     value = min(max(value, -_SIGNED_MAX), _SIGNED_MAX)
     return 2 * value if value >= 0 else -2 * value - 1
+
+
+def pack_setting(correction_s: int, is_in_doubt: bool) -> int:
+    return to_unsigned(correction_s) + is_in_doubt * _SETTING_IN_DOUBT
+
+
+def parse_setting(setting: int) -> tuple[int, bool]:
+    return to_signed(setting % _SETTING_IN_DOUBT), setting >= _SETTING_IN_DOUBT
 
 
 def to_signed(value: int) -> int:

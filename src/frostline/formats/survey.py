@@ -25,13 +25,14 @@ WINDOW_S = DEFAULT_WINDOW_HOURS * HOUR_S
 DIRECT = "direct"  # the link layer of a radio that is always listening, such as the ideal one
 DEFAULT_HOLDERS = 40  # the fewest other motes behind a seal (promise 1)
 MOTES_MAX = 1 << 20  # a mote's id has 20 bits
+SOURCES_MAX = MOTES_MAX // 2  # in a reading, the first of them is a flag (reading.py)
 MESH_KEY_BYTES = 32
 _ADDED_MAX = 30_000  # in a survey's life. Each id is a bit of the roster, whose index must fit a mote's RAM
 
 
 def ids_max(deployed: int) -> int:
     """How many motes a survey can have in its life. An id is never given twice."""
-    return min(deployed + _ADDED_MAX, MOTES_MAX)
+    return min(deployed + _ADDED_MAX, SOURCES_MAX)
 
 
 def quorum_of(readings_per_hour: int) -> int:

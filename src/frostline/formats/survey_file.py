@@ -14,8 +14,8 @@ from frostline.formats.probe import probe_at
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import (
     DIRECT,
-    MOTES_MAX,
     PAYLOAD_BYTES,
+    SOURCES_MAX,
     Survey,
     ids_max,
     mac,
@@ -52,8 +52,8 @@ def read_survey(path: Path) -> Survey:
 def _parse(values: dict[str, Any]) -> Survey:
     master_key = bytes.fromhex(msgspec.convert(values.get("master_key", ""), str))
     survey = msgspec.convert(values | {"master_key": master_key}, Survey)
-    if not 1 <= survey.deployed <= MOTES_MAX or survey.readings_per_hour < 1:
-        raise ValueError(f"deployed must be from 1 to {MOTES_MAX}, and readings_per_hour at least 1")
+    if not 1 <= survey.deployed <= SOURCES_MAX or survey.readings_per_hour < 1:
+        raise ValueError(f"deployed must be from 1 to {SOURCES_MAX}, and readings_per_hour at least 1")
     if not survey.deployed <= survey.motes <= ids_max(survey.deployed):
         raise ValueError(f"added must be from 0 to {ids_max(survey.deployed) - survey.deployed}")
     if min(survey.window_hours, survey.holders) < 1:

@@ -205,6 +205,9 @@ class FreshnessReport(NamedTuple):
     open_nonce: int
     pending: int  # its own readings that await a seal
     visited_s: int = 0  # the earliest true time of its last visit before this one
+    run_salt: int = 0  # the first of a run of its readings (mote/time/stamps.py)
+    run_readings: int = 0
+    run_stamp_s: int = 0  # that one more would have had at the opening
     digests: bytes = b""
 
 

@@ -108,7 +108,15 @@ class Mote:
         )
         self._hints = Hints(store, radio, election)
         self._view = MoteView(
-            shape, store, freshness, keys, radio, gossip.take_part, election.open_round, telemetry
+            shape,
+            store,
+            freshness,
+            keys,
+            radio,
+            source.stamps,
+            gossip.take_part,
+            election.open_round,
+            telemetry,
         )
         self._visit_server = VisitServer(config.own_key, self._view, rng)
         self.outbox = layer.outbox

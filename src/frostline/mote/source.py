@@ -6,7 +6,7 @@ from math import inf
 from random import Random
 
 from frostline.formats.frames import ACCEPTED_MAX
-from frostline.formats.reading import SALT_BITS, describe_reading, reading_id, sign_reading
+from frostline.formats.reading import describe_reading, reading_id, sign_reading
 from frostline.formats.records import FinalStateRecord, ReadingRecord, ReadingState, SetBackRecord
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
 from frostline.mote.events import ReadingRefused, ReadingsExpired, Telemetry
@@ -16,9 +16,9 @@ from frostline.mote.storage.index import READINGS_MAX, OwnReading
 from frostline.mote.storage.retention import CAPACITY_BYTES, READING_FOOTPRINT
 from frostline.mote.storage.store import SAVE_EVERY_S, Store
 from frostline.mote.time.clock import GAP_S
+from frostline.mote.time.stamps import Stamps
 
 PENDING_MIN = 64  # that a mote will hold, however full the window
-_SALTS = 1 << SALT_BITS
 _KEYS_PER_RECORD = 24
 _URGENT_S_MIN = 1.6 * HOUR_S  # a reading this young goes in every round that can seal,
 _URGENT_S_MAX = 3 * HOUR_S  # and so does one this young if it came after the last stall
@@ -42,9 +42,7 @@ class Source:
         self._stalled_s = store.clock.monotonic_s
         self._backlog_before_s = -inf  # in monotonic time
         self.age_min_s = 0.0  # younger readings stay out of the next round
-        # A counter on flash would come back from the past with a rollback, so each later boot starts from a
-        # random one. The first starts from 0, since a batch writes its readings' shared bytes only once.
-        self._salt = 0 if store.is_first_boot else rng.randrange(_SALTS)
+        self.stamps = Stamps(store.clock, rng, store.is_first_boot, config.window_s)
         # Its own readings must leave room for a window of everybody's codewords.
         fitting = (CAPACITY_BYTES - store.retention.flash_bytes) // READING_FOOTPRINT
         self._pending_max = min(max(fitting, PENDING_MIN), READINGS_MAX)
@@ -59,8 +57,7 @@ class Source:
             raise self._refusal(f"a reading is {PAYLOAD_BYTES} bytes, not {len(payload)}")
         if len(store.pending) >= self._pending_max or store.room_bytes() < READING_FOOTPRINT:
             raise self._refusal("the flash has no room until pending readings seal")
-        self._salt = (self._salt + 1) % _SALTS
-        raw = sign_reading(self._config.own_key, self._config.mote, self._salt, self._clock.wall_s, payload)
+        raw = sign_reading(self._config.own_key, self._config.mote, *self.stamps.take(), payload)
         try:
             store.write(ReadingRecord(self._clock.timestamp(), ReadingState.PENDING, raw), sync=True)
         except OSError as error:

@@ -43,6 +43,7 @@ from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.repair.freshness import Freshness
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import LAST_S
+from frostline.mote.time.stamps import Stamps
 
 NO_TIME_S = 0, LAST_S - 1  # the `TimeSync` of a drone that doubts its own clock
 
@@ -206,6 +207,7 @@ class MoteView:
         freshness: Freshness,
         keys: MeshKeys,
         radio: Transceiver,
+        stamps: Stamps,
         take_roster_part: Callable[[RosterPart], None],
         open_round: Callable[[], tuple[RoundName, int] | None],
         telemetry: Telemetry,
@@ -216,6 +218,7 @@ class MoteView:
         self._store = store
         self._freshness = freshness
         self._keys = keys
+        self._stamps = stamps
         self._neighbours = radio.neighbours
         self._take_roster_part = take_roster_part
         self._budget = radio.budget
@@ -281,6 +284,7 @@ class MoteView:
 
     def freshness(self) -> FreshnessReport:
         name, since_s = self._open_round() or (RoundName(0, 0), LAST_S)
+        run_salt, run_readings, run_stamp_s = self._stamps.run_at(self._opened)
         return FreshnessReport(
             roster_version=self._freshness.roster.version,
             lost_s=self._freshness.lost_s(),
@@ -290,6 +294,9 @@ class MoteView:
             open_nonce=name.nonce,
             pending=len(self._store.pending),
             visited_s=self._visited_s,
+            run_salt=run_salt,
+            run_readings=run_readings,
+            run_stamp_s=run_stamp_s,
         )
 
     def index(self) -> Iterator[IndexEntry]:

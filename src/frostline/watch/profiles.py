@@ -30,11 +30,12 @@ class ShownReading(NamedTuple):
     profile: Profile | None  # if the payload was packed for the declared depths
     time: datetime | None  # the sensor's own, or else the mote's stamp if hour 0 is known
     is_postdated: bool  # the sensor's time is well after the mote took it, so one of their clocks is wrong
+    is_in_doubt: bool = False  # the mote's time
 
     @property
     def is_undated(self) -> bool:
         """Neither the sensor nor the mote's clock gave a time, so it is in no series."""
-        return not (self.profile and self.profile.time) and is_clamped(self.at * HOUR_S)
+        return not (self.profile and self.profile.time) and (self.is_in_doubt or is_clamped(self.at * HOUR_S))
 
     @property
     def text(self) -> str:
@@ -53,7 +54,10 @@ def shown_readings(
 ) -> list[ShownReading]:
     """Each once, in order. The archive's payload outweighs the ledger's, whose state is the newer."""
     shown = {
-        one.reading: _show(one.mote, one.at_s, one.state, True, one.payload, metadata) for one in archived
+        one.reading: _show(one.mote, one.at_s, one.state, True, one.payload, metadata)._replace(
+            is_in_doubt=one.is_in_doubt
+        )
+        for one in archived
     }
     for entry in offered:
         if entry.reading in shown:
@@ -86,7 +90,7 @@ def may_be_latest(readings: Sequence[Recovered], metadata: SurveyMetadata) -> li
     )
     plausible = (one for one in timed if not _is_postdated(own_time_s(one.payload), one.at_s, metadata))
     stamped = (one for one in readings if not own_time_s(one.payload) and not is_clamped(one.at_s))
-    untimed = sorted(stamped, key=lambda one: -one.at_s)
+    untimed = sorted((one for one in stamped if not one.is_in_doubt), key=lambda one: -one.at_s)
     kept = set(readings[-1:])
     for latest_first in (timed, plausible, untimed) if metadata.probe else ():
         kept.update(islice((one for one in latest_first if _profile_in(one.payload, metadata)), 1))

@@ -125,6 +125,11 @@ class ArchiveIntegrity(Checker):
 
 def _recovered(row: dict[str, str]) -> Recovered:
     value = int(row["mote"]), float(row["at"]) * HOUR_S, bytes.fromhex(row["payload"])
+    is_corrected = row["dating"] == "corrected"
     return Recovered(
-        row["reading"], *value, "sealed" if row["state"] == "sealed" else "pending", row["batch"]
+        row["reading"],
+        *value,
+        "sealed" if row["state"] == "sealed" else "pending",
+        row["batch"],
+        is_corrected,
     )

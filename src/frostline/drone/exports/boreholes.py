@@ -29,6 +29,7 @@ class Measurement(NamedTuple):
     time: datetime
     temperatures_c: tuple[float | None, ...]
     reading: Recovered
+    is_in_doubt: bool  # its time, which is then its mote's
 
 
 class Borehole(NamedTuple):
@@ -38,6 +39,7 @@ class Borehole(NamedTuple):
     place: tuple[float, float] | None  # longitude and latitude
     depths_m: tuple[float, ...]
     series: Series
+    in_doubt: Sequence[datetime] = ()  # those of its times that may be wrong by any amount
 
 
 def read_boreholes(
@@ -56,7 +58,8 @@ def read_boreholes(
                 if metadata.origin and x_m is not None and y_m is not None
                 else None
             )
-            yield mote, Borehole(site_id, place, metadata.probe.depths_m, series)
+            in_doubt = [one.time for one in found if one.is_in_doubt]
+            yield mote, Borehole(site_id, place, metadata.probe.depths_m, series, in_doubt)
 
 
 def _site_ids(names: Sequence[str]) -> list[str]:
@@ -78,7 +81,7 @@ def measurements_of(
 ) -> list[Measurement]:
     """Of one mote: one for each time, in order."""
     by_time: dict[datetime, Measurement] = {}
-    for reading in readings:
+    for reading in sorted(readings, key=lambda one: one.is_in_doubt):  # so that those yield in a clash
         try:
             temperatures_c, own_time = probe.unpack(reading.payload)
         except Malformed:
@@ -94,7 +97,9 @@ def measurements_of(
                 " (`start` in Python)"
             )
         # A sensor that got no reply offers its profile again, and that is no clash.
-        first = by_time.setdefault(time, Measurement(time, temperatures_c, reading))
+        first = by_time.setdefault(
+            time, Measurement(time, temperatures_c, reading, reading.is_in_doubt and not own_time)
+        )
         if first.temperatures_c != temperatures_c:
             left_out["clashing"] += 1
     return [by_time[time] for time in sorted(by_time)]
@@ -109,12 +114,18 @@ def name_left_out(other_payloads: int, clashing: int, undated: int) -> Iterator[
         yield f"{undated:,} profiles with no time of their own, from a mote whose clock was not in the survey"
 
 
+def name_times_in_doubt(readings: int) -> str:
+    return f"TIME IN DOUBT: {readings:,} readings are from motes that may have lost their clocks' setting"
+
+
 def write_tsp(borehole: Borehole, path: Path) -> None:
     """The wide table that `tsp.read_tsp` reads."""
     facts = {"indexing_variable": "depth", "site_id": borehole.name}
     if borehole.place:
         longitude, latitude = borehole.place
         facts |= {"longitude": f"{longitude:.7f}", "latitude": f"{latitude:.7f}"}
+    if borehole.in_doubt:
+        facts["times_in_doubt"] = " ".join(f"{iso(time)}" for time in borehole.in_doubt)
     rows = ((iso(time), *temperatures_c) for time, temperatures_c in borehole.series.items())
     preamble = "".join(f"# {key}={value}\n" for key, value in facts.items())
     write_rows(path, preamble + ",".join(["timestamp", *map(str, borehole.depths_m)]), rows)

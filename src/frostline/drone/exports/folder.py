@@ -39,6 +39,7 @@ class Exported(NamedTuple):
     other_payloads: int  # not packed for the probe, so in readings.csv alone
     clashing: int  # likewise, because another profile of their mote has the same time
     undated: int  # likewise, because neither their sensor nor their mote's clock gave a time
+    times_in_doubt: int
     motes_with_health: int
     damage: list[str]
 
@@ -98,6 +99,7 @@ def write_exports(
             other_payloads=left_out["other_payloads"],
             clashing=left_out["clashing"],
             undated=left_out["undated"],
+            times_in_doubt=archive.counts_in_doubt().total(),
             motes_with_health=reporting,
             damage=archive.damage(),
         )

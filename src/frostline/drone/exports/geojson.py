@@ -15,19 +15,21 @@ _LOCAL_METRES = {"type": "name", "properties": {"name": 'LOCAL_CS["basin",UNIT["
 
 def write_motes(archive: Archive, motes: Iterable[MoteRow], metadata: SurveyMetadata, path: Path) -> None:
     counts = archive.reading_counts()
+    in_doubt = archive.counts_in_doubt()
     reports = archive.last_health()
     layer = {
         "type": "FeatureCollection",
         **({} if metadata.origin else {"crs": _LOCAL_METRES}),
         "features": [
-            _feature(row, counts.get(row.mote, 0), reports.get(row.mote), metadata) for row in motes
+            _feature(row, counts.get(row.mote, 0), in_doubt[row.mote], reports.get(row.mote), metadata)
+            for row in motes
         ],
     }
     path.write_text(json.dumps(layer) + "\n")
 
 
 def _feature(
-    row: MoteRow, readings: int, report: HealthRow | None, metadata: SurveyMetadata
+    row: MoteRow, readings: int, in_doubt: int, report: HealthRow | None, metadata: SurveyMetadata
 ) -> dict[str, object]:
     mote, x_m, y_m, state, health = row
     told = health._asdict() if health else dict.fromkeys(Health._fields)
@@ -37,6 +39,7 @@ def _feature(
         **({"name": metadata.geography.name_of(mote)} if metadata.names else {}),
         "state": state,
         "readings": readings,
+        "times_in_doubt": in_doubt,
         "heard_at": round(health.heard_s / HOUR_S, 5) if health else None,
         "heard_time": iso(metadata.time_of(health.heard_s)) if health else None,
         **told,

@@ -24,11 +24,16 @@ _ATTRIBUTES = {
     "latitude": {"standard_name": "latitude", "units": "degrees_north"},
     "site_id": {"long_name": "survey and mote", "cf_role": "timeseries_id"},
     "ground_temperature": {"standard_name": "temperature_in_ground", "units": "degree_Celsius"},
+    "time_in_doubt": {
+        "long_name": "whether the mote may have lost the setting of its clock",
+        "flag_values": np.array([0, 1], "i1"),
+        "flag_meanings": "sound in_doubt",
+    },
 }
 
 
 def write_netcdf(borehole: Borehole, path: Path) -> None:
-    name, place, depths_m, series = borehole
+    name, place, depths_m, series, in_doubt = borehole
     # It is made in memory, so that a full disk is an ordinary OSError.
     dataset = netCDF4.Dataset(path.name, "w", format="NETCDF3_CLASSIC", memory=1)
     dataset.setncatts(
@@ -50,6 +55,8 @@ def write_netcdf(borehole: Borehole, path: Path) -> None:
         **{key: ((), np.array(degrees)) for key, degrees in station.items()},
         "ground_temperature": (("time", "depth"), np.array(list(series.values()), dtype=float)),
     }
+    if doubted := set(in_doubt):
+        variables["time_in_doubt"] = ("time",), np.array([time in doubted for time in series], "i1")
     for key, (dimensions, values) in variables.items():
         missing = np.nan if key == "ground_temperature" else None
         variable = dataset.createVariable(key, values.dtype, dimensions, fill_value=missing)

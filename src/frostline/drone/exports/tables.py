@@ -6,15 +6,26 @@ from frostline.csv_files import write_rows
 from frostline.drone.archive import Archive
 from frostline.drone.exports.metadata import SurveyMetadata, iso
 from frostline.formats.health import Battery, Link, Vitals
+from frostline.formats.reading import stamp_s_of
 from frostline.formats.survey import HOUR_S
 
 
 def write_readings(archive: Archive, metadata: SurveyMetadata, path: Path) -> None:
     rows = (
-        (reading, mote, f"{at_s / HOUR_S:.5f}", payload.hex(), state, batch, iso(metadata.time_of(at_s)))
-        for reading, mote, at_s, payload, state, batch in archive.readings()
+        (
+            one.reading,
+            one.mote,
+            f"{one.at_s / HOUR_S:.5f}",
+            one.payload.hex(),
+            one.state,
+            one.batch,
+            iso(metadata.time_of(one.at_s)),
+            one.dating,
+            f"{stamp_s_of(one.reading) / HOUR_S:.5f}",
+        )
+        for one in archive.readings()
     )
-    write_rows(path, "reading,mote,at,payload,state,batch,time", rows)
+    write_rows(path, "reading,mote,at,payload,state,batch,time,dating,stamped_at", rows)
 
 
 def write_hours(archive: Archive, metadata: SurveyMetadata, path: Path) -> None:

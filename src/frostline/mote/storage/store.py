@@ -85,6 +85,7 @@ class Store(LogIndex):
         self.remembers_since_s = self.booted_s  # every round that it has been in
         self.named_in: int | None = None  # the last live round that named it as a twin, unsurely
         is_in_doubt = self._may_lack_last_state(self._log) and not self.is_first_boot
+        self.clock.is_in_doubt |= is_in_doubt
         is_in_doubt |= self._has_former_state and self._may_have_lost_roster(state)
         self.roster_version = LOST_ROSTER if is_in_doubt else state.roster_version
         self._discount_gaps(self._log, int(self.clock.monotonic_s))
@@ -125,8 +126,8 @@ class Store(LogIndex):
         )
         if monotonic_s > _MONOTONIC_S_MAX:
             self.is_damaged = True
-            return Clock(hardware_s, start_s, to_signed(state.correction_s))
-        clock = Clock(hardware_s, monotonic_s, to_signed(state.correction_s), visits)
+            return Clock(hardware_s, start_s, state.setting)
+        clock = Clock(hardware_s, monotonic_s, state.setting, visits)
         if self.state and elapsed_s <= -1:
             clock.set_back_s = -elapsed_s
         return clock
@@ -179,7 +180,7 @@ class Store(LogIndex):
         """As `save_state`, and leave the clock's correction in two blocks, so that it outlasts either."""
         self.save_state()
         spare = self._read(self._spare_state_address) if self._spare_state_address >= 0 else _NO_STATE
-        if not isinstance(spare, StateRecord) or spare.correction_s != to_unsigned(self.clock.correction_s):
+        if not isinstance(spare, StateRecord) or spare.setting != self.clock.setting:
             self._log.close_block()
             self.save_state()
 
@@ -187,7 +188,7 @@ class Store(LogIndex):
         return StateRecord(
             monotonic_s=int(self.clock.monotonic_s),
             hardware_s=to_unsigned(int(self.clock.hardware_s)),
-            correction_s=to_unsigned(self.clock.correction_s),
+            setting=self.clock.setting,
             lost_until=max(self.lost_until, self.suspect_until),
             cleared_boot=self.cleared_boot,
             last_vote=self.last_vote,

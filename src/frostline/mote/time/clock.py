@@ -16,6 +16,7 @@ from math import inf
 from typing import NamedTuple, TypeAlias
 
 from frostline.formats.reading import LAST_TICK, TICK_S
+from frostline.formats.records import pack_setting, parse_setting
 
 Timestamp: TypeAlias = int
 
@@ -26,6 +27,7 @@ NEVER: Timestamp = 0  # before all others
 
 VISITS_MAX = 13  # as many as fit one record on flash: six days of twice-daily flights
 _RIGHT_WITHIN_S = 20  # with a tick's rounding, a reading's time is then good to a minute
+_SET_WITHIN_S = 60  # a time that is looser than this leaves a clock in doubt
 
 
 class ClockSample(NamedTuple):
@@ -47,16 +49,26 @@ class Visit(NamedTuple):
 class Clock:
     """Monotonic time, wall time, and what the drone's visits have shown of the past."""
 
-    __slots__ = ("_sampled", "correction_s", "gap_s", "monotonic_s", "set_back_s", "slipped_s", "visits")
+    __slots__ = (
+        "_sampled",
+        "correction_s",
+        "gap_s",
+        "is_in_doubt",
+        "monotonic_s",
+        "set_back_s",
+        "slipped_s",
+        "visits",
+    )
 
     def __init__(
-        self, hardware_s: float, monotonic_s: float, correction_s: int = 0, visits: Sequence[Visit] = ()
+        self, hardware_s: float, monotonic_s: float, setting: int = 0, visits: Sequence[Visit] = ()
     ) -> None:
         self.monotonic_s = monotonic_s
         self.gap_s = hardware_s - monotonic_s  # the hardware clock's lead on monotonic time
         self.slipped_s = 0.0  # of monotonic time, which the radio has shown to be small jumps; timers omit it
         self.set_back_s = 0.0  # by the hardware clock, since the mote last allowed for that
-        self.correction_s = correction_s
+        # It is in doubt from a boot that may have lost the last correction, until the drone gives another.
+        self.correction_s, self.is_in_doubt = parse_setting(setting)
         self.visits = list(visits)  # oldest first
         self._sampled = NEVER  # the timestamp of the last sample
 
@@ -67,6 +79,10 @@ class Clock:
     @property
     def wall_s(self) -> float:
         return self.monotonic_s + self.gap_s + self.correction_s
+
+    @property
+    def setting(self) -> int:
+        return pack_setting(self.correction_s, self.is_in_doubt)
 
     def advance(self, hardware_s: float) -> bool:
         """Read the hardware clock. Return False if it has a gap."""
@@ -103,6 +119,7 @@ class Clock:
             inset_s = min((latest_s - earliest_s) / 2, _RIGHT_WITHIN_S)
             nearest_s = min(max(wall_s, earliest_s + inset_s), latest_s - inset_s)
             self.correction_s = round(nearest_s - sample.hardware_s)
+        self.is_in_doubt &= latest_s - earliest_s > _SET_WITHIN_S
         if not self.visits or sample.timestamp > self.visits[-1].timestamp:
             # A visit dated after this one was misdated. The last is kept, in case it is this one that is.
             self.visits[:-1] = [old for old in self.visits[:-1] if old.latest_s - old.uncertain_s <= latest_s]

@@ -1,0 +1,177 @@
+"""The times of readings whose mote has lost the drone's setting of its clock."""
+
+from pathlib import Path
+
+import pytest
+
+from frostline import analysis
+from frostline.csv_files import rows_of
+from frostline.drone.archive import open_archive
+from frostline.formats.probe import ProbeLayout
+from frostline.formats.survey import BLOCK_BYTES, HOUR_S
+from frostline.mote.storage.log import number_in_header
+from frostline.testbed.flash import snapshot_of
+from tests.support.bench import SIX
+from tests.support.commands import frostline
+from tests.support.desk import Desk
+from tests.support.known import known_bug, promised
+from tests.support.mote_host import MoteHost
+from tests.support.small_mesh import FailingFlash
+
+MINUTE_HOURS = 1 / 60
+PROFILE = ProbeLayout([0, 1]).pack([-1.5, -3.0], None)
+
+
+def blocks_in_order(image: bytes) -> list[int]:
+    numbers = {block: number_in_header(held, block) for block, held in enumerate(snapshot_of(image)) if held}
+    return sorted(numbers, key=numbers.__getitem__)
+
+
+def begun(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, lead_hours: float) -> Desk:
+    desk = Desk(tmp_path, monkeypatch, (*SIX, "--depths", "0,1"))
+    desk.provision()
+    desk.start(0, 1, 3, 4, 5)
+    desk.start(2, lead_hours=lead_hours)
+    return desk
+
+
+def after_a_loss(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, lead_hours: float = 5) -> Desk:
+    """Mote 2 has been set, has lost its two newest blocks, and is up again."""
+    desk = begun(tmp_path, monkeypatch, lead_hours)
+    while len(blocks_in_order(bytes(desk.hosts[2].flash.image))) < 3:  # so that the loss is no wipe
+        for _ in range(8):
+            desk.awake()[2].offer()
+        desk.seal(2)
+    desk.fly("--trust-clock")
+    assert abs(desk.error_s(2)) < 60
+    desk.kill(2)
+    flash = tmp_path / "motes/2/flash"
+    with flash.open("r+b") as file:
+        for block in blocks_in_order(flash.read_bytes())[-2:]:
+            file.seek(block * BLOCK_BYTES)
+            file.write(b"\xff" * BLOCK_BYTES)
+    desk.start(2, lead_hours=lead_hours)
+    return desk
+
+
+def offer(desk: Desk) -> tuple[str, float]:
+    desk.wait(100)
+    return desk.awake()[2].offer(PROFILE), desk.now_s / HOUR_S
+
+
+def exported(desk: Desk) -> dict[str, dict[str, str]]:
+    desk.export()
+    return {row["reading"]: row for row in rows_of(desk.folder / "exports/readings.csv")}
+
+
+def dating_of(desk: Desk, *offers: tuple[str, float]) -> list[str]:
+    """After a flight. Whatever is not in doubt must be right."""
+    desk.fly("--trust-clock")
+    rows = exported(desk)
+    for reading, at in offers:
+        assert (
+            abs(float(rows[reading]["at"]) - at) < MINUTE_HOURS or rows[reading].get("dating") == "in doubt"
+        )
+    return [rows[reading]["dating"] for reading, _ in offers]
+
+
+@pytest.mark.parametrize("lead_hours", [5, 0, -400_000])
+def test_the_next_visit_corrects_the_times(tmp_path, monkeypatch, lead_hours: float) -> None:
+    desk = after_a_loss(tmp_path, monkeypatch, lead_hours)
+    first = offer(desk)
+    desk.wait(3 * HOUR_S)
+    assert dating_of(desk, first, offer(desk)) == ["corrected"] * 2
+    assert dating_of(desk, first, offer(desk)) == ["corrected", "stamped"]
+    desk.kill(2)
+    desk.start(2, lead_hours=lead_hours)
+    assert dating_of(desk, first, offer(desk)) == ["corrected", "stamped"]
+
+
+def test_a_corrected_reading_keeps_its_stamp_and_counts_in_its_true_hour(tmp_path, monkeypatch) -> None:
+    desk = after_a_loss(tmp_path, monkeypatch)
+    reading, at = offer(desk)
+    desk.wait(6 * HOUR_S)
+    dating_of(desk, (reading, at), offer(desk))
+    rows = exported(desk)
+    assert float(rows[reading]["stamped_at"]) == pytest.approx(at + 5, abs=MINUTE_HOURS)
+    times = [float(row["at"]) for row in rows.values()]
+    assert times == sorted(times)
+    for hour in rows_of(tmp_path / "exports/hours.csv"):
+        assert int(hour["readings"]) == sum(int(at) == int(hour["hour"]) for at in times)
+    assert rows[reading]["time"] in (tmp_path / "exports/boreholes/mote-2.csv").read_text()
+
+
+@pytest.mark.parametrize("between", ["boot", "jump"])
+def test_a_time_that_cannot_be_corrected_is_marked_in_every_export(tmp_path, monkeypatch, between) -> None:
+    desk = after_a_loss(tmp_path, monkeypatch)
+    before = offer(desk)
+    if between == "boot":
+        desk.kill(2)
+        desk.start(2, lead_hours=7)
+    else:
+        desk._leads_s[2] = 7 * HOUR_S
+    assert dating_of(desk, before, offer(desk)) == ["in doubt", "corrected"]
+    time, exports = exported(desk)[before[0]]["time"], tmp_path / "exports"
+    said = frostline("export", tmp_path / "drone/archive.sqlite", "--out", exports, "--netcdf")
+    assert "TIME IN DOUBT: 1 " in said.stdout
+    assert f"# times_in_doubt={time}\n" in (exports / "boreholes/mote-2.csv").read_text()
+    assert b"time_in_doubt" in (exports / "boreholes/mote-2.nc").read_bytes()
+    assert (exports / "motes.geojson").read_text().count('"times_in_doubt": 1') == 1
+    with pytest.warns(analysis.SurveyWarning) as warned:
+        data = analysis.load(tmp_path / "drone")
+        assert list(data.readings.query("time_in_doubt")["reading"]) == [before[0]]
+        assert data.temperatures["time_in_doubt"].sum() == 2
+        assert data.to_xarray()["time_in_doubt"].sum() == 1
+    assert any("TIME IN DOUBT" in str(one.message) for one in warned)
+
+
+def test_a_time_is_in_doubt_until_its_own_mote_is_visited(tmp_path, monkeypatch) -> None:
+    desk = after_a_loss(tmp_path, monkeypatch)
+    taken = offer(desk)
+    desk.seal(2)
+    desk.frozen.add(2)
+    assert dating_of(desk, taken) == ["in doubt"]
+
+
+def test_a_correction_that_the_drone_did_not_keep_is_given_again(tmp_path, monkeypatch) -> None:
+    desk = after_a_loss(tmp_path, monkeypatch)
+    taken = offer(desk)
+    desk.awake()[2].tell_time(desk.now_s)
+    desk.wait(12 * HOUR_S)
+    assert dating_of(desk, taken) == ["corrected"]
+
+
+def test_a_correction_by_a_clock_that_proves_fast_is_made_anew(tmp_path, monkeypatch) -> None:
+    desk = after_a_loss(tmp_path, monkeypatch)
+    taken = offer(desk)
+    desk.fly("--trust-clock", lead_hours=20)
+    with open_archive(tmp_path / "drone/archive.sqlite") as archive:
+        assert any(one.is_corrected for one in archive.readings())
+    assert dating_of(desk, taken) == ["corrected"]
+
+
+def after_a_setting_that_nothing_kept(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:
+    desk = begun(tmp_path, monkeypatch, 5)
+    desk.seal(2)
+    host = desk.awake()[2]
+    desk.hosts[2] = MoteHost(FailingFlash(host.flash, "program"), host.clock_s, host.config)
+    desk.fly("--trust-clock")
+    desk.hosts[2] = host
+    desk.kill(2)
+    desk.start(2, lead_hours=5)
+    return desk
+
+
+def test_times_are_corrected_after_a_setting_that_could_not_be_written(tmp_path, monkeypatch) -> None:
+    desk = after_a_setting_that_nothing_kept(tmp_path, monkeypatch)
+    assert dating_of(desk, offer(desk)) == ["corrected"]
+
+
+@known_bug("M10")
+def test_no_time_is_wrong_after_such_a_setting_and_a_second_restart(tmp_path, monkeypatch) -> None:
+    desk = after_a_setting_that_nothing_kept(tmp_path, monkeypatch)
+    taken = offer(desk)
+    desk.kill(2)
+    desk.start(2, lead_hours=5)
+    with promised():
+        dating_of(desk, taken)
