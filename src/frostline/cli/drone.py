@@ -407,3 +407,8 @@ def _summary(exported: Exported, out: Path, calendar: Calendar) -> Iterator[str]
         yield f"only in readings.csv: {words}"
     if exported.times_in_doubt:
         yield f"{name_times_in_doubt(exported.times_in_doubt)}; `dating` in readings.csv marks them"
+    if exported.removed:
+        yield (
+            f"removed {len(exported.removed):,} of an earlier export's files that this one does not renew,"
+            f" such as {exported.removed[-1]}; that export's options write them again"
+        )

@@ -44,7 +44,8 @@ GOOD_LINK_PERCENT = 50  # both ways, as in promise 7
 ARCHIVE = "archive.sqlite"  # in the drone's folder
 
 _READING = ", ".join(Recovered._fields[:-1])
-_BY_TIME = attrgetter("at_s", "reading")
+_BY_TIME = attrgetter("at_s")
+_AS_TAKEN = "at_s, mote, length(reading), reading"  # within a stamp an id counts up, with no leading zeros
 # A flight that is not told a mote's place leaves the one that an earlier flight was told.
 _PLACE_MOTE = """
 INSERT INTO motes (mote, x, y) VALUES (?, ?, ?) ON CONFLICT DO UPDATE
@@ -279,14 +280,14 @@ class Archive:
 
     def readings(self) -> Iterator[Recovered]:
         """In order of time."""
-        query = f"SELECT {_READING} FROM readings ORDER BY at_s, reading"
+        query = f"SELECT {_READING} FROM readings ORDER BY {_AS_TAKEN}"
         moved = {one.reading: one for one in self._corrected_readings()}
         others = (Recovered(*row) for row in self._run(query) if row[0] not in moved)
         return heapq.merge(others, sorted(moved.values(), key=_BY_TIME), key=_BY_TIME)
 
     def readings_of(self, mote: int) -> Iterator[Recovered]:
         """In order of time."""
-        query = f"SELECT {_READING} FROM readings WHERE mote = ? ORDER BY at_s, reading"
+        query = f"SELECT {_READING} FROM readings WHERE mote = ? ORDER BY {_AS_TAKEN}"
         readings = (Recovered(*row) for row in self._run(query, (mote,)))
         if corrections := self._corrections().get(mote):
             return iter(sorted((corrected(one, corrections) for one in readings), key=_BY_TIME))

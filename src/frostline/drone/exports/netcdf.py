@@ -12,7 +12,7 @@ try:
 except ImportError as error:
     raise UserError(f"--netcdf needs the netCDF4 package; {how_to_install('netcdf')}") from error
 
-_ATTRIBUTES = {
+_ATTRIBUTES: dict[str, dict[str, object]] = {
     "time": {
         "standard_name": "time",
         "units": "seconds since 1970-01-01 00:00:00",
