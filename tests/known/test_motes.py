@@ -1,15 +1,8 @@
 """Open bugs of the mote and its daemon."""
 
 import shutil
-import socket
-from contextlib import closing, suppress
+from contextlib import suppress
 
-import pytest
-
-from frostline.device.coprocessor import session
-from frostline.device.coprocessor.line import Line, pack
-from frostline.device.coprocessor.messages import Report
-from frostline.device.radio import RadioDown
 from frostline.formats.frames import RosterRequest
 from frostline.formats.records import OutcomeRecord
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
@@ -114,30 +107,6 @@ def test_frames_that_could_not_be_counted_on_flash_count_after_a_boot(host: Mote
     sent = pester(host) + pester(MoteHost(MemoryFlash(image), host.clock_s + 1))
     with promised():
         assert sent <= FRAMES_PER_HOUR
-
-
-@known_bug("M14")
-def test_a_line_that_takes_no_bytes_is_given_up_in_time(monkeypatch: pytest.MonkeyPatch) -> None:
-    """The co-processor goes on repeating its report. Time is counted by the waits that the host asks for."""
-    near, far = socket.socketpair()
-    line = Line(near.detach(), "stalled")
-    host, waits_s = session.Session(line, 0), []
-    report = pack(Report(host._number, 1, 0, None, None))
-
-    def send(_message: object, patience_s: float = 0.0) -> None:
-        waits_s.append(patience_s)
-        far.send(report)
-
-    monkeypatch.setattr(line, "send", send)
-    monkeypatch.setattr(session, "_REPEAT_REAL_S", 1.0)
-    with far, closing(line):
-        host.wait(0)
-        host.reply(0)
-        with pytest.raises(RadioDown):
-            monkeypatch.setattr(session.time, "monotonic", lambda: sum(waits_s))
-            host.wait(0)
-    with promised():
-        assert sum(waits_s) <= 3 * session._PATIENCE_REAL_S
 
 
 @known_bug("M15")

@@ -11,7 +11,7 @@ from socket import socket
 from typing import Any, NoReturn
 
 from frostline.device.battery import check_battery, read_battery
-from frostline.device.clock import uptime_s
+from frostline.device.clock import Gain, uptime_s
 from frostline.device.clock_setting import ClockSetting
 from frostline.device.coprocessor.line import Line, line_opener
 from frostline.device.coprocessor.port import CoprocessorPort
@@ -43,9 +43,11 @@ from frostline.mote.events import (
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.flash import succeeds
+from frostline.mote.time.clock import GAP_S
 
 _WARNED_OF = ClockGap, DamageFound, ReadingRefused, ReadingsExpired, TwinFound
 _TEND_EVERY_REAL_S = 10.0
+_GAIN_S_MAX = 120  # less than the margin of an expiry
 
 _log = logging.getLogger("frostline.mote")
 
@@ -120,6 +122,8 @@ class Daemon:
         coprocessor = CoprocessorPort(open_radio, config.mote, settings.clock) if sleeps else None
         self._clock: HardwareClock = coprocessor or settings.clock
         self._fresh_s = coprocessor.fresh_s if coprocessor else settings.clock.now_s
+        # An emulator's time falls behind the system's, and catches up.
+        self._gain = None if sleeps and settings.clock.speed != 1 else Gain(settings.clock.speed, GAP_S)
         self._host = Host(Mote, config, settings.protocol, flash, self._clock)
         self._mote = self._host.mote
         self._setting = ClockSetting(folder.clock_setting, self._mote.store)
@@ -138,6 +142,7 @@ class Daemon:
 
     def notify(self, notices: list[ReadingEvent]) -> None:
         self._fates.add(notices)
+        self._mote.store.keeps_finalised = bool(self._fates.trouble)
 
     def report(self, events: deque[MoteEvent]) -> None:
         for event in events:
@@ -149,7 +154,13 @@ class Daemon:
             _log.log(level, "hour %.3f: %s: %s", self._clock.now_s() / HOUR_S, type(event).__name__, fields)
 
     def note_timer(self) -> None:
-        pass
+        """No reading is to expire by time that only the mote's clock has counted."""
+        if not (gain := self._gain):
+            return
+        gain.note(self._clock.now_s())
+        if gain.seconds > _GAIN_S_MAX or not self._mote.store.pending:
+            self._mote.source.note_set_back(gain.seconds)
+            gain.seconds = 0.0
 
     def _tend(self) -> None:
         self._host.later(_TEND_EVERY_REAL_S, self._tend)
@@ -162,7 +173,7 @@ class Daemon:
             mote.handle_timer(clock_s)
         if self._battery:
             mote.attach_to_health(pack_battery(read_battery(self._battery)))
-        self._fates.add(())
+        self.notify([])
         self._setting.tend()
         with suppress(OSError):  # the flash has logged it, and the next tending tries again
             begin_life(mote.store, mote.config)
@@ -209,11 +220,13 @@ class Daemon:
             return {"refused": str(refusal)}
 
     def _fate(self, reading: str) -> dict[str, Any]:
-        if state := self._fates.states.get(reading):
+        if (state := self._fates.states.get(reading)) == "sealed":
             return {"state": state}
         try:
-            if self._mote.source.is_pending(reading):
+            if self._mote.source.is_pending(reading):  # even one that expired, after a rollback
                 return {"state": "pending"}
+            if state:
+                return {"state": state}
             if self._flash.is_partial:  # it may be in the part that cannot be read
                 self._flash.check()
         except OSError:

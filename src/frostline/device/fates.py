@@ -30,11 +30,12 @@ class Fates:
 
     def add(self, notices: Iterable[ReadingEvent]) -> None:
         """Also tries again whatever has failed, even with no notices."""
-        new = {reading: state for reading, state in notices if reading not in self.states}
+        new = _news(self.states, notices)
         self.states |= new
         try:
             if not self.is_read:
-                self.states = self._read() | self.states
+                old = self._read()
+                self.states = old | _news(old, self.states.items())
                 self.is_read = True
             if len(self.states) >= 2 * KEPT or self.trouble:
                 self.states = dict(list(self.states.items())[-KEPT:])
@@ -61,6 +62,11 @@ class Fates:
             file.write(lines)
             file.flush()
             os.fsync(file)
+
+
+def _news(known: dict[str, str], fates: Iterable[tuple[str, str]]) -> dict[str, str]:
+    """A rollback of the flash gives a reading a second fate. If either is a seal, it has sealed."""
+    return {reading: state for reading, state in fates if known.get(reading) not in (state, "sealed")}
 
 
 def _lines(fates: Iterable[tuple[str, str]]) -> bytes:

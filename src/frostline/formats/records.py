@@ -19,6 +19,7 @@ class ReadingState(IntEnum):
     PENDING = 0
     SEALED = 1
     EXPIRED = 2
+    REFUSED = 3  # its write failed, but may have landed
 
 
 class CodewordRecord(NamedTuple):

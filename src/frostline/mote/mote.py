@@ -329,6 +329,7 @@ class Mote:
             self._discovery.say_hello(2)
         if not self.store.works():
             return
+        self.source.withdraw()
         self._hints.save()
         if self.store.pending:
             self.election.mind_deadlines()

@@ -12,7 +12,7 @@ from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
 from frostline.mote.events import ReadingRefused, ReadingsExpired, Telemetry
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.flash import succeeds
-from frostline.mote.storage.index import READINGS_MAX, OwnReading
+from frostline.mote.storage.index import READINGS_MAX, OwnReading, key_of
 from frostline.mote.storage.retention import CAPACITY_BYTES, READING_FOOTPRINT
 from frostline.mote.storage.store import SAVE_EVERY_S, Store
 from frostline.mote.time.clock import GAP_S
@@ -38,6 +38,7 @@ class Source:
         self._rng = rng
         self._telemetry = telemetry
         self._uncounted = [0] * config.stripes  # readings accepted since each stripe's last round
+        self._refused = b""  # the key of a reading that a boot might still take for accepted
         self._asked_s = store.clock.monotonic_s
         self._stalled_s = store.clock.monotonic_s
         self._backlog_before_s = -inf  # in monotonic time
@@ -57,13 +58,24 @@ class Source:
             raise self._refusal(f"a reading is {PAYLOAD_BYTES} bytes, not {len(payload)}")
         if len(store.pending) >= self._pending_max or store.room_bytes() < READING_FOOTPRINT:
             raise self._refusal("the flash has no room until pending readings seal")
+        if not (store.works() and self.withdraw()):
+            raise self._refusal("the flash failed, and does not work yet")
         raw = sign_reading(self._config.own_key, self._config.mote, *self.stamps.take(), payload)
         try:
             store.write(ReadingRecord(self._clock.timestamp(), ReadingState.PENDING, raw), sync=True)
         except OSError as error:
-            raise self._refusal(f"the flash failed: {error}") from error
+            self._refused = key_of(raw)
+            doubt = "" if self.withdraw() else f"; it may have kept the reading even so, as {reading_id(raw)}"
+            raise self._refusal(f"the flash failed: {error}{doubt}") from error
         self._uncounted = [min(count + 1, ACCEPTED_MAX) for count in self._uncounted]
         return reading_id(raw)
+
+    def withdraw(self) -> bool:
+        """Say on flash that the reading whose write failed was refused. Return whether that is durable."""
+        record = FinalStateRecord(ReadingState.REFUSED, self._refused)
+        if self._refused and succeeds(partial(self._store.write, record, sync=True), tries=1):
+            self._refused = b""
+        return not self._refused
 
     def take_count(self, stripe: int) -> int:
         """How many readings it has accepted since it was last asked for that stripe, or since its boot."""
@@ -134,7 +146,7 @@ class Source:
         return sum(0 <= self._clock.age_s(reading.created) - after_s < since_s for reading in pending)
 
     def note_set_back(self, seconds: float) -> None:
-        """Pending readings are so much younger, or a clock that went to and fro would expire them early."""
+        """Pending readings are so much younger, or a clock that gained that would expire them early."""
         if self._store.pending:
             record = SetBackRecord(self._clock.timestamp(), round(seconds))
             if succeeds(partial(self._store.write, record)):

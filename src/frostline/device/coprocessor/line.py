@@ -10,9 +10,11 @@ import os
 import select
 import socket
 import termios
+import time
 import tty
 import zlib
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -84,13 +86,13 @@ class Line:
         return self._descriptor
 
     def send(self, message: Message, patience_s: float = 0.0) -> None:
-        """If the line takes no bytes for so long, the message is lost, as it might have been anyway."""
-        left = pack(message)
+        """If the line has not taken it in so long, the message is lost, as it might have been anyway."""
+        left, until_s = pack(message), time.monotonic() + patience_s
         while left:
             try:
                 left = left[os.write(self._descriptor, left) :]
             except BlockingIOError:
-                if not select.select((), [self], (), patience_s)[1]:
+                if not select.select((), [self], (), max(until_s - time.monotonic(), 0))[1]:
                     return
             except OSError as error:
                 raise self._cut(error.strerror) from error
@@ -108,6 +110,8 @@ class Line:
         return self._parser.feed(more)
 
     def close(self) -> None:
+        with suppress(termios.error):  # a serial line would wait half a minute for bytes that it cannot send
+            termios.tcflush(self._descriptor, termios.TCOFLUSH)
         os.close(self._descriptor)
 
     def _cut(self, why: str | None) -> RadioDown:

@@ -24,6 +24,7 @@ class Session:
         self._address = address
         self._number = secrets.randbits(32)
         self._last_reply: Reply | None = None
+        self._patience_left_s = 0.0
 
     @property
     def has_begun(self) -> bool:
@@ -53,7 +54,7 @@ class Session:
                 else:
                     is_reply_lost = True
         if last and is_reply_lost and not self.report:
-            self.line.send(last, _PATIENCE_REAL_S)
+            self._send_reply(last)
         return None if before else self.report
 
     def wait(self, clock_s: float, due_in_s: float = 0.0) -> Report:
@@ -75,4 +76,11 @@ class Session:
         assert self.report
         self._last_reply = Reply(self._number, self.report.serial, alarm, order, burst)
         self.report = None
-        self.line.send(self._last_reply, _PATIENCE_REAL_S)
+        self._patience_left_s = _PATIENCE_REAL_S
+        self._send_reply(self._last_reply)
+
+    def _send_reply(self, reply: Reply) -> None:
+        """All its repeats share one patience, or a line that takes no bytes would have that for each."""
+        began_s = time.monotonic()
+        self.line.send(reply, self._patience_left_s)
+        self._patience_left_s = max(self._patience_left_s - (time.monotonic() - began_s), 0.0)

@@ -42,6 +42,10 @@ _CODEWORD_HEAD_BYTES = 5  # its record's kind and timestamp
 _OUTCOME_FOOTPRINT = 30
 
 
+def key_of(raw: bytes) -> bytes:
+    return blake2s(raw, digest_size=KEY_BYTES).digest()
+
+
 def codeword_footprint(row_bytes: int) -> int:
     return footprint(_CODEWORD_HEAD_BYTES + NAME_BYTES + row_bytes)
 
@@ -243,7 +247,7 @@ class LogIndex:
     def _enter_reading(self, address: int, record: ReadingRecord) -> None:
         if len(record.raw) != READING_BYTES:
             raise Malformed("not a reading")
-        key = blake2s(record.raw, digest_size=KEY_BYTES).digest()
+        key = key_of(record.raw)
         if key not in self.readings and len(self.readings) >= READINGS_MAX:
             self._forget_one_finalised()
         reading = self.readings.setdefault(key, OwnReading(key, record.created, address))
@@ -262,3 +266,5 @@ class LogIndex:
             self.pending[reading.key] = reading
         else:
             self.pending.pop(reading.key, None)
+        if reading.state == ReadingState.REFUSED:
+            del self.readings[reading.key]

@@ -74,6 +74,7 @@ class Store(LogIndex):
         self._telemetry = telemetry
         self._flash = MonitoredFlash(flash, telemetry)
         self.is_failing = False  # when it was last put to the test
+        self.keeps_finalised = False  # while its host has nowhere else to keep their fates
         self._failures_tested = 0
         self._log = FlashLog(self._flash)
         super().__init__(self._log, ROUNDS_MAX)
@@ -135,7 +136,6 @@ class Store(LogIndex):
     def _finish_boot(self) -> None:
         if self.is_damaged:
             self._telemetry.report(DamageFound(is_at_boot=True))
-        self.forget_finalised()
         self._find_outnumbered()
         if self.is_first_boot:
             with suppress(OSError):
@@ -319,7 +319,7 @@ class Store(LogIndex):
 
     def forget_finalised(self) -> None:
         """Forget readings from before the window. If they sealed, they are in codewords like any others."""
-        for reading in list(self.readings.values()):
+        for reading in [] if self.keeps_finalised else list(self.readings.values()):
             is_old = self.clock.age_s(reading.created) > self.retention.period_s
             if is_old and reading.state != ReadingState.PENDING:
                 del self.readings[reading.key]

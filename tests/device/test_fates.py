@@ -1,0 +1,135 @@
+"""What a sensor is told of its reading is true, whatever the clock, the flash and the disk have done."""
+
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+import pytest
+
+from frostline.device import fates, sensor_server
+from frostline.device.daemon import Daemon
+from frostline.device.flash import open_flash
+from frostline.device.folder import MoteFolder
+from frostline.device.radio import radio_opener
+from frostline.device.settings_file import MoteSettings
+from frostline.formats.survey import HOUR_S
+from frostline.mote.ports import Refused
+from frostline.testbed.flash import MemoryFlash, deployed
+from tests.device.test_adapters import CONFIG
+from tests.support.bench import free_radio
+from tests.support.mote_host import MoteHost
+from tests.support.small_mesh import FailingFlash, fail
+
+
+class Board:
+    """A lone daemon, whose timers are rung by hand. Its system's clock runs at `rate`."""
+
+    def __init__(self, folder: Path, patch: pytest.MonkeyPatch) -> None:
+        self.folder = MoteFolder(folder)
+        self.rate = 1.0
+        self.up_s = self._clock_s = 100.0
+        self.stack = ExitStack()
+        patch.setattr(time, "time", lambda: self._clock_s)
+        patch.setattr(time, "clock_gettime", lambda _: self.up_s)
+        self.restart()
+
+    def restart(self, image: bytes = b"") -> None:
+        self.stack.close()
+        if image:
+            self.folder.flash.write_bytes(image)
+        flash = self.stack.enter_context(closing(open_flash(self.folder.flash)))
+        listener = self.stack.enter_context(sensor_server.listen_at(self.folder.socket))
+        radio = self.stack.enter_context(closing(radio_opener(free_radio(), CONFIG.mote)()))
+        settings = MoteSettings("bench", "guided", 0, 1, CONFIG)
+        self.daemon = Daemon(settings, flash, lambda: radio, listener, self.folder)
+        self.mote = self.daemon._mote
+        self.wait(1)
+
+    def wait(self, seconds: float) -> None:
+        for _ in range(round(seconds / 60) or 1):
+            self.up_s += 60
+            self._clock_s += 60 * self.rate
+            self.daemon._host._wake_if_due(self.daemon)
+            self.daemon._host._pass_on(self.daemon)
+
+    def offer(self) -> str:
+        return self.mote.submit_reading(bytes(64), self._clock_s)
+
+    def seal(self) -> None:
+        self.mote.source.seal(list(self.mote.store.pending.values()))
+        self.wait(1)
+
+    def fate(self, reading: str) -> str:
+        return self.daemon._answer_sensor({"do": "fate", "reading": reading})["state"]
+
+
+@pytest.fixture
+def board(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Board]:
+    monkeypatch.setattr("os.fdatasync", lambda _: None)
+    board = Board(tmp_path, monkeypatch)
+    with board.stack:
+        yield board
+
+
+@pytest.mark.parametrize("rate", [1, 1.7])
+def test_a_fast_system_clock_expires_a_reading_neither_early_nor_late(board: Board, rate: float) -> None:
+    board.rate, reading = rate, board.offer()
+    board.wait(CONFIG.window_s / 2)
+    board.restart()
+    board.wait(CONFIG.window_s / 2 - 120)
+    assert board.fate(reading) == "pending"
+    board.wait(HOUR_S / 2)
+    assert board.fate(reading) == "expired"
+
+
+def test_a_reading_that_seals_after_a_rollback_is_not_called_expired(board: Board) -> None:
+    reading, image = board.offer(), board.folder.flash.read_bytes()
+    board.wait(CONFIG.window_s + HOUR_S)
+    assert board.fate(reading) == "expired"
+    board.restart(image)
+    assert board.fate(reading) == "pending"
+    board.seal()
+    assert board.fate(reading) == "sealed"
+    board.restart(image)
+    board.wait(CONFIG.window_s + HOUR_S)
+    assert board.fate(reading) == "sealed"
+
+
+def test_a_fate_outlasts_a_disk_that_is_still_full_when_the_daemon_stops(board: Board, monkeypatch) -> None:
+    with monkeypatch.context() as full:
+        full.setattr(fates, "write_private", fail)
+        full.setattr(fates.Fates, "_append", fail)
+        reading = board.offer()
+        board.seal()
+        board.wait(CONFIG.window_s + 3 * HOUR_S)
+        board.restart()
+        board.wait(HOUR_S)
+    board.restart()
+    board.wait(HOUR_S)
+    assert board.fate(reading) == "sealed" and not board.mote.store.readings
+
+
+@pytest.mark.parametrize("failed", [1, 2])
+@pytest.mark.parametrize("lasts", [False, True])
+def test_a_reading_that_was_refused_is_not_pending_after_a_boot(failed: int, lasts: bool) -> None:
+    """The first or the second sync of its write fails, once or until the test mends it."""
+
+    def sync() -> None:
+        syncs.append(None)
+        (fail if len(syncs) == failed or (lasts and len(syncs) > failed) else chip.sync)()
+
+    chip, syncs = MemoryFlash(deployed()), []
+    host = MoteHost(FailingFlash(chip, "nothing"))
+    host.flash.sync = sync
+    with pytest.raises(Refused) as refusal:
+        host.offer()
+    assert ("may have kept" in str(refusal.value)) == lasts
+    for _ in range(3 * lasts):
+        with pytest.raises(Refused, match="does not work yet"):
+            host.offer()
+    host.flash.sync = chip.sync
+    host.wait(lasts * 300)
+    chip.sync()
+    rebooted = MoteHost(chip, host.clock_s + 1)
+    assert not rebooted.mote.store.readings and not rebooted.notices
