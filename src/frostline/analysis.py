@@ -28,7 +28,6 @@ from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError, how_to_install
 from frostline.formats.dates import checked_start
 from frostline.formats.probe import ProbeLayout, probe_at
-from frostline.formats.reading import stamp_s_of
 from frostline.formats.survey import HOUR_S
 
 try:
@@ -110,7 +109,7 @@ class SurveyData:
         table = self._table_of(readings, self._times([one.at_s for one in readings]))
         table.insert(2, "payload", [one.payload for one in readings])
         table["time_in_doubt"] = np.array([one.is_in_doubt for one in readings], bool)
-        table["stamp"] = self._times(stamp_s_of(one.reading) for one in readings)
+        table["stamp"] = self._times(one.stamp_s for one in readings)
         table["reading"] = [one.reading for one in readings]
         return table.sort_index(kind="stable")
 

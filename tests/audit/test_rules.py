@@ -145,12 +145,25 @@ def test_only_seals_made_with_nobody_who_knows_better_are_excused(wiped: int, is
 def test_a_time_may_be_wrong_only_by_its_own_jumps_since_the_drone_came(
     faults: list[FaultRow], error_hours: float, is_wrong: bool
 ) -> None:
-    ledger = [LedgerRow(9, 0, b"", "accepted", "id", 9, math.inf)]
+    assert is_misdated(faults, error_hours, MARKED) == is_wrong
+    is_damaged = any(fault.kind == "corrupt" for fault in faults)
+    assert is_misdated(faults, error_hours, "id") == (is_wrong or is_damaged)
+
+
+MARKED = "0-000001-1000000001deadbeef"
+
+
+def is_misdated(faults: list[FaultRow], error_hours: float, reading: str, is_corrected: bool = False) -> bool:
+    ledger = [LedgerRow(9, 0, b"", "accepted", reading, 9, math.inf)]
     history, finding = History(quiet(*faults, ledger=ledger, flights=[roll_call(5, MOTES)])), Finding("", "")
-    ValueCheck(history).check(
-        finding, "", [Recovered("id", 0, (9 + error_hours) * HOUR_S, b"", "sealed", "")]
-    )
-    assert bool(finding.breaches) == is_wrong
+    found = Recovered(reading, 0, (9 + error_hours) * HOUR_S, b"", "sealed", "", is_corrected)
+    ValueCheck(history).check(finding, "", [found])
+    return bool(finding.breaches)
+
+
+def test_a_corrected_time_may_be_wrong_only_by_the_jumps_after_it() -> None:
+    faults = [hit("skew", 4, hours=8), hit("wipe", 6, 7), hit("skew", 9.5, hours=0.05)]
+    assert [is_misdated(faults, error, MARKED, True) for error in (8, 0.05, -0.05)] == [True, True, False]
 
 
 CREEP = [hit("skew", 2 + step / 100, hours=0.03) for step in range(100)]

@@ -18,6 +18,7 @@ from frostline.formats.answer import (
 )
 from frostline.formats.batch import BatchName, batch_capacity, pack_batch, place_of, unpack_batch
 from frostline.formats.reading import (
+    IN_DOUBT,
     LAST_TICK,
     TICK_S,
     describe_reading,
@@ -26,6 +27,7 @@ from frostline.formats.reading import (
     sign_reading,
 )
 from frostline.formats.roster import Roster
+from frostline.formats.survey import SOURCES_MAX
 from frostline.formats.survey_file import read_survey, write_survey
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import Exchange, OpenRequest, TimeSync, parse_request_frame
@@ -48,6 +50,7 @@ def damaged(raw: bytes) -> list[bytes]:
 
 def unlike_any_other(n: int) -> bytes:
     source, salt = divmod(0x01010101 * n, 1 << 12)
+    source, salt = source % SOURCES_MAX, salt | source // SOURCES_MAX * IN_DOUBT
     return sign_reading(SURVEY.key_of(source), source, salt, 0x010101 * n * TICK_S, bytes([n]) * 64)
 
 

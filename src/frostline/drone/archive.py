@@ -35,7 +35,7 @@ from frostline.formats.batch import BatchName
 from frostline.formats.dates import Calendar
 from frostline.formats.frames import RoundName
 from frostline.formats.health import Battery, Link, Vitals
-from frostline.formats.reading import is_authentic, raw_of, stamp_s_of
+from frostline.formats.reading import is_authentic, raw_of
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S, Survey
 from frostline.geo.geography import UNKNOWN, Geography, Point
 from frostline.geo.places import Places
@@ -350,7 +350,7 @@ class Archive:
             FROM readings GROUP BY 1"""
         counts = {hour: counts for hour, *counts in self._run(query)}
         for one in self._corrected_readings():
-            for at_s, change in (stamp_s_of(one.reading), -1), (one.at_s, 1):
+            for at_s, change in (one.stamp_s, -1), (one.at_s, 1):
                 of_hour = counts.setdefault(int(at_s // HOUR_S), [0, 0])
                 of_hour[0] += change
                 of_hour[1] += change * (one.state == "pending")

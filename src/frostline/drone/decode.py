@@ -16,7 +16,13 @@ from frostline.drone.verdicts import Failure, Verdict, judge_hours
 from frostline.errors import Malformed
 from frostline.formats.answer import AnswerFile, BatchState, CodewordShape, parse_answer_file
 from frostline.formats.batch import BatchName
-from frostline.formats.reading import IN_DOUBT, describe_reading, is_authentic, salt_of, source_of
+from frostline.formats.reading import (
+    describe_reading,
+    is_authentic,
+    is_marked_in_doubt,
+    source_of,
+    stamp_s_of,
+)
 from frostline.formats.survey import HOUR_S, Survey
 
 
@@ -34,7 +40,11 @@ class Recovered(NamedTuple):
     @property
     def is_in_doubt(self) -> bool:
         """Whether its time may be wrong by any amount, since its source may have lost its setting."""
-        return not self.is_corrected and salt_of(self.reading) >= IN_DOUBT
+        return not self.is_corrected and is_marked_in_doubt(self.reading)
+
+    @property
+    def stamp_s(self) -> float:
+        return stamp_s_of(self.reading) if self.is_corrected else self.at_s
 
     @property
     def dating(self) -> Literal["stamped", "corrected", "in doubt"]:

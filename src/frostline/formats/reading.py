@@ -72,6 +72,10 @@ def salt_of(reading: str) -> int:
     return int(reading.rpartition("-")[2][: -2 * MAC_BYTES], 16)
 
 
+def is_marked_in_doubt(reading: str) -> bool:
+    return len(reading.rpartition("-")[2]) == len(f"{IN_DOUBT:x}") + 2 * MAC_BYTES
+
+
 def stamp_s_of(reading: str) -> float:
     """The time that its source signed."""
     return float(int(reading.split("-")[1], 16) * TICK_S)

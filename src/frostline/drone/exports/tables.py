@@ -6,7 +6,6 @@ from frostline.csv_files import write_rows
 from frostline.drone.archive import Archive
 from frostline.drone.exports.metadata import SurveyMetadata, iso
 from frostline.formats.health import Battery, Link, Vitals
-from frostline.formats.reading import stamp_s_of
 from frostline.formats.survey import HOUR_S
 
 
@@ -21,7 +20,7 @@ def write_readings(archive: Archive, metadata: SurveyMetadata, path: Path) -> No
             one.batch,
             iso(metadata.time_of(one.at_s)),
             one.dating,
-            f"{stamp_s_of(one.reading) / HOUR_S:.5f}",
+            f"{one.stamp_s / HOUR_S:.5f}",
         )
         for one in archive.readings()
     )
