@@ -30,7 +30,7 @@ class MeshCsl(Csl):
 
     station_type = MeshStation
 
-    def __init__(self, context: LinkContext, train_room: Callable[[], int]) -> None:
+    def __init__(self, context: LinkContext, train_room: Callable[[int], int]) -> None:
         super().__init__(context, train_room)
         clock, peers = self.station.clock, self.station.peers
         assert isinstance(clock, MeshClock) and isinstance(peers, MeshPeers)

@@ -3,17 +3,14 @@
 import shutil
 from contextlib import suppress
 
-from frostline.formats.frames import RosterRequest
 from frostline.formats.records import OutcomeRecord
-from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
+from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import Refused
 from frostline.mote.storage.store import Store
-from frostline.testbed.flash import MemoryFlash
 from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
-from tests.support.small_mesh import FailingFlash
 
 ALL = range(6)
 MINUTE_S = 60
@@ -90,23 +87,6 @@ def test_sealing_goes_on_after_an_upgrade_from_format_2(tmp_path, monkeypatch) -
     share = share_sealed(desk, 26, range(66, 109), flies_every=40)
     with promised():
         assert share >= 0.99
-
-
-@known_bug("M13")
-def test_frames_that_could_not_be_counted_on_flash_count_after_a_boot(host: MoteHost) -> None:
-    def pester(host: MoteHost) -> int:
-        for _ in range(1_000):
-            host.hear(1, RosterRequest(0))
-            host.wait(1.4)
-        return len(host.sent)
-
-    image = host.flash.snapshot()
-    host = MoteHost(FailingFlash(MemoryFlash(image), "program"), 1)
-    host.wait(2 * HOUR_S)
-    host.sent.clear()
-    sent = pester(host) + pester(MoteHost(MemoryFlash(image), host.clock_s + 1))
-    with promised():
-        assert sent <= FRAMES_PER_HOUR
 
 
 @known_bug("M15")

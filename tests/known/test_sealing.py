@@ -3,17 +3,10 @@
 import json
 from pathlib import Path
 
-from frostline.device.coprocessor.line import DEFAULT_BAUD
-from frostline.formats.cc2420 import TICKS_PER_S
-from frostline.formats.survey import HOUR_S
-from frostline.mote.link.timed_orders import TimedOrder, Transmit
-from frostline.testbed.timed_air import TimedAir
 from tests.support.commands import program
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
-from tests.support.small_mesh import breaches, play_mesh, small_mesh
-
-_LINE_BITS_PER_BYTE = 10
+from tests.support.small_mesh import breaches, play_mesh
 
 
 @known_bug("S1")
@@ -35,25 +28,6 @@ def test_a_mote_on_lossy_links_finds_its_other_neighbour_when_one_dies(tmp_path:
     found = breaches(tmp_path)
     with promised():
         assert not found
-
-
-@known_bug("S2")
-def test_a_train_is_ordered_early_enough_to_cross_the_serial_line(tmp_path: Path, monkeypatch) -> None:
-    carry_out, spare_s = TimedAir.carry_out, []
-
-    def timing(air: TimedAir, mote: int, order: TimedOrder) -> None:
-        if isinstance(action := order.action, Transmit) and action.purpose == "trains":
-            lead_s = (action.at - air.radios[mote].tick_at(simulator.hour * HOUR_S)) / TICKS_PER_S
-            spare_s.append(lead_s - sum(map(len, action.frames)) * _LINE_BITS_PER_BYTE / DEFAULT_BAUD)
-        carry_out(air, mote, order)
-
-    monkeypatch.setattr(TimedAir, "carry_out", timing)
-    radio = {"model": "cc2420", "neighbours": 8, "loss": 0.1}
-    simulator = small_mesh(tmp_path, motes=120, k=100, quorum=74, hours=1.5, radio=radio)
-    simulator.run()
-    least_s = min(spare_s)
-    with promised():
-        assert least_s >= 0
 
 
 @known_bug("S3")

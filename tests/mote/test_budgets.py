@@ -27,7 +27,7 @@ from frostline.mote.round.states import RoundState
 from frostline.mote.round.tree import CHILDREN_MAX
 from frostline.mote.storage.index import READINGS_MAX
 from frostline.mote.storage.retention import CAPACITY_BYTES, ROUNDS_MAX, retention_s
-from frostline.mote.time.clock import NEVER
+from frostline.mote.time.clock import HEARTBEAT_S, NEVER
 from frostline.testbed.flash import MemoryFlash
 from tests.support.mote_host import MoteHost, blank
 from tests.support.ram_tables import (
@@ -35,7 +35,7 @@ from tests.support.ram_tables import (
     assert_within_caps,
     packed_bytes,
 )
-from tests.support.small_mesh import FULL_SIZE, FailingFlash, small_mesh
+from tests.support.small_mesh import FULL_SIZE, FailingFlash, fail, small_mesh
 
 LARGER = [(30_000, 800), (12_000, 3_200), (30_000, 8_000), (30_000, 1_199)]  # motes, and k
 KEEP_S = retention_s(FULL_SIZE.window_s)
@@ -202,17 +202,36 @@ def test_a_reboot_loop_keeps_the_frame_budget_in_any_sixty_minutes(up_s: float) 
 def test_reboots_on_a_flash_that_takes_no_writes_keep_the_frame_budget(
     host: MoteHost, operation: str
 ) -> None:
-    """After an hour its count in RAM is whole, and it can serve as a relay again."""
+    """It can serve as a relay again once its flash works."""
     image, sent = host.flash.snapshot(), 0
     while host.clock_s < HOUR_S - 600:
-        host = MoteHost(FailingFlash(MemoryFlash(image), operation), host.clock_s + 1)
+        host = MoteHost(FailingFlash(chip := MemoryFlash(image), operation), host.clock_s + 1)
         for _ in range(400):
             host.hear(1, RosterRequest(0))
             host.wait(1.4)
         sent += len(host.sent)
     assert sent <= FRAMES_PER_HOUR
     host.wait(HOUR_S)
+    assert not host.mote.radio.budget.frames_left() and host.visit()
+    setattr(host.flash, operation, getattr(chip, operation))
+    host.wait(HEARTBEAT_S + 1)
     assert host.mote.radio.budget.frames_left() > FRAMES_PER_HOUR // 2
+
+
+@pytest.mark.parametrize("up_hours", [0, 2])
+def test_a_mote_sends_no_frame_that_a_boot_would_forget(host: MoteHost, up_hours: int) -> None:
+    def pester(host: MoteHost) -> int:
+        for _ in range(1_000):
+            host.hear(1, RosterRequest(0))
+            host.wait(1.4)
+        return len(host.sent)
+
+    chip = MemoryFlash(host.flash.snapshot())
+    host = MoteHost(FailingFlash(chip, "program" if up_hours else "nothing"), 1)
+    host.flash.program = fail
+    host.wait(up_hours * HOUR_S)
+    host.sent.clear()
+    assert pester(host) + pester(MoteHost(chip, host.clock_s + 1)) <= FRAMES_PER_HOUR
 
 
 def test_damage_that_takes_the_count_of_frames_does_not_break_the_budget(host: MoteHost) -> None:

@@ -415,6 +415,13 @@ def _open_rows(mote: Mote) -> int:
     return sum({id(basis): basis.rank for basis in bases}.values())
 
 
+def assert_train_fits(mote: Mote, frames: list[bytes]) -> None:
+    """One that has just been received, in the room that `packed_bytes` gives it beside open codewords."""
+    room = rows_max(mote.shape, is_addressed=True) * mote.shape.row_bytes + FRAME_BYTES
+    held = _open_rows(mote) * mote.shape.row_bytes + sum(map(len, frames))
+    assert held <= room, f"a train overruns its room by {held - room} bytes"
+
+
 def _collected_bytes(mote: Mote) -> int:
     if not (current := mote.election.round):
         return 0

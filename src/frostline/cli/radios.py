@@ -38,7 +38,7 @@ _SPARE_RADIOS = 8  # for motes that are added while it runs
     default=5.0,
     show_default=True,
     metavar="MS",
-    help="The survey time that a daemon and its line take, from a report to the next order.",
+    help="The survey time that a daemon takes, from a report to its reply.",
 )
 @json_option
 def radios(survey_file: Path, path: Path, loss: float, latency_ms: float, as_json: bool) -> None:
@@ -50,6 +50,7 @@ def radios(survey_file: Path, path: Path, loss: float, latency_ms: float, as_jso
     For example: frostline radios bench/survey.toml --socket radios.sock
     """
     from frostline.device.clock import SurveyClock
+    from frostline.device.coprocessor.line import BITS_PER_BYTE, DEFAULT_BAUD
     from frostline.device.sensor_server import listen_at
     from frostline.formats.survey_file import read_survey
     from frostline.testbed.emulator.server import BenchSettings, Server
@@ -64,7 +65,9 @@ def radios(survey_file: Path, path: Path, loss: float, latency_ms: float, as_jso
     signals: list[int] = []
     for number in signal.SIGTERM, signal.SIGINT:
         signal.signal(number, lambda got, _: signals.append(got))
-    settings = BenchSettings(survey.motes + _SPARE_RADIOS, loss, latency_ms / 1_000)
+    settings = BenchSettings(
+        survey.motes + _SPARE_RADIOS, loss, latency_ms / 1_000, s_per_byte=BITS_PER_BYTE / DEFAULT_BAUD
+    )
     with listen_at(path) as listener, closing(Server(listener, clock, settings)) as server:
         usages, queue = server.radios.usages, server.radios.queue
         server.radios.on_hour = lambda: _log_hour(queue.now_s, _used(usages))

@@ -36,7 +36,7 @@ class Train(NamedTuple):
     frames: int
     delay: int
     ticks: int
-    reply_wait: int  # ticks more than usual until the callee may reply, if others share the train
+    reply_wait: int  # ticks more than usual until the callee may reply, for a line or for those who share it
 
 
 class Call(NamedTuple):

@@ -57,8 +57,10 @@ _LOAD_KEPT = 0.985  # from hour to hour, so that load is a matter of the last th
 class Mote:
     """Implements `ports.SleepingMote`.
 
-    While its flash is failing it only relays: it is no member of a round and no root, sends no readings, and
-    asks for no copies. Once it has booted, no `OSError` leaves any of its calls.
+    While its flash is failing it is no member of a round and no root, sends no readings, and asks for no
+    copies. It relays only as long as its frames can be counted there.
+
+    Once it has booted, no `OSError` leaves any of its calls.
     """
 
     def __init__(
@@ -275,7 +277,8 @@ class Mote:
     def _finish_call(self) -> None:
         """See to what the call left undone, and tell the host when to wake the mote."""
         self._layer.poll()
-        self.radio.budget.reserve()
+        if not self.radio.budget.reserve():
+            self._layer.hold_back()
         if self.store.found_damage:
             self._timers.within(0, self._on_damage)
         self.wake_at_s = self._timers.monotonic_at(self._timers.next_s) + self.clock.gap_s
@@ -329,6 +332,7 @@ class Mote:
             self._discovery.say_hello(2)
         if not self.store.works():
             return
+        self.radio.budget.resume()
         self.source.withdraw()
         self._hints.save()
         if self.store.pending:

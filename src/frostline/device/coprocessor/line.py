@@ -27,6 +27,8 @@ from frostline.errors import UserError
 FRAME_BYTES_MAX = 16_384  # between two zeros. The longest order and the longest burst fit together
 DEFAULT_BAUD = 1_000_000  # at which a frame of the air takes 1.2 ms on the line
 
+BITS_PER_BYTE = 10
+
 _END = b"\0"
 _CRC_BYTES = 4
 
@@ -76,9 +78,10 @@ def _message_in(frame: bytes) -> Message | None:
 class Line:
     """One end of a line. It owns the descriptor. `send` and `receive` raise `RadioDown` once it is cut."""
 
-    def __init__(self, descriptor: int, name: str) -> None:
+    def __init__(self, descriptor: int, name: str, baud: int = DEFAULT_BAUD) -> None:
         os.set_blocking(descriptor, False)
         self.name = name
+        self.s_per_byte = BITS_PER_BYTE / baud
         self._descriptor = descriptor
         self._parser = Parser()
 
@@ -130,7 +133,7 @@ def line_opener(spec: str) -> Callable[[], Line]:
         device, baud = path, str(DEFAULT_BAUD)
     if not (speed := getattr(termios, f"B{baud}", 0)):
         raise UserError(f"a serial line cannot run at {baud} baud; give a usual rate, such as 921600")
-    return partial(_open_serial, device, speed)
+    return partial(_open_serial, device, speed, int(baud))
 
 
 def _open_socket(path: str) -> Line:
@@ -143,10 +146,10 @@ def _open_socket(path: str) -> Line:
         return Line(link.detach(), path)
 
 
-def _open_serial(device: str, speed: int) -> Line:
+def _open_serial(device: str, speed: int, baud: int) -> Line:
     """Eight bits, no parity, one stop bit, and no flow control."""
     try:
-        line = Line(os.open(device, os.O_RDWR | os.O_NOCTTY | os.O_NONBLOCK), device)
+        line = Line(os.open(device, os.O_RDWR | os.O_NOCTTY | os.O_NONBLOCK), device, baud)
     except OSError as error:
         mend = "add this user to its group" if error.errno == errno.EACCES else "plug the co-processor in"
         raise RadioDown(f"cannot open {device}: {error.strerror}; {mend}") from error

@@ -3,6 +3,10 @@
 They take turns. The co-processor sends a `Report`, and repeats it until it has the host's `Reply`.
 """
 
+from typing import Annotated
+
+from msgspec import Meta
+
 from frostline.device.coprocessor.orders import (
     Address,
     Fields,
@@ -14,11 +18,14 @@ from frostline.device.coprocessor.orders import (
     Tick,
 )
 
-VERSION = 1
+VERSION = 2
 
 # A radio that has heard the drone is *alert*: it samples often, so that a short train reaches it.
 ALERT_S = 30.0  # after the drone's last wake-up frame. A drone that is silent for longer calls again
-ALERT_PERIOD_S = 1 / 32  # on for 1.1% of the time, so that even endless false calls stay within promise 6
+ALERT_PERIOD_S = 1 / 32  # on for 1.1% of the time
+# All that it spends on the drone's frames comes out of a *credit*. The host adds to that, and so does time.
+CREDIT_MAX_S = 3.0  # which an hour adds too. Twice this fits in what 1,500 frames leave of the 72 s
+CREDIT_LOW_S = 1.0  # it has so much after a reset, and asks for more when it has less
 
 
 class Hello(Fields, frozen=True, tag=1):
@@ -43,7 +50,7 @@ class Burst(Fields, frozen=True):
     frames: Frames
 
 
-class Reply(Fields, frozen=True, tag=3):
+class Reply(Fields, frozen=True, tag=3, omit_defaults=True):
     """All that the host made of the report with this serial number. The order takes that number too."""
 
     session: Number
@@ -51,6 +58,7 @@ class Reply(Fields, frozen=True, tag=3):
     alarm: Tick  # at which the host wants a report
     order: OrderFields | None
     burst: Burst | None
+    credit_s: Annotated[float, Meta(ge=0, le=CREDIT_MAX_S)] = 0.0
 
 
 class VisitFrame(Fields, frozen=True):
@@ -60,7 +68,7 @@ class VisitFrame(Fields, frozen=True):
     frame: Frame
 
 
-class Report(Fields, frozen=True, tag=4):
+class Report(Fields, frozen=True, tag=4, omit_defaults=True):
     """The time, and whatever has happened. Serial numbers count from 1 in each session."""
 
     session: Number
@@ -68,6 +76,7 @@ class Report(Fields, frozen=True, tag=4):
     tick: Tick
     outcome: OutcomeFields | None
     visit_frame: VisitFrame | None
+    wants_credit: bool = False
 
 
 class NoSession(Fields, frozen=True, tag=5):

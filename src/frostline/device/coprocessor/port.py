@@ -12,6 +12,7 @@ from collections.abc import Callable
 from math import ceil, inf
 
 from frostline.device.clock import SurveyClock, uptime_s
+from frostline.device.coprocessor.credit import Credit
 from frostline.device.coprocessor.line import Line
 from frostline.device.coprocessor.messages import Burst, Report
 from frostline.device.coprocessor.orders import NumberedOrders
@@ -54,6 +55,7 @@ class CoprocessorPort:
         """`take` is given each frame from the drone."""
         self._host = host
         self._take = take
+        self._credit = Credit(host.mote.radio.budget)
         if self._session:
             host.watch(self._session.line.fileno(), self._receive)
         host.later(0, self._tell_mote)
@@ -116,6 +118,8 @@ class CoprocessorPort:
         if not (report and self._host):
             return
         mote = self._host.mote
+        if self._session and report.serial == 1:
+            mote.radio.layer.allow_for_line(self._session.line.s_per_byte)
         if report.outcome:
             mote.take_order()  # the outcome voids it
             mote.handle_radio(self._orders.unpack_outcome(report.outcome), self._clock_s)
@@ -123,7 +127,8 @@ class CoprocessorPort:
             self._take(DRONE, report.visit_frame.frame)
 
     def _end_turn(self, session: Session, serial: int, alarm_s: float) -> None:
-        assert self._host
+        assert self._host and session.report
+        credit_s = self._credit.grant_s(session.report.wants_credit, self._host.mote.clock.monotonic_s)
         order = self._host.mote.take_order()
         assert order is None or isinstance(order, TimedOrder)
         frames, self._frames_for_drone = self._frames_for_drone, []
@@ -132,6 +137,7 @@ class CoprocessorPort:
                 ceil(min(alarm_s * TICKS_PER_S, FOREVER)),
                 self._orders.pack_order(serial, order) if order else None,
                 Burst(DRONE, frames) if frames else None,
+                credit_s,
             )
         except RadioDown as error:
             self._note_down(error)

@@ -72,9 +72,11 @@ class Session:
                 self.read()
         return self.report
 
-    def reply(self, alarm: int, order: OrderFields | None = None, burst: Burst | None = None) -> None:
+    def reply(
+        self, alarm: int, order: OrderFields | None = None, burst: Burst | None = None, credit_s: float = 0.0
+    ) -> None:
         assert self.report
-        self._last_reply = Reply(self._number, self.report.serial, alarm, order, burst)
+        self._last_reply = Reply(self._number, self.report.serial, alarm, order, burst, credit_s)
         self.report = None
         self._patience_left_s = _PATIENCE_REAL_S
         self._send_reply(self._last_reply)

@@ -188,9 +188,13 @@ class Disseminator(ABC):
         self.done: int = unneeded & assignment.every_batch
         radio.layer.train_room = self._train_room
 
-    def _train_room(self) -> int:
+    def _train_room(self, frames: int) -> int:
+        """Spare rows give way to a train, as they would to its codewords."""
         row_bytes = self._shape.row_bytes
-        return (self._rows_max - self._rows) * row_bytes // max(row_bytes, FRAME_BYTES)
+        frame_bytes = max(row_bytes, FRAME_BYTES)
+        frames = min(frames, (self._rows_max - self._rows) * row_bytes // frame_bytes)
+        self._drop_spares(-(-frames * frame_bytes // row_bytes))
+        return frames
 
     def _is_enough(self, number: int, basis: Basis) -> bool:
         return not self._rank_deficit(number, basis)
@@ -582,8 +586,9 @@ class Disseminator(ABC):
         else:
             del self._open[number]
 
-    def _drop_spares(self) -> None:
-        while self._last_acked and self._rows + self._spare_rows(self._last_acked) > self._rows_max:
+    def _drop_spares(self, coming_rows: int = 0) -> None:
+        most = self._rows_max - coming_rows
+        while self._last_acked and self._rows + self._spare_rows(self._last_acked) > most:
             del self._last_acked[min(self._last_acked, key=self._is_silent)]
 
     def _make_room(self) -> None:

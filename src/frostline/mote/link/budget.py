@@ -1,12 +1,12 @@
 """The transmit budget (promise 6): how many frames a mote may send in any hour.
 
 Frames are *reserved* on flash before they go, a few at a time, so no crash can forget one that was sent.
+While the flash takes no reservation, the budget counts as spent.
 *Bulk* frames carry readings or codewords, and may not take the last of the budget. *Unproven* frames
 answer what may be the drone or a recording of it (mote/visit.py), and have a few kept for them.
 """
 
 from collections import deque
-from contextlib import suppress
 from math import ceil
 
 from frostline.formats.survey import FRAMES_PER_HOUR
@@ -43,7 +43,9 @@ class TxBudget:
         self._telemetry = telemetry
         self._bulk_budget = BULK_BUDGET
         self.planned = 0  # frames that the radio may send by itself, and that are charged once it has
+        self.proofs = 0  # that the real drone is asking
         self._sent = 0  # since the boot
+        self._unsaved_from: int | None = None  # `_sent`, when the flash ceased to take the count
         self._reserved = 0  # `_sent` may reach this before flash must be told
         self._slots: deque[list[int]] = deque()  # [slot, frames]
         self._spent = 0
@@ -87,7 +89,9 @@ class TxBudget:
         oldest = self._clock.monotonic_s // _SLOT_S - _SLOTS
         while self._slots and self._slots[0][0] <= oldest:
             self._spent -= self._slots.popleft()[1]
-        return self._spent
+        if self._unsaved_from is None:
+            return self._spent
+        return max(self._spent, _BUDGET + min(max(self._sent - self._unsaved_from, 0), self._spent))
 
     def frames_left(self) -> int:
         return max(_BUDGET - self.spent(), 0)
@@ -143,6 +147,7 @@ class TxBudget:
 
     def refund_unproven(self, frames: int) -> None:
         """The real drone is here, and so many of the frames lately charged were for it."""
+        self.proofs += 1
         self._unproven.fill()
         self._sent -= frames
         for slot in reversed(self._slots):
@@ -155,13 +160,17 @@ class TxBudget:
         self._add(self._slot, 1)
         self._sent += 1
 
-    def reserve(self) -> None:
-        """Make sure that the flash accounts for every frame charged. Call it before the outbox is sent."""
-        if self._sent + min(self.planned, _RESERVED_MAX, self.frames_left()) > self._reserved:
+    def reserve(self) -> bool:
+        """Have the flash account for every frame charged. If this returns False, the last must not go."""
+        is_due = self._sent + min(self.planned, _RESERVED_MAX, self.frames_left()) > self._reserved
+        return not is_due or self._unsaved_from is not None or self._save()
+
+    def resume(self) -> None:
+        """The flash works."""
+        if self._unsaved_from is not None:
             self._save()
 
-    def _save(self) -> None:
-        """A mote whose flash fails sends all the same, since its neighbours may need it as a relay."""
+    def _save(self) -> bool:
         ahead = min(max(self._sent, _RESERVED_MIN) + self.planned, _RESERVED_MAX, self.frames_left())
         self._reserved = self._sent + ahead
         newest = self._slot // _SLOTS_SAVED_AS_ONE
@@ -169,8 +178,11 @@ class TxBudget:
         for slot, frames in self._slots:
             counts[min(newest - slot // _SLOTS_SAVED_AS_ONE, len(counts) - 1)] += frames
         self._store.frames = (ahead, newest, *counts)
-        with suppress(OSError):
-            self._store.save_state()
+        if succeeds(self._store.save_state):
+            self._unsaved_from = None
+        elif self._unsaved_from is None:
+            self._unsaved_from = self._sent
+        return self._unsaved_from is None
 
     @property
     def _slot(self) -> int:

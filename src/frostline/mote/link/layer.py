@@ -39,8 +39,8 @@ def _ignore(neighbour: int) -> None:
     pass
 
 
-def any_room() -> int:
-    return FRAMES_PER_HOUR
+def any_room(frames: int) -> int:
+    return frames
 
 
 class LinkLayer:
@@ -68,8 +68,8 @@ class LinkLayer:
         self.air_bytes = 0.0  # the mote's own estimate of its energy, as so many bytes sent or heard
         # It calls this on meeting a neighbour that it could not reach for long, since their times differ.
         self.on_other_group: Callable[[int], None] = _ignore
-        # How many frames of a train the mote has RAM for. They share it with the codewords of a round.
-        self.train_room: Callable[[], int] = any_room
+        # It finds RAM for up to so many frames of a train, and says how many. A round's codewords share that.
+        self.train_room: Callable[[int], int] = any_room
         self._budget = context.budget
         self.mesh_key = context.config.mesh_key  # mote/keys.py sets this and the next
         self.next_key = b""
@@ -106,6 +106,13 @@ class LinkLayer:
 
     def poll(self) -> None:
         """A call into the mote is ending, and may have given the link layer something new to do."""
+
+    def hold_back(self) -> None:
+        """What this call has left for the radio must not go, and the budget counts as spent."""
+        self.outbox.clear()
+
+    def allow_for_line(self, s_per_byte: float) -> None:
+        """Its radio is beyond a line, which its orders and their outcomes take so long to cross."""
 
     def expects_jumps(self) -> bool:
         """Whether it has been reading the clock so often that a late result is mostly a jump."""

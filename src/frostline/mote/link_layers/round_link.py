@@ -121,8 +121,8 @@ class RoundLink(LinkLayer):
 
     # Frames
 
-    def _room(self) -> int:
-        return self.train_room()
+    def _room(self, frames: int) -> int:
+        return self.train_room(frames)
 
     def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
         is_relayed = frame[0] & REPEATED != 0 if kind is Coded else kind is not Fragment
@@ -167,6 +167,13 @@ class RoundLink(LinkLayer):
 
     def read_clock(self, clock_s: float) -> None:
         self._station.clock.read(clock_s)
+
+    def hold_back(self) -> None:
+        self.mac.take_back_order()
+        self.poll()
+
+    def allow_for_line(self, s_per_byte: float) -> None:
+        self._station.line_s_per_byte = s_per_byte
 
     def expects_jumps(self) -> bool:
         return self._station.jumps.is_unsteady

@@ -1,7 +1,8 @@
 """The co-processor's end of the protocol, for one host. Firmware must behave as this does.
 
-A turn has two lengths. In real time it lasts from a report until its reply. In the radios' time it always
-takes `latency_s`, after which the reply takes effect and the next report may go.
+A turn has two lengths. In real time it lasts from a report until its reply. In the radios' time it
+takes `latency_s` and the time of the two messages' bytes, after which the reply takes effect and the next
+report may go.
 """
 
 import logging
@@ -9,7 +10,7 @@ import time
 from collections import deque
 from contextlib import suppress
 
-from frostline.device.coprocessor.line import Line
+from frostline.device.coprocessor.line import Line, pack
 from frostline.device.coprocessor.messages import (
     VERSION,
     Ask,
@@ -38,7 +39,9 @@ _log = logging.getLogger("frostline.radios")
 class Session:
     """From a `Hello` until the next, or until the line is cut or an order is impossible."""
 
-    def __init__(self, line: Line, hello: Hello, radios: Radios, visits: Visits, latency_s: float) -> None:
+    def __init__(
+        self, line: Line, hello: Hello, radios: Radios, visits: Visits, latency_s: float, s_per_byte: float
+    ) -> None:
         self.number = hello.session
         self.address = hello.address
         self.is_over = False
@@ -50,6 +53,7 @@ class Session:
         self._queue = radios.queue
         self._visits = visits
         self._latency_s = latency_s
+        self._s_per_byte = s_per_byte
         self._orders = NumberedOrders()
         self._serial = 0
         self._is_hosts_turn = False
@@ -73,8 +77,11 @@ class Session:
             self._is_asked |= not self.unanswered  # a report that is on its way will do
             self._report_if_due()
         elif self.unanswered and message.serial == self._serial:
+            line_s = self._s_per_byte * (len(pack(self.unanswered)) + len(pack(message)))
             self.unanswered = None
-            self._queue.add(self._queue.now_s + self._latency_s, Priority.MOTE, self._end_turn, message)
+            self._queue.add(
+                self._queue.now_s + self._latency_s + line_s, Priority.MOTE, self._end_turn, message
+            )
 
     def repeat_if_due(self, real_s: float) -> None:
         if self.unanswered and real_s >= self._repeat_real_s:
@@ -91,6 +98,10 @@ class Session:
         self._frames.append(VisitFrame(sender, frame))
         self._report_if_due()
 
+    def ask_for_credit(self) -> None:
+        self._is_asked = True
+        self._report_if_due()
+
     # Turns
 
     def _report_if_due(self) -> None:
@@ -98,7 +109,8 @@ class Session:
             return
         self._serial += 1
         frame = self._frames.popleft() if self._frames else None
-        self.unanswered = Report(self.number, self._serial, self._tick(), self._outcome, frame)
+        wants_credit = self.address != DRONE and self._visits.is_low(self.address)
+        self.unanswered = Report(self.number, self._serial, self._tick(), self._outcome, frame, wants_credit)
         self._outcome, self._is_asked, self._is_hosts_turn = None, False, True
         self.reported_real_s = self._repeat_real_s = time.monotonic()
         self.repeat_if_due(self.reported_real_s)
@@ -114,6 +126,8 @@ class Session:
                 self.end()
                 send(self._line, NoSession(VERSION))
                 return
+        if reply.credit_s and self.address != DRONE:
+            self._visits.add_credit(self.address, reply.credit_s)
         if reply.burst:
             self._visits.send(self.address, reply.burst)
         if reply.alarm < FOREVER:

@@ -35,8 +35,9 @@ class BenchSettings(NamedTuple):
 
     motes: int  # their ids are below this
     loss: float
-    latency_s: float  # of the radios' time, from a report until its reply takes effect
+    latency_s: float  # of the radios' time, that a host takes over a report
     patience_real_s: float = 3.0  # less than a host's with its co-processor, which may be waiting meanwhile
+    s_per_byte: float = 0.0  # of each line
 
 
 class Server:
@@ -44,7 +45,9 @@ class Server:
 
     def __init__(self, listener: socket.socket, clock: SurveyClock, settings: BenchSettings) -> None:
         self.radios = Radios(settings.motes, clock.now_s(), settings.loss, secrets.randbits(32), self._tell)
-        self._visits = Visits(self.radios, settings.loss, random.Random(), self._deliver)
+        self._visits = Visits(
+            self.radios, settings.loss, random.Random(), self._deliver, self._ask_for_credit
+        )
         self._listener = listener
         self._clock = clock
         self._settings = settings
@@ -134,7 +137,9 @@ class Server:
             )
         else:
             self.radios.set_clock_once(address, hello.tick / TICKS_PER_S - self._clock.now_s())
-            session = Session(line, hello, self.radios, self._visits, self._settings.latency_s)
+            session = Session(
+                line, hello, self.radios, self._visits, self._settings.latency_s, self._settings.s_per_byte
+            )
             self._sessions[line] = self._by_address[address] = session
 
     def _end_session(self, line: Line) -> None:
@@ -150,6 +155,10 @@ class Server:
     def _tell(self, mote: int, result: Result) -> None:
         assert isinstance(result, Outcome)  # no emulated radio is paused, and no clock jumps
         self._by_address[mote].tell(result)
+
+    def _ask_for_credit(self, mote: int) -> None:
+        if session := self._by_address.get(mote):
+            session.ask_for_credit()
 
     def _deliver(self, receiver: int, sender: int, frame: bytes) -> None:
         if session := self._by_address.get(receiver):

@@ -32,7 +32,7 @@ class Callee:
     """`on_reply` is told when a neighbour calls at a reply time, which shows that it had this mote's call."""
 
     def __init__(
-        self, station: Station, on_reply: Callable[[Peer], None], train_room: Callable[[], int]
+        self, station: Station, on_reply: Callable[[Peer], None], train_room: Callable[[int], int]
     ) -> None:
         self.station = station
         self.train_room = train_room
@@ -126,7 +126,7 @@ class HearTrain(Step):
 
     def action(self) -> Action:
         """With room for no frame it takes one all the same, since the messages are delivered only then."""
-        self._frames = min(self._frames, max(self._callee.train_room(), 1))
+        self._frames = max(self._callee.train_room(self._frames), 1)
         clock = self._callee.station.clock
         start, until = clock.tick(self.start), clock.tick(self.end)
         give_up = min(start + _FRAMES_UNHEARD_MAX * FRAME_TICKS, until)

@@ -51,10 +51,16 @@ _NOTICE_PERIODS: Final = 3  # of sampling, for each neighbour to be told of a sh
 _NOTICE_MAX: Final = ticks(3)
 
 
+def _lead_for(station: Station, frames: list[bytes]) -> int:
+    """A train is ordered so much earlier: for the line, and as long again for the processor to pack it."""
+    return 2 * station.line_ticks(frames)
+
+
 class SharedTrain:
     """Frames that go once at `start` for several neighbours. Each is told by a call when its part comes."""
 
-    def __init__(self, burst: list[tuple[bytes, Sequence[int]]], start: float) -> None:
+    def __init__(self, burst: list[tuple[bytes, Sequence[int]]], start: float, lead: int = 0) -> None:
+        self.lead = lead
         self.frames = [frame for frame, _ in burst]
         self.start = start
         self.end = start + train_ticks(self.frames)
@@ -71,7 +77,7 @@ class SharedTrain:
         first, last = self.parts[mote]
         before, own = train_ticks(self.frames[:first]), train_ticks(self.frames[first : last + 1])
         turn = sorted(self.parts).index(mote) * 3 * (CALL_TICKS + GAP)
-        wait = max(round(self.end - self.start) - before - own, 0) + turn
+        wait = max(round(self.end - self.start) - before - own, 0) + turn + self.lead
         return Train(last + 1 - first, round(self.start + before - call_at), own, wait)
 
 
@@ -79,7 +85,7 @@ class Caller:
     """Plans a call for each queue of the outbox, and gives the radio the first."""
 
     def __init__(
-        self, station: Station, keep_alive: KeepAlive, outbox: Outbox, train_room: Callable[[], int]
+        self, station: Station, keep_alive: KeepAlive, outbox: Outbox, train_room: Callable[[int], int]
     ) -> None:
         self.station = station
         self.outbox = outbox
@@ -95,11 +101,13 @@ class Caller:
         if not periods:
             return
         start = station.clock.now + min(_NOTICE_PERIODS * max(periods) + 4 * GAP, _NOTICE_MAX)
-        length = train_ticks([frame for frame, _ in burst])
+        frames = [frame for frame, _ in burst]
+        lead = _lead_for(station, frames)
+        length = lead + train_ticks(frames)
         while (free := station.agenda.clash(start, start + length)) is not None:
             start = free + 1
-        self.shared = shared = SharedTrain(burst, start)
-        station.agenda.add(SendTrain(self, ANYONE, shared.frames, start))
+        self.shared = shared = SharedTrain(burst, start + lead, lead)
+        station.agenda.add(SendTrain(self, ANYONE, shared.frames, shared.start))
         for mote in shared.untold:
             self.outbox.queue_for(mote)
 
@@ -126,9 +134,10 @@ class Caller:
         if shared and not is_untold:
             return None
         train = [] if shared else queue.train[: min(TRAIN_FRAMES, station.budget.bulk_left())]
-        length = CALL_TICKS + (GAP + train_ticks([parcel.frame for parcel in train]) if train else 0)
+        frames = [parcel.frame for parcel in train]
+        length = CALL_TICKS + (GAP + _lead_for(station, frames) + train_ticks(frames) if train else 0)
         aim = self._reply_aim(peer, length) or self._sample_aim(peer, queue, now + GAP, length)
-        if shared and aim.call_at + CALL_TICKS + GAP > shared.start:
+        if shared and aim.call_at + CALL_TICKS + GAP > shared.start - shared.lead:
             return None
         return SendCall(self, peer, queue, aim, train, shared)
 
@@ -258,8 +267,9 @@ class SendCall(Step):
         if self._shared:
             self._announced = self._shared.part_for(peer.mote, aim.call_at)
         elif self._train:
-            length = train_ticks([parcel.frame for parcel in self._train])
-            self._announced = Train(len(self._train), CALL_TICKS + GAP, length, 0)
+            frames = [parcel.frame for parcel in self._train]
+            delay = CALL_TICKS + GAP + _lead_for(station, frames)
+            self._announced = Train(len(frames), delay, train_ticks(frames), station.line_ticks(frames))
         elif not station.budget.bulk_left():
             queue.train = []
         self._messages = queue.next_messages(len(self._train))
@@ -323,8 +333,9 @@ class SendCall(Step):
 class SendTrain(Step):
     """It is not acknowledged. The protocol above asks again for what it lacks."""
 
-    def __init__(self, caller: Caller, to: int, frames: list[bytes], start: float) -> None:
-        super().__init__(start, start + train_ticks(frames))
+    def __init__(self, caller: Caller, to: int, frames: list[bytes], at: float) -> None:
+        super().__init__(at - _lead_for(caller.station, frames), at + train_ticks(frames))
+        self._at = at
         self._caller = caller
         self._to = to
         self._frames = frames
@@ -332,7 +343,7 @@ class SendTrain(Step):
     def action(self) -> Action | None:
         station = self._caller.station
         frames = self._frames[: station.budget.bulk_left()]
-        return Transmit(station.clock.tick(self.start), self._to, frames, "trains") if frames else None
+        return Transmit(station.clock.tick(self._at), self._to, frames, "trains") if frames else None
 
     def finish(self, outcome: Outcome) -> None:
         self.miss()

@@ -56,7 +56,7 @@ class Csl:
 
     station_type: ClassVar[type[Station]] = Station
 
-    def __init__(self, context: LinkContext, train_room: Callable[[], int]) -> None:
+    def __init__(self, context: LinkContext, train_room: Callable[[int], int]) -> None:
         config = context.config
         self.station = station = self.station_type(
             config.mote, config.mesh_key, context.rng, context.budget, context.neighbours, context.is_member
@@ -180,6 +180,11 @@ class Csl:
             queue.aim = None
         self.station.jumps.note_jump()
         self.note_absence(self.station.clock.before)
+
+    def take_back_order(self) -> None:
+        """The radio has not been given the last."""
+        self._committed_at = inf
+        self._has_news = True
 
     def _end_orders(self) -> None:
         self._steps.clear()

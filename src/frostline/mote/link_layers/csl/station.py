@@ -1,6 +1,6 @@
 """What the parts of the link layer share."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from math import inf
 from random import Random
 from typing import ClassVar, Final
@@ -8,6 +8,7 @@ from typing import ClassVar, Final
 from frostline.formats.csl import Ack, pack_ack
 from frostline.mote.link.budget import TxBudget
 from frostline.mote.link.neighbours import NeighbourTable, percent
+from frostline.mote.link.orders import ticks
 from frostline.mote.link_layers.csl.agenda import Agenda
 from frostline.mote.link_layers.csl.jumps import Jumps
 from frostline.mote.link_layers.csl.link_clock import LinkClock
@@ -15,6 +16,8 @@ from frostline.mote.link_layers.csl.peers import Peer, Peers
 from frostline.mote.link_layers.csl.sampler import Sampler
 
 _MEASURED_FRAMES: Final = 8  # an estimate from fewer is not worth telling
+
+_LINE_BYTES_PER_FRAME = 20  # besides its own: addresses, a tick, and framing
 
 
 class Station:
@@ -43,8 +46,13 @@ class Station:
         self.jumps = Jumps(self.clock, self.sampler)
         self.peers = self.peers_type(links, is_member)
         self.agenda = Agenda()
+        self.line_s_per_byte = 0.0  # between the processor and its radio
         self.listened_at = -inf  # as far as an outcome has shown
         self.inbox: list[tuple[int, bytes]] = []
+
+    def line_ticks(self, frames: Iterable[bytes]) -> int:
+        """For these to reach the radio in an order, or the processor in an outcome."""
+        return ticks(self.line_s_per_byte * sum([len(frame) + _LINE_BYTES_PER_FRAME for frame in frames]))
 
     def meet(self, mote: int, time: float, stamp: int, is_unsteady: bool) -> Peer | None:
         """A stamped frame of that mote began at that time."""

@@ -1,0 +1,64 @@
+"""Long trains must fit the mote's RAM, and cross the serial line to its radio in time."""
+
+from collections import Counter
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from frostline.device.coprocessor.line import DEFAULT_BAUD, pack
+from frostline.device.coprocessor.messages import Reply, Report
+from frostline.device.coprocessor.orders import pack_order, pack_outcome
+from frostline.mote.disseminate import base
+from frostline.mote.link.timed_orders import Outcome, Receive, TimedOrder, Transmit
+from frostline.mote.mote import Mote
+from frostline.testbed.sim.simulator import Simulator
+from frostline.testbed.timed_air import TimedAir
+from tests.support.ram_tables import assert_train_fits
+from tests.support.small_mesh import small_mesh
+
+S_PER_BYTE = 10 / DEFAULT_BAUD
+LONG = 17  # frames, which take longer on the line than the gap between two steps
+NUMBER = 1 << 31
+RADIO = {"model": "board", "neighbours": 8, "loss": 0.1}
+
+
+def behind_a_line(simulator: Simulator, patch: pytest.MonkeyPatch) -> Counter[tuple[int, bool]]:
+    """Each outcome and order takes the time of its bytes. Counts trains by their length, and if missed."""
+    trains: Counter[tuple[int, bool]] = Counter()
+    air: Any = simulator.mesh.air
+    handle_radio, carry_out = Mote.handle_radio, TimedAir.carry_out
+
+    def cross(mote: int, message: Report | Reply) -> None:
+        processor = air.processors[mote]
+        processor.free_s = max(processor.free_s, air._queue.now_s) + len(pack(message)) * S_PER_BYTE
+
+    def report(mote: Mote, result: Any, clock_s: float) -> None:
+        getattr(mote.radio.layer, "allow_for_line", id)(S_PER_BYTE)
+        if isinstance(result, Outcome):
+            cross(mote.config.mote, Report(NUMBER, NUMBER, 1 << 40, pack_outcome(result, NUMBER), None))
+            action = result.order.action
+            if isinstance(action, Transmit) and action.purpose == "trains":
+                if result.has_acted or result.was_missed:
+                    trains[len(action.frames), result.was_missed] += 1
+        handle_radio(mote, result, clock_s)
+
+    def reply(air: TimedAir, mote: int, order: TimedOrder) -> None:
+        cross(mote, Reply(NUMBER, NUMBER, 1 << 40, pack_order(order), None))
+        carry_out(air, mote, order)
+
+    patch.setattr(Mote, "handle_radio", report)
+    patch.setattr(TimedAir, "carry_out", reply)
+    return trains
+
+
+def check_trains(patch: pytest.MonkeyPatch) -> None:
+    handle_radio = Mote.handle_radio
+
+    def checking(mote: Mote, result: Any, clock_s: float) -> None:
+        if isinstance(result, Outcome) and result.has_acted and isinstance(result.order.action, Receive):
+            assert_train_fits(mote, [heard.frame for heard in result.heard])
+        handle_radio(mote, result, clock_s)
+
+    patch.setattr(Mote, "handle_radio", checking)
