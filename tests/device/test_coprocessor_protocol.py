@@ -5,9 +5,11 @@ from collections.abc import Iterator
 import pytest
 
 from frostline.device.coprocessor import session
-from frostline.device.coprocessor.messages import ALERT_S, Burst, VisitFrame
+from frostline.device.coprocessor.line import pack
+from frostline.device.coprocessor.messages import ALERT_S, CREDIT_LOW_S, CREDIT_MAX_S, Burst, VisitFrame
 from frostline.device.radio import DRONE, RadioDown
 from frostline.formats.cc2420 import DRONE_CALL_S, TICKS_PER_S
+from frostline.formats.survey import HOUR_S
 from frostline.mote.link.orders import FOREVER, Sampling, ticks
 from frostline.mote.link.timed_orders import ANYONE, Receive, TimedOrder, Transmit
 from frostline.testbed.emulator import coprocessor, server
@@ -156,8 +158,8 @@ def test_an_impossible_order_ends_only_that_session(rig: Rig) -> None:
 
 
 def test_a_coprocessor_of_another_version_is_named(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(server, "VERSION", 2)
-    with pytest.raises(RadioDown, match="speaks version 2"):
+    monkeypatch.setattr(server, "VERSION", 99)
+    with pytest.raises(RadioDown, match="speaks version 99"):
         rig.host(0)
 
 
@@ -189,3 +191,38 @@ def test_the_drone_reaches_only_a_mote_that_sampled_its_call_and_only_for_a_whil
     assert heard(0, ALERT_S + 1) == [b"drone"]
     assert heard(0, 1) == []
     assert 0.01 * ALERT_S < rig.server.radios.usages[0].visits_s < 0.02 * ALERT_S
+
+
+def test_a_turn_takes_the_time_of_its_bytes() -> None:
+    with emulated_radios(s_per_byte=1e-5) as rig:
+        host, order = rig.host(0), sending(FOREVER // 2)
+        order.action.frames = [bytes(range(1, 117))] * 56
+        first = host.next_report()
+        host.reply(order, alarm=0)
+        rig.allow(1)
+        took_s = (host.next_report().tick - first.tick) / TICKS_PER_S
+        sent = len(pack(first) + pack(host.session._last_reply))
+        assert sent > 56 * 116 and took_s == pytest.approx(LATENCY_S + sent * 1e-5, abs=1e-4)
+
+
+@pytest.mark.parametrize("is_paid", [False, True])
+def test_a_radio_spends_no_more_than_its_credit_on_what_may_be_the_drone(rig: Rig, is_paid: bool) -> None:
+    """Mote 0 is sent frames without a pause for five minutes, and mote 1 hears them."""
+    motes, drone, paid_s, heard = [rig.host(0), rig.host(1)], rig.host(DRONE), [0.0, 0.0], 0
+    for host in motes:
+        host.reply(STANDBY)
+    for burst, seconds in [(Burst(ANYONE, [b"call"]), 9), *[(Burst(0, [bytes(116)] * 64), 3)] * 100]:
+        drone.reply(alarm=after(drone, seconds), burst=burst)
+        rig.step()
+        rig.clock.at_s += seconds + 1
+        while not drone.session.read():
+            rig.server.step()
+            for mote, host in enumerate(motes):
+                if report := host.session.read():
+                    heard += bool(report.visit_frame)
+                    credit_s = CREDIT_LOW_S * (is_paid and report.wants_credit)
+                    paid_s[mote] += credit_s
+                    host.session.reply(FOREVER, credit_s=credit_s)
+    free_s = CREDIT_LOW_S + CREDIT_MAX_S * (rig.now_s - 100) / HOUR_S + 0.01
+    assert all(rig.server.radios.usages[mote].visits_s <= free_s + paid_s[mote] for mote in (0, 1))
+    assert heard == 2 + 6_400 if is_paid else heard < 300

@@ -66,12 +66,12 @@ class HandHost:
 class Rig:
     """Radios for three motes and the drone, which lose nothing and wait for a host for ever by default."""
 
-    def __init__(self, stack: ExitStack, patience_real_s: float, start_s: float) -> None:
+    def __init__(self, stack: ExitStack, patience_real_s: float, start_s: float, s_per_byte: float) -> None:
         self.stack = stack
         self.path = Path(stack.enter_context(TemporaryDirectory())) / "radios.sock"
         self.clock = HandClock(start_s)
         listener: socket.socket = stack.enter_context(listen_at(self.path))
-        settings = BenchSettings(3, 0.0, LATENCY_S, patience_real_s)
+        settings = BenchSettings(3, 0.0, LATENCY_S, patience_real_s, s_per_byte)
         self.server = stack.enter_context(closing(Server(listener, self.clock, settings)))  # type: ignore[arg-type]
 
     @property
@@ -96,6 +96,8 @@ class Rig:
 
 
 @contextmanager
-def emulated_radios(patience_real_s: float = 1e9, start_s: float = 100.0) -> Iterator[Rig]:
+def emulated_radios(
+    patience_real_s: float = 1e9, start_s: float = 100.0, s_per_byte: float = 0.0
+) -> Iterator[Rig]:
     with ExitStack() as stack:
-        yield Rig(stack, patience_real_s, start_s)
+        yield Rig(stack, patience_real_s, start_s, s_per_byte)

@@ -1,7 +1,6 @@
 """Long trains must fit the mote's RAM, and cross the serial line to its radio in time."""
 
 from collections import Counter
-from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -10,13 +9,14 @@ import pytest
 from frostline.device.coprocessor.line import DEFAULT_BAUD, pack
 from frostline.device.coprocessor.messages import Reply, Report
 from frostline.device.coprocessor.orders import pack_order, pack_outcome
+from frostline.formats.survey import HOUR_S
 from frostline.mote.disseminate import base
 from frostline.mote.link.timed_orders import Outcome, Receive, TimedOrder, Transmit
 from frostline.mote.mote import Mote
 from frostline.testbed.sim.simulator import Simulator
 from frostline.testbed.timed_air import TimedAir
 from tests.support.ram_tables import assert_train_fits
-from tests.support.small_mesh import small_mesh
+from tests.support.small_mesh import play_mesh, small_mesh
 
 S_PER_BYTE = 10 / DEFAULT_BAUD
 LONG = 17  # frames, which take longer on the line than the gap between two steps
@@ -51,6 +51,22 @@ def behind_a_line(simulator: Simulator, patch: pytest.MonkeyPatch) -> Counter[tu
     patch.setattr(Mote, "handle_radio", report)
     patch.setattr(TimedAir, "carry_out", reply)
     return trains
+
+
+def test_no_long_train_is_missed_on_a_line_of_the_documented_speed(tmp_path: Path, monkeypatch) -> None:
+    simulator = small_mesh(tmp_path, motes=120, k=100, quorum=74, hours=1.5, radio=RADIO)
+    trains = behind_a_line(simulator, monkeypatch)
+    simulator.run()
+    assert {was_missed for frames, was_missed in trains if frames >= LONG} == {False}
+    assert all(entry.sealed_at_s for entry in simulator.ledger if entry.offer.at_s < 0.5 * HOUR_S)
+
+
+def test_a_train_fits_beside_the_open_codewords_and_the_spare_ones(tmp_path: Path, monkeypatch) -> None:
+    """With room for under three batches, a small mesh is as crowded as a full one at its worst."""
+    monkeypatch.setattr(base, "_ROWS_MAX", 40)
+    check_trains(monkeypatch)
+    simulator = play_mesh(tmp_path, motes=120, k=100, quorum=74, hours=1.5, radio=RADIO)
+    assert any(entry.sealed_at_s for entry in simulator.ledger)
 
 
 def check_trains(patch: pytest.MonkeyPatch) -> None:

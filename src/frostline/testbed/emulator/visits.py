@@ -79,7 +79,7 @@ class Visits:
             for_s = min(ALERT_S, affordable_s) if is_for_it or alert.credit_s > CREDIT_LOW_S / 2 else 0.0
             alert.until_s = now_s + for_s
             self._spend(mote, (for_s - left_s) * _ALERT_SHARE)
-            if self.is_low(mote) and not was_low:
+            if self.is_low(mote) and not (was_low or is_for_it):  # a frame's own report will say so
                 self._on_low(mote)
 
     def is_low(self, mote: int) -> bool:
