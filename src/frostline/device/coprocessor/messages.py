@@ -50,7 +50,7 @@ class Burst(Fields, frozen=True):
     frames: Frames
 
 
-class Reply(Fields, frozen=True, tag=3, omit_defaults=True):
+class Reply(Fields, frozen=True, tag=3):
     """All that the host made of the report with this serial number. The order takes that number too."""
 
     session: Number
@@ -68,7 +68,7 @@ class VisitFrame(Fields, frozen=True):
     frame: Frame
 
 
-class Report(Fields, frozen=True, tag=4, omit_defaults=True):
+class Report(Fields, frozen=True, tag=4):
     """The time, and whatever has happened. Serial numbers count from 1 in each session."""
 
     session: Number
