@@ -110,6 +110,11 @@ def test_a_fate_outlasts_a_disk_that_is_still_full_when_the_daemon_stops(board: 
     assert board.fate(reading) == "sealed" and not board.mote.store.readings
 
 
+def test_the_status_says_what_a_wipe_has_left_in_doubt(board: Board) -> None:
+    clock, roster = board.daemon._answer_sensor({"do": "status"})["doubts"]
+    assert "clock" in clock and "roster" in roster
+
+
 @pytest.mark.parametrize("failed", [1, 2])
 @pytest.mark.parametrize("lasts", [False, True])
 def test_a_reading_that_was_refused_is_not_pending_after_a_boot(failed: int, lasts: bool) -> None:

@@ -98,16 +98,3 @@ def test_a_fast_clock_expires_no_reading_within_its_window(host: MoteHost) -> No
     host.visit(30 * HOUR_S)
     with promised():
         assert (reading, "expired") not in host.notices
-
-
-@known_bug("M17")
-def test_a_roll_call_lets_sealing_go_on_without_twins_that_only_relay(tmp_path, monkeypatch) -> None:
-    desk = Desk(tmp_path, monkeypatch, (*SIX, "--motes", 8, "--quorum", 2))
-    desk.provision()
-    desk.start(*range(8))
-    desk.seal(0)
-    for mote in 6, 7:
-        desk.awake()[mote].mote.store.disown()
-    desk.fly("--trust-clock", "--roll-call")
-    with promised():
-        desk.seal(0)

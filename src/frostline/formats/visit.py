@@ -208,6 +208,7 @@ class FreshnessReport(NamedTuple):
     run_salt: int = 0  # the first of a run of its readings (mote/time/stamps.py)
     run_readings: int = 0
     run_stamp_s: int = 0  # that one more would have had at the opening
+    is_twin: int = 0  # it is sure that another device has its id, and so only relays
     digests: bytes = b""
 
 

@@ -297,6 +297,7 @@ class MoteView:
             run_salt=run_salt,
             run_readings=run_readings,
             run_stamp_s=run_stamp_s,
+            is_twin=self._store.is_disowned,
         )
 
     def index(self) -> Iterator[IndexEntry]:
