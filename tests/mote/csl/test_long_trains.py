@@ -39,9 +39,9 @@ def behind_a_line(simulator: Simulator, patch: pytest.MonkeyPatch) -> Counter[tu
         if isinstance(result, Outcome):
             cross(mote.config.mote, Report(NUMBER, NUMBER, 1 << 40, pack_outcome(result, NUMBER), None))
             action = result.order.action
-            if isinstance(action, Transmit) and action.purpose == "trains":
-                if result.has_acted or result.was_missed:
-                    trains[len(action.frames), result.was_missed] += 1
+            is_train = isinstance(action, Transmit) and action.purpose == "trains"
+            if is_train and (result.has_acted or result.was_missed):
+                trains[len(action.frames), result.was_missed] += 1
         handle_radio(mote, result, clock_s)
 
     def reply(air: TimedAir, mote: int, order: TimedOrder) -> None:
