@@ -103,6 +103,7 @@ def test_a_fate_outlasts_a_disk_that_is_still_full_when_the_daemon_stops(board: 
         reading = board.offer()
         board.seal()
         board.wait(CONFIG.window_s + 3 * HOUR_S)
+        board.mote.store.save_state()  # so that the boot knows its age
         board.restart()
         board.wait(HOUR_S)
     board.restart()

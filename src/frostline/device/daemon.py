@@ -217,7 +217,8 @@ class Daemon:
         try:
             return {"reading": self._mote.submit_reading(payload, clock_s)}
         except Refused as refusal:
-            return {"refused": str(refusal)}
+            cause = self._flash.last_error if self._mote.is_flash_failing else ""
+            return {"refused": f"{refusal}: {cause}" if cause else str(refusal)}
 
     def _fate(self, reading: str) -> dict[str, Any]:
         if (state := self._fates.states.get(reading)) == "sealed":
