@@ -12,11 +12,13 @@ from frostline.device.daemon import Daemon
 from frostline.device.flash import open_flash
 from frostline.device.folder import MoteFolder
 from frostline.device.radio import radio_opener
+from frostline.device.sensor import Sensor
 from frostline.device.settings_file import MoteSettings
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import Refused
 from frostline.testbed.flash import MemoryFlash, deployed
 from tests.device.test_adapters import CONFIG
+from tests.device.test_dating import dated_s
 from tests.support.bench import free_radio
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import FailingFlash, fail
@@ -46,10 +48,13 @@ class Board:
         self.mote = self.daemon._mote
         self.wait(1)
 
+    def pause(self, seconds: float) -> None:
+        self.up_s += seconds
+        self._clock_s += seconds * self.rate
+
     def wait(self, seconds: float) -> None:
         for _ in range(round(seconds / 60) or 1):
-            self.up_s += 60
-            self._clock_s += 60 * self.rate
+            self.pause(60)
             self.daemon._host._wake_if_due(self.daemon)
             self.daemon._host._pass_on(self.daemon)
 
@@ -114,6 +119,16 @@ def test_a_fate_outlasts_a_disk_that_is_still_full_when_the_daemon_stops(board: 
 def test_the_status_says_what_a_wipe_has_left_in_doubt(board: Board) -> None:
     clock, roster = board.daemon._answer_sensor({"do": "status"})["doubts"]
     assert "clock" in clock and "roster" in roster
+
+
+def test_a_reading_that_waits_out_a_short_pause_is_dated_by_its_offer(board: Board, monkeypatch) -> None:
+    def ask_late(_sensor: Sensor, request: dict[str, object]) -> dict[str, object]:
+        board.pause(45)
+        return board.daemon._answer_sensor(request)
+
+    monkeypatch.setattr(Sensor, "_ask", ask_late)
+    board.daemon._sensors._request_s = offered_s = board.up_s
+    assert dated_s(Sensor(board.folder.socket).submit(b"")) == offered_s
 
 
 @pytest.mark.parametrize("failed", [1, 2])

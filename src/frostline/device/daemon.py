@@ -123,7 +123,8 @@ class Daemon:
         self._clock: HardwareClock = coprocessor or settings.clock
         self._fresh_s = coprocessor.fresh_s if coprocessor else settings.clock.now_s
         # An emulator's time falls behind the system's, and catches up.
-        self._gain = None if sleeps and settings.clock.speed != 1 else Gain(settings.clock.speed, GAP_S)
+        self._keeps_pace = not sleeps or settings.clock.speed == 1
+        self._gain = Gain(settings.clock.speed, GAP_S)
         self._host = Host(Mote, config, settings.protocol, flash, self._clock)
         self._mote = self._host.mote
         self._setting = ClockSetting(folder.clock_setting, self._mote.store)
@@ -155,8 +156,9 @@ class Daemon:
 
     def note_timer(self) -> None:
         """No reading is to expire by time that only the mote's clock has counted."""
-        if not (gain := self._gain):
+        if not self._keeps_pace:
             return
+        gain = self._gain
         gain.note(self._clock.now_s())
         if gain.seconds > _GAIN_S_MAX or not self._mote.store.pending:
             self._mote.source.note_set_back(gain.seconds)
@@ -195,14 +197,14 @@ class Daemon:
     def _answer_sensor(self, request: dict[str, Any]) -> dict[str, Any]:
         match request:
             case {"do": "submit", "payload": str(digits)}:
-                return self._submit(digits)
+                return self._submit(digits, request.get("uptime_s"))
             case {"do": "fate", "reading": str(reading)}:
                 return self._fate(reading)
             case {"do": "status"}:
                 return self._status()
         return {"error": "the requests are submit with a payload, fate with a reading, and status"}
 
-    def _submit(self, digits: str) -> dict[str, Any]:
+    def _submit(self, digits: str, told_uptime_s: object) -> dict[str, Any]:
         try:
             payload = bytes.fromhex(digits).ljust(PAYLOAD_BYTES, b"\0")
         except ValueError:
@@ -214,8 +216,9 @@ class Daemon:
             why = "the daemon was held up, and cannot tell when this was offered"
             _log.warning("a reading was refused: %s", why)
             return {"refused": f"{why}; offer it again", "held_up": True}
+        ago_s = self._sensors.waited_real_s(told_uptime_s) * self._settings.clock.speed * self._keeps_pace
         try:
-            return {"reading": self._mote.submit_reading(payload, clock_s)}
+            return {"reading": self._mote.submit_reading(payload, clock_s, ago_s)}
         except Refused as refusal:
             cause = self._flash.last_error if self._mote.is_flash_failing else ""
             return {"refused": f"{refusal}: {cause}" if cause else str(refusal)}

@@ -16,6 +16,7 @@ from math import inf
 from pathlib import Path
 from typing import Any, Literal, cast
 
+from frostline.device.clock import uptime_s
 from frostline.device.folder import MoteFolder
 from frostline.errors import UserError
 
@@ -49,7 +50,7 @@ class Sensor:
 
     def submit(self, payload: bytes) -> str:
         """Return the reading's id once it is on flash. Zeros fill the payload up to 64 bytes."""
-        request, began_s = {"do": "submit", "payload": payload.hex()}, time.time()
+        request, began_s = {"do": "submit", "payload": payload.hex(), "uptime_s": uptime_s()}, time.time()
         reply = self._ask(request)
         while reply.get("held_up") and 0 <= time.time() - began_s < _STILL_FRESH_S:
             time.sleep(_POLL_S)
@@ -77,7 +78,7 @@ class Sensor:
     def status(self) -> dict[str, Any]:
         return self._ask({"do": "status"})
 
-    def _ask(self, request: dict[str, str]) -> dict[str, Any]:
+    def _ask(self, request: dict[str, Any]) -> dict[str, Any]:
         with socket.socket(socket.AF_UNIX) as link:
             link.settimeout(self._reply_within_s)
             try:

@@ -66,6 +66,11 @@ class SensorServer:
         """Whether the request in hand may have waited too long for its reading to be dated now."""
         return uptime_s() - self._request_s > _WAIT_REAL_S_MAX
 
+    def waited_real_s(self, told_uptime_s: object) -> float:
+        """Of the request in hand, if it says when it was made, and that can be so."""
+        waited_s = uptime_s() - told_uptime_s if isinstance(told_uptime_s, float) else 0.0
+        return waited_s if 0 < waited_s <= _WAIT_REAL_S_MAX else 0.0
+
     def _look(self) -> None:
         self._host.later(_LOOK_EVERY_REAL_S, self._look)
         now_s = uptime_s()

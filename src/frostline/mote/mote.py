@@ -216,10 +216,11 @@ class Mote:
         self._timers.fire()
         self._finish_call()
 
-    def submit_reading(self, payload: bytes, clock_s: float) -> str:
+    def submit_reading(self, payload: bytes, clock_s: float, ago_s: float = 0.0) -> str:
+        """It was offered `ago_s` before that."""
         self._read_clock(clock_s)
         try:
-            return self.source.accept(payload)
+            return self.source.accept(payload, ago_s)
         finally:
             self._finish_call()
 

@@ -51,7 +51,7 @@ class Source:
             if reading.state != ReadingState.PENDING:  # the power may have gone between that and its notice
                 self._notify(self._id_of(reading), reading.state)
 
-    def accept(self, payload: bytes) -> str:
+    def accept(self, payload: bytes, ago_s: float = 0.0) -> str:
         """Return the reading's id once it is durable, or raise `Refused`."""
         store = self._store
         if len(payload) != PAYLOAD_BYTES:
@@ -60,7 +60,7 @@ class Source:
             raise self._refusal("the flash has no room until pending readings seal")
         if not (store.works() and self.withdraw()):
             raise self._refusal("the flash failed, and does not work yet")
-        raw = sign_reading(self._config.own_key, self._config.mote, *self.stamps.take(), payload)
+        raw = sign_reading(self._config.own_key, self._config.mote, *self.stamps.take(ago_s), payload)
         try:
             store.write(ReadingRecord(self._clock.timestamp(), ReadingState.PENDING, raw), sync=True)
         except OSError as error:

@@ -34,19 +34,20 @@ class Stamps:
         self._has_own_salts = not is_first_boot  # a copy of the first image would have the same
         self._run: _Run | None = None
 
-    def take(self) -> tuple[int, float]:
-        """The salt and the time for a reading that is offered now."""
+    def take(self, ago_s: float) -> tuple[int, float]:
+        """The salt and the time for a reading that was offered so long ago."""
         clock, run = self._clock, self._run
+        wall_s = clock.wall_s - ago_s
         self._salt = (self._salt + 1) % SALTS
         salt = self._salt | (IN_DOUBT if clock.is_in_doubt else 0)
         if not run or run.gap_s != clock.gap_s:
             # A clamped stamp could never be corrected.
-            shift_s = TICK_S - clock.wall_s if clock.is_in_doubt and is_clamped(clock.wall_s) else 0.0
+            shift_s = TICK_S - wall_s if clock.is_in_doubt and is_clamped(wall_s) else 0.0
             run = self._run = _Run(salt, clock.setting, clock.gap_s, shift_s, clock.correction_s)
         if run.setting != clock.setting:
-            return salt, clock.wall_s
+            return salt, wall_s
         run.count, run.last = (self._salt - run.first_salt) % SALTS + 1, clock.timestamp()
-        return salt, clock.wall_s + run.shift_s
+        return salt, wall_s + run.shift_s
 
     def run_at(self, sample: ClockSample) -> tuple[int, int, int]:
         """The run's first salt, its length, and what it would have stamped then. Zeros if that is unknown.
