@@ -122,7 +122,7 @@ def test_the_status_says_what_a_wipe_has_left_in_doubt(board: Board) -> None:
 
 
 def test_a_reading_that_waits_out_a_short_pause_is_dated_by_its_offer(board: Board, monkeypatch) -> None:
-    def ask_late(_sensor: Sensor, request: dict[str, object]) -> dict[str, object]:
+    def ask_late(_sensor: Sensor, request: dict[str, object], *_: object) -> dict[str, object]:
         board.pause(45)
         return board.daemon._answer_sensor(request)
 

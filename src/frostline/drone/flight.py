@@ -26,6 +26,7 @@ from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_wind
 from frostline.drone.visit_client import (
     BackupCheck,
     Dialogue,
+    Expect,
     VisitClient,
     VisitContext,
     VisitFailed,
@@ -71,6 +72,7 @@ class FlightSetup(NamedTuple):
     clock: ClockCheck | None = None  # a real drone's. A testbed's clock is true, and never goes back
     roster_witnesses: float = WITNESSES_OF_A_SEAL  # so many motes with a newer roster prove `rosters` old
     may_be_a_backup: bool = False  # as a real archive may. Then one mote proves it, by a roster or a key
+    expect: Expect = lambda _mote, _exchange: None
 
     @property
     def placed(self) -> dict[int, Point]:
@@ -167,6 +169,7 @@ class Flight:
             clock=self.clock,
             roster_witnesses=setup.roster_witnesses,
             backup_check=BackupCheck(survey, self.rosters, self._keep) if setup.may_be_a_backup else None,
+            expect=setup.expect,
         )
         if paused:
             self._resume(paused)
@@ -494,7 +497,7 @@ class Flight:
 
 def find_a_mote(setup: FlightSetup, link: RadioLink, encounters: Encounters, motes: Sequence[int]) -> bool:
     """Wait until a mote answers under its own key. Until then there is no flight to record."""
-    context = VisitContext(setup.survey, setup.rosters, link.now_s, 0, TRIES_PER_REQUEST)
+    context = VisitContext(setup.survey, setup.rosters, link.now_s, 0, TRIES_PER_REQUEST, expect=setup.expect)
     found = set[int]()
 
     def opens(mote: int) -> bool:

@@ -14,6 +14,7 @@ from frostline.drone.missions import HEIGHT_M, SPEED_M_S, VISIT_S, Mission
 from frostline.drone.routes import length_of, met_along, stretch, sweep
 from frostline.errors import UserError
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, Survey
+from frostline.geo.degrees import map_scales
 from frostline.geo.geography import Geography, Point
 from frostline.geo.terrain import Terrain, bounds_around, load_terrain
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -30,7 +31,7 @@ _NARROWINGS = 6  # by that share again, while the terrain hides a mote. The last
 _LOOKS_PER_RANGE = 8  # places along a route from which a mote is looked for
 _VISIT_READINGS = 800 * DEFAULT_WINDOW_HOURS  # a visit takes `VISIT_S` when there are so many to fetch
 _SPEED_MIN_M_S = 0.1
-_MAP_ERROR = 0.01  # a site's flat map may understate a distance by this share (docs/gis.md)
+_MAP_ERROR_MIN = 0.01  # a sortie allows for at least this share more than the site's flat map says
 _CUT_WITHIN_M = 10  # a sortie ends so near to the farthest place that it could
 _PROGRESS_MIN_M = 100  # along the route. A sortie that gets less far is all transit
 
@@ -52,7 +53,7 @@ class PlannedFlight(NamedTuple):
     purpose: str
     sorties: list[Mission]
     motes: int
-    wait_s: int  # for `fly --wait`: no sortie goes so long without coming to a mote that is new to it
+    wait_s: int  # for `fly --wait`: no sortie goes so long without a living mote that is new to it
 
     @property
     def title(self) -> str:
@@ -126,10 +127,14 @@ class Flights:
         nearest_m = sorted(positions_m, key=lambda one: math.dist(one, home_m))
         pull_m = sweep(nearest_m[:wanted], lane_m, home_m)
         next_m = sweep(nearest_m[: 2 * wanted][-wanted:], lane_m, home_m)
+        # A pull can spare only so many, and a roll call that has lost half of the motes writes nobody off.
+        spare, half = wanted - survey.quorum, len(positions_m) // 2
         self.all = [
-            self._flight("pull", "the usual flight, over a quorum", pull_m, survey),
-            self._flight("next", "a quorum further out, if a pull fell short", next_m, survey),
-            self._flight("roll-call", "over every mote, after losses or to replace motes", path_m, survey),
+            self._flight("pull", "the usual flight, over a quorum", pull_m, survey, spare),
+            self._flight("next", "a quorum further out, if a pull fell short", next_m, survey, spare),
+            self._flight(
+                "roll-call", "over every mote, after losses or to replace motes", path_m, survey, half
+            ),
         ]
 
     def notes(self) -> list[str]:
@@ -141,8 +146,12 @@ class Flights:
         if self._drone.endurance_s == math.inf:
             notes.append("No endurance was given, so each flight is one sortie; --endurance-min splits them.")
         if any(len(flight.sorties) > 1 for flight in self.all):
-            notes.append("Several sorties make one flight with fly's --sortie: first, then next, and last.")
-        notes.append(f"Give fly a --wait of {max(flight.wait_s for flight in self.all)} s or more.")
+            notes.append("Several sorties make one flight with fly's --sortie: 1/3, 2/3 and 3/3 for three.")
+        *pulls_s, roll_call_s = (flight.wait_s for flight in self.all)
+        notes.append(
+            f"Give fly a --wait of {max(pulls_s)} s or more, and of {roll_call_s} s"
+            " for the roll call, which may cross a landslide. Leave it running near a mote until it ends."
+        )
         if hidden := len(self._positions_m) - self.all[-1].motes:
             notes.append(
                 f"The terrain hides {counted(hidden, 'mote')} from the roll call, which would write them off."
@@ -153,7 +162,9 @@ class Flights:
     def _geography(self) -> Geography:
         return self._proposal.site.basin.geography
 
-    def _flight(self, name: str, purpose: str, path_m: list[Point], survey: Survey) -> PlannedFlight:
+    def _flight(
+        self, name: str, purpose: str, path_m: list[Point], survey: Survey, dead: int
+    ) -> PlannedFlight:
         """Slow enough that motes come into reach no faster than they can be visited."""
         visit_s = VISIT_S * survey.readings_per_hour * survey.window_hours / _VISIT_READINGS
         flown_m = met_along(path_m, self._positions_m, self._reach_m)
@@ -163,7 +174,7 @@ class Flights:
         )
         ways = self._split(path_m, speed_m_s), self._split(path_m[::-1], speed_m_s)
         sorties = min(ways, key=lambda way: (len(way), round(sum(one.time_s for one in way))))
-        wait_s = max(map(self._longest_lull_s, sorties))
+        wait_s = max(self._longest_lull_s(sortie, dead) for sortie in sorties)
         return PlannedFlight(name, purpose, sorties, self._reached(sorties), 60 * (int(wait_s // 60) + 1))
 
     def _mission(self, path_m: list[Point], speed_m_s: float) -> Mission:
@@ -172,9 +183,17 @@ class Flights:
         take_off_m = min(self.take_offs_m, key=lambda one: sum(math.dist(one, end_m) for end_m in ends_m))
         return Mission([take_off_m, *path_m], self._height_m, speed_m_s, terrain=self._terrain)
 
+    def _least_scale(self, path_m: list[Point]) -> float:
+        """Of the map, wherever a sortie may fly. Far north it understates the site's southern edge."""
+        scales = [1 / (1 + _MAP_ERROR_MIN)]
+        if origin := self._geography.origin:
+            for place_m in *path_m, *self.take_offs_m:
+                scales += map_scales(origin, origin.locate(*place_m)[1])
+        return min(scales)
+
     def _split(self, path_m: list[Point], speed_m_s: float) -> list[Mission]:
         """Each sortie takes the path up where the last left it, and follows it as far as it can."""
-        endurance_s, whole_m = self._drone.endurance_s / (1 + _MAP_ERROR), length_of(path_m)
+        endurance_s, whole_m = self._drone.endurance_s * self._least_scale(path_m), length_of(path_m)
 
         def sortie(from_m: float, to_m: float) -> Mission:
             return self._mission(stretch(path_m, from_m, to_m), speed_m_s)
@@ -201,13 +220,14 @@ class Flights:
             sorties.append(sortie(from_m, fits_m))
             from_m = fits_m
 
-    def _longest_lull_s(self, sortie: Mission) -> float:
-        """From the take-off to the last mote. The way home does not count, since nothing is left to do."""
+    def _longest_lull_s(self, sortie: Mission, dead: int) -> float:
+        """If so many motes in a row are dead. The way home does not count, since nothing is left to do."""
         met_m = met_along(sortie.path_m, self._positions_m, self._reach_m).values()
         waypoints = sortie.waypoints_m
         along_m = np.cumsum([0, *np.hypot(*np.diff(waypoints[:, :2], axis=0).T)])
         met_s = np.interp(list(met_m), along_m, sortie.arrivals_s)
-        return float(np.diff(met_s, prepend=0).max(initial=0))
+        last_living_s = np.concatenate([np.zeros(dead + 1), met_s])[: len(met_s)]
+        return float((met_s - last_living_s).max(initial=0))
 
     def _reached(self, sorties: list[Mission]) -> int:
         """How many motes come within the radio's range, less what the terrain takes of it."""
