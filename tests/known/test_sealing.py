@@ -1,8 +1,10 @@
 """Open bugs that make seals or refills late."""
 
 import json
+from dataclasses import replace
 from pathlib import Path
 
+from frostline.formats.survey_file import pack_survey, read_survey
 from tests.support.commands import program
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
@@ -31,8 +33,9 @@ def test_a_mote_on_lossy_links_finds_its_other_neighbour_when_one_dies(tmp_path:
 
 
 @known_bug("S3")
-def test_a_survey_that_has_grown_seals_through_the_deaths_that_it_was_promised(tmp_path, monkeypatch) -> None:
+def test_a_survey_of_an_earlier_version_that_has_grown_seals_through_as_many_deaths(tmp_path, monkeypatch):
     desk = Desk(tmp_path, monkeypatch, ("--motes", 30, "--readings-per-hour", 30))
+    desk.survey.write_bytes(pack_survey(replace(read_survey(desk.survey), shape=None)))
     desk.provision()
     desk.provision("--add", 6)
     desk.start(*range(36))

@@ -137,6 +137,12 @@ class SetBackRecord(NamedTuple):
     seconds: int
 
 
+class IdsRecord(NamedTuple):
+    """The drone has said that the survey has so many ids. Only the newest counts."""
+
+    ids: int
+
+
 FlashRecord = (
     CodewordRecord
     | OutcomeRecord
@@ -152,6 +158,7 @@ FlashRecord = (
     | SetBackRecord
     | CopyRecord
     | StateRecord
+    | IdsRecord
 )
 RECORDS: Codec[FlashRecord] = Codec(get_args(FlashRecord))
 
