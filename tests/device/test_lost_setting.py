@@ -141,13 +141,16 @@ def test_a_correction_that_the_drone_did_not_keep_is_given_again(tmp_path, monke
     assert dating_of(desk, taken) == ["corrected"]
 
 
-def test_a_correction_by_a_clock_that_proves_fast_is_made_anew(tmp_path, monkeypatch) -> None:
+@pytest.mark.parametrize(("lead_hours", "dating"), [(20, "corrected"), (-3, "corrected"), (3, "in doubt")])
+def test_a_correction_by_a_wrong_clock_does_not_stand(tmp_path, monkeypatch, lead_hours, dating) -> None:
     desk = after_a_loss(tmp_path, monkeypatch)
+    desk.wait(4 * HOUR_S)
     taken = offer(desk)
-    desk.fly("--trust-clock", lead_hours=20)
+    desk.fly("--trust-clock", lead_hours=lead_hours)
     with open_archive(tmp_path / "drone/archive.sqlite") as archive:
         assert any(one.is_corrected for one in archive.readings())
-    assert dating_of(desk, taken) == ["corrected"]
+    desk.wait(6 * HOUR_S)
+    assert dating_of(desk, taken) == [dating]
 
 
 def after_a_setting_that_nothing_kept(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:

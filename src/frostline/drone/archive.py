@@ -625,7 +625,8 @@ class Archive:
 
 @lru_cache(1)
 def _corrections_in(rosters: str) -> dict[int, list[Correction]]:
-    return msgspec.json.decode(rosters, type=Rosters).corrections
+    record = msgspec.json.decode(rosters, type=Rosters)
+    return {mote: record.sound_corrections(mote) for mote in record.corrections}
 
 
 def _health_row(row: tuple[Any, ...]) -> HealthRow:

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from statistics import median_low
 
 _AGREES_WITHIN_S = 60  # as a reading's time is promised to
-_DRIFT_MAX = 100e-6  # of a cheap crystal in the cold
+DRIFT_MAX = 100e-6  # of a cheap crystal in the cold
 
 
 @dataclass(slots=True)
@@ -66,7 +66,7 @@ class ClockCheck:
         return median_low(self.leads_s.values() or [0.0])
 
     def _allowed_s(self, mote: int, now_s: float, set_s: int) -> float:
-        return _AGREES_WITHIN_S + _DRIFT_MAX * max(now_s - max(self.set_s.get(mote, 0), set_s), 0)
+        return _AGREES_WITHIN_S + DRIFT_MAX * max(now_s - max(self.set_s.get(mote, 0), set_s), 0)
 
 
 def _lead_s(wall_s: float, earliest_s: float, latest_s: float) -> float:

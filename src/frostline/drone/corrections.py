@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from frostline.drone.clock_check import DRIFT_MAX
 from frostline.drone.decode import Recovered
 from frostline.formats.reading import IN_DOUBT, SALTS, TICK_S, is_clamped, salt_of
 from frostline.formats.visit import FreshnessReport
@@ -19,6 +20,10 @@ class Correction(NamedTuple):
     readings: int
     step_s: int
     made_s: int  # by the drone's clock
+
+    def contradicts(self, later: "Correction") -> bool:
+        allowed_s = 2 * _OPENING_S_MAX + DRIFT_MAX * (later.made_s - self.made_s)
+        return abs(later.step_s - self.step_s) > allowed_s
 
     def covers(self, found: Recovered) -> bool:
         is_of_the_run = (salt_of(found.reading) - self.first_salt) % SALTS < self.readings

@@ -288,11 +288,23 @@ class Rosters:
             self.lives[mote], self.replaced_s[mote] = life, LAST_S if now_s is None else date_of(now_s)
         return is_news or is_first
 
-    def note_correction(self, mote: int, correction: Correction) -> None:
-        """The first of a run stands, since the mote's clock has drifted least by then."""
-        known = self.corrections.setdefault(mote, [])
-        if all(old.first_salt != correction.first_salt for old in known):
-            known.append(correction)
+    def note_correction(self, mote: int, correction: Correction) -> bool:
+        """Return whether it is news. The first of a run stands, since the clock has drifted least by then.
+
+        If a later one contradicts it, some clock was wrong, and the run is left in doubt.
+        """
+        known = {old.first_salt: old for old in self.sound_corrections(mote)}
+        first = known.setdefault(correction.first_salt, correction)
+        if first.contradicts(correction):
+            known[first.first_salt] = first._replace(readings=0)
+        is_news = self.corrections.get(mote) != [*known.values()]
+        self.corrections[mote] = [*known.values()]
+        return is_news
+
+    def sound_corrections(self, mote: int) -> list[Correction]:
+        """Without those that a slow clock may have made."""
+        made = self.corrections.get(mote, [])
+        return [one for one in made if self.slow_clocks.latest_s(one.made_s) == one.made_s]
 
     def bring_back_to(self, now_s: float) -> None:
         """All that is recorded has happened by now, whatever an earlier flight's clock said."""

@@ -213,7 +213,7 @@ class VisitClient:
         if has_missed_a_visit := self.freshness.visited_s + _PROMPT_S < rosters.set_s.get(self.mote, 0):
             context.replaced.add(self.mote)
         if self.was_told_time and (found := correction_of(self.freshness, *bracket_s, has_missed_a_visit)):
-            rosters.note_correction(self.mote, found)
+            context.keep_news(rosters.note_correction(self.mote, found))
         if self.was_told_time and self.report.life:
             rosters.set_s[self.mote] = sync.earliest_s
         now_s = context.trusted_now_s()
