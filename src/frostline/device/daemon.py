@@ -4,14 +4,14 @@ import logging
 import os
 import sys
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from socket import socket
 from typing import Any, NoReturn
 
 from frostline.device.battery import check_battery, read_battery
-from frostline.device.clock import uptime_s
+from frostline.device.clock import Gain, uptime_s
 from frostline.device.clock_setting import ClockSetting
 from frostline.device.coprocessor.line import Line, line_opener
 from frostline.device.coprocessor.port import CoprocessorPort
@@ -28,6 +28,7 @@ from frostline.device.sensor_server import SensorServer, listen_at
 from frostline.device.settings_file import MoteSettings, read_settings
 from frostline.errors import UserError
 from frostline.formats.health import pack_battery
+from frostline.formats.records import LOST_ROSTER
 from frostline.formats.survey import DIRECT, HOUR_S, PAYLOAD_BYTES
 from frostline.formats.version import NewerFormat
 from frostline.mote.events import (
@@ -42,9 +43,11 @@ from frostline.mote.events import (
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.flash import succeeds
+from frostline.mote.time.clock import GAP_S
 
 _WARNED_OF = ClockGap, DamageFound, ReadingRefused, ReadingsExpired, TwinFound
 _TEND_EVERY_REAL_S = 10.0
+_GAIN_S_MAX = 120  # less than the margin of an expiry
 
 _log = logging.getLogger("frostline.mote")
 
@@ -119,6 +122,9 @@ class Daemon:
         coprocessor = CoprocessorPort(open_radio, config.mote, settings.clock) if sleeps else None
         self._clock: HardwareClock = coprocessor or settings.clock
         self._fresh_s = coprocessor.fresh_s if coprocessor else settings.clock.now_s
+        # An emulator's time falls behind the system's, and catches up.
+        self._keeps_pace = not sleeps or settings.clock.speed == 1
+        self._gain = Gain(settings.clock.speed, GAP_S)
         self._host = Host(Mote, config, settings.protocol, flash, self._clock)
         self._mote = self._host.mote
         self._setting = ClockSetting(folder.clock_setting, self._mote.store)
@@ -137,6 +143,7 @@ class Daemon:
 
     def notify(self, notices: list[ReadingEvent]) -> None:
         self._fates.add(notices)
+        self._mote.store.keeps_finalised = bool(self._fates.trouble)
 
     def report(self, events: deque[MoteEvent]) -> None:
         for event in events:
@@ -148,7 +155,14 @@ class Daemon:
             _log.log(level, "hour %.3f: %s: %s", self._clock.now_s() / HOUR_S, type(event).__name__, fields)
 
     def note_timer(self) -> None:
-        pass
+        """No reading is to expire by time that only the mote's clock has counted."""
+        if not self._keeps_pace:
+            return
+        gain = self._gain
+        gain.note(self._clock.now_s())
+        if gain.seconds > _GAIN_S_MAX or not self._mote.store.pending:
+            self._mote.source.note_set_back(gain.seconds)
+            gain.seconds = 0.0
 
     def _tend(self) -> None:
         self._host.later(_TEND_EVERY_REAL_S, self._tend)
@@ -161,7 +175,7 @@ class Daemon:
             mote.handle_timer(clock_s)
         if self._battery:
             mote.attach_to_health(pack_battery(read_battery(self._battery)))
-        self._fates.add(())
+        self.notify([])
         self._setting.tend()
         with suppress(OSError):  # the flash has logged it, and the next tending tries again
             begin_life(mote.store, mote.config)
@@ -183,14 +197,14 @@ class Daemon:
     def _answer_sensor(self, request: dict[str, Any]) -> dict[str, Any]:
         match request:
             case {"do": "submit", "payload": str(digits)}:
-                return self._submit(digits)
+                return self._submit(digits, request.get("uptime_s"))
             case {"do": "fate", "reading": str(reading)}:
                 return self._fate(reading)
             case {"do": "status"}:
                 return self._status()
         return {"error": "the requests are submit with a payload, fate with a reading, and status"}
 
-    def _submit(self, digits: str) -> dict[str, Any]:
+    def _submit(self, digits: str, told_uptime_s: object) -> dict[str, Any]:
         try:
             payload = bytes.fromhex(digits).ljust(PAYLOAD_BYTES, b"\0")
         except ValueError:
@@ -202,17 +216,21 @@ class Daemon:
             why = "the daemon was held up, and cannot tell when this was offered"
             _log.warning("a reading was refused: %s", why)
             return {"refused": f"{why}; offer it again", "held_up": True}
+        ago_s = self._sensors.waited_real_s(told_uptime_s) * self._settings.clock.speed * self._keeps_pace
         try:
-            return {"reading": self._mote.submit_reading(payload, clock_s)}
+            return {"reading": self._mote.submit_reading(payload, clock_s, ago_s)}
         except Refused as refusal:
-            return {"refused": str(refusal)}
+            cause = self._flash.last_error if self._mote.is_flash_failing else ""
+            return {"refused": f"{refusal}: {cause}" if cause else str(refusal)}
 
     def _fate(self, reading: str) -> dict[str, Any]:
-        if state := self._fates.states.get(reading):
+        if (state := self._fates.states.get(reading)) == "sealed":
             return {"state": state}
         try:
-            if self._mote.source.is_pending(reading):
+            if self._mote.source.is_pending(reading):  # even one that expired, after a rollback
                 return {"state": "pending"}
+            if state:
+                return {"state": state}
             if self._flash.is_partial:  # it may be in the part that cannot be read
                 self._flash.check()
         except OSError:
@@ -226,6 +244,13 @@ class Daemon:
             why = error or "it is full, or does not keep what is written"
             return f"the flash is failing, so this mote takes no readings and does not vote: {why}"
         return error and f"the flash has failed since the daemon started: {error}"
+
+    def _doubts(self) -> Iterator[str]:
+        """What a loss of flash has left in doubt, until the drone comes."""
+        if self._mote.clock.is_in_doubt:
+            yield "its clock's setting, so its readings are marked; a flight before any restart dates them"
+        if self._mote.store.roster_version == LOST_ROSTER:
+            yield "its roster, so it is no part of a seal's majority until the drone has met it"
 
     def _status(self) -> dict[str, Any]:
         mote = self._mote
@@ -251,5 +276,6 @@ class Daemon:
             "expired": fates.count("expired"),
             "room_bytes": max(mote.store.room_bytes(), 0),
             "troubles": [trouble for trouble in troubles if trouble],
+            "doubts": list(self._doubts()),
             "counters": mote.telemetry.counters,
         }

@@ -25,6 +25,7 @@ class Session:
         self._address = address
         self._number = secrets.randbits(32)
         self._last_reply: Reply | None = None
+        self._patience_left_s = 0.0
 
     @property
     def has_begun(self) -> bool:
@@ -54,7 +55,7 @@ class Session:
                 else:
                     is_reply_lost = True
         if last and is_reply_lost and not self.report:
-            self.line.send(last, _PATIENCE_REAL_S)
+            self._send_reply(last)
         return None if before else self.report
 
     def wait(self, clock_s: float, due_in_s: float = 0.0, gives_up: Callable[[], bool] = bool) -> Report:
@@ -74,8 +75,17 @@ class Session:
                 self.read()
         return self.report
 
-    def reply(self, alarm: int, order: OrderFields | None = None, burst: Burst | None = None) -> None:
+    def reply(
+        self, alarm: int, order: OrderFields | None = None, burst: Burst | None = None, credit_s: float = 0.0
+    ) -> None:
         assert self.report
-        self._last_reply = Reply(self._number, self.report.serial, alarm, order, burst)
+        self._last_reply = Reply(self._number, self.report.serial, alarm, order, burst, credit_s)
         self.report = None
-        self.line.send(self._last_reply, _PATIENCE_REAL_S)
+        self._patience_left_s = _PATIENCE_REAL_S
+        self._send_reply(self._last_reply)
+
+    def _send_reply(self, reply: Reply) -> None:
+        """All its repeats share one patience, or a line that takes no bytes would have that for each."""
+        began_s = time.monotonic()
+        self.line.send(reply, self._patience_left_s)
+        self._patience_left_s = max(self._patience_left_s - (time.monotonic() - began_s), 0.0)

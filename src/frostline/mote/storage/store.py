@@ -65,7 +65,7 @@ def deploy(flash: Flash) -> None:
 
 def _lasting(state: StateRecord) -> tuple[int, bool]:
     """The clock's correction, and whether the mote is disowned."""
-    return state.correction_s, state.lost_until == _MONOTONIC_S_MAX
+    return state.setting, state.lost_until == _MONOTONIC_S_MAX
 
 
 class Store(LogIndex):
@@ -80,6 +80,7 @@ class Store(LogIndex):
         self._telemetry = telemetry
         self._flash = MonitoredFlash(flash, telemetry)
         self.is_failing = False  # when it was last put to the test
+        self.keeps_finalised = False  # while its host has nowhere else to keep their fates
         self._failures_tested = 0
         self._log = FlashLog(self._flash)
         super().__init__(self._log, ROUNDS_MAX)
@@ -91,6 +92,7 @@ class Store(LogIndex):
         self.remembers_since_s = self.booted_s  # every round that it has been in
         self.named_in: int | None = None  # the last live round that named it as a twin, unsurely
         is_in_doubt = self._may_lack_last_state(self._log) and not self.is_first_boot
+        self.clock.is_in_doubt |= is_in_doubt
         is_in_doubt |= self._has_former_state and self._may_have_lost_roster(state)
         self.roster_version = LOST_ROSTER if is_in_doubt else state.roster_version
         self._discount_gaps(self._log, int(self.clock.monotonic_s))
@@ -131,8 +133,8 @@ class Store(LogIndex):
         )
         if monotonic_s > _MONOTONIC_S_MAX:
             self.is_damaged = True
-            return Clock(hardware_s, start_s, to_signed(state.correction_s))
-        clock = Clock(hardware_s, monotonic_s, to_signed(state.correction_s), visits)
+            return Clock(hardware_s, start_s, state.setting)
+        clock = Clock(hardware_s, monotonic_s, state.setting, visits)
         if self.state and elapsed_s <= -1:
             clock.set_back_s = -elapsed_s
         return clock
@@ -140,7 +142,6 @@ class Store(LogIndex):
     def _finish_boot(self) -> None:
         if self.is_damaged:
             self._telemetry.report(DamageFound(is_at_boot=True))
-        self.forget_finalised()
         self._find_outnumbered()
         if self.is_first_boot:
             with suppress(OSError):
@@ -193,7 +194,7 @@ class Store(LogIndex):
         return StateRecord(
             monotonic_s=int(self.clock.monotonic_s),
             hardware_s=to_unsigned(int(self.clock.hardware_s)),
-            correction_s=to_unsigned(self.clock.correction_s),
+            setting=self.clock.setting,
             lost_until=max(self.lost_until, self.suspect_until),
             cleared_boot=self.cleared_boot,
             last_vote=self.last_vote,
@@ -326,7 +327,7 @@ class Store(LogIndex):
 
     def forget_finalised(self) -> None:
         """Forget readings from before the window. If they sealed, they are in codewords like any others."""
-        for reading in list(self.readings.values()):
+        for reading in [] if self.keeps_finalised else list(self.readings.values()):
             is_old = self.clock.age_s(reading.created) > self.retention.period_s
             if is_old and reading.state != ReadingState.PENDING:
                 del self.readings[reading.key]
