@@ -138,6 +138,29 @@ def test_a_mote_that_a_recovery_missed_is_given_the_true_roster_and_is_no_new_al
     assert len({host.mote.freshness.roster.digest for host in nine.hosts.values()}) == 1
 
 
+def test_a_backup_that_has_missed_a_flight_counts_nobody_until_most_motes_uphold_it(nine: Desk) -> None:
+    nine.wait(HOUR_S)
+    nine.fly()
+    nine.apart = nine.frozen = {6, 7, 8}
+    nine.fly("--roll-call")
+    nine.frozen = set()
+    nine.seal(0)
+    restore(nine)
+    for _ in range(2):
+        assert "MISSED FLIGHT" in nine.fly(route=[6, 7, 8]).stdout and "complete" not in nine.verdicts()
+    assert "OLD ARCHIVE" in nine.fly().stdout
+
+
+def test_a_backup_that_has_missed_no_roll_call_goes_on_once_they_do(nine: Desk) -> None:
+    nine.wait(HOUR_S)
+    nine.fly()
+    nine.wait(HOUR_S)
+    restore(nine)
+    assert "MISSED FLIGHT" in nine.fly(route=[0, 1, 2]).stdout
+    assert nine.fly(route=[3, 4, 5]).exit_code == 0 and nine.verdicts() == {"complete"}
+    assert nine.fly(route=[6, 7, 8]).exit_code == 0
+
+
 # A lost archive
 
 

@@ -657,6 +657,8 @@ def test_a_gap_fails_flights_only_until_one_has_found_that_it_cannot_be_closed(t
     desk = Desk(tmp_path, monkeypatch, (*SIX, "--window-hours", 3))
     desk.provision()
     desk.start(*ALL)
+    desk.seal(2)
+    assert desk.fly().exit_code == 0
     for _ in range(2):  # a second gap is news again
         desk.seal(2)
         desk.kill(*ALL)

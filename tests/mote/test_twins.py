@@ -282,6 +282,7 @@ def twins_that_a_round_has_cleared() -> tuple[MoteHost, MoteHost]:
     return first, second
 
 
+@pytest.mark.usefixtures("met_at_once")
 def test_a_device_that_missed_the_drones_last_visit_to_its_id_is_not_current() -> None:
     first, second = twins_that_a_round_has_cleared()
     rosters = Rosters.at_deployment(MOTES)

@@ -79,6 +79,7 @@ def facts_of(
         "roll_call": flight.roll_call and flight.roll_call._asdict(),
         "briefed": None if flight.briefed is None else len(flight.briefed),
         "has_old_record": flight.has_met_a_newer_roster,
+        "has_missed_a_flight": flight.rosters.upholders is not None,
         "newer_rosters": sorted(flight.newer_rosters),
         "replaced": sorted(flight.replaced),
         "twins": sorted(flight.twins),
@@ -139,6 +140,11 @@ def lines_of(
             " only relay, and a roll call writes them off; switch the other off, erase this one's flash, and"
             " call the roll"
         )
+    elif facts["has_missed_a_flight"]:
+        yield (
+            "MISSED FLIGHT: motes tell of a flight that this archive lacks, so none counts until most of the"
+            " roster have been met; fly on over the basin, or with the newest archive, or --retire the dead"
+        )
     if facts["replaced"]:
         yield (
             f"motes {some_motes(facts['replaced'], geography)} have another flash than when last met, and are"
@@ -158,7 +164,7 @@ def lines_of(
         if is_only_the_start:
             old = "; no mote vouches for the time before the drone first met it, so no flight can close this"
         yield f"GAP: {name_spans(facts['gaps'], calendar)} of the archive may lack sealed readings{old}"
-    if not facts["is_dated"] or facts["has_old_record"]:
+    if not facts["is_dated"] or facts["has_old_record"] or facts["has_missed_a_flight"]:
         return  # no other route would help
     if short := [f"{h['hour']} lacks {h['missing_rank']}" for h in facts["hours"] if h["missing_rank"]]:
         yield f"rank missing, by hour: {some(short)}"

@@ -172,6 +172,7 @@ class Flight:
             clock=self.clock,
             roster_witnesses=setup.roster_witnesses,
             backup_check=BackupCheck(survey, self.rosters, self._keep) if setup.may_be_a_backup else None,
+            in_the_air_s=archive.times_in_the_air() if setup.may_be_a_backup else (),
             keep_news=self._keep_news,
             expect=setup.expect,
         )
@@ -305,11 +306,14 @@ class Flight:
         missing = self.decoder.missing(cover)
         tried_all = self.rosters.in_service(self._survey) <= self.visits.keys()
         given_up_s = archive.given_up_s()
+        is_upheld = self.rosters.uphold(
+            self.decoder.heard.keys() - self.replaced, self.at_s if self._is_dated else 0
+        )
         with archive.saving():
             if not self._is_dated:
                 self.at_s = archive.undate_flight(self.number)
                 self.hours = hours_in_window(self._survey, self.at_s)
-            if not self._is_dated or self.has_met_a_newer_roster:
+            if not self._is_dated or self.has_met_a_newer_roster or not is_upheld:
                 # What it found sealed stays as it was noted. Its clock and its horizons can add nothing.
                 cover = Cover(self.at_s)
                 missing = [one._replace(spoils=False, due_in_flights=None) for one in missing]

@@ -94,6 +94,8 @@ class Rosters:
     doubted_s: dict[int, int] = field(default_factory=dict)  # by mote: it vouches for nothing before this
     # Of a record that proved old, or was lost:
     is_lost: bool = False
+    upholders: set[int] | None = None  # of its roster, since a mote told of a flight that it lacks
+    upheld_s: int = 0  # when they were last enough. Flights before that are allowed for
     strange_version: int = 0  # the highest that a mote has shown, of rosters that it never made
     strange_epoch: int = 0  # likewise, of keys
     known_ids: int = 0  # the most that such a roster has shown the survey to have, or a recovery has known
@@ -147,6 +149,18 @@ class Rosters:
         has_missed = told.roster_version < self.standing.version or told.epoch_in_use < self.key_epoch
         return is_waiting and has_missed and self.has_made_roster(told) and not self.is_old
 
+    def uphold(self, motes: Iterable[int], at_s: float) -> bool:
+        """These know of no later roster. Return whether the record may be believed.
+
+        A flight that it has missed may have called the roll, but only with most of the members.
+        """
+        if self.upholders is not None:
+            self.upholders.update(mote for mote in motes if mote in self.standing)
+            members = self.standing.size - sum(mote in self.standing for mote in self.retired)
+            if 2 * len(self.upholders - self.retired) > members or not members:
+                self.upholders, self.upheld_s = None, max(self.upheld_s, date_of(at_s))
+        return self.upholders is None
+
     def note_strange(self, mote: int, told: KeyReport) -> bool:
         """Return whether this is news that the record is old. What a recovery has yet to replace is none."""
         is_strange_key = told.epoch > self.named_epoch and told.epoch not in self.key_epochs
@@ -191,7 +205,7 @@ class Rosters:
         wanted = [size - survey.stripe_quorum // 2 for size in sizes]
         version = max(self.standing.version, self.strange_version) + _LEAP
         self.open = [OpenRoster(replace(everyone, version=version - 1), set(), wanted, is_unknown=True)]
-        self.presumed_closed, self.outdated_by, self.is_lost = [], set(), False
+        self.presumed_closed, self.outdated_by, self.is_lost, self.upholders = [], set(), False, None
         self.next_key_epoch = max(self.next_key_epoch, self.strange_epoch)
         self.change_key(may_be_a_backup=True, leap=_LEAP)
         self.recovered_epoch = self.next_key_epoch
@@ -309,6 +323,7 @@ class Rosters:
         """All that is recorded has happened by now, whatever an earlier flight's clock said."""
         for times_s in self.off_until_s, self.set_s, self.replaced_s, self.doubted_s:
             times_s.update({mote: date_of(now_s) for mote, at_s in times_s.items() if at_s > now_s})
+        self.upheld_s = min(self.upheld_s, date_of(now_s))
         if self.unwatched_s:
             self.unwatched_s = min(self.unwatched_s, whole_hour_s(now_s))
         for known in self.corrections.values():

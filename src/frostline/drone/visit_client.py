@@ -2,7 +2,7 @@
 sent the frames that came back. So it serves both a drone with one radio and a testbed with many sockets."""
 
 import secrets
-from collections.abc import Callable, Generator, Iterable
+from collections.abc import Callable, Generator, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import count
@@ -98,6 +98,7 @@ class VisitContext:
     roster_witnesses: float = inf  # so many motes with a newer roster prove `rosters` old. Fewer may lie
     newer_rosters: set[int] = field(default_factory=set)  # the motes that showed one
     backup_check: BackupCheck | None = None
+    in_the_air_s: Sequence[tuple[float, float]] = ()  # when the record's flights were, if it may be a backup
     replaced: set[int] = field(default_factory=set)  # the motes that had another flash when last met
     keep_news: Callable[[bool], None] = lambda _: None  # of the clocks' votes, and of `rosters` if it has any
     expect: Expect = lambda _mote, _exchange: None
@@ -225,6 +226,9 @@ class VisitClient:
             context.replaced.add(self.mote)
         if self.was_told_time and (found := correction_of(self.freshness, *bracket_s, has_missed_a_visit)):
             context.keep_news(rosters.note_correction(self.mote, found))
+        if check and self._tells_of_another_flight() and rosters.upholders is None:
+            rosters.upholders = set()
+            context.keep_news(True)
         if self.was_told_time and self.report.life:
             rosters.set_s[self.mote] = sync.earliest_s
         now_s = context.trusted_now_s()
@@ -235,6 +239,16 @@ class VisitClient:
         # One that is yet to be dated was met by now, and no cover rests on a clock that stays in doubt.
         self._met_s = min(rosters.replaced_s.get(self.mote, 0), date_of(context.now_s()))
         self._own_horizon_s = inf if is_strange else rosters.horizon_s(self.mote, self.freshness)
+
+    def _tells_of_another_flight(self) -> bool:
+        """Whether its last visit was none of the record's. A recovery allows for those before it."""
+        context, visited_s = self._context, self.freshness.visited_s
+        rosters = context.rosters
+        known_s = max(rosters.set_s.get(self.mote, 0), rosters.upheld_s, rosters.doubted_s.get(self.mote, 0))
+        is_known = visited_s <= known_s + _PROMPT_S or any(
+            first_s - 1 <= visited_s <= last_s + _PROMPT_S for first_s, last_s in context.in_the_air_s
+        )
+        return not is_known and not any(one.is_unknown for one in rosters.open)
 
     def _note_report(self) -> None:
         """What the opening shows of the drone's own record."""
