@@ -1,6 +1,7 @@
 """A survey of real devices with no daemons and no waiting: the commands are real, and radio and time are not.
 
 Every running mote hears every other. The drone hears them all, unless it flies a `route`.
+It takes its first meeting with each to have been at hour 0 (`met_at_once.py`), unless told otherwise.
 """
 
 import json
@@ -26,6 +27,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.formats.visit import Exchange
 from tests.support.bench import SIX
 from tests.support.commands import frostline
+from tests.support.met_at_once import meet_at_once
 from tests.support.mote_host import MoteHost
 
 _CALL_S = 0.25
@@ -35,7 +37,13 @@ _SEALS_WITHIN_S = 3 * HOUR_S
 class Desk:
     """A survey in `folder`, whose motes have not been provisioned yet."""
 
-    def __init__(self, folder: Path, patch: pytest.MonkeyPatch, options: Iterable[object] = SIX) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        patch: pytest.MonkeyPatch,
+        options: Iterable[object] = SIX,
+        is_met_at_once: bool = True,
+    ) -> None:
         self.folder = folder
         self.survey = folder / "survey" / "survey.toml"
         self.now_s = 10.0
@@ -46,6 +54,7 @@ class Desk:
         self._flash_paths: dict[int, Path] = {}
         self._leads_s: dict[int, float] = {}  # of each mote's hardware clock
         self._patch = patch
+        meet_at_once(patch, is_met_at_once)
         frostline("survey", "new", self.survey.parent, *options)
 
     def provision(self, *options: object, survey: Path | None = None, out: str = "motes") -> str:

@@ -16,6 +16,7 @@ from math import inf
 from pathlib import Path
 from typing import Any, Literal, cast
 
+from frostline.device.clock import uptime_s
 from frostline.device.folder import MoteFolder
 from frostline.errors import UserError
 
@@ -50,7 +51,7 @@ class Sensor:
 
     def submit(self, payload: bytes, timeout_s: float = inf) -> str:
         """Return the reading's id once it is on flash. Zeros fill the payload up to 64 bytes."""
-        request, began_s = {"do": "submit", "payload": payload.hex()}, time.time()
+        request, began_s = {"do": "submit", "payload": payload.hex(), "uptime_s": uptime_s()}, time.time()
         reply = self._ask(request, timeout_s)
         while reply.get("held_up") and 0 <= time.time() - began_s < _STILL_FRESH_S:
             time.sleep(_POLL_S)
@@ -78,7 +79,7 @@ class Sensor:
     def status(self, timeout_s: float = inf) -> dict[str, Any]:
         return self._ask({"do": "status"}, timeout_s)
 
-    def _ask(self, request: dict[str, str], timeout_s: float = inf) -> dict[str, Any]:
+    def _ask(self, request: dict[str, Any], timeout_s: float = inf) -> dict[str, Any]:
         with socket.socket(socket.AF_UNIX) as link:
             link.settimeout(min(self._reply_within_s, max(timeout_s, GRACE_S)))
             try:

@@ -57,8 +57,10 @@ _LOAD_KEPT = 0.985  # from hour to hour, so that load is a matter of the last th
 class Mote:
     """Implements `ports.SleepingMote`.
 
-    While its flash is failing it only relays: it is no member of a round and no root, sends no readings, and
-    asks for no copies. Once it has booted, no `OSError` leaves any of its calls.
+    While its flash is failing it is no member of a round and no root, sends no readings, and asks for no
+    copies. It relays only as long as its frames can be counted there.
+
+    Once it has booted, no `OSError` leaves any of its calls.
     """
 
     def __init__(
@@ -107,7 +109,9 @@ class Mote:
             on_missed,
         )
         self._hints = Hints(store, radio, election)
-        self._view = MoteView(shape, store, freshness, keys, radio, gossip.take_part, election, telemetry)
+        self._view = MoteView(
+            shape, store, freshness, keys, radio, source.stamps, gossip.take_part, election, telemetry
+        )
         self._visit_server = VisitServer(config.own_key, self._view, rng)
         self.outbox = layer.outbox
         self.notices = source.notices
@@ -204,10 +208,11 @@ class Mote:
         self._timers.fire()
         self._finish_call()
 
-    def submit_reading(self, payload: bytes, clock_s: float) -> str:
+    def submit_reading(self, payload: bytes, clock_s: float, ago_s: float = 0.0) -> str:
+        """It was offered `ago_s` before that."""
         self._read_clock(clock_s)
         try:
-            return self.source.accept(payload)
+            return self.source.accept(payload, ago_s)
         finally:
             self._finish_call()
 
@@ -265,7 +270,8 @@ class Mote:
     def _finish_call(self) -> None:
         """See to what the call left undone, and tell the host when to wake the mote."""
         self._layer.poll()
-        self.radio.budget.reserve()
+        if not self.radio.budget.reserve():
+            self._layer.hold_back()
         if self.store.found_damage:
             self._timers.within(0, self._on_damage)
         self.wake_at_s = self._timers.monotonic_at(self._timers.next_s) + self.clock.gap_s
@@ -319,6 +325,8 @@ class Mote:
             self._discovery.say_hello(2)
         if not self.store.works():
             return
+        self.radio.budget.resume()
+        self.source.withdraw()
         self._hints.save()
         if self.store.pending:
             self.election.mind_deadlines()

@@ -48,6 +48,7 @@ from frostline.mote.round.election import RootElection
 from frostline.mote.storage.round_index import RoundIndex
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import LAST_S
+from frostline.mote.time.stamps import Stamps
 
 NO_TIME_S = 0, LAST_S - 1  # the `TimeSync` of a drone that doubts its own clock
 # A visit *goes on* for a while after each frame. A drone whose clock was set back outlasts that by its tries.
@@ -238,6 +239,7 @@ class MoteView:
         freshness: Freshness,
         keys: MeshKeys,
         radio: Transceiver,
+        stamps: Stamps,
         take_roster_part: Callable[[RosterPart], None],
         election: RootElection,
         telemetry: Telemetry,
@@ -248,6 +250,7 @@ class MoteView:
         self._store = store
         self._freshness = freshness
         self._keys = keys
+        self._stamps = stamps
         self._neighbours = radio.neighbours
         self._take_roster_part = take_roster_part
         self._budget = radio.budget
@@ -316,6 +319,7 @@ class MoteView:
 
     def freshness(self) -> FreshnessReport:
         name, since_s = self._election.open_round() or (RoundName(0, 0), LAST_S)
+        run_salt, run_readings, run_stamp_s = self._stamps.run_at(self._opened)
         return FreshnessReport(
             roster_version=self._freshness.roster.version,
             lost_s=self._freshness.lost_s(),
@@ -325,6 +329,9 @@ class MoteView:
             open_nonce=name.nonce,
             pending=len(self._store.pending),
             visited_s=self._visited_s,
+            run_salt=run_salt,
+            run_readings=run_readings,
+            run_stamp_s=run_stamp_s,
             is_twin=self._store.is_disowned,
         )
 

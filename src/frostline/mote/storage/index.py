@@ -44,6 +44,10 @@ READINGS_MAX = 960  # its own; a finalised one makes way for a new one
 _TIMESTAMP_LEAD_S = 3  # at most, of a timestamp on the whole seconds of monotonic time
 
 
+def key_of(raw: bytes) -> bytes:
+    return blake2s(raw, digest_size=KEY_BYTES).digest()
+
+
 def codeword_footprint(row_bytes: int) -> int:
     return footprint(CODEWORD_HEAD_BYTES + NAME_BYTES + row_bytes)
 
@@ -234,7 +238,7 @@ class LogIndex:
     def _enter_reading(self, address: int, record: ReadingRecord) -> None:
         if len(record.raw) != READING_BYTES:
             raise Malformed("not a reading")
-        key = blake2s(record.raw, digest_size=KEY_BYTES).digest()
+        key = key_of(record.raw)
         if key not in self.readings and len(self.readings) >= READINGS_MAX:
             self._forget_one_finalised()
         reading = self.readings.setdefault(key, OwnReading(key, record.created, address))
@@ -253,3 +257,5 @@ class LogIndex:
             self.pending[reading.key] = reading
         else:
             self.pending.pop(reading.key, None)
+        if reading.state == ReadingState.REFUSED:
+            del self.readings[reading.key]
