@@ -182,5 +182,5 @@ def test_a_mote_on_a_serial_line_that_flips_bits_seals_and_is_visited(tmp_path: 
 
 def test_the_try_works_as_it_is_written(tmp_path: Path) -> None:
     said = run_script(script_of(PAGE.read_text()), tmp_path, PATIENCE_S)
-    assert list(exported(tmp_path).values()) == [b"frost at 0.4 m"]
+    assert list(exported(tmp_path / "bench").values()) == [b"frost at 0.4 m"]
     assert "2" in re.findall(r"^ +(\d) .* \d\d\.\d\d%$", said, re.MULTILINE)
