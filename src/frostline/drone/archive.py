@@ -29,7 +29,6 @@ from frostline.drone.corrections import Correction, corrected
 from frostline.drone.coverage import Cover, CoverChain, date_of, name_spans, spans_of
 from frostline.drone.decode import HourSummary, Recovered
 from frostline.drone.rosters import Rosters
-from frostline.drone.slow_clocks import SlowClocks
 from frostline.drone.verdicts import Verdict
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
@@ -368,7 +367,13 @@ class Archive:
         return spans_of([hour for hour, one in enumerate(self.judged()) if one.verdict != "complete"])
 
     def chain(self) -> CoverChain:
-        return CoverChain(self._covers())
+        rosters = self.rosters() or Rosters.at_deployment(0)
+        query = "SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"
+        covers = [
+            Cover(at_s, rosters.slow_clocks.latest_s(since_s, date_of(at_s)), in_round_s)
+            for at_s, since_s, in_round_s in self._run(query)
+        ]
+        return CoverChain(covers, rosters.unwatched_s or 0)
 
     def given_up_s(self) -> float:
         """A flight that called every mote has failed to close any gap before this."""
@@ -376,7 +381,8 @@ class Archive:
 
     def needed_s(self) -> float:
         """How far back the next flight must cover to leave no gap, but for those that were given up."""
-        chain, from_s = self.chain(), self.given_up_s()
+        chain = self.chain()
+        from_s = max(self.given_up_s(), chain.unwatched_s)
         needed_s = [chain.covered_until_s(from_s)]
         for flight, first_hour, last_hour in self._run("SELECT flight, first_hour, last_hour FROM damage"):
             if max(first_hour * HOUR_S, from_s) < (last_hour + 1) * HOUR_S:
@@ -413,6 +419,16 @@ class Archive:
         return [
             ArchivedFlight(flight, at_s, bool(finished), new.get(flight, 0))
             for flight, at_s, finished in self._run("SELECT flight, at_s, finished FROM flights ORDER BY 1")
+        ]
+
+    def times_in_the_air(self) -> list[tuple[float, float]]:
+        """By flight: its take-off and its last health report. One that never landed may have gone on."""
+        heard_s = dict(self._run("SELECT flight, max(heard_s) FROM health GROUP BY flight"))
+        flights = self._run("SELECT flight, at_s, finished FROM flights ORDER BY 1").fetchall()
+        next_s = [*(at_s for _, at_s, _ in flights[1:]), inf]
+        return [
+            (at_s, heard_s.get(flight, at_s) if is_finished else until_s)
+            for (flight, at_s, is_finished), until_s in zip(flights, next_s, strict=False)
         ]
 
     def batches(self) -> dict[BatchName, bool]:
@@ -613,14 +629,6 @@ class Archive:
         hours = self.chain().hours
         rows = self._run("SELECT flight, first_hour, last_hour FROM damage ORDER BY flight")
         return {hour: flight for flight, first, last in rows for hour in hours[max(first, 0) : last + 1]}
-
-    def _covers(self) -> list[Cover]:
-        query = "SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"
-        slow = rosters.slow_clocks if (rosters := self.rosters()) else SlowClocks()
-        return [
-            Cover(at_s, slow.latest_s(since_s, date_of(at_s)), in_round_s)
-            for at_s, since_s, in_round_s in self._run(query)
-        ]
 
 
 @lru_cache(1)
