@@ -4,6 +4,7 @@ import json
 import random
 import signal
 import subprocess
+import sys
 from collections.abc import Iterator
 from contextlib import suppress
 from datetime import datetime
@@ -18,13 +19,15 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
 from tests.support.bench import PATIENCE_S, SIX, Bench, free_radio, wait_until
-from tests.support.commands import PROGRAM, assert_one_line, frostline, program, told_in_json
+from tests.support.commands import assert_one_line, frostline, program, told_in_json
+
+pytestmark = pytest.mark.usefixtures("met_at_once")
 
 RUNNING = range(5)  # mote 5 is never started
 
 
 @pytest.fixture(scope="module")
-def sealed(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Bench, set[str]]]:
+def running(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Bench, set[str]]]:
     with Bench(tmp_path_factory.mktemp("bench")) as bench:
         gauge = tmp_path_factory.mktemp("gauge")
         (gauge / "voltage_now").write_text("3712000\n")
@@ -34,6 +37,13 @@ def sealed(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Bench, se
         for reading, mote in readings.items():
             assert bench.sensor(mote).wait(reading, PATIENCE_S) == "sealed"
         yield bench, set(readings)
+
+
+@pytest.fixture
+def sealed(running: tuple[Bench, set[str]]) -> tuple[Bench, set[str]]:
+    """Each test begins an archive of its own."""
+    running[0].survey.with_name("archives.txt").unlink(missing_ok=True)
+    return running
 
 
 def flight(bench: Bench, out: Path, *options: object) -> list[str]:
@@ -91,7 +101,12 @@ def hover(bench: Bench, out: Path) -> subprocess.Popen[str]:
             return sum(row.health is not None for row in archive.motes()) == len(RUNNING)
         return False
 
-    command = [PROGRAM, *flight(bench, out, "--roll-call", "--json", "--wait", PATIENCE_S)]
+    command = [
+        sys.executable,
+        "-m",
+        "tests.support.met_at_once",
+        *flight(bench, out, "--roll-call", "--json", "--wait", PATIENCE_S),
+    ]
     drone = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
     wait_until(has_visited_all, "the drone has visited all")
     return drone

@@ -11,6 +11,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from frostline.device.ledger import LEDGER_FILE
 from frostline.drone.archive import open_archive
 from frostline.drone.rosters import Rosters
 from frostline.drone.visit_client import VisitClient
@@ -19,8 +20,10 @@ from frostline.formats.frames import Decision, Outcome, SubtreeReport
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
+from frostline.mote.round.election import RootElection
 from frostline.mote.storage.roster import parts_of
 from tests.support.bench import SIX
+from tests.support.commands import frostline
 from tests.support.desk import Desk
 from tests.support.mote_host import blank
 from tests.support.roots import decide, root_of
@@ -108,6 +111,7 @@ def test_a_surveys_file_from_before_motes_were_added_loses_none_of_them(desk: De
     assert desk.facts("--roll-call")["roster"]["motes"] == 7
     desk.survey.write_bytes(backup)
     assert desk.facts("--roll-call")["roster"] == {"version": 1, "motes": 7, "called": True}
+    desk.forget_archives()
     assert "heard motes 6, which this survey's file lacks" in desk.fly(out="another").stdout
 
 
@@ -282,6 +286,61 @@ def test_provisioning_onto_a_full_disk_can_be_done_again(new: Desk, monkeypatch,
     assert read_survey(new.survey).motes == motes[-1] + 1
 
 
+@pytest.mark.parametrize("is_unmarked", [False, True])
+def test_the_ledger_of_a_new_survey_does_not_vouch_for_a_restored_file(new: Desk, is_unmarked: bool) -> None:
+    new.provision()
+    backup = new.survey.read_bytes()
+    shutil.rmtree(new.survey.parent)
+    frostline("survey", "new", new.survey.parent, *SIX)
+    if is_unmarked:
+        unmark_ledger(new)
+    new.survey.write_bytes(backup)
+    with pytest.raises(UserError, match="--again"):
+        new.provision(out="again")
+    with pytest.raises(UserError, match="--first-id"):
+        new.provision("--add", 1, out="again")
+    new.provision("--again", out="again")
+    new.provision("--add", 1, "--first-id", 9, out="again")
+    assert images_in(new.folder / "again") == [9]
+
+
+def unmark_ledger(desk: Desk) -> None:
+    """As earlier versions wrote it."""
+    path = desk.survey.with_name(LEDGER_FILE)
+    path.write_text(re.sub("# of survey .*\n", "", path.read_text()))
+
+
+def test_a_ledger_of_an_earlier_version_is_still_the_original(new: Desk) -> None:
+    new.provision("--motes", "0-4")
+    unmark_ledger(new)
+    new.provision("--motes", 5)
+    assert images_in(new.folder / "motes") == [*ALL]
+
+
+@pytest.mark.parametrize("call", ["open", "replace", "fsync"])
+def test_a_disk_that_is_full_at_any_one_step_costs_no_first_image(tmp_path, monkeypatch, call: str) -> None:
+    real = getattr(os, call)
+    for step in count():
+        desk, calls = Desk(tmp_path / str(step), monkeypatch), count()
+
+        def fill(*words, step=step, calls=calls, **keys):
+            if next(calls) == step:
+                raise OSError(errno.ENOSPC, "No space left on device")
+            return real(*words, **keys)
+
+        with pytest.MonkeyPatch.context() as patch, suppress(UserError, OSError):
+            patch.setattr(os, call, fill)
+            desk.provision("--motes", "0-1")
+        for mote in 0, 1:
+            if not (desk.folder / f"motes/{mote}/mote.toml").exists():
+                desk.provision("--motes", mote)
+            with pytest.raises(UserError, match="provisioned before"):
+                desk.provision("--motes", mote, out="again")
+        assert images_in(desk.folder / "motes") == [0, 1]
+        if next(calls) <= step:
+            break
+
+
 # Lists of motes
 
 
@@ -378,7 +437,10 @@ def test_a_few_wrong_motes_are_set_right_if_they_are_still_in_reach(new: Desk) -
     assert not new.facts()["clock"]["not_set"] and max(abs(new.error_s(mote)) for mote in ALL) < MINUTE_S
 
 
-def test_motes_that_were_told_no_time_in_mid_round_end_the_cover_at_their_last_visit(desk: Desk) -> None:
+def test_motes_that_were_told_no_time_in_mid_round_end_the_cover_at_their_last_visit(
+    desk: Desk, monkeypatch
+) -> None:
+    monkeypatch.setattr(RootElection, "abstain", lambda *_: None)  # as when they decline to
     desk.until(2)
     visited_at = desk.facts()["at"]
     desk.awake()[0].offer()
@@ -555,7 +617,7 @@ def test_a_backup_never_makes_a_key_that_a_thief_has(desk: Desk, word) -> None:
 
 def test_a_forged_roster_is_dropped_on_the_operators_word(desk: Desk) -> None:
     desk.seal(0)
-    desk.fly()  # or the archive could as well be a new one, in place of one that was lost
+    desk.fly()
     forged = parts_of(Roster.of(9, [0, 1], 6))
     for host in desk.hosts.values():
         for part in forged:
@@ -563,7 +625,7 @@ def test_a_forged_roster_is_dropped_on_the_operators_word(desk: Desk) -> None:
     desk.kill(5)
     with pytest.raises(UserError, match="newest archive"):
         desk.fly("--retire", 5, "--new-key")
-    facts = desk.facts("--retire", 5, "--new-key", "--newest-archive")
+    facts = desk.facts("--retire", 5, "--new-key", "--recover", "0-4")
     rosters = [host.mote.freshness.roster for host in desk.hosts.values()]
     assert facts["key"]["in_use"] and facts["roster"]["motes"] == 5
     assert all(roster.parts() == parts_of(rosters_of(desk).standing) for roster in rosters)
@@ -599,6 +661,8 @@ def test_a_gap_fails_flights_only_until_one_has_found_that_it_cannot_be_closed(t
     desk = Desk(tmp_path, monkeypatch, (*SIX, "--window-hours", 3))
     desk.provision()
     desk.start(*ALL)
+    desk.seal(2)
+    assert desk.fly().exit_code == 0
     for _ in range(2):  # a second gap is news again
         desk.seal(2)
         desk.kill(*ALL)

@@ -1,14 +1,14 @@
 """A survey of real devices with no daemons and no waiting: the commands are real, and radio and time are not.
 
 Every running mote hears every other. The drone hears them all, unless it flies a `route`.
+It takes its first meeting with each to have been at hour 0 (`met_at_once.py`), unless told otherwise.
 """
 
 import json
 import random
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import closing
-from io import BytesIO
 from pathlib import Path
 from typing import Any
 
@@ -24,8 +24,10 @@ from frostline.device.folder import MoteFolder
 from frostline.device.settings_file import read_settings
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
+from frostline.formats.visit import Exchange
 from tests.support.bench import SIX
 from tests.support.commands import frostline
+from tests.support.met_at_once import meet_at_once
 from tests.support.mote_host import MoteHost
 
 _CALL_S = 0.25
@@ -35,7 +37,13 @@ _SEALS_WITHIN_S = 3 * HOUR_S
 class Desk:
     """A survey in `folder`, whose motes have not been provisioned yet."""
 
-    def __init__(self, folder: Path, patch: pytest.MonkeyPatch, options: Iterable[object] = SIX) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        patch: pytest.MonkeyPatch,
+        options: Iterable[object] = SIX,
+        is_met_at_once: bool = True,
+    ) -> None:
         self.folder = folder
         self.survey = folder / "survey" / "survey.toml"
         self.now_s = 10.0
@@ -46,6 +54,7 @@ class Desk:
         self._flash_paths: dict[int, Path] = {}
         self._leads_s: dict[int, float] = {}  # of each mote's hardware clock
         self._patch = patch
+        meet_at_once(patch, is_met_at_once)
         frostline("survey", "new", self.survey.parent, *options)
 
     def provision(self, *options: object, survey: Path | None = None, out: str = "motes") -> str:
@@ -117,10 +126,13 @@ class Desk:
     ) -> Result:
         """On a `route` the drone meets one mote at a time, and never comes back."""
         link = _Link(self, lead_hours * HOUR_S, route)
-        self._patch.setattr(flying_by_radio, "open_radio", lambda *_: BytesIO())
         self._patch.setattr(flying_by_radio, "DroneRadio", lambda *_: link)
         folder = ("--out", self.folder / out) if out else ()
         return frostline("fly", self.survey, "--radio", "-", "--wait", 2, *folder, *options)
+
+    def forget_archives(self) -> None:
+        """As the operator does once the archive is lost, so that `fly` may begin another."""
+        self.survey.with_name("archives.txt").unlink()
 
     def facts(self, *options: object, **keys: Any) -> Any:
         return json.loads(self.fly("--json", *options, **keys).stdout)
@@ -144,6 +156,9 @@ class Desk:
 class _Link:
     """In place of `DroneRadio`."""
 
+    trouble, is_down, may_have_missed_motes = "", False, False
+    take_off = expect = close = staticmethod(lambda *_: None)
+
     def __init__(self, desk: Desk, lead_s: float, route: Sequence[int] | None) -> None:
         self.traffic: dict[int, Traffic] = defaultdict(Traffic)
         self._desk = desk
@@ -158,6 +173,12 @@ class _Link:
         if self._route and self._route[0] in excused:
             del self._route[0]
         return self._in_reach() - set(excused)
+
+    def verify(self, probe_for: Callable[[int], Exchange], heard: Collection[int], _: object) -> set[int]:
+        def replies(mote: int, probe: Exchange) -> bool:
+            return any(map(probe.is_answered_by, self.ask(mote, probe.request_frame(0))))
+
+        return {mote for mote in heard if replies(mote, probe_for(mote))}
 
     def ask(self, mote: int, frame: bytes) -> list[bytes]:
         return self._desk.awake()[mote].ask(frame) if mote in self._in_reach() else []

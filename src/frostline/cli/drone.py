@@ -8,7 +8,7 @@ from contextlib import nullcontext
 from datetime import datetime
 from itertools import zip_longest
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import click
 
@@ -26,7 +26,7 @@ from frostline.cli.progress import status_line
 from frostline.device.radio import RADIO_HELP
 from frostline.drone.archive import ARCHIVE, GOOD_LINK_PERCENT, Archive, open_archive
 from frostline.drone.coverage import name_spans
-from frostline.drone.exports.boreholes import name_left_out
+from frostline.drone.exports.boreholes import name_left_out, name_times_in_doubt
 from frostline.drone.exports.folder import Exported, write_exports
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.whereabouts import archive_at, folder_to_fly_with
@@ -37,9 +37,6 @@ from frostline.formats.probe import probe_at
 from frostline.formats.survey import HOUR_S
 from frostline.geo.geography import Point
 from frostline.geo.places import SAME_PLACE_M, Places, add_layout
-
-if TYPE_CHECKING:
-    from frostline.cli.sorties import Sortie
 
 _TESTBED_OPTIONS = {"flight", "route", "reach_m", "loss", "seed"}
 _RADIO_OPTIONS = {
@@ -66,8 +63,9 @@ _RADIO_OPTIONS = {
 )
 @click.option(
     "--sortie",
-    type=click.Choice(["first", "next", "last"]),
-    help="With --radio: one of several sorties of a flight. The last gives verdicts and calls the roll.",
+    metavar="N/M|first|next|last",
+    help="With --radio: one of several sorties of a flight. The last gives verdicts and calls the roll, which"
+    " writes motes off only if the sorties had numbers, such as 2/3.",
 )
 @click.option(
     "--start-over", is_flag=True, help="With --radio: abandon a flight that waits for another sortie."
@@ -112,11 +110,7 @@ _RADIO_OPTIONS = {
     is_flag=True,
     help="Your word that motes.csv is right, where the archive has another name or place.",
 )
-@click.option(
-    "--newest-archive",
-    is_flag=True,
-    help="With --radio, after OLD ARCHIVE: as --recover with all motes, if no change of key was missed.",
-)
+@click.option("--newest-archive", is_flag=True, hidden=True)  # of 0.2.0. It only points to --recover
 @click.option(
     "--out",
     type=Path,
@@ -128,7 +122,7 @@ def fly(
     run: Path,
     radio: str | None,
     wait_s: float,
-    sortie: "Sortie | None",
+    sortie: str | None,
     start_over: bool,
     flight: int | None,
     route: tuple[str, ...],
@@ -163,6 +157,7 @@ def fly(
         raise UserError(f"mote {min(both)} is in --retire and in --reinstate; leave it out of one")
     if radio:
         from frostline.cli.flying_by_radio import Orders, fly_by_radio, radio_lines
+        from frostline.cli.sorties import Sortie
 
         if not 0 < wait_s < math.inf:
             raise UserError(f"--wait is {wait_s:g}; make it a number of seconds above 0")
@@ -174,7 +169,7 @@ def fly(
             new_key,
             trust_clock,
             newest_archive,
-            sortie,
+            Sortie.parse("1/1" if sortie is None else sortie),
             start_over,
             trust_layout,
         )
@@ -405,6 +400,8 @@ def _summary(exported: Exported, out: Path, calendar: Calendar) -> Iterator[str]
         yield f"{out / 'boreholes'}: {exported.profiles:,} profiles from {exported.boreholes:,} {motes}"
     for words in name_left_out(exported.other_payloads, exported.clashing, exported.undated):
         yield f"only in readings.csv: {words}"
+    if exported.times_in_doubt:
+        yield f"{name_times_in_doubt(exported.times_in_doubt)}; `dating` in readings.csv marks them"
     if exported.removed:
         yield (
             f"removed {len(exported.removed):,} of an earlier export's files that this one does not renew,"

@@ -7,13 +7,16 @@ no key. Times are survey seconds. `archive_file.py` checks the file before anyth
 """
 
 import fcntl
+import heapq
 import os
 import sqlite3
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from datetime import UTC, datetime
+from functools import lru_cache
 from math import inf, isfinite, nextafter
+from operator import attrgetter
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
@@ -22,7 +25,8 @@ import msgspec
 from frostline.drone.archive_file import begin_session, fingerprint_of, of_another_survey, reading, updating
 from frostline.drone.archive_mending import STRUCTURE
 from frostline.drone.archive_tables import COLUMNS, LAST_HOUR, into, select
-from frostline.drone.coverage import Cover, CoverChain, name_spans, spans_of
+from frostline.drone.corrections import Correction, corrected
+from frostline.drone.coverage import Cover, CoverChain, date_of, name_spans, spans_of
 from frostline.drone.decode import HourSummary, Recovered
 from frostline.drone.rosters import Rosters
 from frostline.drone.verdicts import Verdict
@@ -39,8 +43,9 @@ from frostline.geo.places import Places
 GOOD_LINK_PERCENT = 50  # both ways, as in promise 7
 ARCHIVE = "archive.sqlite"  # in the drone's folder
 
+_READING = ", ".join(Recovered._fields[:-1])
+_BY_TIME = attrgetter("at_s")
 _AS_TAKEN = "at_s, mote, length(reading), reading"  # within a stamp an id counts up, with no leading zeros
-_READING = ", ".join(Recovered._fields)
 # A flight that is not told a mote's place leaves the one that an earlier flight was told.
 _PLACE_MOTE = """
 INSERT INTO motes (mote, x, y) VALUES (?, ?, ?) ON CONFLICT DO UPDATE
@@ -276,16 +281,33 @@ class Archive:
     def readings(self) -> Iterator[Recovered]:
         """In order of time."""
         query = f"SELECT {_READING} FROM readings ORDER BY {_AS_TAKEN}"
-        return map(Recovered._make, self._run(query))
+        moved = {one.reading: one for one in self._corrected_readings()}
+        others = (Recovered(*row) for row in self._run(query) if row[0] not in moved)
+        return heapq.merge(others, sorted(moved.values(), key=_BY_TIME), key=_BY_TIME)
 
     def readings_of(self, mote: int) -> Iterator[Recovered]:
         """In order of time."""
         query = f"SELECT {_READING} FROM readings WHERE mote = ? ORDER BY {_AS_TAKEN}"
-        return map(Recovered._make, self._run(query, (mote,)))
+        readings = (Recovered(*row) for row in self._run(query, (mote,)))
+        if corrections := self._corrections().get(mote):
+            return iter(sorted((corrected(one, corrections) for one in readings), key=_BY_TIME))
+        return readings
+
+    def _corrections(self) -> dict[int, list[Correction]]:
+        """A reading's row keeps the time that was signed."""
+        row = self._run("SELECT record FROM rosters").fetchone()
+        return _corrections_in(row[0]) if row else {}
+
+    def _corrected_readings(self) -> Iterator[Recovered]:
+        return (one for mote in self._corrections() for one in self.readings_of(mote) if one.is_corrected)
 
     def reading_counts(self) -> dict[int, int]:
         """By mote, for those that have any."""
         return dict(self._run("SELECT mote, count(*) FROM readings GROUP BY mote"))
+
+    def counts_in_doubt(self) -> Counter[int]:
+        """By mote: its readings whose times are."""
+        return Counter(one.mote for one in self.readings() if one.is_in_doubt)
 
     def judged(self) -> list[HourVerdict]:
         """By hour, from hour 0 to that of the last flight."""
@@ -327,10 +349,15 @@ class Archive:
             SELECT CAST(at_s / {HOUR_S} AS INTEGER), count(*), sum(state = 'pending')
             FROM readings GROUP BY 1"""
         counts = {hour: counts for hour, *counts in self._run(query)}
+        for one in self._corrected_readings():
+            for at_s, change in (one.stamp_s, -1), (one.at_s, 1):
+                of_hour = counts.setdefault(int(at_s // HOUR_S), [0, 0])
+                of_hour[0] += change
+                of_hour[1] += change * (one.state == "pending")
         verdicts: list[Verdict] = [one.verdict for one in self.judged()]
         # A clock that runs ahead stamps hours that have yet to begin.
         (heard_s,) = self._run("SELECT coalesce(max(heard_s), 0) FROM motes").fetchone()
-        last = max((hour for hour in counts if hour * HOUR_S <= heard_s), default=-1)
+        last = max((hour for hour in counts if counts[hour][0] and hour * HOUR_S <= heard_s), default=-1)
         while len(verdicts) <= last:
             verdicts.append("unconfirmed")
         return [HourSummary(hour, one, *counts.get(hour, (0, 0))) for hour, one in enumerate(verdicts)]
@@ -340,7 +367,13 @@ class Archive:
         return spans_of([hour for hour, one in enumerate(self.judged()) if one.verdict != "complete"])
 
     def chain(self) -> CoverChain:
-        return CoverChain(self._covers())
+        rosters = self.rosters() or Rosters.at_deployment(0)
+        query = "SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"
+        covers = [
+            Cover(at_s, rosters.slow_clocks.latest_s(since_s, date_of(at_s)), in_round_s)
+            for at_s, since_s, in_round_s in self._run(query)
+        ]
+        return CoverChain(covers, rosters.unwatched_s or 0)
 
     def given_up_s(self) -> float:
         """A flight that called every mote has failed to close any gap before this."""
@@ -348,7 +381,8 @@ class Archive:
 
     def needed_s(self) -> float:
         """How far back the next flight must cover to leave no gap, but for those that were given up."""
-        chain, from_s = self.chain(), self.given_up_s()
+        chain = self.chain()
+        from_s = max(self.given_up_s(), chain.unwatched_s)
         needed_s = [chain.covered_until_s(from_s)]
         for flight, first_hour, last_hour in self._run("SELECT flight, first_hour, last_hour FROM damage"):
             if max(first_hour * HOUR_S, from_s) < (last_hour + 1) * HOUR_S:
@@ -387,10 +421,23 @@ class Archive:
             for flight, at_s, finished in self._run("SELECT flight, at_s, finished FROM flights ORDER BY 1")
         ]
 
+    def times_in_the_air(self) -> list[tuple[float, float]]:
+        """By flight: its take-off and its last health report. One that never landed may have gone on."""
+        heard_s = dict(self._run("SELECT flight, max(heard_s) FROM health GROUP BY flight"))
+        flights = self._run("SELECT flight, at_s, finished FROM flights ORDER BY 1").fetchall()
+        next_s = [*(at_s for _, at_s, _ in flights[1:]), inf]
+        return [
+            (at_s, heard_s.get(flight, at_s) if is_finished else until_s)
+            for (flight, at_s, is_finished), until_s in zip(flights, next_s, strict=False)
+        ]
+
     def batches(self) -> dict[BatchName, bool]:
         """Those that were rebuilt, and whether each is known to have sealed."""
         rows = self._run("SELECT name, sealed FROM batches WHERE NOT is_in_doubt")
         return {BatchName.unpack(name): bool(sealed) for name, sealed in rows}
+
+    def names_of_codewords(self) -> set[BatchName]:
+        return {BatchName.unpack(name) for (name,) in self._run("SELECT DISTINCT name FROM codewords")}
 
     def codewords(self, name: BatchName) -> list[tuple[int, bytes]]:
         """Each with its mote, of a batch that is not yet rebuilt."""
@@ -489,7 +536,7 @@ class Archive:
         self._run(f"INSERT OR IGNORE {into('codewords')}", (name.pack(), mote, row))
 
     def add_readings(self, readings: Iterable[Recovered]) -> None:
-        self._connection.executemany(_ADD_READING, ((*reading, self._flight) for reading in readings))
+        self._connection.executemany(_ADD_READING, ((*reading[:-1], self._flight) for reading in readings))
 
     def add_batch(self, name: BatchName, readings: Sequence[Recovered]) -> None:
         """A rebuilt batch. Its readings stay pending until `seal_batch`, perhaps in a later flight."""
@@ -583,9 +630,11 @@ class Archive:
         rows = self._run("SELECT flight, first_hour, last_hour FROM damage ORDER BY flight")
         return {hour: flight for flight, first, last in rows for hour in hours[max(first, 0) : last + 1]}
 
-    def _covers(self) -> list[Cover]:
-        query = "SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"
-        return list(map(Cover._make, self._run(query)))
+
+@lru_cache(1)
+def _corrections_in(rosters: str) -> dict[int, list[Correction]]:
+    record = msgspec.json.decode(rosters, type=Rosters)
+    return {mote: record.sound_corrections(mote) for mote in record.corrections}
 
 
 def _health_row(row: tuple[Any, ...]) -> HealthRow:

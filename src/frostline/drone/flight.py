@@ -10,12 +10,12 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
-from math import floor
+from math import floor, inf
 from typing import NamedTuple, Protocol, TypeVar
 
 from frostline.drone.archive import Archive, Health, HealthRow, MoteState
 from frostline.drone.clock_check import ClockCheck
-from frostline.drone.coverage import Cover, date_of
+from frostline.drone.coverage import Cover, date_of, whole_hour_s
 from frostline.drone.encounters import Encounters, Meet, in_turn
 from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL, NULL_VECTORS_ONLY, Fetcher, FetchPolicy
 from frostline.drone.incremental import HeardSoFar, IncrementalDecoder, VisitEnd
@@ -26,6 +26,8 @@ from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_wind
 from frostline.drone.visit_client import (
     BackupCheck,
     Dialogue,
+    Expect,
+    TakeOff,
     VisitClient,
     VisitContext,
     VisitFailed,
@@ -35,13 +37,14 @@ from frostline.drone.visit_client import (
 from frostline.errors import Malformed, UserError
 from frostline.formats.answer import FlightId
 from frostline.formats.survey import HOUR_S, Survey, ids_max
-from frostline.formats.visit import parse_fetched, short_id_of
+from frostline.formats.visit import ANY_ROUND, parse_fetched, short_id_of
 from frostline.geo.geography import UNKNOWN, Geography, Point
 from frostline.mote.protocols import PROTOCOLS
 
 # With a third of all frames lost, this takes a living mote for silent once in ten thousand times.
 TRIES_PER_REQUEST = 16
 _OPENINGS = 3  # of one visit, if the drone is paused or the link is slow while it opens
+_ABSTAINING_QUORUM_MAX = 64  # a flight that must meet more outlasts a round, so abstaining would gain nothing
 WAY_ON = (
     "fly with the survey's newest archive, or if that is lost, with --recover and the ids of all your motes"
 )
@@ -71,6 +74,8 @@ class FlightSetup(NamedTuple):
     clock: ClockCheck | None = None  # a real drone's. A testbed's clock is true, and never goes back
     roster_witnesses: float = WITNESSES_OF_A_SEAL  # so many motes with a newer roster prove `rosters` old
     may_be_a_backup: bool = False  # as a real archive may. Then one mote proves it, by a roster or a key
+    expect: Expect = lambda _mote, _exchange: None
+    rounds_before: tuple[int, ...] = ()  # as a mote named them before the take-off
 
     @property
     def placed(self) -> dict[int, Point]:
@@ -101,6 +106,7 @@ class PausedFlight(NamedTuple):
     without_key: frozenset[int] = frozenset()
     was_overruled: bool = False  # most motes of some sortie disagreed with its confirmed clock
     twins: frozenset[int] = frozenset()
+    rounds_before: tuple[int, ...] = ()
 
 
 class FlightResult(NamedTuple):
@@ -136,6 +142,9 @@ class Flight:
         self._without_key: set[int] = set()  # of `answered`: those that may lack the newest
         self._paused, self._set_before_s = paused, dict(self.rosters.set_s)
         self._is_dated = setup.clock is None
+        self._is_real = setup.clock is not None
+        self._began_s = date_of(link.now_s() if paused else self.at_s)  # this sortie
+        self._slow_before = self.rosters.slow_clocks
         self._survey = survey
         self._link = link
         self._archive = archive
@@ -157,6 +166,10 @@ class Flight:
         self._date_once_trusted()
         size = PROTOCOLS[survey.protocol].shape(survey.config_of(0)).coefficient_bytes
         self.decoder = IncrementalDecoder(survey, size, archive, FlightId(self.at_s, b""), self._rng)
+        rounds_before = setup.rounds_before
+        if paused:
+            rounds_before = () if paused.was_overruled else paused.rounds_before
+        abstain_from = ANY_ROUND if survey.quorum <= _ABSTAINING_QUORUM_MAX else 0
         self._context = VisitContext(
             survey,
             self.rosters,
@@ -167,6 +180,10 @@ class Flight:
             clock=self.clock,
             roster_witnesses=setup.roster_witnesses,
             backup_check=BackupCheck(survey, self.rosters, self._keep) if setup.may_be_a_backup else None,
+            in_the_air_s=archive.times_in_the_air() if setup.may_be_a_backup else (),
+            keep_news=self._keep_news,
+            expect=setup.expect,
+            take_off=TakeOff(date_of(self.at_s), rounds_before, abstain_from),
         )
         if paused:
             self._resume(paused)
@@ -287,28 +304,33 @@ class Flight:
             frozenset(self._without_key),
             self.clock.has_overruled or bool(self._paused and self._paused.was_overruled),
             frozenset(self.twins),
+            tuple(self._context.take_off.rounds_before),
         )
 
     def land(self) -> FlightResult:
         self._finish_decoding()  # however the flight ended, since its cover counts on all that its rows give
         archive = self._archive
         self._is_dated &= not self.has_two_clocks
-        for mote, end in self.decoder.heard.items():  # a roster may have opened again since its visit
-            if end and (doubted_s := self.rosters.doubted_until_s(mote)) > end.horizon_s:
-                self.decoder.end_visit(mote, end._replace(horizon_s=doubted_s))
+        self._revise_horizons()
         cover = self.decoder.cover()
         missing = self.decoder.missing(cover)
         tried_all = self.rosters.in_service(self._survey) <= self.visits.keys()
-        given_up_hour = int(archive.given_up_s() // HOUR_S)
+        given_up_s = archive.given_up_s()
+        is_upheld = self.rosters.uphold(
+            self.decoder.heard.keys() - self.replaced, self.at_s if self._is_dated else 0
+        )
         with archive.saving():
             if not self._is_dated:
                 self.at_s = archive.undate_flight(self.number)
                 self.hours = hours_in_window(self._survey, self.at_s)
-            if not self._is_dated or self.has_met_a_newer_roster:
+            if not self._is_dated or self.has_met_a_newer_roster or not is_upheld:
                 # What it found sealed stays as it was noted. Its clock and its horizons can add nothing.
                 cover = Cover(self.at_s)
                 missing = [one._replace(spoils=False, due_in_flights=None) for one in missing]
                 self._count_nobody()
+            if cover.since_s < inf:
+                given_up_s = max(given_up_s, self.rosters.unwatched_s or 0)
+                self._note_first_cover(cover)
             archive.end_flight(cover, missing, self.decoder.window_start_s, tried_all)
             archive.note_rounds(self.decoder.open_rounds(cover), self.decoder.settled_rounds())
         self._keep(self.rosters)
@@ -318,9 +340,16 @@ class Flight:
             one.rank for one in missing if any(one.first_hour <= hour <= one.last_hour for hour in ranks)
         )
         verdicts = {hour: judged[hour].verdict for hour in self.hours}
-        gaps = archive.gaps()
+        gaps, given_up_hour = archive.gaps(), int(given_up_s // HOUR_S)
         open_gaps = [(max(first, given_up_hour), last) for first, last in gaps if last >= given_up_hour]
         return FlightResult(verdicts, ranks, max(short, default=0), gaps, open_gaps)
+
+    def _note_first_cover(self, cover: Cover) -> None:
+        """No flight can close the gap before a real survey's first, so that fails no later one."""
+        rosters = self.rosters
+        if rosters.unwatched_s is None and rosters.lives and not rosters.recovered_epoch:
+            is_first = all(earlier.since_s == inf for earlier in self._archive.chain().covers)
+            rosters.unwatched_s = whole_hour_s(cover.since_s) if is_first else None
 
     def _resume(self, paused: PausedFlight) -> None:
         self.decoder.recall(paused.heard)
@@ -343,7 +372,30 @@ class Flight:
             with self._archive.saving():
                 self.misdated = self._archive.date_flight(self.at_s)
             self.rosters.bring_back_to(self._link.now_s())
-            self._is_dated = True
+            self._slow_before, self._is_dated = self.rosters.slow_clocks, True
+            self._keep_news(True)
+
+    def _keep_news(self, has_news: bool) -> None:
+        """Make what the visits have shown outlast a kill."""
+        self._date_once_trusted()
+        if self._is_real and self.clock.is_trusted:
+            slow_clocks = self._slow_before.after(self.clock, self._began_s)
+            has_news |= slow_clocks != self.rosters.slow_clocks
+            self.rosters.slow_clocks = slow_clocks
+        if has_news:
+            self._keep(self.rosters)
+
+    def _revise_horizons(self) -> None:
+        """Since a mote's visit a roster may have opened again, or an earlier clock have proved slow."""
+        rosters = self.rosters
+        for mote, end in self.decoder.heard.items():
+            if end:
+                horizon_s = max(rosters.slow_clocks.latest_s(end.horizon_s), rosters.doubted_until_s(mote))
+                self.decoder.end_visit(mote, end._replace(horizon_s=horizon_s))
+                if horizon_s > max(end.horizon_s, self.decoder.window_start_s):
+                    self.visits[mote].state = "behind"
+                    with self._archive.saving():
+                        self._archive.note_mote(mote, "behind", None)
 
     def _count_nobody(self) -> None:
         """Who is current was judged by a clock or a record that has proved doubtful."""
@@ -396,7 +448,10 @@ class Flight:
                 yield self._visit(mote, policy, 0, passed_over if policy == FETCH_ALL else None)
 
     def _call_on(self, mote: int, work: Callable[[VisitClient], Dialogue[_Result]]) -> _Result | None:
-        return run_dialogue(visit_mote(self._context, mote, work), partial(self._link.ask, mote))
+        result = run_dialogue(visit_mote(self._context, mote, work), partial(self._link.ask, mote))
+        if mote in self.other_formats:  # a refusal is under its own key too
+            self._note_speaking(mote)
+        return result
 
     def _visit(
         self,
@@ -427,9 +482,12 @@ class Flight:
             rosters.retire_the_unnamed(self._survey)
             with self._archive.saving():
                 self._archive.place_motes([None] * self._survey.motes)
-        if mote in rosters.retired - rosters.speaking:
-            rosters.note_speaking(self._survey, mote)
-            self._keep(rosters)
+        self._note_speaking(mote)
+
+    def _note_speaking(self, mote: int) -> None:
+        if mote in self.rosters.retired - self.rosters.speaking:
+            self.rosters.note_speaking(self._survey, mote)
+            self._keep(self.rosters)
 
     def _pull(
         self,
@@ -492,19 +550,35 @@ class Flight:
             self.decoder.take_own(client.mote, readings)
 
 
-def find_a_mote(setup: FlightSetup, link: RadioLink, encounters: Encounters, motes: Sequence[int]) -> bool:
-    """Wait until a mote answers under its own key. Until then there is no flight to record."""
-    context = VisitContext(setup.survey, setup.rosters, link.now_s, 0, TRIES_PER_REQUEST)
-    found = set[int]()
+def find_a_mote(
+    setup: FlightSetup, link: RadioLink, encounters: Encounters, motes: Sequence[int]
+) -> tuple[int, ...] | None:
+    """Wait until a mote answers under its own key, and return the `rounds_before` that it names.
+
+    Until then there is no flight to record.
+    """
+    found: dict[int, tuple[int, ...] | None] = {}
 
     def opens(mote: int) -> bool:
-        with suppress(VisitFailed):
-            run_dialogue(VisitClient(context, mote).open(), partial(link.ask, mote))
-            found.add(mote)
-        found.update(context.other_formats)  # a refusal is an answer too
-        return mote in found
+        found[mote] = ask_for_rounds(setup, link, mote)
+        return found[mote] is not None
 
-    return any(mote in found for mote in encounters.meet(motes, opens, partial(_is_an_id, setup.survey)))
+    met = encounters.meet(motes, opens, partial(_is_an_id, setup.survey))
+    return next((found[mote] for mote in met if found.get(mote) is not None), None)
+
+
+def ask_for_rounds(setup: FlightSetup, link: RadioLink, mote: int) -> tuple[int, ...] | None:
+    """The `rounds_before` by this mote's word, or None if it does not answer. A refusal is an answer too."""
+    context = VisitContext(setup.survey, setup.rosters, link.now_s, 0, TRIES_PER_REQUEST, expect=setup.expect)
+    client, ask = VisitClient(context, mote), partial(link.ask, mote)
+    try:
+        run_dialogue(client.open(), ask)
+    except VisitFailed:
+        return () if context.other_formats else None
+    with suppress(VisitFailed, Malformed):
+        if mote not in setup.rosters.retired:
+            return run_dialogue(client.fetch_last_rounds(), ask)
+    return ()
 
 
 def why_old(motes: Collection[int]) -> str:

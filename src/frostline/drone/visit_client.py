@@ -2,7 +2,7 @@
 sent the frames that came back. So it serves both a drone with one radio and a testbed with many sockets."""
 
 import secrets
-from collections.abc import Callable, Generator, Iterable
+from collections.abc import Callable, Generator, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import count
@@ -10,6 +10,7 @@ from math import inf
 from typing import TypeVar
 
 from frostline.drone.clock_check import ClockCheck
+from frostline.drone.corrections import correction_of
 from frostline.drone.coverage import date_of
 from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed
@@ -17,6 +18,7 @@ from frostline.formats import visit
 from frostline.formats.answer import SourceReading
 from frostline.formats.frames import RoundName
 from frostline.formats.health import LINKS_PER_REPLY, Battery, Link, Vitals, parse_health, parse_links
+from frostline.formats.packing import unpack_integers
 from frostline.formats.survey import Survey
 from frostline.formats.version import FORMAT, NewerFormat
 from frostline.formats.visit import (
@@ -56,6 +58,7 @@ _Reply = TypeVar("_Reply", OpenReply, FreshnessReport, Data, KeyReport)
 
 # It takes no more frames than it needs, so a radio may yield them as they come.
 Dialogue = Generator[bytes, Iterable[bytes], _Result]
+Expect = Callable[[int, Exchange], None]  # tells a radio which of a mote's frames are worth waiting for
 
 
 class VisitFailed(Exception):
@@ -68,15 +71,35 @@ class BackupCheck:
 
     def __init__(self, survey: Survey, rosters: Rosters, keep: Callable[[Rosters], None]) -> None:
         self.sound: set[int] = set()  # the motes that have shown this flight a roster of the record's own
+        self.ids: dict[int, int] = {}  # by mote: how many it knows the survey to have
         self._survey = survey
         self._rosters = rosters
         self._keep = keep
 
     def hear(self, mote: int, told: KeyReport) -> None:
+        self.ids[mote] = told.roster_ids
         if self._rosters.note_strange(mote, told) or self._rosters.surpass(self._survey):
             self._keep(self._rosters)
         if self._rosters.has_made_roster(told):
             self.sound.add(mote)
+
+
+@dataclass(slots=True)
+class TakeOff:
+    """What ties a flight's take-off to the order of the rounds, so that covers join (docs/drone.md)."""
+
+    at_s: int = 0
+    rounds_before: Sequence[int] = ()  # by stripe, the nonce of one that had been assigned by then
+    abstain_from: int = 0  # as in a `TimeSync`. Only the first round that the flight meets is spoilt
+
+    def told_to(self, mote: int, survey: Survey) -> tuple[int, int, int]:
+        stripe = survey.stripe_of(mote) if self.rounds_before else 0
+        nonce = self.rounds_before[stripe] if stripe < len(self.rounds_before) else 0
+        return self.at_s if nonce else 0, nonce, self.abstain_from
+
+    def hear(self, told: FreshnessReport) -> None:
+        if self.abstain_from == visit.ANY_ROUND and told.open_nonce:
+            self.abstain_from = told.open_nonce + 1
 
 
 @dataclass(frozen=True, slots=True)
@@ -94,8 +117,12 @@ class VisitContext:
     roster_witnesses: float = inf  # so many motes with a newer roster prove `rosters` old. Fewer may lie
     newer_rosters: set[int] = field(default_factory=set)  # the motes that showed one
     backup_check: BackupCheck | None = None
+    in_the_air_s: Sequence[tuple[float, float]] = ()  # when the record's flights were, if it may be a backup
     replaced: set[int] = field(default_factory=set)  # the motes that had another flash when last met
+    keep_news: Callable[[bool], None] = lambda _: None  # of the clocks' votes, and of `rosters` if it has any
+    expect: Expect = lambda _mote, _exchange: None
     twins: set[int] = field(default_factory=set)  # the motes that are sure that another device has their id
+    take_off: TakeOff = field(default_factory=TakeOff)
 
     @property
     def valid_s(self) -> float:
@@ -119,7 +146,8 @@ class VisitClient:
 
     def __init__(self, context: VisitContext, mote: int) -> None:
         self.mote = mote
-        self.horizon_s = inf  # to be relied on only after `close`
+        self._own_horizon_s = inf  # by its own word and the rosters
+        self._met_s = 0  # when the drone first met this flash, if it is a real one
         self.was_told_time = False
         self.has_newest_key = False
         self.opened_s = 0.0  # when the mote's reply to the opening came
@@ -130,6 +158,16 @@ class VisitClient:
         self._has_data = False
         self._began_s = 0.0
         self._stamp = 0
+
+    @property
+    def horizon_s(self) -> float:
+        """To be relied on only after `close`."""
+        return max(self._own_horizon_s, self._met_s)
+
+    @property
+    def is_witness(self) -> bool:
+        """Whether its word that a batch has sealed is worth a current mote's."""
+        return self._own_horizon_s <= self._context.window_start_s
 
     @property
     def is_current(self) -> bool:
@@ -158,8 +196,7 @@ class VisitClient:
         context = self._context
         self._challenge = b""
         self._began_s = context.now_s()
-        began = min(max(date_of(self._began_s), 0), LAST_S).to_bytes(4) + next(_OPENINGS).to_bytes(4)
-        request = visit.OpenRequest(FORMAT, began + secrets.token_bytes(CHALLENGE_BYTES))
+        request = visit.OpenRequest(FORMAT, _nonce_at(self._began_s))
         try:
             self.report = yield from self._ask(request, OpenReply)
         except NewerFormat as newer:
@@ -180,7 +217,7 @@ class VisitClient:
         if is_believed:
             self._note_report()
             yield from self._compare_clocks()
-        check = context.backup_check if is_believed else None
+        check = context.backup_check if is_believed or rosters.may_be_overlooked(self.mote) else None
         if check and self.report.roster_version > rosters.standing.version:
             check.sound.discard(self.mote)
         yield from self._check_record(check)
@@ -191,25 +228,50 @@ class VisitClient:
             if self.has_newest_key and rosters.next_key_epoch > rosters.key_epoch:
                 self.has_newest_key = yield from self._hand_key(rosters.next_key_epoch)
             yield from self._check_record(check)  # a key replaces a roster that was left from before it
+            if check and self.has_newest_key and check.ids.get(self.mote, inf) < context.survey.motes:
+                yield from self._ask(visit.IdsNotice(context.survey.motes), Data)
         is_strange = check is not None and self.mote not in check.sound
         may_admit = rosters.may_admit(self.mote) and not context.has_old_record and not is_strange
         admitted = rosters.standing.version + 1 if may_admit else 0
         bracket_s = self._bracket_s if context.clock.is_trusted else NO_TIME_S
-        sync = visit.TimeSync(*bracket_s, admitted, expected)
+        # Setting the clock wipes out its vote, and starts the window after which a new flash must count.
+        context.keep_news(rosters.note_life(self.mote, self.report.life, context.trusted_now_s()))
+        sync = visit.TimeSync(
+            *bracket_s, admitted, *context.take_off.told_to(self.mote, context.survey), expected
+        )
         self.freshness = yield from self._ask(sync, FreshnessReport)
+        context.take_off.hear(self.freshness)
         self.was_told_time = context.clock.is_trusted
         if self.freshness.is_twin:
             context.twins.add(self.mote)
         # If it missed the last visit, the drone met another device then, though the two may share a life.
         if has_missed_a_visit := self.freshness.visited_s + _PROMPT_S < rosters.set_s.get(self.mote, 0):
             context.replaced.add(self.mote)
+        if self.was_told_time and (found := correction_of(self.freshness, *bracket_s, has_missed_a_visit)):
+            context.keep_news(rosters.note_correction(self.mote, found))
+        if check and self._tells_of_another_flight() and rosters.upholders is None:
+            rosters.upholders = set()
+            context.keep_news(True)
         if self.was_told_time and self.report.life:
             rosters.set_s[self.mote] = sync.earliest_s
         now_s = context.trusted_now_s()
         if not is_strange:
             rosters.note_version(context.survey, self.mote, self.freshness.roster_version, now_s)
-        replaced_s = rosters.note_life(self.mote, self.report.life, now_s, has_missed_a_visit)
-        self.horizon_s = inf if is_strange else max(rosters.horizon_s(self.mote, self.freshness), replaced_s)
+        if has_missed_a_visit:
+            context.keep_news(rosters.note_life(self.mote, self.report.life, now_s, is_another=True))
+        # One that is yet to be dated was met by now, and no cover rests on a clock that stays in doubt.
+        self._met_s = min(rosters.replaced_s.get(self.mote, 0), date_of(context.now_s()))
+        self._own_horizon_s = inf if is_strange else rosters.horizon_s(self.mote, self.freshness)
+
+    def _tells_of_another_flight(self) -> bool:
+        """Whether its last visit was none of the record's. A recovery allows for those before it."""
+        context, visited_s = self._context, self.freshness.visited_s
+        rosters = context.rosters
+        known_s = max(rosters.set_s.get(self.mote, 0), rosters.upheld_s, rosters.doubted_s.get(self.mote, 0))
+        is_known = visited_s <= known_s + _PROMPT_S or any(
+            first_s - 1 <= visited_s <= last_s + _PROMPT_S for first_s, last_s in context.in_the_air_s
+        )
+        return not is_known and not any(one.is_unknown for one in rosters.open)
 
     def _note_report(self) -> None:
         """What the opening shows of the drone's own record."""
@@ -232,7 +294,10 @@ class VisitClient:
 
     def _check_record(self, check: BackupCheck | None) -> Dialogue[None]:
         if check and self.mote not in check.sound:
-            check.hear(self.mote, (yield from self._ask(_WHICH_KEY, KeyReport)))
+            told = yield from self._ask(_WHICH_KEY, KeyReport)
+            if self._context.rosters.is_stray_key(told):
+                told = yield from self._ask(KeyGrant(told.epoch, 0, 0, b""), KeyReport)
+            check.hear(self.mote, told)
 
     def _hand_roster(self, its_version: int) -> Dialogue[None]:
         """Not from a record that is old, since it may have forked from the true one."""
@@ -273,6 +338,11 @@ class VisitClient:
         """Raises `Malformed` at nonsense."""
         return parse_health((yield from self._ask(visit.HealthRequest(), Data)).raw)
 
+    def fetch_last_rounds(self) -> Dialogue[tuple[int, ...]]:
+        """Raises `Malformed` at nonsense."""
+        nonces = unpack_integers((yield from self._ask(visit.LastRoundsRequest(), Data)).raw)
+        return nonces[: self._context.survey.stripes]
+
     def fetch_links(self) -> Dialogue[list[Link]]:
         """Raises `Malformed` at nonsense."""
         links: list[Link] = []
@@ -288,7 +358,7 @@ class VisitClient:
         """Ask again how fresh it is, since reading may have found damage. After a reboot it is silent."""
         if self._has_data:
             told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)
-            self.horizon_s = max(self.horizon_s, self._context.rosters.horizon_s(self.mote, told))
+            self._own_horizon_s = max(self._own_horizon_s, self._context.rosters.horizon_s(self.mote, told))
 
     def _ask(self, request: Request, kind: type[_Reply]) -> Dialogue[_Reply]:
         exchange = Exchange(self._own_key, self._challenge, request)
@@ -309,6 +379,7 @@ class VisitClient:
         """Repeat a request until every fragment of its reply is in."""
         parts: dict[int, bytes] = {}
         fruitless = 0
+        self._context.expect(self.mote, exchange)
         while True:
             fruitless += 1
             if fruitless > self._context.tries:
@@ -324,6 +395,16 @@ class VisitClient:
                     fruitless = 0
                     if (reply := exchange.join(parts)) is not None:
                         return reply
+
+
+def _nonce_at(now_s: float) -> bytes:
+    began = min(max(date_of(now_s), 0), LAST_S).to_bytes(visit.NONCE_TIME_BYTES)
+    return began + next(_OPENINGS).to_bytes(4) + secrets.token_bytes(CHALLENGE_BYTES)
+
+
+def probe_for(survey: Survey, now_s: float, mote: int) -> Exchange:
+    """A mote of an earlier release takes it for an opening, and so replies too."""
+    return Exchange(survey.key_of(mote), b"", visit.OpenRequest(FORMAT, _nonce_at(now_s) + visit.PROBE_MARK))
 
 
 def visit_mote(

@@ -25,13 +25,14 @@ WINDOW_S = DEFAULT_WINDOW_HOURS * HOUR_S
 DIRECT = "direct"  # the link layer of a radio that is always listening, such as the ideal one
 DEFAULT_HOLDERS = 40  # the fewest other motes behind a seal (promise 1)
 MOTES_MAX = 1 << 20  # a mote's id has 20 bits
+SOURCES_MAX = MOTES_MAX // 2  # in a reading, the first of them is a flag (reading.py)
 MESH_KEY_BYTES = 32
 _ADDED_MAX = 30_000  # in a survey's life. Each id is a bit of the roster, whose index must fit a mote's RAM
 
 
 def ids_max(deployed: int) -> int:
     """How many motes a survey can have in its life. An id is never given twice."""
-    return min(deployed + _ADDED_MAX, MOTES_MAX)
+    return min(deployed + _ADDED_MAX, SOURCES_MAX)
 
 
 def quorum_of(readings_per_hour: int) -> int:
@@ -119,6 +120,7 @@ class Survey:
     added: int = 0  # motes provisioned after the deployment, whose ids follow those of the others
     depths_m: tuple[float, ...] = ()  # of a probe's sensors, if the payloads are its profiles (probe.py)
     testbed_start_unix_s: int | None = None  # the date given to hour 0 in the testbed. No clock follows it
+    shape: tuple[int, int, int] | None = None  # of a batch, if not the one that suits the number deployed
 
     @property
     def hour_0_unix_s(self) -> int | None:
@@ -181,4 +183,5 @@ class Survey:
             holders=self.holders,
             has_default_quorum=self.quorum == quorum_of(self.readings_per_hour),
             link_layer=self.link_layer,
+            shape=self.shape,
         )

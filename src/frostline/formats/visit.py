@@ -32,12 +32,16 @@ from frostline.formats.survey import FRAME_BYTES, HOUR_S, MESH_KEY_BYTES, mac
 from frostline.formats.version import refuse_newer
 
 CHALLENGE_BYTES = 8
+NONCE_TIME_BYTES = 4
+NONCE_BYTES = NONCE_TIME_BYTES + 4 + CHALLENGE_BYTES  # of an opening: the drone's time, a counter and chance
+PROBE_MARK = b"?"  # after those
 DIGEST_BYTES = 8
 BUCKETS = 8
 SHORT_ID_BYTES = MAC_BYTES  # a reading's short id is its MAC
 STAMP_S = 0.1  # the unit of a stamp. A drone whose clock is too slow to tell two frames apart counts on
 FETCHED_MAX = 24  # batches in one request, so that their codewords fit a reply
 PAGE_BYTES = 6_400  # with the longest item after it, this still fits a reply
+ANY_ROUND = 1 + (1 << 32)  # which no nonce is
 
 _BUCKET_TICKS = 7 * HOUR_S // TICK_S  # so that few buckets change between two flights
 _FRAGMENTS_MAX = 64
@@ -62,6 +66,11 @@ class OpenRequest(NamedTuple):
     format: int
     nonce: bytes  # it begins with the drone's time, so that a later opening has a greater one
 
+    @property
+    def is_probe(self) -> bool:
+        """A *probe* opens nothing. Its reply has no challenge, and only shows that the mote is in reach."""
+        return self.nonce[NONCE_BYTES:] == PROBE_MARK
+
 
 class TimeSync(NamedTuple):
     """The true time at which the visit opened lay between the first two. The reply is a `FreshnessReport`.
@@ -72,7 +81,10 @@ class TimeSync(NamedTuple):
     earliest_s: int
     latest_s: int
     admitted: int  # 0, or 1 more than the roster version for which the drone admits the mote
-    expected: bytes  # the `root_digest` that the drone expects, if any
+    take_off_s: int = 0  # if not 0, the round with the next field's nonce was assigned before then
+    earlier_round: int = 0
+    abstain_from: int = 0  # `ANY_ROUND`, or 1 more than the nonce of a round, or 0 for none
+    expected: bytes = b""  # the `root_digest` that the drone expects, if any
 
 
 class IndexRequest(NamedTuple):
@@ -134,8 +146,17 @@ class LinksRequest(NamedTuple):
     neighbour: int
 
 
+class LastRoundsRequest(NamedTuple):
+    """The reply is `Data`: for each stripe, the nonce of a late round that has been assigned, or 0."""
+
+    unused: int = 0
+
+
 class KeyGrant(NamedTuple):
-    """A mesh key, for a mote that holds the drone's own roster. The reply is a `KeyReport`."""
+    """A mesh key, for a mote that holds the drone's own roster. The reply is a `KeyReport`.
+
+    One with no body withdraws that key, if the mote has it as its next.
+    """
 
     epoch: int  # a later key has a higher one
     is_in_use: int  # or else the mote is to keep it as its next
@@ -148,6 +169,12 @@ class KeyGrant(NamedTuple):
 
     def key_for(self, own_key: bytes) -> bytes:
         return wrap_key(own_key, self.epoch, self.body[DIGEST_BYTES:])
+
+
+class IdsNotice(NamedTuple):
+    """The survey has so many ids, which the drone's own files may forget. The reply is empty `Data`."""
+
+    ids: int
 
 
 def wrap_key(own_key: bytes, epoch: int, key: bytes) -> bytes:
@@ -171,6 +198,8 @@ Request = (
     | HealthRequest
     | LinksRequest
     | KeyGrant
+    | IdsNotice
+    | LastRoundsRequest
 )
 
 
@@ -205,6 +234,9 @@ class FreshnessReport(NamedTuple):
     open_nonce: int
     pending: int  # its own readings that await a seal
     visited_s: int = 0  # the earliest true time of its last visit before this one
+    run_salt: int = 0  # the first of a run of its readings (mote/time/stamps.py)
+    run_readings: int = 0
+    run_stamp_s: int = 0  # that one more would have had at the opening
     is_twin: int = 0  # it is sure that another device has its id, and so only relays
     digests: bytes = b""
 
@@ -220,7 +252,8 @@ class KeyReport(NamedTuple):
 
     epoch: int
     roster_version: int
-    roster_ids: int = 0  # the survey has at least so many, by this roster or one that it replaced
+    roster_ids: int = 0  # the survey has at least so many, by its rosters or an `IdsNotice`
+    epoch_in_use: int = 0
     roster_digest: bytes = b""  # since a backup of the drone's record can give a version a second meaning
 
 
@@ -409,6 +442,13 @@ class Exchange:
         if not part or part[0] & ~_LAST >= _FRAGMENTS_MAX:
             raise Malformed("a frame has no place in a reply")
         return part[0] & ~_LAST, part
+
+    def is_answered_by(self, frame: bytes) -> bool:
+        try:
+            self.open_frame(frame)
+        except Malformed:
+            return False
+        return True
 
     def join(self, parts: Mapping[int, bytes]) -> VisitReply | None:
         """None while a frame is missing. Frames of two replies, as after a change of mind, are malformed."""

@@ -6,25 +6,33 @@ from math import inf
 from random import Random
 
 from frostline.formats.frames import ACCEPTED_MAX
-from frostline.formats.reading import SALT_BITS, describe_reading, reading_id, sign_reading
+from frostline.formats.reading import describe_reading, reading_id, sign_reading
 from frostline.formats.records import FinalStateRecord, ReadingRecord, ReadingState, SetBackRecord
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
 from frostline.mote.events import ReadingRefused, ReadingsExpired, Telemetry
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.flash import succeeds
-from frostline.mote.storage.index import READINGS_MAX, OwnReading
-from frostline.mote.storage.retention import CAPACITY_BYTES, READING_FOOTPRINT
+from frostline.mote.storage.index import READINGS_MAX, OwnReading, key_of
+from frostline.mote.storage.retention import CAPACITY_BYTES, READING_FOOTPRINT, Retention
 from frostline.mote.storage.store import SAVE_EVERY_S, Store
 from frostline.mote.time.clock import GAP_S
+from frostline.mote.time.stamps import Stamps
 
 PENDING_MIN = 64  # that a mote will hold, however full the window
-_SALTS = 1 << SALT_BITS
 _KEYS_PER_RECORD = 24
 _URGENT_S_MIN = 1.6 * HOUR_S  # a reading this young goes in every round that can seal,
 _URGENT_S_MAX = 3 * HOUR_S  # and so does one this young if it came after the last stall
 _URGENT_IN_OVERLOAD_S = 40 * 60  # as a round begins; such a reading has time for two more
 _STILL_IN_TIME_S = HOUR_S / 3
 _EXPIRY_MARGIN_S = GAP_S + 60  # a jump too small to notice must not expire a reading early
+_UPLOAD_SHARE = 0.75  # of its pending readings, so that an upload leaves room for the usual ones
+_UPLOAD_S = HOUR_S // 12  # an hour's readings within this time are an upload
+
+
+def pending_max(retention: Retention) -> int:
+    """A mote's own readings must leave room for a window of everybody's codewords."""
+    fitting = (CAPACITY_BYTES - retention.flash_bytes) // READING_FOOTPRINT
+    return min(max(fitting, PENDING_MIN), READINGS_MAX)
 
 
 class Source:
@@ -38,38 +46,52 @@ class Source:
         self._rng = rng
         self._telemetry = telemetry
         self._uncounted = [0] * config.stripes  # readings accepted since each stripe's last round
+        self._uncounted[config.stripe] = store.accepted_since_vote()
+        self._refused = b""  # the key of a reading that a boot might still take for accepted
         self._asked_s = store.clock.monotonic_s
         self._stalled_s = store.clock.monotonic_s
         self._backlog_before_s = -inf  # in monotonic time
         self.age_min_s = 0.0  # younger readings stay out of the next round
-        # A counter on flash would come back from the past with a rollback, so each later boot starts from a
-        # random one. The first starts from 0, since a batch writes its readings' shared bytes only once.
-        self._salt = 0 if store.is_first_boot else rng.randrange(_SALTS)
-        # Its own readings must leave room for a window of everybody's codewords.
-        fitting = (CAPACITY_BYTES - store.retention.flash_bytes) // READING_FOOTPRINT
-        self._pending_max = min(max(fitting, PENDING_MIN), READINGS_MAX)
+        self.stamps = Stamps(store.clock, rng, store.is_first_boot, config.window_s)
+        self._pending_max = pending_max(store.retention)
         for reading in store.readings.values():
             if reading.state != ReadingState.PENDING:  # the power may have gone between that and its notice
                 self._notify(self._id_of(reading), reading.state)
 
-    def accept(self, payload: bytes) -> str:
+    def accept(self, payload: bytes, ago_s: float = 0.0) -> str:
         """Return the reading's id once it is durable, or raise `Refused`."""
         store = self._store
         if len(payload) != PAYLOAD_BYTES:
             raise self._refusal(f"a reading is {PAYLOAD_BYTES} bytes, not {len(payload)}")
         if len(store.pending) >= self._pending_max or store.room_bytes() < READING_FOOTPRINT:
             raise self._refusal("the flash has no room until pending readings seal")
-        self._salt = (self._salt + 1) % _SALTS
-        raw = sign_reading(self._config.own_key, self._config.mote, self._salt, self._clock.wall_s, payload)
+        if len(store.pending) >= _UPLOAD_SHARE * self._pending_max and self._has_had_an_hours_readings():
+            raise self._refusal("the flash has no room for more of an upload until pending readings seal")
+        if not (store.works() and self.withdraw()):
+            raise self._refusal("the flash failed, and does not work yet")
+        raw = sign_reading(self._config.own_key, self._config.mote, *self.stamps.take(ago_s), payload)
         try:
             store.write(ReadingRecord(self._clock.timestamp(), ReadingState.PENDING, raw), sync=True)
         except OSError as error:
-            raise self._refusal(f"the flash failed: {error}") from error
+            self._refused = key_of(raw)
+            doubt = "" if self.withdraw() else f"; it may have kept the reading even so, as {reading_id(raw)}"
+            raise self._refusal(f"the flash failed: {error}{doubt}") from error
         self._uncounted = [min(count + 1, ACCEPTED_MAX) for count in self._uncounted]
         return reading_id(raw)
 
+    def _has_had_an_hours_readings(self) -> bool:
+        recent = sum(self._clock.age_s(one.created) < _UPLOAD_S for one in self._store.pending.values())
+        return recent >= max(self._config.readings_per_hour, PENDING_MIN)
+
+    def withdraw(self) -> bool:
+        """Say on flash that the reading whose write failed was refused. Return whether that is durable."""
+        record = FinalStateRecord(ReadingState.REFUSED, self._refused)
+        if self._refused and succeeds(partial(self._store.write, record, sync=True), tries=1):
+            self._refused = b""
+        return not self._refused
+
     def take_count(self, stripe: int) -> int:
-        """How many readings it has accepted since it was last asked for that stripe, or since its boot."""
+        """How many readings it has accepted since it was last asked for that stripe, or at least so many."""
         count, self._uncounted[stripe] = self._uncounted[stripe], 0
         return count
 
@@ -137,7 +159,7 @@ class Source:
         return sum(0 <= self._clock.age_s(reading.created) - after_s < since_s for reading in pending)
 
     def note_set_back(self, seconds: float) -> None:
-        """Pending readings are so much younger, or a clock that went to and fro would expire them early."""
+        """Pending readings are so much younger, or a clock that gained that would expire them early."""
         if self._store.pending:
             record = SetBackRecord(self._clock.timestamp(), round(seconds))
             if succeeds(partial(self._store.write, record)):

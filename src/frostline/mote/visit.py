@@ -11,6 +11,8 @@ sending. A call or an opening cannot show it, so the reply to one is *unproven* 
 
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from heapq import merge
+from itertools import groupby
 from random import Random
 from typing import Protocol
 
@@ -21,10 +23,11 @@ from frostline.formats.answer import SourceReading
 from frostline.formats.frames import BATCHES_MAX, RosterPart, RoundName, batches_in
 from frostline.formats.health import LINKS_PER_REPLY, Link, Vitals, pack_health
 from frostline.formats.packing import pack_integers
-from frostline.formats.records import ReadingState
+from frostline.formats.records import IdsRecord, ReadingState
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
+    NONCE_TIME_BYTES,
     SHORT_ID_BYTES,
     STAMP_S,
     FreshnessReport,
@@ -41,10 +44,16 @@ from frostline.mote.keys import MeshKeys
 from frostline.mote.link.neighbours import percent
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.repair.freshness import Freshness
+from frostline.mote.round.election import RootElection
+from frostline.mote.storage.round_index import RoundIndex
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import LAST_S
+from frostline.mote.time.stamps import Stamps
 
 NO_TIME_S = 0, LAST_S - 1  # the `TimeSync` of a drone that doubts its own clock
+# A visit *goes on* for a while after each frame. A drone whose clock was set back outlasts that by its tries.
+_GOES_ON_S = 1.0  # after its opening
+_GOES_ON_SHARE = 0.2  # of the time for which a request is valid
 
 
 class StoreView(Protocol):
@@ -56,8 +65,8 @@ class StoreView(Protocol):
     def open_for_s(self) -> float:
         """How long ago the visit began."""
 
-    def take_unproven(self, is_new: bool) -> bool:
-        """Whether the reply to an opening may go. If so, it is counted."""
+    def take_unproven(self, is_new: bool, is_probe: bool) -> bool:
+        """Whether the reply to an opening or a probe may go. If so, it is counted."""
 
     def refund_unproven(self, frames: int) -> None:
         """So many of those went to the real drone after all."""
@@ -75,12 +84,14 @@ class StoreView(Protocol):
         """As `pack_health` makes it. The drone asks for this and the links only if `has_health`."""
 
     def links(self) -> list[Link]: ...
+    def last_rounds(self) -> list[int]: ...
     def note_refusal(self, drone_format: int) -> None: ...
     def rows(self, name: RoundName, number: int) -> tuple[bytes, ...]: ...
     def readings(self, sealed_too: bool) -> Iterator[SourceReading]: ...
     def take_time_sync(self, sync: TimeSync) -> None: ...
     def take_roster_part(self, part: RosterPart) -> None: ...
     def take_key_grant(self, grant: KeyGrant) -> KeyReport: ...
+    def take_ids(self, ids: int) -> None: ...
 
 
 class VisitServer:
@@ -94,23 +105,34 @@ class VisitServer:
         self._greatest_nonce = b""
         self._challenge = b""
         self._stamp = 0  # of the last request of this visit
+        self._goes_on_until_s = 0.0  # from its opening
         self._unproven = 0  # replies to its opening
 
     def serve(self, frame: bytes) -> Iterator[bytes]:
         """The frames that answer this one. Raises `Malformed` if it deserves none."""
         exchange, had, stamp = visit.parse_request_frame(self._own_key, self._challenge, frame)
         if isinstance(exchange.request, visit.OpenRequest):
-            nonce = exchange.request.nonce
+            nonce, is_probe = exchange.request.nonce, exchange.request.is_probe
             is_new = nonce > self._greatest_nonce  # which a recording can be only once
             self._greatest_nonce = max(nonce, self._greatest_nonce)
-            if (nonce == self._nonce and self._stamp) or not self._view.take_unproven(is_new):
+            is_replay = not is_probe and self._would_break_off(nonce)
+            if is_replay or not self._view.take_unproven(is_new, is_probe):
                 raise Malformed("an opening is a replay, or one too many")
         elif stamp <= self._stamp or self._view.open_for_s() > stamp * STAMP_S:
             raise Malformed("a request is a replay, or was held back")
         else:
             self._view.refund_unproven(self._unproven)
             self._stamp, self._unproven = stamp, 0
+            now_s = self._view.open_for_s()
+            self._goes_on_until_s = now_s + (stamp * STAMP_S - now_s) * _GOES_ON_SHARE
         return exchange.fragments(self._reply(exchange.request), had)
+
+    def _would_break_off(self, nonce: bytes) -> bool:
+        """Whether it is this visit's own opening over again, or an earlier one while the visit goes on."""
+        if nonce == self._nonce:
+            return self._stamp > 0
+        is_earlier = nonce[:NONCE_TIME_BYTES] < self._nonce[:NONCE_TIME_BYTES]
+        return is_earlier and self._view.open_for_s() < self._goes_on_until_s
 
     def _reply(self, request: visit.Request) -> Iterator[bytes]:
         match request:
@@ -121,6 +143,9 @@ class VisitServer:
                 return visit.pack_data(())
             case KeyGrant():
                 return visit.pack_reply(self._view.take_key_grant(request))
+            case visit.IdsNotice(ids):
+                self._view.take_ids(ids)
+                return visit.pack_data(())
             case TimeSync():
                 return visit.pack_reply(self._take_time_sync(request))
             case visit.FreshnessRequest():
@@ -136,6 +161,8 @@ class VisitServer:
                 return visit.pack_data(reading.short_id for reading in readings)
             case visit.ReadingsRequest(short_ids):
                 return visit.pack_data(self._readings(short_ids))
+            case visit.LastRoundsRequest():
+                return visit.pack_data([pack_integers(self._view.last_rounds())])
             case visit.HealthRequest():
                 return visit.pack_data([self._view.health()])
             case visit.LinksRequest():
@@ -148,13 +175,14 @@ class VisitServer:
     def _open(self, request: visit.OpenRequest) -> OpenReply:
         if request.format > FORMAT:
             self._view.note_refusal(request.format)
+        if request.format > FORMAT or request.is_probe:
             return self._view.report()
         nonce = request.nonce
         if nonce != self._nonce or not self._challenge:  # a repeat must not undo the reply that got through
             self._challenge = b""  # a challenge stands for one instant, even if the flash now fails
             self._stamp = self._unproven = 0
             self._view.begin_visit()
-            self._nonce = nonce
+            self._nonce, self._goes_on_until_s = nonce, _GOES_ON_S
             self._challenge = self._rng.randbytes(CHALLENGE_BYTES)
         self._unproven += 1
         return self._view.report()._replace(challenge=self._challenge)
@@ -196,6 +224,11 @@ class VisitServer:
         return (visit.pack_reading(reading) for reading in readings if reading.short_id in wanted)
 
 
+def _entry_of(name: RoundName, index: RoundIndex) -> IndexEntry:
+    outcome = 0 if index.sealed is None else 1 + index.sealed % (1 << BATCHES_MAX)
+    return IndexEntry(*name, index.max_age_hours, index.held, outcome)
+
+
 class MoteView:
     """The `StoreView` of a real mote. A flash that fails does not stop it giving what it can read."""
 
@@ -206,8 +239,9 @@ class MoteView:
         freshness: Freshness,
         keys: MeshKeys,
         radio: Transceiver,
+        stamps: Stamps,
         take_roster_part: Callable[[RosterPart], None],
-        open_round: Callable[[], tuple[RoundName, int] | None],
+        election: RootElection,
         telemetry: Telemetry,
     ) -> None:
         self.attachment = b""  # the host's, which goes into the health report unread
@@ -216,10 +250,11 @@ class MoteView:
         self._store = store
         self._freshness = freshness
         self._keys = keys
+        self._stamps = stamps
         self._neighbours = radio.neighbours
         self._take_roster_part = take_roster_part
         self._budget = radio.budget
-        self._open_round = open_round
+        self._election = election
         self._opened = store.clock.sample()
         self._opened_by_s = LAST_S  # in true time
         self._visited_s = 0  # likewise, as the visit found it
@@ -235,8 +270,8 @@ class MoteView:
         clock = self._store.clock
         return max(clock.monotonic_s - self._opened.monotonic_s, clock.hardware_s - self._opened.hardware_s)
 
-    def take_unproven(self, is_new: bool) -> bool:
-        return self._budget.take_unproven(is_new)
+    def take_unproven(self, is_new: bool, is_probe: bool) -> bool:
+        return self._budget.take_unproven(is_new, is_probe)
 
     def refund_unproven(self, frames: int) -> None:
         self._budget.refund_unproven(frames)
@@ -279,8 +314,12 @@ class MoteView:
         table = self._neighbours.table
         return [Link(mote, percent(link.prr_in), percent(link.prr_out)) for mote, link in table.items()]
 
+    def last_rounds(self) -> list[int]:
+        return self._freshness.last_rounds()
+
     def freshness(self) -> FreshnessReport:
-        name, since_s = self._open_round() or (RoundName(0, 0), LAST_S)
+        name, since_s = self._election.open_round() or (RoundName(0, 0), LAST_S)
+        run_salt, run_readings, run_stamp_s = self._stamps.run_at(self._opened)
         return FreshnessReport(
             roster_version=self._freshness.roster.version,
             lost_s=self._freshness.lost_s(),
@@ -290,20 +329,23 @@ class MoteView:
             open_nonce=name.nonce,
             pending=len(self._store.pending),
             visited_s=self._visited_s,
+            run_salt=run_salt,
+            run_readings=run_readings,
+            run_stamp_s=run_stamp_s,
             is_twin=self._store.is_disowned,
         )
 
     def index(self) -> Iterator[IndexEntry]:
-        rounds, empty = self._store.rounds, self._freshness.empty_rounds
-        for name in sorted({*rounds, *empty}):
-            if (index := rounds.get(name)) and index.held:
-                outcome = 0 if index.sealed is None else 1 + index.sealed % (1 << BATCHES_MAX)
-                yield IndexEntry(*name, index.max_age_hours, index.held, outcome)
-            elif name in empty:
-                yield IndexEntry(*name, 0, 0, 1)
+        entries = merge(
+            (_entry_of(name, index) for name, index in self._store.all_rounds() if index.held),
+            (IndexEntry(*name, 0, 0, 1) for name in sorted(self._freshness.empty_rounds)),
+            key=lambda entry: entry[:2],
+        )
+        for _, alike in groupby(entries, lambda entry: entry[:2]):
+            yield next(alike)
 
     def rows(self, name: RoundName, number: int) -> tuple[bytes, ...]:
-        index = self._store.rounds.get(name)
+        index = self._store.find(name)
         if not index or number not in index.addresses or self._store.is_unread(index.addresses[number]):
             return ()
         row = self._store.row_of(index, number)
@@ -317,9 +359,11 @@ class MoteView:
 
     def take_time_sync(self, sync: TimeSync) -> None:
         self._opened_by_s = sync.latest_s
+        self._election.abstain(sync.abstain_from)
         if (sync.earliest_s, sync.latest_s) != NO_TIME_S:
+            earlier = self._store.before_joining(sync.earlier_round), sync.take_off_s
             with suppress(OSError):
-                self._freshness.synchronise(self._opened, sync.earliest_s, sync.latest_s)
+                self._freshness.synchronise(self._opened, sync.earliest_s, sync.latest_s, earlier)
         if sync.admitted:
             self._freshness.admit(sync.admitted - 1)
 
@@ -329,3 +373,8 @@ class MoteView:
 
     def take_key_grant(self, grant: KeyGrant) -> KeyReport:
         return self._keys.take_grant(grant)
+
+    def take_ids(self, ids: int) -> None:
+        if ids > self._store.ids:
+            with suppress(OSError):  # the next visit tells it again
+                self._store.write(IdsRecord(ids), sync=True)

@@ -148,6 +148,9 @@ class AnswerView:
     def links(self) -> list[Link]:
         return []
 
+    def last_rounds(self) -> list[int]:
+        return []
+
     def note_refusal(self, drone_format: int) -> None:
         pass
 
@@ -157,7 +160,7 @@ class AnswerView:
     def open_for_s(self) -> float:
         return 0
 
-    def take_unproven(self, is_new: bool) -> bool:
+    def take_unproven(self, is_new: bool, is_probe: bool) -> bool:
         return True
 
     def refund_unproven(self, frames: int) -> None:
@@ -167,6 +170,9 @@ class AnswerView:
         pass
 
     def take_roster_part(self, part: RosterPart) -> None:
+        pass
+
+    def take_ids(self, ids: int) -> None:
         pass
 
     def take_key_grant(self, grant: KeyGrant) -> KeyReport:

@@ -3,6 +3,7 @@
 import secrets
 import select
 import time
+from collections.abc import Callable
 from math import floor
 
 from frostline.device.coprocessor.line import Line
@@ -24,6 +25,7 @@ class Session:
         self._address = address
         self._number = secrets.randbits(32)
         self._last_reply: Reply | None = None
+        self._patience_left_s = 0.0
 
     @property
     def has_begun(self) -> bool:
@@ -53,26 +55,37 @@ class Session:
                 else:
                     is_reply_lost = True
         if last and is_reply_lost and not self.report:
-            self.line.send(last, _PATIENCE_REAL_S)
+            self._send_reply(last)
         return None if before else self.report
 
-    def wait(self, clock_s: float, due_in_s: float = 0.0) -> Report:
+    def wait(self, clock_s: float, due_in_s: float = 0.0, gives_up: Callable[[], bool] = bool) -> Report:
         """Until it is the host's turn. A report is due in so long, and after that it is asked for."""
         began_s = time.monotonic()
         prompt_s = began_s + due_in_s
         prompts_left = round(_PATIENCE_REAL_S / _REPEAT_REAL_S)  # counted, since this process may be paused
         while not self.report:
+            if gives_up():
+                raise RadioDown("the host no longer waits for its co-processor")
             if (now_s := time.monotonic()) >= prompt_s:
                 if not prompts_left:
                     raise RadioDown(f"the co-processor on {self.line.name} does not answer; check its power")
                 self.prompt(clock_s + now_s - began_s)
                 prompt_s, prompts_left = now_s + _REPEAT_REAL_S, prompts_left - 1
-            if select.select([self.line], (), (), prompt_s - now_s)[0]:
+            if select.select([self.line], (), (), min(prompt_s - now_s, _REPEAT_REAL_S))[0]:
                 self.read()
         return self.report
 
-    def reply(self, alarm: int, order: OrderFields | None = None, burst: Burst | None = None) -> None:
+    def reply(
+        self, alarm: int, order: OrderFields | None = None, burst: Burst | None = None, credit_s: float = 0.0
+    ) -> None:
         assert self.report
-        self._last_reply = Reply(self._number, self.report.serial, alarm, order, burst)
+        self._last_reply = Reply(self._number, self.report.serial, alarm, order, burst, credit_s)
         self.report = None
-        self.line.send(self._last_reply, _PATIENCE_REAL_S)
+        self._patience_left_s = _PATIENCE_REAL_S
+        self._send_reply(self._last_reply)
+
+    def _send_reply(self, reply: Reply) -> None:
+        """All its repeats share one patience, or a line that takes no bytes would have that for each."""
+        began_s = time.monotonic()
+        self.line.send(reply, self._patience_left_s)
+        self._patience_left_s = max(self._patience_left_s - (time.monotonic() - began_s), 0.0)

@@ -1,12 +1,12 @@
 """The transmit budget (promise 6): how many frames a mote may send in any hour.
 
 Frames are *reserved* on flash before they go, a few at a time, so no crash can forget one that was sent.
+While the flash takes no reservation, the budget counts as spent.
 *Bulk* frames carry readings or codewords, and may not take the last of the budget. *Unproven* frames
 answer what may be the drone or a recording of it (mote/visit.py), and have a few kept for them.
 """
 
 from collections import deque
-from contextlib import suppress
 from math import ceil
 
 from frostline.formats.survey import FRAMES_PER_HOUR
@@ -31,6 +31,10 @@ _JOIN_EVERY_S = 15
 _UNPROVEN_EVERY_S = 15
 _UNPROVEN_AT_ONCE = 60
 _KEPT_FOR_NEW = 10  # of either limit, or calls and replays would keep the drone from opening a visit
+_KEPT_FOR_OPENINGS = 4  # of those, or its own probes would
+# The drone may not hear the answers to its calls until it is overhead, so most of them are spread out.
+_ANSWERS_AT_ONCE = 12
+_ANSWER_EVERY_S = 2.5
 
 
 class TxBudget:
@@ -43,12 +47,15 @@ class TxBudget:
         self._telemetry = telemetry
         self._bulk_budget = BULK_BUDGET
         self.planned = 0  # frames that the radio may send by itself, and that are charged once it has
+        self.proofs = 0  # that the real drone is asking
         self._sent = 0  # since the boot
+        self._unsaved_from: int | None = None  # `_sent`, when the flash ceased to take the count
         self._reserved = 0  # `_sent` may reach this before flash must be told
         self._slots: deque[list[int]] = deque()  # [slot, frames]
         self._spent = 0
         self._joins_repaid_s = 0.0  # in monotonic time
         self._unproven = TokenBucket(_UNPROVEN_AT_ONCE, 1 / _UNPROVEN_EVERY_S)
+        self._unproven_s = 0.0  # when the last went, in monotonic time
         self._reported_slot = -1
         self._overpaid_s = 0.0  # by which set-backs have been rounded up to whole slots
 
@@ -87,7 +94,9 @@ class TxBudget:
         oldest = self._clock.monotonic_s // _SLOT_S - _SLOTS
         while self._slots and self._slots[0][0] <= oldest:
             self._spent -= self._slots.popleft()[1]
-        return self._spent
+        if self._unsaved_from is None:
+            return self._spent
+        return max(self._spent, _BUDGET + min(max(self._sent - self._unsaved_from, 0), self._spent))
 
     def frames_left(self) -> int:
         return max(_BUDGET - self.spent(), 0)
@@ -127,15 +136,23 @@ class TxBudget:
         self._joins_repaid_s = self._clock.monotonic_s + owed_s
         return True
 
-    def take_unproven(self, is_new: bool) -> bool:
-        """Whether the answer to a call, or to the opening of a visit, may go. If so, it is charged.
+    def take_answer(self) -> bool:
+        """Whether the answer to a call may go. If so, it is charged."""
+        now_s = self._clock.monotonic_s
+        is_early = self._unproven.tokens(int(now_s)) > _UNPROVEN_AT_ONCE - _ANSWERS_AT_ONCE
+        return (is_early or now_s >= self._unproven_s + _ANSWER_EVERY_S) and self.take_unproven(is_new=False)
 
-        An opening `is_new` if it is later than any that the mote has heard.
+    def take_unproven(self, is_new: bool, is_probe: bool = False) -> bool:
+        """Whether the reply to a probe, or to the opening of a visit, may go. If so, it is charged.
+
+        Either `is_new` if it is later than any that the mote has heard.
         """
         now_s = int(self._clock.monotonic_s)
         left = min(self._unproven.tokens(now_s), FRAMES_PER_HOUR - self.spent())
-        if left < (1 if is_new else 1 + _KEPT_FOR_NEW):
+        kept = (_KEPT_FOR_OPENINGS if is_probe else 0) if is_new else _KEPT_FOR_NEW
+        if left < 1 + kept:
             return False
+        self._unproven_s = self._clock.monotonic_s
         self._unproven.spend(now_s, 1)
         self.charge()
         self.reserve()
@@ -143,6 +160,7 @@ class TxBudget:
 
     def refund_unproven(self, frames: int) -> None:
         """The real drone is here, and so many of the frames lately charged were for it."""
+        self.proofs += 1
         self._unproven.fill()
         self._sent -= frames
         for slot in reversed(self._slots):
@@ -155,13 +173,17 @@ class TxBudget:
         self._add(self._slot, 1)
         self._sent += 1
 
-    def reserve(self) -> None:
-        """Make sure that the flash accounts for every frame charged. Call it before the outbox is sent."""
-        if self._sent + min(self.planned, _RESERVED_MAX, self.frames_left()) > self._reserved:
+    def reserve(self) -> bool:
+        """Have the flash account for every frame charged. If this returns False, the last must not go."""
+        is_due = self._sent + min(self.planned, _RESERVED_MAX, self.frames_left()) > self._reserved
+        return not is_due or self._unsaved_from is not None or self._save()
+
+    def resume(self) -> None:
+        """The flash works."""
+        if self._unsaved_from is not None:
             self._save()
 
-    def _save(self) -> None:
-        """A mote whose flash fails sends all the same, since its neighbours may need it as a relay."""
+    def _save(self) -> bool:
         ahead = min(max(self._sent, _RESERVED_MIN) + self.planned, _RESERVED_MAX, self.frames_left())
         self._reserved = self._sent + ahead
         newest = self._slot // _SLOTS_SAVED_AS_ONE
@@ -169,8 +191,11 @@ class TxBudget:
         for slot, frames in self._slots:
             counts[min(newest - slot // _SLOTS_SAVED_AS_ONE, len(counts) - 1)] += frames
         self._store.frames = (ahead, newest, *counts)
-        with suppress(OSError):
-            self._store.save_state()
+        if succeeds(self._store.save_state):
+            self._unsaved_from = None
+        elif self._unsaved_from is None:
+            self._unsaved_from = self._sent
+        return self._unsaved_from is None
 
     @property
     def _slot(self) -> int:

@@ -1,0 +1,27 @@
+# A14: flights that came on time left gaps
+
+**Who found it.** Independent tests of the mote's core and of the drone, on daemons. The third case was a known issue.
+
+**How it showed.** With no fault, a flight eight hours before it was due turned all earlier hours `unconfirmed`. With two flights a day and no caution from `survey new`, every mote was `behind`. And hours lapsed after a flight had met a round whose root was dead.
+
+**Cause.**
+
+1. An erased round was dated by the next visit. That is later than the take-off, where that flight's cover ends, so the next cover could not join it.
+2. `survey new` reckoned with the whole flash, and motes erased at four fifths.
+3. A mote that had yet to vote might still be counted in a round of unknown age, and only that round's decision could show otherwise.
+
+**Mend.**
+
+1. The drone learns the name of a round before it takes off, and each visit says that this round came before the take-off. A mote dates by the take-off all that it did before it joined that round. That rests on order alone, and is never earlier than the truth.
+2. A round that is less than twelve hours out of the window stays until the flash is 95% full.
+3. A round is open only from a mote's report on, since its assignment comes later. And a visited mote abstains, if the drone asks it to in an authenticated request.
+
+The other mend in [the last breaches](last-breaches.md#a-round-that-stores-nothing), a marked vote, was weighed again and not built. In a flight of hours it would hold back the readings of all sources not yet visited, round after round.
+To abstain without limit would fail every round of such a flight too. So only the first round that a flight meets is spoilt, only where a quorum can be met within one round, and never just after an abort or an abstention, or where links fade.
+
+**What stays open.** The third case, where motes do not abstain. Promise 7 would pay for the rest. A scenario's flights, which visit all motes at once, ask for neither of these.
+
+**Cost.** One more request a flight, and up to 14 bytes in a `TimeSync`. A take-off uses one of a mote's 13 visits until they are thinned. A flight in mid-round may fail that round, and its readings seal in the next.
+A survey with little flash to spare copies more in compaction, and so wears it faster.
+
+**Test.** `tests/drone/test_flights_on_time.py`. Its last test shows what stays open.
