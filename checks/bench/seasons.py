@@ -99,22 +99,21 @@ def _recovery_and_landslide(rig):
 
 
 def planted(folder):
-    """All motes are rolled back at once, which no mote can tell. The rules must see it.
+    """All motes lose their flash, and a slow clock that is confirmed dates that. The rules must see it.
 
     The record calls it a plain crash, as it would if the daemon itself had lost the flash and not known.
     """
     with Rig(folder, seed=2) as rig:
         rig.begin()
-        hour, images = rig.back_up(range(MOTES))
-        while not any(offer.at > hour for offer in rig.record.sealed(rig.hour)) and rig.hour < hour + WINDOW:
-            rig.wait(0.1)
+        rig.wait(3.5)
         rig.kill(*range(MOTES))
-        for mote, image in images.items():
-            rig.flash(mote).write_bytes(image)
+        for mote in range(MOTES):
+            rig.flash(mote).unlink()
         rig.start(*range(MOTES))
-        rig.wait(1.5)  # for a round, before which none is current
-        rig.keep_for_probes(rig.fly().current)
-        rig.wait(WINDOW / 4)  # for the sensors to ask again
+        rig.keep_for_probes(range(MOTES))
+        for hours in 2, WINDOW / 4:  # the last is for the sensors to ask again
+            rig.fly("--trust-clock", clock_off=-3)
+            rig.wait(hours)
         return rig.finish()
 
 

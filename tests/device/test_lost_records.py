@@ -1,6 +1,7 @@
 """What the motes say outranks the drone's files: a backup, a lost archive, or a mistyped `--retire`."""
 
 import shutil
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -483,3 +484,24 @@ def test_a_retired_mote_of_another_format_keeps_its_roster_open(tmp_path: Path, 
     desk.frozen = {0}
     assert "motes 1, 2 refused this drone" in desk.fly("--trust-clock").stdout
     assert record_of(desk).open
+
+
+def test_a_roster_that_an_earlier_release_closed_opens_again_at_a_reinstatement(tmp_path, monkeypatch):
+    desk = deploy(tmp_path, monkeypatch, 5, holders=2)
+    desk.provision("--add", 1)
+    desk.start(5)
+    desk.apart = desk.frozen = {0, 1, 2}
+    desk.fly("--trust-clock", "--roll-call", "--retire", "0-2")
+    with open_archive(tmp_path / "drone" / "archive.sqlite", create=True) as archive:
+        archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+    desk.fly("--trust-clock", "--reinstate", "0-2")
+    for _ in range(2):
+        desk.wait(2 * HOUR_S)
+        desk.fly("--trust-clock")
+    desk.frozen = set()
+    desk.seal(0)
+    desk.fly("--trust-clock", route=[3, 4, 5])
+    assert "complete" not in desk.verdicts()
+    desk.apart = set()
+    desk.fly("--trust-clock", "--roll-call")
+    assert_goes_on(desk, 6)

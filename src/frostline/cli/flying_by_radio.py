@@ -100,6 +100,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         named = (mote + 1 for mote in listed if mote < ids_max(survey.deployed))
         survey = replace(survey, added=max(survey.motes, len(archive.motes()), *named) - survey.deployed)
         positions_m, geography = _with_layout(archive.places(), survey_path, survey.motes, orders)
+        rosters.upgrade(survey)
         if orders.recover is None:  # or else the names are given anew
             rosters.retire_the_unnamed(survey)
         if not goes_on:

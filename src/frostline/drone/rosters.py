@@ -199,12 +199,8 @@ class Rosters:
         members = set(named) - self.retired
         if not survey.is_quorum(members):
             raise UserError(f"it takes a quorum of {survey.quorum:,} motes to go on; name all that you have")
-        everyone = Roster.everyone(survey.motes)
-        sizes = stripe_sizes(survey.mesh_key, survey.stripes, everyone.members)
-        # Every roster has a quorum, so half of one is a majority of none.
-        wanted = [size - survey.stripe_quorum // 2 for size in sizes]
         version = max(self.standing.version, self.strange_version) + _LEAP
-        self.open = [OpenRoster(replace(everyone, version=version - 1), set(), wanted, is_unknown=True)]
+        self.open = [_unknown_rosters(survey, version)]
         self.presumed_closed, self.outdated_by, self.is_lost, self.upholders = [], set(), False, None
         self.next_key_epoch = max(self.next_key_epoch, self.strange_epoch)
         self.change_key(may_be_a_backup=True, leap=_LEAP)
@@ -217,6 +213,21 @@ class Rosters:
         self.added.update(mote for mote in members if mote >= survey.deployed)
         self.standing = self._roster_of(survey, version, members)
         self._presume_silent(survey, self.retired, None)
+
+    def upgrade(self, survey: Survey) -> None:
+        """An earlier release kept no digests, nor the rosters that it closed on the word of `--retire`."""
+        if 0 in self.digests or self.recovered_epoch or not self.standing.version:
+            return
+        self.digests[0] = digest_of(parts_of(Roster.everyone(survey.deployed)))
+        if self.retired and self.off_until_s.keys() - self.retired:  # or else all who count were on them
+            one = _unknown_rosters(survey, self.standing.version)
+            one.moved = {mote for mote in range(survey.motes) if mote in self.standing} | self.retired
+            moved = Counter(map(survey.stripe_of, one.moved))
+            one.wanted = [min(wanted - moved[stripe], 0) for stripe, wanted in enumerate(one.wanted)]
+            one.closed_s = 0
+            self.presumed_closed.append(one)
+            for mote in sorted(self.speaking):
+                self.note_speaking(survey, mote)
 
     def may_be_overlooked(self, mote: int) -> bool:
         """Whether its id is new since a recovery. It may be on a lost roster, even if it is shut out."""
@@ -385,6 +396,14 @@ class Rosters:
         if self._may_reopen(survey, closed):
             closed.closed_s = date_of(now_s) if is_open else closed.closed_s
             self.presumed_closed.append(closed)
+
+
+def _unknown_rosters(survey: Survey, version: int) -> OpenRoster:
+    """It stands for any before that version."""
+    everyone = replace(Roster.everyone(survey.motes), version=version - 1)
+    sizes = stripe_sizes(survey.mesh_key, survey.stripes, everyone.members)
+    # Every roster has a quorum, so half of one is a majority of none.
+    return OpenRoster(everyone, set(), [size - survey.stripe_quorum // 2 for size in sizes], is_unknown=True)
 
 
 def _require_ids(survey: Survey, motes: Iterable[int], purpose: str) -> None:
