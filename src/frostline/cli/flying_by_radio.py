@@ -129,7 +129,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             lambda heard, unheard: link.verify(partial(probe_for, survey, link.now_s()), heard, unheard),
         )
         nothing = {"flight": None, "complete": False, "folder": str(out)}
-        if not find_a_mote(setup, link, encounters, motes):
+        if (rounds_before := find_a_mote(setup, link, encounters, motes)) is None:
             if link.is_down:
                 raise RadioDown(link.trouble)
             return nothing | _unvisited(setup, encounters, motes)
@@ -137,7 +137,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             link.traffic.update(paused.traffic)
             encounters.answered |= paused.answered
             encounters.verified |= paused.flight.answered
-        flight = Flight(setup, link, archive, paused and paused.flight)
+        flight = Flight(setup._replace(rounds_before=rounds_before), link, archive, paused and paused.flight)
         keep_note(survey_path.parent, survey, out)
         take_off_s = flight.at_s  # which it loses if it lands undated
         flight.retire(orders.retire)

@@ -110,15 +110,7 @@ class Mote:
         )
         self._hints = Hints(store, radio, election)
         self._view = MoteView(
-            shape,
-            store,
-            freshness,
-            keys,
-            radio,
-            source.stamps,
-            gossip.take_part,
-            election.open_round,
-            telemetry,
+            shape, store, freshness, keys, radio, source.stamps, gossip.take_part, election, telemetry
         )
         self._visit_server = VisitServer(config.own_key, self._view, rng)
         self.outbox = layer.outbox
@@ -354,6 +346,7 @@ class Mote:
         self._timers.after(_MAINTENANCE_S, self._maintain)
         self._maintenances += 1
         self.store.forget_finalised()
+        self.store.evict_overflow()
         if self._maintenances % (HOUR_S // _MAINTENANCE_S) == 0:
             neighbours = self.radio.neighbours
             neighbours.age()

@@ -11,6 +11,8 @@ sending. A call or an opening cannot show it, so the reply to one is *unproven* 
 
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from heapq import merge
+from itertools import groupby
 from random import Random
 from typing import Protocol
 
@@ -42,6 +44,8 @@ from frostline.mote.keys import MeshKeys
 from frostline.mote.link.neighbours import percent
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.repair.freshness import Freshness
+from frostline.mote.round.election import RootElection
+from frostline.mote.storage.round_index import RoundIndex
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import LAST_S
 from frostline.mote.time.stamps import Stamps
@@ -80,6 +84,7 @@ class StoreView(Protocol):
         """As `pack_health` makes it. The drone asks for this and the links only if `has_health`."""
 
     def links(self) -> list[Link]: ...
+    def last_rounds(self) -> list[int]: ...
     def note_refusal(self, drone_format: int) -> None: ...
     def rows(self, name: RoundName, number: int) -> tuple[bytes, ...]: ...
     def readings(self, sealed_too: bool) -> Iterator[SourceReading]: ...
@@ -156,6 +161,8 @@ class VisitServer:
                 return visit.pack_data(reading.short_id for reading in readings)
             case visit.ReadingsRequest(short_ids):
                 return visit.pack_data(self._readings(short_ids))
+            case visit.LastRoundsRequest():
+                return visit.pack_data([pack_integers(self._view.last_rounds())])
             case visit.HealthRequest():
                 return visit.pack_data([self._view.health()])
             case visit.LinksRequest():
@@ -217,6 +224,11 @@ class VisitServer:
         return (visit.pack_reading(reading) for reading in readings if reading.short_id in wanted)
 
 
+def _entry_of(name: RoundName, index: RoundIndex) -> IndexEntry:
+    outcome = 0 if index.sealed is None else 1 + index.sealed % (1 << BATCHES_MAX)
+    return IndexEntry(*name, index.max_age_hours, index.held, outcome)
+
+
 class MoteView:
     """The `StoreView` of a real mote. A flash that fails does not stop it giving what it can read."""
 
@@ -229,7 +241,7 @@ class MoteView:
         radio: Transceiver,
         stamps: Stamps,
         take_roster_part: Callable[[RosterPart], None],
-        open_round: Callable[[], tuple[RoundName, int] | None],
+        election: RootElection,
         telemetry: Telemetry,
     ) -> None:
         self.attachment = b""  # the host's, which goes into the health report unread
@@ -242,7 +254,7 @@ class MoteView:
         self._neighbours = radio.neighbours
         self._take_roster_part = take_roster_part
         self._budget = radio.budget
-        self._open_round = open_round
+        self._election = election
         self._opened = store.clock.sample()
         self._opened_by_s = LAST_S  # in true time
         self._visited_s = 0  # likewise, as the visit found it
@@ -302,8 +314,11 @@ class MoteView:
         table = self._neighbours.table
         return [Link(mote, percent(link.prr_in), percent(link.prr_out)) for mote, link in table.items()]
 
+    def last_rounds(self) -> list[int]:
+        return self._freshness.last_rounds()
+
     def freshness(self) -> FreshnessReport:
-        name, since_s = self._open_round() or (RoundName(0, 0), LAST_S)
+        name, since_s = self._election.open_round() or (RoundName(0, 0), LAST_S)
         run_salt, run_readings, run_stamp_s = self._stamps.run_at(self._opened)
         return FreshnessReport(
             roster_version=self._freshness.roster.version,
@@ -321,16 +336,16 @@ class MoteView:
         )
 
     def index(self) -> Iterator[IndexEntry]:
-        rounds, empty = self._store.rounds, self._freshness.empty_rounds
-        for name in sorted({*rounds, *empty}):
-            if (index := rounds.get(name)) and index.held:
-                outcome = 0 if index.sealed is None else 1 + index.sealed % (1 << BATCHES_MAX)
-                yield IndexEntry(*name, index.max_age_hours, index.held, outcome)
-            elif name in empty:
-                yield IndexEntry(*name, 0, 0, 1)
+        entries = merge(
+            (_entry_of(name, index) for name, index in self._store.all_rounds() if index.held),
+            (IndexEntry(*name, 0, 0, 1) for name in sorted(self._freshness.empty_rounds)),
+            key=lambda entry: entry[:2],
+        )
+        for _, alike in groupby(entries, lambda entry: entry[:2]):
+            yield next(alike)
 
     def rows(self, name: RoundName, number: int) -> tuple[bytes, ...]:
-        index = self._store.rounds.get(name)
+        index = self._store.find(name)
         if not index or number not in index.addresses or self._store.is_unread(index.addresses[number]):
             return ()
         row = self._store.row_of(index, number)
@@ -344,9 +359,11 @@ class MoteView:
 
     def take_time_sync(self, sync: TimeSync) -> None:
         self._opened_by_s = sync.latest_s
+        self._election.abstain(sync.abstain_from)
         if (sync.earliest_s, sync.latest_s) != NO_TIME_S:
+            earlier = self._store.before_joining(sync.earlier_round), sync.take_off_s
             with suppress(OSError):
-                self._freshness.synchronise(self._opened, sync.earliest_s, sync.latest_s)
+                self._freshness.synchronise(self._opened, sync.earliest_s, sync.latest_s, earlier)
         if sync.admitted:
             self._freshness.admit(sync.admitted - 1)
 
