@@ -14,6 +14,6 @@
 
 - A mote whose flash takes no writes no longer relays. To the mesh it is dead until at most two minutes after its flash works. To let it relay, every boot would have to assume that it had.
 - It still answers the drone, or its data could not be had. Those unproven answers are at most 20 an hour, and a boot forgets them.
-- A mote that listens while the drone visits dozens of neighbours pays for that. Forged frames can take up to half of its budget, and make it miss some of the real drone's calls.
+- A mote that listens while the drone visits dozens of neighbours pays for that, and one that cannot may need a call of its own. Forged frames can take up to 875 frames of an hour's budget, and make it miss some of the real drone's calls.
 - The co-processor's protocol is version 2.
 - A spare row that has given way cannot serve a lost child's orphans.

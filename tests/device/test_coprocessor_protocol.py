@@ -226,3 +226,20 @@ def test_a_radio_spends_no_more_than_its_credit_on_what_may_be_the_drone(rig: Ri
     free_s = CREDIT_LOW_S + CREDIT_MAX_S * (rig.now_s - 100) / HOUR_S + 0.01
     assert all(rig.server.radios.usages[mote].visits_s <= free_s + paid_s[mote] for mote in (0, 1))
     assert heard == 2 + 6_400 if is_paid else heard < 300
+
+
+def test_a_radio_that_is_short_of_credit_stays_alert_once_the_drone_has_turned_to_it(rig: Rig) -> None:
+    motes, drone = [rig.host(0), rig.host(1)], rig.host(DRONE)
+    for mote, host in enumerate(motes):
+        host.reply(STANDBY)
+        rig.server._visits.add_credit(mote, 0.5 - CREDIT_LOW_S)
+    heard = []
+    for to, seconds in (ANYONE, DRONE_CALL_S + 0.5), (0, 0.2), (1, 0.2), (0, 0.2):
+        drone.reply(alarm=after(drone, seconds), burst=Burst(to, [b"drone"]))
+        rig.allow(seconds + 0.1)
+        heard.append([mote for mote, host in enumerate(motes) if host.session.read()])
+        for mote in heard[-1]:
+            motes[mote].reply()
+        rig.step()
+        drone.next_report()
+    assert heard == [[0, 1], [0], [], [0]]

@@ -11,6 +11,7 @@ from frostline.mote.link_layers.csl.on_time import frames_for
 
 _AT_ONCE = 20  # enough to stay alert while the drone visits a crowd of neighbours
 _EVERY_S = 240
+_FRAMES = frames_for(CREDIT_LOW_S * TICKS_PER_S)
 
 
 class Credit:
@@ -28,9 +29,9 @@ class Credit:
             return 0.0
         if is_proven:
             return CREDIT_LOW_S
-        if budget.is_half_spent or self._grants.tokens(now_s) < 1:
+        if budget.bulk_left() < _FRAMES or self._grants.tokens(now_s) < 1:
             return 0.0
         self._grants.spend(now_s, 1)
-        for _ in range(frames_for(CREDIT_LOW_S * TICKS_PER_S)):
+        for _ in range(_FRAMES):
             budget.charge()
         return CREDIT_LOW_S if budget.reserve() else 0.0

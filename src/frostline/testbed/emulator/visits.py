@@ -18,6 +18,8 @@ from frostline.testbed.event_queue import Priority
 
 _WOKEN_S = 2 * WAKE_UP_TICKS / TICKS_PER_S  # the longest that it takes to hear a whole wake-up frame
 _ALERT_SHARE = SAMPLE_S / ALERT_PERIOD_S
+_SPARING_S = 0.6
+_SPARING_ALERT_S = 3.0
 _KEPT_S = 0.05  # of the credit, from the samples, for the frames that they find
 
 
@@ -26,6 +28,7 @@ class _Alert:
     reckoned_s: float  # when time was last added to the credit
     credit_s: float = CREDIT_LOW_S
     until_s: float = 0.0
+    was_addressed: bool = False  # since the last call
 
 
 class Visits:
@@ -73,10 +76,13 @@ class Visits:
                 self._spend(mote, _WOKEN_S + frame_s * is_for_it)
             if is_heard and is_for_it:
                 self._queue.add(now_s + frame_s, Priority.MOTE, self._pass, mote, DRONE, frame)
-            # A radio that is low keeps what it has for frames of its own.
+            if is_for_it:
+                alert.was_addressed = to == mote
             left_s = max(alert.until_s - now_s, 0.0)
             affordable_s = max(left_s + (alert.credit_s - _KEPT_S) / _ALERT_SHARE, 0.0)
-            for_s = min(ALERT_S, affordable_s) if is_for_it or alert.credit_s > CREDIT_LOW_S / 2 else 0.0
+            for_s = min(ALERT_S, affordable_s)
+            if alert.credit_s < _SPARING_S and not alert.was_addressed:  # it keeps the rest for its own turn
+                for_s = min(for_s, _SPARING_ALERT_S) if is_for_it else 0.0
             alert.until_s = now_s + for_s
             self._spend(mote, (for_s - left_s) * _ALERT_SHARE)
             if self.is_low(mote) and not (was_low or is_for_it):  # a frame's own report will say so
