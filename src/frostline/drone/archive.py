@@ -427,7 +427,7 @@ class Archive:
         flights = self._run("SELECT flight, at_s, finished FROM flights ORDER BY 1").fetchall()
         next_s = [*(at_s for _, at_s, _ in flights[1:]), inf]
         return [
-            (at_s, heard_s.get(flight, at_s) if is_finished else until_s)
+            (at_s, max(heard_s.get(flight, at_s), at_s if is_finished else until_s))
             for (flight, at_s, is_finished), until_s in zip(flights, next_s, strict=False)
         ]
 
