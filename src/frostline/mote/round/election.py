@@ -380,6 +380,7 @@ class RootElection:
         if self._retry_times.every_s:
             self._await_root(ended, max(lost_s - ended.participant.elapsed_s, _GRACE_S))
         else:
+            self._due_s = now_s + left_s + lost_s  # or a root that has rebooted would always be first again
             self._back_off(left_s + lost_s)
         self._timers.after(0, self._reconsider)
         members = self._roster.electorate(ended.participant.stripe).members
@@ -485,7 +486,8 @@ class RootElection:
         can_seal = self._last is None or self._last.outcome != Outcome.STORED_UNSEALED
         chance = overdue / (_WORTH_A_ROUND * self._config.readings_per_hour)
         if can_seal and overdue and self._rng.random() < chance:
-            self._is_forced = True
+            # A mote that has only just booted cannot know that a round passed it by.
+            self._is_forced = self.round is not None or self._last is not None
             self._ask_first()
 
     def _back_off(self, delay_s: float) -> None:

@@ -1,0 +1,38 @@
+"""A mote whose battery fails whenever its radio gets busy must not lead round after round."""
+
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from frostline.formats.survey import HOUR_S
+from frostline.testbed.faults import Crash
+from tests.support.small_mesh import small_mesh
+
+WEAK = 5
+HOURS = 18
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_a_mote_that_dies_in_every_round_does_not_hold_up_the_others(tmp_path: Path, seed: int) -> None:
+    rows = [f"{n / 23},{WEAK if n % 2 else n // 2 % WEAK},{n:0128x}\n" for n in range(1, 23 * HOURS)]
+    (readings := tmp_path / "readings.csv").write_text("".join(["at,mote,payload\n", *rows]))
+    survey = {"motes": 6, "k": 24, "quorum": 3, "holders": 3, "neighbours": 5, "loss": 0.05}
+    simulator = small_mesh(
+        tmp_path / "run", seed=seed, hours=HOURS, traffic={"readings": str(readings)}, **survey
+    )
+    mesh: Any = simulator.mesh
+    deaths = 0
+    while simulator.hour < HOURS - 0.1:
+        simulator.run_until(simulator.hour + 5 / HOUR_S)
+        running = mesh.cores[WEAK].election.running if WEAK in mesh.cores else None
+        if running and running.participant.elapsed_s > 30:
+            now_s = mesh.now_s()
+            simulator.runner.faults.inject(
+                Crash(number=deaths, at_s=now_s, motes=(WEAK,), until_s=now_s + 180)
+            )
+            deaths += 1
+            simulator.run_until(simulator.hour + 10 / HOUR_S)
+    owed = [e for e in simulator.ledger if e.offer.mote != WEAK and e.offer.at_s < (HOURS - 3.1) * HOUR_S]
+    waits_s = [(entry.sealed_at_s or HOURS * HOUR_S) - entry.offer.at_s for entry in owed]
+    assert deaths > HOURS / 2 and max(waits_s) < 3 * HOUR_S
