@@ -66,8 +66,8 @@ BABBLE = {"factory": Babbler, "hours": 1}
 CALM = LAST_FLIGHT | {"hours": 3}
 
 
-def hasty(source: Source, payload: bytes, accept: Any = Source.accept) -> str:
-    accepted = accept(source, payload)
+def hasty(source: Source, *offer: Any, accept: Any = Source.accept) -> str:
+    accepted = accept(source, *offer)
     source.finalise(source.choose(True, 1.0)[0], ReadingState.SEALED)
     return accepted
 
