@@ -6,7 +6,7 @@
 
 **Cause.** Only a strange roster or key showed that an archive was old, and those who are written off have neither.
 
-**Mend.** A visit that falls in none of the archive's flights puts its roster in doubt. Nobody counts until over half of the members have been met with no later roster, since a roll call would have heard one of those.
+**Mend.** A visit that falls in none of the archive's flights puts its roster in doubt. Nobody counts until over half of the members have been met with no later roster, since a roll call would have heard one of those. That proved too little, and [now takes nearly all](bug-most-motes-uphold-a-backup.md).
 
 **Test.** `test_a_backup_that_has_missed_a_flight_counts_nobody_until_most_motes_uphold_it` and the one after it, in `tests/device/test_lost_records.py`.
 

@@ -64,6 +64,32 @@ def test_a_right_flight_undoes_what_a_slow_clock_dated(tmp_path, monkeypatch, sl
     assert later in readings and hours[6] == "complete"
 
 
+def test_a_second_slow_clock_does_not_erase_what_was_shown_of_the_first(tmp_path, monkeypatch) -> None:
+    desk = running(tmp_path, monkeypatch)
+    desk.fly()
+    desk.until(3.3)
+    reading = desk.seal(0)
+    desk.kill(0, 1, 2)
+    wipe(desk, 3, 4, 5)
+    desk.until(4.25)
+    desk.fly("--trust-clock", lead_hours=-3)
+    desk.until(5.5)
+    for lead_hours in 0, -3.5, 0:
+        desk.fly("--trust-clock", lead_hours=lead_hours)
+    readings, hours = desk.export()
+    assert reading not in readings and hours[3] != "complete"
+
+
+def test_its_own_killed_flight_is_not_one_that_an_archive_has_missed(tmp_path, monkeypatch) -> None:
+    desk = running(tmp_path, monkeypatch)
+    desk.fly()
+    desk.until(2)
+    fly_and_die(desk)
+    desk.until(3)
+    assert not desk.facts(lead_hours=-0.5)["is_dated"]
+    assert desk.fly("--trust-clock", route=range(3)).exit_code == 0
+
+
 def test_a_slow_clock_is_found_out_by_the_few_motes_that_it_met(tmp_path, monkeypatch) -> None:
     """Its own cover would join the flight before it to those after."""
     desk = running(tmp_path, monkeypatch, "--quorum", 2)

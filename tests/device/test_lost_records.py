@@ -1,6 +1,7 @@
 """What the motes say outranks the drone's files: a backup, a lost archive, or a mistyped `--retire`."""
 
 import shutil
+from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
 
@@ -152,14 +153,98 @@ def test_a_backup_that_has_missed_a_flight_counts_nobody_until_most_motes_uphold
     assert "OLD ARCHIVE" in nine.fly().stdout
 
 
-def test_a_backup_that_has_missed_no_roll_call_goes_on_once_they_do(nine: Desk) -> None:
-    nine.wait(HOUR_S)
-    nine.fly()
-    nine.wait(HOUR_S)
-    restore(nine)
+def miss_a_flight(desk: Desk, *options: object, route: Sequence[int] | None = None) -> None:
+    desk.wait(HOUR_S)
+    desk.fly(*options, route=route)
+    desk.wait(HOUR_S)
+    restore(desk)
+
+
+def test_a_backup_that_has_missed_no_roll_call_goes_on_once_all_do(nine: Desk) -> None:
+    miss_a_flight(nine)
     assert "MISSED FLIGHT" in nine.fly(route=[0, 1, 2]).stdout
-    assert nine.fly(route=[3, 4, 5]).exit_code == 0 and nine.verdicts() == {"complete"}
-    assert nine.fly(route=[6, 7, 8]).exit_code == 0
+    assert "each of motes 6, 7, 8" in nine.fly(route=[3, 4, 5]).stdout and "complete" not in nine.verdicts()
+    assert nine.fly(route=[6, 7, 8]).exit_code == 0 and nine.verdicts() == {"complete"}
+    assert nine.fly(route=[0, 1, 2]).exit_code == 0
+
+
+def test_a_flight_that_meets_nearly_all_can_rely_on_a_backup(nine: Desk) -> None:
+    miss_a_flight(nine)
+    nine.kill(8)
+    assert "each of motes 8" in nine.fly().stdout and nine.verdicts() == {"complete"}
+    assert "MISSED FLIGHT" not in nine.fly("--retire", 8, route=range(3)).stdout
+    assert nine.verdicts() == {"complete"}
+
+
+@pytest.mark.parametrize("fate", ["out of reach", "wiped", "retired"])
+def test_most_of_a_roster_do_not_uphold_a_backup_against_those_who_had_the_next(tmp_path, monkeypatch, fate):
+    """The roll call heard mote 5, and told only motes 0 to 4."""
+    desk = deploy(tmp_path, monkeypatch, 11)
+    desk.apart, far = set(range(5, 11)), range(5, 11)
+    desk.wait(HOUR_S)
+    desk.fly()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(desk.hosts[5].mote._visit_server._view, "take_roster_part", lambda _: None)
+        desk.frozen = set(range(6, 11))
+        desk.fly("--roll-call")
+    desk.frozen = set()
+    desk.seal(0)
+    restore(desk)
+    if fate != "out of reach":
+        desk.kill(*range(5))
+    if fate == "wiped":
+        desk.wipe(*range(5))
+        desk.start(*range(5))
+        desk.fly("--trust-clock", route=range(5))
+    assert not desk.facts("--trust-clock", "--roll-call", route=far)["roll_call"] or fate == "wiped"
+    for _ in range(2):
+        desk.fly("--trust-clock", *["--retire", "0-4"] * (fate == "retired"), route=far)
+        assert desk.export()[1][1] != "complete"
+    if fate != "out of reach":
+        desk.apart = set()
+        desk.fly("--trust-clock", "--roll-call")
+        desk.wait((WINDOW_HOURS + 1) * HOUR_S)
+        assert desk.facts("--trust-clock")["motes"]["current"] == len(desk.hosts)
+
+
+def test_a_stale_copy_is_not_flown_with_while_the_noted_archive_is_there(desk: Desk) -> None:
+    desk.fly()
+    with pytest.raises(UserError, match="first move it away"):
+        desk.fly(out="backup")
+    shutil.copytree(desk.folder / "drone", desk.folder / "card")
+    assert desk.fly(out="card").exit_code == 0
+    (desk.folder / "card").rename(desk.folder / "away")
+    assert desk.fly(out="backup").exit_code == 0
+
+
+def test_a_backup_of_a_flight_that_never_landed_still_sees_what_it_has_missed(nine: Desk) -> None:
+    nine.fly("--sortie", "1/2", route=range(3))
+    shutil.copy(nine.folder / "drone" / "archive.sqlite", nine.folder / "backup")
+    miss_a_flight(nine, "--sortie", "2/2")
+    assert "MISSED FLIGHT" in nine.fly("--start-over", route=[6, 7, 8]).stdout
+
+
+def test_its_own_flight_with_a_fast_clock_is_not_one_that_an_archive_has_missed(desk: Desk) -> None:
+    desk.fly("--trust-clock", lead_hours=5)
+    for route in range(3), range(3, 6):
+        assert not desk.facts("--trust-clock", route=route)["may_lack_retirements"]
+
+
+@pytest.mark.parametrize("has_forked", [False, True])
+def test_a_backup_that_has_missed_a_flight_changes_the_key_only_for_named_motes(nine: Desk, has_forked):
+    miss_a_flight(nine, "--retire", 8, *["--new-key"] * has_forked, route=range(3 if has_forked else 8))
+    if has_forked:
+        nine.fly("--roll-call", route=range(3, 8))
+    before = nine.hosts[8].mote.keys.key
+    assert "--recover" in nine.fly("--new-key", route=range(8, -1, -1)).stdout
+    with pytest.raises(UserError, match="--recover"):
+        nine.fly("--new-key")
+    nine.fly("--roll-call")
+    assert {host.mote.keys.key for host in nine.hosts.values()} == {before}
+    nine.fly("--recover", "0-7")
+    assert nine.verdicts() == {"complete"}
+    assert_goes_on(nine, 8)
+    assert keys_of(nine, 0).isdisjoint(keys_of(nine, 8))
 
 
 # A lost archive
@@ -338,6 +423,30 @@ def test_a_recovery_does_not_presume_silent_a_named_id_that_an_earlier_one_did_n
     assert not desk.facts("--trust-clock", "--retire", "6-8")["awaits_recovery"]
 
 
+def test_a_second_recovery_takes_in_the_named_motes_that_stopped_the_first(desk: Desk) -> None:
+    old_file = desk.survey.read_bytes()
+    desk.provision("--add", 2)
+    desk.start(6, 7)
+    desk.fly("--trust-clock", "--roll-call")
+    lose(desk)
+    desk.survey.write_bytes(old_file)
+    with pytest.raises(UserError, match="--recover"):
+        desk.fly("--trust-clock", "--recover", "0-5")
+    assert desk.facts("--trust-clock", "--recover", "0-7")["retired"] == 0
+    assert_goes_on(desk, 8)
+
+
+def test_a_mote_that_is_reinstated_after_a_recovery_shows_no_ids_but_the_archives_own(desk: Desk) -> None:
+    lose(desk)
+    desk.fly("--trust-clock", "--recover", "0-5")
+    for mote in 6, 7:
+        desk.provision("--add", 1)
+        desk.start(mote)
+        desk.fly("--trust-clock", "--roll-call")
+        assert desk.facts("--trust-clock", "--roll-call", "--reinstate", mote)["roster"]["motes"] == mote + 1
+    assert_goes_on(desk, 8)
+
+
 def test_a_new_archive_allows_a_clock_no_more_drift_than_since_it_was_set(
     tmp_path: Path, monkeypatch
 ) -> None:
@@ -380,13 +489,25 @@ def test_a_backup_that_is_refused_does_not_make_the_true_archive_look_old(desk: 
     desk.kill(0)
     desk.wipe(0)
     desk.start(0)
-    with pytest.raises(UserError, match="newest archive"):
+    desk.forget_archives()  # as on another laptop
+    with pytest.raises(UserError, match="neither call the roll nor change the key"):
         desk.fly("--trust-clock", "--new-key", out="backup", route=[0, 1])
+    desk.forget_archives()
     assert not desk.facts("--trust-clock")["has_old_record"]
     desk.kill(0)
     desk.start(0)
     assert keys_of(desk, 0) == keys_of(desk, 1)
     desk.seal(0)
+
+
+def test_two_copies_that_each_made_a_key_go_on_by_a_recovery(desk: Desk) -> None:
+    """Either may be the one that knows of a theft."""
+    desk.fly("--trust-clock", "--new-key", route=[0])
+    restore(desk)
+    desk.fly("--trust-clock", "--new-key", route=[1])
+    assert "OLD ARCHIVE: motes 0 " in desk.fly("--trust-clock").stdout
+    desk.fly("--trust-clock", "--recover", "0-5")
+    assert_goes_on(desk, 6)
 
 
 def test_a_key_that_waits_is_not_put_to_use_once_a_mote_that_has_it_is_retired(desk: Desk) -> None:

@@ -80,6 +80,7 @@ def facts_of(
         "briefed": None if flight.briefed is None else len(flight.briefed),
         "has_old_record": flight.has_met_a_newer_roster,
         "has_missed_a_flight": flight.rosters.upholders is not None,
+        "yet_to_meet": sorted(flight.rosters.yet_to_uphold(survey)),
         "newer_rosters": sorted(flight.newer_rosters),
         "replaced": sorted(flight.replaced),
         "twins": sorted(flight.twins),
@@ -140,10 +141,11 @@ def lines_of(
             " only relay, and a roll call writes them off; switch the other off, erase this one's flash, and"
             " call the roll"
         )
-    elif facts["has_missed_a_flight"]:
+    if facts["has_missed_a_flight"] and not facts["has_old_record"]:
         yield (
-            "MISSED FLIGHT: motes tell of a flight that this archive lacks, so none counts until most of the"
-            " roster have been met; fly on over the basin, or with the newest archive, or --retire the dead"
+            "MISSED FLIGHT: motes tell of a flight that this archive lacks, so a flight covers nothing and calls"
+            " no roll unless it meets nearly all. Fly with the newest archive, or else meet or --retire each"
+            f" of motes {some_motes(facts['yet_to_meet'], geography)}"
         )
     if facts["replaced"]:
         yield (

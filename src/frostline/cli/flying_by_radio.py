@@ -49,6 +49,10 @@ from frostline.geo.places import Places, add_layout
 from frostline.mote.settings import most_suited
 from frostline.testbed.scenario.layouts import MOTES_FILE, load_places
 
+_NAME_THE_MOTES = (
+    "the archive has missed a flight, which may have retired motes. Repeat any such --retire; to change the"
+    " key, fly with the newest archive, or with --recover and the ids of all your motes"
+)
 _LANDING_SIGNALS = signal.SIGINT, signal.SIGTERM
 _LANDS_WITHIN_REAL_S = 2.0  # of a signal. The visit under way may come to its end meanwhile
 
@@ -191,6 +195,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             "in_use": rosters.key_epochs.index(rosters.key_epoch),
             "next": rosters.key_epochs.index(rosters.next_key_epoch),
         },
+        "may_lack_retirements": rosters.may_lack_retirements and not rosters.is_old,
         "in_service": {"motes": len(rosters.in_service(survey)), "most": most_suited(survey)},
         "awaits_recovery": sum(max(one.wanted) for one in rosters.open if one.is_unknown),
         "cut_short": is_cut_short(),
@@ -214,6 +219,8 @@ def _obey(orders: Orders, rosters: Rosters, survey: Survey) -> Orders:
         return orders._replace(roll_call=True)
     if orders.newest_archive and rosters.is_old:
         raise UserError(f"--newest-archive is no longer taken, since a backup may lack a --retire; {WAY_ON}")
+    if orders.new_key and rosters.may_lack_retirements:
+        raise UserError(_NAME_THE_MOTES)
     if orders.new_key or has_spoilt_a_key:
         rosters.change_key(may_be_a_backup=True)
     return orders
@@ -361,7 +368,9 @@ def _clock_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str
 def _upkeep_lines(facts: Mapping[str, Any]) -> Iterator[str]:
     key = facts["key"]
     in_service = facts["in_service"]
-    if key["next"] > key["in_use"]:
+    if facts["may_lack_retirements"]:
+        yield f"key: NOT changed, since {_NAME_THE_MOTES}"
+    elif key["next"] > key["in_use"]:
         yield f"key: NOT changed yet; number {key['next']} comes into use at the next roll call that stands"
     elif key["in_use"]:
         yield f"key: number {key['in_use']} is in use; a mote without it is cut off until the drone meets it"

@@ -422,14 +422,9 @@ class Archive:
         ]
 
     def times_in_the_air(self) -> list[tuple[float, float]]:
-        """By flight: its take-off and its last health report. One that never landed may have gone on."""
-        heard_s = dict(self._run("SELECT flight, max(heard_s) FROM health GROUP BY flight"))
-        flights = self._run("SELECT flight, at_s, finished FROM flights ORDER BY 1").fetchall()
-        next_s = [*(at_s for _, at_s, _ in flights[1:]), inf]
-        return [
-            (at_s, max(heard_s.get(flight, at_s), at_s if is_finished else until_s))
-            for (flight, at_s, is_finished), until_s in zip(flights, next_s, strict=False)
-        ]
+        """By flight that had a health report: its take-off, and the last of them."""
+        query = "SELECT at_s, max(heard_s) FROM flights JOIN health USING (flight) GROUP BY flight"
+        return self._run(query).fetchall()
 
     def batches(self) -> dict[BatchName, bool]:
         """Those that were rebuilt, and whether each is known to have sealed."""

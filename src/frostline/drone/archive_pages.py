@@ -29,7 +29,7 @@ def rows_in(path: Path) -> Iterator[tuple[int, Row]]:
             page = _page(file, number)
             if page[0] == _TABLE_LEAF:
                 for place in range(min(int.from_bytes(page[3:5]), PAGE_BYTES // 2)):
-                    with suppress(IndexError, ValueError, struct.error):
+                    with suppress(IndexError, ValueError, OverflowError, struct.error):
                         at = int.from_bytes(page[8 + 2 * place : 10 + 2 * place])
                         yield number, _values(_record(file, pages, page, at))
 

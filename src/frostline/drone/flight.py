@@ -163,6 +163,9 @@ class Flight:
             )
             if setup.geography != UNKNOWN:
                 archive.keep_geography(setup.geography)
+        if self._is_real and not self.rosters.in_the_air_s:  # an earlier release did not note them
+            for at_s, heard_s in archive.times_in_the_air():
+                self.rosters.note_in_the_air(date_of(at_s), date_of(heard_s))
         self._date_once_trusted()
         size = PROTOCOLS[survey.protocol].shape(survey.config_of(0)).coefficient_bytes
         self.decoder = IncrementalDecoder(survey, size, archive, FlightId(self.at_s, b""), self._rng)
@@ -180,7 +183,6 @@ class Flight:
             clock=self.clock,
             roster_witnesses=setup.roster_witnesses,
             backup_check=BackupCheck(survey, self.rosters, self._keep) if setup.may_be_a_backup else None,
-            in_the_air_s=archive.times_in_the_air() if setup.may_be_a_backup else (),
             keep_news=self._keep_news,
             expect=setup.expect,
             take_off=TakeOff(date_of(self.at_s), rounds_before, abstain_from),
@@ -277,6 +279,8 @@ class Flight:
             )
         if not self.clock.is_trusted or self.has_two_clocks:  # it could not say when the old roster closed
             return
+        if not self._uphold():  # its roster would spread, and hide the one that it may have missed
+            return
         # One that lacks the newest key would be a member that is cut off. All have the deployment's.
         answered = self.answered - self._without_key if self.rosters.next_key_epoch else self.answered
         self.roll_call = self.rosters.call_roll(self._survey, answered - self.twins, self._link.now_s())
@@ -311,19 +315,17 @@ class Flight:
         self._finish_decoding()  # however the flight ended, since its cover counts on all that its rows give
         archive = self._archive
         self._is_dated &= not self.has_two_clocks
+        is_upheld = self._is_dated and self._uphold()
         self._revise_horizons()
         cover = self.decoder.cover()
         missing = self.decoder.missing(cover)
         tried_all = self.rosters.in_service(self._survey) <= self.visits.keys()
         given_up_s = archive.given_up_s()
-        is_upheld = self.rosters.uphold(
-            self.decoder.heard.keys() - self.replaced, self.at_s if self._is_dated else 0
-        )
         with archive.saving():
             if not self._is_dated:
                 self.at_s = archive.undate_flight(self.number)
                 self.hours = hours_in_window(self._survey, self.at_s)
-            if not self._is_dated or self.has_met_a_newer_roster or not is_upheld:
+            if not is_upheld:
                 # What it found sealed stays as it was noted. Its clock and its horizons can add nothing.
                 cover = Cover(self.at_s)
                 missing = [one._replace(spoils=False, due_in_flights=None) for one in missing]
@@ -343,6 +345,11 @@ class Flight:
         gaps, given_up_hour = archive.gaps(), int(given_up_s // HOUR_S)
         open_gaps = [(max(first, given_up_hour), last) for first, last in gaps if last >= given_up_hour]
         return FlightResult(verdicts, ranks, max(short, default=0), gaps, open_gaps)
+
+    def _uphold(self) -> bool:
+        """Whether the record may be relied on, as far as a missed flight goes."""
+        is_old = self.has_met_a_newer_roster
+        return not is_old and self.rosters.uphold(self._survey, self.decoder.heard.keys(), self._link.now_s())
 
     def _note_first_cover(self, cover: Cover) -> None:
         """No flight can close the gap before a real survey's first, so that fails no later one."""
@@ -382,6 +389,8 @@ class Flight:
             slow_clocks = self._slow_before.after(self.clock, self._began_s)
             has_news |= slow_clocks != self.rosters.slow_clocks
             self.rosters.slow_clocks = slow_clocks
+            now_s = date_of(self._link.now_s())
+            has_news |= self.rosters.note_in_the_air(min(self._began_s, now_s), now_s)
         if has_news:
             self._keep(self.rosters)
 

@@ -31,6 +31,7 @@ from frostline.mote.storage.roster import digest_of, parts_of
 from frostline.mote.time.clock import LAST_S
 
 _LATELY_S = HOUR_S  # about a flight
+_AHEAD_S = 60  # a flight notes that it is in the air so far ahead, to spare a write at each visit
 _RANDOM_BITS = 32  # of a real drone's epoch, below its count. So no copy of a record makes the same key
 _LEAP = 16  # of versions and keys, at a recovery: over those that only motes which were not met have seen
 # A mote that shows more is lying, and there would be no room above it.
@@ -94,14 +95,18 @@ class Rosters:
     doubted_s: dict[int, int] = field(default_factory=dict)  # by mote: it vouches for nothing before this
     # Of a record that proved old, or was lost:
     is_lost: bool = False
-    upholders: set[int] | None = None  # of its roster, since a mote told of a flight that it lacks
-    upheld_s: int = 0  # when they were last enough. Flights before that are allowed for
+    in_the_air_s: dict[int, int] = field(default_factory=dict)  # from and until when its sorties set clocks
+    upholders: set[int] | None = None  # those met with no later roster, since one told of a flight it lacks
+    missed_s: int = 0  # when that flight was, at the latest
+    upheld_s: int = 0  # when they were last all. Flights before that are allowed for
+    may_lack_retirements: bool = False  # those of such a flight, until the operator names the motes
     strange_version: int = 0  # the highest that a mote has shown, of rosters that it never made
     strange_epoch: int = 0  # likewise, of keys
     known_ids: int = 0  # the most that such a roster has shown the survey to have, or a recovery has known
     recovered_epoch: int = 0  # of the key that its last recovery made
     named: set[int] | None = None  # the only motes that get keys, since the operator has named them
     named_epoch: int = 0  # of the key that was made then
+    unnamed: set[int] = field(default_factory=set)  # they are retired only since their ids are new since
 
     @classmethod
     def at_deployment(cls, deployed: int) -> "Rosters":
@@ -119,6 +124,11 @@ class Rosters:
     @property
     def is_old(self) -> bool:
         return self.is_lost or bool(self.outdated_by)
+
+    @property
+    def newest_key_epoch(self) -> int:
+        """Of the keys that may be handed out and put to use."""
+        return self.key_epoch if self.may_lack_retirements else self.next_key_epoch
 
     @property
     def is_recovering(self) -> bool:
@@ -149,17 +159,45 @@ class Rosters:
         has_missed = told.roster_version < self.standing.version or told.epoch_in_use < self.key_epoch
         return is_waiting and has_missed and self.has_made_roster(told) and not self.is_old
 
-    def uphold(self, motes: Iterable[int], at_s: float) -> bool:
-        """These know of no later roster. Return whether the record may be believed.
+    def note_stray_key(self, told: KeyReport) -> None:
+        """Its maker may know of a theft, unless the operator has named the motes since."""
+        self.may_lack_retirements |= told.epoch > self.named_epoch and not self.is_recovering
 
-        A flight that it has missed may have called the roll, but only with most of the members.
-        """
-        if self.upholders is not None:
-            self.upholders.update(mote for mote in motes if mote in self.standing)
-            members = self.standing.size - sum(mote in self.standing for mote in self.retired)
-            if 2 * len(self.upholders - self.retired) > members or not members:
-                self.upholders, self.upheld_s = None, max(self.upheld_s, date_of(at_s))
-        return self.upholders is None
+    def note_in_the_air(self, since_s: int, now_s: int) -> bool:
+        """Return whether it is news, which must be durable before a mote is told the time."""
+        if is_news := self.in_the_air_s.get(since_s, -1) < now_s:
+            self.in_the_air_s[since_s] = now_s + _AHEAD_S
+        return is_news
+
+    def note_missed_flight(self, at_s: int) -> bool:
+        """It may have called the roll, and retired motes. Return whether this is news."""
+        if is_news := self.upholders is None:
+            self.upholders, self.missed_s = set(), at_s
+        self.missed_s, self.may_lack_retirements = min(self.missed_s, at_s), True
+        return is_news
+
+    def yet_to_uphold(self, survey: Survey) -> set[int]:
+        """Any one of them may hold the roster of a missed flight, and pass it on."""
+        return set() if self.upholders is None else set(range(survey.motes)) - self.upholders - self.retired
+
+    def uphold(self, survey: Survey, motes: Collection[int], now_s: float) -> bool:
+        """These have shown one flight no later roster. Return whether it may rely on the record."""
+        if self.upholders is None:
+            return True
+        self.upholders.update(motes)
+        if self.yet_to_uphold(survey):
+            return not self._may_have_sealed_without(survey, motes)
+        if self._may_have_sealed_without(survey, self.upholders):
+            self.doubted_s |= dict.fromkeys(range(survey.motes), date_of(now_s))
+        self.upholders, self.upheld_s = None, max(self.upheld_s, date_of(now_s))
+        return True
+
+    def _may_have_sealed_without(self, survey: Survey, motes: Collection[int]) -> bool:
+        """Under a missed roster. It has a quorum, and most must hold it. A new flash may have forgotten."""
+        never_held = {mote for mote in motes if self.replaced_s.get(mote, 0) < self.missed_s} - self.retired
+        gone = {mote for mote in self.retired - self.speaking if mote not in self.standing}
+        others = Counter(map(survey.stripe_of, set(range(survey.motes)) - never_held - gone))
+        return max(others.values(), default=0) > survey.stripe_quorum // 2
 
     def note_strange(self, mote: int, told: KeyReport) -> bool:
         """Return whether this is news that the record is old. What a recovery has yet to replace is none."""
@@ -172,11 +210,17 @@ class Rosters:
         is_proof = is_strange_key or (not has_made_roster and told.epoch >= self.recovered_epoch)
         # A recovery that knew of too few motes would take a roster of the others to be closed.
         # A mote that has the recovery's key was asked before, and may since have been told of later ids.
-        if told.roster_ids > self.known_ids and (told.epoch < self.recovered_epoch or not has_made_roster):
+        is_unasked = told.epoch < self.recovered_epoch and not self._has_told_of_ids(told)
+        if told.roster_ids > self.known_ids and (is_unasked or not has_made_roster):
             self.known_ids, is_proof = told.roster_ids, True
         is_news = is_proof and mote not in self.outdated_by
         self.outdated_by.update([mote] if is_news else [])
         return is_news
+
+    def _has_told_of_ids(self, told: KeyReport) -> bool:
+        """Whether the mote has them from a roster of this record's, which it can get without the key."""
+        is_own = told.roster_digest in (digest_of(parts_of(self.standing)), *self.digests.values())
+        return is_own and told.roster_ids <= max(self.added, default=-1) + 1
 
     def surpass(self, survey: Survey) -> bool:
         """Keep a recovery's roster above all that it meets. Return whether that took a new one.
@@ -188,7 +232,10 @@ class Rosters:
         return is_due
 
     def recover(self, survey: Survey, named: Collection[int]) -> None:
-        """Go on with a roster and a key above all that motes have shown, and vouch for nothing earlier."""
+        """Go on with a roster and a key above all that motes have shown, and vouch for nothing earlier.
+
+        If they have all upheld the roster, and only the list of the retired is in doubt, the key is enough.
+        """
         _require_ids(survey, named, "recover")
         if (ids := min(self.known_ids, ids_max(survey.deployed))) > survey.motes:
             raise UserError(
@@ -196,22 +243,26 @@ class Rosters:
                 f" newest, or name each of motes {survey.motes}-{ids - 1} in --recover or in --retire"
             )
         self.known_ids = max(self.known_ids, survey.motes)
+        self.reinstate(survey, self.unnamed.intersection(named))
         members = set(named) - self.retired
         if not survey.is_quorum(members):
             raise UserError(f"it takes a quorum of {survey.quorum:,} motes to go on; name all that you have")
-        version = max(self.standing.version, self.strange_version) + _LEAP
-        self.open = [_unknown_rosters(survey, version)]
-        self.presumed_closed, self.outdated_by, self.is_lost, self.upholders = [], set(), False, None
-        self.next_key_epoch = max(self.next_key_epoch, self.strange_epoch)
-        self.change_key(may_be_a_backup=True, leap=_LEAP)
-        self.recovered_epoch = self.next_key_epoch
+        is_upheld = self.may_lack_retirements and self.upholders is None and not self.is_old
         # An id that no roll call has heard may be retired only since an earlier recovery did not know it.
         unheard = set(named) - self.added.union(range(survey.deployed))
         self.speaking |= unheard & self.retired
-        self.named, self.named_epoch = members, self.next_key_epoch
+        self.next_key_epoch = max(self.next_key_epoch, self.strange_epoch)
+        self.change_key(may_be_a_backup=True, leap=_LEAP)
+        self.named, self.named_epoch, self.may_lack_retirements = members, self.next_key_epoch, False
         self.retire_the_unnamed(survey)
-        self.added.update(mote for mote in members if mote >= survey.deployed)
-        self.standing = self._roster_of(survey, version, members)
+        self.unnamed = set()
+        if not is_upheld:
+            version = max(self.standing.version, self.strange_version) + _LEAP
+            self.open = [_unknown_rosters(survey, version)]
+            self.presumed_closed, self.outdated_by, self.is_lost, self.upholders = [], set(), False, None
+            self.recovered_epoch = self.next_key_epoch
+            self.added.update(mote for mote in members if mote >= survey.deployed)
+            self.standing = self._roster_of(survey, version, members)
         self._presume_silent(survey, self.retired, None)
 
     def upgrade(self, survey: Survey) -> None:
@@ -243,11 +294,13 @@ class Rosters:
         _require_ids(survey, named, "retire")
         self.retired |= named
         self.speaking -= named
+        self.unnamed -= named
         self._presume_silent(survey, named, now_s)
 
     def retire_the_unnamed(self, survey: Survey) -> None:
         """After a recovery, an id that is new to the record may be that of a mote which was stolen."""
         if self.named is not None:
+            self.unnamed |= set(range(survey.motes)) - self.named - self.retired
             self.retired |= set(range(survey.motes)) - self.named
 
     def note_speaking(self, survey: Survey, mote: int) -> None:
@@ -283,7 +336,7 @@ class Rosters:
         stands = (2 * members_heard > members or not members) and survey.is_quorum(heard)
         if stands:
             self.added.update(mote for mote in heard if mote >= survey.deployed)
-            self.key_epoch = self.next_key_epoch
+            self.key_epoch = self.newest_key_epoch
         called = self._roster_of(survey, max(old.version, self.strange_version) + 1, heard)
         is_surpassed = self.strange_version >= max(old.version, 1)
         if stands and (is_surpassed or (called.members, called.in_service) != (old.members, old.in_service)):
@@ -334,7 +387,7 @@ class Rosters:
         """All that is recorded has happened by now, whatever an earlier flight's clock said."""
         for times_s in self.off_until_s, self.set_s, self.replaced_s, self.doubted_s:
             times_s.update({mote: date_of(now_s) for mote, at_s in times_s.items() if at_s > now_s})
-        self.upheld_s = min(self.upheld_s, date_of(now_s))
+        self.upheld_s, self.missed_s = min(self.upheld_s, date_of(now_s)), min(self.missed_s, date_of(now_s))
         if self.unwatched_s:
             self.unwatched_s = min(self.unwatched_s, whole_hour_s(now_s))
         for known in self.corrections.values():

@@ -55,14 +55,17 @@ class SlowClocks:
         return dated_s
 
     def brought_back_to(self, now_s: int) -> "SlowClocks":
-        """A clock that was ahead of this one saw lags that were so much too long."""
+        """A clock that was ahead of this one saw lags that were so much too long.
+
+        A spell with no lag left is kept, since it may be this clock that proves slow.
+        """
         spells = (
-            Spell(from_s, min(until_s, now_s), lag_s - max(until_s - now_s, 0))
+            Spell(from_s, min(until_s, now_s), max(lag_s - max(until_s - now_s, 0), 0))
             for from_s, until_s, lag_s in self.spells
         )
         overruled_s = {mote: min(at_s, now_s) for mote, at_s in self.overruled_s.items()}
-        return SlowClocks(overruled_s, tuple(spell for spell in spells if spell.lag_s > 0))
+        return SlowClocks(overruled_s, tuple(spells))
 
     def _start_s(self, at_s: int) -> int:
         """A clock that was slow itself has put the ones before it only partly right."""
-        return min([at_s, *(spell.from_s for spell in self.spells if spell.until_s == at_s)])
+        return min([at_s, *(spell.from_s for spell in self.spells if spell.until_s >= at_s)])

@@ -117,7 +117,6 @@ class VisitContext:
     roster_witnesses: float = inf  # so many motes with a newer roster prove `rosters` old. Fewer may lie
     newer_rosters: set[int] = field(default_factory=set)  # the motes that showed one
     backup_check: BackupCheck | None = None
-    in_the_air_s: Sequence[tuple[float, float]] = ()  # when the record's flights were, if it may be a backup
     replaced: set[int] = field(default_factory=set)  # the motes that had another flash when last met
     keep_news: Callable[[bool], None] = lambda _: None  # of the clocks' votes, and of `rosters` if it has any
     expect: Expect = lambda _mote, _exchange: None
@@ -225,8 +224,8 @@ class VisitClient:
         # From an old record, a key would make the mote drop its true roster, and an admission may be false.
         if self.mote not in rosters.retired and not context.has_old_record:
             self.has_newest_key = not rosters.key_epoch or (yield from self._hand_key(rosters.key_epoch))
-            if self.has_newest_key and rosters.next_key_epoch > rosters.key_epoch:
-                self.has_newest_key = yield from self._hand_key(rosters.next_key_epoch)
+            if self.has_newest_key and rosters.newest_key_epoch > rosters.key_epoch:
+                self.has_newest_key = yield from self._hand_key(rosters.newest_key_epoch)
             yield from self._check_record(check)  # a key replaces a roster that was left from before it
             if check and self.has_newest_key and check.ids.get(self.mote, inf) < context.survey.motes:
                 yield from self._ask(visit.IdsNotice(context.survey.motes), Data)
@@ -249,9 +248,10 @@ class VisitClient:
             context.replaced.add(self.mote)
         if self.was_told_time and (found := correction_of(self.freshness, *bracket_s, has_missed_a_visit)):
             context.keep_news(rosters.note_correction(self.mote, found))
-        if check and self._tells_of_another_flight() and rosters.upholders is None:
-            rosters.upholders = set()
-            context.keep_news(True)
+        if check and self._tells_of_another_flight():
+            context.keep_news(
+                rosters.note_missed_flight(min(self.freshness.visited_s, context.take_off.at_s))
+            )
         if self.was_told_time and self.report.life:
             rosters.set_s[self.mote] = sync.earliest_s
         now_s = context.trusted_now_s()
@@ -265,11 +265,10 @@ class VisitClient:
 
     def _tells_of_another_flight(self) -> bool:
         """Whether its last visit was none of the record's. A recovery allows for those before it."""
-        context, visited_s = self._context, self.freshness.visited_s
-        rosters = context.rosters
+        rosters, visited_s = self._context.rosters, self.freshness.visited_s
         known_s = max(rosters.set_s.get(self.mote, 0), rosters.upheld_s, rosters.doubted_s.get(self.mote, 0))
         is_known = visited_s <= known_s + _PROMPT_S or any(
-            first_s - 1 <= visited_s <= last_s + _PROMPT_S for first_s, last_s in context.in_the_air_s
+            first_s - 1 <= visited_s <= last_s for first_s, last_s in rosters.in_the_air_s.items()
         )
         return not is_known and not any(one.is_unknown for one in rosters.open)
 
@@ -296,6 +295,8 @@ class VisitClient:
         if check and self.mote not in check.sound:
             told = yield from self._ask(_WHICH_KEY, KeyReport)
             if self._context.rosters.is_stray_key(told):
+                self._context.rosters.note_stray_key(told)
+                self._context.keep_news(True)
                 told = yield from self._ask(KeyGrant(told.epoch, 0, 0, b""), KeyReport)
             check.hear(self.mote, told)
 

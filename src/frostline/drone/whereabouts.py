@@ -7,6 +7,7 @@ has had no flight.
 """
 
 import os
+from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
 
@@ -64,9 +65,14 @@ def folder_to_fly_with(home: Path, survey: Survey, out: Path | None) -> Path:
     """`out` is the operator's choice. Neither a card that is out nor a slip may begin a second archive."""
     if out is None:
         return find_archive(home, survey).parent
-    if _has_flights(out, None):
-        return out
     noted = _noted_folders(home, survey)
+    if _has_flights(out, None):
+        if survey.start_unix_s is not None and noted and _is_left_behind(out, noted[-1], survey):
+            raise UserError(
+                f"{out} lacks the last flight of this survey's newest archive, which is in {noted[-1]};"
+                " fly with that one, or first move it away"
+            )
+        return out
     if noted[-1:] == [out.resolve()]:
         raise _out_of_reach(home, out)
     # A testbed has a record of rosters of its own.
@@ -111,6 +117,18 @@ def _survey_in(path: Path) -> Survey:
         return read_survey(path)
     except UserError as error:
         raise UserError(f"{error}, or name the archive itself") from error
+
+
+def _is_left_behind(folder: Path, latest: Path, survey: Survey) -> bool:
+    with suppress(UserError):  # a backup may be given since the latest is damaged beyond reading
+        if folder.resolve() != latest and _has_flights(folder, survey) and _has_flights(latest, survey):
+            return not set(_take_offs_s(latest)[-1:]) <= set(_take_offs_s(folder))
+    return False
+
+
+def _take_offs_s(folder: Path) -> list[float]:
+    with open_archive(folder / ARCHIVE) as archive:
+        return [cover.at_s for cover in archive.chain().covers]
 
 
 def _has_flights(folder: Path, survey: Survey | None) -> bool:
