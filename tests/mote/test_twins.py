@@ -116,6 +116,13 @@ def test_a_twin_starts_no_round(host: MoteHost) -> None:
     assert "RoundStarted" not in host.mote.telemetry.counters
 
 
+def seek_a_parent(host: MoteHost, nonce: int) -> None:
+    host.wait(2 * HOUR_S)
+    host.hear(PARENT, TreeBeacon(0, nonce, 0, 8))
+    host.sent.clear()
+    wait_for(host, lambda: host.said(Join))
+
+
 def test_a_parent_tells_the_twin_that_it_refuses() -> None:
     host = joined()
     wait_for(host, lambda: host.said(TreeBeacon))
@@ -130,10 +137,7 @@ def test_a_twin_that_is_refused_is_behind_at_once_and_sure_the_second_time(
 ) -> None:
     for nonce in 7, 8:
         assert not is_disowned(host.mote)
-        host.wait(2 * HOUR_S)
-        host.hear(PARENT, TreeBeacon(0, nonce, 0, 8))
-        host.sent.clear()
-        wait_for(host, lambda: host.said(Join))
+        seek_a_parent(host, nonce)
         host.hear(PARENT, Reject(0, 0, (host.said(Join)[-1].join_nonce + (not is_live),)))
         assert (host.mote.freshness.lost_s() == LAST_S) == is_live
     assert is_disowned(host.mote) == is_live
@@ -191,10 +195,7 @@ def test_what_a_mote_overhears_disowns_it_only_in_a_second_round_that_has_answer
 ) -> None:
     for nonce in 7, 8:
         assert not is_disowned(host.mote)
-        host.wait(2 * HOUR_S)
-        host.hear(PARENT, TreeBeacon(0, nonce, 0, 8))
-        host.sent.clear()
-        wait_for(host, lambda: host.said(Join))
+        seek_a_parent(host, nonce)
         host.hear(PARENT, Reject(0))
         host.hear(PARENT, Ack(Phase.JOIN, 0, (host.said(Join)[-1].join_nonce + (not is_live),)))
         for _ in range(2):
