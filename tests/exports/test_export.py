@@ -305,3 +305,13 @@ def test_no_file_of_an_earlier_export_stays_beside_a_newer_one(export):
     assert sorted(contents(Path("out/boreholes"))) == sorted(["mote-0.csv", "mote-1.csv", *kept])
     assert json.loads(export("--json"))["removed"] == ["boreholes/mote-0.csv", "boreholes/mote-1.csv"]
     assert sorted(contents(Path("out/boreholes"))) == kept
+
+
+def test_an_archive_that_was_restored_replaces_no_export_that_has_more(export):
+    shutil.copy("archive", "backup")
+    add(reading(2, 100, PROBE.pack([0] * 4, START)))
+    export(*DECLARED)
+    before = contents(Path("out"))
+    assert "lacks 1 readings that" in export(*DECLARED, archive="backup", status=2)
+    assert contents(Path("out")) == before
+    export(*DECLARED, "--out", "another", archive="backup")

@@ -28,6 +28,7 @@ ZONES = [UTC, *(timezone(timedelta(hours=hours)) for hours in (-9, -8, 1, 5.75, 
 SITES = [(10.75, 46.8), (-145.58, 65.41), (179.99, -78.0)]
 OWN_IDS = {
     "from 1": lambda rng: [str(number) for number in rng.sample(range(1, 7), 6)],
+    "from 1, and one in its own row": lambda rng: ["2", "1", *map(str, rng.sample(range(3, 7), 4))],
     "with gaps": lambda rng: [str(number) for number in rng.sample(range(10, 200), 6)],
     "in words": lambda rng: [f"HEF-{letter}" for letter in rng.sample("ABCDEF", 6)],
 }
@@ -118,8 +119,8 @@ class Team:
         latest = watched.metric("ground_temperature_celsius", by="name")
         for mote, values in self.values.items():
             heading = watched.words("mote", mote=mote)
-            name = "" if self.names[mote] == str(mote) else self.names[mote]
-            assert heading.startswith(f"Mote {mote} ({name})" if name else f"Mote {mote} ")
+            name = self.names[mote]
+            assert heading.startswith(f"Mote {mote} ({name})")
             shown = [float(degrees) for degrees in re.findall(r"([\d.]+)°", heading)[1::-1]]
             assert shown == pytest.approx(list(map(abs, self.places[mote])), abs=1e-5)
             curves = watched.traces("temperatures", mote=mote)
@@ -129,7 +130,7 @@ class Team:
                 for ms, one in zip(curves[f"{depth:g} m"]["x"], curves[f"{depth:g} m"]["y"], strict=True)
                 if one is not None
             }
-            assert not name or latest[name] == values[max(values)]
+            assert latest[name] == values[max(values)]
 
 
 def near(place: Place) -> object:

@@ -180,8 +180,18 @@ def test_a_sheet_with_the_motes_ids_corrects_names_that_are_numbers_too(tmp_path
     known = Places(positions_m, geography)
     for swapped in {0: 1, 1: 3, 2: 2, 3: 4}, {0: 1, 1: 3, 2: 2}:
         names = after(sheet(swapped)).geography.names
-        assert [name or str(mote) for mote, name in enumerate(names)] == [prefix + hole for hole in "1324"]
+        assert list(names) == [prefix + hole for hole in "1324"]
     with pytest.raises(UserError, match="add the row of mote 0"):
         after(sheet({1: 3, 2: 2}))
     assert after(sheet({1: 3, 2: 2}, "number,name,lon,lat")).geography.names == geography.names
     assert after(sheet({1: 1, 2: 2})).geography.names == geography.names  # a team's ids, from 1
+
+
+def test_only_a_waypoint_that_a_plan_had_to_name_has_no_name(tmp_path: Path) -> None:
+    told = {"0": "mote 0", "1": "mote 1 (1)", "2": "by the lake"}
+    waypoints = [
+        gdal.Feature(shapely.Point(10, 46 + int(name) / 1_000), {"name": name, "desc": desc})
+        for name, desc in told.items()
+    ]
+    gdal.write_layer(tmp_path / "motes.gpx", "waypoints", waypoints)
+    assert load_layout(tmp_path / "motes.gpx").geography.names == ("", "1", "2")

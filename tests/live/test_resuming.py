@@ -4,6 +4,7 @@ import os
 import random
 import re
 import select
+import shutil
 import signal
 import socket
 from collections.abc import Callable
@@ -201,3 +202,13 @@ def test_several_ups_at_once_start_one_daemon_and_sigterm_finishes_the_folder(tm
         wait_until(lambda: not state_of(daemon))
         assert (mesh.run / "run.json").exists()
         assert not mesh.status().failure
+
+
+def test_a_client_answers_for_the_mesh_that_is_now_in_its_folder(tmp_path: Path) -> None:
+    with live_mesh(tmp_path) as old:
+        old.submit(0, b"old")
+        old.down()
+    shutil.rmtree(old.run)
+    with live_mesh(tmp_path):
+        assert not any(old.status().readings.values())
+        assert old.submit(1, b"new").mote == 1

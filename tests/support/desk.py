@@ -5,6 +5,7 @@ Every running mote hears every other. The drone hears them all, unless it flies 
 
 import json
 import random
+import shutil
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import closing
@@ -131,6 +132,7 @@ class Desk:
     def export(self, out: str = "drone") -> tuple[set[str], dict[int, str]]:
         """The readings, and each hour's verdict. No complete hour may lack a sealed reading."""
         exports = self.folder / "exports"
+        shutil.rmtree(exports, ignore_errors=True)  # it may be of another archive, which had more
         frostline("export", self.folder / out / "archive.sqlite", "--out", exports)
         readings = {row["reading"] for row in rows_of(exports / "readings.csv")}
         hours = {int(row["hour"]): row["verdict"] for row in rows_of(exports / "hours.csv")}

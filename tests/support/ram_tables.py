@@ -112,10 +112,11 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
             (FLASH_BYTES - READINGS_MAX * READING_FOOTPRINT) // shortest, 6, partial(_addresses, shortest)
         ),
         # Id; two sequence numbers; 0 to 2 followers, or no stray number; the streak; four counts; two
-        # percentages; frames heard lately, which a budget and an hourly halving keep under 3,000; and load.
+        # percentages; frames heard lately, which a budget and an hourly halving keep under 3,000; load; and
+        # silent hours.
         "neighbours": Table(
             PEERS_MAX if config.link_layer == DEFAULT_SLEEPING else NEIGHBOURS_MAX,
-            20 + 16 + 2 + 4 + 4 * 8 + 2 * 7 + 12 + 16,
+            20 + 16 + 2 + 4 + 4 * 8 + 2 * 7 + 12 + 16 + 3,
             lambda mote: len(mote.radio.neighbours.table),
         ),
         # Id, join nonce, report, vote with 27 shortfalls, ranges, and when it was last heard and probed.

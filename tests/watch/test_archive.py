@@ -13,7 +13,7 @@ import pytest
 
 from frostline.analysis import load
 from frostline.csv_files import rows_of
-from frostline.drone.archive import Health, open_archive
+from frostline.drone.archive import Health, open_archive, open_for_flight
 from frostline.drone.decode import Recovered
 from frostline.drone.rosters import Rosters
 from frostline.formats.health import Battery
@@ -21,7 +21,7 @@ from frostline.formats.origin import Origin
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import pack_survey
 from frostline.geo.geography import Geography
-from tests.support.commands import frostline
+from tests.support.commands import frostline, told_in_json
 from tests.watch.watching import PROBE, Watched, record_flight, report
 
 SURVEY = Survey("basin", 6, 10, "guided", bytes(32), holders=2)
@@ -95,6 +95,7 @@ def test_pending_readings_have_the_cause_that_the_drone_can_tell(path: Path) -> 
         "Its source has no good link": 3,
         "Too few motes are left": 0,
         "Too many motes are silent": 0,
+        "Its source has waited over 3 hours": 0,
         "No round had sealed it yet": 1,
     }
     assert "For 1, the source says that it has left a round early" in watched.words("pending")
@@ -399,3 +400,62 @@ def test_readings_from_hours_after_the_take_off_are_counted(path: Path, tmp_path
     assert list(load(path).hours.readings) == [0, 1, 0, 0, 1]
     for source in path, tmp_path:
         assert Watched(source).traces("hours")["in the archive"]["y"][:5] == [0, 1, 0, 0, 1]
+
+
+@pytest.mark.parametrize("has_own_time", [False, True])
+def test_a_profile_from_a_clock_that_was_ahead_is_not_the_latest(path: Path, has_own_time: bool) -> None:
+    start = datetime(2026, 8, 1, tzinfo=UTC)
+    survey = replace(SURVEY, depths_m=PROBE.depths_m, testbed_start_unix_s=int(start.timestamp()))
+
+    def taken(hour: float, mote: int, celsius: float) -> tuple[float, int, bytes]:
+        return hour, mote, PROBE.pack([celsius] * 3, start + timedelta(hours=hour) if has_own_time else None)
+
+    record_flight(path, survey, 3, HEALTHY, readings=[taken(720, 0, -12), taken(2, 0, 6), taken(720, 1, -9)])
+    watched = Watched(path)
+    assert watched.metric("ground_temperature_celsius", by="mote") == {"0": 6, "1": -9}
+    assert watched.metric("ground_temperature_age_seconds", by="mote") == {"0": HOUR_S}
+    assert list(watched.traces("envelope", mote=0)["latest"]["x"]) == [6] * 3
+    assert "reached its mote at 2026-08-01 02:00" in watched.words("header")
+
+
+@pytest.mark.parametrize(("pending", "is_late"), [(1, False), (2, True)])
+def test_readings_that_have_waited_long_are_a_sign_of_trouble(
+    path: Path, pending: int, is_late: bool
+) -> None:
+    """With one pending, the older of its two has expired."""
+    record_flight(path, SURVEY, 16, HEALTHY | {0: report(0, FULL, pending=pending)})
+    with open_archive(path, create=True) as archive, archive.saving():
+        archive.add_readings(Recovered(f"0-{at}", 0, at * HOUR_S, bytes(64), "pending", "") for at in (1, 15))
+    assert ("Sealing is late" if is_late else "No sign of trouble") in Watched(path).words("header")
+
+
+def test_an_undated_flights_reports_have_no_time_and_shorten_no_battery(path: Path, tmp_path: Path) -> None:
+    for hour, percent in (0, 100), (40, 90), (200, 50):
+        record_flight(path, SURVEY, hour, {0: report(0, Battery(3_600, percent))})
+    with open_archive(path, create=True) as archive, archive.saving():
+        archive.undate_flight(2)
+    assert Watched(path).metric("battery_left_seconds", by="mote")["0"] == pytest.approx(360 * HOUR_S)
+    frostline("export", path, "--out", tmp_path / "out")
+    assert [row["at"] for row in rows_of(tmp_path / "out/health.csv")] == ["0.00000", "40.00000", ""]
+    assert told_in_json("health", path)[0]["heard_at"] is None
+    assert frostline("health", path).exit_code == 0
+
+
+def test_damage_brings_the_next_flight_forward_until_one_has_mended_it(path: Path, tmp_path: Path) -> None:
+    survey = replace(SURVEY, start_unix_s=round(time.time()) - 43 * HOUR_S)
+    (tmp_path / "survey.toml").write_bytes(pack_survey(survey))
+    readings = [(1.5, 0, b"the one that is damaged".ljust(64))]
+    record_flight(path, survey, 42, HEALTHY, readings=readings)
+
+    def hours_left() -> float:
+        return Watched(tmp_path / "survey.toml").metric("next_flight_due_seconds") / HOUR_S
+
+    assert hours_left() == pytest.approx(47, abs=0.3)
+    path.write_bytes(path.read_bytes().replace(b"is damaged", b"is dameged"))
+    assert hours_left() == pytest.approx(6, abs=0.3)
+    with open_for_flight(path, survey):
+        pass
+    record_flight(path, survey, 42.5, HEALTHY, since=20)
+    assert hours_left() == pytest.approx(6, abs=0.3)
+    record_flight(path, survey, 43, HEALTHY, readings=readings)
+    assert hours_left() == pytest.approx(48, abs=0.3)

@@ -262,7 +262,8 @@ def _last_health(archive: Archive) -> Iterator[dict[str, Any]]:
         place_m = None if row.x is None or row.y is None else (row.x, row.y)
         told |= dict(zip(geography.columns(), geography.cells(row.mote, place_m), strict=True))
         if report := reports.get(row.mote):
-            told |= {"heard_at": round(report.heard_s / HOUR_S, 5), "erase_cycles": report.erase_cycles}
+            heard_at = round(report.heard_s / HOUR_S, 5) if report.is_dated else None
+            told |= {"heard_at": heard_at, "erase_cycles": report.erase_cycles}
             told |= report.battery._asdict() | report.vitals._asdict() | {"links": links[row.mote]}
         yield told
 
@@ -283,7 +284,7 @@ def _health_table(motes: list[dict[str, Any]], calendar: Calendar) -> Iterator[s
 def _health_cells(told: Mapping[str, Any], calendar: Calendar) -> list[object]:
     worse_ways = [min(link["percent_in"], link["percent_out"]) for link in told["links"]]
     return [
-        calendar.when(told["heard_at"], ".1f").removeprefix("hour "),
+        None if told["heard_at"] is None else calendar.when(told["heard_at"], ".1f").removeprefix("hour "),
         f"{told['up_s'] / HOUR_S:.1f}",
         told["battery_mv"],
         told["battery_percent"],

@@ -70,7 +70,7 @@ def facts_of(
         "motes": {state: states[state] for state in ("current", "behind", "silent")},
         "motes_pulled": sum(visit.useful > 0 for visit in flight.visits.values()),
         "quorum": survey.quorum,
-        "next_flight": next_flight(survey, archive.chain(), now_s)._asdict(),
+        "next_flight": next_flight(survey, archive.chain(), now_s, archive.damaged_hours())._asdict(),
         "suspects": sorted(flight.decoder.suspects),
         "other_formats": dict(sorted(flight.other_formats.items())),
         "health": _health_of(archive, flight.number),

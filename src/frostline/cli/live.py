@@ -181,7 +181,9 @@ def _next_flight(run: Path, given: Path | None, hour: float) -> "NextFlight":
     with open_archive(path) as archive, archive.snapshot():
         if not archive.is_of(survey):
             raise UserError(f"{path} belongs to another survey; name this mesh's with --archive")
-        return next_flight(survey, archive.chain(), hour * HOUR_S)
+        for line in archive.damage():
+            click.echo(line, err=True)
+        return next_flight(survey, archive.chain(), hour * HOUR_S, archive.damaged_hours())
 
 
 @click.command(cls=TakesNegativeNumbers)

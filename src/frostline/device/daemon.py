@@ -244,7 +244,7 @@ class Daemon:
             "depths_m": self._settings.depths_m,
             "mote": mote.config.mote,
             "hour": hour,
-            "neighbours": len(mote.radio.neighbours.table),
+            "neighbours": len(mote.radio.neighbours.heard_lately()),
             "in_round": mote.election.round is not None,
             "pending": len(mote.store.pending),
             "sealed": fates.count("sealed"),

@@ -89,6 +89,7 @@ class HealthRow(NamedTuple):
     heard_s: float
     battery: Battery
     vitals: Vitals
+    is_dated: bool = True  # or else it came at some unknown time after `heard_s`
 
     @property
     def erase_cycles(self) -> float:
@@ -217,9 +218,6 @@ class Archive:
         told = f"it lost {', and '.join(lost)}; {way_on}" if lost else "all that it held could still be read"
         return [f"DAMAGED: {self.path} was found damaged: {told}"]
 
-    def was_ever_damaged(self) -> bool:
-        return bool(self._run(select("damage")).fetchone())
-
     def has_lost_its_rosters(self) -> bool:
         was_damaged = self._run("SELECT 1 FROM damage WHERE what = 'rosters'").fetchone()
         return bool(was_damaged) and self.rosters() is None
@@ -258,7 +256,13 @@ class Archive:
 
     def health(self) -> Iterator[HealthRow]:
         """Every report, by mote and then by flight."""
-        return map(_health_row, self._run(f"{select('health')} ORDER BY mote, flight"))
+        undated = self.undated_flights()
+        return (_health_row(row, undated) for row in self._run(f"{select('health')} ORDER BY mote, flight"))
+
+    def undated_flights(self) -> set[int]:
+        """Those that are filed just after the flight before."""
+        ats_s = [0.0, *(cover.at_s for cover in self._covers())]
+        return {flight for flight, at_s in enumerate(ats_s[1:]) if at_s == nextafter(ats_s[flight], inf)}
 
     def reported_to(self, flight: int) -> list[int]:
         """The motes that gave it their health."""
@@ -268,7 +272,8 @@ class Archive:
         """By mote, for those that ever gave a report."""
         # SQLite takes the other columns from the row that has the maximum.
         query = f"SELECT {', '.join(COLUMNS['health'])}, max(flight) FROM health GROUP BY mote"
-        return {row[0]: _health_row(row[:-1]) for row in self._run(query)}
+        undated = self.undated_flights()
+        return {row[0]: _health_row(row[:-1], undated) for row in self._run(query)}
 
     def links(self) -> Iterator[tuple[int, Link]]:
         """Each mote's, as it last told them."""
@@ -292,7 +297,7 @@ class Archive:
         """By hour, from hour 0 to that of the last flight."""
         chain = self.chain()
         last = len(chain.covers) - 1
-        since = self._doubted_hours()
+        since = self.damaged_hours()
         chains = {first: chain.without_those_before(first) for first in set(since.values())}
         ranks = Counter[int]()
         due: dict[int, int] = {}  # by hour: the first flight that lacked a batch which had sealed before it
@@ -581,7 +586,7 @@ class Archive:
         if not self._run(select(table)).fetchone():
             self._replace(table, rows)
 
-    def _doubted_hours(self) -> dict[int, int]:
+    def damaged_hours(self) -> dict[int, int]:
         """By hour that may have lost readings to damage: the first flight after that."""
         hours = self.chain().hours
         rows = self._run("SELECT flight, first_hour, last_hour FROM damage ORDER BY flight")
@@ -596,6 +601,7 @@ class Archive:
         ]
 
 
-def _health_row(row: tuple[Any, ...]) -> HealthRow:
+def _health_row(row: tuple[Any, ...], undated: set[int]) -> HealthRow:
     mote, flight, heard_s, battery_mv, battery_percent, *vitals = row
-    return HealthRow(mote, flight, heard_s, Battery(battery_mv, battery_percent), Vitals(*vitals))
+    battery = Battery(battery_mv, battery_percent)
+    return HealthRow(mote, flight, heard_s, battery, Vitals(*vitals), flight not in undated)

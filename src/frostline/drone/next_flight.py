@@ -4,7 +4,7 @@ Two lengths of time are kept apart. The *window* is promised. The flash usually 
 erases only to make room, but a backlog or a spell of short rounds uses that room up.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from datetime import UTC, datetime
 from math import floor
 from typing import NamedTuple
@@ -99,9 +99,15 @@ def _spare_needed_hours(window_hours: int) -> int:
     return max(_SPARE_HOURS, 2 * window_hours // (VISITS_MAX - 1))
 
 
-def next_flight(survey: Survey, flights: CoverChain, now_s: float) -> NextFlight:
+def next_flight(
+    survey: Survey, flights: CoverChain, now_s: float, damaged_hours: Mapping[int, int] | None = None
+) -> NextFlight:
+    """`damaged_hours` are as `Archive` gives them."""
     holding = HoldingTime.of(survey)
     unfetched_s = _unfetched_since_s(survey, flights)
+    erased_s = unfetched_s - holding.flash_hours * HOUR_S  # so no haste would bring it back
+    lost_s = (at_s for at_s in _unmended_s(survey, flights, damaged_hours or {}) if at_s >= erased_s)
+    unfetched_s = min([unfetched_s, *lost_s])
     due_s = unfetched_s + survey.window_s
     due_utc = None
     if survey.start_unix_s is not None:
@@ -117,6 +123,15 @@ def _unfetched_since_s(survey: Survey, flights: CoverChain) -> float:
     pairs = zip(flights.covers, flights.backs_s, strict=True)
     sure = (cover for cover, back_s in pairs if back_s <= window_start_s(survey, cover.at_s))
     return max((cover.at_s for cover in sure), default=0.0)
+
+
+def _unmended_s(survey: Survey, flights: CoverChain, damaged_hours: Mapping[int, int]) -> Iterator[float]:
+    """The start of each, unless a flight since the damage has reached back to it or to its own window's."""
+    chains = {flight: flights.without_those_before(flight) for flight in set(damaged_hours.values())}
+    for hour, flight in damaged_hours.items():
+        pairs = zip(flights.covers[flight:], chains[flight].backs_s[flight:], strict=True)
+        if all(back_s > max(hour * HOUR_S, window_start_s(survey, cover.at_s)) for cover, back_s in pairs):
+            yield hour * HOUR_S
 
 
 def _tenths_of_hours(seconds: float) -> float:

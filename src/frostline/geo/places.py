@@ -56,8 +56,7 @@ def add_layout(known: Places, layout: Places, path: Path, is_trusted: bool = Fal
 
 
 def checked_names(names: Sequence[str], where: object, more: str = "") -> tuple[str, ...]:
-    """By mote. A GPX file must name every waypoint, so a mote without a name has its id there."""
-    names = ["" if name == str(mote) else name for mote, name in enumerate(names)]
+    """By mote."""
     require_distinct(names, where, more)
     return tuple(names) if any(names) else ()
 

@@ -269,7 +269,7 @@ class MoteView:
             has_health=True,
             wall_s=int(min(max(self._store.clock.wall_s, 0), LAST_S)),
             room_bytes=max(self._store.room_bytes(), 0),
-            neighbours=len(self._neighbours.table),
+            neighbours=len(self._neighbours.heard_lately()),
             life=self._store.owner.life if self._store.owner else 0,
             challenge=b"",
         )
@@ -296,7 +296,7 @@ class MoteView:
         return pack_health(vitals, self.attachment)
 
     def links(self) -> list[Link]:
-        table = self._neighbours.table
+        table = self._neighbours.heard_lately()
         return [Link(mote, percent(link.prr_in), percent(link.prr_out)) for mote, link in table.items()]
 
     def freshness(self) -> FreshnessReport:

@@ -35,8 +35,9 @@ def write_field_files(plan: SurveyPlan, flights: Flights) -> list[Path]:
     ground = shapely.multipolygons(shapely.get_parts(plan.proposal.site.ground))
     for layer, features in {"motes": motes, "routes": routes, "ground": [Feature(ground, {})]}.items():
         gdal.write_layer(plan.out / _GEOPACKAGE, layer, _in_degrees(features, origin))
+    label = plan.proposal.site.basin.geography.label
     waypoints = [
-        Feature(place, {"name": its["name"] or str(its["id"]), "desc": f"mote {its['id']}"})
+        Feature(place, {"name": its["name"] or str(its["id"]), "desc": f"mote {label(its['id'])}"})
         for place, its in motes
     ]
     gdal.write_layer(plan.out / _GPX, "waypoints", _in_degrees(waypoints, origin))

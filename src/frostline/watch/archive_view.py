@@ -3,15 +3,18 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import groupby
+from math import inf
 
 from frostline.audit.promises.p7_liveness import SLOW_TIER
-from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, HealthRow, MoteRow
+from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, Health, HealthRow, MoteRow
+from frostline.drone.decode import Recovered
 from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.formats.reading import is_clamped
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.seal_bound import fewest_holders
 from frostline.report.pending import Cause, Waiting
 from frostline.watch.batteries import flat_at
-from frostline.watch.profiles import may_be_latest
+from frostline.watch.profiles import is_ahead, may_be_latest
 
 # An archive cannot tell who is dead, so its causes are fewer than a run's, and less sure.
 _SILENT = "Its source did not answer", "It may be dead. These were pending when it was last heard."
@@ -24,11 +27,15 @@ _STALLED = (
     Cause.SILENT.value[0],
     f"Unless they were only out of the drone's reach, readings wait for them. {Cause.SILENT.value[1]}",
 )
+LATE = (
+    "Its source has waited over 3 hours",
+    "A healthy mesh seals within 90 minutes. This one may be split, or offered more than it can carry.",
+)
 _UNDECIDED = (
     "No round had sealed it yet",
     "A healthy mesh seals within 90 minutes. The next flight will tell.",
 )
-CAUSES = _SILENT[0], _NO_LINK[0], _TOO_FEW[0], _STALLED[0], _UNDECIDED[0]
+CAUSES = _SILENT[0], _NO_LINK[0], _TOO_FEW[0], _STALLED[0], LATE[0], _UNDECIDED[0]
 _UNHEARD = "silent", "retired"
 _TROUBLES = {
     "rounds_left": "it has left a round early since it booted",
@@ -52,15 +59,25 @@ class ArchiveView:
         hours = archive.every_hour()
         self.hours, self.later_hours = hours[: len(self.judged)], hours[len(self.judged) :]
         self.chain = archive.chain()
+        self.damaged_hours = archive.damaged_hours()
         self.motes = archive.motes()
         self.visits = Counter(row.state for row in self.motes)
         self.reading_counts = archive.reading_counts()
         metadata = metadata.or_else(self.start, self.depths_m)
-        self.last_readings = [
-            one
-            for mote in self.reading_counts
-            for one in may_be_latest(list(archive.readings_of(mote)), metadata)
-        ]
+        self.fetched_s = inf  # by when all its readings had come, if that is known
+        if self.flights and len(self.flights) - 1 not in archive.undated_flights():
+            heard_s = (row.health.heard_s for row in self.motes if row.health)
+            self.fetched_s = max([self.flights[-1].at_s, *heard_s])
+        self.last_readings: list[Recovered] = []
+        self.late: set[int] = set()  # motes, when last heard
+        stamps_s = []
+        for mote in self.reading_counts:
+            readings = list(archive.readings_of(mote))
+            self.last_readings += may_be_latest(readings, metadata, self.fetched_s)
+            stamps_s += [one.at_s for one in readings if not is_ahead(one.at_s, self.fetched_s)][-1:]
+            if _has_waited_long(self.motes[mote].health, readings):
+                self.late.add(mote)
+        self.newest_at = max(stamps_s) / HOUR_S if stamps_s else None  # the hour of its latest reading
         rosters = archive.rosters()
         members = [row for row in self.motes if rosters is None or row.mote in rosters.standing]
         self.sound = {row.mote for row in members if row.state == "current"}
@@ -84,11 +101,6 @@ class ArchiveView:
         """Of the last flight."""
         return self.flights[-1].at_s / HOUR_S if self.flights else 0.0
 
-    @property
-    def newest_at(self) -> float | None:
-        """The hour of its latest reading."""
-        return max((one.at_s / HOUR_S for one in self.last_readings), default=None)
-
     def waiting(self, survey: Survey | None) -> list[Waiting]:
         """By the motes' own counts when they were last heard. The largest first."""
         of_the_mesh = self._stoppage(survey) if survey else None
@@ -100,7 +112,7 @@ class ArchiveView:
                     if row.state in _UNHEARD
                     else _NO_LINK
                     if row.mote in self.unlinked
-                    else of_the_mesh or _UNDECIDED
+                    else of_the_mesh or (LATE if row.mote in self.late else _UNDECIDED)
                 )
                 sources[cause].append(row)
         lines = [
@@ -121,6 +133,14 @@ class ArchiveView:
         for counter, text in _TROUBLES.items():
             if troubled := [row for row in reported if getattr(self.reports[row.mote].vitals, counter)]:
                 yield text, _pending(troubled)
+
+
+def _has_waited_long(health: Health | None, readings: list[Recovered]) -> bool:
+    """The archive also calls expired readings pending, so only as many count as the mote said that it has."""
+    if not (health and health.pending):
+        return False
+    stamps_s = [one.at_s for one in readings if one.state == "pending" and not is_clamped(one.at_s)]
+    return any(health.heard_s - at_s > SLOW_TIER.hours * HOUR_S for at_s in stamps_s[-health.pending :])
 
 
 def _pending(rows: list[MoteRow]) -> int:

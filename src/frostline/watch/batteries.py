@@ -21,8 +21,9 @@ def flat_at(reports: Sequence[HealthRow]) -> float | None:
         if (percent := report.battery.battery_percent) is not None:
             if percents and percent - percents[-1] > _RISE_PERCENT_MAX:
                 hours, percents = [], []
-            hours.append(report.heard_s / HOUR_S)
-            percents.append(percent)
+            if report.is_dated:
+                hours.append(report.heard_s / HOUR_S)
+                percents.append(percent)
     if not percents or percents[0] - percents[-1] < _FALL_PERCENT_MIN or hours[0] == hours[-1]:
         return None
     percent_per_hour = -linear_regression(hours, percents).slope

@@ -110,8 +110,8 @@ def _of_each_probe(view: View, depths_m: Sequence[float]) -> Iterator[Metric]:
     )
     for mote, reading in view.last_readings.items():
         if reading.profile:
-            if not reading.is_undated:
-                ages.add_metric(_labels_of(view, mote), view.age_s(reading))
+            if (age_s := view.age_s(reading)) is not None:
+                ages.add_metric(_labels_of(view, mote), age_s)
             for depth_m, value in zip(depths_m, reading.profile.temperatures_c, strict=True):
                 if value is not None:
                     temperatures.add_metric([*_labels_of(view, mote), f"{depth_m:g}"], value)

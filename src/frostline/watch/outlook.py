@@ -4,6 +4,7 @@ from math import inf
 from typing import NamedTuple
 
 from frostline.report.fates import Fate, FateCount
+from frostline.watch.archive_view import LATE
 from frostline.watch.motes import Defect
 from frostline.watch.view import View
 
@@ -20,6 +21,7 @@ class Outlook(NamedTuple):
     in_doubt: list[FateCount]  # or lost. Only the testbed knows these too
     silent: int  # motes, by an archive. Only their later readings are at risk: the drone took the rest
     unlinked: int  # likewise
+    late: int  # motes that had good links, and yet readings that had waited long for a seal
     standing: int  # the motes that live, or that answered when last called
     lacks_a_quorum: bool  # even of those
     sound: int  # of them, those on the roster that are known to have lost nothing
@@ -50,6 +52,7 @@ def outlook_of(view: View) -> Outlook:
         in_doubt=[line for line in fates if line.whereabouts in ("doubt", "lost")],
         silent=0 if mesh else view.defects[Defect.SILENT],
         unlinked=0 if mesh else view.defects[Defect.NO_LINK],
+        late=sum(line.motes for line in view.waiting if line.cause == LATE[0]),
         standing=standing,
         lacks_a_quorum=quorum is not None and at_most < quorum,
         sound=sound,

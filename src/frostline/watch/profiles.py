@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from datetime import datetime
 from itertools import islice, pairwise
+from math import inf
 from typing import NamedTuple
 
 from frostline.drone.decode import Recovered
@@ -17,6 +18,7 @@ from frostline.record.ledger import LedgerEntry
 _BREAK_STEPS = 1.75  # of the usual step: less than one missed profile, and more than a sensor's jitter
 _INTERVAL_STEPS = 4  # so many long steps in a row are a new interval, and fewer are missed profiles
 _LEAD_MAX_S = 24 * HOUR_S  # of a sensor's time on its mote's stamp. It allows for a logger in any zone
+_DRIFT_MAX_S = HOUR_S  # of a stamp past the flight that fetched it
 
 
 class ShownReading(NamedTuple):
@@ -29,7 +31,7 @@ class ShownReading(NamedTuple):
     payload: bytes
     profile: Profile | None  # if the payload was packed for the declared depths
     time: datetime | None  # the sensor's own, or else the mote's stamp if hour 0 is known
-    is_postdated: bool  # the sensor's time is well after the mote took it, so one of their clocks is wrong
+    is_postdated: bool  # its time is well after its mote or the drone took it, so some clock is wrong
 
     @property
     def is_undated(self) -> bool:
@@ -49,18 +51,22 @@ class ShownReading(NamedTuple):
 
 
 def shown_readings(
-    archived: Iterable[Recovered], offered: Iterable[LedgerEntry], metadata: SurveyMetadata
+    archived: Iterable[Recovered],
+    offered: Iterable[LedgerEntry],
+    metadata: SurveyMetadata,
+    fetched_s: float = inf,
 ) -> list[ShownReading]:
     """Each once, in order. The archive's payload outweighs the ledger's, whose state is the newer."""
     shown = {
-        one.reading: _show(one.mote, one.at_s, one.state, True, one.payload, metadata) for one in archived
+        one.reading: _show(one.mote, one.at_s, one.state, True, one.payload, metadata, fetched_s)
+        for one in archived
     }
     for entry in offered:
         if entry.reading in shown:
             shown[entry.reading] = shown[entry.reading]._replace(state=entry.state)
         elif entry.outcome == "accepted":
             at_s, mote, payload = entry.offer
-            shown[entry.reading] = _show(mote, at_s, entry.state, False, payload, metadata)
+            shown[entry.reading] = _show(mote, at_s, entry.state, False, payload, metadata, inf)
     return _in_order(list(shown.values()))
 
 
@@ -76,7 +82,9 @@ def latest_of(readings: Sequence[ShownReading]) -> ShownReading:
     return next(one for one in measured if one.time == last.time) if last.time else last
 
 
-def may_be_latest(readings: Sequence[Recovered], metadata: SurveyMetadata) -> list[Recovered]:
+def may_be_latest(
+    readings: Sequence[Recovered], metadata: SurveyMetadata, fetched_s: float = inf
+) -> list[Recovered]:
     """The few of one mote's, in the order of their stamps, from which `latest_of` gives the same as from all.
 
     An archive may hold years of them, which are too many to unpack at each look.
@@ -84,12 +92,13 @@ def may_be_latest(readings: Sequence[Recovered], metadata: SurveyMetadata) -> li
     timed = sorted(
         (one for one in readings if own_time_s(one.payload)), key=lambda one: -own_time_s(one.payload)
     )
-    plausible = (one for one in timed if not _is_postdated(own_time_s(one.payload), one.at_s, metadata))
     stamped = (one for one in readings if not own_time_s(one.payload) and not is_clamped(one.at_s))
     untimed = sorted(stamped, key=lambda one: -one.at_s)
     kept = set(readings[-1:])
-    for latest_first in (timed, plausible, untimed) if metadata.probe else ():
-        kept.update(islice((one for one in latest_first if _profile_in(one.payload, metadata)), 1))
+    for every in (timed, untimed) if metadata.probe else ():
+        plausible = (one for one in every if not _is_postdated(one.payload, one.at_s, metadata, fetched_s))
+        for latest_first in every, plausible:
+            kept.update(islice((one for one in latest_first if _profile_in(one.payload, metadata)), 1))
     return [one for one in readings if one in kept]
 
 
@@ -100,8 +109,16 @@ def _in_order(readings: list[ShownReading]) -> list[ShownReading]:
     return sorted(readings, key=lambda one: (one.at, one.time.timestamp() if one.time else 0))
 
 
-def _is_postdated(own_s: int, at_s: float, metadata: SurveyMetadata) -> bool:
-    taken = None if is_clamped(at_s) else metadata.time_of(at_s)
+def is_ahead(at_s: float, fetched_s: float) -> bool:
+    """Whether a mote's clock was, by a stamp that is later than the drone last heard any mote."""
+    return at_s > fetched_s + _DRIFT_MAX_S
+
+
+def _is_postdated(payload: bytes, at_s: float, metadata: SurveyMetadata, fetched_s: float) -> bool:
+    if not (own_s := own_time_s(payload)):
+        return is_ahead(at_s, fetched_s)
+    by_s = fetched_s if is_clamped(at_s) else min(at_s, fetched_s)
+    taken = None if by_s == inf else metadata.time_of(by_s)
     return taken is not None and own_s > taken.timestamp() + _LEAD_MAX_S
 
 
@@ -112,11 +129,17 @@ def _profile_in(payload: bytes, metadata: SurveyMetadata) -> Profile | None:
 
 
 def _show(
-    mote: int, at_s: float, state: str, is_archived: bool, payload: bytes, metadata: SurveyMetadata
+    mote: int,
+    at_s: float,
+    state: str,
+    is_archived: bool,
+    payload: bytes,
+    metadata: SurveyMetadata,
+    fetched_s: float,
 ) -> ShownReading:
     profile = _profile_in(payload, metadata)
     time = (profile and profile.time) or metadata.time_of(at_s)
-    is_postdated = bool(profile) and _is_postdated(own_time_s(payload), at_s, metadata)
+    is_postdated = bool(profile) and _is_postdated(payload, at_s, metadata, fetched_s)
     return ShownReading(mote, at_s / HOUR_S, state, is_archived, payload, profile, time, is_postdated)
 
 

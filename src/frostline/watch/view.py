@@ -19,7 +19,7 @@ from frostline.report.pending import Cause, Waiting
 from frostline.watch.archive_view import ArchiveView
 from frostline.watch.mesh_view import MeshView
 from frostline.watch.motes import Defect, MoteFigures, Thresholds, mote_figures
-from frostline.watch.profiles import ShownReading, latest_of, shown_readings
+from frostline.watch.profiles import ShownReading, is_ahead, latest_of, shown_readings
 
 NOT_FETCHED: Literal["not fetched"] = "not fetched"  # later than the archive's last take-off
 _STOPPAGES = {cause.value[0] for cause in (Cause.SILENT, Cause.TOO_FEW)}  # they hold up the whole mesh
@@ -101,15 +101,24 @@ class View:
         """By mote, for those that have any: the profile that was measured last, or else the last reading."""
         archived = self.archive.last_readings if self.archive else []
         by_mote = defaultdict(list)
-        for one in shown_readings(archived, self.mesh.ledger if self.mesh else (), self.metadata):
+        offered = self.mesh.ledger if self.mesh else ()
+        for one in shown_readings(archived, offered, self.metadata, self.fetched_s):
             by_mote[one.mote].append(one)
         return {mote: latest_of(readings) for mote, readings in by_mote.items()}
 
-    def age_s(self, reading: ShownReading) -> float:
+    @property
+    def fetched_s(self) -> float:
+        return self.archive.fetched_s if self.archive else inf
+
+    def age_s(self, reading: ShownReading) -> float | None:
         """Since it was measured. Without a date to go by, it is counted from its mote's stamp."""
+        if reading.is_undated:
+            return None
         now = self.calendar.time_of(self.hour)
         if now and reading.time and not reading.is_postdated:
             return max((now - reading.time).total_seconds(), 0)
+        if reading.is_archived and is_ahead(reading.at * HOUR_S, self.fetched_s):
+            return None
         return max(self.hour - reading.at, 0) * HOUR_S
 
     @cached_property
@@ -118,7 +127,8 @@ class View:
         if self.survey is None or (self.mesh and self.mesh.phase in ("finished", "unfinished")):
             return None
         flights = self.archive.chain if self.archive else CoverChain([])
-        due = next_flight(self.survey, flights, self.hour * HOUR_S)
+        damaged = self.archive.damaged_hours if self.archive else {}
+        due = next_flight(self.survey, flights, self.hour * HOUR_S, damaged)
         return due._replace(start_unix_s=self.calendar.start.timestamp() if self.calendar.start else None)
 
     def last_temperature_c(self, mote: int, depth: int) -> float | None:

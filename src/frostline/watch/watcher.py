@@ -72,7 +72,7 @@ class Watcher:
         if view.archive is None:
             return shown_readings([], offered, view.metadata)
         with open_archive(archive_at(self._sources.archive)) as archive:
-            return shown_readings(archive.readings_of(mote), offered, view.metadata)
+            return shown_readings(archive.readings_of(mote), offered, view.metadata, view.fetched_s)
 
     def _declared(self) -> SurveyMetadata:
         survey = self._survey

@@ -128,11 +128,11 @@ def _remove_stale(folder: Path, written: Collection[Path]) -> list[str]:
 
 
 def _require_no_loss(archive: Archive, earlier: Path) -> None:
-    """An earlier export may be the only copy of what damage has taken from the archive."""
-    if archive.was_ever_damaged() and earlier.is_file():
+    """An earlier export may be the only copy of what a damaged, restored or new archive lacks."""
+    if begins_as(earlier, _opening_of(earlier)):
         held = {found.reading for found in archive.readings()}
         if lost := sum(row.get("reading") not in held for row in rows_of(earlier)):
             raise UserError(
-                f"{archive.path} was damaged, and lacks {lost:,} readings that {earlier} has; keep that"
-                " export, and choose another --out"
+                f"{archive.path} lacks {lost:,} readings that {earlier} has, as if it was damaged, restored"
+                " or of another survey; keep that export, and choose another --out"
             )

@@ -32,8 +32,8 @@ def write_health(archive: Archive, metadata: SurveyMetadata, path: Path) -> None
         (
             row.mote,
             row.flight,
-            f"{row.heard_s / HOUR_S:.5f}",
-            iso(metadata.time_of(row.heard_s)),
+            f"{row.heard_s / HOUR_S:.5f}" if row.is_dated else None,
+            iso(metadata.time_of(row.heard_s)) if row.is_dated else None,
             *row.battery,
             row.erase_cycles,
             *row.vitals,

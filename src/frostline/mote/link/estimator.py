@@ -26,6 +26,7 @@ _GAP_MAX = 16
 _CLOSE_GAP = 3
 _CLOSE_FOLLOWERS = 2  # at such gaps, to believe a step back
 
+GONE_HOURS = 7  # of silence, after which a link is no longer reported. Routing may still hope for it
 DEAF = 0.05
 _UNREPORTED = 0.7  # of the link from it, until it says
 _REPORT_TRIES = 8  # a report weighs as much as so many tries
@@ -49,11 +50,13 @@ class LinkEstimator:
         "load",
         "sent",
         "shared",
+        "silent_hours",
         "told",
     )
 
     def __init__(self, sequence: int, missed: float = 0) -> None:
         self.frames = 1  # heard lately
+        self.silent_hours = 0  # that have ended since it was heard. Only people are told by this
         self.load = 0
         self.shared = -1  # neighbours that the two have in common, if it has listed its own
         self.has_bursts = False  # which measure it well
@@ -128,6 +131,7 @@ class LinkEstimator:
     def note_beacons(self, heard: float, sent: float) -> None:
         """As `note_burst`, of frames that do not show that the neighbour hears this mote."""
         self.frames += 1
+        self.silent_hours = 0
         self.has_bursts = True
         self._heard += heard
         self.sent += sent
@@ -202,5 +206,6 @@ class LinkEstimator:
             self.sent = min(self.sent + _SILENT_HOUR_FRAMES, _MEMORY_FRAMES)
         self.best = max(self.best - _BEST_LOST_AN_HOUR, 0.0)
         self.frames //= 2
+        self.silent_hours = min(self.silent_hours + 1, GONE_HOURS)
         self._tries /= 2
         self._arrived /= 2

@@ -5,7 +5,7 @@ from math import log, sqrt
 
 from frostline.formats.frames import HELLO_ALL, Hello, Message, in_groups
 from frostline.formats.hint import LinkHint
-from frostline.mote.link.estimator import DEAF, LinkEstimator
+from frostline.mote.link.estimator import DEAF, GONE_HOURS, LinkEstimator
 from frostline.mote.link.retransmit import RetryPolicy
 from frostline.mote.time.timers import STEP_S
 
@@ -72,6 +72,7 @@ class NeighbourTable:
         link = self.table.get(mote)
         if link is not None:
             link.frames += 1
+            link.silent_hours = 0
             if sequence >= 0:
                 link.note_sequence(sequence, self.are_fading)
         elif sequence >= 0 and self._make_room():
@@ -153,6 +154,10 @@ class NeighbourTable:
             link.told = link.prr_in
             links += mote, percent(link.prr_in)
         return tuple(links), len(worthy) <= _LINKS_PER_HELLO
+
+    def heard_lately(self) -> dict[int, LinkEstimator]:
+        """For people. An estimate moves only when a frame is heard, so a dead link keeps its last."""
+        return {mote: link for mote, link in self.table.items() if link.silent_hours < GONE_HOURS}
 
     def has_news(self) -> bool:
         return any(abs(link.prr_in - link.told) > _NEWS for link in self.table.values())

@@ -79,6 +79,7 @@ class LiveMesh:
     def __init__(self, run: str | PathLike[str]) -> None:
         self.run = Path(run)
         self._read = RunState(), 0  # the log so far, and where it goes on
+        self._survey_read = b""  # whose key is that mesh's alone
         self._reading_log = threading.Lock()
 
     # The operator
@@ -287,12 +288,13 @@ class LiveMesh:
         survey = scenario.survey(protocol or DEFAULT_PROTOCOL, secrets.token_bytes(32))
         new_run_folder(run, scenario, survey, "live", durable=True)
         save_checkpoint(run, Checkpoint(DEFAULT_HOUR_SECONDS))
-        self._read = RunState(), 0
 
     @contextmanager
     def _state(self) -> Iterator[RunState]:
         """What the log says by now. Only its new events are read."""
         with self._reading_log:
+            if (survey := (self.run / "survey.toml").read_bytes()) != self._survey_read:  # a new mesh is here
+                self._read, self._survey_read = (RunState(), 0), survey
             state, offset = self._read
             events, offset = read_events(self.run / EVENTS, RunEvent, offset)
             for event in events:

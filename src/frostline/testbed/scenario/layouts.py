@@ -42,7 +42,7 @@ def load_layout(path: Path, named_by: str = "") -> Layout:
     ids = {row.text("id") for row in rows}
     has_own_ids = degree_keys(rows[0].cells) or not any(one.lstrip("+-").isdecimal() for one in ids)
     if has_own_ids and ids != set(map(str, range(len(rows)))):
-        return _layout_of(rows, list(map(_own_name, rows)), path)
+        return _layout_of(rows, ["" if _is_unnamed_waypoint(row) else _own_name(row) for row in rows], path)
     return _numbered_layout(rows, path)
 
 
@@ -69,7 +69,6 @@ def load_places(path: Path, known: Places, motes: int, named_by: str = "") -> Pl
         names = {}
     positions_m, origin = places_in(list(by_mote.values()), path)
     placed, every = dict(zip(by_mote, positions_m, strict=True)), range(max(by_mote) + 1)
-    # A name that is its mote's id is still held against the known one. `add_layout` then drops it.
     geography = Geography(origin, tuple(names.get(mote, "") for mote in every))
     return Places(list(map(placed.get, every)), geography)
 
@@ -122,7 +121,7 @@ def _rows_of_points(path: Path, named_by: str, is_counted: bool) -> list[Row]:
     rows = []
     features = gdal.read_features(path, gdal.POINTS, "a layout", is_counted)
     for number, (shape, attributes) in enumerate(features, 1):
-        cells = {key: _as_text(attributes.get(key)) for key in ("id", "name", "battery_j", "x", "y")}
+        cells = {key: _as_text(attributes.get(key)) for key in ("id", "name", "battery_j", "x", "y", "desc")}
         cells["id"] = cells["id"] or _as_text(attributes.get("mote"))  # as an export has it
         for longitude, latitude in shapely.get_coordinates(shape).tolist():
             degrees = {"longitude": str(longitude), "latitude": str(latitude)}
@@ -212,7 +211,7 @@ def _by_id(rows: list[Row], motes: int) -> dict[int, Row]:
 
 
 def _motes_by_name(known: Places) -> dict[str, int]:
-    """A name that equals its mote's id is not kept, so an id stands in for a name that no mote has."""
+    """A nameless mote's id stands in for its name, as in a GPX file, unless another has that name."""
     placed = (mote for mote, place_m in enumerate(known.positions_m) if place_m)
     unnamed = {str(mote): mote for mote in placed if not known.geography.name_of(mote)}
     return unnamed | {name: mote for mote, name in enumerate(known.geography.names) if name}
@@ -227,6 +226,11 @@ def _by_name(rows: list[Row], motes: Mapping[str, int], path: Path) -> dict[int,
                 f" which it is; use the survey's own {MOTES_FILE}, or a column `id` of the motes' ids from 0"
             )
     return {motes[_own_name(row)]: row for row in rows}
+
+
+def _is_unnamed_waypoint(row: Row) -> bool:
+    """A GPX file must name every waypoint, so in a plan's a mote without a name has its id."""
+    return row.text("desc") == f"mote {row.text('name')}" and row.text("name").isdecimal()
 
 
 def _own_name(row: Row) -> str:
