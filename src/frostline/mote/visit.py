@@ -44,6 +44,7 @@ from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.repair.freshness import Freshness
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import LAST_S
+from frostline.mote.time.stamps import Stamps
 
 NO_TIME_S = 0, LAST_S - 1  # the `TimeSync` of a drone that doubts its own clock
 # A visit *goes on* for a while after each frame. A drone whose clock was set back outlasts that by its tries.
@@ -226,6 +227,7 @@ class MoteView:
         freshness: Freshness,
         keys: MeshKeys,
         radio: Transceiver,
+        stamps: Stamps,
         take_roster_part: Callable[[RosterPart], None],
         open_round: Callable[[], tuple[RoundName, int] | None],
         telemetry: Telemetry,
@@ -236,6 +238,7 @@ class MoteView:
         self._store = store
         self._freshness = freshness
         self._keys = keys
+        self._stamps = stamps
         self._neighbours = radio.neighbours
         self._take_roster_part = take_roster_part
         self._budget = radio.budget
@@ -301,6 +304,7 @@ class MoteView:
 
     def freshness(self) -> FreshnessReport:
         name, since_s = self._open_round() or (RoundName(0, 0), LAST_S)
+        run_salt, run_readings, run_stamp_s = self._stamps.run_at(self._opened)
         return FreshnessReport(
             roster_version=self._freshness.roster.version,
             lost_s=self._freshness.lost_s(),
@@ -310,6 +314,9 @@ class MoteView:
             open_nonce=name.nonce,
             pending=len(self._store.pending),
             visited_s=self._visited_s,
+            run_salt=run_salt,
+            run_readings=run_readings,
+            run_stamp_s=run_stamp_s,
             is_twin=self._store.is_disowned,
         )
 

@@ -11,10 +11,20 @@ from frostline.formats.survey import HOUR_S
 
 def write_readings(archive: Archive, metadata: SurveyMetadata, path: Path) -> None:
     rows = (
-        (reading, mote, f"{at_s / HOUR_S:.5f}", payload.hex(), state, batch, iso(metadata.time_of(at_s)))
-        for reading, mote, at_s, payload, state, batch in archive.readings()
+        (
+            one.reading,
+            one.mote,
+            f"{one.at_s / HOUR_S:.5f}",
+            one.payload.hex(),
+            one.state,
+            one.batch,
+            iso(metadata.time_of(one.at_s)),
+            one.dating,
+            f"{one.stamp_s / HOUR_S:.5f}",
+        )
+        for one in archive.readings()
     )
-    write_rows(path, "reading,mote,at,payload,state,batch,time", rows)
+    write_rows(path, "reading,mote,at,payload,state,batch,time,dating,stamped_at", rows)
 
 
 def write_hours(archive: Archive, metadata: SurveyMetadata, path: Path) -> None:
