@@ -141,12 +141,12 @@ def test_a_real_mote_takes_a_loggers_file_at_the_surveys_depths(tmp_path: Path) 
 def test_a_file_that_is_broken_off_says_where_to_go_on(tmp_path: Path, monkeypatch, failure, status) -> None:
     (tmp_path / "logger.csv").write_text("time,0\n2026-08-01T06:00,1\n2026-08-01T07:00,2\n")
 
-    def take_only_the_first(_: Sensor, payload: bytes) -> str:
+    def take_only_the_first(_: Sensor, payload: bytes, _timeout_s: float) -> str:
         if ProbeLayout([0]).unpack(payload).time != START:
             raise failure("no")
         return "id"
 
-    monkeypatch.setattr(Sensor, "status", lambda _: {"mote": 0})
+    monkeypatch.setattr(Sensor, "status", lambda *_: {"mote": 0})
     monkeypatch.setattr(Sensor, "submit", take_only_the_first)
     done = frostline("sensor", "submit", tmp_path, "--csv", tmp_path / "logger.csv")
     assert done.exit_code == status

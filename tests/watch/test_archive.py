@@ -459,3 +459,13 @@ def test_damage_brings_the_next_flight_forward_until_one_has_mended_it(path: Pat
     assert hours_left() == pytest.approx(6, abs=0.3)
     record_flight(path, survey, 43, HEALTHY, readings=readings)
     assert hours_left() == pytest.approx(48, abs=0.3)
+
+
+def test_a_mean_is_over_time_however_often_a_logger_measured(path: Path) -> None:
+    """Ten days at 8 °C in hourly rows, and then sixty at -5 °C in daily ones."""
+    hours = [*range(1, 240), *range(240, 1_680, 24)]
+    readings = [(at, mote, PROBE.pack([8 if at < 240 else -5] * 3)) for at in hours for mote in (0, 1)]
+    record_flight(path, SURVEY, 1_680, HEALTHY, readings=readings)
+    watched = Watched(path, PROBE)
+    means = [*watched.traces("means", compare="0,1").values(), watched.traces("envelope", mote=0)["mean"]]
+    assert [one["x"] for one in means] == [pytest.approx([-3.14] * 3, abs=0.05)] * 3

@@ -1,12 +1,11 @@
 """The charts, as the JSON that plotly.js draws."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from html import escape
-from statistics import fmean
 from typing import Any
 
 from frostline.report.charts import BLUE, GREY, ORANGE, PALE, PURPLE, RED, TEAL
-from frostline.watch.means import shared_means
+from frostline.watch.means import means_of, shared_means
 from frostline.watch.profiles import Series, ShownReading
 from frostline.watch.view import NOT_FETCHED, View
 
@@ -170,14 +169,14 @@ def envelope_figure(series: Series, latest: ShownReading | None, depths_m: Seque
     if not (latest and latest.profile and (measured := _values_by_depth(series, depths_m))):
         return None
 
-    def curve(name: str, colour: str, summarise: Callable[[list[float]], float]) -> Figure:
-        values = [round(summarise(row), _MEAN_DECIMALS) for row in measured.values()]
+    def curve(name: str, colour: str, by_depth: Iterable[float]) -> Figure:
+        values = [round(value, _MEAN_DECIMALS) for value in by_depth]
         return {"name": name, "x": values, "y": list(measured), "mode": "lines", "line": {"color": colour}}
 
     traces = [
-        curve("least", BLUE, min),
-        curve("most", RED, max) | {"fill": "tonextx", "fillcolor": "#ffffffb0"},
-        curve("mean", GREY, fmean),
+        curve("least", BLUE, map(min, measured.values())),
+        curve("most", RED, map(max, measured.values())) | {"fill": "tonextx", "fillcolor": "#ffffffb0"},
+        curve("mean", GREY, means_of(series, depths_m).values()),
         {
             "name": "latest",
             "x": latest.profile.temperatures_c,

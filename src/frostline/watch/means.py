@@ -3,10 +3,25 @@
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from frostline.watch.profiles import Series
 
 _SHARE_KEPT = 0.7  # of the shared time. A sensor whose gaps would leave the others less has no mean
+
+
+def _durations(series: Series) -> NDArray[np.float64]:
+    """The time that each profile stands for, so that a spell of hourly rows does not outweigh daily ones."""
+    return np.gradient(series.times) if len(series.times) > 1 else np.ones(len(series.times))
+
+
+def means_of(series: Series, depths_m: Sequence[float]) -> dict[float, float]:
+    """By depth, over all the time in which that sensor measured."""
+    durations, means = _durations(series), {}
+    for depth_m, row in zip(depths_m, np.array(series.by_depth(), float), strict=True):
+        if (is_known := ~np.isnan(row)).any():
+            means[depth_m] = float(np.average(row[is_known], weights=durations[is_known]))
+    return means
 
 
 def shared_means(boreholes: Sequence[Series], depths_m: Sequence[float]) -> list[dict[float, float]]:
@@ -28,14 +43,16 @@ def shared_means(boreholes: Sequence[Series], depths_m: Sequence[float]) -> list
     for one in boreholes:
         running = np.array([0 if profile else None for profile in one.profiles], float)
         is_shared &= ~np.isnan(np.interp(instants, one.times, running, np.nan, np.nan))
-    is_shared = min((is_shared & np.isin(instants, one.times) for one in boreholes), key=np.count_nonzero)
-    least = _SHARE_KEPT * is_shared.sum()
-    for key in sorted(curves, key=lambda key: np.isnan(curves[key][is_shared]).sum()):
-        if (with_it := is_shared & ~np.isnan(curves[key])).sum() >= least:
+    sparsest = min(boreholes, key=lambda one: np.count_nonzero(is_shared & np.isin(instants, one.times)))
+    is_shared &= np.isin(instants, sparsest.times)
+    durations = np.interp(instants, sparsest.times, _durations(sparsest))
+    least = _SHARE_KEPT * durations[is_shared].sum()
+    for key in sorted(curves, key=lambda key: durations[is_shared & np.isnan(curves[key])].sum()):
+        if durations[with_it := is_shared & ~np.isnan(curves[key])].sum() >= least:
             is_shared = with_it
         else:
             del curves[key]
     if is_shared.any():
         for (number, depth_m), curve in curves.items():
-            means[number][depth_m] = float(curve[is_shared].mean())
+            means[number][depth_m] = float(np.average(curve[is_shared], weights=durations[is_shared]))
     return means
