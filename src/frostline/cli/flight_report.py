@@ -62,6 +62,7 @@ def facts_of(
         "complete": not outcome.gaps,
         "gaps": outcome.gaps,
         "open_gaps": outcome.open_gaps,
+        "unwatched_hours": archive.chain().unwatched_s // HOUR_S,
         "new_readings": archive.flights()[flight.number].new_readings,
         "hours": [
             hour._asdict() | {"missing_rank": outcome.missing_rank.get(hour.hour, 0)}
@@ -78,6 +79,7 @@ def facts_of(
         "roll_call": flight.roll_call and flight.roll_call._asdict(),
         "briefed": None if flight.briefed is None else len(flight.briefed),
         "has_old_record": flight.has_met_a_newer_roster,
+        "has_missed_a_flight": flight.rosters.upholders is not None,
         "newer_rosters": sorted(flight.newer_rosters),
         "replaced": sorted(flight.replaced),
         "twins": sorted(flight.twins),
@@ -138,6 +140,11 @@ def lines_of(
             " only relay, and a roll call writes them off; switch the other off, erase this one's flash, and"
             " call the roll"
         )
+    elif facts["has_missed_a_flight"]:
+        yield (
+            "MISSED FLIGHT: motes tell of a flight that this archive lacks, so none counts until most of the"
+            " roster have been met; fly on over the basin, or with the newest archive, or --retire the dead"
+        )
     if facts["replaced"]:
         yield (
             f"motes {some_motes(facts['replaced'], geography)} have another flash than when last met, and are"
@@ -151,10 +158,13 @@ def lines_of(
     yield from facts["damage"]
     if facts["is_dated"]:
         yield f"next flight: {NextFlight(**facts['next_flight']).describe()}"
+    is_only_the_start = all(last < facts["unwatched_hours"] for _, last in facts["gaps"])
     if facts["gaps"]:
         old = "" if facts["open_gaps"] else "; an earlier flight found that no quorum still holds them"
+        if is_only_the_start:
+            old = "; no mote vouches for the time before the drone first met it, so no flight can close this"
         yield f"GAP: {name_spans(facts['gaps'], calendar)} of the archive may lack sealed readings{old}"
-    if not facts["is_dated"] or facts["has_old_record"]:
+    if not facts["is_dated"] or facts["has_old_record"] or facts["has_missed_a_flight"]:
         return  # no other route would help
     if short := [f"{h['hour']} lacks {h['missing_rank']}" for h in facts["hours"] if h["missing_rank"]]:
         yield f"rank missing, by hour: {some(short)}"
@@ -162,9 +172,11 @@ def lines_of(
         yield advice
     elif short or not motes["current"] + motes["behind"]:
         yield "fly again later, or elsewhere: no mote on this route that answered has what is missing"
+    elif set(verdicts) != {"complete"} and is_only_the_start:
+        yield "all that is known of is rebuilt; a mote is behind until a window after the drone first met it"
     elif set(verdicts) != {"complete"}:
         yield f"all that is known of is rebuilt; to be sure, one flight must hear {facts['quorum']:,} current"
-    elif facts["open_gaps"]:
+    elif facts["open_gaps"] and not is_only_the_start:
         yield f"no {facts['quorum']:,} motes on this route still hold all that sealed since those hours"
 
 

@@ -10,12 +10,12 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
-from math import floor
+from math import floor, inf
 from typing import NamedTuple, Protocol, TypeVar
 
 from frostline.drone.archive import Archive, Health, HealthRow, MoteState
 from frostline.drone.clock_check import ClockCheck
-from frostline.drone.coverage import Cover, date_of
+from frostline.drone.coverage import Cover, date_of, whole_hour_s
 from frostline.drone.encounters import Encounters, Meet, in_turn
 from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL, NULL_VECTORS_ONLY, Fetcher, FetchPolicy
 from frostline.drone.incremental import HeardSoFar, IncrementalDecoder, VisitEnd
@@ -172,6 +172,7 @@ class Flight:
             clock=self.clock,
             roster_witnesses=setup.roster_witnesses,
             backup_check=BackupCheck(survey, self.rosters, self._keep) if setup.may_be_a_backup else None,
+            in_the_air_s=archive.times_in_the_air() if setup.may_be_a_backup else (),
             keep_news=self._keep_news,
             expect=setup.expect,
         )
@@ -304,16 +305,22 @@ class Flight:
         cover = self.decoder.cover()
         missing = self.decoder.missing(cover)
         tried_all = self.rosters.in_service(self._survey) <= self.visits.keys()
-        given_up_hour = int(archive.given_up_s() // HOUR_S)
+        given_up_s = archive.given_up_s()
+        is_upheld = self.rosters.uphold(
+            self.decoder.heard.keys() - self.replaced, self.at_s if self._is_dated else 0
+        )
         with archive.saving():
             if not self._is_dated:
                 self.at_s = archive.undate_flight(self.number)
                 self.hours = hours_in_window(self._survey, self.at_s)
-            if not self._is_dated or self.has_met_a_newer_roster:
+            if not self._is_dated or self.has_met_a_newer_roster or not is_upheld:
                 # What it found sealed stays as it was noted. Its clock and its horizons can add nothing.
                 cover = Cover(self.at_s)
                 missing = [one._replace(spoils=False, due_in_flights=None) for one in missing]
                 self._count_nobody()
+            if cover.since_s < inf:
+                given_up_s = max(given_up_s, self.rosters.unwatched_s or 0)
+                self._note_first_cover(cover)
             archive.end_flight(cover, missing, self.decoder.window_start_s, tried_all)
             archive.note_rounds(self.decoder.open_rounds(cover), self.decoder.settled_rounds())
         self._keep(self.rosters)
@@ -323,9 +330,16 @@ class Flight:
             one.rank for one in missing if any(one.first_hour <= hour <= one.last_hour for hour in ranks)
         )
         verdicts = {hour: judged[hour].verdict for hour in self.hours}
-        gaps = archive.gaps()
+        gaps, given_up_hour = archive.gaps(), int(given_up_s // HOUR_S)
         open_gaps = [(max(first, given_up_hour), last) for first, last in gaps if last >= given_up_hour]
         return FlightResult(verdicts, ranks, max(short, default=0), gaps, open_gaps)
+
+    def _note_first_cover(self, cover: Cover) -> None:
+        """No flight can close the gap before a real survey's first, so that fails no later one."""
+        rosters = self.rosters
+        if rosters.unwatched_s is None and rosters.lives and not rosters.recovered_epoch:
+            is_first = all(earlier.since_s == inf for earlier in self._archive.chain().covers)
+            rosters.unwatched_s = whole_hour_s(cover.since_s) if is_first else None
 
     def _resume(self, paused: PausedFlight) -> None:
         self.decoder.recall(paused.heard)

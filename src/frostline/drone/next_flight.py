@@ -121,7 +121,11 @@ def next_flight(
 def _unfetched_since_s(survey: Survey, flights: CoverChain) -> float:
     """A flight that does not reach back to its window's start, for want of a quorum, puts nothing off."""
     pairs = zip(flights.covers, flights.backs_s, strict=True)
-    sure = (cover for cover, back_s in pairs if back_s <= window_start_s(survey, cover.at_s))
+    sure = (
+        cover
+        for cover, back_s in pairs
+        if back_s <= max(window_start_s(survey, cover.at_s), flights.unwatched_s)
+    )
     return max((cover.at_s for cover in sure), default=0.0)
 
 
@@ -130,7 +134,8 @@ def _unmended_s(survey: Survey, flights: CoverChain, damaged_hours: Mapping[int,
     chains = {flight: flights.without_those_before(flight) for flight in set(damaged_hours.values())}
     for hour, flight in damaged_hours.items():
         pairs = zip(flights.covers[flight:], chains[flight].backs_s[flight:], strict=True)
-        if all(back_s > max(hour * HOUR_S, window_start_s(survey, cover.at_s)) for cover, back_s in pairs):
+        since_s = max(hour * HOUR_S, flights.unwatched_s)
+        if all(back_s > max(since_s, window_start_s(survey, cover.at_s)) for cover, back_s in pairs):
             yield hour * HOUR_S
 
 

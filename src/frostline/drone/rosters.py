@@ -20,7 +20,7 @@ from math import inf
 from typing import NamedTuple
 
 from frostline.drone.corrections import Correction
-from frostline.drone.coverage import date_of
+from frostline.drone.coverage import date_of, whole_hour_s
 from frostline.drone.slow_clocks import SlowClocks
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
@@ -83,7 +83,8 @@ class Rosters:
     outdated_by: set[int] = field(default_factory=set)  # it showed a roster or a key that this record lacks
     set_s: dict[int, int] = field(default_factory=dict)  # when its clock was last set
     lives: dict[int, int] = field(default_factory=dict)  # the `life` of the flash that it was last met with
-    replaced_s: dict[int, int] = field(default_factory=dict)  # when that was found in place of another
+    replaced_s: dict[int, int] = field(default_factory=dict)  # when that was first met
+    unwatched_s: int | None = None  # the start of the first hour that a quorum of those could vouch for
     digests: dict[int, bytes] = field(default_factory=dict)  # by version, of the rosters that were replaced
     slow_clocks: SlowClocks = field(default_factory=SlowClocks)
     # What the retired have shown:
@@ -93,6 +94,8 @@ class Rosters:
     doubted_s: dict[int, int] = field(default_factory=dict)  # by mote: it vouches for nothing before this
     # Of a record that proved old, or was lost:
     is_lost: bool = False
+    upholders: set[int] | None = None  # of its roster, since a mote told of a flight that it lacks
+    upheld_s: int = 0  # when they were last enough. Flights before that are allowed for
     strange_version: int = 0  # the highest that a mote has shown, of rosters that it never made
     strange_epoch: int = 0  # likewise, of keys
     known_ids: int = 0  # the most that such a roster has shown the survey to have, or a recovery has known
@@ -146,6 +149,18 @@ class Rosters:
         has_missed = told.roster_version < self.standing.version or told.epoch_in_use < self.key_epoch
         return is_waiting and has_missed and self.has_made_roster(told) and not self.is_old
 
+    def uphold(self, motes: Iterable[int], at_s: float) -> bool:
+        """These know of no later roster. Return whether the record may be believed.
+
+        A flight that it has missed may have called the roll, but only with most of the members.
+        """
+        if self.upholders is not None:
+            self.upholders.update(mote for mote in motes if mote in self.standing)
+            members = self.standing.size - sum(mote in self.standing for mote in self.retired)
+            if 2 * len(self.upholders - self.retired) > members or not members:
+                self.upholders, self.upheld_s = None, max(self.upheld_s, date_of(at_s))
+        return self.upholders is None
+
     def note_strange(self, mote: int, told: KeyReport) -> bool:
         """Return whether this is news that the record is old. What a recovery has yet to replace is none."""
         is_strange_key = told.epoch > self.named_epoch and told.epoch not in self.key_epochs
@@ -190,7 +205,7 @@ class Rosters:
         wanted = [size - survey.stripe_quorum // 2 for size in sizes]
         version = max(self.standing.version, self.strange_version) + _LEAP
         self.open = [OpenRoster(replace(everyone, version=version - 1), set(), wanted, is_unknown=True)]
-        self.presumed_closed, self.outdated_by, self.is_lost = [], set(), False
+        self.presumed_closed, self.outdated_by, self.is_lost, self.upholders = [], set(), False, None
         self.next_key_epoch = max(self.next_key_epoch, self.strange_epoch)
         self.change_key(may_be_a_backup=True, leap=_LEAP)
         self.recovered_epoch = self.next_key_epoch
@@ -279,14 +294,12 @@ class Rosters:
     def note_life(self, mote: int, life: int, now_s: float | None, is_another: bool = False) -> bool:
         """Return whether it is news. Such a flash vouches for nothing before now, whatever it says itself.
 
-        One that replaced another lacks what that voted for, even if it began as a first image. If the time is
-        not known, `bring_back_to` dates it.
+        Even the first that the drone meets may be a first image, put in place of a flash that had voted.
+        If the time is not known, `bring_back_to` dates it.
         """
-        if is_first := bool(life) and mote not in self.lives:
-            self.lives[mote] = life
         if is_news := is_another or self.lives.get(mote, 0) != life:
             self.lives[mote], self.replaced_s[mote] = life, LAST_S if now_s is None else date_of(now_s)
-        return is_news or is_first
+        return is_news
 
     def note_correction(self, mote: int, correction: Correction) -> bool:
         """Return whether it is news. The first of a run stands, since the clock has drifted least by then.
@@ -310,6 +323,9 @@ class Rosters:
         """All that is recorded has happened by now, whatever an earlier flight's clock said."""
         for times_s in self.off_until_s, self.set_s, self.replaced_s, self.doubted_s:
             times_s.update({mote: date_of(now_s) for mote, at_s in times_s.items() if at_s > now_s})
+        self.upheld_s = min(self.upheld_s, date_of(now_s))
+        if self.unwatched_s:
+            self.unwatched_s = min(self.unwatched_s, whole_hour_s(now_s))
         for known in self.corrections.values():
             known[:] = [one for one in known if one.made_s <= date_of(now_s)]
         self.slow_clocks = self.slow_clocks.brought_back_to(date_of(now_s))
@@ -332,8 +348,7 @@ class Rosters:
         if told.roster_version != self.standing.version or mote not in self.standing or mote in self.retired:
             return inf
         off_until_s = self.off_until_s.get(mote, 0) if self.may_admit(mote) else inf
-        lost_s = max(told.lost_s, self.replaced_s.get(mote, 0))
-        horizon_s = max(lost_s, min(off_until_s, told.missed_s), self.doubted_until_s(mote))
+        horizon_s = max(told.lost_s, min(off_until_s, told.missed_s), self.doubted_until_s(mote))
         return horizon_s if horizon_s < LAST_S else inf
 
     def _roster_of(self, survey: Survey, version: int, members: Iterable[int]) -> Roster:

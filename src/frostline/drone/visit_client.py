@@ -2,7 +2,7 @@
 sent the frames that came back. So it serves both a drone with one radio and a testbed with many sockets."""
 
 import secrets
-from collections.abc import Callable, Generator, Iterable
+from collections.abc import Callable, Generator, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import count
@@ -98,6 +98,7 @@ class VisitContext:
     roster_witnesses: float = inf  # so many motes with a newer roster prove `rosters` old. Fewer may lie
     newer_rosters: set[int] = field(default_factory=set)  # the motes that showed one
     backup_check: BackupCheck | None = None
+    in_the_air_s: Sequence[tuple[float, float]] = ()  # when the record's flights were, if it may be a backup
     replaced: set[int] = field(default_factory=set)  # the motes that had another flash when last met
     keep_news: Callable[[bool], None] = lambda _: None  # of the clocks' votes, and of `rosters` if it has any
     expect: Expect = lambda _mote, _exchange: None
@@ -125,7 +126,8 @@ class VisitClient:
 
     def __init__(self, context: VisitContext, mote: int) -> None:
         self.mote = mote
-        self.horizon_s = inf  # to be relied on only after `close`
+        self._own_horizon_s = inf  # by its own word and the rosters
+        self._met_s = 0  # when the drone first met this flash, if it is a real one
         self.was_told_time = False
         self.has_newest_key = False
         self.opened_s = 0.0  # when the mote's reply to the opening came
@@ -136,6 +138,16 @@ class VisitClient:
         self._has_data = False
         self._began_s = 0.0
         self._stamp = 0
+
+    @property
+    def horizon_s(self) -> float:
+        """To be relied on only after `close`."""
+        return max(self._own_horizon_s, self._met_s)
+
+    @property
+    def is_witness(self) -> bool:
+        """Whether its word that a batch has sealed is worth a current mote's."""
+        return self._own_horizon_s <= self._context.window_start_s
 
     @property
     def is_current(self) -> bool:
@@ -214,6 +226,9 @@ class VisitClient:
             context.replaced.add(self.mote)
         if self.was_told_time and (found := correction_of(self.freshness, *bracket_s, has_missed_a_visit)):
             context.keep_news(rosters.note_correction(self.mote, found))
+        if check and self._tells_of_another_flight() and rosters.upholders is None:
+            rosters.upholders = set()
+            context.keep_news(True)
         if self.was_told_time and self.report.life:
             rosters.set_s[self.mote] = sync.earliest_s
         now_s = context.trusted_now_s()
@@ -221,7 +236,19 @@ class VisitClient:
             rosters.note_version(context.survey, self.mote, self.freshness.roster_version, now_s)
         if has_missed_a_visit:
             context.keep_news(rosters.note_life(self.mote, self.report.life, now_s, is_another=True))
-        self.horizon_s = inf if is_strange else rosters.horizon_s(self.mote, self.freshness)
+        # One that is yet to be dated was met by now, and no cover rests on a clock that stays in doubt.
+        self._met_s = min(rosters.replaced_s.get(self.mote, 0), date_of(context.now_s()))
+        self._own_horizon_s = inf if is_strange else rosters.horizon_s(self.mote, self.freshness)
+
+    def _tells_of_another_flight(self) -> bool:
+        """Whether its last visit was none of the record's. A recovery allows for those before it."""
+        context, visited_s = self._context, self.freshness.visited_s
+        rosters = context.rosters
+        known_s = max(rosters.set_s.get(self.mote, 0), rosters.upheld_s, rosters.doubted_s.get(self.mote, 0))
+        is_known = visited_s <= known_s + _PROMPT_S or any(
+            first_s - 1 <= visited_s <= last_s + _PROMPT_S for first_s, last_s in context.in_the_air_s
+        )
+        return not is_known and not any(one.is_unknown for one in rosters.open)
 
     def _note_report(self) -> None:
         """What the opening shows of the drone's own record."""
@@ -303,7 +330,7 @@ class VisitClient:
         """Ask again how fresh it is, since reading may have found damage. After a reboot it is silent."""
         if self._has_data:
             told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)
-            self.horizon_s = max(self.horizon_s, self._context.rosters.horizon_s(self.mote, told))
+            self._own_horizon_s = max(self._own_horizon_s, self._context.rosters.horizon_s(self.mote, told))
 
     def _ask(self, request: Request, kind: type[_Reply]) -> Dialogue[_Reply]:
         exchange = Exchange(self._own_key, self._challenge, request)
