@@ -20,6 +20,7 @@ from frostline.formats.frames import Decision, Outcome, SubtreeReport
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
+from frostline.mote.round.election import RootElection
 from frostline.mote.storage.roster import parts_of
 from tests.support.bench import SIX
 from tests.support.commands import frostline
@@ -436,7 +437,10 @@ def test_a_few_wrong_motes_are_set_right_if_they_are_still_in_reach(new: Desk) -
     assert not new.facts()["clock"]["not_set"] and max(abs(new.error_s(mote)) for mote in ALL) < MINUTE_S
 
 
-def test_motes_that_were_told_no_time_in_mid_round_end_the_cover_at_their_last_visit(desk: Desk) -> None:
+def test_motes_that_were_told_no_time_in_mid_round_end_the_cover_at_their_last_visit(
+    desk: Desk, monkeypatch
+) -> None:
+    monkeypatch.setattr(RootElection, "abstain", lambda *_: None)  # as when they decline to
     desk.until(2)
     visited_at = desk.facts()["at"]
     desk.awake()[0].offer()

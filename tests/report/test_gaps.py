@@ -26,7 +26,7 @@ def test_a_flight_in_mid_round_leaves_a_gap_only_until_that_round_is_settled(
     events = list(read_mote_events(tmp_path / "calm"))
     began, name = next((at, one.round) for at, _, one in events if isinstance(one, RoundStarted) and at > 2)
     ended = next(at for at, _, one in events if isinstance(one, RoundDecided) and one.round == name)
-    midway = (began + ended) / 2
+    midway = began + 0.9 * (ended - began)  # when some have reported
     flights = [{"at": midway}, {"at": 3.9 if is_settled else (midway + ended) / 2, "motes": [3, 4, 5]}]
     run = tmp_path / "run"
     play_mesh(run, **BENCH, fault=[WIPE], flight=flights)

@@ -61,6 +61,7 @@ class Participant:
         self.joined_after_s = self.clock.visited_s  # by true time
         self.missed_something = False  # so that it should ask its neighbours for codewords
         self.has_flash = True  # that worked when it reported
+        self.abstains = False  # it has told the drone that no seal of this round will count it
         self._shape = shape
         self._store = store
         self._freshness = freshness
@@ -194,7 +195,7 @@ class Participant:
         if not self._freshness.make_durable():
             return Vote()
         self._stored &= self._store.read_back(self.name)  # the first may have been written minutes ago
-        lacking = self._assignment.every_batch & ~self._stored
+        lacking = self._assignment.every_batch & ~(0 if self.abstains else self._stored)
         if self.role is Role.NON_VOTING:
             return Vote(non_voting=0 if lacking else 1)
         return Vote(backed=1, witnesses=int(is_witness), short=lacking)
@@ -212,8 +213,7 @@ class Participant:
             for reading in self._sent if decision.outcome == Outcome.SEALED else passed:
                 reading.was_sent = True
             sealed = passed if decision.sealed else []
-            # To a mote that did not vote in `previous`, those readings may be older than its own last round.
-            accepted = None if self._follows_previous is None else decision.accepted * self._follows_previous
+            accepted = self._newly_accepted(decision)
             succeeds(partial(self._store.set_outcome, self.name, decision.sealed, decision.serial, accepted))
             self._source.seal(sealed)
             if decision.proves_continuity:
@@ -224,6 +224,13 @@ class Participant:
             outcome = Outcome(decision.outcome).name
             event = RoundEnded(self.name.nonce, outcome, len(self._sent), len(sealed), self._held_back)
             self._telemetry.report(event)
+
+    def _newly_accepted(self, decision: Decision) -> int | None:
+        """The readings since `previous`, unless that round may be older than the mote's own last."""
+        if self._follows_previous is None:
+            return None
+        has_only_missed_it = decision.proves_continuity and decision.serial > self._store.serial + 1
+        return decision.accepted if self._follows_previous or has_only_missed_it else 0
 
     def _may_have_missed_a_round(self, decision: Decision) -> bool:
         """One that its root missed or forgot. Of many rounds without continuity, only the first is a sign."""
