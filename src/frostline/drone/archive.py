@@ -265,7 +265,7 @@ class Archive:
 
     def undated_flights(self) -> set[int]:
         """Those that are filed just after the flight before."""
-        ats_s = [0.0, *(cover.at_s for cover in self._covers())]
+        ats_s = [0.0, *(cover.at_s for cover in self.chain().covers)]
         return {flight for flight, at_s in enumerate(ats_s[1:]) if at_s == nextafter(ats_s[flight], inf)}
 
     def reported_to(self, flight: int) -> list[int]:

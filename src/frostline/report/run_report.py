@@ -11,8 +11,7 @@ from frostline.audit.history import History
 from frostline.audit.necks import Neck, binding_necks, lasting_split
 from frostline.audit.record import read_record, read_unfinished
 from frostline.drone.archive import open_archive
-from frostline.drone.coverage import CoverChain
-from frostline.drone.next_flight import next_flight
+from frostline.drone.next_flight import NextFlight, next_flight
 from frostline.drone.whereabouts import archive_at
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
@@ -60,25 +59,26 @@ class RunReport:
         say("drawing")
         self.figures = figures_of(run)
         self.energy = Energy(record)
-        home, chain = self._brought_home(recovered if len(self.flights) == len(record.flights) else None)
+        in_answers = recovered if len(self.flights) == len(record.flights) else None
+        home, self.next_flight = self._brought_home(in_answers)
         self.is_home_known = home is not None
         self.fates = count_fates(history, home)
-        self.next_flight = next_flight(record.survey, chain, record.hours * HOUR_S)
         self.waiting = why_pending(history, self._necks, home or (), last_reasons(read_mote_events(run)))
         self.gaps = list(gaps_of(record))
         self.obstacles = [*filter(None, [lasting_split(history)]), *_name_necks(self._necks)]
 
-    def _brought_home(self, in_answers: set[str] | None) -> tuple[set[str] | None, CoverChain]:
-        """The readings, if they are known, and what the flights covered.
+    def _brought_home(self, in_answers: set[str] | None) -> tuple[set[str] | None, NextFlight]:
+        """The readings, if they are known, and when the next flight is due.
 
         A scenario's flights are the drone's own. A live mesh records more of each flight than the drone took,
         for the checker, so there the archive tells.
         """
-        path = archive_at(self.record.path)
+        path, survey, now_s = archive_at(self.record.path), self.record.survey, self.record.hours * HOUR_S
         if not is_live(self.record.path) or not path.exists():
-            return in_answers, chain_of(self.record)
+            return in_answers, next_flight(survey, chain_of(self.record), now_s)
         with open_archive(path) as archive, archive.snapshot():
-            return {found.reading for found in archive.readings()}, archive.chain()
+            due = next_flight(survey, archive.chain(), now_s, archive.damaged_hours())
+            return {found.reading for found in archive.readings()}, due
 
     def write(self) -> Path:
         record = self.record
