@@ -263,10 +263,12 @@ class Archive:
         undated = self.undated_flights()
         return (_health_row(row, undated) for row in self._run(f"{select('health')} ORDER BY mote, flight"))
 
-    def undated_flights(self) -> set[int]:
-        """Those that are filed just after the flight before."""
+    def undated_flights(self) -> dict[int, float]:
+        """When each is filed, which is just after the flight before. Damage may have taken the date."""
         ats_s = [0.0, *(cover.at_s for cover in self.chain().covers)]
-        return {flight for flight, at_s in enumerate(ats_s[1:]) if at_s == nextafter(ats_s[flight], inf)}
+        return {
+            flight: at_s for flight, at_s in enumerate(ats_s[1:]) if at_s == nextafter(ats_s[flight], inf)
+        }
 
     def reported_to(self, flight: int) -> list[int]:
         """The motes that gave it their health."""
@@ -642,7 +644,7 @@ def _corrections_in(rosters: str) -> dict[int, list[Correction]]:
     return {mote: record.sound_corrections(mote) for mote in record.corrections}
 
 
-def _health_row(row: tuple[Any, ...], undated: set[int]) -> HealthRow:
+def _health_row(row: tuple[Any, ...], undated: dict[int, float]) -> HealthRow:
     mote, flight, heard_s, battery_mv, battery_percent, *vitals = row
     battery = Battery(battery_mv, battery_percent)
-    return HealthRow(mote, flight, heard_s, battery, Vitals(*vitals), flight not in undated)
+    return HealthRow(mote, flight, heard_s, battery, Vitals(*vitals), heard_s != undated.get(flight))
