@@ -10,6 +10,8 @@ It also expected a round to be freed at its age, without the tally, and left no 
 **Mend.** The reckoning now says how much is spare (`mote/round/flash_room.py`), and no more backlog is invited than that, unless it is a single batch. It allows for the tally, for the sources' pending readings, and for what an upload takes before it has become a backlog.
 A source refuses an upload once that has three quarters of its room for pending readings.
 
+In the simulator, 200 motes at k = 400 with a window of 60 hours were split in two for 36 hours, with their flashes full. All the backlog sealed, and `frostline check` was clean.
+
 **Cost.** What does not fit waits, and may expire unsealed, where it used to seal in place of later readings. A mote takes a quarter fewer rows of an upload at once. No format has changed.
 
 **Test.** `tests/mote/test_room.py`: `test_an_upload_…` and `test_a_backlog_…`.
