@@ -14,6 +14,7 @@ from frostline.formats.frames import (
     KINDS,
     REPEATED,
     Coded,
+    Copy,
     Fragment,
     Join,
     Probe,
@@ -32,6 +33,7 @@ from frostline.mote.link_layers.csl.timing import CYCLE, STANDBY_PERIOD
 
 _OF_A_ROUND: Final[frozenset[type]] = frozenset(kind for kind in (*KINDS, Coded) if is_of_a_round(kind))
 _REPLACED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport, RoundQuery))  # by a newer one
+_IN_TRAINS: Final[frozenset[type]] = frozenset((Coded, Fragment, Copy))
 
 # Seconds between samples
 _AWAITING_S: Final = 0.5  # while a round is due, and while the tree grows
@@ -126,7 +128,7 @@ class RoundLink(LinkLayer):
 
     def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
         is_relayed = frame[0] & REPEATED != 0 if kind is Coded else kind is not Fragment
-        parcel = Parcel(frame, kind, kind is Coded or kind is Fragment, is_relayed, kind in _REPLACED)
+        parcel = Parcel(frame, kind, kind in _IN_TRAINS, is_relayed, kind in _REPLACED)
         for mote in to or self._station.links.worth_calling():
             self.mac.send(parcel, mote)
 

@@ -49,6 +49,7 @@ _PEERS_ON_RETRY = 4
 _NEWS_DELAY_S = 100  # others nearby may be about to finish too
 _POSTPONE_S = 5 * 60
 _RETRY_S = 40 * 60  # news from a neighbour cuts it short
+_OUT_OF_FRAMES_S = 10 * 60  # since it costs none to look whether some have come back
 _RESERVE_BATCHES = 60  # flash that copies leave to the rounds to come
 _BEFORE_ALL_ROUNDS = RoundName(0, 0)
 _AFTER_ALL_ROUNDS = RoundName(LAST_TICK, (1 << 32) - 1)
@@ -169,6 +170,7 @@ class AntiEntropy:
             for peer in self._cursors:
                 self._name_peer(peer)
             self._retry_later()
+            self._timers.within(_OUT_OF_FRAMES_S, self._begin)
             self._end(RepairTrigger.OUT_OF_FRAMES)
         else:
             self._peer = next(iter(self._cursors))
