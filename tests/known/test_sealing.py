@@ -8,6 +8,7 @@ from frostline.formats.survey_file import pack_survey, read_survey
 from tests.support.commands import program
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
+from tests.support.refill import refill_of_a_full_window
 from tests.support.small_mesh import breaches, play_mesh
 
 
@@ -35,18 +36,8 @@ def test_a_survey_of_an_earlier_version_that_has_grown_seals_through_as_many_dea
 
 
 @known_bug("S4")
-def test_a_lone_wiped_mote_refills_a_full_window_within_three_hours(tmp_path: Path) -> None:
-    k = 27  # and each reading is a batch
-    rows = [f"{number / k},{1 + number % 5},{number:0128x}\n" for number in range(1, 48 * k)]
-    (readings := tmp_path / "readings.csv").write_text("".join(["at,mote,payload\n", *rows]))
-    season = {
-        "traffic": {"readings": str(readings)},
-        "radio": {"model": "cc2420", "neighbours": 5, "loss": 0.1},
-        "fault": [{"at": 48, "kind": "wipe", "motes": [0], "until": 48.1}],
-        "flight": [{"at": 51.5}],
-    }
-    play_mesh(tmp_path / "run", motes=6, k=k, quorum=3, holders=3, hours=52, **season)
-    found = breaches(tmp_path / "run")
+def test_a_lone_wiped_mote_refills_a_full_window_over_lossy_links_within_three_hours(tmp_path: Path) -> None:
+    found = refill_of_a_full_window(tmp_path, loss=0.3)
     with promised():
         assert not found
 

@@ -1,0 +1,20 @@
+"""The longest refill that a lone mote can need, on a radio that sleeps."""
+
+from pathlib import Path
+
+from tests.support.small_mesh import breaches, play_mesh
+
+
+def refill_of_a_full_window(folder: Path, loss: float) -> dict[str, list[str]]:
+    """The breaches of a season in which a mote is wiped when its flash holds 1,300 batches."""
+    k = 27  # and each reading is a batch
+    rows = [f"{number / k},{1 + number % 5},{number:0128x}\n" for number in range(1, 48 * k)]
+    (readings := folder / "readings.csv").write_text("".join(["at,mote,payload\n", *rows]))
+    season = {
+        "traffic": {"readings": str(readings)},
+        "radio": {"model": "cc2420", "neighbours": 5, "loss": loss},
+        "fault": [{"at": 48, "kind": "wipe", "motes": [0], "until": 48.1}],
+        "flight": [{"at": 51.5}],
+    }
+    play_mesh(folder / "run", motes=6, k=k, quorum=3, holders=3, hours=52, **season)
+    return breaches(folder / "run")
