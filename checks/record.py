@@ -11,7 +11,6 @@ from checks.program import read_table
 
 MINUTE = 1 / 60
 NEVER = math.inf
-ROOMY_BYTES = 200_000  # A mote that never used more has had no need to make room.
 SPOILS_FLASH = {"wipe", "rollback", "corrupt"}
 HOLDS_DOWN = {"destroy", "drained", "crash", "freeze", "wipe", "rollback"}
 
@@ -86,9 +85,6 @@ class Record:
 
     def struck(self, kinds, since=0, until=NEVER):
         return {mote for mote in self.plan.motes if self.hit(mote, kinds, since, until)}
-
-    def short_of_room(self):
-        return {int(row["mote"]) for row in self.radio if int(row["flash_bytes"]) > ROOMY_BYTES}
 
     def kept_flash(self, offer, until):
         """Whether the source still has what it wrote when it took the reading."""

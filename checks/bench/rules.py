@@ -135,15 +135,12 @@ def every_mote_counts_again(record):
     """One that has only been cut off or paused counts at once, and any other a window after it is back.
 
     It is back once a roll call has heard it. A drone that doubts its clock cannot tell who counts.
-    The first boot is like any other for a mote that was cut off or paused as the first reading sealed.
     """
-    first_seal = min(offer.first("sealed") for offer in record.offers)
     calls = [flight for flight in record.flights if (flight.facts.get("roll_call") or {}).get("stands")]
     for flight in (flight for flight in record.flights if not flight.clock_off):
         for mote in (mote for mote, state in flight.states.items() if state != "silent"):
             missed = [call.until for call in calls if call.states.get(mote, "silent") == "silent"]
             boots = [fault.until for fault in record.hit(mote, 0, flight.until, {"kill", "added"})]
-            boots += [0.0] * bool(record.hit(mote, first_seal, first_seal, {"cut", "pause"}))
             troubles = [at for at in missed + boots if at <= flight.until]
             back = next((call.until for call in calls if call.at > max(troubles)), NEVER) if troubles else 0
             if back <= _window_start(record, flight):

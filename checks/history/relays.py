@@ -16,6 +16,7 @@ from checks.bench.air import DRONE, EVERYONE, HEADER, bind_port
 from checks.history.record import FRAME
 
 _FORK = multiprocessing.get_context("fork")
+_COPROCESSOR_VERSION = 2
 _PR_SET_PDEATHSIG = 1
 _TICKS_AN_HOUR = 32_768 * 3_600
 
@@ -119,7 +120,7 @@ class Lines(_Relay):
 
 def emulator_hour(path, address):
     """Begins a session on a spare radio (docs/coprocessor.md), and reads the time from its first report."""
-    hello = msgspec.msgpack.encode([1, 1, random.getrandbits(31), address, 0])
+    hello = msgspec.msgpack.encode([1, _COPROCESSOR_VERSION, random.getrandbits(31), address, 0])
     with socket.socket(socket.AF_UNIX) as link:
         link.settimeout(1)
         link.connect(str(path))

@@ -35,8 +35,8 @@ def no_blind_set_is_a_quorum(record):
 
 
 def _intact(record, flight):
-    """Those that answered, and have never lost their flash nor lacked room. A wrong clock is no excuse."""
-    return set(flight.states) - record.short_of_room() - record.struck(SPOILS_FLASH, until=flight.at)
+    """Those that answered, and have never lost their flash. A wrong clock is no excuse, and no flash fills."""
+    return set(flight.states) - record.struck(SPOILS_FLASH, until=flight.at)
 
 
 def erases_only_for_room(record):

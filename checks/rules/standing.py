@@ -58,13 +58,13 @@ def _undated(record, flight, since):
 def counts_again(record):
     """Two hours after the window has passed its last setback, a mote has no reason left to be behind.
 
-    The window runs from the first visit after a loss or a boot. One that may have erased for room is excused.
+    The window runs from the first visit after a loss or a boot. No flash fills here.
     """
     for flight in record.flights:
         since = flight.at - record.plan.window - GRACE_HOURS
         ever = record.struck(SETBACKS, until=flight.at) | record.written_off(0, flight.at)
         lately = record.struck(SETBACKS, since, flight.at) | record.written_off(since, flight.at)
-        lately |= _undated(record, flight, since) | record.short_of_room()
+        lately |= _undated(record, flight, since)
         for mote in (ever - lately).intersection(flight.states):
             yield mote in flight.current, f"{flight}: mote {mote} is still behind"
 
@@ -72,6 +72,6 @@ def counts_again(record):
 def sound_motes_count(record):
     """Being frozen or cut off is no reason to be behind, and nor is a roll call that was cut short."""
     for flight in record.flights:
-        excused = record.struck(SPOILS_FLASH | {"skew", "crash"}, until=flight.at) | record.short_of_room()
+        excused = record.struck(SPOILS_FLASH | {"skew", "crash"}, until=flight.at)
         for mote in set(flight.states) - excused - record.written_off(0, flight.at):
             yield mote in flight.current, f"{flight}: mote {mote} is behind"

@@ -23,13 +23,12 @@ def test_motes_stay_current_with_no_fault_and_two_flights_a_day(tmp_path, monkey
     """`survey new` reckons that the flash spares twelve hours at this rate, and gives no caution."""
     k, behind = 27, []
     desk = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", k)
-    desk.seal(0)
     for offered in range(1, 84 * k + 1):
         desk.until(offered / k)
         desk.awake()[offered % 6].offer()
         if offered % (12 * k) == 0:
             behind.append(desk.facts("--trust-clock")["motes"]["behind"])
-    assert not any(behind[5:])
+    assert not any(behind)
 
 
 def test_covers_join_though_the_flash_holds_less_than_two_intervals(tmp_path, monkeypatch) -> None:
