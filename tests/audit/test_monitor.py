@@ -119,11 +119,14 @@ def test_a_loss_between_the_votes_and_the_seal_is_no_breach(tmp_path: Path, loss
 
 
 @pytest.mark.parametrize("loss", LOSSES, ids=itemgetter("kind"))
-def test_unless_the_votes_were_in_another_round(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, loss: dict[str, Any]
+@pytest.mark.parametrize(("rounds", "hours"), [(1, 0), (0, 0.26)], ids=["another round", "long ago"])
+def test_unless_the_votes_were_in_another_round_or_the_loss_is_old(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, loss: dict[str, Any], rounds: int, hours: float
 ) -> None:
-    note_struck = Holdings.note_struck
-    monkeypatch.setattr(Holdings, "note_struck", lambda self, mote, nonce: note_struck(self, mote, nonce + 1))
+    real = Holdings.note_struck
+    monkeypatch.setattr(
+        Holdings, "note_struck", lambda self, mote, nonce, at: real(self, mote, nonce + rounds, at - hours)
+    )
     assert "fewer than 40" in struck_as_it_seals(tmp_path, loss)
 
 

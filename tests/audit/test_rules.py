@@ -164,6 +164,7 @@ def is_misdated(faults: list[FaultRow], error_hours: float, reading: str, is_cor
 def test_a_corrected_time_may_be_wrong_only_by_the_jumps_after_it() -> None:
     faults = [hit("skew", 4, hours=8), hit("wipe", 6, 7), hit("skew", 9.5, hours=0.05)]
     assert [is_misdated(faults, error, MARKED, True) for error in (8, 0.05, -0.05)] == [True, True, False]
+    assert is_misdated([*faults, hit("skew", 9.6, hours=5)], -5, MARKED, True)
 
 
 CREEP = [hit("skew", 2 + step / 100, hours=0.03) for step in range(100)]
@@ -272,6 +273,15 @@ def test_and_so_does_an_erasure_for_room(flash_bytes: int, oldest_held: float, a
 
 @pytest.mark.parametrize(("damaged_at", "has_key"), [(2.5, False), (3.5, False), (4.5, True)])
 def test_damage_before_a_boot_may_take_the_key_even_while_the_mote_is_down(damaged_at: float, has_key: bool):
+    assert keeps_its_key(hit("corrupt", damaged_at)._replace(blocks=1)) == has_key
+
+
+@pytest.mark.parametrize(("bits", "has_key"), [([3], True), ([4], False), ([2, 2], False)])
+def test_it_takes_four_flipped_bits(bits: list[int], has_key: bool) -> None:
+    assert keeps_its_key(*(hit("corrupt", 2.5)._replace(bits=some) for some in bits)) == has_key
+
+
+def keeps_its_key(*damage: FaultRow) -> bool:
     flights = [call(1, range(MOTES))._replace(new_key=True), call(2, range(MOTES))]
-    used = History(quiet(hit("crash", 3, 4), hit("corrupt", damaged_at), flights=flights)).keys.used_at(5)
-    assert (used[0] == used[1]) == has_key
+    used = History(quiet(*damage, hit("crash", 3, 4), flights=flights)).keys.used_at(5)
+    return bool(used[0] == used[1])

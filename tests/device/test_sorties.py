@@ -97,6 +97,15 @@ def test_a_mote_that_two_sorties_meet_counts_once(desk: Desk) -> None:
     assert last["motes"]["current"] == 5 and not last["complete"]
 
 
+def test_a_batch_that_an_earlier_sortie_decoded_is_kept_and_confirms_nothing(desk: Desk) -> None:
+    desk.fly("--sortie", "first", route=[1, 2])
+    desk.kill(*range(9))
+    desk.wipe(8)
+    desk.start(8)
+    desk.fly("--sortie", "last", route=[8])
+    assert desk.verdicts() == {"unconfirmed"} and desk.export()[0] >= desk.sealed.keys()
+
+
 def test_a_batch_that_only_an_earlier_sortie_heard_of_is_still_missed(tmp_path: Path, monkeypatch) -> None:
     """One mote has too little rank of these batches, and the one that the last sortie meets was wiped."""
     desk = Desk(tmp_path, monkeypatch, ("--motes", 30, "--readings-per-hour", 30))

@@ -80,9 +80,11 @@ class Clocks:
         return Jumps(back + drift, forward + drift)
 
     def error_once_corrected(self, mote: int, at: float) -> Jumps:
-        """As `error`, for a time that is counted back from the next visit."""
+        """As `error`, for a time that is counted back from the next visit. A long step forbids that."""
         by = min(self.next_setting(mote, at), self._timeline.record.hours)
-        back, forward = self.jumps(mote, at, by)
+        skews = self._timeline.faults_of(mote, ["skew"], by + self._lag_hours)
+        steps = [skew.hours for skew in skews if skew.at > at - self._lag_hours]
+        back, forward = (sum(min(max(way * step, 0), _TO_AND_FRO_HOURS) for step in steps) for way in (-1, 1))
         return Jumps(forward + self._drift * (by - at), back + self._drift * (by - at))
 
     def set_at(self, mote: int, at: float, is_marked: bool = True) -> float:

@@ -15,6 +15,7 @@ from frostline.audit.record import BOOTS, FaultRow, FlightRow, Mask, Motes, Reco
 from frostline.audit.rosters import Hours, RosterHistory
 
 _UNKNOWN = -1  # as an epoch: damage may have taken the record of the mote's keys
+_BITS_TO_LOSE = 4  # it is written twice, and one flipped bit of a record is put right
 
 
 class _Held(NamedTuple):
@@ -22,7 +23,7 @@ class _Held(NamedTuple):
 
     used: Motes
     newest: Motes
-    is_damaged: Mask  # since the key was written, which matters only after a boot
+    flipped: Motes  # bits since the key was written, which matter only after a boot. A lost block is enough
 
 
 class KeyHistory:
@@ -33,7 +34,7 @@ class KeyHistory:
         self.changes: list[float] = []
         self._record = record
         self._rosters = rosters
-        self._held = [_Held(first, first, first > 0)]  # at the start, and after each change
+        self._held = [_Held(first, first.copy(), first.copy())]  # at the start, and after each change
         self._used = [first]
         self._late_at = [np.full(len(first), -math.inf)]
         self._drones_epoch = self._drones_newest = 0
@@ -74,7 +75,7 @@ class KeyHistory:
     def _suffer(self, held: _Held, fault: FaultRow) -> None:
         motes = self._record.mask(fault.motes)
         if fault.kind == "corrupt":
-            held.is_damaged[motes & (held.newest != 0)] = True
+            held.flipped[motes & (held.newest != 0)] += fault.bits + fault.blocks * _BITS_TO_LOSE
             boots = (one for one in self._record.faults if one.kind in BOOTS)
             down = [mote for one in boots if one.at <= fault.at <= one.until for mote in one.motes]
             motes &= self._record.mask(down)  # the others keep the key in RAM until they boot
@@ -82,13 +83,14 @@ class KeyHistory:
             then = self._held[bisect_left(self.changes, fault.to) if fault.kind == "rollback" else 0]
             for now, before in zip(held, then, strict=True):
                 now[motes] = before[motes]
-        held.used[motes & held.is_damaged] = held.newest[motes & held.is_damaged] = _UNKNOWN
+        lost = motes & (held.flipped >= _BITS_TO_LOSE)
+        held.used[lost] = held.newest[lost] = _UNKNOWN
 
     def _fly(self, held: _Held, late_at: Hours, flight: FlightRow, stood: bool) -> None:
         self._drones_newest += flight.new_key
         met = self._record.mask(flight.current) & ~self._rosters.retired(flight.at)
         late_at[met & (held.newest < self._drones_epoch)] = flight.at
-        held.is_damaged[met & (held.newest != _UNKNOWN) & (held.newest < self._drones_newest)] = False
+        held.flipped[met & (held.newest != _UNKNOWN) & (held.newest < self._drones_newest)] = 0
         held.used[met] = self._drones_epoch
         held.newest[met] = self._drones_newest
         if met.any():

@@ -110,7 +110,8 @@ class Monitor:
         self._read_flash()
         group = self._blind_sets.add(row)
         self._erasures.note_seal(row)
-        holders = self._holdings.mixers(row.reading, last_vote(self._simulator, row.mote)) & ~(1 << row.mote)
+        holders = self._holdings.mixers(row.reading, last_vote(self._simulator, row.mote), self._hour)
+        holders &= ~(1 << row.mote)
         outside, quarter = self._quarters.fewest_outside(holders)
         self._finding.count("seals")
         self._finding.least("fewest_holders", holders.bit_count())
@@ -125,7 +126,7 @@ class Monitor:
         self._read_flash()
         for fault in self._losses:
             for mote in fault.motes if 0 < fault.at - self._hour < 2 * _JUST_BEFORE_HOURS else ():
-                self._holdings.note_struck(mote, last_vote(self._simulator, mote))
+                self._holdings.note_struck(mote, last_vote(self._simulator, mote), self._hour)
         if self._first_hour < (first_hour := math.floor(self._hour - self._survey.window_hours)):
             self._first_hour = first_hour
             self._blind_sets.forget_before(first_hour)

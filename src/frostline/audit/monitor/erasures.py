@@ -6,10 +6,8 @@ whose word is a lower bound.
 
 from collections.abc import Iterator
 
-from frostline.audit.monitor.holdings import Holdings, StoredBatch
+from frostline.audit.monitor.holdings import SEAL_HEARD_HOURS, Holdings, StoredBatch
 from frostline.audit.record import LedgerRow
-
-_SAME_AGE_HOURS = 0.25  # a source may hear of a seal some minutes after the others
 
 
 class Erasures:
@@ -42,5 +40,5 @@ class Erasures:
                 yield row, f"was given up by mote {mote}, which had room"
             elif not self._held_since[stored] >> mote & 1:
                 self.copies += 1
-            elif oldest and oldest.sealed_at + _SAME_AGE_HOURS < row.sealed_at:
+            elif oldest and oldest.sealed_at + SEAL_HEARD_HOURS < row.sealed_at:
                 yield row, f"was given up by mote {mote}, which kept what sealed at {oldest.sealed_at:.3f}"

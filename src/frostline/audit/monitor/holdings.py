@@ -22,6 +22,7 @@ from frostline.testbed.flash import BLANK, ERASED, Snapshot
 
 RoundKey = tuple[int, int]  # as a round's name
 
+SEAL_HEARD_HOURS = 0.25  # a source may hear of a seal some minutes after the others
 _CODEWORD_KINDS = RECORDS.pack(CodewordRecord(0, b""))[0], RECORDS.pack(CopyRecord(0, b""))[0]
 
 
@@ -33,7 +34,8 @@ class StoredBatch:
     basis: Basis
     vectors: dict[int, Counter[bytes]] = field(default_factory=lambda: defaultdict(Counter))  # by mote
     holders: int = 0
-    struck: dict[int, list[bytes]] = field(default_factory=dict)  # by voter: its vectors as a fault hit it
+    # By voter: the hour at which a fault hit it, and its vectors then.
+    struck: dict[int, tuple[float, list[bytes]]] = field(default_factory=dict)
     weakened: int = 0  # the motes that have given up a codeword of it, until an onlooker clears this
 
 
@@ -95,27 +97,27 @@ class Holdings:
         for stored in (stored for key in changed for stored in flash.rounds[key]):
             self._settle(mote, stored)
 
-    def note_struck(self, mote: int, last_vote: int) -> None:
+    def note_struck(self, mote: int, last_vote: int, at: float) -> None:
         """A fault is about to take the flash of this mote, which has voted in the round of that nonce."""
         for (_, nonce), batches in self._flashes[mote].rounds.items():
             for stored in batches if nonce == last_vote else ():
                 if stored.holders >> mote & 1:
-                    stored.struck[mote] = list(stored.vectors[mote])
+                    stored.struck[mote] = at, list(stored.vectors[mote])
 
-    def mixers(self, reading: str, sealing_round: int) -> int:
+    def mixers(self, reading: str, sealing_round: int, at: float) -> int:
         """The motes with a codeword in which one of the reading's symbols has some weight.
 
-        In the round that seals it, so are those that had one and had voted when a fault took it. No seal
-        can know of that, any more than of a fault just after it.
+        In the round that seals it, so are those that had one and had voted when a fault took it lately.
+        No seal can know of that, any more than of a fault just after it.
         """
         motes = 0
         for stored, symbols in self.symbols[reading].items():
             holders = stored.holders & ~self.destroyed
+            held: list[tuple[int, Collection[bytes]]]
             held = [(mote, some) for mote, some in stored.vectors.items() if holders >> mote & 1]
-            for mote, vectors in (
-                *held,
-                *(stored.struck.items() if stored.name.nonce == sealing_round else ()),
-            ):
+            struck = stored.struck.items() if stored.name.nonce == sealing_round else ()
+            held += [(mote, some) for mote, (hit_at, some) in struck if at - hit_at <= SEAL_HEARD_HOURS]
+            for mote, vectors in held:
                 if any(any(vector[symbols.start : symbols.stop]) for vector in vectors):
                     motes |= 1 << mote
         return motes
