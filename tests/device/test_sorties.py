@@ -11,6 +11,7 @@ from frostline.drone.archive import open_archive
 from frostline.drone.flight import Flight
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
+from frostline.mote.round.election import RootElection
 from tests.drone.overflight import Killed
 from tests.support.desk import Desk
 
@@ -220,7 +221,8 @@ def test_a_mote_that_was_behind_counts_if_a_later_sortie_finds_it_current(desk: 
     assert last["motes"]["current"] == 6 and last["complete"]
 
 
-def test_an_earlier_sortie_settles_a_round_that_the_last_flight_left_open(desk: Desk) -> None:
+def test_an_earlier_sortie_settles_a_round_that_the_last_flight_left_open(desk: Desk, monkeypatch) -> None:
+    monkeypatch.setattr(RootElection, "abstain", lambda *_: None)  # as when they decline to
     desk.awake()[1].offer()
     while not all(host.mote.election.open_round() for host in desk.awake().values()):
         desk.wait(0.5)

@@ -199,5 +199,4 @@ def test_a_mote_that_had_lost_the_time_before_a_reboot_is_not_held_up_by_its_hin
     cut = {"at": 3.3, "until": 4, "kind": "partition"} | LONE
     jump = {"at": 3.31, "kind": "skew", "hours": 0.4321} | LONE
     simulator = mesh_with(tmp_path, 5, cut, jump, {"at": 3.99, "until": 4.01, "kind": "crash"} | LONE)
-    simulator.run_until(4.4)
-    assert not out_of_step(simulator, LONE["motes"])
+    assert not out_of_step_by(simulator, 4.01 + 17 / 60, LONE["motes"])

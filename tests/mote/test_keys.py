@@ -26,7 +26,7 @@ from frostline.formats.roster import Roster
 from frostline.formats.survey import FLASH_BYTES, HOUR_S
 from frostline.formats.visit import parse_request_frame
 from frostline.mote.storage.roster import parts_of
-from frostline.testbed.flash import MemoryFlash, PowerCut, deployed
+from frostline.testbed.flash import MemoryFlash, PowerCut, _flipped, deployed
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import MOTES, SURVEY
 
@@ -112,6 +112,20 @@ def test_the_key_outlasts_laps_of_the_log_and_one_damaged_record() -> None:
     host.mote.store.save_state()
     host.flash.program(host.flash.read(0, FLASH_BYTES).rindex(KEYS[1]), bytes(8))
     assert epochs_understood(host.reboot()) == [1]
+
+
+def test_no_three_flipped_bits_take_the_key(rng: random.Random) -> None:
+    """`frostline check` relies on it. They are aimed at its two records, or at the block's headers."""
+    host = MoteHost()
+    meet(host, record(1, 1))
+    image = host.flash.read(0, FLASH_BYTES)
+    first, last = image.index(KEYS[1]), image.rindex(KEYS[1])
+    aims = [*range(32), *range(first - 24, last + len(KEYS[1]) + 24)]
+    for _ in range(300):
+        flash = MemoryFlash(host.flash.snapshot())
+        for at in rng.sample(aims, 3):
+            flash._blocks[0] = _flipped(flash._blocks[0], 8 * at + rng.randrange(8))
+        assert MoteHost(flash, host.clock_s + 1).mote.keys.key == KEYS[1]
 
 
 @pytest.mark.parametrize("step", range(1, 40))

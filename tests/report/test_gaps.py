@@ -34,4 +34,8 @@ def test_a_flight_in_mid_round_leaves_a_gap_only_until_that_round_is_settled(
     assert any(int(row["in_round_s"]) for row in rows_of(run / "flights/0/answers.csv")[:3]) == have_reported
 
     *_, last = fly_all_again(run, tmp_path / "archive.sqlite")
-    assert gaps_of_flights(read_record(run)) == last.gaps == ([(0, 2)] if have_reported and not is_settled else [])
+    assert (
+        gaps_of_flights(read_record(run))
+        == last.gaps
+        == ([(0, 2)] if have_reported and not is_settled else [])
+    )

@@ -101,12 +101,16 @@ class Watch:
 # The drone
 
 
-def test_every_mote_answers_the_drone_at_each_stage_of_a_round(tmp_path: Path, model: str) -> None:
+@pytest.mark.parametrize("over", [1, MOTES / 10], ids=["early", "in full swing"])
+def test_every_mote_answers_the_drone_at_each_stage_of_a_round(
+    tmp_path: Path, model: str, over: float
+) -> None:
     watch = Watch(tmp_path, model)
     watch.wait(OPENED_HOURS * HOUR_S)
     stages = *UNDER_WAY, RoundState.VOTED
     for state in stages:
-        watch.until(lambda state=state: len(watch.in_state(state)) > 1, step_s=0.1)
+        least = 1 if state is RoundState.SEEKING_PARENT else over  # few seek at any one time
+        watch.until(lambda state=state, least=least: len(watch.in_state(state)) > least, step_s=0.1)
         watch.fly(roll_call=False)
     watch.finish(0.1)
     assert [len(flight.current) for flight in read_record(tmp_path).flights] == [MOTES] * len(stages)

@@ -261,6 +261,14 @@ def test_a_lost_neighbour_is_worth_partial_sweeps_unless_it_was_written_off() ->
         assert not sweeps and bool(partial_s) == is_member and partial_s < 24 * 2
 
 
+def test_the_search_for_a_neighbour_that_stays_silent_falls_to_a_third_and_never_ends() -> None:
+    peers = peers_of(1, 2)
+    lose(peers, 2)
+    peers.table[2].lost_at = 0
+    fresh_s, late_s = (searched(Search(peers), 1, True, hour * HOUR)[1] for hour in (2, 500))
+    assert fresh_s and late_s == pytest.approx(fresh_s / 3, rel=0.1)
+
+
 def test_a_mote_that_misses_a_neighbour_since_its_clock_jumped_sweeps() -> None:
     peers = peers_of(1, 2)
     search = Search(peers)
