@@ -35,7 +35,7 @@ def no_blind_set_is_a_quorum(record):
 
 
 def _intact(record, flight):
-    """Those that answered, and have never lost their flash. A wrong clock is no excuse, and no flash fills."""
+    """Those that answered, and have never lost their flash. A wrong clock is no excuse."""
     return set(flight.states) - record.struck(SPOILS_FLASH, until=flight.at)
 
 
