@@ -57,7 +57,7 @@ def test_no_long_train_is_missed_on_a_line_of_the_documented_speed(tmp_path: Pat
     simulator = small_mesh(tmp_path, motes=120, k=100, quorum=74, hours=1.5, radio=RADIO)
     trains = behind_a_line(simulator, monkeypatch)
     simulator.run()
-    assert {was_missed for frames, was_missed in trains if frames >= LONG} == {False}
+    assert max(trains)[0] >= LONG and not any(was_missed for _, was_missed in trains)
     assert all(entry.sealed_at_s for entry in simulator.ledger if entry.offer.at_s < 0.5 * HOUR_S)
 
 
