@@ -6,6 +6,7 @@ It takes its first meeting with each to have been at hour 0 (`met_at_once.py`), 
 
 import json
 import random
+import shutil
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import closing
@@ -140,6 +141,7 @@ class Desk:
     def export(self, out: str = "drone") -> tuple[set[str], dict[int, str]]:
         """The readings, and each hour's verdict. No complete hour may lack a sealed reading."""
         exports = self.folder / "exports"
+        shutil.rmtree(exports, ignore_errors=True)  # it may be of another archive, which had more
         frostline("export", self.folder / out / "archive.sqlite", "--out", exports)
         readings = {row["reading"] for row in rows_of(exports / "readings.csv")}
         hours = {int(row["hour"]): row["verdict"] for row in rows_of(exports / "hours.csv")}
