@@ -11,6 +11,7 @@ from frostline.drone.archive import open_archive
 from frostline.drone.flight import Flight
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
+from frostline.mote.round.election import RootElection
 from tests.drone.overflight import Killed
 from tests.support.desk import Desk
 
@@ -95,6 +96,15 @@ def test_a_mote_that_two_sorties_meet_counts_once(desk: Desk) -> None:
     desk.fly("--sortie", "first", route=THIRDS[0])
     last = desk.facts("--sortie", "last", route=[*THIRDS[0], 3, 4])
     assert last["motes"]["current"] == 5 and not last["complete"]
+
+
+def test_a_batch_that_an_earlier_sortie_decoded_is_kept_and_confirms_nothing(desk: Desk) -> None:
+    desk.fly("--sortie", "first", route=[1, 2])
+    desk.kill(*range(9))
+    desk.wipe(8)
+    desk.start(8)
+    desk.fly("--sortie", "last", route=[8])
+    assert desk.verdicts() == {"unconfirmed"} and desk.export()[0] >= desk.sealed.keys()
 
 
 def test_a_batch_that_only_an_earlier_sortie_heard_of_is_still_missed(tmp_path: Path, monkeypatch) -> None:
@@ -211,7 +221,8 @@ def test_a_mote_that_was_behind_counts_if_a_later_sortie_finds_it_current(desk: 
     assert last["motes"]["current"] == 6 and last["complete"]
 
 
-def test_an_earlier_sortie_settles_a_round_that_the_last_flight_left_open(desk: Desk) -> None:
+def test_an_earlier_sortie_settles_a_round_that_the_last_flight_left_open(desk: Desk, monkeypatch) -> None:
+    monkeypatch.setattr(RootElection, "abstain", lambda *_: None)  # as when they decline to
     desk.awake()[1].offer()
     while not all(host.mote.election.open_round() for host in desk.awake().values()):
         desk.wait(0.5)
