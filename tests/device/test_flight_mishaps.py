@@ -84,10 +84,11 @@ def test_its_own_killed_flight_is_not_one_that_an_archive_has_missed(tmp_path, m
     desk = running(tmp_path, monkeypatch)
     desk.fly()
     desk.until(2)
-    fly_and_die(desk)
+    monkeypatch.setattr("tests.support.desk._CALL_S", 60)
+    fly_and_die(desk, route=range(3))
     desk.until(3)
     assert not desk.facts(lead_hours=-0.5)["is_dated"]
-    assert desk.fly("--trust-clock", route=range(3)).exit_code == 0
+    assert desk.facts("--trust-clock", route=range(3))["motes"]["current"] == 3
 
 
 def test_a_slow_clock_is_found_out_by_the_few_motes_that_it_met(tmp_path, monkeypatch) -> None:

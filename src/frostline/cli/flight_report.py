@@ -143,9 +143,9 @@ def lines_of(
         )
     if facts["has_missed_a_flight"] and not facts["has_old_record"]:
         yield (
-            "MISSED FLIGHT: motes tell of a flight that this archive lacks, so a flight covers nothing and calls"
-            " no roll unless it meets nearly all. Fly with the newest archive, or else meet or --retire each"
-            f" of motes {some_motes(facts['yet_to_meet'], geography)}"
+            "MISSED FLIGHT: motes tell of a flight that this archive lacks, so a flight covers nothing and"
+            " calls no roll unless it meets nearly all. Fly with the newest archive, or else meet or --retire"
+            f" each of motes {some_motes(facts['yet_to_meet'], geography)}"
         )
     if facts["replaced"]:
         yield (
