@@ -384,6 +384,21 @@ def test_a_recovery_does_not_overlook_added_motes_whose_roster_is_out_of_reach(d
     assert_goes_on(desk, 12)
 
 
+@pytest.mark.parametrize("has_sorties", [False, True])
+def test_no_mote_joins_a_roster_before_the_others_are_told_of_its_id(desk: Desk, has_sorties: bool) -> None:
+    """The drone has the survey's file from before it was added."""
+    old_file = desk.survey.read_bytes()
+    desk.provision("--add", 1)
+    desk.start(6)
+    desk.survey.write_bytes(old_file)
+    if has_sorties:
+        desk.fly("--trust-clock", "--roll-call", "--sortie", "1/2", route=[0, 1, 6, 2])
+    said = desk.fly("--trust-clock", "--roll-call", *["--sortie", "2/2"] * has_sorties).stdout
+    assert "join at the next roll call" in said and 6 not in record_of(desk).standing
+    assert desk.facts("--trust-clock", "--roll-call")["roster"]["motes"] == 7
+    assert {host.mote.store.ids for host in desk.hosts.values()} == {7}
+
+
 def test_a_mote_that_a_recovery_overlooked_is_believed_once(desk: Desk) -> None:
     """All the motes that knew of it were wiped."""
     old_file = desk.survey.read_bytes()

@@ -84,6 +84,7 @@ def facts_of(
         "newer_rosters": sorted(flight.newer_rosters),
         "replaced": sorted(flight.replaced),
         "twins": sorted(flight.twins),
+        "newcomers": sorted(flight.newcomers),
         "retired": len(flight.rosters.retired),
         "retired_but_heard": sorted(flight.rosters.retired.intersection(flight.decoder.heard)),
         "damage": archive.damage(),
@@ -129,6 +130,9 @@ def lines_of(
     yield from _format_lines(facts["other_formats"])
     if facts["roll_call"]:
         yield _roll_call_line(facts)
+    if facts["roll_call"] and facts["newcomers"]:
+        new_ids = some_motes(facts["newcomers"], geography)
+        yield f"motes {new_ids} were new to the drone, and join at the next roll call; fly another"
     if facts["briefed"] == 0:
         yield "no mote was in reach to be told; the next flight will tell them"
     if facts["has_old_record"]:

@@ -107,6 +107,7 @@ class PausedFlight(NamedTuple):
     was_overruled: bool = False  # most motes of some sortie disagreed with its confirmed clock
     twins: frozenset[int] = frozenset()
     rounds_before: tuple[int, ...] = ()
+    told_ids: int = 0  # or 0, from an earlier release
 
 
 class FlightResult(NamedTuple):
@@ -146,6 +147,7 @@ class Flight:
         self._began_s = date_of(link.now_s() if paused else self.at_s)  # this sortie
         self._slow_before = self.rosters.slow_clocks
         self._survey = survey
+        self._told_ids = (paused and paused.told_ids) or survey.motes  # to every mote that it has met
         self._link = link
         self._archive = archive
         self._keep_copy = setup.keep
@@ -224,6 +226,11 @@ class Flight:
         """The motes that only relay, since another device has their id."""
         return self._context.twins
 
+    @property
+    def newcomers(self) -> set[int]:
+        """Their ids were new to it in mid-flight. On a roster they could be overlooked by a recovery."""
+        return {mote for mote in self.answered if mote >= self._told_ids} - self.rosters.retired
+
     def retire(self, motes: Iterable[int]) -> None:
         """This also keeps whatever else the operator's orders have changed in the record."""
         self.rosters.retire(self._survey, motes, self._context.trusted_now_s())
@@ -283,7 +290,8 @@ class Flight:
             return
         # One that lacks the newest key would be a member that is cut off. All have the deployment's.
         answered = self.answered - self._without_key if self.rosters.next_key_epoch else self.answered
-        self.roll_call = self.rosters.call_roll(self._survey, answered - self.twins, self._link.now_s())
+        heard = answered - self.twins - self.newcomers
+        self.roll_call = self.rosters.call_roll(self._survey, heard, self._link.now_s())
         if self.rosters.news == news:
             return
         self._keep(self.rosters)
@@ -309,6 +317,7 @@ class Flight:
             self.clock.has_overruled or bool(self._paused and self._paused.was_overruled),
             frozenset(self.twins),
             tuple(self._context.take_off.rounds_before),
+            self._told_ids,
         )
 
     def land(self) -> FlightResult:
