@@ -186,3 +186,11 @@ def test_the_try_works_as_it_is_written(tmp_path: Path) -> None:
     said = run_script(script_of(PAGE.read_text()), tmp_path, PATIENCE_S)
     assert list(exported(tmp_path / "bench").values()) == [b"frost at 0.4 m"]
     assert "2" in re.findall(r"^ +(\d) .* \d\d\.\d\d%$", said, re.MULTILINE)
+
+
+def test_motes_whose_credit_a_long_wait_has_used_up_are_all_visited(tmp_path: Path) -> None:
+    with SleepingBench(tmp_path) as bench:
+        bench.deploy(*range(1, 6))  # so the drone waits for mote 0, and probes it
+        bench.fly(tmp_path / "drone", "--trust-clock", "--wait", 1200)
+        facts = bench.fly(tmp_path / "drone", "--trust-clock", "--roll-call", "--wait", 120)
+    assert facts["motes"]["silent"] == 1 and facts["roster"] == {"version": 1, "motes": 5, "called": True}

@@ -12,17 +12,21 @@ from types import SimpleNamespace
 from typing import Any
 
 import pytest
+from click.testing import Result
 
 from frostline.cli import flying_by_radio
 from frostline.device import drone_radio
 from frostline.device.clock import SurveyClock
 from frostline.device.radio import BROADCAST, RadioDown
+from frostline.drone.archive import open_archive
 from frostline.errors import UserError
 from frostline.formats.call import ANSWER, pack_call
 from tests.support.commands import frostline
 from tests.support.desk import Desk
+from tests.support.known import known_bug, promised
 
 LIVING = range(24, 30)  # the ids below are of dead motes, under which a stranger can answer
+DEAD = "--retire", "0-22"  # which leaves one for a roll call to write off
 _FRAME_S = 0.002
 
 
@@ -49,9 +53,12 @@ class Air:
     def flown_s(self) -> float:
         return self.desk.now_s - self._took_off_s
 
-    def fly(self, *options: object, wait_s: float = 10) -> str:
+    def run(self, *options: object, wait_s: float = 10) -> Result:
         self._took_off_s = self.desk.now_s
-        return frostline("fly", self.desk.survey, "--radio", "-", "--wait", wait_s, *options).stdout
+        return frostline("fly", self.desk.survey, "--radio", "-", "--wait", wait_s, *options)
+
+    def fly(self, *options: object, wait_s: float = 10) -> str:
+        return self.run(*options, wait_s=wait_s).stdout
 
     def facts(self, *options: object, wait_s: float = 10) -> Any:
         return json.loads(self.fly("--json", "--trust-clock", *options, wait_s=wait_s))
@@ -193,3 +200,91 @@ def test_a_sortie_that_compares_no_clock_ends_no_flight(air: Air, sortie: str, r
     air.reach, air.passes = lambda _: LIVING, lambda _: True
     facts = air.facts("--sortie", "last")
     assert facts["is_dated"] and facts["roll_call"]["heard"] == len(LIVING)
+
+
+def cut_short_at(air: Air, signal_s: float, reach: Collection[int]) -> None:
+    signals = iter([signal.SIGTERM])
+
+    def reach_until_the_signal(flown_s: float) -> Collection[int]:
+        if flown_s > signal_s and (number := next(signals, None)):
+            signal.raise_signal(number)
+        return reach
+
+    air.reach = reach_until_the_signal
+
+
+def over(air: Air, motes: Collection[int], *options: object) -> str:
+    air.reach, air.is_down = lambda _: motes, lambda _: False
+    return air.fly("--trust-clock", *options)
+
+
+def test_a_sortie_that_is_cut_short_does_not_count_as_flown(air: Air) -> None:
+    assert "fly on with --sortie 2/3" in over(air, LIVING[:3], "--sortie", "1/3", "--roll-call", *DEAD)
+    cut_short_at(air, 3, LIVING[3:4])
+    assert "CUT SHORT" in air.fly("--sortie", "2/3")
+    with pytest.raises(UserError, match=r"lacks sorties 2,.* fly --sortie 2/3"):
+        over(air, LIVING[5:], "--sortie", "3/3")
+    assert "fly on with --sortie 3/3" in over(air, LIVING[4:5], "--sortie", "2/3")
+    assert "the roster is version 1, of 6 motes" in over(air, LIVING[5:], "--sortie", "3/3")
+
+
+@pytest.mark.parametrize("by", ["a signal", "an outage"])
+def test_a_first_sortie_that_fell_short_goes_on_by_the_same_command(air: Air, by: str) -> None:
+    command = "--sortie", "1/2", "--roll-call", "--new-key", *DEAD
+    cut_short_at(air, 3 if by == "a signal" else 600, LIVING[:2])
+    air.is_down = lambda flown_s: by == "an outage" and 3 < flown_s < 9
+    assert "fly on with --sortie 1/2" in air.fly("--trust-clock", *command)
+    with pytest.raises(UserError, match="--sortie 1/2 with no new orders"):
+        air.fly(*command, "--retire", 23)
+    assert "4 of 7 motes met" in over(air, LIVING[2:4], *command)
+    air.reach = lambda _: LIVING[4:]
+    facts = air.facts("--sortie", "2/2")
+    assert (facts["flight"], facts["roster"]["motes"], facts["key"]) == (0, 6, {"in_use": 1, "next": 1})
+
+
+@pytest.mark.parametrize("until_s", [9, 1_000], ids=["for a while", "for good"])
+def test_a_last_sortie_whose_radio_fails_is_flown_again(air: Air, until_s: int) -> None:
+    over(air, LIVING[:4], "--sortie", "1/2", "--roll-call", *DEAD)
+    air.reach, air.is_down = lambda _: LIVING[4:5], lambda flown_s: 3 < flown_s < until_s
+    said = air.run("--trust-clock", "--sortie", "2/2")
+    assert said.exit_code == 1 and "fly this again" in said.stdout and "with --sortie 2/2" in said.stdout
+    assert "the roster is version 1, of 6 motes" in over(air, LIVING[5:], "--sortie", "2/2")
+
+
+def test_a_drone_that_stood_still_writes_nobody_off(air: Air) -> None:
+    pauses_s = iter([7])
+    air.reach = in_turn()
+    air.noise = lambda: air.desk.wait(next(pauses_s, 0) if air.flown_s > 10 else 0) or ()
+    said = air.fly("--trust-clock", "--roll-call", *DEAD, wait_s=20)
+    assert "stood still for 7 s" in said and "NO ROLL CALL: it would write off motes 23, 27," in said
+
+
+@pytest.mark.parametrize("others", [LIVING[1:], ()], ids=["with others", "alone"])
+def test_a_retired_mote_that_replies_only_to_a_probe_is_recorded_as_speaking(air: Air, others) -> None:
+    air.reach = lambda _: LIVING[1:]
+    air.fly("--trust-clock", "--roll-call", "--retire", f"0-{LIVING[0]}")
+    requests = count()
+    air.reach, air.passes = lambda _: [LIVING[0], *others], lambda to: to != LIVING[0] or not next(requests)
+    assert "RETIRED BUT SPEAKING: motes 24" in air.fly("--trust-clock")
+    with open_archive(air.desk.survey.with_name("drone") / "archive.sqlite") as archive:
+        assert archive.rosters().speaking == {LIVING[0]}
+
+
+def test_a_sortie_does_not_count_retired_motes_as_met(air: Air) -> None:
+    assert "5 of 6 motes met" in over(air, LIVING, "--sortie", "1/2", "--retire", f"1-{LIVING[0]}")
+
+
+@known_bug("A15")
+def test_a_mote_that_has_heard_the_drone_for_minutes_is_met_in_four_seconds(air: Air) -> None:
+    air.overhears, air.reach = LIVING, in_turn(from_s=200)
+    motes = met(air.facts(wait_s=230))
+    with promised():
+        assert motes == len(LIVING)
+
+
+@known_bug("A15")
+def test_a_radio_that_is_deaf_and_does_not_say_so_writes_nobody_off(air: Air) -> None:
+    air.reach = lambda flown_s: () if 11 < flown_s < 17 else in_turn()(flown_s)
+    facts = air.facts("--roll-call", "--retire", "0-23")
+    with promised():
+        assert facts["roster"]["motes"] >= len(LIVING)

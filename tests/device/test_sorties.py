@@ -70,6 +70,16 @@ def test_a_sortie_that_is_left_out_is_asked_for(desk: Desk) -> None:
     assert desk.facts("--sortie", "3/3", route=THIRDS[2])["roster"]["motes"] == 8
 
 
+@pytest.mark.parametrize("mistaken", ["2/2", "4/4", "last"])
+def test_a_mistaken_count_leaves_no_sortie_out(desk: Desk, mistaken: str) -> None:
+    desk.kill(4)
+    desk.fly("--sortie", "1/3", "--roll-call", route=THIRDS[0])
+    with pytest.raises(UserError, match="--sortie 2/3"):
+        desk.fly("--sortie", mistaken, route=[3, 5])
+    desk.fly("--sortie", "2/3", route=[3, 5])
+    assert desk.facts("--sortie", "last", route=THIRDS[2])["roster"]["motes"] == 8
+
+
 def test_sorties_without_numbers_write_nobody_off(desk: Desk) -> None:
     first = desk.fly("--sortie", "first", "--roll-call", route=THIRDS[0])
     last = desk.fly("--sortie", "last", route=THIRDS[2])

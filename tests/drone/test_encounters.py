@@ -1,6 +1,7 @@
 """Whom a real flight visits and when it gives up, and what a mote counts for that evicts beneath it."""
 
 from collections.abc import Iterable
+from itertools import count, islice, repeat
 from pathlib import Path
 
 import pytest
@@ -54,6 +55,26 @@ def test_one_pause_of_the_drone_does_not_use_up_the_wait() -> None:
     calls = passing.now_s
     passing.now_s = lambda: calls() + HOUR_S * (calls() > 0)
     assert list(passing.meet([0], lambda _: True)) == [0]
+
+
+@pytest.mark.parametrize("false_ids", [[], repeat(0), count(10)], ids=["true answers", "one false", "new ids"])
+def test_radios_that_sleep_at_a_frame_for_another_are_all_visited(false_ids: Iterable[int]) -> None:
+    """Mote 0 is dead, and 9 is a guest."""
+    living, alert, false = {1, 2, 3, 9}, set[int](), iter(false_ids)
+
+    def call(excused: Iterable[int]) -> set[int]:
+        alert.update(living)
+        return living - set(excused) | set(islice(false, 1))
+
+    def is_heard(mote: int) -> bool:
+        alert.intersection_update([mote])
+        return bool(alert)
+
+    def verify(heard: Iterable[int], unheard: Iterable[int]) -> set[int]:
+        return set(filter(is_heard, [*unheard, *heard]))
+
+    flight = Encounters(call, count().__next__, 5, verify=verify, radios_sleep=True)
+    assert sorted(flight.meet(range(4), is_heard, lambda _: True)) == sorted(living)
 
 
 def test_a_mote_that_fails_every_visit_keeps_the_drone_neither_from_others_nor_for_ever() -> None:

@@ -1,5 +1,6 @@
 """Flights of three sorties through a season of faults, while the mesh runs on between them."""
 
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -27,7 +28,8 @@ class InSorties(overflight.Overflight):
                 rosters = archive.rosters() or Rosters.at_deployment(survey.deployed)
                 flight = Flight(FlightSetup(survey, (), rosters, lambda _: None), self, archive, paused)
                 encounters = Encounters(self.call, self.now_s, 1e9, lambda: not self._in_reach())
-                list(flight.fly_past(encounters, is_last := stop == len(whole)))
+                is_last = stop == len(whole)
+                list(flight.fly_past(encounters, partial(bool, is_last)))
                 if is_last:
                     self._route, self._start_s = self._route[::-1], self.now_s()
                     list(flight.call_roll(encounters.meet) if roll_call else ())

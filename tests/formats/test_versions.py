@@ -4,6 +4,7 @@ import gzip
 import sqlite3
 from contextlib import closing
 from pathlib import Path
+from zlib import crc32
 
 import pytest
 
@@ -15,6 +16,7 @@ from frostline.drone.archive import open_archive, open_for_flight
 from frostline.drone.archive_tables import ARCHIVE_FORMAT
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
+from frostline.formats import frames, records, visit
 from frostline.formats.packing import pack_integers
 from frostline.formats.survey import BLOCK_BYTES
 from frostline.formats.survey_file import read_survey, write_survey
@@ -48,6 +50,22 @@ def test_the_drone_refuses_a_newer_mote_whatever_else_its_reply_holds(host: Mote
     server = host.mote._visit_server
     server._reply = lambda _: [pack_integers([0, NEWER]) + b"\xff" * 20]
     assert f"refused motes 0: their format {NEWER} is newer" in said_after_a_flight_over(server, tmp_path)
+
+
+def test_motes_whose_reports_have_the_layout_of_format_3_are_named_and_not_read(
+    host: MoteHost, tmp_path: Path, monkeypatch
+) -> None:
+    monkeypatch.setattr("frostline.mote.visit.FORMAT", 3)
+    server = host.mote._visit_server
+    assert f"its format {FORMAT} is newer than their 3" in said_after_a_flight_over(server, tmp_path)
+    assert not server._challenge
+
+
+def test_a_layout_does_not_change_under_one_number() -> None:
+    """If this fails, raise `FORMAT` and the purposes of the mesh's MACs, unless nothing can be misread."""
+    kinds = [kind for module in (frames, records, visit) for kind in vars(module).values()]
+    layouts = sorted({f"{kind.__name__}{kind._fields}" for kind in kinds if hasattr(kind, "_fields")})
+    assert (FORMAT, crc32(" ".join(layouts).encode())) == (4, 986920706)
 
 
 def test_the_drone_refuses_a_newer_survey_file(tmp_path: Path) -> None:
@@ -84,7 +102,8 @@ def test_a_newer_archive_is_refused_and_left_alone(tmp_path: Path) -> None:
     path, newer = tmp_path / "archive.sqlite", ARCHIVE_FORMAT + 1
     altered_archive(path, f"PRAGMA user_version = {newer}; UPDATE head SET format = {newer}")
     before = path.read_bytes()
-    with pytest.raises(NewerFormat, match=SAID.replace(str(NEWER), str(newer))), open_for_flight(path):
+    said = f"has format {newer}, and this program knows only up to {ARCHIVE_FORMAT}; upgrade"
+    with pytest.raises(NewerFormat, match=said), open_for_flight(path):
         pass
     assert path.read_bytes() == before
 

@@ -185,7 +185,8 @@ def fly(
         lines_of = testbed_lines
     with open_archive(Path(facts["folder"]) / ARCHIVE) as archive:
         print_result(facts, lines_of(facts, archive.geography()), as_json)
-    if not facts.get("paused") and (facts["flight"] is None or facts["open_gaps"]):
+    # A flight that goes on has fallen short only if this sortie was to be its last.
+    if facts["is_last"] if facts.get("paused") else (facts["flight"] is None or facts["open_gaps"]):
         sys.exit(INCOMPLETE)
 
 

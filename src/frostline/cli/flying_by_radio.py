@@ -22,19 +22,20 @@ from frostline.cli.flight_report import (
 )
 from frostline.cli.next_route import advice_of, write_next_route
 from frostline.cli.sorties import (
+    Changes,
     Paused,
     Sortie,
+    flight_to_repeat,
     paused_lines,
+    place_in,
     read_paused,
-    refuse_to_abandon,
-    refuse_to_leave_out,
 )
 from frostline.device.clock import SurveyClock, uptime_s
 from frostline.device.coprocessor.drone import CoprocessorDrone
 from frostline.device.coprocessor.line import line_opener
 from frostline.device.drone_radio import DroneRadio, DroneTraffic
 from frostline.device.radio import DRONE, RadioDown, open_radio
-from frostline.drone.archive import ARCHIVE, open_for_flight
+from frostline.drone.archive import ARCHIVE, Archive, open_for_flight
 from frostline.drone.clock_check import ClockCheck
 from frostline.drone.encounters import Encounters
 from frostline.drone.flight import WAY_ON, Flight, FlightSetup, find_a_mote
@@ -68,6 +69,19 @@ class Orders(NamedTuple):
     reinstate: Sequence[int] = ()
     recover: Sequence[int] | None = None
 
+    @property
+    def changes(self) -> Changes:
+        recover = None if self.recover is None else frozenset(self.recover)
+        return Changes(frozenset(self.retire), frozenset(self.reinstate), recover, self.new_key)
+
+    def after(self, paused: Paused) -> "Orders":
+        """For a flight that goes on, and has made its changes."""
+        roll_call = self.roll_call or paused.roll_call
+        sortie = place_in(paused, self.sortie, roll_call)
+        return self._replace(
+            roll_call=roll_call, sortie=sortie, retire=(), reinstate=(), recover=None, new_key=False
+        )
+
 
 def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path | None) -> dict[str, Any]:
     """Fly, leave the drone's files in `out`, and return the facts of the flight."""
@@ -80,7 +94,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
     if goes_on and (orders.retire or orders.new_key or orders.reinstate or orders.recover):
         raise UserError(
             "--retire, --reinstate, --recover and --new-key hold for a whole flight; give them only with"
-            " --sortie first"
+            " --sortie first, or number 1"
         )
     if goes_on and orders.start_over:
         raise UserError("--start-over begins a flight, and only the first --sortie does; leave one out")
@@ -100,24 +114,19 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         named = (mote + 1 for mote in listed if mote < ids_max(survey.deployed))
         survey = replace(survey, added=max(survey.motes, len(archive.motes()), *named) - survey.deployed)
         positions_m, geography = _with_layout(archive.places(), survey_path, survey.motes, orders)
+        link.take_off(lambda: since_signal_s() > _LANDS_WITHIN_REAL_S, orders.wait_s)
+        paused = _flight_that_goes_on(archive, survey, link.now_s(), orders)
+        orders = orders.after(paused) if paused else orders
         rosters.upgrade(survey)
         if orders.recover is None:  # or else the names are given anew
             rosters.retire_the_unnamed(survey)
-        if not goes_on:
+        if not paused:
             orders = _obey(orders, rosters, survey)  # in memory, until a mote answers
         motes = [mote for mote in range(survey.motes) if mote not in rosters.retired]
-        link.take_off(lambda: since_signal_s() > _LANDS_WITHIN_REAL_S, orders.wait_s)
 
         def is_cut_short() -> bool:
             return since_signal_s() >= 0 or link.is_down
 
-        paused = read_paused(archive, survey, link.now_s()) if goes_on else None
-        if paused:
-            orders = orders._replace(roll_call=orders.roll_call or paused.roll_call)
-            if orders.roll_call and is_last:
-                refuse_to_leave_out(paused, orders.sortie)
-        elif not orders.start_over:
-            refuse_to_abandon(archive, survey, link.now_s())
         check = ClockCheck(orders.trust_clock, len(motes), rosters.set_s)
         setup = FlightSetup(survey, positions_m, rosters, lambda _: None, geography, check, inf, True)
         setup = setup._replace(expect=link.expect)
@@ -127,6 +136,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             orders.wait_s * speed,
             is_cut_short,
             lambda heard, unheard: link.verify(partial(probe_for, survey, link.now_s()), heard, unheard),
+            radios_sleep=survey.link_layer != DIRECT,
         )
         nothing = {"flight": None, "complete": False, "folder": str(out)}
         if (rounds_before := find_a_mote(setup, link, encounters, motes)) is None:
@@ -144,34 +154,45 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
 
         spared = set[int]()
 
+        def ends_the_flight() -> bool:
+            """A last sortie whose radio failed is flown again, rather than all the sorties before it."""
+            has_missed = link.is_down or (link.may_have_missed_motes and set(motes) - flight.answered)
+            return is_last and not (paused and has_missed and not flight.roll_call)
+
         def briefings() -> Iterator[int]:
             # Sooner, it would write off those not yet met. So it might if it has not heard the whole basin.
-            if orders.roll_call and is_last and not is_cut_short():
+            if orders.roll_call and ends_the_flight() and not is_cut_short():
                 if link.may_have_missed_motes or not orders.sortie.of:
                     spared.update(mote for mote in set(motes) - flight.answered if mote in rosters.standing)
                 if not spared:
                     yield from flight.call_roll(encounters.meet)
 
-        show_progress(flight, survey.quorum, flight.fly_past(encounters, is_last), briefings())
+        show_progress(flight, survey.quorum, flight.fly_past(encounters, ends_the_flight), briefings())
         if paused and not check.is_trusted and not check.leads_s:  # no visit got so far as to compare clocks
             return nothing | _unvisited(setup, encounters, set(motes) - paused.flight.answered)
         outage = {"radio_trouble": link.trouble, "may_have_missed_motes": link.may_have_missed_motes}
+        outage["cut_short"] = is_cut_short()
         # With its clock in doubt or its archive old the flight can cover nothing, so it lands and says that.
         is_in_doubt = not check.is_trusted or flight.has_two_clocks
-        if not is_last and not is_in_doubt and not flight.has_met_a_newer_roster:
+        if not ends_the_flight() and not is_in_doubt and not flight.has_met_a_newer_roster:
             flown = paused.flown if paused else frozenset()
-            flown |= set() if link.may_have_missed_motes else {orders.sortie.number}
-            kept = orders.roll_call, False, link.traffic, encounters.answered, flown
-            Paused(flight.pause(), link.now_s(), *kept).keep_in(archive)
+            flown |= set() if link.may_have_missed_motes or is_cut_short() else {orders.sortie.number}
+            kept = orders.roll_call, False, link.traffic, encounters.answered, flown, orders.sortie.of
+            paused = Paused(flight.pause(), link.now_s(), *kept, (paused or orders).changes)
+            paused.keep_in(archive)
+            met = flight.answered - rosters.retired
             return {
                 "flight": flight.number,
                 "paused": True,
+                "is_last": is_last,
+                "sorties": paused.of or None,
+                "way_on": paused.way_on,
                 "lacks_numbers": orders.roll_call and not orders.sortie.of,
                 **outage,
                 "complete": False,
                 "new_readings": archive.flights()[flight.number].new_readings,
-                "met": len(flight.answered),
-                "to_meet": len(motes),
+                "met": len(met),
+                "to_meet": len(met.union(motes)),
                 "current": sum(visit.state == "current" for visit in flight.visits.values()),
                 "quorum": survey.quorum,
                 "is_dated": True,
@@ -193,7 +214,6 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         },
         "in_service": {"motes": len(rosters.in_service(survey)), "most": most_suited(survey)},
         "awaits_recovery": sum(max(one.wanted) for one in rosters.open if one.is_unknown),
-        "cut_short": is_cut_short(),
         "spared": sorted(spared),
         **outage,
         "clock": _clock_facts(flight, orders),
@@ -201,6 +221,14 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         # A silent mote may be one that the route missed.
         **write_next_route(out, setup, flight, outcome, passed=encounters.verified),
     }
+
+
+def _flight_that_goes_on(archive: Archive, survey: Survey, now_s: float, orders: Orders) -> Paused | None:
+    if not orders.sortie.is_first:
+        return read_paused(archive, survey, now_s)
+    if orders.start_over:
+        return None
+    return flight_to_repeat(archive, survey, now_s, orders.sortie, orders.changes)
 
 
 def _obey(orders: Orders, rosters: Rosters, survey: Survey) -> Orders:
@@ -305,7 +333,8 @@ def radio_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]
 
 def _outage_lines(facts: Mapping[str, Any]) -> Iterator[str]:
     if facts["may_have_missed_motes"]:
-        yield f"RADIO DOWN: {facts['radio_trouble']}. The drone may have passed motes unheard; fly this again"
+        way_on = "fly this again" if facts.get("paused") else "if any are missing, make another flight"
+        yield f"RADIO DOWN: {facts['radio_trouble']}. The drone may have passed motes unheard; {way_on}"
     elif facts["radio_trouble"]:
         yield f"the radio was down for a moment: {facts['radio_trouble']}"
 

@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Iterator, Mapping
-from contextlib import suppress
 from typing import Any, NamedTuple
 
 import msgspec
@@ -15,7 +14,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
 
 _LONGEST_HOURS = 72  # which outlasts two nights. An older take-off is more likely a flight that was forgotten
-_BEGIN_AGAIN = "begin again with --sortie first"
+_BEGIN_AGAIN = "begin again with the first --sortie"
 
 
 class Sortie(NamedTuple):
@@ -37,6 +36,15 @@ class Sortie(NamedTuple):
         return cls(number == 1, number == count, number, count)
 
 
+class Changes(NamedTuple):
+    """The orders that hold for a whole flight."""
+
+    retire: frozenset[int] = frozenset()
+    reinstate: frozenset[int] = frozenset()
+    recover: frozenset[int] | None = None
+    new_key: bool = False
+
+
 class Paused(NamedTuple):
     """All that one sortie leaves in the archive for the next."""
 
@@ -46,7 +54,19 @@ class Paused(NamedTuple):
     newest_archive: bool  # unused. It keeps its place, so that an earlier release's record can be read
     traffic: dict[int, Traffic]
     answered: set[int]  # a call
-    flown: frozenset[int] = frozenset({1})  # the numbers of the sorties, if their radio worked
+    flown: frozenset[int] = frozenset({1})  # the numbers of the sorties that ran to their end with a radio
+    of: int = 0  # how many there are, if one has said
+    changes: Changes = Changes()
+
+    def left_out(self) -> list[int]:
+        """The numbers of those before the last that are yet to be flown."""
+        return sorted(set(range(1, self.of)) - self.flown)
+
+    @property
+    def way_on(self) -> str:
+        if not self.of:
+            return "--sortie next or last"
+        return f"--sortie {min(self.left_out(), default=self.of)}/{self.of}"
 
     def keep_in(self, archive: Archive) -> None:
         archive.keep_paused(msgspec.msgpack.encode(self))  # JSON has no infinity, and a horizon may be that
@@ -70,31 +90,40 @@ def read_paused(archive: Archive, survey: Survey, now_s: float) -> Paused:
     return paused
 
 
-def refuse_to_leave_out(paused: Paused, last: Sortie) -> None:
-    """The roll call would write off the motes of a sortie that was not flown."""
-    if left_out := sorted(set(range(1, last.number)) - paused.flown):
-        way_on = (
-            f"begin again with --sortie 1/{last.number} --start-over"
-            if 1 in left_out
-            else f"fly --sortie {left_out[0]}/{last.number} first, or if its motes are all gone, give that"
-            " within reach of any mote"
+def place_in(paused: Paused, sortie: Sortie, roll_call: bool) -> Sortie:
+    """Raises `UserError` if a roll call might then write off the motes of a sortie that was not flown."""
+    if paused.of and sortie.of not in (0, paused.of):
+        raise UserError(
+            f"the flight that waits has {paused.of} sorties, and not {sortie.of}; give {paused.way_on} (a"
+            f" number may be flown twice), or begin again with --sortie 1/{sortie.of} --start-over"
         )
+    paused = paused._replace(of=paused.of or sortie.of)
+    if roll_call and sortie.is_last and (left_out := paused.left_out()):
         raise UserError(
             f"the roll call lacks sorties {some(left_out)}, which were not flown to their end with a working"
-            f" radio; {way_on}"
+            f" radio; fly {paused.way_on} first, or if all its motes were met or are gone, give that within"
+            " reach of any mote and let it end by itself"
         )
+    return sortie._replace(of=paused.of, number=paused.of if sortie.is_last else sortie.number)
 
 
-def refuse_to_abandon(archive: Archive, survey: Survey, now_s: float) -> None:
-    """A new flight's roll call would write off the motes that only the waiting one has met."""
-    met = None
-    with suppress(UserError):
-        met = len(read_paused(archive, survey, now_s).flight.answered)
-    if met is not None:
-        raise UserError(
-            f"the last flight has met {met:,} motes, and waits for another sortie; give --sortie next or"
-            " last, or --start-over to fly past them all again"
-        )
+def flight_to_repeat(
+    archive: Archive, survey: Survey, now_s: float, sortie: Sortie, changes: Changes
+) -> Paused | None:
+    """For a first sortie: the flight that waits for it to be flown again, or None if no flight waits.
+
+    Raises `UserError` at any other, since a new flight's roll call would write off the motes that it has met.
+    """
+    try:
+        paused = read_paused(archive, survey, now_s)
+    except UserError:
+        return None
+    if not sortie.is_last and 1 not in paused.flown and changes in (Changes(), paused.changes):
+        return paused
+    raise UserError(
+        f"the last flight has met {len(paused.flight.answered):,} motes, and waits for another sortie; give"
+        f" {paused.way_on} with no new orders, or --start-over to fly past them all again"
+    )
 
 
 def paused_lines(facts: Mapping[str, Any]) -> Iterator[str]:
@@ -103,6 +132,11 @@ def paused_lines(facts: Mapping[str, Any]) -> Iterator[str]:
         f" {facts['met']:,} of {facts['to_meet']:,} motes met, and {facts['current']:,} current"
         f" (a quorum is {facts['quorum']:,})"
     )
-    yield "it has no verdicts, and calls no roll, until its last sortie; fly on with --sortie next or last"
+    yield f"it has no verdicts, and calls no roll, until its last sortie; fly on with {facts['way_on']}"
+    if facts["cut_short"] and facts["sorties"] and not facts["may_have_missed_motes"]:
+        yield (
+            "CUT SHORT by a signal, so a roll call does not count this as flown; fly the rest under the same"
+            " --sortie, or if its route was done, give that within reach of any mote and let it end by itself"
+        )
     if facts["lacks_numbers"]:
         yield "its roll call will write nobody off unless the sorties have numbers, as in --sortie 2/3"

@@ -64,7 +64,7 @@ class DroneTraffic(ABC):
     """Implements `drone.flight.RadioLink`, and what `drone.encounters.Encounters` needs, on any radio.
 
     A radio that goes down is opened again. Once that has failed for too long, or the drone must land, the
-    link sends nothing and waits for nothing.
+    link sends nothing and waits for nothing. While this program stands still, the radio is as good as down.
     """
 
     _outages_real_s_max = 3.0  # in all. The drone may be over a mote for no longer
@@ -82,6 +82,7 @@ class DroneTraffic(ABC):
         self._requests: dict[int, deque[_Request]] = defaultdict(lambda: deque(maxlen=_REQUESTS_REMEMBERED))
         self._longer_s = _QUIET_S_MIN  # what a duplicate makes of the wait
         self._verified: set[int] = set()
+        self._used_s: tuple[float, float] | None = None  # the radio's last use, by `_link_s` and idle time
 
     def take_off(self, must_land: Callable[[], bool], patience_real_s: float) -> None:
         """The patience is with a radio that is down."""
@@ -208,12 +209,23 @@ class DroneTraffic(ABC):
             return None
         began_s = uptime_s()
         try:
-            return radio()
+            received = radio()
         except RadioDown as error:
+            self._used_s = None
             if not self._must_land():
                 self.trouble, self.is_down = str(error), not self._comes_back()
                 self._down_real_s += max(uptime_s() - began_s, _OUTAGE_REAL_S_MIN)
             return None
+        self._note_standstill()
+        return received
+
+    def _note_standstill(self) -> None:
+        """Time spent on decoding is none, and nor is real time for which an emulated radio has waited."""
+        before_s, self._used_s = self._used_s, (self._link_s(), uptime_s() - time.process_time())
+        stood_s = min(now - then for now, then in zip(self._used_s, before_s or self._used_s, strict=True))
+        if stood_s > self._outages_real_s_max + _QUIET_S_MAX:
+            self.trouble = f"the drone's computer stood still for {stood_s:.0f} s"
+            self._down_real_s += stood_s
 
     def _comes_back(self) -> bool:
         give_up_s = uptime_s() + self._patience_real_s

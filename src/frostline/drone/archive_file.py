@@ -295,7 +295,7 @@ def _refuse_newer(path: Path, image: Path) -> None:
     header = _header_of(image)
     found, head = int.from_bytes(header[60:64]), head_of(image)
     if header[68:72] == _HEADER[68] and found > ARCHIVE_FORMAT and not (head and head.format != found):
-        raise NewerFormat(str(path), found)
+        raise NewerFormat(str(path), found, ARCHIVE_FORMAT)
 
 
 def _is_whole(image: Path) -> bool:

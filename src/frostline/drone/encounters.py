@@ -2,6 +2,9 @@
 
 The drone calls, verifies the answers, visits the motes that gave them, and calls again. A mote whose visit
 broke off is visited afresh when it next answers. One whose visit came to its end is left alone.
+
+A radio that sleeps, and is short of credit, stays alert only for a moment after a call, and only if the next
+frame is for it (docs/coprocessor.md). So there one mote is verified and visited before any other is probed.
 """
 
 from collections import Counter, deque
@@ -34,6 +37,8 @@ class Encounters:
     wait_s: float  # since the last new mote, or visit that came to its end, before the rest are given up
     is_cut_short: Callable[[], bool] = lambda: False
     verify: Verify = lambda heard, _unheard: heard
+    radios_sleep: bool = False
+    on_verified: Callable[[Collection[int]], None] = lambda _motes: None
     answered: set[int] = field(default_factory=set)  # a call, which anybody could have forged
     verified: set[int] = field(default_factory=set)  # of those
 
@@ -46,7 +51,7 @@ class Encounters:
         """
         places = {mote: place for place, mote in enumerate(motes)}
         waiting, ended, present = set(motes), set[int](), set[int]()
-        failures = Counter[int]()
+        failures, passed_over = Counter[int](), Counter[int]()
         done = deque[int](maxlen=EXCUSED_MAX)
         waited_s = 0.0
 
@@ -57,19 +62,27 @@ class Encounters:
             has_a_new_guest = any(not failures[mote] for mote in present - ended)
             return bool(waiting) or has_a_new_guest or (is_guest is not None and not ended)
 
+        def place_of(mote: int) -> tuple[int, int]:
+            """A mote that answers calls but fails its visits must not keep the drone from the others."""
+            return failures[mote], places.get(mote, len(places) + mote)
+
+        def in_reach(wanted: set[int]) -> Iterator[int]:
+            present.clear()
+            for heard, unheard in self._turns(wanted, waiting, passed_over):
+                found = set(filter(is_wanted, self.verify(heard, unheard)))
+                for known in present, self.answered, self.verified:
+                    known.update(found)
+                self.on_verified(found)
+                yield from sorted(found, key=place_of)
+
         while is_anyone_left() and waited_s < self.wait_s and not self.is_cut_short():
             called_s, has_news = self.now_s(), False
             heard = self.call(done)
             wanted = set(filter(is_wanted, heard))
             # Those that are not wanted are excused too, since each answer comes out of a mote's budget.
             done.extend(mote for mote in sorted(heard) if mote not in wanted and mote not in done)
-            present = set(filter(is_wanted, self.verify(wanted, waiting - wanted)))
-            self.answered.update(heard, present)
-            self.verified |= present
-            # A mote that answers calls but fails its visits must not keep the drone from the others.
-            for mote in sorted(
-                present, key=lambda mote: (failures[mote], places.get(mote, len(places) + mote))
-            ):
+            self.answered.update(heard)
+            for mote in in_reach(wanted):
                 has_ended = visit(mote)
                 yield mote
                 has_news |= has_ended or not failures[mote]
@@ -82,3 +95,18 @@ class Encounters:
                 if self.is_cut_short():
                     return
             waited_s = 0.0 if has_news else waited_s + min(self.now_s() - called_s, self.wait_s / _CALLS_MIN)
+
+    def _turns(
+        self, heard: set[int], waiting: set[int], passed_over: Counter[int]
+    ) -> Iterator[tuple[set[int], set[int]]]:
+        """The heard and the unheard motes that are to be verified together, with the visits in between."""
+        if self.radios_sleep and heard:
+            # By turns, since an answer may be false. Of equals a guest leads, as it is not waited for.
+            passed_over.update(heard)
+            first = min(heard, key=lambda mote: (-passed_over[mote], mote in waiting, mote))
+            del passed_over[first]
+            yield {first}, set()
+            yield (heard - {first}), set()
+            yield set(), waiting - heard
+        else:
+            yield heard, waiting - heard

@@ -249,13 +249,17 @@ class Flight:
                 self._call_on(mote, partial(self._pull_own, sealed_too=True))
                 yield self.visits[mote]
 
-    def fly_past(self, encounters: Encounters, is_last_sortie: bool = True) -> Iterator[VisitSummary]:
+    def fly_past(
+        self, encounters: Encounters, is_last_sortie: Callable[[], bool] = lambda: True
+    ) -> Iterator[VisitSummary]:
         """Meet every mote that comes into reach. There is no going back, so nothing is left for later."""
+        encounters.on_verified = self._note_speaking  # the reply to a probe is under the mote's own key too
+        self._note_speaking(encounters.verified)
         motes = [mote for mote in range(self._survey.motes) if mote not in self.rosters.retired]
         for mote in encounters.meet(motes, self._visit_for_good, partial(_is_an_id, self._survey)):
             if mote in self.visits:
                 yield self.visits[mote]
-        if is_last_sortie and not encounters.is_cut_short():
+        if is_last_sortie() and not encounters.is_cut_short():
             with self._archive.saving():
                 for mote in motes:
                     if mote not in self.visits:
@@ -450,7 +454,7 @@ class Flight:
     def _call_on(self, mote: int, work: Callable[[VisitClient], Dialogue[_Result]]) -> _Result | None:
         result = run_dialogue(visit_mote(self._context, mote, work), partial(self._link.ask, mote))
         if mote in self.other_formats:  # a refusal is under its own key too
-            self._note_speaking(mote)
+            self._note_speaking([mote])
         return result
 
     def _visit(
@@ -482,10 +486,10 @@ class Flight:
             rosters.retire_the_unnamed(self._survey)
             with self._archive.saving():
                 self._archive.place_motes([None] * self._survey.motes)
-        self._note_speaking(mote)
+        self._note_speaking([mote])
 
-    def _note_speaking(self, mote: int) -> None:
-        if mote in self.rosters.retired - self.rosters.speaking:
+    def _note_speaking(self, motes: Collection[int]) -> None:
+        for mote in sorted(self.rosters.retired.intersection(motes) - self.rosters.speaking):
             self.rosters.note_speaking(self._survey, mote)
             self._keep(self.rosters)
 
@@ -555,7 +559,7 @@ def find_a_mote(
 ) -> tuple[int, ...] | None:
     """Wait until a mote answers under its own key, and return the `rounds_before` that it names.
 
-    Until then there is no flight to record.
+    Until then there is no flight to record. That a retired mote has replied to a probe must be recorded too.
     """
     found: dict[int, tuple[int, ...] | None] = {}
 
@@ -564,7 +568,8 @@ def find_a_mote(
         return found[mote] is not None
 
     met = encounters.meet(motes, opens, partial(_is_an_id, setup.survey))
-    return next((found[mote] for mote in met if found.get(mote) is not None), None)
+    rounds_before = next((found[mote] for mote in met if found.get(mote) is not None), None)
+    return () if rounds_before is None and encounters.verified & setup.rosters.retired else rounds_before
 
 
 def ask_for_rounds(setup: FlightSetup, link: RadioLink, mote: int) -> tuple[int, ...] | None:

@@ -1,20 +1,20 @@
 """The number of the formats that this program writes (docs/formats.md, "Versions").
 
-One number covers the survey's file, a mote's settings and flash, a visit and the archive. Each carries it in
-a place that no later format may move, so that an older program can refuse what it would misread.
+One number covers the survey's file, a mote's settings and flash, and frames. The archive has its own. Each
+carries it in a place that no later format may move, so that an older program can refuse what it would misread.
 """
 
 from frostline.errors import UserError
 
-FORMAT = 3  # raise it with any change of a layout that an older program would misread
+FORMAT = 4  # raise it with any change of a layout that an older program would misread
 
 
 class NewerFormat(UserError):
     """Something was made by a later release. Nothing of it has been used or changed."""
 
-    def __init__(self, what: str, found: int) -> None:
+    def __init__(self, what: str, found: int, known: int = FORMAT) -> None:
         super().__init__(
-            f"{what} has format {found}, and this program knows only up to {FORMAT}; upgrade Frostline here"
+            f"{what} has format {found}, and this program knows only up to {known}; upgrade Frostline here"
         )
         self.found = found
 
