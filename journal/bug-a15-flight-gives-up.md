@@ -17,4 +17,4 @@ The motes' own tables of links cannot show that a sortie was left out, since aft
 
 **Cost.** A roll call in sorties writes the dead off only if the sorties have numbers. The plan's `--wait` for a roll call is about half of its route, and a roll call that misses anybody ends so long after its last mote. A paused flight's record gains a field, and an older one is read as before.
 
-**What no mend can do.** Promise 6 bounds what a mote may send to a drone that has not shown that it hears. So one that has answered unheard for about two minutes is heard only once in 15 s, and a drone that is over it for less may miss it. A drone that is paused, or whose radio is deaf and does not say so, cannot tell the motes that it passed from dead ones.
+**What no mend can do.** Promise 6 bounds what a mote may send to a drone that has not shown that it hears. So one that has answered unheard for about two minutes is heard only once in 15 s, and a drone that is over it for less may miss it. Recorded calls and probes can bring that about too. A drone whose radio is deaf and does not say so cannot tell the motes that it passed from dead ones. These are A15 in the README, with marked tests in `test_in_the_air.py`. [A pause is now noticed](bug-sorties-that-fell-short.md).

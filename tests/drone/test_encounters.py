@@ -57,7 +57,9 @@ def test_one_pause_of_the_drone_does_not_use_up_the_wait() -> None:
     assert list(passing.meet([0], lambda _: True)) == [0]
 
 
-@pytest.mark.parametrize("false_ids", [[], repeat(0), count(10)], ids=["true answers", "one false", "new ids"])
+@pytest.mark.parametrize(
+    "false_ids", [[], repeat(0), count(10)], ids=["true answers", "one false", "new ids"]
+)
 def test_radios_that_sleep_at_a_frame_for_another_are_all_visited(false_ids: Iterable[int]) -> None:
     """Mote 0 is dead, and 9 is a guest."""
     living, alert, false = {1, 2, 3, 9}, set[int](), iter(false_ids)
