@@ -8,6 +8,6 @@
 
 **Mend.** Where radios sleep, the drone probes and visits one mote that answered, then the others, and last the unheard (`Encounters._turns`). The first is the one that has answered most often since its last turn, so a false answer cannot always lead.
 
-**Tests.** `test_radios_that_sleep_at_a_frame_for_another_are_all_visited` in `tests/drone/test_encounters.py`, and `test_motes_whose_credit_a_long_wait_has_used_up_are_given_the_roster` in `tests/device/test_asleep.py`.
+**Tests.** `test_radios_that_sleep_at_a_frame_for_another_are_all_visited` in `tests/drone/test_encounters.py`, and `test_probes_of_the_dead_do_not_put_radios_that_lack_credit_to_sleep` in `tests/device/test_in_the_air.py`.
 
 **Cost.** Radios that are short of credit are met one to a call, which takes 8 s. False answers to one call cost up to 0.8 s of waiting there, and not 0.4.

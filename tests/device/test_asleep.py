@@ -186,11 +186,3 @@ def test_the_try_works_as_it_is_written(tmp_path: Path) -> None:
     said = run_script(script_of(PAGE.read_text()), tmp_path, PATIENCE_S)
     assert list(exported(tmp_path / "bench").values()) == [b"frost at 0.4 m"]
     assert "2" in re.findall(r"^ +(\d) .* \d\d\.\d\d%$", said, re.MULTILINE)
-
-
-def test_motes_whose_credit_a_long_wait_has_used_up_are_given_the_roster(tmp_path: Path) -> None:
-    with SleepingBench(tmp_path) as bench:
-        bench.deploy(*range(1, 6))  # so the drone waits for mote 0, and probes it
-        facts = bench.fly(tmp_path / "drone", "--trust-clock", "--roll-call", "--wait", 4000)
-    assert facts["roster"] == {"version": 1, "motes": 5, "called": True} and facts["briefed"] == 5
-    assert facts["flown_s"] < 4000 + 200  # it has waited for no further grant of credit

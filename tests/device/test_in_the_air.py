@@ -17,6 +17,7 @@ from click.testing import Result
 from frostline.cli import flying_by_radio
 from frostline.device import drone_radio
 from frostline.device.clock import SurveyClock
+from frostline.device.drone_radio import DroneRadio
 from frostline.device.radio import BROADCAST, RadioDown
 from frostline.drone.archive import open_archive
 from frostline.errors import UserError
@@ -200,6 +201,20 @@ def test_a_sortie_that_compares_no_clock_ends_no_flight(air: Air, sortie: str, r
     air.reach, air.passes = lambda _: LIVING, lambda _: True
     facts = air.facts("--sortie", "last")
     assert facts["is_dated"] and facts["roll_call"]["heard"] == len(LIVING)
+
+
+def test_probes_of_the_dead_do_not_put_radios_that_lack_credit_to_sleep(air: Air, monkeypatch) -> None:
+    """Each listens after a call only if the next frame is for it."""
+    since_the_call: list[int] = []
+
+    def note(to: int) -> tuple[()]:
+        since_the_call[:] = [] if to == BROADCAST else [*since_the_call[:1], to]
+        return ()
+
+    air.stranger, air.passes = note, lambda to: to == BROADCAST or to == since_the_call[0]
+    monkeypatch.setattr(flying_by_radio, "DIRECT", "not this survey's")
+    monkeypatch.setattr(flying_by_radio, "_link_to", lambda *given: (DroneRadio(lambda: air, given[-1]), 1))
+    assert met(air.facts()) == len(LIVING)
 
 
 def cut_short_at(air: Air, signal_s: float, reach: Collection[int]) -> None:

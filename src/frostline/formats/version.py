@@ -1,7 +1,7 @@
 """The number of the formats that this program writes (docs/formats.md, "Versions").
 
 One number covers the survey's file, a mote's settings and flash, and frames. The archive has its own. Each
-carries it in a place that no later format may move, so that an older program can refuse what it would misread.
+carries it in a place that no later format may move, so that an older program refuses what it would misread.
 """
 
 from frostline.errors import UserError
