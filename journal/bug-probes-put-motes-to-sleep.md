@@ -4,7 +4,7 @@
 
 **How it showed.** With co-processors and one dead mote, living motes that had heard the drone for a quarter of an hour answered its calls and got no visit. They were `silent`, were written off, or were not given the new roster.
 
-**Cause.** A radio that is short of credit ends its alert at the first frame for another mote. After each call the drone first probed the motes that it had not heard.
+**Cause.** A radio that is short of credit ends its alert at the first frame for another mote. After each call the drone first probed the motes that it had not heard. A more generous credit has since made that rarer, but a radio can still run short.
 
 **Mend.** Where radios sleep, the drone probes and visits one mote that answered, then the others, and last the unheard (`Encounters._turns`). The first is the one that has answered most often since its last turn, so a false answer cannot always lead.
 

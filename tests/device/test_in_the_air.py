@@ -17,11 +17,13 @@ from click.testing import Result
 from frostline.cli import flying_by_radio
 from frostline.device import drone_radio
 from frostline.device.clock import SurveyClock
+from frostline.device.coprocessor.drone import CoprocessorDrone
 from frostline.device.drone_radio import DroneRadio
 from frostline.device.radio import BROADCAST, RadioDown
 from frostline.drone.archive import open_archive
 from frostline.errors import UserError
 from frostline.formats.call import ANSWER, pack_call
+from frostline.formats.cc2420 import DRONE_CALL_S
 from tests.support.commands import frostline
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
@@ -208,13 +210,16 @@ def test_probes_of_the_dead_do_not_put_radios_that_lack_credit_to_sleep(air: Air
     since_the_call: list[int] = []
 
     def note(to: int) -> tuple[()]:
+        air.desk.wait(DRONE_CALL_S * (to == BROADCAST))
         since_the_call[:] = [] if to == BROADCAST else [*since_the_call[:1], to]
         return ()
 
     air.stranger, air.passes = note, lambda to: to == BROADCAST or to == since_the_call[0]
+    link = DroneRadio(lambda: air, SurveyClock(0))
+    link._outages_real_s_max = CoprocessorDrone._outages_real_s_max
     monkeypatch.setattr(flying_by_radio, "DIRECT", "not this survey's")
-    monkeypatch.setattr(flying_by_radio, "_link_to", lambda *given: (DroneRadio(lambda: air, given[-1]), 1))
-    assert met(air.facts()) == len(LIVING)
+    monkeypatch.setattr(flying_by_radio, "_link_to", lambda *_: (link, 1))
+    assert met(air.facts(wait_s=60)) == len(LIVING)
 
 
 def cut_short_at(air: Air, signal_s: float, reach: Collection[int]) -> None:
