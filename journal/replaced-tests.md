@@ -496,3 +496,49 @@ All are as strict, or stricter.
 | `watch/test_archive`, `test_damaged_archive` | Compared means share one set of instants. The survey has 2 holders, and there is one more cause. The open query reads another table | As strict: the values are still exact. The test of the means is newer than c4ef9a75 |
 | `audit/monitor/holdings`, `p4_archive`, `probe`, `record` (not declared) | Copies have a record of their own, which is counted. A damaged archive is a breach | The same codewords count as before. The rest is stricter, or follows a signature |
 | `test_lost_records`, `test_targets`, `checks/bench/air`, `support/bench` (not declared) | A further case, new arguments and names | No demand is dropped |
+
+## The mends since 72743365
+Every edit to an existing test, check or rule was read by someone who had written none of them, and the old forms of the doubtful ones were run on the new code.
+
+### Eased without need, and restored
+| test | what had been eased | now |
+| --- | --- | --- |
+| `test_flights_on_time`: motes stay current (A14) | It sealed a reading first, and judged only the last two of seven flights | As it was. It passes |
+| `test_timeouts` (T9) | 50 s where the limit was 3 s | The old test stands beside the new |
+| `known/test_motes`: after an upgrade (M16) | It ended at hour 84, not 109 | As it was. It still fails, with 94.5% sealed |
+| `test_long_trains` (S2) | Only trains of 17 frames or more were judged | None may be missed |
+| `report/test_gaps` | It flew at 0.9 of the round, not 0.5 | Both. At 0.5 no round is open yet, and there must be no gap |
+| `test_sorties`: a batch of an earlier sortie | 30 motes, since the batch of 9 decodes (A12) | Both. The 9 must give the reading, and confirm nothing |
+| `watch/test_archive`: compared means | Its sensor failed at hour 90, not 60 | Both. At 60 it has no mean |
+
+### `met_at_once`
+It hides no false `complete`: it only dates a first meeting earlier, so the drone calls more hours complete than the real one would, and each is still held to what sealed.
+The tests on a `Desk` were also run without it, but for `test_room`, `test_twins`, `watch/` and `known/`. Those that failed had demanded a `complete`, a `current` or an exit 0 in the first window, and none hid a reading.
+It does hide that cost of M9. `test_first_images`, `test_guide`, `checks/bench` and `checks/history` fly without it.
+
+### As strict
+| test or rule | why |
+| --- | --- |
+| `test_store`, `test_budgets`, `test_small_board`, `test_lost_records`, `test_drone_radio` | They had asserted the bug (M11, M13, A16, A18, A19). They now demand that all is kept, or the refusal and its way on |
+| `test_mistakes`, `test_sorties`: an open round; `test_serving`; `test_twins` | A round is open only from the report on, and motes may abstain. The set-ups reach the same state, and the demands are the same. That of `test_sorties` had been overlooked, and failed |
+| `test_mistakes`: a gap fails flights | A sound flight comes first. A loss before any flight fails only the first, though its hours stay `unconfirmed` (C24) |
+| `test_stalled_line` | A clock that only the waits move stands still once the patience is spent. The limit is the same |
+| `test_lost_setting`; numbered sorties; `test_places_in_flight`; `archives.txt`; `uncount_lines`; `test_guide` | A right time is demanded of the export, not of the stamp. The others are set-ups that a mend now refuses, or hours that M9 leaves `unconfirmed` |
+| `ram_tables` | One cap rose and another fell. The sum is still held to 64 KB |
+| `checks/bench`, `checks/history`, `checks/devices` | A first flight comes before the load. `daemons-planted` needs another fault since M9, and all three rules see it. `checks/devices` was only read |
+
+### Older excuses and eased tests
+| excuse or test | now |
+| --- | --- |
+| `audit/keys`: any damage excused a lost key | It takes a lost block or four bits, since the key is written twice and one bit of a record is put right. `test_keys` aims three at it |
+| `checks`: over 200,000 bytes excused `behind`, and erasing | Gone. No season fills a flash |
+| `audit/clocks`: two bits or blocks excused an undone setting | Only for a reading that is marked `in doubt`. One that is `corrected` had been excused any later jump, and now only four minutes a step, as [time.md](../docs/time.md#a-setting-that-is-lost) says |
+| `checks/bench`: `every_mote_counts_again` excused a first boot | Gone |
+| The monitor counted a voter that had lost its codeword, however long before the seal | For 15 minutes at most. No evidence can be as new as the seal, so promise 1 asks no less |
+| `test_hints`: a mote that had lost the time | 17 minutes, as on `rendezvous`, and no longer 28 |
+| `test_vain_calls` at 500 hours | It has its twin in `csl/test_parts` |
+| `csl/test_aimed`: the drone at each stage | At 2 motes and at 7. Seeking a parent is met at 2 only: with 7 asked of every stage, the moment never comes |
+| `ram_tables`: a received train | `test_long_trains` holds the mote to it |
+| `test_sleeping_mesh`: groups merge | Still 90 minutes. All links work after 45, and one does not after 30. It rests on when the next round falls, and promise 7 gives a backlog 6 hours |
+| What a receipt leaves out | No twin. `csl` has no receipts, and no promise names them |
+| First flights that wait for the first round | Since M9 no first flight is owed a `complete` |

@@ -322,21 +322,24 @@ def test_a_profile_from_a_clock_before_hour_0_is_on_no_curve(path: Path) -> None
     assert watched.metric("ground_temperature_age_seconds", by="mote") == {"0": HOUR_S}
 
 
-def test_compared_means_are_of_the_same_instants(path: Path) -> None:
+@pytest.mark.parametrize(("fails_at", "until", "sensors"), [(60, 100, 2), (90, 89, 3)])
+def test_compared_means_are_of_the_same_instants(path: Path, fails_at: int, until: int, sensors: int) -> None:
     """The ground is the same everywhere. One logger is out for a time, one slows, and a sensor fails."""
     profiles = {hour: [hour, hour, hour] for hour in range(1, 101)}
     loggers = [
-        {hour: [hour, hour if hour < 90 else None, hour] for hour in profiles},
+        {hour: [hour, hour if hour < fails_at else None, hour] for hour in profiles},
         {hour: one for hour, one in profiles.items() if not 10 < hour < 40},
         {hour + 0.5: [hour + 0.5] * 3 for hour in profiles if hour < 50 or hour % 5 == 0},
     ]
     readings = [(at, mote, PROBE.pack(one)) for mote, of in enumerate(loggers) for at, one in of.items()]
     record_flight(path, SURVEY, 101, HEALTHY, readings=readings)
     first, *others = (one["x"] for one in Watched(path, PROBE).traces("means", compare="0,1,2").values())
-    shared = [at for at in loggers[2] if at < 10 or 40 < at < 89]
+    shared = [at for at in loggers[2] if at < 10 or 40 < at < until]
     hours_each = [1 if at < 50 else 3 if at == 50.5 else 5 for at in shared]
-    assert first == pytest.approx([fmean(shared, hours_each)] * 3, abs=1e-4)
-    assert others == [first, first]
+    assert first == pytest.approx(
+        [fmean(shared, hours_each)] * sensors, abs=1e-4
+    )  # none if it lacks over 30%
+    assert others == [[first[0]] * 3] * 2
 
 
 def test_a_sensor_that_failed_early_changes_no_other_mean(path: Path) -> None:
