@@ -207,6 +207,16 @@ def test_most_of_a_roster_do_not_uphold_a_backup_against_those_who_had_the_next(
         assert desk.facts("--trust-clock")["motes"]["current"] == len(desk.hosts)
 
 
+def test_a_backup_admits_no_wiped_mote_until_it_is_upheld(nine: Desk) -> None:
+    miss_a_flight(nine)
+    nine.kill(1)
+    nine.wipe(1)
+    nine.start(1)
+    for route, is_admitted in ([0, 1], False), (range(9), False), ([1], True):
+        nine.fly("--trust-clock", route=route)
+        assert nine.hosts[1].mote.freshness.membership_in(0, 0).is_admitted == is_admitted
+
+
 def test_a_stale_copy_is_not_flown_with_while_the_noted_archive_is_there(desk: Desk) -> None:
     desk.fly()
     with pytest.raises(UserError, match="first move it away"):

@@ -230,8 +230,8 @@ class VisitClient:
             if check and self.has_newest_key and check.ids.get(self.mote, inf) < context.survey.motes:
                 yield from self._ask(visit.IdsNotice(context.survey.motes), Data)
         is_strange = check is not None and self.mote not in check.sound
-        may_admit = rosters.may_admit(self.mote) and not context.has_old_record and not is_strange
-        admitted = rosters.standing.version + 1 if may_admit else 0
+        is_in_doubt = context.has_old_record or is_strange or rosters.upholders is not None
+        admitted = rosters.standing.version + 1 if rosters.may_admit(self.mote) and not is_in_doubt else 0
         bracket_s = self._bracket_s if context.clock.is_trusted else NO_TIME_S
         # Setting the clock wipes out its vote, and starts the window after which a new flash must count.
         context.keep_news(rosters.note_life(self.mote, self.report.life, context.trusted_now_s()))
