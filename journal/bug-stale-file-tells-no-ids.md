@@ -10,4 +10,4 @@
 
 **Test.** `test_no_mote_joins_a_roster_before_the_others_are_told_of_its_id`, in `tests/device/test_lost_records.py`.
 
-**Cost.** With an old file, added motes need a second roll call.
+**Cost.** With an old file, or if they are added between sorties, motes need a second roll call.

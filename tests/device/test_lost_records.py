@@ -514,10 +514,8 @@ def test_a_backup_that_is_refused_does_not_make_the_true_archive_look_old(desk: 
     desk.kill(0)
     desk.wipe(0)
     desk.start(0)
-    desk.forget_archives()  # as on another laptop
-    with pytest.raises(UserError, match="neither call the roll nor change the key"):
-        desk.fly("--trust-clock", "--new-key", out="backup", route=[0, 1])
-    desk.forget_archives()
+    with pytest.raises(UserError, match="newest archive"):
+        desk.fly_with_the_backup("--trust-clock", "--new-key", route=[0, 1])
     assert not desk.facts("--trust-clock")["has_old_record"]
     desk.kill(0)
     desk.start(0)

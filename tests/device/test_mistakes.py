@@ -540,7 +540,7 @@ def restored(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:
 def test_an_old_archive_makes_no_mote_drop_its_roster(restored: Desk, option: str) -> None:
     assert restored.fly().exit_code == 1  # the true archive hands them their roster
     with pytest.raises(UserError, match="newest archive"):
-        restored.fly(option, out="backup")
+        restored.fly_with_the_backup(option)
     assert "complete" not in restored.verdicts("backup")
     motes = [restored.hosts[mote].mote for mote in (6, 7, 8)]
     assert {(mote.freshness.roster.version, mote.keys.next_key) for mote in motes} == {(1, b"")}
@@ -552,7 +552,7 @@ def test_one_mote_that_knows_an_archive_to_be_old_is_enough(restored: Desk) -> N
     """The drone meets it last, after a quorum that has not heard of the roll call."""
     restored.frozen.remove(0)
     restored.apart = {0}
-    flown = restored.fly(out="backup", route=[6, 7, 8, 0])
+    flown = restored.fly_with_the_backup(route=[6, 7, 8, 0])
     assert "complete" not in restored.verdicts("backup")
     assert flown.exit_code == 1 and "OLD ARCHIVE: motes 0 " in flown.stdout and "0 current" in flown.stdout
 
@@ -563,7 +563,7 @@ def test_an_archive_that_is_known_to_be_old_admits_nobody_and_gives_no_key(resto
     restored.frozen.remove(0)
     restored.apart = {0}
     with pytest.raises(UserError, match="newest archive"):
-        restored.fly("--new-key", out="backup", route=[0, 6])
+        restored.fly_with_the_backup("--new-key", route=[0, 6])
     mote = restored.hosts[6].mote
     assert not mote.freshness.membership_in(0, 0).is_admitted and not mote.keys.next_key
 
@@ -576,9 +576,9 @@ def test_an_archive_that_was_told_that_it_is_old_does_not_forget(restored: Desk,
     with monkeypatch.context() as patch, suppress(KeyboardInterrupt):
         if falls:
             patch.setattr(VisitClient, "_hand_roster", Mock(side_effect=KeyboardInterrupt))
-        restored.fly(out="backup", route=[0])
+        restored.fly_with_the_backup(route=[0])
     restored.frozen.add(0)
-    flown = restored.fly(out="backup")
+    flown = restored.fly_with_the_backup()
     assert "complete" not in restored.verdicts("backup")
     assert flown.exit_code == 1 and "OLD ARCHIVE: motes 0 " in flown.stdout
 
@@ -598,8 +598,8 @@ def test_a_backup_from_before_a_change_of_key_is_refused(desk: Desk, route, lead
     desk.fly("--new-key", route=route)
     before = keys_of(desk, *ALL)
     with pytest.raises(UserError, match="newest archive"):
-        desk.fly("--retire", 4, "--new-key", out="backup")
-    assert keys_of(desk, *ALL) == before and "OLD ARCHIVE" in desk.fly(out="backup").stdout
+        desk.fly_with_the_backup("--retire", 4, "--new-key")
+    assert keys_of(desk, *ALL) == before and "OLD ARCHIVE" in desk.fly_with_the_backup().stdout
     assert desk.fly().exit_code == 0 and rosters_of(desk).standing.version == 0
 
 
@@ -611,7 +611,7 @@ def test_a_backup_never_makes_a_key_that_a_thief_has(desk: Desk, word) -> None:
     desk.fly("--new-key", route=None if word else [4])
     stolen = keys_of(desk, 4)
     desk.kill(4)
-    assert "key: number 1 is in use" in desk.fly("--retire", 4, "--new-key", *word, out="backup").stdout
+    assert "key: number 1 is in use" in desk.fly_with_the_backup("--retire", 4, "--new-key", *word).stdout
     assert len(kept := keys_of(desk, *desk.hosts)) == 1 and not kept & stolen
 
 

@@ -250,9 +250,10 @@ def test_a_mote_that_is_added_between_sorties_is_in_the_archive(desk: Desk) -> N
     desk.fly("--sortie", "first", "--roll-call", route=[*THIRDS[0], *THIRDS[1]])
     desk.provision("--add", 1)
     desk.start(9)
-    assert desk.facts("--sortie", "last", route=[*THIRDS[2], 9])["roster"]["motes"] == 10
+    assert desk.facts("--sortie", "last", route=[*THIRDS[2], 9])["newcomers"] == [9]
     with open_archive(desk.folder / "drone/archive.sqlite") as archive:
         assert [row.mote for row in archive.motes() if row.health] == list(range(10))
+    assert desk.facts("--roll-call")["roster"]["motes"] == 10
 
 
 def test_the_first_sortie_to_learn_that_the_archive_is_old_says_so_and_ends_the_flight(desk: Desk) -> None:

@@ -131,6 +131,16 @@ class Desk:
         folder = ("--out", self.folder / out) if out else ()
         return frostline("fly", self.survey, "--radio", "-", "--wait", 2, *folder, *options)
 
+    def fly_with_the_backup(self, *options: object, **keys: Any) -> Result:
+        """From another laptop, where no note names a newer archive."""
+        note = self.survey.with_name("archives.txt")
+        noted = note.read_bytes()
+        note.unlink()
+        try:
+            return self.fly(*options, out="backup", **keys)
+        finally:
+            note.write_bytes(noted)
+
     def forget_archives(self) -> None:
         """As the operator does once the archive is lost, so that `fly` may begin another."""
         self.survey.with_name("archives.txt").unlink()
