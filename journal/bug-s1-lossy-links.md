@@ -1,6 +1,6 @@
 # S1: links that lose 40% stopped most sealing on a radio that sleeps
 
-With no fault and about eight neighbours, it is mended up to a loss of about 0.4, and at 0.5 for small meshes and on the board. The rest [is open](../README.md#known-issues).
+With no fault and about eight neighbours, it is mended up to a loss of 0.4, and at 0.5 for up to 120 motes and on the board. That took two steps, of which [the second](#fewer-calls) is at the end. The rest [is open](../README.md#known-issues).
 
 **Who found it.** An independent test of rehearsals, with a process for each mote.
 
@@ -71,7 +71,41 @@ At 3,000 motes on the board and rough ground, over 12 hours of seed 1, the busie
 
 So more tries gain nothing unless the aim changes more slowly, and the last two rules were left out. Going by a mote's typical link, for both the deadline and the tries, did as well on even loss but worse in the tortures.
 
-**What stays open.** At a loss of 0.5 a fifth of all calls are acknowledged. Most rounds of 120 motes then end `relay_budget`, some with no batch at all. The commonest calls carry the round's own `Ack`,
-a `TreeBeacon`, a `RankReport` or a `Probe`, and few carry a train. Fewer calls for each batch, and a less wary `RelayCost.batch_budget`, are still to be tried.
+## Fewer calls
+After that first step, a fifth of all calls were acknowledged at a loss of 0.5, and most rounds of 120 motes ended `relay_budget`. Few calls carried a train. So, where neighbours must be called:
 
-An independent test of this mend found that at a loss of 0.4 a mote with two neighbours can stay deaf for hours after one dies. A mote that is alone makes one full sweep (`Search.wants_sweep`), and only brief ones if that is lost.
+- A peer that is awaited is probed a quarter as often (`round/tree.py`).
+- Leaves are asked for their losses after a lull of 10 s or more, where it was 1 s (`disseminate/base.py`).
+- A message is not repeated until its call has had time for the tries that its link needs (`link/transceiver.py`).
+- A relay doubts a link by how much worse it is than its others, and not by its loss (`round/relay_cost.py`).
+- Where clocks keep jumping, four tries stay timed if the neighbour was heard within the minute (`csl/caller.py`).
+
+**The test** is `tests/mote/test_poor_links.py::test_readings_seal_in_time_on_links_that_lose_half_of_all_frames`.
+
+The table is of commit 09c6bc93, which also has [the bridges](bug-s5-bridge-heard-one-way.md) and [late joins](bug-s5-late-join.md). It has the same seasons as above, with seeds 1 to 5.
+
+| radio | motes | % in 90 minutes at 0.3, worst seed | at 0.4 | at 0.5 | busiest 1%, mJ an hour, median |
+| --- | --: | --: | --: | --- | --- |
+| cc2420 | 48 | 100 | 100 | 100 | 111, 144, 261 |
+| | 120 | 100 | 100 | 99.3 | 126, 169, 320 |
+| | 300 | 100 | 99.9 | **59, 83, 44, 57, 35** | 145, 205, 463 |
+| board | 48 | 100 | 100 | 100 | 76, 84, 95 |
+| | 120 | 100 | 100 | 100 | 78, 90, 108 |
+| | 300 | 99.9 | 100 | 99.6 | 94, 116, 149 |
+
+Each rule was added in turn, at 120 motes and 0.5 on the cc2420, seeds 1 to 3. The last rule above does nothing there.
+
+| | % in 90 minutes | a mote's frames an hour |
+| --- | --- | --- |
+| rarer probes | 75, 100, 99.6 | 438, 317, 317 |
+| and the relay's doubt | 95, 100, 100 | 397, 335, 349 |
+| and the longer lull | 99.6, 100, 100 | 334, 298, 283 |
+| and slower repeats | 100, 100, 100 | 246, 246, 267 |
+
+Of the 20 torture seeds on the cc2420 that had been late at some time, five were late before this step (903011, 903049, 904006, 904011, 904030) and three after (902027, 903011, 904006).
+
+**What it cost.** A relay that dies while its peers only wait for it is noticed after 96 s on good links, where it was 24, and after up to about six minutes on the poorest. A lost message is repeated up to four times as late.
+
+**What was tried.** Reckoning 30% fewer calls for each burst gave 38, 72 and 57 at 300 motes, against 51, 24 and 54, and was left out. So was taking at least one batch in every round.
+
+**What stays open.** At 300 motes and 0.5, relays still run out of frames. The round's own `Ack` repeats what the link's acknowledgement says, and doing without it has not been tried.

@@ -18,3 +18,6 @@ of which the last is all that are owed, and `check` passes each at a flight half
 
 **What stays open.** Three of those six seeds were not done in three hours, and lossier links are slower. Every peer lists every round, at each try afresh, which takes a good part of the frames.
 Asking with no pause between requests made it two of six, and was left out.
+
+A mote that was down for a day and a half still lacked 268 of the 840 readings that it had missed, five hours later. Its own old rounds take the room. Its time stood still, so only a visit can show that they
+have left the window, and a neighbour's word for that is only another clock's. No mend was tried, since it would erase codewords that a seal counts, for copies that none does.

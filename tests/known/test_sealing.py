@@ -42,6 +42,24 @@ def test_a_lone_wiped_mote_refills_a_full_window_over_lossy_links_within_three_h
         assert not found
 
 
+@known_bug("S4")
+def test_a_mote_that_was_down_for_most_of_a_window_refills_within_three_hours(tmp_path: Path) -> None:
+    k = 28
+    rows = [f"{number / k},{number % 5},{number:0128x}\n" for number in range(1, 80 * k)]
+    (readings := tmp_path / "readings.csv").write_text("".join(["at,mote,payload\n", *rows]))
+    season = {
+        "traffic": {"readings": str(readings)},
+        "fault": [{"at": 45, "kind": "crash", "motes": [5], "until": 80}],
+        "flight": [{"at": hour} for hour in (*range(6, 80, 12), 85)],
+    }
+    survey = {"motes": 6, "k": k, "quorum": 3, "holders": 3, "window_hours": 46, "neighbours": 5}
+    play_mesh(tmp_path / "run", hours=85.1, **survey, **season)
+    found = breaches(tmp_path / "run")
+    assert all("not refilled" in breach for lines in found.values() for breach in lines)
+    with promised():
+        assert not found
+
+
 @known_bug("S5")
 def test_a_shadowed_strip_with_a_neck_seals_in_time_while_clocks_jump(tmp_path: Path) -> None:
     options = "--aimed", "--settings", "--ground", "shadowed", "--radio", "cc2420", "--no-shrink"
