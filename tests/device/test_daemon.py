@@ -5,6 +5,7 @@ import resource
 import shutil
 import socket
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -138,7 +139,12 @@ def test_a_full_flash_refuses_aloud_and_keeps_what_it_took(bench: Bench) -> None
     accepted = []
     with pytest.raises(NotAccepted, match="the flash has no room until pending readings seal"):
         for number in range(10_000):
-            accepted.append(sensor.submit(number.to_bytes(2)))
+            try:
+                accepted.append(sensor.submit(number.to_bytes(2)))
+            except NotAccepted as refusal:
+                if "upload" not in str(refusal):
+                    raise
+                time.sleep(0.05)  # the last quarter of the room is for readings that come more slowly
     assert program("sensor", "submit", bench.folder(0), "one more").returncode == 1
     bench.wait_for_log(0, "WARNING: hour")
     bench.kill(0)

@@ -51,10 +51,10 @@ def _besiege_a_mote(rng: random.Random, recorded: Recording, cases: int, reached
     lines = list(host.mote._view.index())
     likely = [0, 1, 255, *(field for line in lines for field in line)]
     for _ in range(cases):
-        assert host.call(
-            "handle_request",
-            visit.Exchange(key, b"", visit.OpenRequest(FORMAT, rng.randbytes(8))).request_frame(0),
-        )
+        # No earlier than the last, as a drone's openings are, or it would be taken for a replay.
+        time = host.mote._visit_server._nonce.ljust(visit.NONCE_TIME_BYTES, b"\0")[: visit.NONCE_TIME_BYTES]
+        opening = visit.OpenRequest(FORMAT, time + rng.randbytes(8))
+        assert host.call("handle_request", visit.Exchange(key, b"", opening).request_frame(0))
         challenge = host.mote._visit_server._challenge
         request = invent(rng, rng.choice(get_args(visit.Request)), likely)
         if isinstance(request, visit.FetchRequest | visit.DumpRequest) and lines and rng.random() < 0.7:
