@@ -132,3 +132,18 @@ def test_nor_if_the_flight_before_has_just_spoilt_a_round(tmp_path, monkeypatch)
     lapsed = lapsed_hours(tmp_path, monkeypatch, is_first_in_mid_round=True)
     with promised():
         assert not lapsed
+
+
+@known_bug("A14")
+def test_covers_join_though_the_first_mote_on_the_route_is_cut_off(tmp_path, monkeypatch) -> None:
+    desk = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 28, "--window-hours", 46)
+    desk.seal(0)
+    desk.apart, rng = {0}, Random(1)
+    for first, last in (2, 3), (3, 40), (40, 80):
+        for number in range(28 * first, 28 * last):
+            desk.until(number / 28)
+            desk.awake()[1 + number % 5].offer(rng.randbytes(64))
+        gaps = desk.facts("--trust-clock", route=OTHERS)["gaps"]
+        assert last == 80 or all(last_hour < 4 for _, last_hour in gaps)
+    with promised():
+        assert all(last_hour < 4 for _, last_hour in gaps)

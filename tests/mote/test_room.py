@@ -9,12 +9,14 @@ from frostline.formats.batch import BatchName
 from frostline.formats.frames import Decision, Outcome, RoundName, SubtreeReport, Vote
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import Refused
+from frostline.mote.round.flash_room import flash_room
 from tests.support.bench import SIX
 from tests.support.desk import Desk
-from tests.support.mote_host import MoteHost
+from tests.support.mote_host import MoteHost, blank
 from tests.support.ram_tables import assert_within_caps
 from tests.support.scripted_round import PARENT, assign, joined, wait_for
 from tests.support.seasons_on_a_desk import fates, offer_steadily, share_sealed, started, upgraded_at_hour_66
+from tests.support.small_mesh import FULL_SIZE
 
 ALL = range(6)
 
@@ -129,3 +131,24 @@ def test_the_time_since_a_visit_counts_as_far_as_the_clock_and_the_tally_agree(
     store.save_state()
     for life in store, host.reboot().mote.store:
         assert (life.rounds[RoundName(1, 0)] not in life.protected()) == is_old
+
+
+def test_a_backlog_gets_the_room_that_quiet_hours_leave(tmp_path, monkeypatch) -> None:
+    desk, rng = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 27, motes=range(3)), Random(1)
+    backlog = offer_steadily(desk, 26, range(1, 20), 12, rng)
+    desk.start(3, 4, 5)
+    offer_steadily(desk, 1, range(20, 44), 12, rng)
+    assert fates(desk, backlog) == {"sealed": 26 * 19}
+
+
+def test_a_root_that_has_the_window_only_as_copies_finds_no_more_room_than_the_others() -> None:
+    def spare_batches(is_copy: bool) -> int:
+        mote = MoteHost(config=FULL_SIZE).mote
+        add = mote.store.add_copy if is_copy else mote.store.add_codeword
+        for tick in range(600):
+            assert add(BatchName(tick // 20, 0, tick % 20, 0), mote.clock.timestamp(), bytes(145))
+        return flash_room(
+            mote.store, mote.shape, blank(SubtreeReport, motes=3_000, backlog=999)
+        ).spare_batches
+
+    assert spare_batches(is_copy=True) == spare_batches(is_copy=False)

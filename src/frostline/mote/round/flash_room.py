@@ -28,16 +28,18 @@ def flash_room(store: Store, shape: BatchShape, report: SubtreeReport) -> FlashR
     retention = store.retention
     bytes_per_s = retention.flash_bytes / retention.period_s
 
-    def room_beside(readings: int) -> float:
-        return store.room_bytes() - max(readings - len(store.pending), 0) * READING_FOOTPRINT
+    def bytes_of(readings: int) -> float:
+        return max(readings - len(store.pending), 0) * READING_FOOTPRINT
 
     reserved = min(_RESERVED_READINGS, pending_max(retention) // 2)
-    room = least = room_beside(max(reserved, _UNEVEN * report.backlog // report.motes))
+    pending = max(reserved, _UNEVEN * report.backlog // report.motes)
+    # What this root has only as copies, as after a wipe, the others must keep.
+    room = least = store.room_for_copies_bytes() - bytes_of(pending)
     for left_s, freed in sorted(store.expiries()):
         least = min(least, room - left_s * bytes_per_s)
         room += freed
     least = min(least, room - retention.flash_bytes)
     if report.backlog <= shape.readings:  # or else an upload has had its share
         least -= min(_UPLOAD_S * bytes_per_s, _UPLOAD_SHARE_MAX * (CAPACITY_BYTES - retention.flash_bytes))
-    usual = min(HOUR_S * bytes_per_s, room_beside(reserved))
+    usual = min(HOUR_S * bytes_per_s, store.room_bytes() - bytes_of(reserved))
     return FlashRoom(int(max(least, usual, 0) // shape.footprint), int(max(least, 0) // shape.footprint))

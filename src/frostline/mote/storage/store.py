@@ -530,13 +530,12 @@ class Store(LogIndex):
         return self.retention.protected_from(self.clock, self._outnumbered, since_visit)
 
     def expiries(self) -> Iterator[tuple[float, int]]:
-        """For each protected round, how much longer it will be so at the survey's rate, and its bytes."""
-        retention, tally = self.retention, self.tally
-        for index in sorted(self.protected(), key=lambda index: -index.created):
-            if (own_tally := self._tally_of(index)) is not None:
-                tally = own_tally
-            age_s = min(self.clock.age_s(index.created), retention.takes_s(self.tally - tally))
-            yield max(retention.period_s - age_s, 0), index.pinned_bytes
+        """For each round of the window, copies too: how much longer it should be so, and its bytes.
+
+        This only plans, so the clock will do. If it is wrong, readings wait.
+        """
+        for index in self._of_the_window():
+            yield max(self.retention.period_s - self.clock.age_s(index.created), 0), index.pinned_bytes
 
     def protected(self) -> list[RoundIndex]:
         """The rounds that may not be evicted."""
