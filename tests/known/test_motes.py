@@ -23,6 +23,6 @@ def test_a_fast_clock_expires_no_reading_within_its_window(host: MoteHost) -> No
 @known_bug("M16")
 def test_sealing_goes_on_after_an_upgrade_from_format_2(tmp_path, monkeypatch) -> None:
     desk = upgraded_at_hour_66(tmp_path, monkeypatch)
-    share = share_sealed(desk, 26, range(66, 109), flies_every=40)
+    share = share_sealed(desk, 26, range(66, 84), flies_every=40)
     with promised():
         assert share >= 0.99

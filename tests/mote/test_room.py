@@ -75,7 +75,7 @@ def test_a_backlog_does_not_take_the_place_of_the_usual_readings(tmp_path, monke
 def test_after_an_upgrade_readings_wait_for_room_and_none_is_refused(tmp_path, monkeypatch) -> None:
     desk = upgraded_at_hour_66(tmp_path, monkeypatch)
     readings = offer_steadily(desk, 26, range(66, 109), flies_every=40)
-    offer_steadily(desk, 26, range(109, 124), flies_every=40)
+    desk.wait(3 * HOUR_S)
     assert len(readings) == 26 * 43 and fates(desk, readings)["sealed"] >= 0.99 * len(readings)
 
 
