@@ -16,10 +16,12 @@ from frostline.device.sensor import Sensor
 from frostline.device.settings_file import MoteSettings
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import Refused
+from frostline.mote.storage.index import READINGS_MAX
 from frostline.testbed.flash import MemoryFlash, deployed
 from tests.device.test_adapters import CONFIG
 from tests.device.test_dating import dated_s
 from tests.support.bench import free_radio
+from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import FailingFlash, fail
 
@@ -88,6 +90,23 @@ def test_a_fast_system_clock_expires_a_reading_neither_early_nor_late(board: Boa
     assert board.fate(reading) == "expired"
 
 
+@pytest.mark.parametrize("step_s", [130, 200, 540])
+@pytest.mark.parametrize("restarts", [False, True])
+def test_steps_of_the_clock_expire_no_reading_early(board: Board, step_s: int, restarts: bool) -> None:
+    reading, ends_s = board.offer(), board.up_s + CONFIG.window_s
+    for _ in range(20):
+        board.wait(240)
+        board.pause(30)
+        board.offer()
+        board._clock_s += step_s
+        if restarts:
+            board.restart()
+    board.wait(ends_s - board.up_s - 60)
+    assert board.fate(reading) == "pending"
+    board.wait(HOUR_S)
+    assert board.fate(reading) == "expired"
+
+
 def test_a_reading_that_seals_after_a_rollback_is_not_called_expired(board: Board) -> None:
     reading, image = board.offer(), board.folder.flash.read_bytes()
     board.wait(CONFIG.window_s + HOUR_S)
@@ -114,6 +133,30 @@ def test_a_fate_outlasts_a_disk_that_is_still_full_when_the_daemon_stops(board: 
     board.restart()
     board.wait(HOUR_S)
     assert board.fate(reading) == "sealed" and not board.mote.store.readings
+
+
+@known_bug("M15")
+def test_more_fates_than_the_index_holds_outlast_a_full_disk(board: Board, monkeypatch) -> None:
+    with monkeypatch.context() as full:
+        full.setattr(fates, "write_private", fail)
+        full.setattr(fates.Fates, "_append", fail)
+        first = board.offer()
+        for _ in range(READINGS_MAX // 40):
+            board.seal()
+            for _ in range(40):
+                board.offer()
+    board.restart()
+    with promised():
+        assert board.fate(first) == "sealed"
+
+
+def test_a_damaged_file_of_the_setting_puts_the_clock_in_doubt(board: Board) -> None:
+    board.mote.clock.is_in_doubt = False
+    board.mote.store.save_setting()
+    board.folder.clock_setting.write_bytes(b"damaged")
+    for _ in range(2):
+        board.restart()
+        assert board.mote.clock.is_in_doubt
 
 
 def test_the_status_says_what_a_wipe_has_left_in_doubt(board: Board) -> None:

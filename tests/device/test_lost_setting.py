@@ -141,8 +141,8 @@ def test_a_correction_that_the_drone_did_not_keep_is_given_again(tmp_path, monke
     assert dating_of(desk, taken) == ["corrected"]
 
 
-@pytest.mark.parametrize(("lead_hours", "dating"), [(20, "corrected"), (-3, "corrected"), (3, "in doubt")])
-def test_a_correction_by_a_wrong_clock_does_not_stand(tmp_path, monkeypatch, lead_hours, dating) -> None:
+@pytest.mark.parametrize("lead_hours", [20, -3, 3])
+def test_a_correction_by_a_wrong_clock_does_not_stand(tmp_path, monkeypatch, lead_hours) -> None:
     desk = after_a_loss(tmp_path, monkeypatch)
     desk.wait(4 * HOUR_S)
     taken = offer(desk)
@@ -150,7 +150,17 @@ def test_a_correction_by_a_wrong_clock_does_not_stand(tmp_path, monkeypatch, lea
     with open_archive(tmp_path / "drone/archive.sqlite") as archive:
         assert any(one.is_corrected for one in archive.readings())
     desk.wait(6 * HOUR_S)
-    assert dating_of(desk, taken) == [dating]
+    assert dating_of(desk, taken) == ["corrected"]
+
+
+def test_a_fast_clocks_correction_does_not_outlast_a_restart_of_the_mote(tmp_path, monkeypatch) -> None:
+    desk = after_a_loss(tmp_path, monkeypatch, lead_hours=0)
+    taken = offer(desk)
+    desk.fly("--trust-clock", lead_hours=1)
+    desk.kill(2)
+    desk.start(2)
+    desk.wait(2 * HOUR_S)
+    assert dating_of(desk, taken) == ["in doubt"]
 
 
 def after_a_setting_that_nothing_kept(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:

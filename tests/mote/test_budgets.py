@@ -220,6 +220,19 @@ def test_reboots_on_a_flash_that_takes_no_writes_keep_the_frame_budget(
     assert host.mote.radio.budget.frames_left() > FRAMES_PER_HOUR // 2
 
 
+@pytest.mark.parametrize("unheard_s", [20, 90])
+def test_a_mote_whose_budget_is_spent_outlasts_the_drones_approach(host: MoteHost, unheard_s: int) -> None:
+    def replies_to_a_probe() -> bool:
+        host.wait(1)
+        host.mote.radio.budget.take_answer()
+        return host.mote.radio.budget.take_unproven(is_new=True, is_probe=True)
+
+    host = MoteHost(FailingFlash(MemoryFlash(host.flash.snapshot()), "program"), 1)
+    for _ in range(unheard_s):
+        replies_to_a_probe()
+    assert any(replies_to_a_probe() for _ in range(16)) and host.visit()
+
+
 @pytest.mark.parametrize("up_hours", [0, 2])
 def test_a_mote_sends_no_frame_that_a_boot_would_forget(host: MoteHost, up_hours: int) -> None:
     def pester(host: MoteHost) -> int:

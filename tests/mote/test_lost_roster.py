@@ -88,7 +88,7 @@ def test_damage_brings_doubt_only_if_it_may_have_taken_the_roster(
 
 @pytest.mark.parametrize("lost_until", [0, 400_000])
 def test_a_flash_of_format_2_keeps_its_state_and_any_loss_may_have_been_a_wipe(lost_until: int) -> None:
-    flash = MemoryFlash()
+    flash = MemoryFlash() if lost_until else MemoryFlash(deployed())
     log = FlashLog(flash)
     log.append(pack_integers((4, 500_000, 0, 14, lost_until, 0, 77, 0, 1, 2, 3)))
     log.sync()
@@ -114,8 +114,9 @@ AFTER_A_BOOT = former_state(500_000, 400_000)
         (False, [former_state(200_000), AFTER_A_BOOT], True),
         (False, [VISIT, AFTER_A_BOOT], True),
         (True, [former_state(200_000), VISIT, former_state(400_000, 400_000, 9), AFTER_A_BOOT], True),
+        (False, [former_state(200_000)], True),
     ],
-    ids=["never visited", "visited", "wiped", "log has turned over", "damaged since"],
+    ids=["never visited", "visited", "wiped", "log has turned over", "damaged since", "only just wiped"],
 )
 def test_a_loss_under_format_2_brings_no_doubt_if_the_log_shows_that_it_was_only_a_boot(
     has_first_image: bool, records: list[bytes], doubts: bool
@@ -127,3 +128,4 @@ def test_a_loss_under_format_2_brings_no_doubt_if_the_log_shows_that_it_was_only
     log.sync()
     host = MoteHost(flash)
     assert not host.mote.store.is_damaged and is_in_doubt(host) == doubts
+    assert host.mote.clock.is_in_doubt == doubts

@@ -35,6 +35,8 @@ class ClockSetting:
             self._is_flash_in_doubt = False
         except (OSError, ValueError) as error:
             _log.warning("cannot use %s, so this mote's time may be wrong until a flight: %s", path, error)
+            store.clock.is_in_doubt = True
+            self._kept_s = store.clock.correction_s  # or a new file would vouch for that
         self._noted_s = store.clock.correction_s
 
     def note(self) -> None:

@@ -11,7 +11,7 @@ from socket import socket
 from typing import Any, NoReturn
 
 from frostline.device.battery import check_battery, read_battery
-from frostline.device.clock import Gain, uptime_s
+from frostline.device.clock import uptime_s
 from frostline.device.clock_setting import ClockSetting
 from frostline.device.coprocessor.line import Line, line_opener
 from frostline.device.coprocessor.port import CoprocessorPort
@@ -20,6 +20,7 @@ from frostline.device.files import open_locked
 from frostline.device.first_image import begin_life, prepare_flash
 from frostline.device.flash import DeviceFlash, open_flash
 from frostline.device.folder import MoteFolder
+from frostline.device.gain import Gain
 from frostline.device.host import HardwareClock, Host
 from frostline.device.key_watch import KeyWatch
 from frostline.device.radio import DRONE, Radio, radio_opener
@@ -43,11 +44,9 @@ from frostline.mote.events import (
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.flash import succeeds
-from frostline.mote.time.clock import GAP_S
 
 _WARNED_OF = ClockGap, DamageFound, ReadingRefused, ReadingsExpired, TwinFound
 _TEND_EVERY_REAL_S = 10.0
-_GAIN_S_MAX = 120  # less than the margin of an expiry
 
 _log = logging.getLogger("frostline.mote")
 
@@ -62,7 +61,7 @@ def run_daemon(
     if battery:
         check_battery(battery)
     socket_path = socket_path or folder.socket
-    deleted = folder.first_image, folder.fates, folder.clock_setting
+    deleted = folder.first_image, folder.fates, folder.clock_setting, folder.clock_lead
     if flash_path and flash_path.resolve() in map(Path.resolve, deleted):
         raise UserError(
             f"{flash_path} cannot be the flash, as the daemon deletes that file; leave --flash out"
@@ -124,9 +123,9 @@ class Daemon:
         self._fresh_s = coprocessor.fresh_s if coprocessor else settings.clock.now_s
         # An emulator's time falls behind the system's, and catches up.
         self._keeps_pace = not sleeps or settings.clock.speed == 1
-        self._gain = Gain(settings.clock.speed, GAP_S)
         self._host = Host(Mote, config, settings.protocol, flash, self._clock)
         self._mote = self._host.mote
+        self._gain = Gain(folder.clock_lead, self._mote, settings.clock.speed)
         self._setting = ClockSetting(folder.clock_setting, self._mote.store)
         self._keys = KeyWatch()
         if coprocessor:
@@ -155,14 +154,8 @@ class Daemon:
             _log.log(level, "hour %.3f: %s: %s", self._clock.now_s() / HOUR_S, type(event).__name__, fields)
 
     def note_timer(self) -> None:
-        """No reading is to expire by time that only the mote's clock has counted."""
-        if not self._keeps_pace:
-            return
-        gain = self._gain
-        gain.note(self._clock.now_s())
-        if gain.seconds > _GAIN_S_MAX or not self._mote.store.pending:
-            self._mote.source.note_set_back(gain.seconds)
-            gain.seconds = 0.0
+        if self._keeps_pace:
+            self._gain.note(self._clock.now_s())
 
     def _tend(self) -> None:
         self._host.later(_TEND_EVERY_REAL_S, self._tend)

@@ -379,9 +379,9 @@ class Rosters:
         return is_news
 
     def sound_corrections(self, mote: int) -> list[Correction]:
-        """Without those that a slow clock may have made."""
+        """Without those that a wrong clock may have made."""
         made = self.corrections.get(mote, [])
-        return [one for one in made if self.slow_clocks.latest_s(one.made_s) == one.made_s]
+        return [one for one in made if not self.slow_clocks.may_be_wrong(one.made_s)]
 
     def bring_back_to(self, now_s: float) -> None:
         """All that is recorded has happened by now, whatever an earlier flight's clock said."""

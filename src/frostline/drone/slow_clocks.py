@@ -3,6 +3,7 @@
 A slow clock dates losses too early, so that motes seem to hold what they have lost. The motes that it
 overruled keep its time, and a later flight sees by how much they lag. All that may have been dated in
 between is then taken to be so much later. That is safe even if it was the motes that fell back.
+If they lead instead, that clock was fast. What it dated is then safe, but not the times that it corrected.
 """
 
 from collections import defaultdict
@@ -27,13 +28,17 @@ class SlowClocks:
 
     overruled_s: dict[int, int] = field(default_factory=dict)  # by mote: when the clock that it keeps did so
     spells: tuple[Spell, ...] = ()
+    fast_s: tuple[tuple[int, int], ...] = ()  # from and until when the drone's clock may have been fast
 
     def after(self, clock: ClockCheck, take_off_s: int) -> "SlowClocks":
         """With the votes that a trusted clock has had so far."""
         kept = self.overruled_s
         lags_s: dict[int, list[float]] = defaultdict(list)
+        are_ahead: dict[int, list[bool]] = defaultdict(list)
         for mote in clock.lags_s.keys() & kept:
             lags_s[kept[mote]].append(clock.lags_s[mote])
+            are_ahead[kept[mote]].append(clock.leads_s[mote] < 0 and mote not in clock.agreeing)
+        fast_s = [(at_s, take_off_s) for at_s, some in sorted(are_ahead.items()) if median_high(some)]
         spells = [
             Spell(self._start_s(at_s), take_off_s, lag_s)
             for at_s, some_s in sorted(lags_s.items())
@@ -45,7 +50,12 @@ class SlowClocks:
         if clock.has_overruled or 2 * len(clock.agreeing - kept.keys()) < len(clock.agreeing):
             earlier_s = [] if clock.has_overruled else [kept[mote] for mote in clock.agreeing & kept.keys()]
             overruled_s |= dict.fromkeys(moved, min(earlier_s, default=take_off_s))
-        return SlowClocks(overruled_s, (*self.spells, *spells))
+        return SlowClocks(overruled_s, (*self.spells, *spells), (*self.fast_s, *fast_s))
+
+    def may_be_wrong(self, dated_s: float) -> bool:
+        """Whether a date may be by a clock that has proved slow or fast."""
+        was_fast = any(from_s <= dated_s < until_s for from_s, until_s in self.fast_s)
+        return was_fast or self.latest_s(dated_s) != dated_s
 
     def latest_s(self, dated_s: float, take_off_s: float = 0) -> float:
         """The latest true time that a date may stand for. A flight has allowed for the spells before it."""
@@ -64,7 +74,8 @@ class SlowClocks:
             for from_s, until_s, lag_s in self.spells
         )
         overruled_s = {mote: min(at_s, now_s) for mote, at_s in self.overruled_s.items()}
-        return SlowClocks(overruled_s, tuple(spells))
+        fast_s = ((from_s, min(until_s, now_s)) for from_s, until_s in self.fast_s)
+        return SlowClocks(overruled_s, tuple(spells), tuple(fast_s))
 
     def _start_s(self, at_s: int) -> int:
         """A clock that was slow itself has put the ones before it only partly right."""

@@ -35,6 +35,7 @@ _KEPT_FOR_OPENINGS = 4  # of those, or its own probes would
 # The drone may not hear the answers to its calls until it is overhead, so most of them are spread out.
 _ANSWERS_AT_ONCE = 12
 _ANSWER_EVERY_S = 2.5
+_LAST_AT_ONCE = 4  # of the frames beyond the mesh's budget, for a drone that hears the mote at once
 
 
 class TxBudget:
@@ -56,6 +57,7 @@ class TxBudget:
         self._joins_repaid_s = 0.0  # in monotonic time
         self._unproven = TokenBucket(_UNPROVEN_AT_ONCE, 1 / _UNPROVEN_EVERY_S)
         self._unproven_s = 0.0  # when the last went, in monotonic time
+        self._answered_s = self._probed_s = 0.0  # likewise, of those to a call and to a new probe
         self._reported_slot = -1
         self._overpaid_s = 0.0  # by which set-backs have been rounded up to whole slots
 
@@ -140,7 +142,16 @@ class TxBudget:
         """Whether the answer to a call may go. If so, it is charged."""
         now_s = self._clock.monotonic_s
         is_early = self._unproven.tokens(int(now_s)) > _UNPROVEN_AT_ONCE - _ANSWERS_AT_ONCE
-        return (is_early or now_s >= self._unproven_s + _ANSWER_EVERY_S) and self.take_unproven(is_new=False)
+        is_due = is_early or now_s >= self._unproven_s + _ANSWER_EVERY_S
+        if not (is_due and self._can_spare_another(self._answered_s) and self.take_unproven(is_new=False)):
+            return False
+        self._answered_s = now_s
+        return True
+
+    def _can_spare_another(self, last_s: float) -> bool:
+        """The frames beyond the mesh's budget go ever more slowly, so that they outlast an approach."""
+        apart_s = min((self.spent() - _BUDGET - _LAST_AT_ONCE) * _ANSWER_EVERY_S, _UNPROVEN_EVERY_S)
+        return self._clock.monotonic_s >= last_s + apart_s
 
     def take_unproven(self, is_new: bool, is_probe: bool = False) -> bool:
         """Whether the reply to a probe, or to the opening of a visit, may go. If so, it is charged.
@@ -152,6 +163,10 @@ class TxBudget:
         kept = (_KEPT_FOR_OPENINGS if is_probe else 0) if is_new else _KEPT_FOR_NEW
         if left < 1 + kept:
             return False
+        if is_new and is_probe:
+            if not self._can_spare_another(self._probed_s):
+                return False
+            self._probed_s = self._clock.monotonic_s
         self._unproven_s = self._clock.monotonic_s
         self._unproven.spend(now_s, 1)
         self.charge()

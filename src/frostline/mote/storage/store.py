@@ -93,11 +93,12 @@ class Store(LogIndex):
         state = self.state or _NO_STATE
         self.clock = self._resume_clock(state, hardware_s)
         self.booted_s = self.clock.monotonic_s
+        self.resumed_s = self.booted_s - state.monotonic_s  # which only the hardware clock says has passed
         self.remembers_since_s = self.booted_s  # every round that it has been in
         self.named_in: int | None = None  # the last live round that named it as a twin, unsurely
         is_in_doubt = self._may_lack_last_state(self._log) and not self.is_first_boot
+        is_in_doubt |= self._has_former_state and self._may_have_lost_data(state)
         self.clock.is_in_doubt |= is_in_doubt
-        is_in_doubt |= self._has_former_state and self._may_have_lost_roster(state)
         self.roster_version = LOST_ROSTER if is_in_doubt else state.roster_version
         self._discount_gaps(self._log, int(self.clock.monotonic_s))
         self.lost_until = max(
@@ -115,12 +116,13 @@ class Store(LogIndex):
         self._since_visit = SinceVisit()
         self._finish_boot()
 
-    def _may_have_lost_roster(self, former: StateRecord) -> bool:
+    def _may_have_lost_data(self, former: StateRecord) -> bool:
         """A state of format 2 names no roster, and does not say whether a loss was more than a boot.
 
         It was not, if the log reaches back to before the last visit, and has had no new damage since.
+        A boot on blank flash saved no loss at all, and left no visit.
         """
-        has_undated_loss = self.clock.latest_s(former.lost_until) == LAST_S
+        has_undated_loss = not self.clock.visits or self.clock.latest_s(former.lost_until) == LAST_S
         return self.is_damaged or (has_undated_loss and self._unharmed_since_s >= self._visited)
 
     def _resume_clock(self, state: StateRecord, hardware_s: float) -> Clock:
