@@ -80,9 +80,11 @@ def facts_of(
         "briefed": None if flight.briefed is None else len(flight.briefed),
         "has_old_record": flight.has_met_a_newer_roster,
         "has_missed_a_flight": flight.rosters.upholders is not None,
+        "yet_to_meet": sorted(flight.rosters.yet_to_uphold(survey)),
         "newer_rosters": sorted(flight.newer_rosters),
         "replaced": sorted(flight.replaced),
         "twins": sorted(flight.twins),
+        "newcomers": sorted(flight.newcomers),
         "retired": len(flight.rosters.retired),
         "retired_but_heard": sorted(flight.rosters.retired.intersection(flight.decoder.heard)),
         "damage": archive.damage(),
@@ -128,6 +130,9 @@ def lines_of(
     yield from _format_lines(facts["other_formats"])
     if facts["roll_call"]:
         yield _roll_call_line(facts)
+    if facts["roll_call"] and facts["newcomers"]:
+        new_ids = some_motes(facts["newcomers"], geography)
+        yield f"motes {new_ids} were new to the drone, and join at the next roll call; fly another"
     if facts["briefed"] == 0:
         yield "no mote was in reach to be told; the next flight will tell them"
     if facts["has_old_record"]:
@@ -140,10 +145,11 @@ def lines_of(
             " only relay, and a roll call writes them off; switch the other off, erase this one's flash, and"
             " call the roll"
         )
-    elif facts["has_missed_a_flight"]:
+    if facts["has_missed_a_flight"] and not facts["has_old_record"]:
         yield (
-            "MISSED FLIGHT: motes tell of a flight that this archive lacks, so none counts until most of the"
-            " roster have been met; fly on over the basin, or with the newest archive, or --retire the dead"
+            "MISSED FLIGHT: motes tell of a flight that this archive lacks, so a flight covers nothing and"
+            " calls no roll unless it meets nearly all. Fly with the newest archive, or else meet or --retire"
+            f" each of motes {some_motes(facts['yet_to_meet'], geography)}"
         )
     if facts["replaced"]:
         yield (

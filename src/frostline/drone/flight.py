@@ -107,6 +107,7 @@ class PausedFlight(NamedTuple):
     was_overruled: bool = False  # most motes of some sortie disagreed with its confirmed clock
     twins: frozenset[int] = frozenset()
     rounds_before: tuple[int, ...] = ()
+    told_ids: int = 0  # or 0, from an earlier release
 
 
 class FlightResult(NamedTuple):
@@ -146,6 +147,7 @@ class Flight:
         self._began_s = date_of(link.now_s() if paused else self.at_s)  # this sortie
         self._slow_before = self.rosters.slow_clocks
         self._survey = survey
+        self._told_ids = (paused and paused.told_ids) or survey.motes  # to every mote that it has met
         self._link = link
         self._archive = archive
         self._keep_copy = setup.keep
@@ -163,6 +165,9 @@ class Flight:
             )
             if setup.geography != UNKNOWN:
                 archive.keep_geography(setup.geography)
+        if self._is_real and not self.rosters.in_the_air_s:  # an earlier release did not note them
+            for at_s, heard_s in archive.times_in_the_air():
+                self.rosters.note_in_the_air(date_of(at_s), date_of(heard_s))
         self._date_once_trusted()
         size = PROTOCOLS[survey.protocol].shape(survey.config_of(0)).coefficient_bytes
         self.decoder = IncrementalDecoder(survey, size, archive, FlightId(self.at_s, b""), self._rng)
@@ -180,7 +185,6 @@ class Flight:
             clock=self.clock,
             roster_witnesses=setup.roster_witnesses,
             backup_check=BackupCheck(survey, self.rosters, self._keep) if setup.may_be_a_backup else None,
-            in_the_air_s=archive.times_in_the_air() if setup.may_be_a_backup else (),
             keep_news=self._keep_news,
             expect=setup.expect,
             take_off=TakeOff(date_of(self.at_s), rounds_before, abstain_from),
@@ -221,6 +225,11 @@ class Flight:
     def twins(self) -> set[int]:
         """The motes that only relay, since another device has their id."""
         return self._context.twins
+
+    @property
+    def newcomers(self) -> set[int]:
+        """Their ids were new to it in mid-flight. On a roster they could be overlooked by a recovery."""
+        return {mote for mote in self.answered if mote >= self._told_ids} - self.rosters.retired
 
     def retire(self, motes: Iterable[int]) -> None:
         """This also keeps whatever else the operator's orders have changed in the record."""
@@ -281,9 +290,12 @@ class Flight:
             )
         if not self.clock.is_trusted or self.has_two_clocks:  # it could not say when the old roster closed
             return
+        if not self._uphold():  # its roster would spread, and hide the one that it may have missed
+            return
         # One that lacks the newest key would be a member that is cut off. All have the deployment's.
         answered = self.answered - self._without_key if self.rosters.next_key_epoch else self.answered
-        self.roll_call = self.rosters.call_roll(self._survey, answered - self.twins, self._link.now_s())
+        heard = answered - self.twins - self.newcomers
+        self.roll_call = self.rosters.call_roll(self._survey, heard, self._link.now_s())
         if self.rosters.news == news:
             return
         self._keep(self.rosters)
@@ -309,25 +321,24 @@ class Flight:
             self.clock.has_overruled or bool(self._paused and self._paused.was_overruled),
             frozenset(self.twins),
             tuple(self._context.take_off.rounds_before),
+            self._told_ids,
         )
 
     def land(self) -> FlightResult:
         self._finish_decoding()  # however the flight ended, since its cover counts on all that its rows give
         archive = self._archive
         self._is_dated &= not self.has_two_clocks
+        is_upheld = self._is_dated and self._uphold()
         self._revise_horizons()
         cover = self.decoder.cover()
         missing = self.decoder.missing(cover)
         tried_all = self.rosters.in_service(self._survey) <= self.visits.keys()
         given_up_s = archive.given_up_s()
-        is_upheld = self.rosters.uphold(
-            self.decoder.heard.keys() - self.replaced, self.at_s if self._is_dated else 0
-        )
         with archive.saving():
             if not self._is_dated:
                 self.at_s = archive.undate_flight(self.number)
                 self.hours = hours_in_window(self._survey, self.at_s)
-            if not self._is_dated or self.has_met_a_newer_roster or not is_upheld:
+            if not is_upheld:
                 # What it found sealed stays as it was noted. Its clock and its horizons can add nothing.
                 cover = Cover(self.at_s)
                 missing = [one._replace(spoils=False, due_in_flights=None) for one in missing]
@@ -347,6 +358,11 @@ class Flight:
         gaps, given_up_hour = archive.gaps(), int(given_up_s // HOUR_S)
         open_gaps = [(max(first, given_up_hour), last) for first, last in gaps if last >= given_up_hour]
         return FlightResult(verdicts, ranks, max(short, default=0), gaps, open_gaps)
+
+    def _uphold(self) -> bool:
+        """Whether the record may be relied on, as far as a missed flight goes."""
+        is_old = self.has_met_a_newer_roster
+        return not is_old and self.rosters.uphold(self._survey, self.decoder.heard.keys(), self._link.now_s())
 
     def _note_first_cover(self, cover: Cover) -> None:
         """No flight can close the gap before a real survey's first, so that fails no later one."""
@@ -386,6 +402,8 @@ class Flight:
             slow_clocks = self._slow_before.after(self.clock, self._began_s)
             has_news |= slow_clocks != self.rosters.slow_clocks
             self.rosters.slow_clocks = slow_clocks
+            now_s = date_of(self._link.now_s())
+            has_news |= self.rosters.note_in_the_air(min(self._began_s, now_s), now_s)
         if has_news:
             self._keep(self.rosters)
 
