@@ -505,7 +505,7 @@ Every edit to an existing test, check or rule was read by someone who had writte
 | --- | --- | --- |
 | `test_flights_on_time`: motes stay current (A14) | It sealed a reading first, and judged only the last two of seven flights | As it was. It passes |
 | `test_timeouts` (T9) | 50 s where the limit was 3 s | The old test stands beside the new |
-| `known/test_motes`: after an upgrade (M16) | It ended at hour 84, not 109 | As it was. It still fails, with 94.5% sealed |
+| `known/test_motes`: after an upgrade (M16) | It ended at hour 84, not 109 | Its old form passes since a later mend, and is in `test_room`. The shorter one is a new test, of the wait that is left |
 | `test_long_trains` (S2) | Only trains of 17 frames or more were judged | None may be missed |
 | `report/test_gaps` | It flew at 0.9 of the round, not 0.5 | Both. At 0.5 no round is open yet, and there must be no gap |
 | `test_sorties`: a batch of an earlier sortie | 30 motes, since the batch of 9 decodes (A12) | Both. The 9 must give the reading, and confirm nothing |
@@ -524,8 +524,12 @@ It does hide that cost of M9. `test_first_images`, `test_guide`, `checks/bench` 
 | `test_mistakes`: a gap fails flights | A sound flight comes first. A loss before any flight fails only the first, though its hours stay `unconfirmed` (C24) |
 | `test_stalled_line` | A clock that only the waits move stands still once the patience is spent. The limit is the same |
 | `test_lost_setting`; numbered sorties; `test_places_in_flight`; `archives.txt`; `uncount_lines`; `test_guide` | A right time is demanded of the export, not of the stamp. The others are set-ups that a mend now refuses, or hours that M9 leaves `unconfirmed` |
+| `test_daemon`: a full flash; `fuzz/visits`; `Desk.fly_with_the_backup` | An upload, an early opening and a stale `--out` are now refused sooner. The set-ups get past that, and the demands are the same |
 | `ram_tables` | One cap rose and another fell. The sum is still held to 64 KB |
 | `checks/bench`, `checks/history`, `checks/devices` | A first flight comes before the load. `daemons-planted` needs another fault since M9, and all three rules see it. `checks/devices` was only read |
+
+### Looser, for safety
+A mote that is added between sorties joins at the next roll call, not at the one that it answered (`test_sorties`). A backup that missed a flight needs nearly all motes, not most, before an hour is `complete` (`test_lost_records`).
 
 ### Older excuses and eased tests
 | excuse or test | now |
