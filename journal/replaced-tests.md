@@ -526,7 +526,7 @@ It does hide that cost of M9. `test_first_images`, `test_guide`, `checks/bench` 
 | `test_lost_setting`; numbered sorties; `test_places_in_flight`; `archives.txt`; `uncount_lines`; `test_guide` | A right time is demanded of the export, not of the stamp. The others are set-ups that a mend now refuses, or hours that M9 leaves `unconfirmed` |
 | `test_daemon`: a full flash; `fuzz/visits`; `Desk.fly_with_the_backup` | An upload, an early opening and a stale `--out` are now refused sooner. The set-ups get past that, and the demands are the same |
 | `ram_tables` | One cap rose and another fell. The sum is still held to 64 KB |
-| `checks/bench`, `checks/history`, `checks/devices` | A first flight comes before the load. `daemons-planted` needs another fault since M9, and all three rules see it. `checks/devices` was only read |
+| `checks/bench`, `checks/history`, `checks/devices` | A first flight comes before the load. `daemons-planted` needs another fault since M9, and all three rules see it. `daemons-mishaps` flies its backups with a copy of the survey's file, or they would be refused before they met a mote. `checks/devices` was only read |
 
 ### Looser, for safety
 A mote that is added between sorties joins at the next roll call, not at the one that it answered (`test_sorties`). A backup that missed a flight needs nearly all motes, not most, before an hour is `complete` (`test_lost_records`).

@@ -106,15 +106,23 @@ def _an_old_archive(rig):
     rig.fly("--roll-call", "--trust-clock")
     for name, motes in ("an old archive", known), ("an old archive that was told so", missed):
         rig.air.let_the_drone_reach(motes)
-        flight = rig.fly_aside(name.replace(" ", "-"), backup, "--trust-clock")
+        flight = rig.fly_aside(
+            name.replace(" ", "-"), backup, "--trust-clock", survey=_elsewhere(rig, backup)
+        )
         said = f"{len(flight.current)} motes count, though they are off the roster or know a newer"
         rig.record.mistakes.append(Mistake(name, not flight.current, said))
+
+
+def _elsewhere(rig, backup):
+    """A copy of the survey's file, with no note of the newer archive. So the flight reaches the motes."""
+    (laptop := backup.with_name(f"laptop-{backup.name}")).mkdir(exist_ok=True)
+    return shutil.copy(rig.survey, laptop)
 
 
 def _try_backup(rig, name, backup, used):
     """It may not pass off the key that a thief has as a new one."""
     options = "--out", backup, "--wait", 3, "--new-key", "--trust-clock"
-    done = attempt("fly", rig.survey, "--radio", rig.air.radio(DRONE), *options)
+    done = attempt("fly", _elsewhere(rig, backup), "--radio", rig.air.radio(DRONE), *options)
     _note(rig, name, done, f"number {used} is in use" not in done.stdout)
 
 

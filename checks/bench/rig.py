@@ -250,9 +250,9 @@ class Rig(ExitStack):
         self.record.flights.append(flight)
         return flight
 
-    def fly_aside(self, name, out, *options):
-        """With another archive than the survey's own."""
-        return self._fly(name, self.air, out, options)
+    def fly_aside(self, name, out, *options, survey=None):
+        """With no place among the season's flights."""
+        return self._fly(name, self.air, out, options, survey=survey)
 
     def _fly(self, name, air, out, options=(), upset=None, clock_off=0, survey=None):
         at, due = self.hour, air.requests + self.rng.randint(10, 120)
