@@ -1,6 +1,5 @@
 """A mote whose battery fails whenever its radio gets busy must not lead round after round."""
 
-from pathlib import Path
 from typing import Any
 
 import pytest
@@ -13,11 +12,13 @@ WEAK = 5
 HOURS = 18
 
 
+@pytest.mark.parametrize("model", ["ideal", "board"])
 @pytest.mark.parametrize("seed", [1, 2, 3])
-def test_a_mote_that_dies_in_every_round_does_not_hold_up_the_others(tmp_path: Path, seed: int) -> None:
+def test_a_mote_that_dies_in_every_round_does_not_hold_up_the_others(tmp_path, seed: int, model: str) -> None:
     rows = [f"{n / 23},{WEAK if n % 2 else n // 2 % WEAK},{n:0128x}\n" for n in range(1, 23 * HOURS)]
     (readings := tmp_path / "readings.csv").write_text("".join(["at,mote,payload\n", *rows]))
-    survey = {"motes": 6, "k": 24, "quorum": 3, "holders": 3, "neighbours": 5, "loss": 0.05}
+    radio = {"model": model, "neighbours": 5, "loss": 0.05}
+    survey = {"motes": 6, "k": 24, "quorum": 3, "holders": 3, "radio": radio}
     simulator = small_mesh(
         tmp_path / "run", seed=seed, hours=HOURS, traffic={"readings": str(readings)}, **survey
     )
@@ -35,4 +36,5 @@ def test_a_mote_that_dies_in_every_round_does_not_hold_up_the_others(tmp_path: P
             simulator.run_until(simulator.hour + 10 / HOUR_S)
     owed = [e for e in simulator.ledger if e.offer.mote != WEAK and e.offer.at_s < (HOURS - 3.1) * HOUR_S]
     waits_s = [(entry.sealed_at_s or HOURS * HOUR_S) - entry.offer.at_s for entry in owed]
-    assert deaths > HOURS / 2 and max(waits_s) < 3 * HOUR_S
+    late = sum(wait_s >= 3 * HOUR_S for wait_s in waits_s)
+    assert deaths > HOURS / 2 and late <= (0 if model == "ideal" else 0.01 * len(owed))

@@ -487,7 +487,7 @@ class RootElection:
         chance = overdue / (_WORTH_A_ROUND * self._config.readings_per_hour)
         if can_seal and overdue and self._rng.random() < chance:
             # A mote that has only just booted cannot know that a round passed it by.
-            self._is_forced = self.round is not None or self._last is not None
+            self._is_forced = self.round is not None
             self._ask_first()
 
     def _back_off(self, delay_s: float) -> None:
@@ -517,6 +517,9 @@ class RootElection:
         return int(max(due_in_s, self._rate_limit.wait_s()))
 
     def on_query(self, sender: int, query: RoundQuery) -> None:
+        left = self.round if self.round and self.round.state is RoundState.LEFT else None
+        if left and sender == left.tree.parent and self._election_s > self._clock.monotonic_s:
+            self._due_s = self._due_s or self._election_s  # or a root that has rebooted would be first again
         self.expect(sender)
         self.queries.answer(sender, query, self.due_in_s)
 
