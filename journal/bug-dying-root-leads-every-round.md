@@ -12,7 +12,7 @@ said nothing of when they meant to hold their election, so it was always the fir
 
 **The test.** `tests/mote/test_dying_root.py`. On its three seeds the longest wait was 8.7 to 16 hours, and is now 1.1.
 
-The first form of this missed the radios that sleep, as an independent test of it found: a hint counted as knowing of a round, and the others named no time. They now name it to the parent that they lost.
-On the board, over seeds 1 to 8, up to 139 of 171 readings waited over 90 minutes before that. Now at most four do, and at most one over three hours.
+The first form of this missed the radios that sleep, as an independent test of it found: a hint counted as knowing of a round, and the others named no time. They now put off the parent that they lost, two minutes at a time. Naming the time of their election made rebooted motes miss a living root's retry.
+On the board, over seeds 1 to 8, up to 139 of 171 readings waited over 90 minutes before that. Now at most one does.
 
 **What it cost.** After a reboot, overdue readings wait for a round that a neighbour expects, which is at most an hour off. No format changes.

@@ -12,6 +12,7 @@ same version, and never returns to a round that it holds codewords of, or has le
 """
 
 from collections.abc import Callable, Iterable
+from functools import partial
 from math import ceil, inf, log
 from random import Random
 
@@ -517,11 +518,13 @@ class RootElection:
         return int(max(due_in_s, self._rate_limit.wait_s()))
 
     def on_query(self, sender: int, query: RoundQuery) -> None:
-        left = self.round if self.round and self.round.state is RoundState.LEFT else None
-        if left and sender == left.tree.parent and self._election_s > self._clock.monotonic_s:
-            self._due_s = self._due_s or self._election_s  # or a root that has rebooted would be first again
         self.expect(sender)
-        self.queries.answer(sender, query, self.due_in_s)
+        self.queries.answer(sender, query, partial(self._due_in_s_for, sender))
+
+    def _due_in_s_for(self, asker: int) -> int:
+        """A lost parent is put off until this mote's election, or a root that reboots would lead again."""
+        is_lost = self.round and self.round.state is RoundState.LEFT and self.round.tree.parent == asker
+        return self.due_in_s() or (_RETRY_S if is_lost and self._clock.monotonic_s < self._election_s else 0)
 
     def on_reply(self, sender: int, reply: RoundReply) -> None:
         if not self.queries.take_reply(reply) or not reply.due_in_s or self._is_busy:
