@@ -12,6 +12,7 @@ same version, and never returns to a round that it holds codewords of, or has le
 """
 
 from collections.abc import Callable, Iterable
+from functools import partial
 from math import ceil, inf, log
 from random import Random
 
@@ -487,7 +488,7 @@ class RootElection:
         chance = overdue / (_WORTH_A_ROUND * self._config.readings_per_hour)
         if can_seal and overdue and self._rng.random() < chance:
             # A mote that has only just booted cannot know that a round passed it by.
-            self._is_forced = self.round is not None or self._last is not None
+            self._is_forced = self.round is not None
             self._ask_first()
 
     def _back_off(self, delay_s: float) -> None:
@@ -518,7 +519,12 @@ class RootElection:
 
     def on_query(self, sender: int, query: RoundQuery) -> None:
         self.expect(sender)
-        self.queries.answer(sender, query, self.due_in_s)
+        self.queries.answer(sender, query, partial(self._due_in_s_for, sender))
+
+    def _due_in_s_for(self, asker: int) -> int:
+        """A lost parent is put off until this mote's election, or a root that reboots would lead again."""
+        is_lost = self.round and self.round.state is RoundState.LEFT and self.round.tree.parent == asker
+        return self.due_in_s() or (_RETRY_S if is_lost and self._clock.monotonic_s < self._election_s else 0)
 
     def on_reply(self, sender: int, reply: RoundReply) -> None:
         if not self.queries.take_reply(reply) or not reply.due_in_s or self._is_busy:
