@@ -107,6 +107,18 @@ def test_steps_of_the_clock_expire_no_reading_early(board: Board, step_s: int, r
     assert board.fate(reading) == "expired"
 
 
+@known_bug("M15")
+def test_restarts_of_the_system_put_an_expiry_back_by_no_more_than_they_took(board: Board) -> None:
+    reading, ends_s = board.offer(), board._clock_s + CONFIG.window_s
+    for _ in range(20):
+        board.wait(420)
+        board.up_s = 100.0
+        board.restart()
+    board.wait(ends_s - board._clock_s + HOUR_S)
+    with promised():
+        assert board.fate(reading) == "expired"
+
+
 def test_a_reading_that_seals_after_a_rollback_is_not_called_expired(board: Board) -> None:
     reading, image = board.offer(), board.folder.flash.read_bytes()
     board.wait(CONFIG.window_s + HOUR_S)

@@ -22,8 +22,9 @@ from frostline.formats.survey import BLOCK_BYTES
 from frostline.formats.survey_file import read_survey, write_survey
 from frostline.formats.version import FORMAT, NewerFormat
 from frostline.mote.events import VisitRefused
-from frostline.mote.storage import log_entry
+from frostline.mote.storage import log, log_entry
 from frostline.mote.visit import VisitServer
+from frostline.testbed.flash import MemoryFlash, deployed
 from tests.drone.flights import EARLIER, fly, served_by
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY
@@ -89,6 +90,23 @@ def test_a_mote_refuses_a_flash_on_which_one_block_is_newer(tmp_path: Path) -> N
     with closing(open_flash(path)) as flash, pytest.raises(NewerFormat, match=SAID):
         prepare_flash(flash, config, tmp_path / "no image")
     assert path.read_bytes() == image
+
+
+@pytest.mark.parametrize("readings", [1, 60])
+def test_the_first_write_after_an_upgrade_marks_the_flash_for_good(monkeypatch, readings: int) -> None:
+    with monkeypatch.context() as former:
+        former.setattr(log, "FORMAT", FORMAT - 1)
+        host = MoteHost(MemoryFlash(deployed()))
+        for _ in range(readings):
+            host.offer()
+    assert log.newest_format(host.flash) == FORMAT - 1
+    opened = host.mote.store._log.blocks_opened
+    for boot in range(1, 4):
+        host = MoteHost(host.flash, host.clock_s + 1)
+        host.offer()
+        store = host.mote.store
+        assert log.newest_format(host.flash) == FORMAT and store._log.blocks_opened == opened + 1
+        assert not store.is_damaged and len(store.pending) == readings + boot
 
 
 def altered_archive(path: Path, script: str) -> None:

@@ -1,9 +1,10 @@
 """Open bugs of the mote and its daemon."""
 
 from frostline.formats.survey import HOUR_S
+from tests.support.bench import SIX
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
-from tests.support.seasons_on_a_desk import share_sealed, upgraded_at_hour_66
+from tests.support.seasons_on_a_desk import share_sealed, started, upgraded_at_hour_66
 
 ALL = range(6)
 MINUTE_S = 60
@@ -18,6 +19,25 @@ def test_a_fast_clock_expires_no_reading_within_its_window(host: MoteHost) -> No
     host.visit(30 * HOUR_S)
     with promised():
         assert (reading, "expired") not in host.notices
+
+
+@known_bug("A23")
+def test_hours_are_complete_again_a_window_after_all_motes_restart_between_two_flights(tmp_path, monkeypatch):
+    """As an upgrade makes them."""
+    desk = started(tmp_path, monkeypatch, *SIX, "--window-hours", 3)
+    hour = desk.sealed[desk.seal(0)]
+    desk.until(2)
+    desk.fly("--trust-clock")
+    assert desk.export()[1][hour] == "complete"
+    desk.kill(*ALL)
+    desk.wait(5 * MINUTE_S)
+    desk.start(*ALL)
+    for _ in range(5):
+        desk.fly("--trust-clock")
+        desk.wait(1.5 * HOUR_S)
+    assert desk.facts("--trust-clock")["motes"]["current"] == len(ALL)
+    with promised():
+        assert desk.export()[1][hour] == "complete"
 
 
 @known_bug("M16")

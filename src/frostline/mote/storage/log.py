@@ -116,11 +116,16 @@ def _lap_in(header: bytes, address: int) -> bytes:
     return lap if lap is not None and len(lap) == _LAP_BYTES else b""
 
 
-def number_in_header(block: bytes, index: int) -> int | None:
+def _lap_of(block: bytes, index: int) -> bytes:
     for offset in _HEADER_OFFSETS:
         if lap := _lap_in(block[offset : offset + _HEADER_BYTES], index * BLOCK_BYTES + offset):
-            return int.from_bytes(lap[1:]) * BLOCKS + index
-    return None
+            return lap
+    return b""
+
+
+def number_in_header(block: bytes, index: int) -> int | None:
+    lap = _lap_of(block, index)
+    return int.from_bytes(lap[1:]) * BLOCKS + index if lap else None
 
 
 def newest_format(flash: Flash) -> int:
@@ -173,8 +178,12 @@ class FlashLog:
         self._damaged_until = 0  # the position of the last damaged entry
         self.gaps_passed = 0  # lost blocks and stretches of damage, before the record that `replay` is at
         self.replayed_sums = [0] * BLOCKS  # a checksum of each block, as `replay` read it
+        self._is_former = False  # the newest block's header names an earlier format
         if in_use:
-            contents = _scan(self._block(self._newest), self._newest)
+            block = self._block(self._newest)
+            lap = _lap_of(block, self._newest % BLOCKS)
+            self._is_former = bool(lap) and lap[0] + 1 < FORMAT
+            contents = _scan(block, self._newest)
             self._head = contents.end
             self._is_begun = bool(contents.sums)
             self._uncommitted = [_address_of(self._newest) + offset for offset in contents.uncommitted]
@@ -291,6 +300,14 @@ class FlashLog:
     def close_block(self) -> None:
         """The next record goes into a new block."""
         self._head = _ROOM_END
+
+    def close_former_block(self) -> None:
+        """Only a new block's header tells an earlier program to refuse the flash.
+
+        A block with no entry stays open, since the next one's link could name none in it.
+        """
+        if self._is_former and self._is_begun:
+            self.close_block()
 
     def read(self, address: int) -> bytes | None:
         """The record at an address that `append` or `replay` gave, or None if it is beyond repair."""
@@ -420,7 +437,7 @@ class FlashLog:
         self._orphan_blocks.clear()
         self._newest = number
         self._head = _HEADER_BYTES
-        self._is_begun = False
+        self._is_begun = self._is_former = False
 
     def _erase_orphans(self) -> None:
         for index in sorted(self._orphan_blocks):

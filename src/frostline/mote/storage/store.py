@@ -283,6 +283,7 @@ class Store(LogIndex):
     def _make_room(self) -> None:
         for _ in range(BLOCKS):
             if self._log.free_blocks >= SPARE_BLOCKS:
+                self._log.close_former_block()
                 break
             self._compact(self._log.oldest_block())
 
