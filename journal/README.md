@@ -18,6 +18,16 @@ page names; [verification.md](verification.md) has the checks before the latest 
 One page each: who found it, how it showed, its cause, its mend and its test. Those that are open are in [the README](../README.md#known-issues).
 
 - [A1: a killed flight's log was laid over a restored backup](bug-a1-stale-log.md)
+- [A10: the ledger vouched for any survey, and a full disk cost every first image](bug-a10-ledger.md)
+- [A11: a slow clock that was confirmed left an hour falsely `complete`](bug-a11-slow-confirmed-clock.md)
+- [A12: a batch that had decoded was `undecodable`, `pending`, or never readings](bug-a12-batches-of-few-holders.md)
+- [A13: a killed flight forgot the flashes that it had met](bug-a13-killed-flight-forgets-flashes.md)
+- [A14: flights that came on time left gaps](bug-a14-flights-on-time.md)
+- [A15: a flight gave living motes up, and its roll call wrote them off](bug-a15-flight-gives-up.md)
+- [A16: frames with no MAC held the drone, or kept it from real motes](bug-a16-false-frames.md)
+- [A17: a backup's refused `--new-key` locked the true archive out](bug-a17-refused-backup-locks-out-the-true-archive.md)
+- [A18: a recovery overlooked added motes whose roster was out of reach](bug-a18-added-motes-out-of-reach.md)
+- [A19: `--newest-archive` with a backup gave a retired mote the key](bug-a19-backup-rekeys-a-retired-mote.md)
 - [A2: a flipped bit in the archive was exported as a sealed value](bug-a2-damaged-archive.md)
 - [A3: readers took another archive than `fly`](bug-a3-one-way-to-find-the-archive.md)
 - [A4: a backup gave one version of the roster two meanings](bug-a4-forked-roster.md)
@@ -28,7 +38,14 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A8: the drone knew of sealed batches that it lacked, and said `complete`](bug-a8-known-missing-batch.md)
 - [A9: with the archive lost, the way on was falsely `complete`, and gave a stolen mote the key](bug-a9-lost-archive.md)
 - [M1: a mote that had been down passed old rounds off as young](bug-m1-old-rounds-passed-for-young.md)
-- [M16: after an upgrade from format 2, a full flash refuses readings](bug-m16-upgrade-stops-sealing.md)
+- [M10: lost blocks undid the setting of a clock](bug-m10-lost-setting.md)
+- [M11: the index of rounds filled, and nothing sealed](bug-m11-index-fills.md)
+- [M12: a backlog or an upload took the room of the usual readings, two days later](bug-m12-backlog-fills-the-flash.md)
+- [M13: three budgets could be passed](bug-m13-budgets.md)
+- [M14: a stalled line hung the daemon](bug-m14-stalled-line.md)
+- [M15: a reading's fate was told wrongly](bug-m15-wrong-fates.md)
+- [M16: a flash full of rounds that nothing showed to be old refused readings](bug-m16-upgrade-stops-sealing.md)
+- [M17: a roll call kept twins that only relay, so nothing sealed](bug-m17-roll-call-keeps-twins.md)
 - [M2: under fast clocks every mote erased sealed readings of the window](bug-m2-fast-clocks-evict-the-window.md)
 - [M3, in the daemon: a failed read made a fate `unknown`](bug-m3-fates-and-failed-reads.md)
 - [M3: one bad flash stopped the whole survey](bug-m3-one-bad-flash.md)
@@ -41,25 +58,45 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [M6: a block that went back to an earlier content passed for whole](bug-m6-reverted-blocks.md)
 - [M7: a reading was dated by a time that had passed](bug-m7-dating-a-reading.md)
 - [M8: the daemon believed in its flash file after that had changed](bug-m8-flash-file-changed.md)
+- [M9: boards that were set up again from copies made hours falsely `complete`](bug-m9-first-images.md)
 - [S1: links that lose 40% stopped most sealing on a radio that sleeps](bug-s1-lossy-links.md)
+- [S2: long trains were missed at the line's speed](bug-s2-long-trains.md)
+- [S3: a basin that had grown stopped sealing too soon](bug-s3-grown-basin-stops-sealing.md)
+- [S4: a lone mote took over eight hours to refill on a radio that sleeps](bug-s4-slow-refill.md)
+- [S1 and S5: a link that only one end had heard was never used](bug-s5-bridge-heard-one-way.md)
+- [S5: a parent closed its list before a child's last call](bug-s5-late-join.md)
+- [S6: added motes stay in doubt while an old roster is open](bug-s6-added-motes-stay-in-doubt.md)
 - [T1: the live mesh unpickled its socket and its checkpoint](bug-t1-nothing-is-unpickled.md)
 - [T2: commands destroyed what had one copy](bug-t2-what-has-one-copy.md)
 - [T3: a borehole came out under another's name or place](bug-t3-names-and-places.md)
 - [T4: advice that dropped a logger's rows, and a mean that was falsely complete](bug-t4-resuming-and-periods.md)
 - [T5: `watch` said more, or less, than it knew](bug-t5-watch-said-too-much.md)
+- [T6: `plan` judged another survey than was asked for](bug-t6-plan-judged-another-survey.md)
+- [T7: a stalled host misdated readings, and half a record passed for a whole one](bug-t7-stalls-and-cut-records.md)
+- [T8: small wrong answers of times, rows, refusals and files](bug-t8-small-wrong-answers.md)
+- [T9: waits that did not end, and commands that stopped a live mesh](bug-t9-waits-and-stopped-meshes.md)
+- [Motes told a backup of a flight that it lacked, and it still said `complete`](bug-backup-that-missed-a-flight.md)
 - [One unreadable sector hid the whole archive](bug-bad-sector-hides-the-archive.md)
 - [A battery's life did not count down between flights](bug-battery-life-stands-still.md)
 - [A clock at 1970 made a series into one profile, dated hour 0](bug-boot-in-1970-collapses-profiles.md)
+- [A borehole lost a name that equalled its mote's id](bug-borehole-lost-its-number.md)
+- [A `LiveMesh` answered for the mesh that had been in its folder](bug-client-answered-for-the-last-mesh.md)
 - [`clock.txt` was deleted while the flash held an older setting](bug-clock-file-goes-too-soon.md)
 - [A clock that was set while the flash failed was unset by the next start](bug-clock-set-in-ram-only.md)
 - [Compared means included time that the boreholes did not share](bug-compared-means-span-gaps.md)
 - [A curve was drawn across gaps of three days](bug-curve-bridges-gaps.md)
 - [The export of a damaged archive replaced the last good one](bug-damaged-archive-replaces-the-export.md)
 - [A damaged `clock.txt` was believed](bug-damaged-clock-file.md)
+- [Dead links stayed good, and a split was no sign of trouble](bug-dead-links-stayed-good.md)
 - [One borehole's dead sensor bent another's curve of means](bug-dead-sensor-bends-compared-means.md)
+- [The next flight's deadline ignored damage to the archive](bug-deadline-ignored-damage.md)
+- [A mote that died in every round made itself the root of the next](bug-dying-root-leads-every-round.md)
 - [An export took the old origin with the new metres](bug-export-mixes-two-instants.md)
+- [An export replaced the only copy of sealed readings](bug-export-replaced-the-only-copy.md)
 - [The first image, given as the flash, was deleted under the daemon](bug-first-image-as-flash.md)
+- [A flight that never landed hid a missed flight, or passed for one](bug-flights-that-never-landed.md)
 - [A row with a wrong year was the latest profile for good](bug-future-row-is-latest-for-good.md)
+- [One sector of garbage in the archive crashed `fly` and `export`](bug-garbage-sector.md)
 - [A geocentric layout was put on the equator](bug-geocentric-layout-lands-on-equator.md)
 - [After a killed flight, a card that was over half full grounded the drone](bug-half-full-card-grounds-the-drone.md)
 - [Readings from hours after the take-off were in no hour's count](bug-hours-after-take-off-show-no-readings.md)
@@ -69,20 +106,27 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A later roll call took in motes that lacked the key](bug-later-roll-call-takes-in-keyless-motes.md)
 - [A flight in the testbed wrote an edited layout over the archive's](bug-live-mesh-takes-any-layout.md)
 - [With its archive lost, the drone trusted a wrong clock](bug-lost-archive-trusts-a-wrong-clock.md)
+- [Means followed the rate of logging](bug-means-followed-the-logging-rate.md)
 - [A change of key put motes on the roster that never got the key](bug-members-without-the-key.md)
 - [A mended archive lost its mode, and a full disk was said to leave it untouched](bug-mended-archive-loses-its-mode.md)
 - [A mended archive still advised restoring a backup](bug-mended-archive-says-restore.md)
 - [The rival `csl-mesh` was slow to agree on one time](bug-mesh-time-agrees-slowly.md)
+- [A backup that had missed a `--retire` gave that mote the new key](bug-missed-flight-rekeys-a-retired-mote.md)
+- [A mistyped `--out` began a second archive](bug-mistyped-out-begins-an-archive.md)
+- [A backup that had missed a roll call was upheld by the motes that were never told of it](bug-most-motes-uphold-a-backup.md)
 - [A mote whose clock had jumped did not find the neighbours that missed its sweep](bug-neighbours-that-miss-a-sweep.md)
 - [`--newest-archive` with a new archive gave a retired mote the key](bug-newest-archive-rekeys-a-retired-mote.md)
+- [A kill could leave a route that grounded the drone, and a route saved in flight was deleted](bug-next-route-and-its-digests.md)
 - [With boreholes called 1 to n, a sheet's ids were ignored](bug-numbered-names-outweigh-ids.md)
 - [Old damage made a blank bad block stop a mote](bug-old-damage-and-a-bad-block.md)
 - [One block that could not be read hid a whole mote](bug-one-bad-block.md)
 - [A program that had the archive open deleted what a sortie had saved](bug-open-sqlite-client-undoes-a-flight.md)
 - [Two exports into one folder published each other's files](bug-overlapping-exports-mix-flights.md)
 - [A survey's own layout was refused](bug-own-layout-is-refused.md)
+- [After a recovery, an added mote made the only archive `OLD`](bug-own-roster-makes-the-archive-old.md)
 - [A period was complete before it had ended](bug-period-complete-before-it-ends.md)
 - [A feature with no point shifted every later mote](bug-point-without-geometry-shifts-motes.md)
+- [The drone's probes put sleeping motes out of its reach](bug-probes-put-motes-to-sleep.md)
 - [Readings that waited in a queue, or through a boot, were dated late](bug-queued-readings-misdated.md)
 - [A mesh smaller than its quorum sealed what it could not decode](bug-quorum-above-motes.md)
 - [Reading a write-protected archive grounded the drone](bug-reader-of-protected-archive.md)
@@ -90,17 +134,29 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A recovery overlooked the motes that a restored file lacked](bug-recovery-overlooks-added-motes.md)
 - [A recovery stopped all sealing, once the roster had reached version 16](bug-recovery-stops-sealing.md)
 - [A refused flight upgraded another survey's archive unchecked](bug-refused-flight-upgrades-unchecked.md)
+- [Randomness that repeated between boots made a false seal](bug-repeated-randomness.md)
 - [A second `--retire` dropped the first](bug-repeated-retire.md)
 - [A roll call put to use a key that a retired mote had](bug-retired-mote-holds-the-waiting-key.md)
+- [A retired mote that replied only to a probe was still presumed silent](bug-retired-mote-that-replies-to-a-probe.md)
+- [Retired motes of another format were presumed silent though they answered](bug-retired-motes-of-another-format.md)
+- [A second `--recover` left retired the added motes that it named](bug-second-recovery-leaves-motes-retired.md)
+- [A second slow clock erased the correction of the first](bug-second-slow-clock.md)
 - [Outages of single sensors took away every borehole's means](bug-sensor-gaps-erase-all-means.md)
 - [A set-back was counted once for each try to sync it](bug-set-back-counted-ten-times.md)
 - [Motes on slow disks gave the drone nothing](bug-slow-disks-give-nothing.md)
+- [Sorties with one right clock were taken to have two](bug-sorties-of-one-clock.md)
 - [A flight kept a take-off that its last sortie showed to be wrong](bug-sorties-of-two-clocks.md)
+- [Sorties that fell short counted as flown, or could not be flown again](bug-sorties-that-fell-short.md)
+- [`fly` took a stale copy as `--out`, though `archives.txt` named a newer archive](bug-stale-copy-as-out.md)
+- [A roll call took in added motes of which it had told nobody](bug-stale-file-tells-no-ids.md)
 - [A paused emulator turned a mote's clock back](bug-stalled-emulator-misdates.md)
 - [A flight deleted a team's own mission](bug-teams-own-mission-is-deleted.md)
 - [A team's row went to an added mote](bug-teams-row-goes-to-the-added-mote.md)
+- [`watch` believed times that were not known](bug-times-that-were-not-known.md)
 - [Two boreholes had one site_id](bug-two-boreholes-one-site-id.md)
+- [Two layouts had the number 3, and a flight between them marked the only archive old](bug-two-layouts-under-format-3.md)
 - [An unfinished query in another program made the archive forget flights](bug-unfinished-query-loses-flights.md)
+- [A roster that an earlier release had closed never opened again](bug-upgraded-archive-cannot-reinstate.md)
 - [Readings that wipes had destroyed were called saved](bug-watch-calm-after-wipes.md)
 - [`watch` was calm when too few motes were left to hold a seal](bug-watch-calm-with-too-few-holders.md)
 - [On a real survey `watch` never said that sealing had stopped](bug-watch-silent-on-stopped-sealing.md)
