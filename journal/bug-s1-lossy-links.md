@@ -104,6 +104,13 @@ Each rule was added in turn, at 120 motes and 0.5 on the cc2420, seeds 1 to 3. T
 
 Of the 20 torture seeds on the cc2420 that had been late at some time, five were late before this step (903011, 903049, 904006, 904011, 904030) and three after (902027, 903011, 904006).
 
+**Harsh ground,** with no fault: 3,000 motes on the cc2420 for 24 hours, at commit 3abb5210. That still had the repeated sweeps which were [then undone](bug-s5-bridge-heard-one-way.md). Both runs kept every promise.
+
+| seed | % in 90 minutes, at 055af68e | now | busiest 1%, mJ an hour, at 055af68e | now |
+| --: | --: | --: | --: | --: |
+| 2 | **82.68** | 99.06 | 386 | 364 |
+| 3 | **60.14** | 99.99 | 386 | 358 |
+
 **What it cost.** A relay that dies while its peers only wait for it is noticed after 96 s on good links, where it was 24, and after up to about six minutes on the poorest. A lost message is repeated up to four times as late.
 
 **What was tried.** Reckoning 30% fewer calls for each burst gave 38, 72 and 57 at 300 motes, against 51, 24 and 54, and was left out. So was taking at least one batch in every round.
