@@ -5,8 +5,13 @@ from collections.abc import Iterable, Iterator
 from itertools import count, islice, repeat
 from types import SimpleNamespace
 
+import pytest
+
+from frostline.device import drone_radio
 from frostline.device.clock import SurveyClock
+from frostline.device.coprocessor import drone
 from frostline.device.drone_radio import DroneRadio, DroneTraffic
+from frostline.formats.cc2420 import TICKS_PER_S
 
 
 def expect(link: DroneTraffic, mote: int, request: bytes) -> None:
@@ -50,6 +55,26 @@ def test_nor_do_recordings_of_a_reply_that_was_asked_for_once() -> None:
 def test_a_mote_that_never_stops_sending_does_not_keep_the_drone() -> None:
     for frames in repeat(b"noise"), repeat(b"request"), replies(count()):
         assert len(list(islice(link_hearing(frames).ask(7, b"request"), 1_000))) < 1_000
+
+
+@pytest.mark.parametrize("has_waited", [False, True], ids=["real", "emulated, and waiting"])
+def test_a_pause_shows_though_the_coprocessors_report_is_from_before_it(monkeypatch, has_waited) -> None:
+    now = SimpleNamespace(uptime_s=0, tick=0)
+    pauses_s = iter([0, 0, 40])
+
+    def wait(*_: object) -> SimpleNamespace:
+        report, pause_s = SimpleNamespace(tick=now.tick, visit_frame=None), next(pauses_s, 0)
+        now.uptime_s += pause_s
+        now.tick += 0 if has_waited else pause_s * TICKS_PER_S
+        return report
+
+    monkeypatch.setattr(drone_radio, "uptime_s", lambda: now.uptime_s)
+    monkeypatch.setattr(drone, "Session", lambda *_: SimpleNamespace(wait=wait, reply=lambda *_: None))
+    link = drone.CoprocessorDrone(object, SurveyClock(0))
+    link.take_off(bool, 0)
+    for _ in range(4):
+        link.now_s()
+    assert link.may_have_missed_motes == ("stood still for 40 s" in link.trouble) == (not has_waited)
 
 
 class SlowMote(DroneTraffic):

@@ -5,6 +5,8 @@ from pathlib import Path
 
 import pytest
 
+from frostline.drone.archive import ARCHIVE, MissingBatch, open_archive
+from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.survey import HOUR_S
 from tests.support.bench import SIX
 from tests.support.desk import Desk
@@ -67,6 +69,28 @@ def test_a_late_first_flight_returns_all_and_its_gap_fails_no_later_one(desk: De
     desk.until(11.5)
     assert desk.fly().exit_code == 0
     assert list(desk.export()[1].values()) == [*["unconfirmed"] * 10, "complete", "complete"]
+
+
+def test_hours_before_a_late_first_flights_window_are_trouble(desk: Desk) -> None:
+    desk.until(9.5)
+    desk.fly()
+    assert "before the drone first met it" not in desk.fly().stdout
+    watched = Watched(desk.survey)
+    assert "Hours may be missing" in watched.words("header")
+    assert (watched.metric("gap_epochs"), watched.metric("unwatched_epochs")) == (10, 7)
+
+
+def test_so_is_an_undecodable_hour_before_the_first_flight(desk: Desk) -> None:
+    desk.until(2.5)
+    desk.fly()
+    with open_archive(desk.folder / "drone" / ARCHIVE, create=True) as archive, archive.saving():
+        archive.resume_flight([])
+        lacking = MissingBatch(BatchName.unpack(bytes(NAME_BYTES)), 1, 1, True, 1)
+        archive.end_flight(archive.chain().covers[-1], [lacking], 0, tried_all=False)
+        assert archive.judged()[1].verdict == "undecodable"
+    watched = Watched(desk.survey)
+    assert "Hours may be missing" in watched.words("header")
+    assert (watched.metric("gap_epochs"), watched.metric("unwatched_epochs")) == (3, 2)
 
 
 def test_a_later_gap_is_not_excused_by_the_first(desk: Desk) -> None:

@@ -16,11 +16,12 @@ import shapely
 
 from frostline.cli.main import main
 from frostline.csv_files import rows_of
-from frostline.drone.archive import Archive, Health, open_archive
+from frostline.drone.archive import Archive, Health, HealthRow, open_archive
 from frostline.drone.coverage import Cover
 from frostline.drone.decode import Recovered
 from frostline.drone.exports.folder import write_exports
 from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.formats.health import Battery, Vitals
 from frostline.formats.origin import Origin
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.reading import TICK_S, reading_id, sign_reading, tick_of
@@ -305,6 +306,54 @@ def test_no_file_of_an_earlier_export_stays_beside_a_newer_one(export):
     assert sorted(contents(Path("out/boreholes"))) == sorted(["mote-0.csv", "mote-1.csv", *kept])
     assert json.loads(export("--json"))["removed"] == ["boreholes/mote-0.csv", "boreholes/mote-1.csv"]
     assert sorted(contents(Path("out/boreholes"))) == kept
+
+
+def hear(at_s: float, is_a_new_flight: bool = True) -> None:
+    with open_archive(Path("archive"), create=True) as archive, archive.saving():
+        flight = archive.begin_flight(SURVEY, (), at_s) if is_a_new_flight else archive.resume_flight(())
+        vitals = Vitals(*[0] * len(Vitals._fields))
+        archive.note_health(HealthRow(0, flight, at_s, Battery(3_600, 100), vitals), [])
+
+
+@pytest.mark.parametrize("has_flown", [False, True])
+def test_a_restored_archive_replaces_no_health_reports(export, has_flown):
+    shutil.copy("archive", "backup")
+    hear(6_000)
+    export()
+    before = contents(Path("out"))
+    shutil.copy("backup", "archive")
+    if has_flown:
+        hear(7_000)
+    assert "lacks 1 health reports that" in export(status=2) and contents(Path("out")) == before
+    export("--out", "another")
+
+
+def test_a_report_that_its_flight_replaced_or_that_lost_its_date_is_no_loss(export):
+    hear(6_001)
+    export()
+    hear(7_000, is_a_new_flight=False)
+    export()
+    with open_archive(Path("archive"), create=True) as archive, archive.saving():
+        archive.undate_flight(1)
+    export()
+    export()
+
+
+def test_an_archive_that_lacks_a_correction_does_not_undo_it(export):
+    export()
+    earlier = Path("out/readings.csv")
+    earlier.write_text(earlier.read_text().replace(",stamped,", ",corrected,", 1))
+    assert "lacks 1 corrected times that" in export(status=2)
+    export("--out", "another")
+
+
+def test_an_export_that_was_cut_short_within_an_id_is_renewed(export):
+    export()
+    earlier = Path("out/readings.csv")
+    whole = earlier.read_text()
+    earlier.write_text(whole[: whole.rindex("\n1-") + 4])
+    export()
+    assert earlier.read_text() == whole
 
 
 def test_an_archive_that_was_restored_replaces_no_export_that_has_more(export):

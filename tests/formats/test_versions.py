@@ -108,6 +108,20 @@ def test_a_newer_archive_is_refused_and_left_alone(tmp_path: Path) -> None:
     assert path.read_bytes() == before
 
 
+def test_an_archive_of_format_3_is_whole_and_its_next_write_bars_older_programs(tmp_path: Path) -> None:
+    path = tmp_path / "archive.sqlite"
+    altered_archive(path, "PRAGMA user_version = 3; UPDATE head SET format = 3")
+    before = path.read_bytes()
+    with open_archive(path) as archive:
+        assert len(archive.flights()) == 1 and not archive.damage() and path.read_bytes() == before
+    with open_for_flight(path) as archive, archive.saving():
+        archive.begin_flight(SURVEY, (), 6.0)
+    with open_archive(path) as archive:
+        assert len(archive.flights()) == 2 and not archive.damage()
+    with closing(sqlite3.connect(path)) as connection:
+        assert connection.execute("SELECT * FROM pragma_user_version, head").fetchone()[:2] == (4, 4)
+
+
 def test_an_archive_from_before_formats_were_numbered_is_brought_up_to_date(tmp_path: Path) -> None:
     path = tmp_path / "archive.sqlite"
     path.write_bytes(gzip.decompress((EARLIER / "0.2.0.sqlite.gz").read_bytes()))

@@ -422,6 +422,28 @@ def test_a_profile_from_a_clock_that_was_ahead_is_not_the_latest(path: Path, has
     assert "reached its mote at 2026-08-01 02:00" in watched.words("header")
 
 
+@pytest.mark.parametrize("is_dated", [True, False])
+def test_nor_does_a_later_flight_make_it_the_latest(path: Path, is_dated: bool) -> None:
+    survey = replace(SURVEY, depths_m=PROBE.depths_m)
+    record_flight(path, survey, 14, HEALTHY, readings=[(28.5, 0, PROBE.pack([-12] * 3))])
+    record_flight(path, survey, 28, HEALTHY, readings=[(27, 0, PROBE.pack([6] * 3))])
+    if not is_dated:
+        with open_archive(path, create=True) as archive, archive.saving():
+            archive.undate_flight(1)
+    watched = Watched(path)
+    assert watched.metric("ground_temperature_celsius", by="mote") == {"0": 6}
+    assert list(watched.traces("envelope", mote=0)["latest"]["x"]) == [6] * 3
+
+
+@pytest.mark.parametrize(("lead", "waited"), [(-5, 0.1), (-5, 4), (5, 0.1), (5, 4)])
+def test_a_wait_for_a_seal_is_by_the_motes_own_clock(path: Path, lead: int, waited: float) -> None:
+    record_flight(path, SURVEY, 16, HEALTHY)
+    with open_archive(path, create=True) as archive, archive.saving():
+        archive.note_mote(0, "current", Health(16 * HOUR_S, 1, 0, 4096, 5, lead * HOUR_S, 0))
+        archive.add_readings([Recovered("0-1", 0, (16 + lead - waited) * HOUR_S, bytes(64), "pending", "")])
+    assert ("Sealing is late" in Watched(path).words("header")) == (waited > 3)
+
+
 @pytest.mark.parametrize(("pending", "is_late"), [(1, False), (2, True)])
 def test_readings_that_have_waited_long_are_a_sign_of_trouble(
     path: Path, pending: int, is_late: bool

@@ -62,7 +62,7 @@ def facts_of(
         "complete": not outcome.gaps,
         "gaps": outcome.gaps,
         "open_gaps": outcome.open_gaps,
-        "unwatched_hours": archive.chain().unwatched_s // HOUR_S,
+        "unwatched_hours": archive.unwatched_hours(),
         "new_readings": archive.flights()[flight.number].new_readings,
         "hours": [
             hour._asdict() | {"missing_rank": outcome.missing_rank.get(hour.hour, 0)}
@@ -164,7 +164,7 @@ def lines_of(
     yield from facts["damage"]
     if facts["is_dated"]:
         yield f"next flight: {NextFlight(**facts['next_flight']).describe()}"
-    is_only_the_start = all(last < facts["unwatched_hours"] for _, last in facts["gaps"])
+    is_only_the_start = sum(last - first + 1 for first, last in facts["gaps"]) == facts["unwatched_hours"]
     if facts["gaps"]:
         old = "" if facts["open_gaps"] else "; an earlier flight found that no quorum still holds them"
         if is_only_the_start:

@@ -103,6 +103,9 @@ class DroneTraffic(ABC):
     def _link_s(self) -> float:
         """The time by which it waits for frames."""
 
+    def _refresh_link_s(self) -> None:  # noqa: B027
+        """For a link that knows its time only by reports, which may be of any age."""
+
     @abstractmethod
     def _send(self, payload: bytes, to: int) -> None: ...
 
@@ -210,20 +213,23 @@ class DroneTraffic(ABC):
         began_s = uptime_s()
         try:
             received = radio()
+            self._note_standstill()
         except RadioDown as error:
             self._used_s = None
             if not self._must_land():
                 self.trouble, self.is_down = str(error), not self._comes_back()
                 self._down_real_s += max(uptime_s() - began_s, _OUTAGE_REAL_S_MIN)
             return None
-        self._note_standstill()
         return received
 
     def _note_standstill(self) -> None:
         """Time spent on decoding is none, and nor is real time for which an emulated radio has waited."""
-        before_s, self._used_s = self._used_s, (self._link_s(), uptime_s() - time.process_time())
-        stood_s = min(now - then for now, then in zip(self._used_s, before_s or self._used_s, strict=True))
-        if stood_s > self._outages_real_s_max + _QUIET_S_MAX:
+        idle_s, allowed_s = uptime_s() - time.process_time(), self._outages_real_s_max + _QUIET_S_MAX
+        link_before_s, idle_before_s = self._used_s or (self._link_s(), idle_s)
+        if idle_s - idle_before_s > allowed_s:
+            self._refresh_link_s()
+        self._used_s = self._link_s(), idle_s
+        if (stood_s := min(self._link_s() - link_before_s, idle_s - idle_before_s)) > allowed_s:
             self.trouble = f"the drone's computer stood still for {stood_s:.0f} s"
             self._down_real_s += stood_s
 

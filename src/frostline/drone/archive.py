@@ -373,6 +373,12 @@ class Archive:
         """The first and last of each run of hours that are not complete."""
         return spans_of([hour for hour, one in enumerate(self.judged()) if one.verdict != "complete"])
 
+    def unwatched_hours(self) -> int:
+        """Those of the gaps that a real survey's first flight had in its window, and found no fault with."""
+        rosters = self.rosters() or Rosters.at_deployment(0)
+        hours = self.judged()[rosters.first_window_s // HOUR_S : (rosters.unwatched_s or 0) // HOUR_S]
+        return sum(one.verdict == "unconfirmed" for one in hours)
+
     def chain(self) -> CoverChain:
         rosters = self.rosters() or Rosters.at_deployment(0)
         query = "SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"
@@ -432,6 +438,18 @@ class Archive:
         """By flight that had a health report: its take-off, and the last of them."""
         query = "SELECT at_s, max(heard_s) FROM flights JOIN health USING (flight) GROUP BY flight"
         return self._run(query).fetchall()
+
+    def landings_s(self) -> dict[int, float]:
+        """By flight: when all its readings had come. For an undated one only a later flight can tell."""
+        undated, last_reports_s = self.undated_flights(), dict(self.times_in_the_air())
+        landings_s, by_s = {}, inf
+        for flight, at_s in self._run("SELECT flight, at_s FROM flights ORDER BY 1 DESC"):
+            by_s = landings_s[flight] = by_s if flight in undated else max(at_s, last_reports_s.get(at_s, 0))
+        return landings_s
+
+    def fetching_flights(self, mote: int) -> dict[str, int]:
+        """By reading of this mote: the flight that first brought it."""
+        return dict(self._run("SELECT reading, flight FROM readings WHERE mote = ?", (mote,)))
 
     def batches(self) -> dict[BatchName, bool]:
         """Those that were rebuilt, and whether each is known to have sealed."""

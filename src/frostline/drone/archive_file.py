@@ -33,6 +33,7 @@ from frostline.drone.archive_tables import (
     APPLICATION_ID,
     ARCHIVE_FORMAT,
     COLUMNS,
+    FIRST_WITH_CHECKSUMS,
     PAGE_BYTES,
     SCHEMA,
     Totals,
@@ -52,7 +53,8 @@ _SQLITES_LOCK = 510, 0x40000002  # the length and the offset of what each of its
 # The fields of SQLite's header that never change, by their offsets.
 _HEADER = {
     0: b"SQLite format 3\0" + PAGE_BYTES.to_bytes(2) + bytes([2, 2, 0, 64, 32, 32]),
-    44: (4).to_bytes(4) + bytes(8) + (1).to_bytes(4) + ARCHIVE_FORMAT.to_bytes(4) + bytes(4),
+    44: (4).to_bytes(4) + bytes(8) + (1).to_bytes(4),
+    64: bytes(4),
     68: APPLICATION_ID.to_bytes(4),
 }
 
@@ -105,7 +107,14 @@ def updating(path: Path, survey: Survey | None, is_durable: bool) -> Iterator[sq
 
 
 def begin_session(connection: sqlite3.Connection) -> None:
-    """With a program's first write. It lets a later one tell which file the log belongs to."""
+    """With a program's first write. It lets a later one tell which file the log belongs to.
+
+    From here on the archive is of this format, so that no older program drops what it does not know.
+    """
+    if connection.execute(
+        f"UPDATE head SET format = {ARCHIVE_FORMAT} WHERE format < {ARCHIVE_FORMAT}"
+    ).rowcount:
+        connection.execute(f"PRAGMA user_version = {ARCHIVE_FORMAT}")
     connection.execute("UPDATE head SET session = ?, began_at_total = total", (secrets.token_bytes(16),))
 
 
@@ -300,9 +309,11 @@ def _refuse_newer(path: Path, image: Path) -> None:
 
 def _is_whole(image: Path) -> bool:
     header, head, found, recorded = _header_of(image), head_of(image), Totals(), Totals()
-    if not head or head.format != ARCHIVE_FORMAT or _size_of(image) % PAGE_BYTES:
+    if not head or not FIRST_WITH_CHECKSUMS <= head.format <= ARCHIVE_FORMAT or _size_of(image) % PAGE_BYTES:
         return False
-    if any(not header.startswith(field, at) for at, field in _HEADER.items()):
+    if any(
+        not header.startswith(field, at) for at, field in (_HEADER | {60: head.format.to_bytes(4)}).items()
+    ):
         return False
     with suppress(*UNREADABLE), closing(open_as_it_is(image)) as connection:
         run = connection.execute

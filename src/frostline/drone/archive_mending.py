@@ -18,8 +18,8 @@ import msgspec
 from frostline.drone.archive_pages import rows_in
 from frostline.drone.archive_tables import (
     APPLICATION_ID,
-    ARCHIVE_FORMAT,
     COLUMNS,
+    FIRST_WITH_CHECKSUMS,
     LAST_HOUR,
     TYPES,
     Head,
@@ -106,9 +106,10 @@ def salvage(images: Sequence[Path], new: sqlite3.Connection) -> bool:
 
 
 def is_of_an_earlier_format(path: Path) -> bool:
+    """Than the first with checksums."""
     with path.open("rb") as file:
         header = file.read(72)
-    is_earlier = int.from_bytes(header[60:64]) < ARCHIVE_FORMAT and head_of(path) is None
+    is_earlier = int.from_bytes(header[60:64]) < FIRST_WITH_CHECKSUMS and head_of(path) is None
     return is_earlier and int.from_bytes(header[68:]) == APPLICATION_ID
 
 

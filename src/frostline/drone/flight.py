@@ -367,9 +367,10 @@ class Flight:
     def _note_first_cover(self, cover: Cover) -> None:
         """No flight can close the gap before a real survey's first, so that fails no later one."""
         rosters = self.rosters
-        if rosters.unwatched_s is None and rosters.lives and not rosters.recovered_epoch:
-            is_first = all(earlier.since_s == inf for earlier in self._archive.chain().covers)
-            rosters.unwatched_s = whole_hour_s(cover.since_s) if is_first else None
+        is_first = all(earlier.since_s == inf for earlier in self._archive.chain().covers)
+        if is_first and rosters.unwatched_s is None and rosters.lives and not rosters.recovered_epoch:
+            rosters.unwatched_s = whole_hour_s(cover.since_s)
+            rosters.first_window_s = self.decoder.window_start_s
 
     def _resume(self, paused: PausedFlight) -> None:
         self.decoder.recall(paused.heard)

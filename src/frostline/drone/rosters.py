@@ -86,6 +86,7 @@ class Rosters:
     lives: dict[int, int] = field(default_factory=dict)  # the `life` of the flash that it was last met with
     replaced_s: dict[int, int] = field(default_factory=dict)  # when that was first met
     unwatched_s: int | None = None  # the start of the first hour that a quorum of those could vouch for
+    first_window_s: int = 0  # the start of the window, at the flight that met that quorum
     digests: dict[int, bytes] = field(default_factory=dict)  # by version, of the rosters that were replaced
     slow_clocks: SlowClocks = field(default_factory=SlowClocks)
     # What the retired have shown:

@@ -55,6 +55,7 @@ class ArchiveView:
         self.places = archive.places()
         self.flights = archive.flights()
         self.gaps = archive.gaps()
+        self.unwatched_hours = archive.unwatched_hours()
         self.judged = archive.judged()
         hours = archive.every_hour()
         self.hours, self.later_hours = hours[: len(self.judged)], hours[len(self.judged) :]
@@ -64,17 +65,18 @@ class ArchiveView:
         self.visits = Counter(row.state for row in self.motes)
         self.reading_counts = archive.reading_counts()
         metadata = metadata.or_else(self.start, self.depths_m)
-        self.fetched_s = inf  # by when all its readings had come, if that is known
-        if self.flights and len(self.flights) - 1 not in archive.undated_flights():
-            heard_s = (row.health.heard_s for row in self.motes if row.health)
-            self.fetched_s = max([self.flights[-1].at_s, *heard_s])
+        self._landings_s = archive.landings_s()
         self.last_readings: list[Recovered] = []
+        self.fetched_s: dict[str, float] = {}  # of those
         self.late: set[int] = set()  # motes, when last heard
         stamps_s = []
         for mote in self.reading_counts:
             readings = list(archive.readings_of(mote))
-            self.last_readings += may_be_latest(readings, metadata, self.fetched_s)
-            stamps_s += [one.at_s for one in readings if not is_ahead(one.at_s, self.fetched_s)][-1:]
+            fetched_s = self.fetch_times_s(archive, mote)
+            for one in may_be_latest(readings, metadata, fetched_s):
+                self.last_readings.append(one)
+                self.fetched_s[one.reading] = fetched_s[one.reading]
+            stamps_s += [one.at_s for one in readings if not is_ahead(one.at_s, fetched_s[one.reading])][-1:]
             if _has_waited_long(self.motes[mote].health, readings):
                 self.late.add(mote)
         self.newest_at = max(stamps_s) / HOUR_S if stamps_s else None  # the hour of its latest reading
@@ -96,10 +98,10 @@ class ArchiveView:
         }
         self.unlinked = self.reports.keys() - linked
 
-    @property
-    def unwatched_hours(self) -> int:
-        """Those before a real survey's first flight, which are never complete."""
-        return min(self.chain.unwatched_s // HOUR_S, len(self.judged))
+    def fetch_times_s(self, archive: Archive, mote: int) -> dict[str, float]:
+        """By reading of this mote: when it had come home at the latest."""
+        flights = archive.fetching_flights(mote)
+        return {reading: self._landings_s.get(flight, inf) for reading, flight in flights.items()}
 
     @property
     def is_sure_since_first_met(self) -> bool:
@@ -149,8 +151,13 @@ def _has_waited_long(health: Health | None, readings: list[Recovered]) -> bool:
     """The archive also calls expired readings pending, so only as many count as the mote said that it has."""
     if not (health and health.pending):
         return False
-    stamps_s = [one.at_s for one in readings if one.state == "pending" and not is_clamped(one.at_s)]
-    return any(health.heard_s - at_s > SLOW_TIER.hours * HOUR_S for at_s in stamps_s[-health.pending :])
+    its_clock_s = health.heard_s + (health.clock_error_s or 0)
+    waits_s = [
+        (health.heard_s if one.is_corrected else its_clock_s) - one.at_s
+        for one in readings
+        if one.state == "pending" and not is_clamped(one.at_s)
+    ]
+    return any(wait_s > SLOW_TIER.hours * HOUR_S for wait_s in waits_s[-health.pending :])
 
 
 def _pending(rows: list[MoteRow]) -> int:

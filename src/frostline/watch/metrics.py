@@ -47,10 +47,10 @@ def _of_any(view: View) -> Iterator[Metric]:
     yield _gauge("survey_time_seconds", "Time since hour 0, as far as it is known.", view.hour * HOUR_S)
     verdicts = Counter(hour.verdict for hour in view.hours)
     yield _counts("epochs", "Survey hours since the survey began.", "verdict", VERDICT_COLOURS, verdicts)
-    gaps = sum(last - first + 1 for first, last in view.gaps)
-    yield _gauge("gap_epochs", "Survey hours up to the last flight that may lack sealed readings.", gaps)
-    unwatched = view.archive.unwatched_hours if view.archive else 0
-    yield _gauge("unwatched_epochs", "Of those, the hours before a real survey's first flight.", unwatched)
+    meaning = "Survey hours up to the last flight that may lack sealed readings."
+    yield _gauge("gap_epochs", meaning, view.gap_hours)
+    meaning = "Of those, the unconfirmed hours in the window of a real survey's first flight."
+    yield _gauge("unwatched_epochs", meaning, view.unwatched_hours)
     if due := view.next_flight:
         meaning = "Time left until the next flight must take off; negative once it is overdue."
         yield _gauge("next_flight_due_seconds", meaning, due.hours_left * HOUR_S)

@@ -28,7 +28,7 @@ class Outlook(NamedTuple):
     spare: int | None  # beyond a quorum, if those are one
     has_too_few_sound: bool  # though a quorum stands
     is_young: bool  # so that a quorum vouches for all but the hours before the first flight
-    has_later_gaps: bool  # than those hours
+    has_other_gaps: bool  # than such of those hours as were in its window
 
 
 def outlook_of(view: View) -> Outlook:
@@ -62,5 +62,5 @@ def outlook_of(view: View) -> Outlook:
         spare=sound - quorum if quorum and sound >= quorum else None,
         has_too_few_sound=quorum is not None and sound < quorum <= standing and not is_young,
         is_young=is_young,
-        has_later_gaps=any(last >= (archive.unwatched_hours if archive else 0) for _, last in view.gaps),
+        has_other_gaps=view.gap_hours > view.unwatched_hours,
     )

@@ -1,6 +1,6 @@
 """One mote's readings, and the temperatures in them if the payload is declared."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
 from itertools import islice, pairwise
@@ -32,6 +32,7 @@ class ShownReading(NamedTuple):
     profile: Profile | None  # if the payload was packed for the declared depths
     time: datetime | None  # the sensor's own, or else the mote's stamp if hour 0 is known
     is_postdated: bool  # its time is well after its mote or the drone took it, so some clock is wrong
+    is_ahead: bool = False  # its mote's stamp is, of the flight that fetched it
     is_in_doubt: bool = False  # the mote's time
 
     @property
@@ -55,13 +56,13 @@ def shown_readings(
     archived: Iterable[Recovered],
     offered: Iterable[LedgerEntry],
     metadata: SurveyMetadata,
-    fetched_s: float = inf,
+    fetched_s: Mapping[str, float],
 ) -> list[ShownReading]:
     """Each once, in order. The archive's payload outweighs the ledger's, whose state is the newer."""
     shown = {
-        one.reading: _show(one.mote, one.at_s, one.state, True, one.payload, metadata, fetched_s)._replace(
-            is_in_doubt=one.is_in_doubt
-        )
+        one.reading: _show(
+            one.mote, one.at_s, one.state, True, one.payload, metadata, fetched_s[one.reading]
+        )._replace(is_in_doubt=one.is_in_doubt)
         for one in archived
     }
     for entry in offered:
@@ -86,7 +87,7 @@ def latest_of(readings: Sequence[ShownReading]) -> ShownReading:
 
 
 def may_be_latest(
-    readings: Sequence[Recovered], metadata: SurveyMetadata, fetched_s: float = inf
+    readings: Sequence[Recovered], metadata: SurveyMetadata, fetched_s: Mapping[str, float]
 ) -> list[Recovered]:
     """The few of one mote's, in the order of their stamps, from which `latest_of` gives the same as from all.
 
@@ -99,7 +100,9 @@ def may_be_latest(
     untimed = sorted((one for one in stamped if not one.is_in_doubt), key=lambda one: -one.at_s)
     kept = set(readings[-1:])
     for every in (timed, untimed) if metadata.probe else ():
-        plausible = (one for one in every if not _is_postdated(one.payload, one.at_s, metadata, fetched_s))
+        plausible = (
+            one for one in every if not _is_postdated(one.payload, one.at_s, metadata, fetched_s[one.reading])
+        )
         for latest_first in every, plausible:
             kept.update(islice((one for one in latest_first if _profile_in(one.payload, metadata)), 1))
     return [one for one in readings if one in kept]
@@ -113,7 +116,7 @@ def _in_order(readings: list[ShownReading]) -> list[ShownReading]:
 
 
 def is_ahead(at_s: float, fetched_s: float) -> bool:
-    """Whether a mote's clock was, by a stamp that is later than the drone last heard any mote."""
+    """Whether a mote's clock was, by a stamp that is later than the flight that fetched it."""
     return at_s > fetched_s + _DRIFT_MAX_S
 
 
@@ -143,7 +146,8 @@ def _show(
     profile = _profile_in(payload, metadata)
     time = (profile and profile.time) or metadata.time_of(at_s)
     is_postdated = bool(profile) and _is_postdated(payload, at_s, metadata, fetched_s)
-    return ShownReading(mote, at_s / HOUR_S, state, is_archived, payload, profile, time, is_postdated)
+    ahead = is_ahead(at_s, fetched_s)
+    return ShownReading(mote, at_s / HOUR_S, state, is_archived, payload, profile, time, is_postdated, ahead)
 
 
 class Series(NamedTuple):

@@ -19,7 +19,7 @@ from frostline.report.pending import Cause, Waiting
 from frostline.watch.archive_view import ArchiveView
 from frostline.watch.mesh_view import MeshView
 from frostline.watch.motes import Defect, MoteFigures, Thresholds, mote_figures
-from frostline.watch.profiles import ShownReading, is_ahead, latest_of, shown_readings
+from frostline.watch.profiles import ShownReading, latest_of, shown_readings
 
 NOT_FETCHED: Literal["not fetched"] = "not fetched"  # later than the archive's last take-off
 _STOPPAGES = {cause.value[0] for cause in (Cause.SILENT, Cause.TOO_FEW)}  # they hold up the whole mesh
@@ -100,15 +100,12 @@ class View:
     def last_readings(self) -> dict[int, ShownReading]:
         """By mote, for those that have any: the profile that was measured last, or else the last reading."""
         archived = self.archive.last_readings if self.archive else []
+        fetched_s = self.archive.fetched_s if self.archive else {}
         by_mote = defaultdict(list)
         offered = self.mesh.ledger if self.mesh else ()
-        for one in shown_readings(archived, offered, self.metadata, self.fetched_s):
+        for one in shown_readings(archived, offered, self.metadata, fetched_s):
             by_mote[one.mote].append(one)
         return {mote: latest_of(readings) for mote, readings in by_mote.items()}
-
-    @property
-    def fetched_s(self) -> float:
-        return self.archive.fetched_s if self.archive else inf
 
     def age_s(self, reading: ShownReading) -> float | None:
         """Since it was measured. Without a date to go by, it is counted from its mote's stamp."""
@@ -117,7 +114,7 @@ class View:
         now = self.calendar.time_of(self.hour)
         if now and reading.time and not reading.is_postdated:
             return max((now - reading.time).total_seconds(), 0)
-        if reading.is_archived and is_ahead(reading.at * HOUR_S, self.fetched_s):
+        if reading.is_ahead:
             return None
         return max(self.hour - reading.at, 0) * HOUR_S
 
@@ -202,6 +199,14 @@ class View:
         if self.archive:
             return self.archive.gaps
         return gaps_of_flights(self.mesh.record) if self.mesh else []
+
+    @property
+    def gap_hours(self) -> int:
+        return sum(last - first + 1 for first, last in self.gaps)
+
+    @property
+    def unwatched_hours(self) -> int:
+        return self.archive.unwatched_hours if self.archive else 0
 
     @property
     def archived(self) -> int:

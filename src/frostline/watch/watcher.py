@@ -70,9 +70,10 @@ class Watcher:
     def readings_of(self, view: View, mote: int) -> list[ShownReading]:
         offered = [entry for entry in view.mesh.ledger if entry.offer.mote == mote] if view.mesh else []
         if view.archive is None:
-            return shown_readings([], offered, view.metadata)
+            return shown_readings([], offered, view.metadata, {})
         with open_archive(archive_at(self._sources.archive)) as archive:
-            return shown_readings(archive.readings_of(mote), offered, view.metadata, view.fetched_s)
+            fetched_s = view.archive.fetch_times_s(archive, mote)
+            return shown_readings(archive.readings_of(mote), offered, view.metadata, fetched_s)
 
     def _declared(self) -> SurveyMetadata:
         survey = self._survey

@@ -33,7 +33,7 @@ class CoprocessorDrone(DroneTraffic):
         self._begin_session()
 
     def now_s(self) -> float:
-        self._use(lambda: self._sleep(0.0))
+        self._use(self._refresh_link_s)
         return self._link_s()
 
     def close(self) -> None:
@@ -54,6 +54,9 @@ class CoprocessorDrone(DroneTraffic):
 
     def _link_s(self) -> float:
         return self._tick / TICKS_PER_S
+
+    def _refresh_link_s(self) -> None:
+        self._sleep(0.0)
 
     def _send(self, payload: bytes, to: int) -> None:
         """It returns when the train of wake-up frames is over."""

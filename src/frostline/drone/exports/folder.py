@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,6 +15,7 @@ from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.exports.tables import write_health, write_hours, write_links, write_readings
 from frostline.errors import UserError
 from frostline.formats.probe import probe_at
+from frostline.formats.survey import HOUR_S
 
 # How each file of an export begins, by its name or else its suffix. A run or a team may have a namesake.
 _OPENINGS = {
@@ -68,7 +69,7 @@ def write_exports(
             written.add(path)
             return draft_of(path)
 
-        _require_no_loss(archive, folder / "readings.csv")
+        _require_no_loss(archive, folder)
         motes = archive.motes()
         for mote, place_m in zip(range(len(motes)), metadata.places_m or (), strict=False):
             x_m, y_m = place_m or (None, None)
@@ -129,12 +130,42 @@ def _remove_stale(folder: Path, written: Collection[Path]) -> list[str]:
     return [str(path.relative_to(folder)) for path in stale]
 
 
-def _require_no_loss(archive: Archive, earlier: Path) -> None:
+def _require_no_loss(archive: Archive, folder: Path) -> None:
     """An earlier export may be the only copy of what a damaged, restored or new archive lacks."""
-    if begins_as(earlier, _opening_of(earlier)):
-        held = {found.reading for found in archive.readings()}
-        if lost := sum(row.get("reading") not in held for row in rows_of(earlier)):
+    for earlier, what, lost in _losses(archive, folder):
+        if lost:
             raise UserError(
-                f"{archive.path} lacks {lost:,} readings that {earlier} has, as if it was damaged, restored"
+                f"{archive.path} lacks {lost:,} {what} that {earlier} has, as if it was damaged, restored"
                 " or of another survey; keep that export, and choose another --out"
             )
+
+
+def _losses(archive: Archive, folder: Path) -> Iterator[tuple[Path, str, int]]:
+    if rows := _earlier_rows(path := folder / "readings.csv"):
+        datings = {found.reading: found.dating for found in archive.readings()}
+        yield path, "readings", sum(row["reading"] not in datings for row in rows)
+        corrected = (row["reading"] for row in rows if row.get("dating") == "corrected")
+        yield path, "corrected times", sum(datings.get(one) != "corrected" for one in corrected)
+    if rows := _earlier_rows(path := folder / "health.csv"):
+        # After a restore a later flight has the same number. A flight may also replace a report of its own.
+        take_offs_s = {one.flight: one.at_s for one in archive.flights()}
+        earliest = {
+            (str(one.mote), str(one.flight)): min(one.heard_s, take_offs_s.get(one.flight, 0)) / HOUR_S
+            for one in archive.health()
+        }
+        kept = (_is_since(row["at"], earliest.get((row["mote"], row["flight"]))) for row in rows)
+        yield path, "health reports", len(rows) - sum(kept)
+
+
+def _is_since(at: str, hour: float | None) -> bool:
+    """An undated flight's report has no time."""
+    try:
+        return hour is not None and (not at or float(at) >= round(hour, 5))
+    except ValueError:
+        return False
+
+
+def _earlier_rows(path: Path) -> list[dict[str, str]]:
+    """A row that was cut short before the end of its time holds nothing worth keeping."""
+    rows = rows_of(path) if begins_as(path, _opening_of(path)) else []
+    return [row for row in rows if list(row.values())[3] is not None]

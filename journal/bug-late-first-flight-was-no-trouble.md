@@ -1,0 +1,13 @@
+# A late first flight lost readings, and `watch` saw no trouble
+
+**Found by** an independent test of the mends to `watch` and `export`.
+
+**How it showed.** With a window of 44 hours and a first flight at hour 83, 402 of 2,039 sealed readings were gone. The page said "No sign of trouble", and the alert for gaps was silent.
+
+**Cause.** Every hour before the first flight was excused, however old it was and whatever its verdict.
+
+**Fix.** The archive notes where that flight's window began. `watch` and `fly` excuse only the `unconfirmed` hours from there on (`Archive.unwatched_hours`).
+
+**Tests.** `test_hours_before_a_late_first_flights_window_are_trouble` and `test_so_is_an_undecodable_hour_before_the_first_flight`.
+
+**Cost.** The record of rosters has one more field. After a late first flight the alert stays on, as after any gap, even if the flash still held everything.
