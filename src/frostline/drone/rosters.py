@@ -86,6 +86,7 @@ class Rosters:
     lives: dict[int, int] = field(default_factory=dict)  # the `life` of the flash that it was last met with
     replaced_s: dict[int, int] = field(default_factory=dict)  # when that was first met
     unwatched_s: int | None = None  # the start of the first hour that a quorum of those could vouch for
+    first_window_s: int = 0  # the start of the window, at the flight that met that quorum
     digests: dict[int, bytes] = field(default_factory=dict)  # by version, of the rosters that were replaced
     slow_clocks: SlowClocks = field(default_factory=SlowClocks)
     # What the retired have shown:
@@ -379,9 +380,9 @@ class Rosters:
         return is_news
 
     def sound_corrections(self, mote: int) -> list[Correction]:
-        """Without those that a slow clock may have made."""
+        """Without those that a wrong clock may have made."""
         made = self.corrections.get(mote, [])
-        return [one for one in made if self.slow_clocks.latest_s(one.made_s) == one.made_s]
+        return [one for one in made if not self.slow_clocks.may_be_wrong(one.made_s)]
 
     def bring_back_to(self, now_s: float) -> None:
         """All that is recorded has happened by now, whatever an earlier flight's clock said."""
