@@ -38,11 +38,16 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A8: the drone knew of sealed batches that it lacked, and said `complete`](bug-a8-known-missing-batch.md)
 - [A9: with the archive lost, the way on was falsely `complete`, and gave a stolen mote the key](bug-a9-lost-archive.md)
 - [M1: a mote that had been down passed old rounds off as young](bug-m1-old-rounds-passed-for-young.md)
+- [M10: a correction by a fast clock stood](bug-m10-fast-flights-correction.md)
 - [M10: lost blocks undid the setting of a clock](bug-m10-lost-setting.md)
+- [M10: an upgrade forgot that a setting was lost](bug-m10-upgrade-forgets-a-lost-setting.md)
 - [M11: the index of rounds filled, and nothing sealed](bug-m11-index-fills.md)
 - [M12: a backlog or an upload took the room of the usual readings, two days later](bug-m12-backlog-fills-the-flash.md)
 - [M13: three budgets could be passed](bug-m13-budgets.md)
+- [M13: a mote whose flash took no writes fell mute as the drone approached](bug-m13-mute-on-approach.md)
 - [M14: a stalled line hung the daemon](bug-m14-stalled-line.md)
+- [M15: a full disk loses the fates beyond the last 960 (open)](bug-m15-fates-beyond-the-index.md)
+- [M15: steps of the clock still expired readings early](bug-m15-steps-of-the-clock.md)
 - [M15: a reading's fate was told wrongly](bug-m15-wrong-fates.md)
 - [M16: a flash full of rounds that nothing showed to be old refused readings](bug-m16-upgrade-stops-sealing.md)
 - [M17: a roll call kept twins that only relay, so nothing sealed](bug-m17-roll-call-keeps-twins.md)
@@ -54,6 +59,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [M4: two devices under one id were both counted](bug-m4-twins.md)
 - [A twin that was never sure stayed `current`, while seals counted the other](bug-m4-untold-twin.md)
 - [M5's mend: after a power cut, the upgrade stopped all sealing](bug-m5-upgrade-after-a-power-cut.md)
+- [M5: a mote that was wiped just before the upgrade was in no doubt](bug-m5-wipe-before-the-upgrade.md)
 - [M5: a wiped mote helped a closed roster to seal](bug-m5-wiped-mote-seals-under-closed-roster.md)
 - [M6: a block that went back to an earlier content passed for whole](bug-m6-reverted-blocks.md)
 - [M7: a reading was dated by a time that had passed](bug-m7-dating-a-reading.md)
@@ -91,8 +97,10 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [One borehole's dead sensor bent another's curve of means](bug-dead-sensor-bends-compared-means.md)
 - [The next flight's deadline ignored damage to the archive](bug-deadline-ignored-damage.md)
 - [A mote that died in every round made itself the root of the next](bug-dying-root-leads-every-round.md)
+- [An export erased the only copy of health reports](bug-export-erased-health-reports.md)
 - [An export took the old origin with the new metres](bug-export-mixes-two-instants.md)
 - [An export replaced the only copy of sealed readings](bug-export-replaced-the-only-copy.md)
+- [A profile from a clock that was ahead became the latest again](bug-fast-clock-was-latest-again.md)
 - [The first image, given as the flash, was deleted under the daemon](bug-first-image-as-flash.md)
 - [A flight that never landed hid a missed flight, or passed for one](bug-flights-that-never-landed.md)
 - [A row with a wrong year was the latest profile for good](bug-future-row-is-latest-for-good.md)
@@ -101,6 +109,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [After a killed flight, a card that was over half full grounded the drone](bug-half-full-card-grounds-the-drone.md)
 - [Readings from hours after the take-off were in no hour's count](bug-hours-after-take-off-show-no-readings.md)
 - [Keeping the clock's setting hid a mote from the drone](bug-keeping-the-clock-hides-the-mote.md)
+- [A late first flight lost readings, and `watch` saw no trouble](bug-late-first-flight-was-no-trouble.md)
 - [A period was complete though its late profiles were lost in a gap](bug-late-profiles-in-a-gap.md)
 - [Every flight but the first deleted a team's own `next.csv`](bug-later-flight-deletes-next-csv.md)
 - [A later roll call took in motes that lacked the key](bug-later-roll-call-takes-in-keyless-motes.md)
@@ -119,11 +128,13 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A kill could leave a route that grounded the drone, and a route saved in flight was deleted](bug-next-route-and-its-digests.md)
 - [With boreholes called 1 to n, a sheet's ids were ignored](bug-numbered-names-outweigh-ids.md)
 - [Old damage made a blank bad block stop a mote](bug-old-damage-and-a-bad-block.md)
+- [An older program opened the archive, and erased its corrections of times](bug-older-drone-opened-the-archive.md)
 - [One block that could not be read hid a whole mote](bug-one-bad-block.md)
 - [A program that had the archive open deleted what a sortie had saved](bug-open-sqlite-client-undoes-a-flight.md)
 - [Two exports into one folder published each other's files](bug-overlapping-exports-mix-flights.md)
 - [A survey's own layout was refused](bug-own-layout-is-refused.md)
 - [After a recovery, an added mote made the only archive `OLD`](bug-own-roster-makes-the-archive-old.md)
+- [A drone with a co-processor did not notice a pause](bug-pause-unseen-with-a-coprocessor.md)
 - [A period was complete before it had ended](bug-period-complete-before-it-ends.md)
 - [A feature with no point shifted every later mote](bug-point-without-geometry-shifts-motes.md)
 - [The drone's probes put sleeping motes out of its reach](bug-probes-put-motes-to-sleep.md)
@@ -143,6 +154,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A second slow clock erased the correction of the first](bug-second-slow-clock.md)
 - [Outages of single sensors took away every borehole's means](bug-sensor-gaps-erase-all-means.md)
 - [A set-back was counted once for each try to sync it](bug-set-back-counted-ten-times.md)
+- [A slow clock made `watch` say that sealing was late](bug-slow-clock-made-sealing-late.md)
 - [Motes on slow disks gave the drone nothing](bug-slow-disks-give-nothing.md)
 - [Sorties with one right clock were taken to have two](bug-sorties-of-one-clock.md)
 - [A flight kept a take-off that its last sortie showed to be wrong](bug-sorties-of-two-clocks.md)
