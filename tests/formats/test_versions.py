@@ -96,7 +96,7 @@ def test_a_mote_refuses_a_flash_on_which_one_block_is_newer(tmp_path: Path) -> N
 def test_the_first_write_after_an_upgrade_marks_the_flash_for_good(monkeypatch, readings: int) -> None:
     with monkeypatch.context() as former:
         former.setattr(log, "FORMAT", FORMAT - 1)
-        host = MoteHost(MemoryFlash(deployed()))
+        host = MoteHost(MemoryFlash(deployed.__wrapped__()))  # the cached image has this format
         for _ in range(readings):
             host.offer()
     assert log.newest_format(host.flash) == FORMAT - 1
