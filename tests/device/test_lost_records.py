@@ -13,6 +13,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from tests.support.bench import SIX
 from tests.support.desk import Desk
+from tests.support.known import known_bug, promised
 
 WINDOW_HOURS = 3
 
@@ -37,6 +38,10 @@ def desk(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:
 @pytest.fixture
 def nine(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:
     return deploy(tmp_path, monkeypatch, 9)
+
+
+def back_up(desk: Desk) -> None:
+    shutil.copy(desk.folder / "drone" / "archive.sqlite", desk.folder / "backup")
 
 
 def restore(desk: Desk) -> None:
@@ -229,9 +234,87 @@ def test_a_stale_copy_is_not_flown_with_while_the_noted_archive_is_there(desk: D
 
 def test_a_backup_of_a_flight_that_never_landed_still_sees_what_it_has_missed(nine: Desk) -> None:
     nine.fly("--sortie", "1/2", route=range(3))
-    shutil.copy(nine.folder / "drone" / "archive.sqlite", nine.folder / "backup")
+    back_up(nine)
     miss_a_flight(nine, "--sortie", "2/2")
     assert "MISSED FLIGHT" in nine.fly("--start-over", route=[6, 7, 8]).stdout
+
+
+def test_a_backup_that_is_refused_in_the_air_is_no_flight_that_the_newest_has_missed(nine: Desk) -> None:
+    nine.fly("--new-key")
+    nine.wait(600)
+    with pytest.raises(UserError, match="newest archive"):
+        nine.fly_with_the_backup("--new-key", "--trust-clock")
+    nine.wait(600)
+    facts = nine.facts("--roll-call", route=range(5))
+    assert not facts["may_lack_retirements"] and facts["roll_call"]["stands"]
+
+
+@pytest.mark.parametrize("was_in_doubt", [False, True])
+def test_a_sortie_from_before_the_missed_flight_upholds_nothing(nine: Desk, was_in_doubt: bool) -> None:
+    if was_in_doubt:
+        miss_a_flight(nine)
+    nine.fly("--trust-clock", "--sortie", "1/2", route=range(6))
+    back_up(nine)
+    miss_a_flight(nine, "--trust-clock", "--sortie", "2/2", route=[6, 7, 8])
+    assert nine.facts("--trust-clock", "--sortie", "2/2", route=[6, 7, 8])["yet_to_meet"] == [*range(6)]
+
+
+def test_those_who_upheld_a_backup_before_a_second_missed_flight_must_do_so_again(nine: Desk) -> None:
+    miss_a_flight(nine)
+    nine.fly(route=range(5))
+    back_up(nine)
+    miss_a_flight(nine)
+    assert nine.facts(route=range(5, 9))["yet_to_meet"] == [*range(5)]
+    assert not nine.facts("--trust-clock", route=range(5))["has_missed_a_flight"]
+
+
+@known_bug("A20")
+def test_motes_that_are_added_after_a_missed_flight_cost_no_verdict(desk: Desk) -> None:
+    desk.wait((WINDOW_HOURS - 1) * HOUR_S)
+    desk.fly()
+    back_up(desk)
+    assert desk.export()[1][1] == "complete"
+    miss_a_flight(desk)
+    desk.provision("--add", 2)
+    desk.start(6, 7)
+    desk.fly("--trust-clock", "--roll-call")
+    for _ in range(3):
+        desk.wait(2 * HOUR_S)
+        desk.fly("--trust-clock")
+    with promised():
+        assert desk.export()[1][1] == "complete"
+
+
+def test_sorties_after_the_missed_flight_uphold_a_backup_together(nine: Desk) -> None:
+    miss_a_flight(nine)
+    nine.fly("--sortie", "1/2", route=range(5))
+    assert nine.fly("--sortie", "2/2", route=range(5, 9)).exit_code == 0 and nine.verdicts() == {"complete"}
+
+
+@pytest.mark.parametrize("last_flight", ["fast", "an unfinished recovery"])
+def test_a_backup_of_an_odd_flight_still_sees_what_it_has_missed(nine: Desk, last_flight: str) -> None:
+    if last_flight == "fast":
+        nine.fly("--trust-clock", lead_hours=24)
+    else:
+        lose(nine)
+        nine.fly("--trust-clock", "--recover", "0-8", route=range(2, 9))
+    back_up(nine)
+    miss_a_flight(nine, "--trust-clock", "--retire", 8, route=range(8))
+    before = nine.hosts[8].mote.keys.key
+    assert "--recover" in nine.fly("--trust-clock", "--new-key").stdout
+    assert nine.hosts[8].mote.keys.key == before
+
+
+def test_a_backup_is_old_if_the_missed_flight_knew_of_more_motes(nine: Desk) -> None:
+    old_file = nine.survey.read_bytes()
+    nine.provision("--add", 4)
+    miss_a_flight(nine)
+    nine.survey.write_bytes(old_file)
+    assert "OLD ARCHIVE" in nine.fly().stdout and "complete" not in nine.verdicts()
+    with pytest.raises(UserError, match="ids run to 12"):
+        nine.fly("--recover", "0-8")
+    nine.fly("--recover", "0-8", "--retire", "9-12")
+    assert_goes_on(nine, 9)
 
 
 def test_its_own_flight_with_a_fast_clock_is_not_one_that_an_archive_has_missed(desk: Desk) -> None:

@@ -385,7 +385,7 @@ def _clock_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str
             "check this machine's clock now. If it is wrong, readings will be misdated and an hour may be"
             " called complete that is not; set it right, and fly again at once with --trust-clock"
         )
-    if clock["not_set"]:
+    if clock["not_set"] and not facts.get("has_old_record"):
         yield (
             f"clock: not set at motes {some_motes(clock['not_set'], geography)}, which were met before most"
             " had agreed with the drone's; next time fly the other way, or check it and give --trust-clock"

@@ -276,7 +276,7 @@ class Flight:
                         self._archive.note_mote(mote, "silent", None)
         self.clock.conclude()
         self._date_once_trusted()
-        if self.clock.is_trusted:  # those that it met before it knew that are owed the time too
+        if self._context.tells_time:  # those that it met before it knew that are owed the time too
             for mote in encounters.meet(sorted(self.without_time), partial(self._brief, set())):
                 yield self.visits[mote]
 
@@ -307,6 +307,7 @@ class Flight:
     def pause(self) -> PausedFlight:
         """Until it lands it covers nothing, like one that was killed."""
         self._finish_decoding()
+        self._uphold()
         self._keep(self.rosters)
         return PausedFlight(
             self.at_s,
@@ -361,8 +362,9 @@ class Flight:
 
     def _uphold(self) -> bool:
         """Whether the record may be relied on, as far as a missed flight goes."""
-        is_old = self.has_met_a_newer_roster
-        return not is_old and self.rosters.uphold(self._survey, self.decoder.heard.keys(), self._link.now_s())
+        check, heard = self._context.backup_check, self.decoder.heard.keys()
+        met = heard & check.sound if check else heard  # an earlier sortie may have been before that flight
+        return not self.has_met_a_newer_roster and self.rosters.uphold(self._survey, met, self._link.now_s())
 
     def _note_first_cover(self, cover: Cover) -> None:
         """No flight can close the gap before a real survey's first, so that fails no later one."""

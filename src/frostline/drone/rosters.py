@@ -14,7 +14,7 @@ may be saved late, since to forget that a roster closed only makes the drone mor
 
 import secrets
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from math import inf
 from typing import NamedTuple
@@ -98,7 +98,7 @@ class Rosters:
     in_the_air_s: dict[int, int] = field(default_factory=dict)  # from and until when its sorties set clocks
     upholders: set[int] | None = None  # those met with no later roster, since one told of a flight it lacks
     missed_s: int = 0  # when that flight was, at the latest
-    upheld_s: int = 0  # when they were last all. Flights before that are allowed for
+    upheld_s: int = 0  # when they were last all, or it was recovered. Flights before that are allowed for
     may_lack_retirements: bool = False  # those of such a flight, until the operator names the motes
     strange_version: int = 0  # the highest that a mote has shown, of rosters that it never made
     strange_epoch: int = 0  # likewise, of keys
@@ -169,12 +169,32 @@ class Rosters:
             self.in_the_air_s[since_s] = now_s + _AHEAD_S
         return is_news
 
-    def note_missed_flight(self, at_s: int) -> bool:
+    def allowed_for_s(self, mote: int) -> float:
+        """Until when the mote may have had visits that the record lacks, and no harm done."""
+        if self.is_recovering:
+            return inf
+        is_undated = self.recovered_epoch and not self.upheld_s  # an earlier release's recovery
+        return self.doubted_until_s(mote) if is_undated else self.upheld_s
+
+    def note_missed_flight(self, visited_s: int, take_off_s: int) -> bool:
         """It may have called the roll, and retired motes. Return whether this is news."""
-        if is_news := self.upholders is None:
-            self.upholders, self.missed_s = set(), at_s
-        self.missed_s, self.may_lack_retirements = min(self.missed_s, at_s), True
-        return is_news
+        before = self.upholders
+        if before is None:
+            self.upholders = set()
+        elif any(self.missed_s <= own_s <= visited_s for own_s in self.in_the_air_s):  # so it is a second one
+            self.upholders = {mote for mote in before if self.set_s.get(mote, 0) >= visited_s}
+        self.missed_s = min(visited_s, take_off_s, LAST_S if before is None else self.missed_s)
+        self.may_lack_retirements = True
+        return self.upholders != before
+
+    def note_missed_ids(self, survey: Survey, ids: Mapping[int, int]) -> bool:
+        """A missed flight that knew of more motes may have a roster of them. Return whether it is news."""
+        if self.upholders is None:
+            return False
+        knowing = {mote for mote, count in ids.items() if count > survey.motes} - self.outdated_by
+        self.known_ids = max([self.known_ids, *(ids[mote] for mote in knowing)])
+        self.outdated_by |= knowing
+        return bool(knowing)
 
     def yet_to_uphold(self, survey: Survey) -> set[int]:
         """Any one of them may hold the roster of a missed flight, and pass it on."""
@@ -260,7 +280,7 @@ class Rosters:
             version = max(self.standing.version, self.strange_version) + _LEAP
             self.open = [_unknown_rosters(survey, version)]
             self.presumed_closed, self.outdated_by, self.is_lost, self.upholders = [], set(), False, None
-            self.recovered_epoch = self.next_key_epoch
+            self.recovered_epoch, self.upheld_s = self.next_key_epoch, LAST_S  # `bring_back_to` dates it
             self.added.update(mote for mote in members if mote >= survey.deployed)
             self.standing = self._roster_of(survey, version, members)
         self._presume_silent(survey, self.retired, None)

@@ -133,6 +133,11 @@ class VisitContext:
     def has_old_record(self) -> bool:
         return self.rosters.is_old or len(self.newer_rosters) >= self.roster_witnesses
 
+    @property
+    def tells_time(self) -> bool:
+        """Not from an old record, or the newest would take this flight for one that it has missed."""
+        return self.clock.is_trusted and not self.rosters.is_old
+
     def trusted_now_s(self) -> float | None:
         return self.now_s() if self.clock.is_trusted else None
 
@@ -232,7 +237,7 @@ class VisitClient:
         is_strange = check is not None and self.mote not in check.sound
         is_in_doubt = context.has_old_record or is_strange or rosters.upholders is not None
         admitted = rosters.standing.version + 1 if rosters.may_admit(self.mote) and not is_in_doubt else 0
-        bracket_s = self._bracket_s if context.clock.is_trusted else NO_TIME_S
+        bracket_s = self._bracket_s if context.tells_time else NO_TIME_S
         # Setting the clock wipes out its vote, and starts the window after which a new flash must count.
         context.keep_news(rosters.note_life(self.mote, self.report.life, context.trusted_now_s()))
         sync = visit.TimeSync(
@@ -240,7 +245,7 @@ class VisitClient:
         )
         self.freshness = yield from self._ask(sync, FreshnessReport)
         context.take_off.hear(self.freshness)
-        self.was_told_time = context.clock.is_trusted
+        self.was_told_time = bracket_s != NO_TIME_S
         if self.freshness.is_twin:
             context.twins.add(self.mote)
         # If it missed the last visit, the drone met another device then, though the two may share a life.
@@ -249,9 +254,9 @@ class VisitClient:
         if self.was_told_time and (found := correction_of(self.freshness, *bracket_s, has_missed_a_visit)):
             context.keep_news(rosters.note_correction(self.mote, found))
         if check and self._tells_of_another_flight():
-            context.keep_news(
-                rosters.note_missed_flight(min(self.freshness.visited_s, context.take_off.at_s))
-            )
+            context.keep_news(rosters.note_missed_flight(self.freshness.visited_s, context.take_off.at_s))
+        if check:
+            context.keep_news(rosters.note_missed_ids(context.survey, check.ids))
         if self.was_told_time and self.report.life:
             rosters.set_s[self.mote] = sync.earliest_s
         now_s = context.trusted_now_s()
@@ -266,11 +271,10 @@ class VisitClient:
     def _tells_of_another_flight(self) -> bool:
         """Whether its last visit was none of the record's. A recovery allows for those before it."""
         rosters, visited_s = self._context.rosters, self.freshness.visited_s
-        known_s = max(rosters.set_s.get(self.mote, 0), rosters.upheld_s, rosters.doubted_s.get(self.mote, 0))
-        is_known = visited_s <= known_s + _PROMPT_S or any(
+        is_own = abs(visited_s - rosters.set_s.get(self.mote, 0)) <= _PROMPT_S or any(
             first_s - 1 <= visited_s <= last_s for first_s, last_s in rosters.in_the_air_s.items()
         )
-        return not is_known and not any(one.is_unknown for one in rosters.open)
+        return not is_own and visited_s > rosters.allowed_for_s(self.mote) + _PROMPT_S
 
     def _note_report(self) -> None:
         """What the opening shows of the drone's own record."""
