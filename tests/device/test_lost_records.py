@@ -264,7 +264,7 @@ def test_those_who_upheld_a_backup_before_a_second_missed_flight_must_do_so_agai
     nine.fly(route=range(5))
     back_up(nine)
     miss_a_flight(nine)
-    assert nine.facts(route=range(5, 9))["yet_to_meet"] == [*range(5)]
+    assert nine.facts("--trust-clock", route=range(5, 9))["yet_to_meet"] == [*range(5)]
     assert not nine.facts("--trust-clock", route=range(5))["has_missed_a_flight"]
 
 
