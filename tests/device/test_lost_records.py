@@ -177,8 +177,21 @@ def test_a_flight_that_meets_nearly_all_can_rely_on_a_backup(nine: Desk) -> None
     miss_a_flight(nine)
     nine.kill(8)
     assert "each of motes 8" in nine.fly().stdout and nine.verdicts() == {"complete"}
-    assert "MISSED FLIGHT" not in nine.fly("--retire", 8, route=range(3)).stdout
-    assert nine.verdicts() == {"complete"}
+    assert "MISSED FLIGHT" not in nine.fly("--retire", 8).stdout
+    assert nine.fly(route=range(3)).exit_code == 0 and nine.verdicts() == {"complete"}
+
+
+@pytest.mark.parametrize("fate", ["wiped", "retired"])
+def test_upholders_may_since_have_had_a_roster_from_a_mote_that_can_no_longer_tell(nine: Desk, fate: str):
+    miss_a_flight(nine)
+    nine.fly("--trust-clock", route=range(1, 6))
+    nine.kill(0)
+    if fate == "wiped":
+        nine.wipe(0)
+        nine.start(0)
+    facts = nine.facts("--trust-clock", *["--retire", 0] * (fate == "retired"), route=[6, 7, 8, 0])
+    assert facts["yet_to_meet"] == [1, 2, 3, 4, 5] and "complete" not in nine.verdicts()
+    assert not nine.facts("--trust-clock", route=range(1, 6))["has_missed_a_flight"]
 
 
 @pytest.mark.parametrize("fate", ["out of reach", "wiped", "retired"])
@@ -230,6 +243,15 @@ def test_a_stale_copy_is_not_flown_with_while_the_noted_archive_is_there(desk: D
     assert desk.fly(out="card").exit_code == 0
     (desk.folder / "card").rename(desk.folder / "away")
     assert desk.fly(out="backup").exit_code == 0
+
+
+def test_the_newest_archive_is_taken_once_the_noted_one_has_proved_old(desk: Desk) -> None:
+    desk.fly("--new-key")
+    shutil.copytree(desk.folder / "drone", desk.folder / "card")
+    desk.wait(600)
+    restore(desk)
+    assert "OLD ARCHIVE" in desk.fly().stdout
+    assert desk.fly(out="card").exit_code == 0
 
 
 def test_a_backup_of_a_flight_that_never_landed_still_sees_what_it_has_missed(nine: Desk) -> None:

@@ -212,6 +212,11 @@ class Rosters:
         self.upholders, self.upheld_s = None, max(self.upheld_s, date_of(now_s))
         return True
 
+    def _lose_witnesses(self, motes: set[int]) -> None:
+        """They can no longer show what they held. The upholders may since have had it from them."""
+        if self.upholders and motes - self.upholders:
+            self.upholders = set()
+
     def _may_have_sealed_without(self, survey: Survey, motes: Collection[int]) -> bool:
         """Under a missed roster. It has a quorum, and most must hold it. A new flash may have forgotten."""
         never_held = {mote for mote in motes if self.replaced_s.get(mote, 0) < self.missed_s} - self.retired
@@ -312,6 +317,7 @@ class Rosters:
         """Take the operator's word that these will never speak again."""
         named = set(motes)
         _require_ids(survey, named, "retire")
+        self._lose_witnesses(named - self.retired)
         self.retired |= named
         self.speaking -= named
         self.unnamed -= named
@@ -383,6 +389,7 @@ class Rosters:
         """
         if is_news := is_another or self.lives.get(mote, 0) != life:
             self.lives[mote], self.replaced_s[mote] = life, LAST_S if now_s is None else date_of(now_s)
+            self._lose_witnesses({mote})
         return is_news
 
     def note_correction(self, mote: int, correction: Correction) -> bool:

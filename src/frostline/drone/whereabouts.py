@@ -122,8 +122,13 @@ def _survey_in(path: Path) -> Survey:
 def _is_left_behind(folder: Path, latest: Path, survey: Survey) -> bool:
     with suppress(UserError):  # a backup may be given since the latest is damaged beyond reading
         if folder.resolve() != latest and _has_flights(folder, survey) and _has_flights(latest, survey):
-            return not set(_take_offs_s(latest)[-1:]) <= set(_take_offs_s(folder))
+            return not _is_old(latest) and not set(_take_offs_s(latest)[-1:]) <= set(_take_offs_s(folder))
     return False
+
+
+def _is_old(folder: Path) -> bool:
+    with open_archive(folder / ARCHIVE) as archive:
+        return (rosters := archive.rosters()) is not None and bool(rosters.outdated_by)
 
 
 def _take_offs_s(folder: Path) -> list[float]:
