@@ -14,6 +14,7 @@ from frostline.formats.survey import HOUR_S
 from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
+from tests.support.met_at_once import meet_at_once
 
 WINDOW_HOURS = 3
 
@@ -291,7 +292,8 @@ def test_those_who_upheld_a_backup_before_a_second_missed_flight_must_do_so_agai
 
 
 @known_bug("A20")
-def test_motes_that_are_added_after_a_missed_flight_cost_no_verdict(desk: Desk) -> None:
+def test_motes_that_are_added_after_a_missed_flight_cost_no_verdict(desk: Desk, monkeypatch) -> None:
+    meet_at_once(monkeypatch, False)
     desk.wait((WINDOW_HOURS - 1) * HOUR_S)
     desk.fly()
     back_up(desk)
