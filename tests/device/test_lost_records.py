@@ -291,7 +291,7 @@ def test_those_who_upheld_a_backup_before_a_second_missed_flight_must_do_so_agai
     assert not nine.facts("--trust-clock", route=range(5))["has_missed_a_flight"]
 
 
-@known_bug("A20")
+@known_bug("A24")
 def test_motes_that_are_added_after_a_missed_flight_cost_no_verdict(desk: Desk, monkeypatch) -> None:
     meet_at_once(monkeypatch, False)
     desk.wait((WINDOW_HOURS - 1) * HOUR_S)

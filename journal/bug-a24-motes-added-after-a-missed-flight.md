@@ -1,4 +1,4 @@
-# A20: motes that are added after a missed flight cost the earlier verdicts (open)
+# A24: motes that are added after a missed flight cost the earlier verdicts (open)
 
 **Found by** an independent test of the rules for a missed flight, on real daemons.
 
