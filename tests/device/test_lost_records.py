@@ -13,6 +13,8 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from tests.support.bench import SIX
 from tests.support.desk import Desk
+from tests.support.known import known_bug, promised
+from tests.support.met_at_once import meet_at_once
 
 WINDOW_HOURS = 3
 
@@ -37,6 +39,10 @@ def desk(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:
 @pytest.fixture
 def nine(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:
     return deploy(tmp_path, monkeypatch, 9)
+
+
+def back_up(desk: Desk) -> None:
+    shutil.copy(desk.folder / "drone" / "archive.sqlite", desk.folder / "backup")
 
 
 def restore(desk: Desk) -> None:
@@ -172,8 +178,21 @@ def test_a_flight_that_meets_nearly_all_can_rely_on_a_backup(nine: Desk) -> None
     miss_a_flight(nine)
     nine.kill(8)
     assert "each of motes 8" in nine.fly().stdout and nine.verdicts() == {"complete"}
-    assert "MISSED FLIGHT" not in nine.fly("--retire", 8, route=range(3)).stdout
-    assert nine.verdicts() == {"complete"}
+    assert "MISSED FLIGHT" not in nine.fly("--retire", 8).stdout
+    assert nine.fly(route=range(3)).exit_code == 0 and nine.verdicts() == {"complete"}
+
+
+@pytest.mark.parametrize("fate", ["wiped", "retired"])
+def test_upholders_may_since_have_had_a_roster_from_a_mote_that_can_no_longer_tell(nine: Desk, fate: str):
+    miss_a_flight(nine)
+    nine.fly("--trust-clock", route=range(1, 6))
+    nine.kill(0)
+    if fate == "wiped":
+        nine.wipe(0)
+        nine.start(0)
+    facts = nine.facts("--trust-clock", *["--retire", 0] * (fate == "retired"), route=[6, 7, 8, 0])
+    assert facts["yet_to_meet"] == [1, 2, 3, 4, 5] and "complete" not in nine.verdicts()
+    assert not nine.facts("--trust-clock", route=range(1, 6))["has_missed_a_flight"]
 
 
 @pytest.mark.parametrize("fate", ["out of reach", "wiped", "retired"])
@@ -227,11 +246,99 @@ def test_a_stale_copy_is_not_flown_with_while_the_noted_archive_is_there(desk: D
     assert desk.fly(out="backup").exit_code == 0
 
 
+def test_the_newest_archive_is_taken_once_the_noted_one_has_proved_old(desk: Desk) -> None:
+    desk.fly("--new-key")
+    shutil.copytree(desk.folder / "drone", desk.folder / "card")
+    desk.wait(600)
+    restore(desk)
+    assert "OLD ARCHIVE" in desk.fly().stdout
+    assert desk.fly(out="card").exit_code == 0
+
+
 def test_a_backup_of_a_flight_that_never_landed_still_sees_what_it_has_missed(nine: Desk) -> None:
     nine.fly("--sortie", "1/2", route=range(3))
-    shutil.copy(nine.folder / "drone" / "archive.sqlite", nine.folder / "backup")
+    back_up(nine)
     miss_a_flight(nine, "--sortie", "2/2")
     assert "MISSED FLIGHT" in nine.fly("--start-over", route=[6, 7, 8]).stdout
+
+
+def test_a_backup_that_is_refused_in_the_air_is_no_flight_that_the_newest_has_missed(nine: Desk) -> None:
+    nine.fly("--new-key")
+    nine.wait(600)
+    with pytest.raises(UserError, match="newest archive"):
+        nine.fly_with_the_backup("--new-key", "--trust-clock")
+    nine.wait(600)
+    facts = nine.facts("--roll-call", route=range(5))
+    assert not facts["may_lack_retirements"] and facts["roll_call"]["stands"]
+
+
+@pytest.mark.parametrize("was_in_doubt", [False, True])
+def test_a_sortie_from_before_the_missed_flight_upholds_nothing(nine: Desk, was_in_doubt: bool) -> None:
+    if was_in_doubt:
+        miss_a_flight(nine)
+    nine.fly("--trust-clock", "--sortie", "1/2", route=range(6))
+    back_up(nine)
+    miss_a_flight(nine, "--trust-clock", "--sortie", "2/2", route=[6, 7, 8])
+    assert nine.facts("--trust-clock", "--sortie", "2/2", route=[6, 7, 8])["yet_to_meet"] == [*range(6)]
+
+
+def test_those_who_upheld_a_backup_before_a_second_missed_flight_must_do_so_again(nine: Desk) -> None:
+    miss_a_flight(nine)
+    nine.fly(route=range(5))
+    back_up(nine)
+    miss_a_flight(nine)
+    assert nine.facts("--trust-clock", route=range(5, 9))["yet_to_meet"] == [*range(5)]
+    assert not nine.facts("--trust-clock", route=range(5))["has_missed_a_flight"]
+
+
+@known_bug("A24")
+def test_motes_that_are_added_after_a_missed_flight_cost_no_verdict(desk: Desk, monkeypatch) -> None:
+    meet_at_once(monkeypatch, False)
+    desk.wait((WINDOW_HOURS - 1) * HOUR_S)
+    desk.fly()
+    back_up(desk)
+    assert desk.export()[1][1] == "complete"
+    miss_a_flight(desk)
+    desk.provision("--add", 2)
+    desk.start(6, 7)
+    desk.fly("--trust-clock", "--roll-call")
+    for _ in range(3):
+        desk.wait(2 * HOUR_S)
+        desk.fly("--trust-clock")
+    with promised():
+        assert desk.export()[1][1] == "complete"
+
+
+def test_sorties_after_the_missed_flight_uphold_a_backup_together(nine: Desk) -> None:
+    miss_a_flight(nine)
+    nine.fly("--sortie", "1/2", route=range(5))
+    assert nine.fly("--sortie", "2/2", route=range(5, 9)).exit_code == 0 and nine.verdicts() == {"complete"}
+
+
+@pytest.mark.parametrize("last_flight", ["fast", "an unfinished recovery"])
+def test_a_backup_of_an_odd_flight_still_sees_what_it_has_missed(nine: Desk, last_flight: str) -> None:
+    if last_flight == "fast":
+        nine.fly("--trust-clock", lead_hours=24)
+    else:
+        lose(nine)
+        nine.fly("--trust-clock", "--recover", "0-8", route=range(2, 9))
+    back_up(nine)
+    miss_a_flight(nine, "--trust-clock", "--retire", 8, route=range(8))
+    before = nine.hosts[8].mote.keys.key
+    assert "--recover" in nine.fly("--trust-clock", "--new-key").stdout
+    assert nine.hosts[8].mote.keys.key == before
+
+
+def test_a_backup_is_old_if_the_missed_flight_knew_of_more_motes(nine: Desk) -> None:
+    old_file = nine.survey.read_bytes()
+    nine.provision("--add", 4)
+    miss_a_flight(nine)
+    nine.survey.write_bytes(old_file)
+    assert "OLD ARCHIVE" in nine.fly().stdout and "complete" not in nine.verdicts()
+    with pytest.raises(UserError, match="ids run to 12"):
+        nine.fly("--recover", "0-8")
+    nine.fly("--recover", "0-8", "--retire", "9-12")
+    assert_goes_on(nine, 9)
 
 
 def test_its_own_flight_with_a_fast_clock_is_not_one_that_an_archive_has_missed(desk: Desk) -> None:
