@@ -11,3 +11,6 @@
 **Tests.** `test_hours_before_a_late_first_flights_window_are_trouble` and `test_so_is_an_undecodable_hour_before_the_first_flight`.
 
 **Cost.** The record of rosters has one more field. After a late first flight the alert stays on, as after any gap, even if the flash still held everything.
+
+An independent test of this mend found the alert on for good in any survey that was deployed over a window after `survey new`. So the earlier hours are trouble only if some reading is as old as the first flight's window
+(`test_unless_the_survey_had_taken_no_reading_by_then`).

@@ -72,12 +72,23 @@ def test_a_late_first_flight_returns_all_and_its_gap_fails_no_later_one(desk: De
 
 
 def test_hours_before_a_late_first_flights_window_are_trouble(desk: Desk) -> None:
+    desk.seal(0)
     desk.until(9.5)
     desk.fly()
     assert "before the drone first met it" not in desk.fly().stdout
     watched = Watched(desk.survey)
     assert "Hours may be missing" in watched.words("header")
     assert (watched.metric("gap_epochs"), watched.metric("unwatched_epochs")) == (10, 7)
+
+
+def test_unless_the_survey_had_taken_no_reading_by_then(desk: Desk) -> None:
+    desk.until(8)
+    desk.seal(0)
+    desk.until(9.5)
+    desk.fly()
+    watched = Watched(desk.survey)
+    assert "Hours may be missing" not in watched.words("header")
+    assert watched.metric("gap_epochs") == watched.metric("unwatched_epochs") == 10
 
 
 def test_so_is_an_undecodable_hour_before_the_first_flight(desk: Desk) -> None:

@@ -339,12 +339,12 @@ def test_a_report_that_its_flight_replaced_or_that_lost_its_date_is_no_loss(expo
     export()
 
 
-def test_an_archive_that_lacks_a_correction_does_not_undo_it(export):
+def test_a_correction_that_the_archive_has_withdrawn_does_not_stay_in_the_export(export):
     export()
     earlier = Path("out/readings.csv")
     earlier.write_text(earlier.read_text().replace(",stamped,", ",corrected,", 1))
-    assert "lacks 1 corrected times that" in export(status=2)
-    export("--out", "another")
+    export()
+    assert ",corrected," not in earlier.read_text()
 
 
 def test_an_export_that_was_cut_short_within_an_id_is_renewed(export):

@@ -374,9 +374,16 @@ class Archive:
         return spans_of([hour for hour, one in enumerate(self.judged()) if one.verdict != "complete"])
 
     def unwatched_hours(self) -> int:
-        """Those of the gaps that a real survey's first flight had in its window, and found no fault with."""
+        """Those of the gaps that a real survey's first flight had in its window, and found no fault with.
+
+        Earlier ones count too if no reading is as old as that window, since no mote can then have erased one.
+        """
         rosters = self.rosters() or Rosters.at_deployment(0)
-        hours = self.judged()[rosters.first_window_s // HOUR_S : (rosters.unwatched_s or 0) // HOUR_S]
+        first = rosters.first_window_s // HOUR_S
+        oldest = next(self.readings(), None) if first else None
+        if oldest is None or oldest.at_s >= (first + 1) * HOUR_S:
+            first = 0
+        hours = self.judged()[first : (rosters.unwatched_s or 0) // HOUR_S]
         return sum(one.verdict == "unconfirmed" for one in hours)
 
     def chain(self) -> CoverChain:

@@ -142,10 +142,8 @@ def _require_no_loss(archive: Archive, folder: Path) -> None:
 
 def _losses(archive: Archive, folder: Path) -> Iterator[tuple[Path, str, int]]:
     if rows := _earlier_rows(path := folder / "readings.csv"):
-        datings = {found.reading: found.dating for found in archive.readings()}
-        yield path, "readings", sum(row["reading"] not in datings for row in rows)
-        corrected = (row["reading"] for row in rows if row.get("dating") == "corrected")
-        yield path, "corrected times", sum(datings.get(one) != "corrected" for one in corrected)
+        held = {found.reading for found in archive.readings()}
+        yield path, "readings", sum(row["reading"] not in held for row in rows)
     if rows := _earlier_rows(path := folder / "health.csv"):
         # After a restore a later flight has the same number. A flight may also replace a report of its own.
         take_offs_s = {one.flight: one.at_s for one in archive.flights()}
