@@ -153,6 +153,27 @@ def test_a_correction_by_a_wrong_clock_does_not_stand(tmp_path, monkeypatch, lea
     assert dating_of(desk, taken) == ["corrected"]
 
 
+def test_a_new_flash_on_a_fast_board_withdraws_no_other_motes_correction(tmp_path, monkeypatch) -> None:
+    def replace_flash(mote: int) -> None:
+        desk.kill(mote)
+        desk.wipe(mote)
+        desk.start(mote, lead_hours=1)
+
+    desk = Desk(tmp_path, monkeypatch, (*SIX, "--depths", "0,1"))
+    desk.provision()
+    desk.start(*range(6), lead_hours=1)
+    desk.fly("--trust-clock")
+    replace_flash(2)
+    taken = offer(desk)
+    assert dating_of(desk, taken) == ["corrected"]
+    desk.kill(2)
+    desk.start(2, lead_hours=1)
+    replace_flash(4)
+    desk.wait(100)
+    desk.fly("--trust-clock", route=[4])
+    assert dating_of(desk, taken) == ["corrected"]
+
+
 def test_a_fast_clocks_correction_does_not_outlast_a_restart_of_the_mote(tmp_path, monkeypatch) -> None:
     desk = after_a_loss(tmp_path, monkeypatch, lead_hours=0)
     taken = offer(desk)

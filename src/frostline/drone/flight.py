@@ -402,7 +402,8 @@ class Flight:
         """Make what the visits have shown outlast a kill."""
         self._date_once_trusted()
         if self._is_real and self.clock.is_trusted:
-            slow_clocks = self._slow_before.after(self.clock, self._began_s)
+            replaced = self.replaced if self.clock.leads_s else ()  # none before the first visit
+            slow_clocks = self._slow_before.after(self.clock, self._began_s, replaced)
             has_news |= slow_clocks != self.rosters.slow_clocks
             self.rosters.slow_clocks = slow_clocks
             now_s = date_of(self._link.now_s())

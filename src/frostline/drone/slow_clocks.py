@@ -7,6 +7,7 @@ If they lead instead, that clock was fast. What it dated is then safe, but not t
 """
 
 from collections import defaultdict
+from collections.abc import Container
 from dataclasses import dataclass, field
 from statistics import median_high
 from typing import NamedTuple
@@ -30,14 +31,15 @@ class SlowClocks:
     spells: tuple[Spell, ...] = ()
     fast_s: tuple[tuple[int, int], ...] = ()  # from and until when the drone's clock may have been fast
 
-    def after(self, clock: ClockCheck, take_off_s: int) -> "SlowClocks":
-        """With the votes that a trusted clock has had so far."""
+    def after(self, clock: ClockCheck, take_off_s: int, replaced: Container[int]) -> "SlowClocks":
+        """With the votes that a trusted clock has had so far. A `replaced` flash has its board's time."""
         kept = self.overruled_s
         lags_s: dict[int, list[float]] = defaultdict(list)
         are_ahead: dict[int, list[bool]] = defaultdict(list)
         for mote in clock.lags_s.keys() & kept:
             lags_s[kept[mote]].append(clock.lags_s[mote])
-            are_ahead[kept[mote]].append(clock.leads_s[mote] < 0 and mote not in clock.agreeing)
+            if mote not in replaced:
+                are_ahead[kept[mote]].append(clock.leads_s[mote] < 0 and mote not in clock.agreeing)
         fast_s = [(at_s, take_off_s) for at_s, some in sorted(are_ahead.items()) if median_high(some)]
         spells = [
             Spell(self._start_s(at_s), take_off_s, lag_s)
