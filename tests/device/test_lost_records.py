@@ -291,22 +291,35 @@ def test_those_who_upheld_a_backup_before_a_second_missed_flight_must_do_so_agai
     assert not nine.facts("--trust-clock", route=range(5))["has_missed_a_flight"]
 
 
-@known_bug("A24")
-def test_motes_that_are_added_after_a_missed_flight_cost_no_verdict(desk: Desk, monkeypatch) -> None:
+@pytest.mark.parametrize("case", ["added", "replaced", pytest.param("two flights", marks=known_bug("A24"))])
+def test_motes_that_are_added_after_a_missed_flight_cost_no_verdict(desk: Desk, monkeypatch, case) -> None:
     meet_at_once(monkeypatch, False)
     desk.wait((WINDOW_HOURS - 1) * HOUR_S)
     desk.fly()
     back_up(desk)
     assert desk.export()[1][1] == "complete"
     miss_a_flight(desk)
-    desk.provision("--add", 2)
-    desk.start(6, 7)
-    desk.fly("--trust-clock", "--roll-call")
+    added = [6] if case == "replaced" else [6, 7]
+    desk.provision("--add", len(added))
+    desk.start(*added)
+    if case == "replaced":
+        desk.kill(5)
+    if case == "two flights":
+        desk.fly("--trust-clock", route=range(3))
+    desk.fly("--trust-clock", "--roll-call", *["--retire", 5] * (case == "replaced"))
     for _ in range(3):
         desk.wait(2 * HOUR_S)
         desk.fly("--trust-clock")
     with promised():
         assert desk.export()[1][1] == "complete"
+
+
+def test_added_motes_that_the_missed_flight_knew_of_may_have_held_its_roster(desk: Desk, monkeypatch) -> None:
+    meet_at_once(monkeypatch, False)
+    desk.provision("--add", 2)
+    miss_a_flight(desk, "--trust-clock")
+    desk.start(6, 7)
+    assert desk.facts("--trust-clock")["motes"]["current"] == 0
 
 
 def test_sorties_after_the_missed_flight_uphold_a_backup_together(nine: Desk) -> None:

@@ -362,9 +362,11 @@ class Flight:
 
     def _uphold(self) -> bool:
         """Whether the record may be relied on, as far as a missed flight goes."""
+        if self.has_met_a_newer_roster:
+            return False
         check, heard = self._context.backup_check, self.decoder.heard.keys()
         met = heard & check.sound if check else heard  # an earlier sortie may have been before that flight
-        return not self.has_met_a_newer_roster and self.rosters.uphold(self._survey, met, self._link.now_s())
+        return self.rosters.uphold(self._survey, met, check.ids if check else {}, self._link.now_s())
 
     def _note_first_cover(self, cover: Cover) -> None:
         """No flight can close the gap before a real survey's first, so that fails no later one."""

@@ -201,14 +201,17 @@ class Rosters:
         """Any one of them may hold the roster of a missed flight, and pass it on."""
         return set() if self.upholders is None else set(range(survey.motes)) - self.upholders - self.retired
 
-    def uphold(self, survey: Survey, motes: Collection[int], now_s: float) -> bool:
-        """These have shown one flight no later roster. Return whether it may rely on the record."""
+    def uphold(self, survey: Survey, motes: Collection[int], ids: Mapping[int, int], now_s: float) -> bool:
+        """These have shown one flight no later roster. Return whether it may rely on the record.
+
+        `ids` is by mote: how many it knew the survey to have, before that flight told it.
+        """
         if self.upholders is None:
             return True
         self.upholders.update(motes)
         if self.yet_to_uphold(survey):
-            return not self._may_have_sealed_without(survey, motes)
-        if self._may_have_sealed_without(survey, self.upholders):
+            return not self._may_have_sealed_without(survey, motes, ids)
+        if self._may_have_sealed_without(survey, self.upholders, ids):
             self.doubted_s |= dict.fromkeys(range(survey.motes), date_of(now_s))
         self.upholders, self.upheld_s = None, max(self.upheld_s, date_of(now_s))
         return True
@@ -218,11 +221,18 @@ class Rosters:
         if self.upholders and motes - self.upholders:
             self.upholders = set()
 
-    def _may_have_sealed_without(self, survey: Survey, motes: Collection[int]) -> bool:
+    def _may_have_sealed_without(
+        self, survey: Survey, motes: Collection[int], ids: Mapping[int, int]
+    ) -> bool:
         """Under a missed roster. It has a quorum, and most must hold it. A new flash may have forgotten."""
         never_held = {mote for mote in motes if self.replaced_s.get(mote, 0) < self.missed_s} - self.retired
         gone = {mote for mote in self.retired - self.speaking if mote not in self.standing}
-        others = Counter(map(survey.stripe_of, set(range(survey.motes)) - never_held - gone))
+        # A roll call tells a quorum of each id that it takes in. So ids that too few knew of are newer.
+        known = {mote: ids[mote] for mote in never_held & ids.keys()}
+        could_be_on_it = set(range(survey.motes))
+        if not survey.is_quorum(could_be_on_it - known.keys()):
+            could_be_on_it &= set(range(max([survey.deployed, *known.values()])))
+        others = Counter(map(survey.stripe_of, could_be_on_it - never_held - gone))
         return max(others.values(), default=0) > survey.stripe_quorum // 2
 
     def note_strange(self, mote: int, told: KeyReport) -> bool:
