@@ -29,6 +29,8 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A18: a recovery overlooked added motes whose roster was out of reach](bug-a18-added-motes-out-of-reach.md)
 - [A19: `--newest-archive` with a backup gave a retired mote the key](bug-a19-backup-rekeys-a-retired-mote.md)
 - [A2: a flipped bit in the archive was exported as a sealed value](bug-a2-damaged-archive.md)
+- [A23: an upgrade turns every earlier hour `unconfirmed` for good (open)](bug-a23-upgrade-voids-the-season.md)
+- [A24: motes that are added after a missed flight cost the earlier verdicts (partly open)](bug-a24-motes-added-after-a-missed-flight.md)
 - [A3: readers took another archive than `fly`](bug-a3-one-way-to-find-the-archive.md)
 - [A4: a backup gave one version of the roster two meanings](bug-a4-forked-roster.md)
 - [A5: an added mote's readings were in no table](bug-a5-unlisted-motes-in-tables.md)
@@ -47,6 +49,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [M13: a mote whose flash took no writes fell mute as the drone approached](bug-m13-mute-on-approach.md)
 - [M14: a stalled line hung the daemon](bug-m14-stalled-line.md)
 - [M15: a full disk loses the fates beyond the last 960 (open)](bug-m15-fates-beyond-the-index.md)
+- [M15: each restart of the system makes an expiry later (open)](bug-m15-restarts-delay-an-expiry.md)
 - [M15: steps of the clock still expired readings early](bug-m15-steps-of-the-clock.md)
 - [M15: a reading's fate was told wrongly](bug-m15-wrong-fates.md)
 - [M16: a flash full of rounds that nothing showed to be old refused readings](bug-m16-upgrade-stops-sealing.md)
@@ -81,6 +84,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [T7: a stalled host misdated readings, and half a record passed for a whole one](bug-t7-stalls-and-cut-records.md)
 - [T8: small wrong answers of times, rows, refusals and files](bug-t8-small-wrong-answers.md)
 - [T9: waits that did not end, and commands that stopped a live mesh](bug-t9-waits-and-stopped-meshes.md)
+- [A backup of a fast flight, or of an unfinished recovery, saw no missed flight](bug-backup-excuses-a-missed-flight.md)
 - [Motes told a backup of a flight that it lacked, and it still said `complete`](bug-backup-that-missed-a-flight.md)
 - [One unreadable sector hid the whole archive](bug-bad-sector-hides-the-archive.md)
 - [A battery's life did not count down between flights](bug-battery-life-stands-still.md)
@@ -124,10 +128,12 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A mistyped `--out` began a second archive](bug-mistyped-out-begins-an-archive.md)
 - [A backup that had missed a roll call was upheld by the motes that were never told of it](bug-most-motes-uphold-a-backup.md)
 - [A mote whose clock had jumped did not find the neighbours that missed its sweep](bug-neighbours-that-miss-a-sweep.md)
+- [After `OLD ARCHIVE`, the newest archive was refused as `--out`](bug-newest-archive-refused-after-an-old-one.md)
 - [`--newest-archive` with a new archive gave a retired mote the key](bug-newest-archive-rekeys-a-retired-mote.md)
 - [A kill could leave a route that grounded the drone, and a route saved in flight was deleted](bug-next-route-and-its-digests.md)
 - [With boreholes called 1 to n, a sheet's ids were ignored](bug-numbered-names-outweigh-ids.md)
 - [Old damage made a blank bad block stop a mote](bug-old-damage-and-a-bad-block.md)
+- [An earlier program started on a flash that had records of format 4](bug-old-mote-starts-on-upgraded-flash.md)
 - [An older program opened the archive, and erased its corrections of times](bug-older-drone-opened-the-archive.md)
 - [One block that could not be read hid a whole mote](bug-one-bad-block.md)
 - [A program that had the archive open deleted what a sortie had saved](bug-open-sqlite-client-undoes-a-flight.md)
@@ -144,9 +150,11 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A recovery in sorties gave its key to a mote that nobody had named](bug-recovery-in-sorties-rekeys-a-stolen-mote.md)
 - [A recovery overlooked the motes that a restored file lacked](bug-recovery-overlooks-added-motes.md)
 - [A recovery stopped all sealing, once the roster had reached version 16](bug-recovery-stops-sealing.md)
+- [A backup that was refused in the air passed for a missed flight](bug-refused-backup-passes-for-a-missed-flight.md)
 - [A refused flight upgraded another survey's archive unchecked](bug-refused-flight-upgrades-unchecked.md)
 - [Randomness that repeated between boots made a false seal](bug-repeated-randomness.md)
 - [A second `--retire` dropped the first](bug-repeated-retire.md)
+- [A restored survey folder overlooked the motes that were added since](bug-restored-folder-overlooks-added-motes.md)
 - [A roll call put to use a key that a retired mote had](bug-retired-mote-holds-the-waiting-key.md)
 - [A retired mote that replied only to a probe was still presumed silent](bug-retired-mote-that-replies-to-a-probe.md)
 - [Retired motes of another format were presumed silent though they answered](bug-retired-motes-of-another-format.md)
@@ -169,6 +177,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [Two layouts had the number 3, and a flight between them marked the only archive old](bug-two-layouts-under-format-3.md)
 - [An unfinished query in another program made the archive forget flights](bug-unfinished-query-loses-flights.md)
 - [A roster that an earlier release had closed never opened again](bug-upgraded-archive-cannot-reinstate.md)
+- [Visits from before a missed flight upheld the backup](bug-upheld-from-before-the-missed-flight.md)
 - [Readings that wipes had destroyed were called saved](bug-watch-calm-after-wipes.md)
 - [`watch` was calm when too few motes were left to hold a seal](bug-watch-calm-with-too-few-holders.md)
 - [On a real survey `watch` never said that sealing had stopped](bug-watch-silent-on-stopped-sealing.md)
