@@ -54,6 +54,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [M15: a reading's fate was told wrongly](bug-m15-wrong-fates.md)
 - [M16: a flash full of rounds that nothing showed to be old refused readings](bug-m16-upgrade-stops-sealing.md)
 - [M17: a roll call kept twins that only relay, so nothing sealed](bug-m17-roll-call-keeps-twins.md)
+- [M18: after an upgrade, motes that flights had passed by doubt their roster (open)](bug-m18-upgrade-doubts-unvisited-motes.md)
 - [M2: under fast clocks every mote erased sealed readings of the window](bug-m2-fast-clocks-evict-the-window.md)
 - [M3, in the daemon: a failed read made a fate `unknown`](bug-m3-fates-and-failed-reads.md)
 - [M3: one bad flash stopped the whole survey](bug-m3-one-bad-flash.md)

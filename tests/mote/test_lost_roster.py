@@ -13,6 +13,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.storage.log import FlashLog
 from frostline.mote.storage.roster import parts_of
 from frostline.testbed.flash import MemoryFlash, deployed
+from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import PARENT, joined, wait_for
 from tests.support.small_mesh import MOTES, breaches, small_mesh
@@ -129,3 +130,17 @@ def test_a_loss_under_format_2_brings_no_doubt_if_the_log_shows_that_it_was_only
     host = MoteHost(flash)
     assert not host.mote.store.is_damaged and is_in_doubt(host) == doubts
     assert host.mote.clock.is_in_doubt == doubts
+
+
+@known_bug("M18")
+def test_an_eviction_under_format_2_brings_no_doubt() -> None:
+    """It raised `lost_until` as a loss did, and the log has turned over since the last visit."""
+    flash = MemoryFlash()
+    log = FlashLog(flash)
+    for record in VISIT, former_state(500_000, lost_until=310_000):
+        log.append(record)
+    log.sync()
+    host = MoteHost(flash)
+    assert not host.mote.store.is_damaged
+    with promised():
+        assert not is_in_doubt(host)
