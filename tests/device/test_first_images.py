@@ -10,6 +10,7 @@ from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.survey import HOUR_S
 from tests.support.bench import SIX
 from tests.support.desk import Desk
+from tests.support.known import known_bug, promised
 from tests.watch.watching import Watched
 
 ALL = range(6)
@@ -89,6 +90,21 @@ def test_unless_the_survey_had_taken_no_reading_by_then(desk: Desk) -> None:
     watched = Watched(desk.survey)
     assert "Hours may be missing" not in watched.words("header")
     assert watched.metric("gap_epochs") == watched.metric("unwatched_epochs") == 10
+
+
+@known_bug("T10")
+def test_or_only_a_trial_reading_that_came_home(desk: Desk) -> None:
+    reading = desk.seal(0)
+    desk.kill(*ALL)
+    desk.until(9)
+    desk.start(*ALL)
+    desk.fly("--trust-clock")
+    desk.seal(0)
+    desk.until(12)
+    desk.fly("--trust-clock")
+    assert reading in desk.export()[0]
+    with promised():
+        assert "Hours may be missing" not in Watched(desk.survey).words("header")
 
 
 def test_so_is_an_undecodable_hour_before_the_first_flight(desk: Desk) -> None:
