@@ -171,7 +171,7 @@ class Trial:
 
     def _fates_on_disk(self, mote):
         path = WORK / "motes" / str(mote) / "fates.txt"
-        return path.read_text().splitlines() if path.exists() else []
+        return path.read_text().rstrip().splitlines() if path.exists() else []
 
     def _fly(self):
         """The drone's reach moves by a row at a time, up the grid and round again, until it lands."""

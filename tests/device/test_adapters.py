@@ -124,8 +124,9 @@ def test_fates_outlast_a_torn_line_and_are_capped(tmp_path: Path, monkeypatch: p
     path.write_bytes(path.read_bytes() + b"\nb sea")
     Fates(path).add([ReadingEvent("c", "sealed")])
     assert Fates(path).states == {"a": "expired", "c": "sealed"}
-    Fates(path).add([ReadingEvent(name, "sealed") for name in "defg"])
-    assert list(Fates(path).states) == ["e", "f", "g"]
+    capped = Fates(path)
+    capped.add([ReadingEvent(name, "sealed") for name in "defg"])
+    assert list(capped.states) == ["e", "f", "g"]
 
 
 class _Woken(Exception):

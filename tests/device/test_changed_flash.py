@@ -130,7 +130,7 @@ def test_fates_that_could_not_be_read_are_not_written_over(
     path = tmp_path / "fates.txt"
     Fates(path).add([ReadingEvent("old", "expired")])
     with monkeypatch.context() as failing:
-        failing.setattr(Path, "read_text", fail)
+        failing.setattr(Path, "open", fail)
         failing.setattr(os, "fsync", fail)
         fates = Fates(path)
         fates.add([ReadingEvent("new", "sealed")])

@@ -1,5 +1,6 @@
 """What a sensor is told of its reading is true, whatever the clock, the flash and the disk have done."""
 
+import resource
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing
@@ -11,11 +12,12 @@ from frostline.device import fates, sensor_server
 from frostline.device.daemon import Daemon
 from frostline.device.flash import open_flash
 from frostline.device.folder import MoteFolder
-from frostline.device.radio import radio_opener
+from frostline.device.radio import DRONE, radio_opener
 from frostline.device.sensor import Sensor
 from frostline.device.settings_file import MoteSettings
+from frostline.formats.call import pack_call
 from frostline.formats.survey import HOUR_S
-from frostline.mote.ports import Refused
+from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.index import READINGS_MAX
 from frostline.testbed.flash import MemoryFlash, deployed
 from tests.device.test_adapters import CONFIG
@@ -107,7 +109,6 @@ def test_steps_of_the_clock_expire_no_reading_early(board: Board, step_s: int, r
     assert board.fate(reading) == "expired"
 
 
-@known_bug("M15")
 def test_restarts_of_the_system_put_an_expiry_back_by_no_more_than_they_took(board: Board) -> None:
     reading, ends_s = board.offer(), board._clock_s + CONFIG.window_s
     for _ in range(20):
@@ -115,8 +116,39 @@ def test_restarts_of_the_system_put_an_expiry_back_by_no_more_than_they_took(boa
         board.up_s = 100.0
         board.restart()
     board.wait(ends_s - board._clock_s + HOUR_S)
-    with promised():
-        assert board.fate(reading) == "expired"
+    assert board.fate(reading) == "expired"
+
+
+@pytest.mark.parametrize("down_s", [30, 900])
+@pytest.mark.parametrize("step_s", [0, 300])
+@pytest.mark.parametrize("is_the_systems", [False, True])
+def test_restarts_make_an_expiry_neither_early_nor_later_than_the_time_down(
+    board: Board, down_s: int, step_s: int, is_the_systems: bool
+) -> None:
+    reading, ends_s = board.offer(), board._clock_s + CONFIG.window_s + 20 * step_s
+    for _ in range(20):
+        board.wait(240)
+        board.daemon._tend()
+        board.pause(down_s)
+        board._clock_s += step_s
+        board.up_s = 20.0 if is_the_systems else board.up_s
+        board.restart()
+    board.wait(ends_s - board._clock_s - 60)
+    assert board.fate(reading) == "pending"
+    board.wait(20 * down_s + 600)
+    assert board.fate(reading) == "expired"
+
+
+@pytest.mark.parametrize("slip_s", [0, -HOUR_S, 200], ids=["steady", "stops", "steps"])
+def test_a_visit_corrects_no_reading_across_a_slip_of_the_clock(board: Board, slip_s: int) -> None:
+    board.daemon._sensors._request_s = board.up_s
+    board.daemon._answer_sensor({"do": "submit", "payload": "00"})
+    board.wait(HOUR_S)
+    board.up_s -= slip_s * (slip_s < 0)
+    board._clock_s += slip_s * (slip_s > 0)
+    board.daemon._take_frame(DRONE, pack_call([]))
+    _, readings, _ = board.mote.source.stamps.run_at(board.mote.clock.sample())
+    assert readings == (slip_s == 0)
 
 
 def test_a_reading_that_seals_after_a_rollback_is_not_called_expired(board: Board) -> None:
@@ -134,7 +166,6 @@ def test_a_reading_that_seals_after_a_rollback_is_not_called_expired(board: Boar
 
 def test_a_fate_outlasts_a_disk_that_is_still_full_when_the_daemon_stops(board: Board, monkeypatch) -> None:
     with monkeypatch.context() as full:
-        full.setattr(fates, "write_private", fail)
         full.setattr(fates.Fates, "_append", fail)
         reading = board.offer()
         board.seal()
@@ -147,16 +178,52 @@ def test_a_fate_outlasts_a_disk_that_is_still_full_when_the_daemon_stops(board: 
     assert board.fate(reading) == "sealed" and not board.mote.store.readings
 
 
-@known_bug("M15")
+def first_of_more_than_the_index_holds(board: Board) -> str:
+    first = board.offer()
+    for _ in range(READINGS_MAX // 40):
+        board.seal()
+        for _ in range(40):
+            board.offer()
+    return first
+
+
 def test_more_fates_than_the_index_holds_outlast_a_full_disk(board: Board, monkeypatch) -> None:
-    with monkeypatch.context() as full:
-        full.setattr(fates, "write_private", fail)
-        full.setattr(fates.Fates, "_append", fail)
-        first = board.offer()
-        for _ in range(READINGS_MAX // 40):
-            board.seal()
-            for _ in range(40):
-                board.offer()
+    """No file of fates can grow, and no other can be made."""
+    size = board.folder.fates.stat().st_size if board.folder.fates.exists() else 0
+    append = fates.Fates._append
+
+    def append_within_the_size(self: fates.Fates, lines: bytes) -> None:
+        limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (size, limits[1]))
+        try:
+            append(self, lines)
+        finally:
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+    monkeypatch.setattr(fates.Fates, "_append", append_within_the_size)
+    monkeypatch.setattr("frostline.device.files.writing", fail)
+    first = first_of_more_than_the_index_holds(board)
+    board.restart()
+    assert board.fate(first) == "sealed"
+
+
+@pytest.mark.parametrize("state", ["sealed", "expired"])
+def test_no_fate_is_forgotten_for_those_that_came_after_it(board: Board, state: str) -> None:
+    for at in range(0, 8 * fates.KEPT, 1_000):
+        board.daemon.notify([ReadingEvent(f"0-000000-{at + one:016x}", state) for one in range(1_000)])
+    for _ in range(2):
+        assert {board.fate(f"0-000000-{at:016x}") for at in range(0, 8 * fates.KEPT, 999)} == {state}
+        assert board.fate("0-000000-0") == "unknown" and len(board.daemon._fates.states) < 3 * fates.KEPT
+        board.restart()
+
+
+@known_bug("M15")
+def test_more_fates_than_the_index_holds_outlast_a_disk_that_takes_no_writes(
+    board: Board, monkeypatch
+) -> None:
+    with monkeypatch.context() as broken:
+        broken.setattr(fates.Fates, "_append", fail)
+        first = first_of_more_than_the_index_holds(board)
     board.restart()
     with promised():
         assert board.fate(first) == "sealed"

@@ -1,10 +1,15 @@
 """Survey time on a real device, for a mote and for the drone."""
 
 import time
+from collections.abc import Callable
+from math import inf
 from typing import NamedTuple
 
 from frostline.errors import UserError
 from frostline.formats.survey import Survey
+
+_STEADY_WITHIN_S = 10
+_DRIFT_MAX = 200e-6  # of one cheap crystal on another
 
 
 def uptime_s() -> float:
@@ -29,3 +34,25 @@ class SurveyClock(NamedTuple):
 
     def real_s_until(self, at_s: float) -> float:
         return max(at_s - self.now_s(), 0.0) / self.speed
+
+
+class Pace:
+    """Holds a clock against the system's uptime."""
+
+    def __init__(self, speed: float) -> None:
+        self._speed = speed
+        self._since_s = 0.0  # the uptime at which it was last found unsteady
+        self._least_s = self._most_s = inf  # of its lead then
+
+    def read(self, read_clock: Callable[[], float]) -> tuple[float, bool]:
+        """The time, and whether the clock has kept pace since this last returned False."""
+        before_s, clock_s, after_s = uptime_s() * self._speed, read_clock(), uptime_s() * self._speed
+        least_s, most_s = clock_s - after_s, clock_s - before_s
+        slip_s = max(least_s - self._most_s, self._least_s - most_s)
+        if slip_s <= _STEADY_WITHIN_S + _DRIFT_MAX * (after_s - self._since_s):
+            # So that a slow read at the start does not loosen every later one.
+            if most_s - least_s < self._most_s - self._least_s - _STEADY_WITHIN_S:
+                self._least_s, self._most_s = least_s, most_s
+            return clock_s, True
+        self._since_s, self._least_s, self._most_s = after_s, least_s, most_s
+        return clock_s, False

@@ -11,7 +11,7 @@ from socket import socket
 from typing import Any, NoReturn
 
 from frostline.device.battery import check_battery, read_battery
-from frostline.device.clock import uptime_s
+from frostline.device.clock import Pace, uptime_s
 from frostline.device.clock_setting import ClockSetting
 from frostline.device.coprocessor.line import Line, line_opener
 from frostline.device.coprocessor.port import CoprocessorPort
@@ -128,6 +128,7 @@ class Daemon:
         self._gain = Gain(folder.clock_lead, self._mote, settings.clock.speed)
         self._setting = ClockSetting(folder.clock_setting, self._mote.store)
         self._keys = KeyWatch()
+        self._pace = Pace(settings.clock.speed)
         if coprocessor:
             coprocessor.attach(self._host, self._take_frame)
         self._radio = coprocessor or RadioPort(self._host, open_radio, self._take_frame)
@@ -166,6 +167,8 @@ class Daemon:
         # The clock was set back, and the mote's deadline would otherwise be that much later.
         if (clock_s := self._clock.now_s()) < mote.clock.hardware_s - 1:
             mote.handle_timer(clock_s)
+        if self._keeps_pace:
+            self._gain.keep(clock_s)
         if self._battery:
             mote.attach_to_health(pack_battery(read_battery(self._battery)))
         self.notify([])
@@ -173,10 +176,17 @@ class Daemon:
         with suppress(OSError):  # the flash has logged it, and the next tending tries again
             begin_life(mote.store, mote.config)
 
+    def _checked_s(self, read_clock: Callable[[], float]) -> float:
+        """For a reading or a visit. A mote cannot see its clock stop, or take a small step."""
+        clock_s, is_steady = self._pace.read(read_clock)
+        if self._keeps_pace and not is_steady:
+            self._mote.source.stamps.end_run()
+        return clock_s
+
     def _take_frame(self, sender: int, frame: bytes) -> None:
         mote = self._mote
         if sender == DRONE:
-            reply = list(mote.handle_request(frame, self._clock.now_s()))
+            reply = list(mote.handle_request(frame, self._checked_s(self._clock.now_s)))
             self._setting.note()
             self._keys.note_request(frame, mote.config.own_key)
             self._radio.send(reply, DRONE)
@@ -204,7 +214,7 @@ class Daemon:
             return {"error": "the payload is not hex"}
         if len(payload) > PAYLOAD_BYTES:
             return {"error": f"a reading has {PAYLOAD_BYTES} bytes at most, and this has {len(payload)}"}
-        clock_s = self._fresh_s()
+        clock_s = self._checked_s(self._fresh_s)
         if self._sensors.is_request_stale():
             why = "the daemon was held up, and cannot tell when this was offered"
             _log.warning("a reading was refused: %s", why)
@@ -217,18 +227,20 @@ class Daemon:
             return {"refused": f"{refusal}: {cause}" if cause else str(refusal)}
 
     def _fate(self, reading: str) -> dict[str, Any]:
-        if (state := self._fates.states.get(reading)) == "sealed":
-            return {"state": state}
+        if self._fates.states.get(reading) == "sealed":
+            return {"state": "sealed"}
         try:
             if self._mote.source.is_pending(reading):  # even one that expired, after a rollback
                 return {"state": "pending"}
-            if state:
+            if state := self._fates.state_of(reading):
                 return {"state": state}
             if self._flash.is_partial:  # it may be in the part that cannot be read
                 self._flash.check()
         except OSError:
             return {"error": f"the flash failed: {self._flash.last_error}; ask again later"}
-        return {"state": "unknown"} if self._fates.is_read else {"error": self._fates.trouble}
+        except UserError as error:
+            return {"error": str(error)}
+        return {"state": "unknown"}
 
     def _flash_trouble(self) -> str:
         is_failing = not succeeds(self._flash.check, tries=1) or self._mote.is_flash_failing

@@ -1,67 +1,111 @@
 """The final states of a mote's readings, kept for a sensor that asks late.
 
 A mote forgets a reading an hour after the window, which for one that expired is an hour after its notice.
-This file only lengthens that memory. A mote runs on while it cannot be read or written, and says so.
+This file never does. A mote runs on while it cannot be read or written, and says so.
+
+It ends in empty lines, over which new fates are written. So a disk that fills up still has room for them.
 """
 
 import logging
 import os
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
+from typing import BinaryIO
 
-from frostline.device.files import OWNER_ONLY, write_private
+from frostline.device.files import OWNER_ONLY, sync_folder
 from frostline.errors import UserError
 from frostline.mote.ports import ReadingEvent
 
-KEPT = 10_000  # the newest, which at one reading an hour is over a year
+KEPT = 10_000  # the newest are in RAM too, and the file has room for as many more
+_STATES = "sealed", "expired"  # the first outranks the second
+_LINE_BYTES_MAX = 41
+_PIECE_BYTES = 1 << 20
 
 _log = logging.getLogger("frostline.mote")
 
 
 class Fates:
-    """`states` maps a reading's id to "sealed" or "expired", oldest first. The file has a line for each."""
+    """`states` maps the newest readings' ids to "sealed" or "expired", oldest first."""
 
     def __init__(self, path: Path) -> None:
         self.states: dict[str, str] = {}
-        self.is_read = False  # until then `states` may lack old fates, and must not replace the file
         self.trouble = ""  # why the file and `states` may differ, if they may
         self._path = path
+        self._is_read = False
+        self._unwritten: dict[str, str] = {}
         self.add(())
 
     def add(self, notices: Iterable[ReadingEvent]) -> None:
         """Also tries again whatever has failed, even with no notices."""
         new = _news(self.states, notices)
         self.states |= new
+        self._unwritten |= new
+        is_due = bool(self._unwritten or self.trouble) or not self._is_read
         try:
-            if not self.is_read:
-                old = self._read()
-                self.states = old | _news(old, self.states.items())
-                self.is_read = True
-            if len(self.states) >= 2 * KEPT or self.trouble:
-                self.states = dict(list(self.states.items())[-KEPT:])
-                write_private(self._path, _lines(self.states.items()))
-            elif new:
-                self._append(_lines(new.items()))
-        except (OSError, UserError) as error:
+            if not self._is_read:
+                old = self._read_newest()
+                self._unwritten = _news(old, self._unwritten.items())
+                self.states, self._is_read = old | self._unwritten, True
+            if is_due:
+                self._append(_lines(self._unwritten.items()))
+        except OSError as error:
             if not self.trouble:
                 _log.warning("%s is not up to date, so a restart may forget old fates: %s", self._path, error)
-            self.trouble = f"{self._path} cannot be {'written' if self.is_read else 'read'}: {error}"
+            self.trouble = f"{self._path} cannot be {'written' if self._is_read else 'read'}: {error}"
         else:
-            self.trouble = ""
+            self.trouble, self._unwritten = "", {}
+            if len(self.states) >= 2 * KEPT:
+                self.states = dict(list(self.states.items())[-KEPT:])
 
-    def _read(self) -> dict[str, str]:
+    def state_of(self, reading: str) -> str | None:
+        """However old it is. Raises `UserError` if only the file could say."""
+        state, start = self.states.get(reading), b"\n%s " % reading.encode(errors="replace")
+        if len(start) > _LINE_BYTES_MAX or start.count(b"\n") > 1:  # so it is no id
+            return None
         try:
-            lines = self._path.read_text(errors="replace").splitlines()
+            with self._path.open("rb") as file:
+                text = b""
+                while state != "sealed" and (piece := file.read(_PIECE_BYTES)):
+                    text = text[-_LINE_BYTES_MAX:] + piece
+                    state = next((one for one in _STATES if start + one.encode() in text), state)
+        except OSError as error:
+            if not (state or isinstance(error, FileNotFoundError)):
+                raise UserError(f"{self._path} cannot be read: {error}") from error
+        return state
+
+    def _read_newest(self) -> dict[str, str]:
+        try:
+            with self._path.open("rb") as file:
+                _, tail = _tail_of(file, 3 * KEPT * _LINE_BYTES_MAX)
         except FileNotFoundError:
             return {}
-        fates = (line.partition(" ") for line in lines)
-        return {reading: state for reading, _, state in fates if state in ("sealed", "expired")}  # or torn
+        states: dict[str, str] = {}
+        for line in tail.decode(errors="replace").split("\n")[1:]:
+            reading, _, state = line.partition(" ")
+            if state in _STATES and states.get(reading) != "sealed":  # or it is torn
+                states[reading] = state
+        return states
 
     def _append(self, lines: bytes) -> None:
-        with os.fdopen(os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, OWNER_ONLY), "wb") as file:
-            file.write(lines)
-            file.flush()
-            os.fsync(file)
+        room_bytes = KEPT * _LINE_BYTES_MAX
+        with os.fdopen(os.open(self._path, os.O_RDWR | os.O_CREAT, OWNER_ONLY), "r+b") as file:
+            at, tail = _tail_of(file, room_bytes + 1)
+            size, end = at + len(tail), at + len(tail.rstrip(b"\n")) + len(lines)
+            if lines:
+                file.seek(end - len(lines))
+                file.write(lines)
+                file.flush()
+                os.fsync(file)
+            with suppress(OSError):
+                os.pwrite(file.fileno(), b"\n" * (end + room_bytes - max(size, end)), max(size, end))
+                if not size:
+                    sync_folder(self._path.parent)
+
+
+def _tail_of(file: BinaryIO, most_bytes: int) -> tuple[int, bytes]:
+    """Its last bytes, and where they begin."""
+    return file.seek(max(file.seek(0, os.SEEK_END) - most_bytes, 0)), file.read()
 
 
 def _news(known: dict[str, str], fates: Iterable[tuple[str, str]]) -> dict[str, str]:

@@ -1,16 +1,17 @@
 """What a mote's monotonic time gains on the system's uptime, by steps of its clock that pass for time.
 
-The *lead* of the one on the other is kept in a file, so that a step shows across a restart too. If the system
-itself has restarted, or the file is lost, all that the mote's boot took on its clock's word counts as a gain.
+The *lead* of the one on the other is kept in a file, so that a step shows across a restart too. So is the
+uptime, which shows how long the mote ran after it last saved its state. Whatever else a boot took on its
+clock's word counts as a gain, which is no more than the time for which the system was down.
 """
 
+import os
 from contextlib import suppress
-from math import inf
+from math import floor, inf
 from pathlib import Path
 
 from frostline.device.clock import uptime_s
-from frostline.device.files import write_private
-from frostline.errors import UserError
+from frostline.device.files import OWNER_ONLY
 from frostline.mote.mote import Mote
 from frostline.mote.time.clock import GAP_S
 
@@ -25,13 +26,16 @@ class Gain:
         self._path = path
         self._mote = mote
         self._speed = speed
-        self._kept_s = -inf  # what the file says
-        with suppress(OSError, ValueError):
-            self._kept_s = int(path.read_bytes())
+        self._kept_s, self._kept_at_s = _read(path)  # the lead, and the uptime at which it was written
+        ran_until_s = self._kept_s + self._kept_at_s  # in monotonic time
+        if self._kept_at_s and ran_until_s > mote.clock.monotonic_s:
+            mote.count_time_up(ran_until_s - mote.clock.monotonic_s)
+        # If the system has restarted, all its uptime has passed since.
+        kept_s = ran_until_s if self._uptime_s() < self._kept_at_s else self._kept_s
         lead_s = self._lead_s(mote.clock.hardware_s)
         unproven_s = lead_s - mote.store.resumed_s
         # The lead that the ages of pending readings allow for.
-        self._allowed_s = min(self._kept_s, lead_s) if self._kept_s >= unproven_s - GAP_S else unproven_s
+        self._allowed_s = min(kept_s, lead_s) if kept_s >= unproven_s - GAP_S else unproven_s
 
     def note(self, clock_s: float) -> None:
         """Call it before the mote's timers are rung at that time."""
@@ -41,13 +45,34 @@ class Gain:
             self._mote.source.note_set_back(gain_s)
         if not (0 < gain_s <= _GAIN_S_MAX and self._mote.store.pending):
             self._allowed_s = lead_s
-        if abs(self._allowed_s - self._kept_s) > _KEPT_WITHIN_S:
-            self._kept_s = round(self._allowed_s)
-            with suppress(OSError, UserError):
-                self._path.unlink(missing_ok=True)  # a lead that is out of date could hide a gain
-                write_private(self._path, b"%d\n" % self._kept_s)
+        self.keep(clock_s)
+
+    def keep(self, clock_s: float) -> None:
+        """Call it often. It writes in place and does not sync, since an older line only shows less time."""
+        lead_s, now_s = min(self._allowed_s, self._lead_s(clock_s)), self._uptime_s()
+        is_stale = self._mote.store.pending and abs(now_s - self._kept_at_s) >= _KEPT_WITHIN_S * self._speed
+        if is_stale or abs(lead_s - self._kept_s) > _KEPT_WITHIN_S:
+            self._kept_s, self._kept_at_s = round(lead_s), floor(now_s)
+            try:
+                with os.fdopen(os.open(self._path, os.O_WRONLY | os.O_CREAT, OWNER_ONLY), "wb") as file:
+                    file.write(b"%20d %20d\n" % (self._kept_s, self._kept_at_s))
+            except OSError:
+                with suppress(OSError):
+                    self._path.unlink()  # a lead that is out of date could hide a gain
+
+    def _uptime_s(self) -> float:
+        return uptime_s() * self._speed
 
     def _lead_s(self, clock_s: float) -> float:
         clock = self._mote.clock
         step_s = clock_s - clock.hardware_s
-        return clock.monotonic_s + (step_s if 0 < step_s < GAP_S else 0) - uptime_s() * self._speed
+        return clock.monotonic_s + (step_s if 0 < step_s < GAP_S else 0) - self._uptime_s()
+
+
+def _read(path: Path) -> tuple[float, float]:
+    """An earlier version wrote no uptime."""
+    try:
+        lead_s, at_s, *_ = *map(int, path.read_bytes().split()), 0
+        return float(lead_s), float(at_s)
+    except (OSError, ValueError, OverflowError):
+        return -inf, 0

@@ -238,6 +238,14 @@ class Mote:
         """The host's own figures for the drone, such as the battery's. They are passed on, and never read."""
         self._view.attachment = attachment
 
+    def count_time_up(self, seconds: float) -> None:
+        """Just after the boot: the host knows that the last life ran for so much longer than was counted."""
+        seconds = min(seconds, SHORT_OUTAGE_S)
+        self.clock.catch_up(seconds)
+        self.store.booted_s += seconds
+        self.store.remembers_since_s += seconds
+        self.radio.budget.note_set_back(seconds)  # the last frames may have gone at its end
+
     def _read_clock(self, clock_s: float, is_jump: bool = False) -> bool:
         """Begin a call. Return False if the clock had a gap."""
         self._layer.read_clock(clock_s)

@@ -95,6 +95,12 @@ class Clock:
         self.set_back_s += max(-step_s, 0)
         return False
 
+    def catch_up(self, seconds: float) -> None:
+        """So much of a gap was time that passed. No timer comes the sooner for it."""
+        self.monotonic_s += seconds
+        self.slipped_s += seconds
+        self.gap_s -= seconds
+
     def timestamp(self, ago_s: float = 0.0) -> Timestamp:
         """It is rounded up, so that ages are rounded down. The present is later than the last `sample`."""
         return max(int(self.monotonic_s - ago_s), NEVER if ago_s else self._sampled) + 1

@@ -49,6 +49,10 @@ class Stamps:
         run.count, run.last = (self._salt - run.first_salt) % SALTS + 1, clock.timestamp()
         return salt, wall_s + run.shift_s
 
+    def end_run(self) -> None:
+        """The host has seen the clock stop or step, so a visit would not measure the readings' error."""
+        self._run = None
+
     def run_at(self, sample: ClockSample) -> tuple[int, int, int]:
         """The run's first salt, its length, and what it would have stamped then. Zeros if that is unknown.
 
