@@ -1,11 +1,13 @@
 """A reading is dated when it is offered, whatever has become of the daemon or of its co-processor."""
 
 import json
+import select
 import signal
 import socket
 import time
-from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
+from dataclasses import replace
 from pathlib import Path
 from threading import Thread
 from typing import Any
@@ -14,18 +16,22 @@ import pytest
 
 from frostline.device import daemon, sensor_server
 from frostline.device.clock import SurveyClock
+from frostline.device.coprocessor.drone import CoprocessorDrone
 from frostline.device.coprocessor.line import Line
-from frostline.device.coprocessor.messages import Report
-from frostline.device.coprocessor.port import CoprocessorPort
+from frostline.device.coprocessor.messages import Hello, Report
+from frostline.device.coprocessor.port import LINK_LAYER, CoprocessorPort
 from frostline.device.flash import open_flash
 from frostline.device.folder import MoteFolder
-from frostline.device.radio import radio_opener
+from frostline.device.host import Host
+from frostline.device.radio import RadioDown, radio_opener
 from frostline.device.sensor import Sensor
 from frostline.device.settings_file import MoteSettings
 from frostline.formats.cc2420 import TICKS_PER_S
-from frostline.formats.reading import TICK_S
+from frostline.formats.reading import TICK_S, is_marked_in_doubt
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
+from frostline.mote.mote import Mote
+from frostline.testbed.flash import MemoryFlash, deployed
 from tests.device.test_adapters import CONFIG
 from tests.support.bench import PATIENCE_S, Bench, free_radio
 from tests.support.emulated_radios import HandHost, emulated_radios
@@ -100,6 +106,47 @@ def test_the_time_without_a_coprocessor_does_not_run_on_from_an_old_report(
         port._session.reply(0)
         line.close()
     assert 1_000 + HOUR_S - 5 < port.now_s() < 1_000 + HOUR_S + PATIENCE_S and port.trouble
+
+
+@contextmanager
+def firmware(pauses: Pauses, pause_s: float) -> Iterator[Callable[[], Line]]:
+    """A co-processor that was reset, and reads its first `Hello` so much later. It answers nothing else."""
+
+    def answer() -> None:
+        late_s, sessions = iter([pause_s]), set()
+        with closing(Line(far.detach(), "to the host")) as line, suppress(RadioDown):
+            while select.select([line], (), (), PATIENCE_S)[0]:
+                for hello in line.receive():
+                    if isinstance(hello, Hello) and hello.session not in sessions:
+                        sessions.add(hello.session)
+                        pauses.total_s += next(late_s, 0)
+                        line.send(Report(hello.session, 1, hello.tick, None, None))
+
+    near, far = socket.socketpair()
+    thread = Thread(target=answer)
+    thread.start()
+    with closing(Line(near.detach(), "test")) as host_end:
+        yield lambda: host_end
+    thread.join()
+
+
+@pytest.mark.parametrize("pause_s", [0, HOUR_S])
+def test_a_hello_that_waited_out_a_pause_puts_the_motes_clock_in_doubt(monkeypatch, pause_s: int) -> None:
+    with firmware(Pauses(monkeypatch), pause_s) as open_line:
+        port = CoprocessorPort(open_line, 0, SurveyClock(int(time.time()) - HOUR_S))
+        config, flash = replace(CONFIG, link_layer=LINK_LAYER), MemoryFlash(deployed())
+        host = Host(Mote, config, "guided", flash, port)
+        port.attach(host, lambda *_: None)
+        port._tell_mote()
+        for mote in host.mote, Host(Mote, config, "guided", flash, port).mote:
+            assert is_marked_in_doubt(mote.submit_reading(bytes(64), port.now_s())) == bool(pause_s)
+
+
+def test_and_does_not_put_the_drones_behind(monkeypatch: pytest.MonkeyPatch) -> None:
+    with firmware(Pauses(monkeypatch), HOUR_S) as open_line:
+        drone = CoprocessorDrone(open_line, SurveyClock(int(time.time())))
+        drone.take_off(bool, 0)
+        assert drone._link_s() >= HOUR_S
 
 
 @pytest.mark.parametrize("lead_s", [-200, 0, 200])

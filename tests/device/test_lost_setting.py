@@ -7,6 +7,7 @@ import pytest
 from frostline import analysis
 from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
+from frostline.drone.rosters import Rosters
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
 from frostline.mote.storage.log import number_in_header
@@ -14,9 +15,8 @@ from frostline.testbed.flash import snapshot_of
 from tests.support.bench import SIX
 from tests.support.commands import frostline
 from tests.support.desk import Desk
-from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
-from tests.support.small_mesh import FailingFlash
+from tests.support.small_mesh import FailingFlash, fail
 
 MINUTE_HOURS = 1 / 60
 PROFILE = ProbeLayout([0, 1]).pack([-1.5, -3.0], None)
@@ -184,15 +184,18 @@ def test_a_fast_clocks_correction_does_not_outlast_a_restart_of_the_mote(tmp_pat
     assert dating_of(desk, taken) == ["in doubt"]
 
 
-def after_a_setting_that_nothing_kept(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:
-    desk = begun(tmp_path, monkeypatch, 5)
+def after_a_setting_that_nothing_kept(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, lead_hours: float = 5
+) -> Desk:
+    desk = begun(tmp_path, monkeypatch, lead_hours)
+    desk.wait(2 * HOUR_S)
     desk.seal(2)
     host = desk.awake()[2]
     desk.hosts[2] = MoteHost(FailingFlash(host.flash, "program"), host.clock_s, host.config)
     desk.fly("--trust-clock")
     desk.hosts[2] = host
     desk.kill(2)
-    desk.start(2, lead_hours=5)
+    desk.start(2, lead_hours=lead_hours)
     return desk
 
 
@@ -201,11 +204,58 @@ def test_times_are_corrected_after_a_setting_that_could_not_be_written(tmp_path,
     assert dating_of(desk, offer(desk)) == ["corrected"]
 
 
-@known_bug("M10")
-def test_no_time_is_wrong_after_such_a_setting_and_a_second_restart(tmp_path, monkeypatch) -> None:
-    desk = after_a_setting_that_nothing_kept(tmp_path, monkeypatch)
+@pytest.mark.parametrize("lead_hours", [5, -1])
+def test_no_time_is_wrong_after_such_a_setting_and_a_second_restart(
+    tmp_path, monkeypatch, lead_hours
+) -> None:
+    desk = after_a_setting_that_nothing_kept(tmp_path, monkeypatch, lead_hours)
     taken = offer(desk)
     desk.kill(2)
-    desk.start(2, lead_hours=5)
-    with promised():
-        dating_of(desk, taken)
+    desk.start(2, lead_hours=lead_hours)
+    assert dating_of(desk, taken, offer(desk)) == ["in doubt", "corrected"]
+    desk.wait(5 * HOUR_S - 200)  # until its right stamps are the same as the wrong ones
+    assert dating_of(desk, taken, offer(desk)) == ["in doubt", "stamped"]
+
+
+def test_nor_if_the_mote_is_never_met_again(tmp_path, monkeypatch) -> None:
+    desk = after_a_setting_that_nothing_kept(tmp_path, monkeypatch)
+    taken = offer(desk)
+    desk.seal(2)
+    desk.kill(2)
+    assert dating_of(desk, taken) == ["in doubt"]
+
+
+def test_a_setting_that_the_flash_takes_late_leaves_no_doubt(tmp_path, monkeypatch) -> None:
+    desk = begun(tmp_path, monkeypatch, 5)
+    with monkeypatch.context() as failing:
+        failing.setattr(desk.hosts[2].flash, "program", fail)
+        desk.fly("--trust-clock")
+    desk.wait(6 * HOUR_S)
+    assert dating_of(desk, offer(desk)) == ["stamped"]
+
+
+def test_a_correction_that_another_motes_jump_withdraws_leaves_no_time_wrong(tmp_path, monkeypatch) -> None:
+    desk = Desk(tmp_path, monkeypatch, (*SIX, "--depths", "0,1"))
+    desk.provision()
+    desk.start(*range(6), lead_hours=1)
+    image = bytes(desk.hosts[2].flash.image)
+    desk.wait(100)
+    desk.fly("--trust-clock")
+    desk.kill(2)
+    (tmp_path / "motes/2/flash").write_bytes(image)
+    desk.start(2, lead_hours=1)
+    taken = offer(desk)
+    assert dating_of(desk, taken) == ["corrected"]
+    desk.kill(2)
+    desk.start(2, lead_hours=1)
+    desk._leads_s[4] += HOUR_S
+    desk.wait(100)
+    desk.fly("--trust-clock", route=[4])
+    dating_of(desk, taken)
+
+
+def test_a_first_flight_that_proves_fast_has_its_window_brought_back_too() -> None:
+    rosters = Rosters.at_deployment(6)
+    rosters.unwatched_s, rosters.first_window_s = 100 * HOUR_S, 52 * HOUR_S
+    rosters.bring_back_to(10 * HOUR_S)
+    assert rosters.first_window_s == 0

@@ -10,6 +10,7 @@ import logging
 import os
 from collections.abc import Iterable
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 from typing import BinaryIO
 
@@ -34,6 +35,7 @@ class Fates:
         self._path = path
         self._is_read = False
         self._unwritten: dict[str, str] = {}
+        self._unwritten_at = inf  # where a write of those began, if it failed
         self.add(())
 
     def add(self, notices: Iterable[ReadingEvent]) -> None:
@@ -91,12 +93,12 @@ class Fates:
         room_bytes = KEPT * _LINE_BYTES_MAX
         with os.fdopen(os.open(self._path, os.O_RDWR | os.O_CREAT, OWNER_ONLY), "r+b") as file:
             at, tail = _tail_of(file, room_bytes + 1)
-            size, end = at + len(tail), at + len(tail.rstrip(b"\n")) + len(lines)
+            self._unwritten_at = file.seek(int(min(self._unwritten_at, at + len(tail.rstrip(b"\n")))))
             if lines:
-                file.seek(end - len(lines))
                 file.write(lines)
                 file.flush()
                 os.fsync(file)
+            self._unwritten_at, size, end = inf, at + len(tail), file.tell()
             with suppress(OSError):
                 os.pwrite(file.fileno(), b"\n" * (end + room_bytes - max(size, end)), max(size, end))
                 if not size:

@@ -25,7 +25,7 @@ import msgspec
 from frostline.drone.archive_file import begin_session, fingerprint_of, of_another_survey, reading, updating
 from frostline.drone.archive_mending import STRUCTURE
 from frostline.drone.archive_tables import COLUMNS, LAST_HOUR, into, select
-from frostline.drone.corrections import Correction, corrected
+from frostline.drone.corrections import Correction, Doubt, corrected
 from frostline.drone.coverage import Cover, CoverChain, date_of, name_spans, spans_of
 from frostline.drone.decode import HourSummary, Recovered
 from frostline.drone.rosters import Rosters
@@ -43,7 +43,8 @@ from frostline.geo.places import Places
 GOOD_LINK_PERCENT = 50  # both ways, as in promise 7
 ARCHIVE = "archive.sqlite"  # in the drone's folder
 
-_READING = ", ".join(Recovered._fields[:-1])
+_STORED = Recovered._fields.index("is_corrected")  # the fields before it are in a reading's row
+_READING = ", ".join(Recovered._fields[:_STORED])
 _BY_TIME = attrgetter("at_s")
 _AS_TAKEN = "at_s, mote, length(reading), reading"  # within a stamp an id counts up, with no leading zeros
 # A flight that is not told a mote's place leaves the one that an earlier flight was told.
@@ -297,16 +298,17 @@ class Archive:
         query = f"SELECT {_READING} FROM readings WHERE mote = ? ORDER BY {_AS_TAKEN}"
         readings = (Recovered(*row) for row in self._run(query, (mote,)))
         if corrections := self._corrections().get(mote):
-            return iter(sorted((corrected(one, corrections) for one in readings), key=_BY_TIME))
+            return iter(sorted((corrected(one, *corrections) for one in readings), key=_BY_TIME))
         return readings
 
-    def _corrections(self) -> dict[int, list[Correction]]:
+    def _corrections(self) -> dict[int, tuple[list[Correction], list[Doubt]]]:
         """A reading's row keeps the time that was signed."""
         row = self._run("SELECT record FROM rosters").fetchone()
         return _corrections_in(row[0]) if row else {}
 
     def _corrected_readings(self) -> Iterator[Recovered]:
-        return (one for mote in self._corrections() for one in self.readings_of(mote) if one.is_corrected)
+        readings = (one for mote in self._corrections() for one in self.readings_of(mote))
+        return (one for one in readings if one.is_corrected or one.is_doubted)
 
     def reading_counts(self) -> dict[int, int]:
         """By mote, for those that have any."""
@@ -563,7 +565,7 @@ class Archive:
         self._run(f"INSERT OR IGNORE {into('codewords')}", (name.pack(), mote, row))
 
     def add_readings(self, readings: Iterable[Recovered]) -> None:
-        self._connection.executemany(_ADD_READING, ((*reading[:-1], self._flight) for reading in readings))
+        self._connection.executemany(_ADD_READING, ((*one[:_STORED], self._flight) for one in readings))
 
     def add_batch(self, name: BatchName, readings: Sequence[Recovered]) -> None:
         """A rebuilt batch. Its readings stay pending until `seal_batch`, perhaps in a later flight."""
@@ -659,9 +661,10 @@ class Archive:
 
 
 @lru_cache(1)
-def _corrections_in(rosters: str) -> dict[int, list[Correction]]:
+def _corrections_in(rosters: str) -> dict[int, tuple[list[Correction], list[Doubt]]]:
     record = msgspec.json.decode(rosters, type=Rosters)
-    return {mote: record.sound_corrections(mote) for mote in record.corrections}
+    motes = sorted({*record.corrections, *record.doubts, *record.set_in_ram_s})
+    return {mote: (record.sound_corrections(mote), record.all_doubts(mote)) for mote in motes}
 
 
 def _health_row(row: tuple[Any, ...], undated: dict[int, float]) -> HealthRow:

@@ -11,6 +11,7 @@ from frostline.formats.visit import FreshnessReport
 # Half of the first, the second and a stamp's rounding add up to the minute of promise 4.
 _OPENING_S_MAX = 60
 _STEP_S_MIN = 10
+_LATER_READINGS_MAX = 1 << 12  # so that another boot's salts are hardly ever among them
 
 
 class Correction(NamedTuple):
@@ -31,6 +32,27 @@ class Correction(NamedTuple):
         return is_of_the_run and is_possible and not is_clamped(found.at_s)
 
 
+class Doubt(NamedTuple):
+    """A mote may have stamped these times without the drone's setting, and without knowing it."""
+
+    from_s: int
+    until_s: int
+    next_salt: int | None = None  # of the readings that it took once it was set again, until it restarted
+
+    def covers(self, found: Recovered) -> bool:
+        salt = salt_of(found.reading)
+        is_later = self.next_salt is not None and (salt - self.next_salt) % SALTS < _LATER_READINGS_MAX
+        return self.from_s - _OPENING_S_MAX <= found.at_s <= self.until_s + _OPENING_S_MAX and not is_later
+
+
+def doubt_of(wall_s: int, set_s: int, earliest_s: int, latest_s: int, next_salt: int | None) -> Doubt | None:
+    """Of a mote that may have lost the setting of `set_s`, and showed `wall_s` between the next two."""
+    if earliest_s - _OPENING_S_MAX <= wall_s <= latest_s + _OPENING_S_MAX:
+        return None
+    since_s = max(latest_s - set_s, 0)
+    return Doubt(wall_s - round(since_s * (1 + DRIFT_MAX)), wall_s, next_salt)
+
+
 def correction_of(
     told: FreshnessReport, earliest_s: int, latest_s: int, has_missed_a_visit: bool
 ) -> Correction | None:
@@ -43,9 +65,9 @@ def correction_of(
     return None
 
 
-def corrected(found: Recovered, corrections: Iterable[Correction]) -> Recovered:
-    """`corrections` are those of its source."""
+def corrected(found: Recovered, corrections: Iterable[Correction], doubts: Iterable[Doubt]) -> Recovered:
+    """Both are those of its source."""
     for correction in corrections:
         if correction.covers(found):
             return found._replace(at_s=max(found.at_s + correction.step_s, 0.0), is_corrected=True)
-    return found
+    return found._replace(is_doubted=any(doubt.covers(found) for doubt in doubts))

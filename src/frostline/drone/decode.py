@@ -36,11 +36,12 @@ class Recovered(NamedTuple):
     state: Literal["sealed", "pending"]
     batch: str  # empty if only its source gave it
     is_corrected: bool = False  # `at_s` is by a later visit (corrections.py), and not by its stamp alone
+    is_doubted: bool = False  # by the drone, though its source did not mark it
 
     @property
     def is_in_doubt(self) -> bool:
         """Whether its time may be wrong by any amount, since its source may have lost its setting."""
-        return not self.is_corrected and is_marked_in_doubt(self.reading)
+        return not self.is_corrected and (self.is_doubted or is_marked_in_doubt(self.reading))
 
     @property
     def stamp_s(self) -> float:

@@ -19,7 +19,7 @@ from dataclasses import dataclass, field, replace
 from math import inf
 from typing import NamedTuple
 
-from frostline.drone.corrections import Correction
+from frostline.drone.corrections import Correction, Doubt
 from frostline.drone.coverage import date_of, whole_hour_s
 from frostline.drone.slow_clocks import SlowClocks
 from frostline.errors import UserError
@@ -83,6 +83,10 @@ class Rosters:
     # Of real devices only, by mote:
     outdated_by: set[int] = field(default_factory=set)  # it showed a roster or a key that this record lacks
     set_s: dict[int, int] = field(default_factory=dict)  # when its clock was last set
+    set_in_ram_s: dict[int, int] = field(
+        default_factory=dict
+    )  # its time then, if its flash did not take that
+    doubts: dict[int, list[Doubt]] = field(default_factory=dict)  # of its readings' times
     lives: dict[int, int] = field(default_factory=dict)  # the `life` of the flash that it was last met with
     replaced_s: dict[int, int] = field(default_factory=dict)  # when that was first met
     unwatched_s: int | None = None  # the start of the first hour that a quorum of those could vouch for
@@ -421,13 +425,23 @@ class Rosters:
         made = self.corrections.get(mote, [])
         return [one for one in made if not self.slow_clocks.may_be_wrong(one.made_s)]
 
+    def note_doubt(self, mote: int, doubt: Doubt) -> None:
+        """A visit may note it twice, and knows more the second time."""
+        self.doubts[mote] = [*(old for old in self.doubts.get(mote, []) if old[:2] != doubt[:2]), doubt]
+
+    def all_doubts(self, mote: int) -> list[Doubt]:
+        """A setting that is in RAM alone may be lost at any time, and only the next visit can tell."""
+        is_open = mote in self.set_in_ram_s
+        return self.doubts.get(mote, []) + ([Doubt(self.set_in_ram_s[mote], LAST_S)] if is_open else [])
+
     def bring_back_to(self, now_s: float) -> None:
         """All that is recorded has happened by now, whatever an earlier flight's clock said."""
         for times_s in self.off_until_s, self.set_s, self.replaced_s, self.doubted_s:
             times_s.update({mote: date_of(now_s) for mote, at_s in times_s.items() if at_s > now_s})
         self.upheld_s, self.missed_s = min(self.upheld_s, date_of(now_s)), min(self.missed_s, date_of(now_s))
-        if self.unwatched_s:
-            self.unwatched_s = min(self.unwatched_s, whole_hour_s(now_s))
+        if self.unwatched_s and (lead_s := self.unwatched_s - whole_hour_s(now_s)) > 0:
+            self.unwatched_s -= lead_s
+            self.first_window_s = max(self.first_window_s - lead_s, 0)
         for known in self.corrections.values():
             known[:] = [one for one in known if one.made_s <= date_of(now_s)]
         self.slow_clocks = self.slow_clocks.brought_back_to(date_of(now_s))

@@ -10,7 +10,7 @@ from math import inf
 from typing import TypeVar
 
 from frostline.drone.clock_check import ClockCheck
-from frostline.drone.corrections import correction_of
+from frostline.drone.corrections import correction_of, doubt_of
 from frostline.drone.coverage import date_of
 from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed
@@ -19,6 +19,7 @@ from frostline.formats.answer import SourceReading
 from frostline.formats.frames import RoundName
 from frostline.formats.health import LINKS_PER_REPLY, Battery, Link, Vitals, parse_health, parse_links
 from frostline.formats.packing import unpack_integers
+from frostline.formats.reading import IN_DOUBT
 from frostline.formats.survey import Survey
 from frostline.formats.version import FORMAT, NewerFormat
 from frostline.formats.visit import (
@@ -238,6 +239,9 @@ class VisitClient:
         is_in_doubt = context.has_old_record or is_strange or rosters.upholders is not None
         admitted = rosters.standing.version + 1 if rosters.may_admit(self.mote) and not is_in_doubt else 0
         bracket_s = self._bracket_s if context.tells_time else NO_TIME_S
+        is_same_flash = rosters.lives.get(self.mote) == self.report.life
+        if was_set_in_ram := context.tells_time and self.mote in rosters.set_in_ram_s:
+            self._note_doubt()  # now, since the reply to the setting may never come
         # Setting the clock wipes out its vote, and starts the window after which a new flash must count.
         context.keep_news(rosters.note_life(self.mote, self.report.life, context.trusted_now_s()))
         sync = visit.TimeSync(
@@ -246,13 +250,13 @@ class VisitClient:
         self.freshness = yield from self._ask(sync, FreshnessReport)
         context.take_off.hear(self.freshness)
         self.was_told_time = bracket_s != NO_TIME_S
-        if self.freshness.is_twin:
+        if self.freshness.flags & visit.IS_TWIN:
             context.twins.add(self.mote)
         # If it missed the last visit, the drone met another device then, though the two may share a life.
         if has_missed_a_visit := self.freshness.visited_s + _PROMPT_S < rosters.set_s.get(self.mote, 0):
             context.replaced.add(self.mote)
-        if self.was_told_time and (found := correction_of(self.freshness, *bracket_s, has_missed_a_visit)):
-            context.keep_news(rosters.note_correction(self.mote, found))
+        if self.was_told_time:
+            self._note_setting(was_set_in_ram, has_missed_a_visit, is_same_flash)
         if check and self._tells_of_another_flight():
             context.keep_news(rosters.note_missed_flight(self.freshness.visited_s, context.take_off.at_s))
         if check:
@@ -267,6 +271,29 @@ class VisitClient:
         # One that is yet to be dated was met by now, and no cover rests on a clock that stays in doubt.
         self._met_s = min(rosters.replaced_s.get(self.mote, 0), date_of(context.now_s()))
         self._own_horizon_s = inf if is_strange else rosters.horizon_s(self.mote, self.freshness)
+
+    def _note_setting(self, was_set_in_ram: bool, has_missed_a_visit: bool, is_same_flash: bool) -> None:
+        """What becomes of the times of its readings, if it has lost the last setting or may lose this one."""
+        context, told = self._context, self.freshness
+        if found := correction_of(told, *self._bracket_s, has_missed_a_visit or was_set_in_ram):
+            context.keep_news(context.rosters.note_correction(self.mote, found))
+        # A mote that knows of its loss marks its own readings.
+        if was_set_in_ram or (has_missed_a_visit and is_same_flash and not told.run_salt & IN_DOUBT):
+            self._note_doubt(told.run_salt + told.run_readings if told.run_readings else None)
+        if self.report.life and told.flags & visit.IS_SET_IN_RAM:
+            context.rosters.set_in_ram_s.setdefault(self.mote, min(self.report.wall_s, self._bracket_s[0]))
+            context.keep_news(True)
+        elif was_set_in_ram:
+            del context.rosters.set_in_ram_s[self.mote]
+            context.keep_news(True)
+
+    def _note_doubt(self, next_salt: int | None = None) -> None:
+        rosters = self._context.rosters
+        if doubt := doubt_of(
+            self.report.wall_s, rosters.set_s.get(self.mote, 0), *self._bracket_s, next_salt
+        ):
+            rosters.note_doubt(self.mote, doubt)
+            self._context.keep_news(True)
 
     def _tells_of_another_flight(self) -> bool:
         """Whether its last visit was none of the record's. A recovery allows for those before it."""

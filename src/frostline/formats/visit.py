@@ -223,6 +223,11 @@ class OpenReply(NamedTuple):
     challenge: bytes
 
 
+# The flags of a `FreshnessReport`.
+IS_TWIN = 1  # it is sure that another device has its id, and so only relays
+IS_SET_IN_RAM = 2  # its flash has not taken the drone's setting of its clock
+
+
 class FreshnessReport(NamedTuple):
     """What the drone needs to judge a mote (drone/rosters.py). Digests that it expects are left out."""
 
@@ -237,7 +242,7 @@ class FreshnessReport(NamedTuple):
     run_salt: int = 0  # the first of a run of its readings (mote/time/stamps.py)
     run_readings: int = 0
     run_stamp_s: int = 0  # that one more would have had at the opening
-    is_twin: int = 0  # it is sure that another device has its id, and so only relays
+    flags: int = 0
     digests: bytes = b""
 
 

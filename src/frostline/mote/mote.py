@@ -41,6 +41,7 @@ from frostline.mote.round.election import RootElection
 from frostline.mote.round.factory import RoundFactory
 from frostline.mote.round.retry_times import RetryTimes
 from frostline.mote.source import Source
+from frostline.mote.storage.flash import succeeds
 from frostline.mote.storage.store import SHORT_OUTAGE_S, Store
 from frostline.mote.time.clock import HEARTBEAT_S
 from frostline.mote.time.timers import STEP_S, Timers
@@ -237,6 +238,12 @@ class Mote:
     def attach_to_health(self, attachment: bytes) -> None:
         """The host's own figures for the drone, such as the battery's. They are passed on, and never read."""
         self._view.attachment = attachment
+
+    def doubt_clock(self) -> None:
+        """The host may have set it wrong. Readings are marked until the drone has set it."""
+        self.clock.is_in_doubt = True
+        self.source.stamps.end_run()
+        succeeds(self.store.save_setting)  # or else `_make_good` does
 
     def count_time_up(self, seconds: float) -> None:
         """Just after the boot: the host knows that the last life ran for so much longer than was counted."""

@@ -23,7 +23,7 @@ from frostline.formats.answer import SourceReading
 from frostline.formats.frames import BATCHES_MAX, RosterPart, RoundName, batches_in
 from frostline.formats.health import LINKS_PER_REPLY, Link, Vitals, pack_health
 from frostline.formats.packing import pack_integers
-from frostline.formats.records import IdsRecord, ReadingState
+from frostline.formats.records import IdsRecord, ReadingState, parse_setting
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
@@ -320,6 +320,8 @@ class MoteView:
     def freshness(self) -> FreshnessReport:
         name, since_s = self._election.open_round() or (RoundName(0, 0), LAST_S)
         run_salt, run_readings, run_stamp_s = self._stamps.run_at(self._opened)
+        store = self._store
+        kept_s, _ = parse_setting(store.state.setting if store.state else 0)
         return FreshnessReport(
             roster_version=self._freshness.roster.version,
             lost_s=self._freshness.lost_s(),
@@ -332,7 +334,8 @@ class MoteView:
             run_salt=run_salt,
             run_readings=run_readings,
             run_stamp_s=run_stamp_s,
-            is_twin=self._store.is_disowned,
+            flags=visit.IS_TWIN * store.is_disowned
+            | visit.IS_SET_IN_RAM * (kept_s != store.clock.correction_s),
         )
 
     def index(self) -> Iterator[IndexEntry]:

@@ -8,12 +8,13 @@ from frostline.device.coprocessor.line import Line
 from frostline.device.coprocessor.messages import ALERT_PERIOD_S, Burst, Report
 from frostline.device.coprocessor.session import Session
 from frostline.device.drone_radio import DroneTraffic
-from frostline.device.radio import BROADCAST, DRONE
+from frostline.device.radio import BROADCAST, DRONE, RadioDown
 from frostline.formats.cc2420 import DRONE_CALL_S, TICKS_PER_S
 from frostline.mote.link.orders import ticks
 from frostline.mote.link.timed_orders import ANYONE
 
 _OVERDUE_REAL_S = 0.1  # after its alarm, a report is asked for
+_HELLOS_MAX = 3  # each sets the clock of the drone's co-processor anew
 
 
 class CoprocessorDrone(DroneTraffic):
@@ -49,8 +50,12 @@ class CoprocessorDrone(DroneTraffic):
     def _begin_session(self) -> None:
         """It takes its time from the system's clock."""
         assert self._line
-        self._session = Session(self._line, DRONE)
-        self._note(self._session.wait(max(super().now_s(), self._link_s()), 0.0, self._must_land))
+        for _ in range(_HELLOS_MAX):
+            self._session = Session(self._line, DRONE)
+            report = self._session.wait(max(super().now_s(), self._link_s()), 0.0, self._must_land)
+            if not self._session.may_have_set_it_behind(super().now_s(), self._speed):
+                return self._note(report)
+        raise RadioDown("the co-processor is slow to take the time; check its line")
 
     def _link_s(self) -> float:
         return self._tick / TICKS_PER_S

@@ -45,6 +45,7 @@ class CoprocessorPort:
         self._news: Report | None = None  # that the mote has yet to be told
         self._frames_for_drone: list[bytes] = []
         self._has_had_timer = False  # in this turn
+        self._may_be_behind = False  # its clock, and the mote has yet to be told
         try:
             self._session = Session(open_line(), address)
             self._begin_turn(self._session.wait(self._clock_s))
@@ -106,6 +107,8 @@ class CoprocessorPort:
     def _begin_turn(self, report: Report) -> None:
         self._clock_s = report.tick / TICKS_PER_S
         is_new_clock = report.serial == 1
+        if is_new_clock and self._session:
+            self._may_be_behind |= self._session.may_have_set_it_behind(self._reckoned_s(), self._speed)
         self._known_s = self._clock_s if is_new_clock else max(self._clock_s, self._reckoned_s(_RATE_MIN))
         self._known_at_s = uptime_s()
         self._news = report
@@ -118,6 +121,9 @@ class CoprocessorPort:
         if not (report and self._host):
             return
         mote = self._host.mote
+        if self._may_be_behind:
+            self._may_be_behind = False
+            mote.doubt_clock()
         if self._session and report.serial == 1:
             mote.radio.layer.allow_for_line(self._session.line.s_per_byte)
         if report.outcome:

@@ -4,7 +4,7 @@ import secrets
 import select
 import time
 from collections.abc import Callable
-from math import floor
+from math import floor, inf
 
 from frostline.device.coprocessor.line import Line
 from frostline.device.coprocessor.messages import VERSION, Ask, Burst, Hello, NoSession, Reply, Report
@@ -13,6 +13,7 @@ from frostline.device.radio import RadioDown
 from frostline.formats.cc2420 import TICKS_PER_S
 
 _PATIENCE_REAL_S = 10.0  # with a silent co-processor. An emulated one may be waiting for another host
+_LATE_REAL_S = 2 * _PATIENCE_REAL_S
 _REPEAT_REAL_S = 0.1  # a `Hello` or an `Ask`
 
 
@@ -26,6 +27,7 @@ class Session:
         self._number = secrets.randbits(32)
         self._last_reply: Reply | None = None
         self._patience_left_s = 0.0
+        self._offered_s = inf  # the earliest time in a `Hello`
 
     @property
     def has_begun(self) -> bool:
@@ -34,7 +36,13 @@ class Session:
     def prompt(self, clock_s: float) -> None:
         """Ask for a report. `clock_s` is the host's best time, for a co-processor that has none."""
         hello = Hello(VERSION, self._number, self._address, floor(clock_s * TICKS_PER_S))
+        self._offered_s = min(self._offered_s, hello.tick / TICKS_PER_S)
         self.line.send(Ask(self._number) if self.has_begun else hello)
+
+    def may_have_set_it_behind(self, now_s: float, speed: float) -> bool:
+        """Ask at the first report. A `Hello` is as old as any pause that came before it was read."""
+        assert self.report
+        return self._offered_s - 1 <= self.report.tick / TICKS_PER_S < now_s - _LATE_REAL_S * speed
 
     def read(self) -> Report | None:
         """Take in what has come, without waiting. Return the report, if it begins a turn."""
