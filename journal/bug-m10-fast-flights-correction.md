@@ -13,4 +13,4 @@
 **What it cost.** An optional field in the archive's record of rosters. A slow confirmed clock can make a right one seem fast, which drops right corrections.
 
 An independent test of this mend found that one new flash on a fast board, met alone, withdrew every right correction. A replaced flash now has no say in it
-(`test_a_new_flash_on_a_fast_board_withdraws_no_other_motes_correction`). By the code, one that lost its setting to damage still has, and readings are then marked `in doubt`.
+(`test_a_new_flash_on_a_fast_board_withdraws_no_other_motes_correction`). By the code, one that lost its setting to damage still has, and readings are then [marked `in doubt`](bug-m10-setting-lost-unawares.md).

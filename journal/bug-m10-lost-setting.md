@@ -14,5 +14,4 @@ The flag is in the reading because its mote may be dead by the time that the dro
 **What it cost.** A bit of the source's id, so a survey has at most 524,288 motes. Six bytes in each state while the clock is in doubt, and three or more in each `FreshnessReport`.
 A mote cannot tell how much it has lost. So a wipe, or damage after its last state, marks readings whose times may well be right, and a restart or a pause of four minutes before the next visit leaves them marked.
 
-**What stays open.** A mote that could write its setting neither to its flash nor to its folder, and restarts, is as after a rollback: nothing tells it that it was set. The drone sees that at the next visit, and corrects the readings since the last boot.
-Those of an earlier boot have no flag and are in no run. Marking them by the flight that brought them was considered, but misses all of them if that mote is not met again.
+A mote that loses its setting without knowing it has [a page of its own](bug-m10-setting-lost-unawares.md).

@@ -20,7 +20,7 @@ from frostline.device.clock import uptime_s
 from frostline.device.folder import MoteFolder
 from frostline.errors import UserError
 
-# A reading is "unknown" if this mote never took it, has lost its flash since, or took it very long ago.
+# A reading is "unknown" if this mote never took it, or has lost its flash or its file of fates since.
 Fate = Literal["pending", "sealed", "expired", "unknown"]
 
 _REPLY_WITHIN_S = 60.0

@@ -20,7 +20,7 @@ def write_decoded(folder: Path, decoded: Decoded) -> None:
     # No cell can need quoting, and the csv module takes longer to learn that than the batches take to solve.
     readings = (
         f"{reading},{mote},{at_s / HOUR_S:.5f},{payload.hex()},{state},{batch}\n"
-        for reading, mote, at_s, payload, state, batch, _ in decoded.readings
+        for reading, mote, at_s, payload, state, batch, *_ in decoded.readings
     )
     with sole_writer(folder), atomic_writes() as draft:
         with draft(folder / "readings.csv").open("w", newline="") as file:
