@@ -11,17 +11,19 @@ from frostline.drone.archive import open_archive
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
+from frostline.mote.time.clock import LAST_S
 from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
 from tests.support.met_at_once import meet_at_once
+from tests.support.mote_host import MoteHost
 
 WINDOW_HOURS = 3
 
 
-def deploy(folder: Path, patch: pytest.MonkeyPatch, motes: int, holders: int = 3) -> Desk:
+def deploy(folder: Path, patch: pytest.MonkeyPatch, motes: int, holders: int = 3, quorum: int = 3) -> Desk:
     """After a first flight, whose archive is copied to the folder `backup`."""
-    settings = *SIX[2:6], "--holders", holders, "--window-hours", WINDOW_HOURS
+    settings = *SIX[2:4], "--quorum", quorum, "--holders", holders, "--window-hours", WINDOW_HOURS
     desk = Desk(folder, patch, ("--motes", motes, *settings))
     desk.provision()
     desk.start(*range(motes))
@@ -62,6 +64,12 @@ def record_of(desk: Desk) -> Rosters:
 def keys_of(desk: Desk, mote: int) -> set[bytes]:
     keys = desk.hosts[mote].mote.keys
     return {keys.key, keys.next_key} - {b""}
+
+
+def only_opens(host: MoteHost, patch: pytest.MonkeyPatch) -> None:
+    """Each of its visits breaks off after the opening."""
+    ask = host.ask
+    patch.setattr(host, "ask", lambda frame: ask(frame) if frame[:2] == b"\0\0" else [])
 
 
 def assert_goes_on(desk: Desk, motes: int) -> None:
@@ -178,6 +186,7 @@ def test_a_flight_that_meets_nearly_all_can_rely_on_a_backup(nine: Desk) -> None
     miss_a_flight(nine)
     nine.kill(8)
     assert "each of motes 8" in nine.fly().stdout and nine.verdicts() == {"complete"}
+    assert "if over half a quorum are wiped or retired first" in nine.fly().stdout
     assert "MISSED FLIGHT" not in nine.fly("--retire", 8).stdout
     assert nine.fly(route=range(3)).exit_code == 0 and nine.verdicts() == {"complete"}
 
@@ -291,7 +300,7 @@ def test_those_who_upheld_a_backup_before_a_second_missed_flight_must_do_so_agai
     assert not nine.facts("--trust-clock", route=range(5))["has_missed_a_flight"]
 
 
-@pytest.mark.parametrize("case", ["added", "replaced", pytest.param("two flights", marks=known_bug("A24"))])
+@pytest.mark.parametrize("case", ["added", "replaced", "two flights", "two sorties"])
 def test_motes_that_are_added_after_a_missed_flight_cost_no_verdict(desk: Desk, monkeypatch, case) -> None:
     meet_at_once(monkeypatch, False)
     desk.wait((WINDOW_HOURS - 1) * HOUR_S)
@@ -306,12 +315,56 @@ def test_motes_that_are_added_after_a_missed_flight_cost_no_verdict(desk: Desk, 
         desk.kill(5)
     if case == "two flights":
         desk.fly("--trust-clock", route=range(3))
-    desk.fly("--trust-clock", "--roll-call", *["--retire", 5] * (case == "replaced"))
+    if case == "two sorties":
+        desk.fly("--trust-clock", "--sortie", "1/2", route=range(4))
+    orders = {"replaced": ("--retire", 5), "two sorties": ("--sortie", "2/2")}.get(case, ())
+    desk.fly("--trust-clock", "--roll-call", *orders)
     for _ in range(3):
         desk.wait(2 * HOUR_S)
         desk.fly("--trust-clock")
+    assert desk.export()[1][1] == "complete"
+
+
+@known_bug("A24")
+def test_motes_that_are_wiped_after_a_missed_flight_cost_no_verdict(desk: Desk) -> None:
+    miss_a_flight(desk)
+    desk.kill(4, 5)
+    desk.wipe(4, 5)
+    desk.start(4, 5)
+    desk.fly("--trust-clock")
     with promised():
-        assert desk.export()[1][1] == "complete"
+        assert desk.verdicts() == {"complete"}
+
+
+@pytest.mark.parametrize("cause", ["an earlier release", "visits that broke off"])
+def test_motes_that_were_not_told_of_ids_do_not_show_them_to_be_on_no_roster(tmp_path, monkeypatch, cause):
+    """The missed roll call heard motes 0 to 2, and gave its roster only to mote 3 and the added ones."""
+    desk = deploy(tmp_path, monkeypatch, 7, holders=2, quorum=5)
+    desk.until(1)
+    desk.fly()
+    desk.provision("--add", 3)
+    desk.start(7, 8, 9)
+    desk.apart, desk.frozen = {3, 7, 8, 9}, {4, 5, 6}
+    with pytest.MonkeyPatch.context() as patch:
+        for host in map(desk.hosts.get, range(3)):
+            if cause == "an earlier release":
+                patch.setattr(host.mote._view, "take_ids", lambda _: None)
+                patch.setattr(host.mote._view, "take_roster_part", lambda _: None)
+            else:
+                only_opens(host, patch)
+        desk.fly("--trust-clock", "--roll-call")
+    desk.frozen = set()
+    reading = desk.awake()[3].offer()
+    desk.wait(2.5 * HOUR_S)
+    if (reading, "sealed") in desk.hosts[3].notices:
+        desk.sealed[reading] = 1
+    restore(desk)
+    if cause == "an earlier release":
+        with open_archive(tmp_path / "drone" / "archive.sqlite", create=True) as archive:
+            archive.keep_rosters(replace(archive.rosters(), tells_ids_s=LAST_S))
+    for _ in range(2):
+        assert "MISSED FLIGHT" in desk.fly("--trust-clock", route=[0, 1, 2, 4, 5, 6]).stdout
+        desk.export()
 
 
 def test_added_motes_that_the_missed_flight_knew_of_may_have_held_its_roster(desk: Desk, monkeypatch) -> None:
@@ -664,8 +717,7 @@ def test_a_key_that_waits_is_not_put_to_use_once_a_mote_that_has_it_is_retired(d
 def test_a_mote_whose_visit_ends_before_it_has_the_new_key_is_not_on_the_roster(desk, monkeypatch, is_later):
     if is_later:
         desk.fly("--trust-clock", "--new-key", route=range(5))
-    ask = desk.hosts[5].ask
-    monkeypatch.setattr(desk.hosts[5], "ask", lambda frame: ask(frame) if frame[:2] == b"\0\0" else [])
+    only_opens(desk.hosts[5], monkeypatch)
     facts = desk.facts("--trust-clock", "--roll-call" if is_later else "--new-key")
     assert facts["motes"]["behind"] == 1 and facts["roster"]["motes"] == 5
 

@@ -159,7 +159,9 @@ def test_an_answer_file_is_bound_to_its_survey():
         parse_answer_file(replace(SURVEY, master_key=bytes(32)), raw)
 
 
-@pytest.mark.parametrize("sent", [OpenRequest(FORMAT, b"nonce"), TimeSync(12, 13, 8, 11, 7, 8, b"12345678")])
+@pytest.mark.parametrize(
+    "sent", [OpenRequest(FORMAT, b"nonce"), TimeSync(12, 13, 8, 11, 7, 8, 9, b"12345678")]
+)
 def test_a_request_is_for_one_mote(sent):
     raw = Exchange(KEY, b"challenge", sent).request_frame(5)
     exchange, had, _ = parse_request_frame(KEY, b"challenge", raw)

@@ -68,16 +68,3 @@ def test_a_shadowed_strip_with_a_neck_seals_in_time_while_clocks_jump(tmp_path: 
     assert all(failure.startswith("promise 7") for failure in failures)
     with promised():
         assert not failures
-
-
-@known_bug("S6")
-def test_added_motes_help_to_seal_once_flights_have_met_them(tmp_path: Path) -> None:
-    """The roll call that takes them in falls before it tells anybody, and most of the others then die."""
-    left = [mote for mote in range(64) if mote % 8 < 3]
-    flights = [{"at": 1.5, "briefs": []}, {"at": 2.5}, {"at": 3}, {"at": 5}]
-    faults = [{"at": 2, "kind": "destroy", "motes": [mote for mote in range(64) if mote not in left]}]
-    season = {"add": [{"at": 1, "motes": left}], "flight": flights, "fault": faults}
-    play_mesh(tmp_path, k=16, holders=12, neighbours=20, hours=7, **season)
-    found = breaches(tmp_path)
-    with promised():
-        assert not found

@@ -4,19 +4,20 @@ from pathlib import Path
 
 import pytest
 
-from frostline.drone.rosters import Rosters
+from frostline.drone.rosters import OpenRoster, Rosters
 from frostline.formats.frames import SubtreeReport
 from frostline.formats.packing import pack_integers
 from frostline.formats.records import RECORDS, SyncRecord
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
+from frostline.formats.visit import TimeSync
 from frostline.mote.storage.log import FlashLog
 from frostline.mote.storage.roster import parts_of
 from frostline.testbed.flash import MemoryFlash, deployed
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import PARENT, joined, wait_for
-from tests.support.small_mesh import MOTES, breaches, small_mesh
+from tests.support.small_mesh import MOTES, breaches, play_mesh, small_mesh
 
 FIVE = {"motes": 5, "k": 6, "neighbours": 4, "loss": 0, "quorum": 3, "holders": 2, "window_hours": 4}
 ROSTER = Roster.of(1, range(MOTES - 1), MOTES)
@@ -65,6 +66,24 @@ def test_no_neighbours_roster_and_no_reboot_ends_the_doubt_and_the_drone_does() 
     assert host.mote.freshness.roster.version == 1 and is_in_doubt(host)
     host.visit(rosters=Rosters(ROSTER))
     assert not is_in_doubt(host) and not is_in_doubt(host.reboot())
+
+
+def test_added_motes_help_to_seal_once_flights_have_met_them(tmp_path: Path) -> None:
+    """The roll call that takes them in falls before it tells anybody, and most of the others then die."""
+    left = [mote for mote in range(64) if mote % 8 < 3]
+    flights = [{"at": 1.5, "briefs": []}, {"at": 2.5}, {"at": 3}, {"at": 5}]
+    faults = [{"at": 2, "kind": "destroy", "motes": [mote for mote in range(64) if mote not in left]}]
+    season = {"add": [{"at": 1, "motes": left}], "flight": flights, "fault": faults}
+    play_mesh(tmp_path, k=16, holders=12, neighbours=20, hours=7, **season)
+    assert not breaches(tmp_path)
+
+
+def test_the_drone_ends_the_doubt_of_a_mote_that_it_cannot_admit_only_for_the_newest_roster() -> None:
+    host = MoteHost(MemoryFlash())
+    host.mote._view.take_time_sync(TimeSync(0, 0, 0, newest=ROSTER.version + 1))
+    assert is_in_doubt(host)
+    host.visit(rosters=Rosters(ROSTER, open=[OpenRoster(Roster.of(0, [MOTES - 1], MOTES), set(), [1])]))
+    assert not host.mote.freshness.membership_in(0, 0).is_admitted and not is_in_doubt(host.reboot())
 
 
 def test_a_mote_in_doubt_says_so_and_is_a_member_all_the_same() -> None:

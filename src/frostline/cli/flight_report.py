@@ -151,6 +151,7 @@ def lines_of(
             " calls no roll unless it meets nearly all. Fly with the newest archive, or else meet or --retire"
             f" each of motes {some_motes(facts['yet_to_meet'], geography)}"
         )
+        yield "if over half a quorum are wiped or retired first, all earlier hours stay unconfirmed for good"
     if facts["replaced"]:
         yield (
             f"motes {some_motes(facts['replaced'], geography)} have another flash than when last met, and are"

@@ -295,6 +295,8 @@ class Flight:
         # One that lacks the newest key would be a member that is cut off. All have the deployment's.
         answered = self.answered - self._without_key if self.rosters.next_key_epoch else self.answered
         heard = answered - self.twins - self.newcomers
+        if not self._survey.is_quorum(heard - self._without_key - self.rosters.retired):
+            heard &= self.rosters.in_service(self._survey)  # too few were told of new ids to show a backup so
         self.roll_call = self.rosters.call_roll(self._survey, heard, self._link.now_s())
         if self.rosters.news == news:
             return

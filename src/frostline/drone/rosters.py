@@ -99,6 +99,8 @@ class Rosters:
     in_the_air_s: dict[int, int] = field(default_factory=dict)  # from and until when its sorties set clocks
     upholders: set[int] | None = None  # those met with no later roster, since one told of a flight it lacks
     missed_s: int = 0  # when that flight was, at the latest
+    shown_ids: dict[int, int] = field(default_factory=dict)  # by mote: how many it first knew of after it
+    tells_ids_s: int = LAST_S  # flights since then have told the motes of ids, which earlier releases did not
     upheld_s: int = 0  # when they were last all, or it was recovered. Flights before that are allowed for
     may_lack_retirements: bool = False  # those of such a flight, until the operator names the motes
     strange_version: int = 0  # the highest that a mote has shown, of rosters that it never made
@@ -179,14 +181,15 @@ class Rosters:
 
     def note_missed_flight(self, visited_s: int, take_off_s: int) -> bool:
         """It may have called the roll, and retired motes. Return whether this is news."""
-        before = self.upholders
+        before, shown_before = self.upholders, self.shown_ids
         if before is None:
-            self.upholders = set()
+            self.upholders, self.shown_ids = set(), {}
         elif any(self.missed_s <= own_s <= visited_s for own_s in self.in_the_air_s):  # so it is a second one
             self.upholders = {mote for mote in before if self.set_s.get(mote, 0) >= visited_s}
+            self.shown_ids = {}
         self.missed_s = min(visited_s, take_off_s, LAST_S if before is None else self.missed_s)
         self.may_lack_retirements = True
-        return self.upholders != before
+        return (self.upholders, self.shown_ids) != (before, shown_before)
 
     def note_missed_ids(self, survey: Survey, ids: Mapping[int, int]) -> bool:
         """A missed flight that knew of more motes may have a roster of them. Return whether it is news."""
@@ -207,13 +210,16 @@ class Rosters:
         `ids` is by mote: how many it knew the survey to have, before that flight told it.
         """
         if self.upholders is None:
+            self.tells_ids_s = min(self.tells_ids_s, date_of(now_s))
             return True
         self.upholders.update(motes)
+        self.shown_ids = {**ids, **self.shown_ids}
         if self.yet_to_uphold(survey):
-            return not self._may_have_sealed_without(survey, motes, ids)
-        if self._may_have_sealed_without(survey, self.upholders, ids):
+            return not self._may_have_sealed_without(survey, motes)
+        if self._may_have_sealed_without(survey, self.upholders):
             self.doubted_s |= dict.fromkeys(range(survey.motes), date_of(now_s))
         self.upholders, self.upheld_s = None, max(self.upheld_s, date_of(now_s))
+        self.shown_ids = {}
         return True
 
     def _lose_witnesses(self, motes: set[int]) -> None:
@@ -221,17 +227,15 @@ class Rosters:
         if self.upholders and motes - self.upholders:
             self.upholders = set()
 
-    def _may_have_sealed_without(
-        self, survey: Survey, motes: Collection[int], ids: Mapping[int, int]
-    ) -> bool:
+    def _may_have_sealed_without(self, survey: Survey, motes: Collection[int]) -> bool:
         """Under a missed roster. It has a quorum, and most must hold it. A new flash may have forgotten."""
         never_held = {mote for mote in motes if self.replaced_s.get(mote, 0) < self.missed_s} - self.retired
         gone = {mote for mote in self.retired - self.speaking if mote not in self.standing}
         # A roll call tells a quorum of each id that it takes in. So ids that too few knew of are newer.
-        known = {mote: ids[mote] for mote in never_held & ids.keys()}
+        known = {mote: self.shown_ids[mote] for mote in never_held & self.shown_ids.keys()}
         could_be_on_it = set(range(survey.motes))
-        if not survey.is_quorum(could_be_on_it - known.keys()):
-            could_be_on_it &= set(range(max([survey.deployed, *known.values()])))
+        if self.tells_ids_s < self.missed_s and not survey.is_quorum(could_be_on_it - known.keys()):
+            could_be_on_it &= self.added.union(range(max([survey.deployed, *known.values()])))
         others = Counter(map(survey.stripe_of, could_be_on_it - never_held - gone))
         return max(others.values(), default=0) > survey.stripe_quorum // 2
 

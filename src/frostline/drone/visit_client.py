@@ -236,12 +236,13 @@ class VisitClient:
                 yield from self._ask(visit.IdsNotice(context.survey.motes), Data)
         is_strange = check is not None and self.mote not in check.sound
         is_in_doubt = context.has_old_record or is_strange or rosters.upholders is not None
-        admitted = rosters.standing.version + 1 if rosters.may_admit(self.mote) and not is_in_doubt else 0
+        newest = 0 if is_in_doubt or self.mote in rosters.retired else rosters.standing.version + 1
+        admitted = newest if rosters.may_admit(self.mote) else 0
         bracket_s = self._bracket_s if context.tells_time else NO_TIME_S
         # Setting the clock wipes out its vote, and starts the window after which a new flash must count.
         context.keep_news(rosters.note_life(self.mote, self.report.life, context.trusted_now_s()))
         sync = visit.TimeSync(
-            *bracket_s, admitted, *context.take_off.told_to(self.mote, context.survey), expected
+            *bracket_s, admitted, *context.take_off.told_to(self.mote, context.survey), newest, expected
         )
         self.freshness = yield from self._ask(sync, FreshnessReport)
         context.take_off.hear(self.freshness)

@@ -84,6 +84,7 @@ class TimeSync(NamedTuple):
     take_off_s: int = 0  # if not 0, the round with the next field's nonce was assigned before then
     earlier_round: int = 0
     abstain_from: int = 0  # `ANY_ROUND`, or 1 more than the nonce of a round, or 0 for none
+    newest: int = 0  # 0, or 1 more than the version that the drone knows to be the newest
     expected: bytes = b""  # the `root_digest` that the drone expects, if any
 
 

@@ -364,6 +364,8 @@ class MoteView:
             earlier = self._store.before_joining(sync.earlier_round), sync.take_off_s
             with suppress(OSError):
                 self._freshness.synchronise(self._opened, sync.earliest_s, sync.latest_s, earlier)
+        if sync.newest:
+            self._freshness.roster.end_doubt(sync.newest - 1)
         if sync.admitted:
             self._freshness.admit(sync.admitted - 1)
 

@@ -90,7 +90,7 @@ class Freshness:
         if roster_version == self.roster.version and self.roster.is_member:
             self._is_admitted = True
             self._store.cleared_boot = NEVER
-            self.roster.end_doubt()
+            self.roster.end_doubt(roster_version)
 
     def lost_s(self) -> int:
         """The mote holds all that it voted for in rounds assigned after this true time."""

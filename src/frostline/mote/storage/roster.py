@@ -6,7 +6,7 @@ is known by being shorter than the others.
 
 The drone takes a roster to be closed once most of its members have told it of a later one. So a mote that
 finds that it may have lost its roster is *in doubt*, and is no part of the majority that a seal needs. Every
-state on flash says so until the drone admits the mote, since a neighbour's roster may be a closed one.
+state on flash says so until the drone calls its roster the newest, since a neighbour's may be a closed one.
 """
 
 from collections.abc import Iterable
@@ -92,9 +92,9 @@ class RosterStore:
         """Whether that roster is older than the standing one, or is another of the same version."""
         return version <= self.version and not self.is_standing(version, mark)
 
-    def end_doubt(self) -> None:
-        """The drone says that the standing roster is the newest."""
-        if self.is_in_doubt:
+    def end_doubt(self, version: int) -> None:
+        """The drone says that this version is the newest."""
+        if self.is_in_doubt and version == self.version:
             self._store.roster_version = self.version
             succeeds(self._store.save_state)
 
