@@ -75,6 +75,14 @@ def test_a_mote_that_tells_the_drone_of_no_open_round_is_not_counted_in_it(
     assert participant.vote().short == abstains
 
 
+def test_one_motes_false_name_of_a_round_spoils_no_later_visit(tmp_path, monkeypatch) -> None:
+    desk = started(tmp_path, monkeypatch, *SIX)
+    desk.seal(0)
+    view = desk.hosts[0].mote._view
+    monkeypatch.setattr(view, "freshness", lambda told=view.freshness: told()._replace(open_nonce=2**49 - 1))
+    assert desk.facts("--trust-clock", route=OTHERS)["motes"]["current"] == len(OTHERS)
+
+
 def freeze_root(desk: Desk) -> None:
     """Once the others have joined its round. Then wait until they have reported."""
     elections = [desk.hosts[mote].mote.election for mote in OTHERS]

@@ -98,7 +98,8 @@ class TakeOff:
         return self.at_s if nonce else 0, nonce, self.abstain_from
 
     def hear(self, told: FreshnessReport) -> None:
-        if self.abstain_from == visit.ANY_ROUND and told.open_nonce:
+        is_a_round = told.open_nonce and RoundName(told.open_tick, told.open_nonce).is_valid()
+        if self.abstain_from == visit.ANY_ROUND and is_a_round:
             self.abstain_from = told.open_nonce + 1
 
 
