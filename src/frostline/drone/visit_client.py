@@ -99,7 +99,8 @@ class TakeOff:
         return self.at_s if nonce else 0, nonce, self.abstain_from
 
     def hear(self, told: FreshnessReport) -> None:
-        if self.abstain_from == visit.ANY_ROUND and told.open_nonce:
+        is_a_round = told.open_nonce and RoundName(told.open_tick, told.open_nonce).is_valid()
+        if self.abstain_from == visit.ANY_ROUND and is_a_round:
             self.abstain_from = told.open_nonce + 1
 
 
@@ -237,7 +238,8 @@ class VisitClient:
                 yield from self._ask(visit.IdsNotice(context.survey.motes), Data)
         is_strange = check is not None and self.mote not in check.sound
         is_in_doubt = context.has_old_record or is_strange or rosters.upholders is not None
-        admitted = rosters.standing.version + 1 if rosters.may_admit(self.mote) and not is_in_doubt else 0
+        newest = 0 if is_in_doubt or self.mote in rosters.retired else rosters.standing.version + 1
+        admitted = newest if rosters.may_admit(self.mote) else 0
         bracket_s = self._bracket_s if context.tells_time else NO_TIME_S
         is_same_flash = rosters.lives.get(self.mote) == self.report.life
         if was_set_in_ram := context.tells_time and self.mote in rosters.set_in_ram_s:
@@ -245,7 +247,7 @@ class VisitClient:
         # Setting the clock wipes out its vote, and starts the window after which a new flash must count.
         context.keep_news(rosters.note_life(self.mote, self.report.life, context.trusted_now_s()))
         sync = visit.TimeSync(
-            *bracket_s, admitted, *context.take_off.told_to(self.mote, context.survey), expected
+            *bracket_s, admitted, *context.take_off.told_to(self.mote, context.survey), newest, expected
         )
         self.freshness = yield from self._ask(sync, FreshnessReport)
         context.take_off.hear(self.freshness)
