@@ -17,4 +17,7 @@ The motes' own tables of links cannot show that a sortie was left out, since aft
 
 **Cost.** A roll call in sorties writes the dead off only if the sorties have numbers. The plan's `--wait` for a roll call is about half of its route, and a roll call that misses anybody ends so long after its last mote. A paused flight's record gains a field, and an older one is read as before.
 
-**What no mend can do.** Promise 6 bounds what a mote may send to a drone that has not shown that it hears. So one that has answered unheard for about two minutes is heard only once in 15 s, and a drone that is over it for less may miss it. Recorded calls and probes can bring that about too. A drone whose radio is deaf and does not say so cannot tell the motes that it passed from dead ones. These are A15 in the README, with marked tests in `test_in_the_air.py`. [A pause is now noticed](bug-sorties-that-fell-short.md).
+**A second mend.** A mote that had heard the drone for 200 s was still missed in a pass of 4 s, since calls and probes shared one allowance. A probe has a MAC, and a recording of it is new only once. So a mote now answers new ones every 1.5 s, beyond that allowance, until half of its budget is spent (`test_a_mote_that_has_heard_the_drone_for_minutes_is_met_in_four_seconds`).
+That can cost a mote which the drone never hears some 700 frames an hour, where it cost 300.
+
+**What no mend can do.** Promise 6 bounds what a mote may send to a drone that has not shown that it hears. So one that has answered unheard for about two minutes, and has spent half its budget, is heard only once in 15 s, and a drone that is over it for less may miss it. So is one that is seldom probed, since hundreds are yet to be met, and the drone does not know which is near. Recorded calls and probes can bring that about too. A drone whose radio is deaf and does not say so cannot tell the motes that it passed from dead ones. These are A15 in the README, with marked tests in `test_in_the_air.py`. [A pause is now noticed](bug-sorties-that-fell-short.md).

@@ -8,6 +8,6 @@
 
 **The fix.** The host notices a first tick that may be its Hello's and is over 20 s behind. The drone says Hello again, which sets its clock anew. A mote's clock is set only once, so the daemon puts it in doubt, and the next visit corrects the readings.
 
-**The tests.** `test_a_hello_that_waited_out_a_pause_puts_the_motes_clock_in_doubt` and the next, in `tests/device/test_dating.py`.
+**The tests.** `test_a_hello_that_waited_out_a_pause_puts_the_motes_clock_in_doubt` and `test_a_hello_that_waited_does_not_put_the_drones_behind`, in `tests/device/test_dating.py`.
 
 **What it cost.** A pause just after the Hello was read looks the same, and marks right times until the next visit.

@@ -12,6 +12,6 @@ What is left out is less than the outage, if the system takes ten seconds to sta
 
 **The tests.** `test_restarts_of_the_system_put_an_expiry_back_by_no_more_than_they_took` and `test_restarts_make_an_expiry_neither_early_nor_later_than_the_time_down` in `tests/device/test_fates.py`.
 
-**What it cost.** A write of 42 bytes in place every ten seconds, with no sync. A power cut may lose the last half minute of those.
+**What it cost.** A write of 51 bytes in place every ten seconds, with no sync. A power cut may lose the last half minute of those. The file has a checksum now, so the first start after the upgrade is as one without it.
 
 **What cannot be mended.** Without the file, a mote that ran for eight minutes more and one whose clock stepped by as much have the same flash and the same clocks. To count that time would expire the second one's readings early.

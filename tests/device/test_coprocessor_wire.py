@@ -120,3 +120,13 @@ def test_a_survey_whose_radios_are_always_on_refuses_a_coprocessor() -> None:
 def test_a_line_that_is_not_there_is_down(spec: str, mend: str) -> None:
     with pytest.raises(RadioDown, match=mend):
         line_opener(spec)()
+
+
+@pytest.mark.parametrize(
+    "fault", [{"on_s": 1e9}, {"frames_sent": 60_000}, {"heard": [Heard(1, 2, b"f", 3)] * 5}]
+)
+def test_an_outcome_that_no_radio_can_have_had_makes_the_mote_start_afresh(fault: dict[str, object]) -> None:
+    host, radio = NumberedOrders(), NumberedOrders()
+    outcome = Outcome(radio.unpack_order(9, host.pack_order(9, ORDERS[1])))
+    vars(outcome).update(fault)
+    assert host.unpack_outcome(radio.pack_outcome(outcome)) is LATE

@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from threading import Thread
 from typing import Any
@@ -17,20 +18,23 @@ import pytest
 from frostline.device import daemon, sensor_server
 from frostline.device.clock import SurveyClock
 from frostline.device.coprocessor.drone import CoprocessorDrone
-from frostline.device.coprocessor.line import Line
+from frostline.device.coprocessor.line import Line, line_opener
 from frostline.device.coprocessor.messages import Hello, Report
 from frostline.device.coprocessor.port import LINK_LAYER, CoprocessorPort
 from frostline.device.flash import open_flash
 from frostline.device.folder import MoteFolder
 from frostline.device.host import Host
-from frostline.device.radio import RadioDown, radio_opener
+from frostline.device.radio import DRONE, RadioDown, radio_opener
 from frostline.device.sensor import Sensor
 from frostline.device.settings_file import MoteSettings
 from frostline.formats.cc2420 import TICKS_PER_S
 from frostline.formats.reading import TICK_S, is_marked_in_doubt
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
+from frostline.formats.version import FORMAT
+from frostline.formats.visit import Exchange, OpenRequest
 from frostline.mote.mote import Mote
+from frostline.mote.time.clock import LAST_S
 from frostline.testbed.flash import MemoryFlash, deployed
 from tests.device.test_adapters import CONFIG
 from tests.support.bench import PATIENCE_S, Bench, free_radio
@@ -109,7 +113,7 @@ def test_the_time_without_a_coprocessor_does_not_run_on_from_an_old_report(
 
 
 @contextmanager
-def firmware(pauses: Pauses, pause_s: float) -> Iterator[Callable[[], Line]]:
+def firmware(pauses: Pauses, pause_s: float, lead_s: int = 0) -> Iterator[Callable[[], Line]]:
     """A co-processor that was reset, and reads its first `Hello` so much later. It answers nothing else."""
 
     def answer() -> None:
@@ -120,7 +124,7 @@ def firmware(pauses: Pauses, pause_s: float) -> Iterator[Callable[[], Line]]:
                     if isinstance(hello, Hello) and hello.session not in sessions:
                         sessions.add(hello.session)
                         pauses.total_s += next(late_s, 0)
-                        line.send(Report(hello.session, 1, hello.tick, None, None))
+                        line.send(Report(hello.session, 1, hello.tick + lead_s * TICKS_PER_S, None, None))
 
     near, far = socket.socketpair()
     thread = Thread(target=answer)
@@ -142,7 +146,38 @@ def test_a_hello_that_waited_out_a_pause_puts_the_motes_clock_in_doubt(monkeypat
             assert is_marked_in_doubt(mote.submit_reading(bytes(64), port.now_s())) == bool(pause_s)
 
 
-def test_and_does_not_put_the_drones_behind(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("is_kept", [True, False], ids=["kept", "lost"])
+@pytest.mark.parametrize("is_down", [True, False], ids=["down", "reset"])
+def test_a_boot_without_the_coprocessors_clock_misdates_nothing(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_down: bool, is_kept: bool
+) -> None:
+    """The drone has corrected that clock, which was half an hour ahead of the system's."""
+
+    def boot(open_line: Callable[[], Line]) -> daemon.Daemon:
+        return daemon.Daemon(settings, flash, open_line, listener, MoteFolder(tmp_path))
+
+    config = replace(CONFIG, link_layer=LINK_LAYER)
+    settings, pauses = (
+        MoteSettings("bench", "guided", int(time.time()) - HOUR_S, 1, config),
+        Pauses(monkeypatch),
+    )
+    with (
+        closing(open_flash(tmp_path / "flash")) as flash,
+        sensor_server.listen_at(tmp_path / "s") as listener,
+    ):
+        with firmware(pauses, 0, lead_s=1_800) as open_line:
+            mote = boot(open_line)._mote
+            mote.freshness.synchronise(mote.clock.sample(), HOUR_S, HOUR_S)
+        if not is_kept:
+            (tmp_path / "radio-lead.txt").write_bytes(b"damaged")
+        with firmware(pauses, 0) as open_line:
+            booted = boot(line_opener(f"socket:{tmp_path}/none") if is_down else open_line)
+            reading = booted._mote.submit_reading(bytes(64), booted._clock.now_s())
+    assert is_marked_in_doubt(reading) != is_kept
+    assert not is_kept or dated_s(reading) == pytest.approx(settings.clock.now_s(), abs=60)
+
+
+def test_a_hello_that_waited_does_not_put_the_drones_behind(monkeypatch: pytest.MonkeyPatch) -> None:
     with firmware(Pauses(monkeypatch), HOUR_S) as open_line:
         drone = CoprocessorDrone(open_line, SurveyClock(int(time.time())))
         drone.take_off(bool, 0)
@@ -273,3 +308,32 @@ def test_an_emulator_that_was_paused_for_long_goes_on_from_the_surveys_clock(
         pauses.total_s += 20
         rig.clock.at_s += HOUR_S
         assert rig.host(1).next_report().tick / TICKS_PER_S == pytest.approx(rig.clock.at_s, abs=1)
+
+
+@pytest.mark.parametrize("fault", ["long", "closed", "unended"])
+def test_a_request_that_is_no_line_gets_an_error(
+    idle_daemon, tmp_path: Path, monkeypatch, fault: str
+) -> None:
+    monkeypatch.setattr(sensor_server, "_LOOK_EVERY_REAL_S", 0.1)
+    with running(idle_daemon), connect(Sensor(tmp_path / "s")) as link:
+        link.sendall(b" " * 4_000 + SUBMIT if fault == "long" else SUBMIT.strip())
+        if fault == "closed":
+            link.shutdown(socket.SHUT_WR)
+        assert "one line" in json.loads(link.recv(1_000))["error"]
+        assert not Sensor(tmp_path / "s").status()["pending"]
+
+
+def test_false_openings_are_a_trouble_for_an_hour(idle_daemon: daemon.Daemon, monkeypatch) -> None:
+    pauses = Pauses(monkeypatch)
+    for _ in range(5):
+        idle_daemon._take_frame(
+            DRONE, Exchange(bytes(32), b"", OpenRequest(FORMAT, bytes(8))).request_frame(0)
+        )
+    assert "wrong key" in idle_daemon._status()["troubles"][0]
+    pauses.total_s += HOUR_S + 1
+    assert not idle_daemon._status()["troubles"]
+
+
+def test_a_clock_past_the_surveys_ten_years_is_a_trouble(idle_daemon: daemon.Daemon, monkeypatch) -> None:
+    monkeypatch.setattr(time, "time", partial(float, time.time() + LAST_S))
+    assert "ten years" in idle_daemon._status()["troubles"][0]

@@ -69,7 +69,8 @@ def test_a_pause_shows_though_the_coprocessors_report_is_from_before_it(monkeypa
         return report
 
     monkeypatch.setattr(drone_radio, "uptime_s", lambda: now.uptime_s)
-    monkeypatch.setattr(drone, "Session", lambda *_: SimpleNamespace(wait=wait, reply=lambda *_: None))
+    session = SimpleNamespace(wait=wait, reply=lambda *_: None, may_have_set_it_behind=lambda *_: False)
+    monkeypatch.setattr(drone, "Session", lambda *_: session)
     link = drone.CoprocessorDrone(object, SurveyClock(0))
     link.take_off(bool, 0)
     for _ in range(4):

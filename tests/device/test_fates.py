@@ -16,6 +16,7 @@ from frostline.device.radio import DRONE, radio_opener
 from frostline.device.sensor import Sensor
 from frostline.device.settings_file import MoteSettings
 from frostline.formats.call import pack_call
+from frostline.formats.frames import Hello, pack_frame
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.index import READINGS_MAX
@@ -24,7 +25,7 @@ from tests.device.test_adapters import CONFIG
 from tests.device.test_dating import dated_s
 from tests.support.bench import free_radio
 from tests.support.known import known_bug, promised
-from tests.support.mote_host import MoteHost
+from tests.support.mote_host import MoteHost, blank
 from tests.support.small_mesh import FailingFlash, fail
 
 
@@ -276,3 +277,24 @@ def test_a_reading_that_was_refused_is_not_pending_after_a_boot(failed: int, las
     chip.sync()
     rebooted = MoteHost(chip, host.clock_s + 1)
     assert not rebooted.mote.store.readings and not rebooted.notices
+
+
+@pytest.mark.parametrize("rate", [0, 0.01, 0.5])
+def test_a_mote_whose_clock_stands_still_is_to_the_mesh_as_a_dead_one(board: Board, rate: float) -> None:
+    def takes_part() -> tuple[bool, bool]:
+        opened, sent = board.mote.radio.opened, []
+        board.daemon._radio.send = sent.append
+        board.daemon._take_frame(
+            1, pack_frame(CONFIG.mesh_key, board.mote.radio.round_name, 1, 0, blank(Hello))
+        )
+        board.daemon.broadcast([b"frame"])
+        return board.mote.radio.opened > opened, bool(sent)
+
+    assert takes_part() == (True, True)
+    board.rate = rate
+    board.pause(60)
+    assert takes_part() == (rate > 0.4, rate > 0.4)
+    assert bool(board.daemon._status()["troubles"]) == (rate < 0.4) and board.offer()
+    board.rate = 1
+    board.pause(60)
+    assert takes_part() == (True, True)

@@ -294,8 +294,16 @@ def test_a_sortie_does_not_count_retired_motes_as_met(air: Air) -> None:
     assert "5 of 6 motes met" in over(air, LIVING, "--sortie", "1/2", "--retire", f"1-{LIVING[0]}")
 
 
-@known_bug("A15")
 def test_a_mote_that_has_heard_the_drone_for_minutes_is_met_in_four_seconds(air: Air) -> None:
+    air.overhears, air.reach = LIVING, in_turn(from_s=200)
+    assert met(air.facts(wait_s=230)) == len(LIVING)
+
+
+@known_bug("A15")
+def test_so_is_one_that_has_spent_half_its_budget(air: Air) -> None:
+    for host in air.desk.hosts.values():
+        while not host.mote.radio.budget.is_half_spent:
+            host.mote.radio.budget.charge()
     air.overhears, air.reach = LIVING, in_turn(from_s=200)
     motes = met(air.facts(wait_s=230))
     with promised():

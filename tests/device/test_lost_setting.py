@@ -6,11 +6,14 @@ import pytest
 
 from frostline import analysis
 from frostline.csv_files import rows_of
+from frostline.device.clock import SurveyClock
 from frostline.drone.archive import open_archive
 from frostline.drone.rosters import Rosters
+from frostline.errors import UserError
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
 from frostline.mote.storage.log import number_in_header
+from frostline.mote.time.clock import LAST_S
 from frostline.testbed.flash import snapshot_of
 from tests.support.bench import SIX
 from tests.support.commands import frostline
@@ -259,3 +262,18 @@ def test_a_first_flight_that_proves_fast_has_its_window_brought_back_too() -> No
     rosters.unwatched_s, rosters.first_window_s = 100 * HOUR_S, 52 * HOUR_S
     rosters.bring_back_to(10 * HOUR_S)
     assert rosters.first_window_s == 0
+
+
+def test_a_flight_after_the_surveys_ten_years_collects_and_dates_nothing(tmp_path, monkeypatch) -> None:
+    desk = Desk(tmp_path, monkeypatch)
+    desk.provision()
+    desk.now_s = LAST_S - 3 * HOUR_S
+    desk.start(*range(6))
+    desk.seal(0)
+    desk.wait(4 * HOUR_S)
+    monkeypatch.setattr(SurveyClock, "now_s", lambda _: desk.now_s)
+    with pytest.raises(UserError, match="without --trust-clock"):
+        desk.fly("--trust-clock")
+    facts = desk.facts()
+    with open_archive(tmp_path / "drone/archive.sqlite") as archive:
+        assert {one.reading for one in archive.readings()} == {*desk.sealed} and not facts["is_dated"]

@@ -7,7 +7,7 @@ import pytest
 
 from frostline.drone.visit_client import probe_for
 from frostline.formats.call import ANSWER, pack_call
-from frostline.formats.frames import RosterRequest
+from frostline.formats.frames import RosterRequest, TreeBeacon
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import STAMP_S, DumpRequest, Exchange, FreshnessRequest, OpenRequest
@@ -16,7 +16,8 @@ from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.time.clock import GAP_S
 from tests.drone.flights import kind_of_request
 from tests.mote.test_serving import stocked, traced
-from tests.support.mote_host import MoteHost, call_on
+from tests.support.known import known_bug, promised
+from tests.support.mote_host import MoteHost, blank, call_on
 from tests.support.small_mesh import SURVEY
 
 CALL = pack_call([])
@@ -257,3 +258,49 @@ def test_a_reboot_just_short_of_the_budget_does_not_shut_out_the_drone() -> None
 
 def test_a_call_that_is_longer_than_a_frame_is_none(host: MoteHost) -> None:
     assert host.ask(CALL) and not host.ask(pack_call(range(1, 40)))
+
+
+def test_probes_that_are_never_heard_take_at_most_half_the_budget_and_recorded_ones_less() -> None:
+    host = MoteHost()
+    probes = [probe_for(SURVEY, at_s, host.config.mote).request_frame(0) for at_s in range(0, HOUR_S, 2)]
+    for most in FRAMES_PER_HOUR * 0.6, FRAMES_PER_HOUR / 5:
+        assert sum(host.wait(2) or len(host.ask(probe)) for probe in probes) <= most
+
+
+def test_a_flight_whose_clock_was_far_ahead_costs_only_the_next_its_kept_frames(host: MoteHost) -> None:
+    assert call_on(host.ask, host.config, 1_000 * HOUR_S, is_real=True)
+    host.wait(60)
+    recorded, *_ = record_a_visit(host)
+    host.wait(60)
+    record_a_visit(host)
+    host.wait(600)
+    for _ in range(100):
+        host.ask(recorded)
+        host.wait(0.05)
+    assert call_on(host.ask, host.config, host.clock_s, is_real=True)
+
+
+def test_more_recorded_beacons_than_it_remembers_seal_nothing_and_keep_the_budget(host: MoteHost) -> None:
+    reading, sent = host.offer(), []
+    for _ in range(3):
+        host.sent.clear()
+        for nonce in [*range(1, 61)] * 6:
+            host.hear(1, blank(TreeBeacon, start_tick=1, nonce=nonce))
+            host.wait(10)
+        sent.append(len(host.sent))
+    assert max(sent) <= FRAMES_PER_HOUR and host.mote.source.is_pending(reading) and host.visit()
+
+
+@known_bug("M22")
+def test_a_testbeds_request_is_not_answered_long_after_the_drone_has_left() -> None:
+    host, held = stocked(20), []
+
+    def ask(frame: bytes) -> list[bytes]:
+        return (
+            (held.append(frame) or []) if held or kind_of_request(frame) is DumpRequest else host.ask(frame)
+        )
+
+    assert not call_on(ask, host.config, host.clock_s)
+    host.wait(29 * 60)
+    with promised():
+        assert not host.ask(held[0])

@@ -48,6 +48,7 @@ from frostline.formats.survey_file import read_survey
 from frostline.geo.geography import Geography
 from frostline.geo.places import Places, add_layout
 from frostline.mote.settings import most_suited
+from frostline.mote.time.clock import LAST_S
 from frostline.testbed.scenario.layouts import MOTES_FILE, load_places
 
 _NAME_THE_MOTES = (
@@ -93,6 +94,11 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
     clock = SurveyClock.of(survey)
     if clock.now_s() < 0:
         raise UserError("this machine's clock is before the survey's start; set it right")
+    if clock.now_s() >= LAST_S and orders.trust_clock:
+        raise UserError(
+            "this machine's clock is past the ten years that a survey lasts; set it right. If it is right,"
+            " fly without --trust-clock to collect what is left, and make a new survey"
+        )
     goes_on, is_last = not orders.sortie.is_first, orders.sortie.is_last
     # The motes that were met before would not have the key.
     if goes_on and (orders.retire or orders.new_key or orders.reinstate or orders.recover):

@@ -9,6 +9,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import Survey
 
 _STEADY_WITHIN_S = 10
+_RATE_MIN = 0.4  # a mote at half speed still holds up no round
 _DRIFT_MAX = 200e-6  # of one cheap crystal on another
 
 
@@ -56,3 +57,18 @@ class Pace:
             return clock_s, True
         self._since_s, self._least_s, self._most_s = after_s, least_s, most_s
         return clock_s, False
+
+
+class Standstill:
+    """Whether the system's clock has lately stood still, or nearly so, by the uptime."""
+
+    def __init__(self, clock: SurveyClock) -> None:
+        self.was_on = False
+        self._clock = clock
+        self._seen_s, self._seen_by_s = clock.now_s(), uptime_s()
+
+    def is_on(self) -> bool:
+        if (passed_s := (uptime_s() - self._seen_by_s) * self._clock.speed) >= _STEADY_WITHIN_S:
+            before_s, self._seen_s, self._seen_by_s = self._seen_s, self._clock.now_s(), uptime_s()
+            self.was_on = 0 <= self._seen_s - before_s < _RATE_MIN * passed_s
+        return self.was_on

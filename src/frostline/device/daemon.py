@@ -11,7 +11,7 @@ from socket import socket
 from typing import Any, NoReturn
 
 from frostline.device.battery import check_battery, read_battery
-from frostline.device.clock import Pace, uptime_s
+from frostline.device.clock import Pace, Standstill, uptime_s
 from frostline.device.clock_setting import ClockSetting
 from frostline.device.coprocessor.line import Line, line_opener
 from frostline.device.coprocessor.port import CoprocessorPort
@@ -44,6 +44,7 @@ from frostline.mote.events import (
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.flash import succeeds
+from frostline.mote.time.clock import LAST_S
 
 _WARNED_OF = ClockGap, DamageFound, ReadingRefused, ReadingsExpired, TwinFound
 _TEND_EVERY_REAL_S = 10.0
@@ -61,7 +62,7 @@ def run_daemon(
     if battery:
         check_battery(battery)
     socket_path = socket_path or folder.socket
-    deleted = folder.first_image, folder.fates, folder.clock_setting, folder.clock_lead
+    deleted = folder.first_image, folder.fates, folder.clock_setting, folder.clock_lead, folder.radio_lead
     if flash_path and flash_path.resolve() in map(Path.resolve, deleted):
         raise UserError(
             f"{flash_path} cannot be the flash, as the daemon deletes that file; leave --flash out"
@@ -118,7 +119,9 @@ class Daemon:
         self._fates = Fates(folder.fates)
         config = settings.config
         sleeps = config.link_layer != DIRECT
-        coprocessor = CoprocessorPort(open_radio, config.mote, settings.clock) if sleeps else None
+        coprocessor = (
+            CoprocessorPort(open_radio, config.mote, settings.clock, folder.radio_lead) if sleeps else None
+        )
         self._clock: HardwareClock = coprocessor or settings.clock
         self._fresh_s = coprocessor.fresh_s if coprocessor else settings.clock.now_s
         # An emulator's time falls behind the system's, and catches up.
@@ -129,6 +132,7 @@ class Daemon:
         self._setting = ClockSetting(folder.clock_setting, self._mote.store)
         self._keys = KeyWatch()
         self._pace = Pace(settings.clock.speed)
+        self._standstill = None if sleeps else Standstill(settings.clock)
         if coprocessor:
             coprocessor.attach(self._host, self._take_frame)
         self._radio = coprocessor or RadioPort(self._host, open_radio, self._take_frame)
@@ -139,7 +143,12 @@ class Daemon:
         self._host.run(self)
 
     def broadcast(self, frames: list[bytes]) -> None:
-        self._radio.send(frames)
+        if not self._is_clock_stopped():
+            self._radio.send(frames)
+
+    def _is_clock_stopped(self) -> bool:
+        """Then it keeps out of the mesh. It would answer but never report, and all would wait for it."""
+        return bool(self._standstill and self._standstill.is_on())
 
     def notify(self, notices: list[ReadingEvent]) -> None:
         self._fates.add(notices)
@@ -171,6 +180,7 @@ class Daemon:
             self._gain.keep(clock_s)
         if self._battery:
             mote.attach_to_health(pack_battery(read_battery(self._battery)))
+        self._is_clock_stopped()  # for the status
         self.notify([])
         self._setting.tend()
         with suppress(OSError):  # the flash has logged it, and the next tending tries again
@@ -190,7 +200,7 @@ class Daemon:
             self._setting.note()
             self._keys.note_request(frame, mote.config.own_key)
             self._radio.send(reply, DRONE)
-        else:
+        elif not self._is_clock_stopped():
             opened = mote.radio.opened
             mote.receive_frame(sender, frame, self._clock.now_s())
             self._keys.note_frame(frame, mote.radio.opened > opened)
@@ -268,6 +278,12 @@ class Daemon:
             )
         if hour < 0:
             troubles.append("its clock is before the survey's start, so it dates no reading; set it, or fly")
+        elif hour * HOUR_S >= LAST_S:
+            troubles.append(
+                "its clock is past the survey's ten years, so it dates no reading; set it, or begin anew"
+            )
+        if self._standstill and self._standstill.was_on:
+            troubles.append("its clock stands still or crawls, so it keeps out of the mesh; mend the clock")
         return {
             "survey": self._settings.survey,
             "start_unix_s": self._settings.start_unix_s,

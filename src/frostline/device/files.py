@@ -3,7 +3,9 @@
 import fcntl
 import os
 import stat
+from contextlib import suppress
 from pathlib import Path
+from zlib import crc32
 
 from frostline.errors import UserError, writing
 
@@ -29,6 +31,27 @@ def write_private(path: Path, contents: bytes) -> None:
         finally:
             draft.unlink(missing_ok=True)
         sync_folder(path.parent)
+
+
+def jot(path: Path, *numbers: int) -> None:
+    """For figures that are often renewed: in place, and with no sync. If that fails, the old ones go."""
+    line = b"".join(b"%20d " % number for number in numbers)
+    try:
+        with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, OWNER_ONLY), "wb") as file:
+            file.write(b"%s%08x\n" % (line, crc32(line)))
+            file.truncate()
+    except OSError:
+        with suppress(OSError):
+            path.unlink()
+
+
+def jotted(path: Path) -> list[int]:
+    """Nothing, if the file is missing or damaged."""
+    with suppress(OSError, ValueError):
+        text = path.read_bytes()
+        if crc32(line := text[:-9]) == int(text[-9:], 16):
+            return [int(digits) for digits in line.split()]
+    return []
 
 
 def sync_folder(path: Path) -> None:

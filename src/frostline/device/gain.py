@@ -5,13 +5,11 @@ uptime, which shows how long the mote ran after it last saved its state. Whateve
 clock's word counts as a gain, which is no more than the time for which the system was down.
 """
 
-import os
-from contextlib import suppress
 from math import floor, inf
 from pathlib import Path
 
 from frostline.device.clock import uptime_s
-from frostline.device.files import OWNER_ONLY
+from frostline.device.files import jot, jotted
 from frostline.mote.mote import Mote
 from frostline.mote.time.clock import GAP_S
 
@@ -26,7 +24,10 @@ class Gain:
         self._path = path
         self._mote = mote
         self._speed = speed
-        self._kept_s, self._kept_at_s = _read(path)  # the lead, and the uptime at which it was written
+        self._kept_s, self._kept_at_s = jotted(path) or (
+            -inf,
+            0.0,
+        )  # the lead, and the uptime at which it was written
         ran_until_s = self._kept_s + self._kept_at_s  # in monotonic time
         if self._kept_at_s and ran_until_s > mote.clock.monotonic_s:
             mote.count_time_up(ran_until_s - mote.clock.monotonic_s)
@@ -48,17 +49,12 @@ class Gain:
         self.keep(clock_s)
 
     def keep(self, clock_s: float) -> None:
-        """Call it often. It writes in place and does not sync, since an older line only shows less time."""
+        """Call it often. A power cut may leave an older line, which only shows less time."""
         lead_s, now_s = min(self._allowed_s, self._lead_s(clock_s)), self._uptime_s()
         is_stale = self._mote.store.pending and abs(now_s - self._kept_at_s) >= _KEPT_WITHIN_S * self._speed
         if is_stale or abs(lead_s - self._kept_s) > _KEPT_WITHIN_S:
-            self._kept_s, self._kept_at_s = round(lead_s), floor(now_s)
-            try:
-                with os.fdopen(os.open(self._path, os.O_WRONLY | os.O_CREAT, OWNER_ONLY), "wb") as file:
-                    file.write(b"%20d %20d\n" % (self._kept_s, self._kept_at_s))
-            except OSError:
-                with suppress(OSError):
-                    self._path.unlink()  # a lead that is out of date could hide a gain
+            self._kept_s, self._kept_at_s = lead_s, now_s
+            jot(self._path, round(lead_s), floor(now_s))
 
     def _uptime_s(self) -> float:
         return uptime_s() * self._speed
@@ -67,12 +63,3 @@ class Gain:
         clock = self._mote.clock
         step_s = clock_s - clock.hardware_s
         return clock.monotonic_s + (step_s if 0 < step_s < GAP_S else 0) - self._uptime_s()
-
-
-def _read(path: Path) -> tuple[float, float]:
-    """An earlier version wrote no uptime."""
-    try:
-        lead_s, at_s, *_ = *map(int, path.read_bytes().split()), 0
-        return float(lead_s), float(at_s)
-    except (OSError, ValueError, OverflowError):
-        return -inf, 0

@@ -2,6 +2,7 @@
 
 import logging
 
+from frostline.device.clock import uptime_s
 from frostline.errors import Malformed
 from frostline.formats.frames import KINDS, Hello
 from frostline.formats.visit import REQUESTS, OpenRequest, parse_request_frame
@@ -9,6 +10,7 @@ from frostline.formats.visit import REQUESTS, OpenRequest, parse_request_frame
 _HELLO = bytes([KINDS.index(Hello)])
 _OPENING = bytes(1) + REQUESTS.pack(OpenRequest(0, b""))[:1]  # after an empty bitmap of fragments
 _REJECTED_MIN = 5  # with nothing authentic between them; one or two may be strays
+_CALL_MATTERS_REAL_S = 3_600
 _OTHER_MESH_KEY = (
     "wrong key: this mote hears others, but none that has its mesh key. Either it is of another survey than"
     " they are, or it has missed a change of key. Its readings stay pending, and its own drone can fetch them"
@@ -23,8 +25,11 @@ class KeyWatch:
 
     def __init__(self) -> None:
         self._rejected = dict.fromkeys([_OTHER_MESH_KEY, _OTHER_DRONE_KEY], 0)
+        self._called_s = 0.0  # the uptime of the last opening
 
     def troubles(self) -> list[str]:
+        if uptime_s() > self._called_s + _CALL_MATTERS_REAL_S:  # it may be days until a true one comes
+            self._rejected[_OTHER_DRONE_KEY] = 0
         return [trouble for trouble, count in self._rejected.items() if count >= _REJECTED_MIN]
 
     def note_frame(self, frame: bytes, is_authentic: bool) -> None:
@@ -35,6 +40,7 @@ class KeyWatch:
     def note_request(self, frame: bytes, own_key: bytes) -> None:
         """Only an opening tells of a wrong key, since a request of an earlier visit fails its MAC too."""
         if frame.startswith(_OPENING):
+            self._called_s = uptime_s()
             try:
                 parse_request_frame(own_key, b"", frame)
             except Malformed:

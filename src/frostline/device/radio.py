@@ -200,7 +200,9 @@ class WpanRadio:
     def receive(self) -> tuple[int, bytes] | None:
         room = ctypes.c_size_t(len(self._payload))
         source_bytes = ctypes.byref(ctypes.c_uint32(_SOCKET_ADDRESS.size))
-        while (size := self._call("recvfrom", self._payload, room, 0, self._source, source_bytes)) >= 0:
+        for _ in range(_PASSED_OVER_MAX):
+            if (size := self._call("recvfrom", self._payload, room, 0, self._source, source_bytes)) < 0:
+                break
             _, addressing, pan, sender = _SOCKET_ADDRESS.unpack(self._source.raw)
             if addressing == _SHORT_ADDRESSING and pan == self._pan and 0 < size <= FRAME_BYTES:
                 return sender, self._payload.raw[:size]

@@ -18,6 +18,7 @@ Answer = Callable[[dict[str, Any]], dict[str, Any]]
 
 _CLIENTS_MAX = 32  # that have yet to finish their request; the oldest is dropped for one more
 _REQUEST_BYTES_MAX = 1_024
+_NO_LINE = {"error": f"a request is one line of up to {_REQUEST_BYTES_MAX} bytes, with its newline"}
 _OWNER_AND_GROUP = 0o660
 _LOOK_EVERY_REAL_S = 10.0
 _WAIT_REAL_S_MAX = 50.0  # a reading's time must be right to a minute
@@ -56,6 +57,7 @@ class SensorServer:
         self._listener = listener
         self._answer = answer
         self._received: dict[socket.socket, bytes] = {}
+        self._read_s: dict[socket.socket, float] = {}  # when the last part of an unended request came
         # Nothing tells when a request was written, but it was after its socket was last found idle.
         self._idle_s = {listener: listening_s}
         self._request_s = listening_s  # that time, for the request in hand
@@ -76,6 +78,9 @@ class SensorServer:
         now_s = uptime_s()
         ready = select.select(self._idle_s, (), (), 0)[0]
         self._idle_s |= {one: now_s for one in self._idle_s if one not in ready}
+        for client, read_s in list(self._read_s.items()):
+            if client not in ready and now_s > read_s + _LOOK_EVERY_REAL_S:
+                self._drop(client, _NO_LINE)
 
     def _accept(self) -> None:
         """Several at once, so that a busy listener is still found idle."""
@@ -90,7 +95,7 @@ class SensorServer:
         except OSError:
             return False
         if len(self._received) >= _CLIENTS_MAX:
-            self._drop(next(iter(self._received)))
+            self._drop(next(iter(self._received)), _NO_LINE)
         client.setblocking(False)
         self._received[client] = b""
         self._idle_s[client] = self._idle_s[self._listener]
@@ -105,12 +110,13 @@ class SensorServer:
         except OSError:
             more = b""
         self._received[client] += more
+        self._read_s[client] = uptime_s()
         line, newline, _ = self._received[client].partition(b"\n")
         if newline:
             self._request_s = self._idle_s[client]
-            self._drop(client, json.dumps(self._reply_to(line)).encode() + b"\n")
+            self._drop(client, self._reply_to(line))
         elif not more or len(line) > _REQUEST_BYTES_MAX:
-            self._drop(client)
+            self._drop(client, _NO_LINE)
 
     def _reply_to(self, line: bytes) -> dict[str, Any]:
         try:
@@ -119,9 +125,9 @@ class SensorServer:
             request = None
         return self._answer(request) if isinstance(request, dict) else {"error": "that is no JSON object"}
 
-    def _drop(self, client: socket.socket, reply: bytes = b"") -> None:
+    def _drop(self, client: socket.socket, reply: dict[str, Any]) -> None:
         self._host.unwatch(client.fileno())
         del self._received[client], self._idle_s[client]
+        self._read_s.pop(client, None)
         with client, suppress(OSError):  # it has gone. Any reply fits an empty socket's buffer
-            if reply:
-                client.send(reply)
+            client.send(json.dumps(reply).encode() + b"\n")

@@ -8,6 +8,8 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from statistics import median_low
 
+from frostline.mote.time.clock import LAST_S
+
 _AGREES_WITHIN_S = 60  # as a reading's time is promised to
 DRIFT_MAX = 100e-6  # of a cheap crystal in the cold
 
@@ -35,7 +37,7 @@ class ClockCheck:
             return
         self.leads_s[mote] = lead_s = _lead_s(wall_s, earliest_s, latest_s)
         allowed_s = self._allowed_s(mote, earliest_s, set_s)
-        if wall_s:  # 0 stands for any time before the survey
+        if wall_s and latest_s < LAST_S:  # 0 stands for any time before the survey, and none is after it
             self.lags_s[mote] = lead_s + allowed_s if lead_s > allowed_s else 0
             self.agreeing.update([mote] if abs(lead_s) <= allowed_s else [])
         self.is_trusted |= 2 * len(self.agreeing) > self.motes

@@ -252,7 +252,7 @@ class VisitClient:
         self.freshness = yield from self._ask(sync, FreshnessReport)
         context.take_off.hear(self.freshness)
         self.was_told_time = bracket_s != NO_TIME_S
-        if self.freshness.flags & visit.IS_TWIN:
+        if self.freshness.marks & visit.IS_TWIN:
             context.twins.add(self.mote)
         # If it missed the last visit, the drone met another device then, though the two may share a life.
         if has_missed_a_visit := self.freshness.visited_s + _PROMPT_S < rosters.set_s.get(self.mote, 0):
@@ -282,7 +282,7 @@ class VisitClient:
         # A mote that knows of its loss marks its own readings.
         if was_set_in_ram or (has_missed_a_visit and is_same_flash and not told.run_salt & IN_DOUBT):
             self._note_doubt(told.run_salt + told.run_readings if told.run_readings else None)
-        if self.report.life and told.flags & visit.IS_SET_IN_RAM:
+        if self.report.life and told.marks & visit.IS_SET_IN_RAM:
             context.rosters.set_in_ram_s.setdefault(self.mote, min(self.report.wall_s, self._bracket_s[0]))
             context.keep_news(True)
         elif was_set_in_ram:

@@ -224,9 +224,9 @@ class OpenReply(NamedTuple):
     challenge: bytes
 
 
-# The flags of a `FreshnessReport`.
+# The marks of a `FreshnessReport`.
 IS_TWIN = 1  # it is sure that another device has its id, and so only relays
-IS_SET_IN_RAM = 2  # its flash has not taken the drone's setting of its clock
+IS_SET_IN_RAM = 4  # its flash has not taken the drone's setting of its clock
 
 
 class FreshnessReport(NamedTuple):
@@ -243,7 +243,7 @@ class FreshnessReport(NamedTuple):
     run_salt: int = 0  # the first of a run of its readings (mote/time/stamps.py)
     run_readings: int = 0
     run_stamp_s: int = 0  # that one more would have had at the opening
-    flags: int = 0
+    marks: int = 0
     digests: bytes = b""
 
 

@@ -24,6 +24,7 @@ from frostline.formats.frames import BATCHES_MAX, RosterPart, RoundName, batches
 from frostline.formats.health import LINKS_PER_REPLY, Link, Vitals, pack_health
 from frostline.formats.packing import pack_integers
 from frostline.formats.records import IdsRecord, ReadingState, parse_setting
+from frostline.formats.survey import HOUR_S
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
@@ -122,6 +123,9 @@ class VisitServer:
             raise Malformed("a request is a replay, or was held back")
         else:
             self._view.refund_unproven(self._unproven)
+            # The real drone is asking, so a nonce that is far later than its own was of a wrong clock.
+            if _time_of(self._greatest_nonce) > _time_of(self._nonce) + HOUR_S:
+                self._greatest_nonce = self._nonce
             self._stamp, self._unproven = stamp, 0
             now_s = self._view.open_for_s()
             self._goes_on_until_s = now_s + (stamp * STAMP_S - now_s) * _GOES_ON_SHARE
@@ -131,7 +135,7 @@ class VisitServer:
         """Whether it is this visit's own opening over again, or an earlier one while the visit goes on."""
         if nonce == self._nonce:
             return self._stamp > 0
-        is_earlier = nonce[:NONCE_TIME_BYTES] < self._nonce[:NONCE_TIME_BYTES]
+        is_earlier = _time_of(nonce) < _time_of(self._nonce)
         return is_earlier and self._view.open_for_s() < self._goes_on_until_s
 
     def _reply(self, request: visit.Request) -> Iterator[bytes]:
@@ -222,6 +226,10 @@ class VisitServer:
         wanted = visit.in_pieces(short_ids, SHORT_ID_BYTES)
         readings = self._view.readings(True)
         return (visit.pack_reading(reading) for reading in readings if reading.short_id in wanted)
+
+
+def _time_of(nonce: bytes) -> int:
+    return int.from_bytes(nonce[:NONCE_TIME_BYTES].ljust(NONCE_TIME_BYTES, b"\0"))
 
 
 def _entry_of(name: RoundName, index: RoundIndex) -> IndexEntry:
@@ -334,7 +342,7 @@ class MoteView:
             run_salt=run_salt,
             run_readings=run_readings,
             run_stamp_s=run_stamp_s,
-            flags=visit.IS_TWIN * store.is_disowned
+            marks=visit.IS_TWIN * store.is_disowned
             | visit.IS_SET_IN_RAM * (kept_s != store.clock.correction_s),
         )
 

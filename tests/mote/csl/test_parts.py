@@ -6,6 +6,7 @@ import pytest
 
 from frostline.formats.cc2420 import ON_S_PER_HOUR, TICKS_PER_S
 from frostline.formats.csl import MESSAGES_BYTES
+from frostline.formats.hint import LinkHint
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.mote.link.mac import Parcel
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX, NeighbourTable
@@ -378,3 +379,14 @@ def test_a_debt_leaves_the_frames_that_are_kept_for_the_drone() -> None:
     budget = new_node().budget
     OnTime(budget).charge(0, 1_000.0)
     assert budget.take_unproven(is_new=True)
+
+
+def test_a_peer_whose_link_a_hint_has_pushed_out_can_still_report() -> None:
+    station = new_node().mac.station
+    for mote in range(1, 1 + station.links.capacity):
+        station.meet(mote, 0, 0, False)
+    station.links.recall([LinkHint(99, 20, 90, 90, 1, 1)])
+    for mote in list(station.peers.table):
+        assert station.meet(mote, 1, 1, False)
+        station.take_report(mote, 90)
+    assert len(station.links.table) <= station.links.capacity

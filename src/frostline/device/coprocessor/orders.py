@@ -9,7 +9,7 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct
 from msgspec.structs import astuple
 
-from frostline.formats.cc2420 import CHANNELS
+from frostline.formats.cc2420 import CHANNELS, ON_S_PER_HOUR
 from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.link import timed_orders as timed
 from frostline.mote.link.orders import FOREVER, LATE, Result, Sampling
@@ -138,6 +138,13 @@ def unpack_outcome(fields: OutcomeFields, order: timed.TimedOrder) -> timed.Outc
     return outcome
 
 
+def _is_possible(fields: OutcomeFields, order: timed.TimedOrder) -> bool:
+    """A faulty co-processor must not spend its mote's budget for good, or overfill its tables."""
+    heard_max = order.action.count if isinstance(order.action, timed.Receive) else FRAMES_MAX
+    is_within_budget = fields.frames_sent <= FRAMES_MAX and fields.on_s <= ON_S_PER_HOUR
+    return is_within_budget and len(fields.heard) <= max(heard_max, 1)
+
+
 class NumberedOrders:
     """The recent orders of one radio. Each end of a line keeps its own, and so can name an order."""
 
@@ -151,9 +158,9 @@ class NumberedOrders:
         return pack_order(order)
 
     def unpack_outcome(self, fields: OutcomeFields) -> Result:
-        """`LATE` if the order is unknown, since the mote then starts afresh."""
+        """`LATE` if the order is unknown, or cannot have ended so, since the mote then starts afresh."""
         order = next((order for number, order in self._recent if number == fields.order), None)
-        return unpack_outcome(fields, order) if order else LATE
+        return unpack_outcome(fields, order) if order and _is_possible(fields, order) else LATE
 
     # The radio's end
 

@@ -6,10 +6,14 @@ left for the radio. While the co-processor is down the clock runs on by the syst
 
 A report may be of any age when it is read, since this process may have been paused. So its tick says only
 that it is no earlier than that.
+
+The drone's correction is of the co-processor's clock. So that clock's lead on the system's is kept in a file,
+for a boot at which the co-processor is down, or has been reset.
 """
 
 from collections.abc import Callable
 from math import ceil, inf
+from pathlib import Path
 
 from frostline.device.clock import SurveyClock, uptime_s
 from frostline.device.coprocessor.credit import Credit
@@ -17,6 +21,7 @@ from frostline.device.coprocessor.line import Line
 from frostline.device.coprocessor.messages import Burst, Report
 from frostline.device.coprocessor.orders import NumberedOrders
 from frostline.device.coprocessor.session import Session
+from frostline.device.files import jot, jotted
 from frostline.device.host import Host
 from frostline.device.radio import DRONE, RadioDown
 from frostline.device.radio_port import CHECK_EVERY_REAL_S, note_trouble
@@ -26,13 +31,21 @@ from frostline.mote.link.timed_orders import TimedOrder
 from frostline.mote.mote import Mote
 
 LINK_LAYER = "csl"  # of a survey whose radios are co-processors, since it gives only timed orders
+_LEAD_KEPT_WITHIN_S = 5
+_LEAD_KEPT_EVERY_REAL_S = 1.0  # at most
 _RATE_MIN = 1 - 500e-6  # of the co-processor's clock, by the system's
 
 
 class CoprocessorPort:
     """Implements `HardwareClock`. Make it, boot the mote by its time, and then `attach` it."""
 
-    def __init__(self, open_line: Callable[[], Line], address: int, system_clock: SurveyClock) -> None:
+    def __init__(
+        self,
+        open_line: Callable[[], Line],
+        address: int,
+        system_clock: SurveyClock,
+        lead_path: Path | None = None,
+    ) -> None:
         self.trouble = ""  # why it is down, if it is
         self._open_line = open_line
         self._address = address
@@ -40,7 +53,11 @@ class CoprocessorPort:
         self._session: Session | None = None
         self._orders = NumberedOrders()
         self._speed = system_clock.speed
-        self._clock_s = system_clock.now_s()  # as last reported
+        self._system_clock = system_clock
+        self._lead_path = lead_path
+        kept = jotted(lead_path) if lead_path else [0]
+        self._lead_s, self._lead_at_s = kept[0] if kept else inf, -inf  # as kept, and the uptime then
+        self._clock_s = offered_s = system_clock.now_s() + sum(kept)  # as last reported
         self._known_s, self._known_at_s = self._clock_s, uptime_s()  # it was at least so late then
         self._news: Report | None = None  # that the mote has yet to be told
         self._frames_for_drone: list[bytes] = []
@@ -51,6 +68,10 @@ class CoprocessorPort:
             self._begin_turn(self._session.wait(self._clock_s))
         except RadioDown as error:
             self._note_down(error)
+        is_the_systems = (
+            offered_s - _LEAD_KEPT_WITHIN_S <= self._clock_s <= system_clock.now_s() + _LEAD_KEPT_WITHIN_S
+        )
+        self._may_be_another = is_the_systems and not kept  # clock than the drone has corrected
 
     def attach(self, host: Host[Mote], take: Callable[[int, bytes], None]) -> None:
         """`take` is given each frame from the drone."""
@@ -59,6 +80,9 @@ class CoprocessorPort:
         self._credit = Credit(host.mote.radio.budget)
         if self._session:
             host.watch(self._session.line.fileno(), self._receive)
+        if self._may_be_another and host.mote.clock.visits:
+            host.mote.doubt_clock()
+        self._keep_lead()
         host.later(0, self._tell_mote)
         host.later(CHECK_EVERY_REAL_S, self._reconnect)
 
@@ -87,6 +111,13 @@ class CoprocessorPort:
             self._end_turn(session, session.report.serial, self._clock_s)
         self.now_s()
         return max(began_s, self._clock_s) if self.trouble else self._clock_s  # it may have waited in vain
+
+    def _keep_lead(self) -> None:
+        lead_s = round(self._reckoned_s() - self._system_clock.now_s())
+        has_moved = abs(lead_s - self._lead_s) > _LEAD_KEPT_WITHIN_S
+        if self._lead_path and has_moved and uptime_s() > self._lead_at_s + _LEAD_KEPT_EVERY_REAL_S:
+            self._lead_s, self._lead_at_s = lead_s, uptime_s()
+            jot(self._lead_path, lead_s)
 
     def _reckoned_s(self, rate: float = 1.0) -> float:
         return self._known_s + (uptime_s() - self._known_at_s) * self._speed * rate
@@ -131,6 +162,7 @@ class CoprocessorPort:
             mote.handle_radio(self._orders.unpack_outcome(report.outcome), self._clock_s)
         if report.visit_frame:
             self._take(DRONE, report.visit_frame.frame)
+        self._keep_lead()
 
     def _end_turn(self, session: Session, serial: int, alarm_s: float) -> None:
         assert self._host and session.report
@@ -168,6 +200,7 @@ class CoprocessorPort:
         if not (self._host and self.trouble):
             return
         self._host.later(CHECK_EVERY_REAL_S, self._reconnect)
+        self._keep_lead()
         try:
             if not self._session:
                 self._session = Session(self._open_line(), self._address)

@@ -35,6 +35,7 @@ _KEPT_FOR_OPENINGS = 4  # of those, or its own probes would
 # The drone may not hear the answers to its calls until it is overhead, so most of them are spread out.
 _ANSWERS_AT_ONCE = 12
 _ANSWER_EVERY_S = 2.5
+_PROBE_EVERY_S = 1.5  # a little more often than the drone probes a mote that it has not heard
 _LAST_AT_ONCE = 4  # of the frames beyond the mesh's budget, for a drone that hears the mote at once
 
 
@@ -161,14 +162,17 @@ class TxBudget:
         now_s = int(self._clock.monotonic_s)
         left = min(self._unproven.tokens(now_s), FRAMES_PER_HOUR - self.spent())
         kept = (_KEPT_FOR_OPENINGS if is_probe else 0) if is_new else _KEPT_FOR_NEW
-        if left < 1 + kept:
+        has_token = left >= 1 + kept
+        # A recording of a probe is new only once, so a mote that has frames to spare goes on answering them.
+        is_due = is_new and is_probe and self._clock.monotonic_s >= self._probed_s + _PROBE_EVERY_S
+        if not (has_token or (is_due and not self.is_half_spent)):
             return False
         if is_new and is_probe:
             if not self._can_spare_another(self._probed_s):
                 return False
             self._probed_s = self._clock.monotonic_s
         self._unproven_s = self._clock.monotonic_s
-        self._unproven.spend(now_s, 1)
+        self._unproven.spend(now_s, int(has_token))
         self.charge()
         self.reserve()
         return True

@@ -69,7 +69,8 @@ class Station:
         return percent(link.prr_in) if link.sent > _MEASURED_FRAMES else 0
 
     def take_report(self, mote: int, percent_out: int) -> None:
-        link = self.links.table[mote]
+        if (link := self.links.meet(mote)) is None:  # a peer may outlast its link in a full table
+            return
         if percent_out:
             link.take_report(percent_out / 100)
             if link.sent < _MEASURED_FRAMES / 2:  # until it is measured, it is taken to be as its reverse
