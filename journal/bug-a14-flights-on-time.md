@@ -19,11 +19,15 @@
 The other mend in [the last breaches](last-breaches.md#a-round-that-stores-nothing), a marked vote, was weighed again and not built. In a flight of hours it would hold back the readings of all sources not yet visited, round after round.
 To abstain without limit would fail every round of such a flight too. So only the first round that a flight meets is spoilt, only where a quorum can be met within one round, and never just after an abort or an abstention, or where links fade.
 
-**What stays open.** The third case, where motes do not abstain. Promise 7 would pay for the rest.
-And the first, if the first mote that a flight meets names no late round, as an independent test of the mend showed. A round that a later mote names may be from after the take-off. To use it, the archive would have to end a cover after its take-off, which was not built.
+**A second mend.** An independent test showed the first case again, where the first mote of a flight was cut off or wiped, and named no late round. Now a later mote names the rounds, if its index has some that are six hours newer, and a quorum is yet to come.
+The motes after it date the past by that visit. So the cover may end there too, provided that a quorum was met afterwards and was in no round. That is the same argument as for the take-off. The archive stores it as an `in_round_s` below 0.
+Also, a round that was left open is now settled by a flight that meets only two of its holders, who agree (`test_two_holders_settle_a_round_that_was_left_open`).
+
+**What stays open.** The third case, where motes do not abstain. Promise 7 would pay for the rest: until a mote has voted or abstained, its round may seal on it, and only a holder can show later that it did not.
+And the first, if less than a quorum follows the first sound mote, or the first sortie meets none.
 A scenario's flights, which visit all motes at once, ask for neither of these.
 
 **Cost.** One more request a flight, and up to 14 bytes in a `TimeSync`. A take-off uses one of a mote's 13 visits until they are thinned. A flight in mid-round may fail that round, and its readings seal in the next.
 A survey with little flash to spare copies more in compaction, and so wears it faster.
 
-**Test.** `tests/drone/test_flights_on_time.py`. Its last two tests show what stays open.
+**Test.** `tests/drone/test_flights_on_time.py`. `test_nor_if_the_flight_before_has_just_spoilt_a_round` shows the third case.

@@ -1,17 +1,22 @@
 """Flights that are killed, meet few motes, or are flown with a slow clock that was confirmed."""
 
-from collections.abc import Sequence
+import errno
+import os
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import pytest
 
-from frostline.csv_files import rows_of
+from frostline.cli import flight_report
+from frostline.csv_files import Cells, append_rows, rows_of
 from frostline.drone.flight import Flight
 from frostline.drone.incremental import IncrementalDecoder
+from frostline.errors import writing
 from frostline.formats.survey import HOUR_S
 from tests.drone.overflight import Killed
 from tests.support.bench import SIX
 from tests.support.desk import Desk
+from tests.support.seasons_on_a_desk import started
 
 ALL = range(6)
 
@@ -153,3 +158,21 @@ def test_a_killed_flight_remembers_the_flashes_that_it_met(tmp_path, monkeypatch
     fly_and_die(desk)
     desk.wait(3.1 * HOUR_S)
     assert desk.facts("--trust-clock")["motes"]["behind"] == 0
+
+
+@pytest.mark.parametrize("room_bytes", [0, 10, 150])
+def test_a_disk_that_fills_at_the_list_of_visits_spoils_no_flight(tmp_path, monkeypatch, room_bytes) -> None:
+    def fill(path: Path, rows: Iterable[Cells]) -> None:
+        append_rows(path, rows)
+        os.truncate(path, room_bytes)
+        with writing(path):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    desk = started(tmp_path, monkeypatch, *SIX)
+    desk.seal(0)
+    with monkeypatch.context() as patch:
+        patch.setattr(flight_report, "append_rows", fill)
+        flown = desk.fly()
+    assert flown.exit_code == 0 and "complete" in flown.stdout and "visits.csv" in flown.stderr
+    assert desk.fly().exit_code == desk.fly().exit_code == 0
+    assert [row["flight"] for row in rows_of(tmp_path / "drone" / "visits.csv")] == ["1"] * 6 + ["2"] * 6

@@ -430,6 +430,27 @@ def test_a_backup_that_has_missed_a_flight_changes_the_key_only_for_named_motes(
     assert keys_of(nine, 0).isdisjoint(keys_of(nine, 8))
 
 
+def test_a_mote_that_a_missed_flight_may_have_retired_waits_for_the_key_until_the_doubt_ends(nine: Desk):
+    nine.fly("--new-key", route=range(7))
+    back_up(nine)
+    miss_a_flight(nine, "--retire", 8, route=range(7))
+    assert "Repeat any such --retire" in nine.fly(route=range(9)).stdout
+    nine.fly("--retire", 8, "--roll-call", route=range(9))
+    assert keys_of(nine, 7) == keys_of(nine, 0) and keys_of(nine, 8).isdisjoint(keys_of(nine, 0))
+
+
+@pytest.mark.parametrize("is_waiting", [False, True])
+def test_a_key_that_a_retired_mote_had_before_any_told_of_a_missed_flight_is_replaced(nine: Desk, is_waiting):
+    nine.fly("--new-key", route=range(2 if is_waiting else 8))
+    back_up(nine)
+    miss_a_flight(nine, "--roll-call", route=range(8))
+    nine.fly("--retire", 8, route=range(8))
+    restore(nine)
+    assert "--recover" in nine.fly(route=range(8, -1, -1)).stdout
+    nine.fly("--recover", "0-7")
+    assert keys_of(nine, 8).isdisjoint(keys_of(nine, 0))
+
+
 # A lost archive
 
 

@@ -142,16 +142,16 @@ def test_nor_if_the_flight_before_has_just_spoilt_a_round(tmp_path, monkeypatch)
         assert not lapsed
 
 
-@known_bug("A14")
-def test_covers_join_though_the_first_mote_on_the_route_is_cut_off(tmp_path, monkeypatch) -> None:
+@pytest.mark.parametrize("sorties", [[OTHERS], [OTHERS[:3], OTHERS[3:]]])
+def test_covers_join_though_the_first_mote_on_the_route_is_cut_off(tmp_path, monkeypatch, sorties) -> None:
     desk = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 28, "--window-hours", 46)
     desk.seal(0)
     desk.apart, rng = {0}, Random(1)
-    for first, last in (2, 3), (3, 40), (40, 80):
+    for first, last in (2, 3), (3, 40), (40, 80), (80, 120):
         for number in range(28 * first, 28 * last):
             desk.until(number / 28)
             desk.awake()[1 + number % 5].offer(rng.randbytes(64))
-        gaps = desk.facts("--trust-clock", route=OTHERS)["gaps"]
-        assert last == 80 or all(last_hour < 4 for _, last_hour in gaps)
-    with promised():
-        assert all(last_hour < 4 for _, last_hour in gaps)
+        for number, route in enumerate(sorties, 1):
+            facts = desk.facts("--trust-clock", "--sortie", f"{number}/{len(sorties)}", route=route)
+            desk.wait(60 * (len(sorties) - number))
+        assert all(last_hour < 4 for _, last_hour in facts["gaps"])

@@ -1,11 +1,14 @@
 """What the pilot sees of any flight: progress by hour, the facts once it has landed, and `visits.csv`."""
 
+import os
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import astuple
 from pathlib import Path
 from typing import Any
 
+import click
 from rich.console import Console
 from rich.live import Live
 from rich.text import Text
@@ -15,6 +18,7 @@ from frostline.drone.archive import ARCHIVE, Archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.flight import WAY_ON, Flight, FlightResult, FlightSetup, why_old
 from frostline.drone.next_flight import NextFlight, next_flight
+from frostline.errors import UserError
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Survey
 from frostline.formats.version import FORMAT
@@ -254,4 +258,10 @@ def add_visits(
         degrees = setup.geography.locate(*place_m) if place_m else None
         geography = setup.geography.name_of(mote), *(degrees or (None, None))
         rows.append((*when, order, mote, *(place_m or (None, None)), *visit, *costs_of(mote), *geography))
-    append_rows(path, rows if path.exists() else [[*_VISITS.split(","), *_OF_GEOGRAPHY], *rows])
+    size = path.stat().st_size if path.exists() else 0
+    try:
+        append_rows(path, rows if size else [[*_VISITS.split(","), *_OF_GEOGRAPHY], *rows])
+    except UserError as error:  # the flight's verdicts and warnings must still be told
+        with suppress(OSError):
+            os.truncate(path, size)
+        click.echo(f"frostline: {error}; it lacks this flight, but the archive has all", err=True)

@@ -541,7 +541,8 @@ class Archive:
 
     def void_covers(self, from_s: float) -> None:
         """The flights since then counted motes that a roster which could still seal had left out."""
-        self._run("UPDATE flights SET since_s = ?, given_up_s = 0 WHERE at_s + 1 >= ?", (inf, from_s))
+        query = "UPDATE flights SET since_s = ?, given_up_s = 0 WHERE at_s + 1 - min(in_round_s, 0) >= ?"
+        self._run(query, (inf, from_s))
 
     def keep_geography(self, geography: Geography) -> None:
         self._replace("geography", [(msgspec.json.encode(geography).decode(),)])

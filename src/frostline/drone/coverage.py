@@ -31,7 +31,9 @@ class Cover(NamedTuple):
 
     at_s: float  # when it began
     since_s: float = inf  # X
-    in_round_s: int = 0  # at most how long a mote of its quorum had by then been in a round, and not voted
+    # At most how long a mote of its quorum had by then been in a round, and not voted. It is below 0 if the
+    # cover is to end after the take-off, and all of them were met that much later and were in none.
+    in_round_s: int = 0
 
     @property
     def until_s(self) -> float:

@@ -37,7 +37,7 @@ from frostline.drone.visit_client import (
 from frostline.errors import Malformed, UserError
 from frostline.formats.answer import FlightId
 from frostline.formats.survey import HOUR_S, Survey, ids_max
-from frostline.formats.visit import ANY_ROUND, parse_fetched, short_id_of
+from frostline.formats.visit import ANY_ROUND, IndexEntry, parse_fetched, short_id_of
 from frostline.geo.geography import UNKNOWN, Geography, Point
 from frostline.mote.protocols import PROTOCOLS
 
@@ -108,6 +108,7 @@ class PausedFlight(NamedTuple):
     twins: frozenset[int] = frozenset()
     rounds_before: tuple[int, ...] = ()
     told_ids: int = 0  # or 0, from an earlier release
+    rounds_named_s: int = 0  # or 0, likewise
 
 
 class FlightResult(NamedTuple):
@@ -171,9 +172,10 @@ class Flight:
         self._date_once_trusted()
         size = PROTOCOLS[survey.protocol].shape(survey.config_of(0)).coefficient_bytes
         self.decoder = IncrementalDecoder(survey, size, archive, FlightId(self.at_s, b""), self._rng)
-        rounds_before = setup.rounds_before
+        rounds_before, named_s = setup.rounds_before, date_of(self.at_s)
         if paused:
             rounds_before = () if paused.was_overruled else paused.rounds_before
+            named_s = max(named_s, paused.rounds_named_s)
         abstain_from = ANY_ROUND if survey.quorum <= _ABSTAINING_QUORUM_MAX else 0
         self._context = VisitContext(
             survey,
@@ -187,7 +189,7 @@ class Flight:
             backup_check=BackupCheck(survey, self.rosters, self._keep) if setup.may_be_a_backup else None,
             keep_news=self._keep_news,
             expect=setup.expect,
-            take_off=TakeOff(date_of(self.at_s), rounds_before, abstain_from),
+            take_off=TakeOff(date_of(self.at_s), rounds_before, abstain_from, named_s),
         )
         if paused:
             self._resume(paused)
@@ -325,6 +327,7 @@ class Flight:
             frozenset(self.twins),
             tuple(self._context.take_off.rounds_before),
             self._told_ids,
+            self._context.take_off.named_s,
         )
 
     def land(self) -> FlightResult:
@@ -333,7 +336,7 @@ class Flight:
         self._is_dated &= not self.has_two_clocks
         is_upheld = self._is_dated and self._uphold()
         self._revise_horizons()
-        cover = self.decoder.cover()
+        cover = self.decoder.cover(self._context.take_off.named_s)
         missing = self.decoder.missing(cover)
         tried_all = self.rosters.in_service(self._survey) <= self.visits.keys()
         given_up_s = archive.given_up_s()
@@ -538,6 +541,7 @@ class Flight:
             self.without_time.discard(client.mote)
         else:
             self.without_time.add(client.mote)
+        yield from self._name_later_rounds(client, index)
         fetcher = Fetcher(self.decoder, client.mote, policy, motes_to_come, self._rng)
         with self._archive.saving():
             rounds = self.decoder.take_index(client, index, self._link.now_s())
@@ -562,6 +566,15 @@ class Flight:
         if client.is_current:
             visit.state = "current"
         return _health_of(client, opened_s, sum(entry.held.bit_count() for entry in index))
+
+    def _name_later_rounds(self, client: VisitClient, index: Sequence[IndexEntry]) -> Dialogue[None]:
+        """The first mote may have been cut off or wiped. The cover must then reach to this visit, so a
+        quorum has to be yet to come."""
+        take_off = self._context.take_off
+        is_early = len(self.answered) + self._survey.quorum <= self.clock.motes and not self._paused
+        if is_early and take_off.is_outdone_by(index, self._link.now_s()):
+            take_off.rounds_before = yield from client.fetch_last_rounds()
+            take_off.named_s = date_of(self._link.now_s())
 
     def _pull_health(self, client: VisitClient, opened_s: float) -> Dialogue[None]:
         vitals, battery = yield from client.fetch_health()

@@ -233,9 +233,12 @@ class IncrementalDecoder:
         """The motes whose codeword of it this flight has not seen, unless it lacks more rank than that."""
         return self.reports[batch.name].unfetched if batch.missing_rank <= most_missing else set()
 
-    def cover(self) -> Cover:
+    def cover(self, until_s: int = 0) -> Cover:
+        """It ends no later than the take-off, or `until_s` if that is after it."""
         at_s = self._flight.at_s
-        in_round_s = {mote: end.in_round_at_s(at_s) for mote, end in self.heard.items() if end}
+        until_s = max(until_s, date_of(at_s))
+        later_s = until_s - date_of(at_s)
+        in_round_s = {mote: end.in_round_at_s(until_s) - later_s for mote, end in self.heard.items() if end}
         return best_cover(self._survey, at_s, self._horizons_s(self._unfetched()), in_round_s, self.needed_s)
 
     def open_rounds(self, cover: Cover) -> set[RoundName]:
@@ -245,7 +248,8 @@ class IncrementalDecoder:
 
     def settled_rounds(self) -> list[RoundName]:
         """Of those that earlier flights left open: the rounds of which all that sealed is now archived."""
-        rebuilt = {name[:3] for name in self._rebuilt}
+        upheld = (name for name, batch in self.partial.items() if batch.is_upheld())  # by too few to rebuild
+        rebuilt = {name[:3] for name in (*self._rebuilt, *upheld)}
         return [
             name
             for name, witnesses in self._outcome_witnesses.items()

@@ -19,7 +19,8 @@ from frostline.formats.answer import SourceReading
 from frostline.formats.frames import RoundName
 from frostline.formats.health import LINKS_PER_REPLY, Battery, Link, Vitals, parse_health, parse_links
 from frostline.formats.packing import unpack_integers
-from frostline.formats.survey import Survey
+from frostline.formats.reading import TICK_S
+from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.version import FORMAT, NewerFormat
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
@@ -49,6 +50,7 @@ TESTBED_VALID_S = (
 )  # a testbed's time runs hundreds of times too fast, so a request can be minutes late
 _BAD_REPLIES_MAX = 3
 _PROMPT_S = 20  # an opening that takes longer may leave the mote's readings more than a minute out
+_OLD_ROUND_S = 6 * HOUR_S  # half of what a flash should spare beyond its window
 _WHICH_KEY = KeyGrant(0, 0, 0, b"")  # epoch 0 is new to no mote, so it only tells its newest
 
 _OPENINGS = count()  # which orders those of one second
@@ -72,12 +74,17 @@ class BackupCheck:
     def __init__(self, survey: Survey, rosters: Rosters, keep: Callable[[Rosters], None]) -> None:
         self.sound: set[int] = set()  # the motes that have shown this flight a roster of the record's own
         self.ids: dict[int, int] = {}  # by mote: how many it knows the survey to have
+        self._epochs: dict[int, int] = {}  # by mote: of its newest key
         self._survey = survey
         self._rosters = rosters
         self._keep = keep
 
+    def must_wait_for_key(self, mote: int) -> bool:
+        """Whether it lacks the key in use, while a missed flight may have retired it."""
+        return self._rosters.upholders is not None and self._epochs.get(mote, 0) < self._rosters.key_epoch
+
     def hear(self, mote: int, told: KeyReport) -> None:
-        self.ids[mote] = told.roster_ids
+        self.ids[mote], self._epochs[mote] = told.roster_ids, told.epoch
         if self._rosters.note_strange(mote, told) or self._rosters.surpass(self._survey):
             self._keep(self._rosters)
         if self._rosters.has_made_roster(told):
@@ -89,13 +96,24 @@ class TakeOff:
     """What ties a flight's take-off to the order of the rounds, so that covers join (docs/drone.md)."""
 
     at_s: int = 0
-    rounds_before: Sequence[int] = ()  # by stripe, the nonce of one that had been assigned by then
+    rounds_before: Sequence[int] = ()  # by stripe, the nonce of one that had been assigned by `named_s`
     abstain_from: int = 0  # as in a `TimeSync`. Only the first round that the flight meets is spoilt
+    named_s: int = 0  # the take-off, unless the first mote knew only old rounds and a later one named them
+    began_s: float = -inf  # the latest of them, by its root's clock. That bears only on which are of use
+
+    def is_outdone_by(self, index: Sequence[visit.IndexEntry], now_s: float) -> bool:
+        """Whether this mote could name far later rounds."""
+        sealed_s = {entry.nonce: entry.start_tick * TICK_S for entry in index if entry.sealed}
+        self.began_s = max([self.began_s, *(sealed_s[one] for one in sealed_s.keys() & self.rounds_before)])
+        latest_s = max(sealed_s.values(), default=-inf)
+        if is_outdone := latest_s > self.began_s + _OLD_ROUND_S + now_s - self.named_s:
+            self.began_s = latest_s
+        return is_outdone
 
     def told_to(self, mote: int, survey: Survey) -> tuple[int, int, int]:
         stripe = survey.stripe_of(mote) if self.rounds_before else 0
         nonce = self.rounds_before[stripe] if stripe < len(self.rounds_before) else 0
-        return self.at_s if nonce else 0, nonce, self.abstain_from
+        return self.named_s if nonce else 0, nonce, self.abstain_from
 
     def hear(self, told: FreshnessReport) -> None:
         is_a_round = told.open_nonce and RoundName(told.open_tick, told.open_nonce).is_valid()
@@ -228,7 +246,8 @@ class VisitClient:
         yield from self._check_record(check)
         yield from self._hand_roster(self.report.roster_version)
         # From an old record, a key would make the mote drop its true roster, and an admission may be false.
-        if self.mote not in rosters.retired and not context.has_old_record:
+        must_wait = context.has_old_record or (check is not None and check.must_wait_for_key(self.mote))
+        if self.mote not in rosters.retired and not must_wait:
             self.has_newest_key = not rosters.key_epoch or (yield from self._hand_key(rosters.key_epoch))
             if self.has_newest_key and rosters.newest_key_epoch > rosters.key_epoch:
                 self.has_newest_key = yield from self._hand_key(rosters.newest_key_epoch)

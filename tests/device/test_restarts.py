@@ -1,0 +1,71 @@
+"""Why no hour outlasts a restart of all motes, and how to restart them at no cost."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from frostline.formats.survey import HOUR_S
+from tests.support.bench import SIX
+from tests.support.seasons_on_a_desk import started
+
+ALL = range(6)
+
+
+def what_the_drone_sees(folder: Path, patch: pytest.MonkeyPatch, source: str, seals: bool) -> object:
+    """A reading of hour 1 is pending on a flash that is then out of use. Flights meet all six motes, and are
+    sure of that hour for two windows. Then the motes only restart, or first seal it and are rolled back."""
+    desk = started(folder, patch, *SIX, "--window-hours", 3)
+    desk.seal(0)
+    listed, mote = desk.survey.read_bytes(), 6 if source == "is not in the drone's file" else 5
+    if mote == 6:
+        desk.provision("--add", 1)
+        desk.survey.write_bytes(listed)
+        desk.start(mote)
+    desk.until(1.1)
+    desk.kill(mote)
+    shutil.copytree(folder / "motes", folder / "pending")
+    desk.start(mote, out="pending")
+    reading = desk.awake()[mote].offer()
+    desk.kill(mote)
+    if mote in ALL:
+        desk.start(mote)
+    for hour in 2, 4, 6, 8:
+        desk.until(hour)
+        desk.fly("--trust-clock")
+    assert desk.export()[1][1] == "complete"
+    assert not any(host.mote.store.pending for host in desk.hosts.values())
+    desk.kill(*ALL)
+    if seals:
+        shutil.copytree(folder / "motes", folder / "later")
+        desk.start(*range(mote), out="later")
+        desk.start(mote, out="pending")
+        desk.until(11)
+        assert (reading, "sealed") in desk.hosts[mote].notices
+        desk.sealed[reading] = 1
+        desk.kill(*desk.hosts)
+    desk.until(11)
+    desk.start(*ALL)
+    desk.fly("--trust-clock")
+    readings, hours = desk.export()
+    assert reading not in readings
+    return hours, [host.mote._view.freshness()[:3] for host in desk.hosts.values()]
+
+
+@pytest.mark.parametrize("source", ["is rolled back to before it", "is not in the drone's file"])
+def test_a_restart_of_all_looks_like_the_loss_of_a_late_seal_of_an_old_hour(tmp_path, monkeypatch, source):
+    restarted, lost = (what_the_drone_sees(tmp_path / str(n), monkeypatch, source, bool(n)) for n in (0, 1))
+    assert restarted == lost
+
+
+def test_motes_that_restart_in_turn_with_a_seal_between_cost_no_verdict(tmp_path, monkeypatch) -> None:
+    desk = started(tmp_path, monkeypatch, *SIX, "--window-hours", 6)
+    desk.seal(0)
+    desk.fly("--trust-clock")
+    for some in range(3), range(3, 6):
+        desk.kill(*some)
+        desk.wait(HOUR_S / 12)
+        desk.start(*some)
+        desk.seal(some[0])
+    desk.fly("--trust-clock")
+    assert desk.verdicts() == {"complete"}
