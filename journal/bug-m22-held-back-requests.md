@@ -6,7 +6,7 @@
 
 **The cause.** A testbed's time runs hundreds of times too fast, so its drone makes each request valid for half an hour, which is five real seconds at 360 times. It does so at any pace.
 
-**The fix.** None. ATTEMPT
+**The fix.** None. A drone in a testbed does not know the pace at which its motes' time runs, and in a live mesh its own time stands still for the whole flight.
 
 **The test.** `test_a_testbeds_request_is_not_answered_long_after_the_drone_has_left` in `tests/mote/test_replays.py`, which is expected to fail.
 

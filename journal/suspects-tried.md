@@ -3,11 +3,18 @@
 Each of these stood in [the list of suspects](../checks/suspects.md), and proved not to break a promise, or could not be shown.
 
 ## The drone and its archive
+All were played on a desk (`tests/support/desk.py`), with six motes unless a test is named.
+
+- **`complete` leaves out what sealed between sorties.** It does, and may: the promise is of what sealed before the flight, which begins with its first sortie. Later hours are `unconfirmed` until the next flight. A roll call is refused while a numbered sortie is missing (`tests/device/test_sorties.py`).
+- **A slow clock that was confirmed.** Ten hours slow with a window of six, it misdated a reading by ten hours, and the next good flight made one expire after half an hour. Both readings were in the archive, and `fly` said `CLOCKS OVERRULED`. That a confirmed clock is right is [assumed](../docs/promises.md), and no verdict was wrong.
+- **Each flight at its deadline leaves a gap.** Four flights 46 hours apart, with a window of 46 and a flash that holds less than two, left none.
+- **A mote that misses the first round, or a first round that fails.** With two motes switched on late, and with all switched on and off at the desk, only the hours up to the first flight were `unconfirmed`, only that flight exited 1, and all were `current` a window after it. That is what [every real survey](../docs/freshness.md#the-first-boot) gets.
+- **`behind` past the deadline** after a wipe and a later freeze, or after 338 hours with no flight and a freeze: all were `current` a window after the next visit. A mote whose clock no flight sets has no deadline yet. Two other cases are [A25](bug-a25-behind-past-the-deadline.md).
 
 ## The flash and the store
 
 ## The daemon, its clock and its radio
-- A flood of datagrams for other addresses: `UdpRadio.receive` passes over 1,024 at most, and the host rings its timers after 1,000 inputs. FLOOD
+- A flood of datagrams for other addresses: `UdpRadio.receive` passes over 1,024 at most, and the host rings its timers after 1,000 inputs.
 - More than 40 recorded beacons can be replayed without end, which is no worse than the jamming that `docs/threats.md` allows. Sixty, for three hours, sealed nothing and drew at most 382 frames an hour (`test_more_recorded_beacons_than_it_remembers_seal_nothing_and_keep_the_budget`).
 - Overheard frames do not prolong the drone's wait: only a new frame under the request's MAC does. With twenty others a second, it met six motes in under 15 s (`test_frames_with_no_mac_do_not_hold_the_drone`).
 - Three tests had never been seen to fail. With its mend taken out, each does: the `absent` case of `test_a_bridge_that_was_misjudged_is_measured_again`, `test_a_damaged_file_of_the_setting_puts_the_clock_in_doubt` and `test_no_flipped_bit_changes_the_setting`.

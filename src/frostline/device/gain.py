@@ -24,10 +24,9 @@ class Gain:
         self._path = path
         self._mote = mote
         self._speed = speed
-        self._kept_s, self._kept_at_s = jotted(path) or (
-            -inf,
-            0.0,
-        )  # the lead, and the uptime at which it was written
+        kept = jotted(path)
+        self._kept_s: float = kept[0] if kept else -inf  # the lead
+        self._kept_at_s: float = kept[1] if kept else 0  # and the uptime at which it was written
         ran_until_s = self._kept_s + self._kept_at_s  # in monotonic time
         if self._kept_at_s and ran_until_s > mote.clock.monotonic_s:
             mote.count_time_up(ran_until_s - mote.clock.monotonic_s)

@@ -266,11 +266,12 @@ class MoteView:
         self._opened = store.clock.sample()
         self._opened_by_s = LAST_S  # in true time
         self._visited_s = 0  # likewise, as the visit found it
+        self._told_s = 0  # at the last visit of this boot, which a clock that stands still cannot record
 
     def begin_visit(self) -> None:
         self._opened = self._store.clock.sample()
         self._opened_by_s = LAST_S
-        self._visited_s = self._store.clock.visited_s
+        self._visited_s = self._told_s or self._store.clock.visited_s
         self._freshness.roster.is_as_visit_found_it = True
         self._store.scrub()
 
@@ -372,6 +373,7 @@ class MoteView:
         self._opened_by_s = sync.latest_s
         self._election.abstain(sync.abstain_from)
         if (sync.earliest_s, sync.latest_s) != NO_TIME_S:
+            self._told_s = sync.earliest_s
             earlier = self._store.before_joining(sync.earlier_round), sync.take_off_s
             with suppress(OSError):
                 self._freshness.synchronise(self._opened, sync.earliest_s, sync.latest_s, earlier)
