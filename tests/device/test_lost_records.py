@@ -451,6 +451,65 @@ def test_a_key_that_a_retired_mote_had_before_any_told_of_a_missed_flight_is_rep
     assert keys_of(nine, 8).isdisjoint(keys_of(nine, 0))
 
 
+@pytest.mark.parametrize("were_retired", [False, True])
+def test_motes_that_a_backup_has_written_off_may_have_held_a_missed_roster(
+    tmp_path, monkeypatch, were_retired
+):
+    desk, far = deploy(tmp_path, monkeypatch, 9, holders=2, quorum=4), range(5, 9)
+    desk.fly("--trust-clock", "--roll-call", *["--retire", "5-8"] * were_retired, route=range(5))
+    desk.until(1)
+    desk.fly("--trust-clock", route=range(5))
+    back_up(desk)
+    desk.until(2)
+    desk.apart = set(far)
+    orders = "--roll-call", *["--reinstate", "5-8"] * were_retired
+    desk.fly("--trust-clock", *orders, "--sortie", "1/2", route=range(3))
+    desk.frozen = set(range(5))
+    desk.fly("--trust-clock", "--sortie", "2/2")
+    desk.frozen = set()
+    reading = desk.seal(5)
+    desk.kill(*far)
+    restore(desk)
+    for orders in (), ("--retire", "5-8"):
+        desk.fly("--trust-clock", *orders)
+        assert desk.export()[1][desk.sealed[reading]] != "complete"
+
+
+@pytest.mark.parametrize("orders", [("--new-key",), ("--recover", "0-8")])
+def test_a_backup_whose_waiting_key_has_come_into_use_is_old(nine: Desk, orders: tuple[str, ...]) -> None:
+    if "--recover" in orders:
+        lose(nine)
+    nine.fly("--trust-clock", *orders, route=range(2))
+    back_up(nine)
+    miss_a_flight(nine, "--trust-clock", "--roll-call")
+    assert "OLD ARCHIVE" in nine.fly("--trust-clock").stdout
+    nine.fly("--trust-clock", "--recover", "0-7")
+    assert_goes_on(nine, 8)
+    assert keys_of(nine, 8).isdisjoint(keys_of(nine, 0))
+
+
+def test_a_key_that_a_backup_has_declined_stops_no_seal_and_is_taken_back(nine: Desk) -> None:
+    """The missed flight has left no trace at the first half of the route."""
+    miss_a_flight(nine, route=range(9))
+    nine.kill(8)
+    assert "fly the roll call again" in nine.fly("--retire", 8, "--new-key", route=range(8)).stdout
+    nine.seal(0)
+    assert nine.facts("--roll-call", route=range(8))["roster"]["motes"] == 8
+    nine.seal(0)
+    assert not any(host.mote.keys.next_key for host in nine.hosts.values())
+
+
+@pytest.mark.parametrize("route", [None, range(9)])
+def test_a_key_that_a_backup_has_declined_does_not_make_the_newest_archive_old(nine: Desk, route) -> None:
+    nine.wait(HOUR_S)
+    nine.fly(route=route)
+    nine.wait(HOUR_S)
+    assert "NOT changed" in nine.fly_with_the_backup("--new-key", route=route).stdout
+    nine.wait(HOUR_S)
+    assert not nine.facts(out="drone")["has_old_record"] and nine.verdicts() == {"complete"}
+    assert not any(host.mote.keys.next_key for host in nine.hosts.values())
+
+
 # A lost archive
 
 

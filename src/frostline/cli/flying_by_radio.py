@@ -217,6 +217,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             "next": rosters.key_epochs.index(rosters.next_key_epoch),
         },
         "may_lack_retirements": rosters.may_lack_retirements and not rosters.is_old,
+        "with_declined_key": sorted(flight.with_declined_key),
         "in_service": {"motes": len(rosters.in_service(survey)), "most": most_suited(survey)},
         "awaits_recovery": sum(max(one.wanted) for one in rosters.open if one.is_unknown),
         "spared": sorted(spared),
@@ -333,6 +334,11 @@ def radio_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]
         of_the_link.append(
             f"NO ROLL CALL: it would write off motes {some_motes(spared, geography)}, which the drone may not"
             f" have listened for; if they are gone, --retire them, or fly the roll call again{how}"
+        )
+    if keyed := facts["with_declined_key"]:
+        of_the_link.append(
+            f"NO ROLL CALL: motes {some_motes(keyed, geography)} were given a key that will not be used, and"
+            " take no new roster until a visit takes it back; fly the roll call again"
         )
     of_the_link += *_unvisited_lines(facts, geography), *_clock_lines(facts, geography), *_upkeep_lines(facts)
     yield from lines_of(facts, of_the_link, advice_of(facts, geography), geography)

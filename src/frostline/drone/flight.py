@@ -141,6 +141,7 @@ class Flight:
         self.clock = setup.clock or ClockCheck(is_trusted=True)
         self.misdated: list[int] = []  # the earlier flights that were dated after this one
         self.without_time: set[int] = set()  # the motes that were met only while the clock was in doubt
+        self.with_declined_key: set[int] = set()  # the motes for whose sake it called no roll
         self._without_key: set[int] = set()  # of `answered`: those that may lack the newest
         self._paused, self._set_before_s = paused, dict(self.rosters.set_s)
         self._is_dated = setup.clock is None
@@ -233,6 +234,10 @@ class Flight:
         """Their ids were new to it in mid-flight. On a roster they could be overlooked by a recovery."""
         return {mote for mote in self.answered if mote >= self._told_ids} - self.rosters.retired
 
+    @property
+    def _given_next_key(self) -> set[int]:
+        return self.rosters.given_next_key & (self.answered - self._without_key) - self.rosters.retired
+
     def retire(self, motes: Iterable[int]) -> None:
         """This also keeps whatever else the operator's orders have changed in the record."""
         self.rosters.retire(self._survey, motes, self._context.trusted_now_s())
@@ -294,6 +299,11 @@ class Flight:
             return
         if not self._uphold():  # its roster would spread, and hide the one that it may have missed
             return
+        if self.rosters.may_lack_retirements and self._given_next_key:
+            yield from meet(sorted(self._given_next_key), partial(self._brief, set()))  # which takes it back
+            self.with_declined_key = self._given_next_key
+            if self.with_declined_key:  # a new roster would not reach them, and neither might then seal
+                return
         # One that lacks the newest key would be a member that is cut off. All have the deployment's.
         answered = self.answered - self._without_key if self.rosters.next_key_epoch else self.answered
         heard = answered - self.twins - self.newcomers

@@ -103,6 +103,7 @@ class Rosters:
     tells_ids_s: int = LAST_S  # flights since then have told the motes of ids, which earlier releases did not
     upheld_s: int = 0  # when they were last all, or it was recovered. Flights before that are allowed for
     may_lack_retirements: bool = False  # those of such a flight, until the operator names the motes
+    given_next_key: set[int] = field(default_factory=set)  # until it is used, they take no neighbour's roster
     strange_version: int = 0  # the highest that a mote has shown, of rosters that it never made
     strange_epoch: int = 0  # likewise, of keys
     known_ids: int = 0  # the most that such a roster has shown the survey to have, or a recovery has known
@@ -154,17 +155,28 @@ class Rosters:
         return version <= self.standing.version and (not made or told.roster_digest in (b"", made))
 
     def is_stray_key(self, told: KeyReport) -> bool:
-        """Whether the mote's next key is from a copy of this record which had missed one of its roll calls.
-
-        No roll call of that copy can put the key to use, since it would meet a mote that knows better.
-        """
+        """Whether the mote's next key is from another copy of this record, and can simply be withdrawn."""
         is_waiting = told.epoch_in_use in self.key_epochs and told.epoch not in self.key_epochs
-        has_missed = told.roster_version < self.standing.version or told.epoch_in_use < self.key_epoch
-        return is_waiting and has_missed and self.has_made_roster(told) and not self.is_old
+        has_no_rival = self._has_missed_a_roll_call(told) or self.next_key_epoch == self.key_epoch
+        return is_waiting and has_no_rival and self.has_made_roster(told) and not self.is_old
 
-    def note_stray_key(self, told: KeyReport) -> None:
+    def note_stray_key(self, mote: int, told: KeyReport, take_off_s: int) -> None:
         """Its maker may know of a theft, unless the operator has named the motes since."""
-        self.may_lack_retirements |= told.epoch > self.named_epoch and not self.is_recovering
+        if told.epoch > self.named_epoch and not self.is_recovering:
+            self.may_lack_retirements = True
+            if not self._has_missed_a_roll_call(told):  # it flew after the mote was last met
+                met_s = self.set_s.get(mote, 0)
+                landings_s = (end_s for start_s, end_s in self.in_the_air_s.items() if start_s <= met_s + 1)
+                self.note_missed_flight(max(landings_s, default=0), take_off_s)
+
+    def _has_missed_a_roll_call(self, told: KeyReport) -> bool:
+        """Then so had the maker of its key, who can call none without meeting a mote that knows better."""
+        return told.roster_version < self.standing.version or told.epoch_in_use < self.key_epoch
+
+    def is_declined_key(self, told: KeyReport) -> bool:
+        """Whether the mote's next key is this record's, and will not be put to use."""
+        is_waiting = told.epoch in self.key_epochs and told.epoch > max(told.epoch_in_use, self.key_epoch)
+        return is_waiting and self.may_lack_retirements and not self.is_old
 
     def note_in_the_air(self, since_s: int, now_s: int) -> bool:
         """Return whether it is news, which must be durable before a mote is told the time."""
@@ -228,15 +240,17 @@ class Rosters:
             self.upholders = set()
 
     def _may_have_sealed_without(self, survey: Survey, motes: Collection[int]) -> bool:
-        """Under a missed roster. It has a quorum, and most must hold it. A new flash may have forgotten."""
+        """Under a missed roster. It has a quorum, and most must hold it. A new flash may have forgotten.
+
+        Any mote may have been taken in, also one that this record has written off or retired.
+        """
         never_held = {mote for mote in motes if self.replaced_s.get(mote, 0) < self.missed_s} - self.retired
-        gone = {mote for mote in self.retired - self.speaking if mote not in self.standing}
         # A roll call tells a quorum of each id that it takes in. So ids that too few knew of are newer.
         known = {mote: self.shown_ids[mote] for mote in never_held & self.shown_ids.keys()}
         could_be_on_it = set(range(survey.motes))
         if self.tells_ids_s < self.missed_s and not survey.is_quorum(could_be_on_it - known.keys()):
             could_be_on_it &= self.added.union(range(max([survey.deployed, *known.values()])))
-        others = Counter(map(survey.stripe_of, could_be_on_it - never_held - gone))
+        others = Counter(map(survey.stripe_of, could_be_on_it - never_held))
         return max(others.values(), default=0) > survey.stripe_quorum // 2
 
     def note_strange(self, mote: int, told: KeyReport) -> bool:
@@ -248,6 +262,8 @@ class Rosters:
         if not has_made_roster and told.roster_version < _VERSION_MAX:
             self.strange_version = max(self.strange_version, told.roster_version)
         is_proof = is_strange_key or (not has_made_roster and told.epoch >= self.recovered_epoch)
+        # Only a roll call puts a key to use.
+        is_proof |= told.epoch_in_use > self.key_epoch and told.epoch_in_use >= self.named_epoch
         # A recovery that knew of too few motes would take a roster of the others to be closed.
         # A mote that has the recovery's key was asked before, and may since have been told of later ids.
         is_unasked = told.epoch < self.recovered_epoch and not self._has_told_of_ids(told)
@@ -378,6 +394,7 @@ class Rosters:
         if stands:
             self.added.update(mote for mote in heard if mote >= survey.deployed)
             self.key_epoch = self.newest_key_epoch
+            self.given_next_key.clear()
         called = self._roster_of(survey, max(old.version, self.strange_version) + 1, heard)
         is_surpassed = self.strange_version >= max(old.version, 1)
         if stands and (is_surpassed or (called.members, called.in_service) != (old.members, old.in_service)):

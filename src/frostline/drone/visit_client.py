@@ -250,6 +250,7 @@ class VisitClient:
         if self.mote not in rosters.retired and not must_wait:
             self.has_newest_key = not rosters.key_epoch or (yield from self._hand_key(rosters.key_epoch))
             if self.has_newest_key and rosters.newest_key_epoch > rosters.key_epoch:
+                rosters.given_next_key.add(self.mote)
                 self.has_newest_key = yield from self._hand_key(rosters.newest_key_epoch)
             yield from self._check_record(check)  # a key replaces a roster that was left from before it
             if check and self.has_newest_key and check.ids.get(self.mote, inf) < context.survey.motes:
@@ -317,12 +318,16 @@ class VisitClient:
             clock.hear(self.mote, *clocks_s, set_s)
 
     def _check_record(self, check: BackupCheck | None) -> Dialogue[None]:
-        if check and self.mote not in check.sound:
+        context, rosters = self._context, self._context.rosters
+        may_have_declined_key = rosters.may_lack_retirements and self.mote in rosters.given_next_key
+        if check and (self.mote not in check.sound or may_have_declined_key):
             told = yield from self._ask(_WHICH_KEY, KeyReport)
-            if self._context.rosters.is_stray_key(told):
-                self._context.rosters.note_stray_key(told)
-                self._context.keep_news(True)
+            if is_stray := rosters.is_stray_key(told):
+                rosters.note_stray_key(self.mote, told, context.take_off.at_s)
+                context.keep_news(True)
+            if is_stray or rosters.is_declined_key(told):
                 told = yield from self._ask(KeyGrant(told.epoch, 0, 0, b""), KeyReport)
+            rosters.given_next_key.discard(self.mote)
             check.hear(self.mote, told)
 
     def _hand_roster(self, its_version: int) -> Dialogue[None]:
