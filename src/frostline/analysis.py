@@ -138,7 +138,12 @@ class SurveyData:
             raise UserError(f"to_xarray needs xarray; {how_to_install('analysis')}") from error
         profiles, values_c, depths_m = self._profiles
         times = profiles.index.tz_localize(None)  # NetCDF has no zones
-        keys = [profiles["mote"].to_numpy(), times.floor(every) if every else times]
+        try:
+            keys = [profiles["mote"].to_numpy(), times.floor(every) if every else times]
+        except ValueError as error:
+            raise UserError(
+                f'`every` is {every!r}, which is no fixed length of time; give one such as "6h" or "7D"'
+            ) from error
         motes, steps = np.unique(keys[0]), np.unique(keys[1])
         if every and len(steps):
             steps = pd.date_range(steps[0], steps[-1], freq=every).to_numpy()

@@ -16,6 +16,7 @@ import pytest
 from frostline.audit.check import check_run
 from frostline.audit.history import History
 from frostline.audit.record import read_record
+from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import BLOCK_BYTES
 from frostline.mote.mote import Mote
@@ -24,7 +25,7 @@ from frostline.record.log import read_events
 from frostline.testbed.cluster.config import make_secret
 from frostline.testbed.cluster.events import AnswersStored, Incarnation, Landed, Metered, OutboxEntry
 from tests.cluster.local_cluster import OBSERVER, LocalCluster
-from tests.support.commands import assert_one_line, program
+from tests.support.commands import assert_one_line, frostline, program
 from tests.support.process_rig import GIVE_UP_S, descendants, wait_until
 from tests.support.stub_motes import RECORD_BYTES, Beacon, Doomed, rows, write_toy
 
@@ -183,6 +184,23 @@ def test_an_observer_with_an_old_disk_does_not_call_the_roll_again(tmp_path: Pat
         cluster.log_path.write_bytes(old)
         cluster.observe_until_power_cut(f"{FLIGHTS}:FlightOperator.fly", 2)
     assert not cluster.logged(AnswersStored | Landed)
+
+
+@pytest.mark.parametrize("kind", ["OfferMade", "Finalised"])
+def test_a_record_with_a_hole_is_not_judged(tmp_path: Path, kind: str) -> None:
+    with LocalCluster(tmp_path, 1, 5, Mote, motes=8, k=4, quorum=5, holders=2) as cluster:
+        cluster.start(OBSERVER, 0)
+        wait_until(lambda: cluster.events(0, Finalised))
+        cluster.wait_for_hours(0.1, 0)
+    lines = cluster.log_path.read_bytes().splitlines(keepends=True)
+    lines.remove(next(line for line in lines if kind.encode() in line))
+    cluster.log_path.write_bytes(b"".join(lines))
+    with pytest.raises(UserError, match="lacks at least 1 events"):
+        cluster.merge()
+    with pytest.raises(UserError, match="no finished run"):
+        frostline("check", tmp_path / "run")
+    frostline("report", tmp_path / "run")
+    assert (tmp_path / "run/report.html").exists()
 
 
 def test_a_roll_call_before_any_host_is_up_changes_no_roster(tmp_path: Path) -> None:

@@ -64,3 +64,11 @@ def test_hosts_that_live_but_are_not_heard_are_in_a_partition() -> None:
     assert outages(incarnation(2, missed(3, 2_000, 3_000))) == [Outage(2_000, 3_000, "partition", (3,))]
     found = outages(incarnation(1, missed(2, 2_000, 3_000)), incarnation(2, missed(1, 2_001, 3_001)))
     assert found == [Outage(2_000, 3_001, "partition", (2, 3))]
+
+
+def test_a_host_whose_last_events_are_lost_is_not_held_to_them() -> None:
+    heard = incarnation(2, missed(3, 7_000, 8_000))
+    untold = Outage(1_000, 7_000, "freeze", (3,), is_untold=True)
+    assert outages(incarnation(3, until_s=1_000), heard) == [untold, Outage(7_000, math.inf, "destroy", (3,))]
+    found = outages(incarnation(3, until_s=1_000), incarnation(3, at_s=8_000), heard)
+    assert found == [untold, Outage(7_000, 8_000, "wipe", (3,))]

@@ -10,7 +10,6 @@ from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.survey import HOUR_S
 from tests.support.bench import SIX
 from tests.support.desk import Desk
-from tests.support.known import known_bug, promised
 from tests.watch.watching import Watched
 
 ALL = range(6)
@@ -72,10 +71,17 @@ def test_a_late_first_flight_returns_all_and_its_gap_fails_no_later_one(desk: De
     assert list(desk.export()[1].values()) == [*["unconfirmed"] * 10, "complete", "complete"]
 
 
-def test_hours_before_a_late_first_flights_window_are_trouble(desk: Desk) -> None:
-    desk.seal(0)
-    desk.until(9.5)
+def test_hours_before_a_late_first_flights_window_are_trouble(desk: Desk, monkeypatch) -> None:
+    """With room for three rounds, those beyond the window are evicted."""
+    monkeypatch.setattr("frostline.mote.storage.store.ROUNDS_MAX", 3)
+    lost = desk.seal(0)
+    desk.kill(0)
+    while desk.now_s < 9 * HOUR_S:
+        for _ in range(20):
+            desk.awake()[1].offer()
+        desk.wait(HOUR_S)
     desk.fly()
+    assert lost not in desk.export()[0]
     assert "before the drone first met it" not in desk.fly().stdout
     watched = Watched(desk.survey)
     assert "Hours may be missing" in watched.words("header")
@@ -92,7 +98,6 @@ def test_unless_the_survey_had_taken_no_reading_by_then(desk: Desk) -> None:
     assert watched.metric("gap_epochs") == watched.metric("unwatched_epochs") == 10
 
 
-@known_bug("T10")
 def test_or_only_a_trial_reading_that_came_home(desk: Desk) -> None:
     reading = desk.seal(0)
     desk.kill(*ALL)
@@ -103,8 +108,29 @@ def test_or_only_a_trial_reading_that_came_home(desk: Desk) -> None:
     desk.until(12)
     desk.fly("--trust-clock")
     assert reading in desk.export()[0]
-    with promised():
-        assert "Hours may be missing" not in Watched(desk.survey).words("header")
+    assert "Hours may be missing" not in Watched(desk.survey).words("header")
+
+
+def test_or_no_mote_had_erased_anything(desk: Desk) -> None:
+    reading = desk.seal(0)
+    desk.until(9.5)
+    desk.fly()
+    watched = Watched(desk.survey)
+    assert reading in desk.export()[0] and "Hours may be missing" not in watched.words("header")
+    assert watched.metric("gap_epochs") == watched.metric("unwatched_epochs") == 10
+
+
+@pytest.mark.parametrize(("lead", "waited"), [(-5, 0.1), (-5, 4), (5, 0.1), (5, 4)])
+def test_a_wait_for_a_seal_is_told_rightly_after_the_clocks_are_set(desk: Desk, lead: int, waited: float):
+    desk.kill(*ALL)
+    desk.until(8)
+    desk.start(*ALL, lead_hours=lead)
+    desk.apart = {0, 1}
+    desk.awake()[0].offer()
+    desk.fly("--trust-clock")
+    desk.wait(waited * HOUR_S)
+    desk.fly()
+    assert ("Sealing is late" in Watched(desk.survey).words("header")) == (waited > 3)
 
 
 def test_so_is_an_undecodable_hour_before_the_first_flight(desk: Desk) -> None:

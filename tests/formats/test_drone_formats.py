@@ -30,7 +30,14 @@ from frostline.formats.roster import Roster
 from frostline.formats.survey import SOURCES_MAX
 from frostline.formats.survey_file import read_survey, write_survey
 from frostline.formats.version import FORMAT
-from frostline.formats.visit import Exchange, OpenRequest, TimeSync, parse_request_frame
+from frostline.formats.visit import (
+    Exchange,
+    OpenRequest,
+    ReadingsRequest,
+    TimeSync,
+    parse_readings,
+    parse_request_frame,
+)
 from tests.drone.synthetic import SURVEY, answer_file
 
 KEY = SURVEY.key_of(2999)
@@ -207,3 +214,21 @@ def test_a_broken_survey_toml_says_what_to_mend(tmp_path, right, wrong, named):
     path.write_text(path.read_text().replace(right, wrong))
     with pytest.raises(UserError, match=f"survey.toml: .*{named}"):
         read_survey(path)
+
+
+@pytest.mark.parametrize("matched", [0, 1, 2])
+def test_a_reading_that_only_its_source_gives_passes_three_macs_of_32_bits(matched: int) -> None:
+    """Its payload is changed on the way, and so many of the outer MACs happen to fit."""
+    true = sign_reading(SURVEY.key_of(0), 0, 0, 60, bytes(64))
+    false = true[:20] + b"\x01" + true[21:]
+    exchange = Exchange(SURVEY.key_of(0), b"challenge", ReadingsRequest(true[-4:]))
+    (frame,) = exchange.fragments([b"\x02" + (false if matched == 2 else true) + b"\x01"], 0)
+    frame = frame.replace(true, false)
+    if matched:
+        frame = exchange._frame(frame[0], frame[1:-4])
+    if matched < 2:
+        with pytest.raises(Malformed):
+            exchange.join(dict([exchange.open_frame(frame)]))
+    else:
+        (given,) = parse_readings(exchange.join(dict([exchange.open_frame(frame)])))
+        assert given.raw == false and not is_authentic(SURVEY, given.raw)

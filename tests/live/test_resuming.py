@@ -20,12 +20,12 @@ from frostline.record.events import FaultBegan
 from frostline.record.run_folder import RunFolder
 from frostline.testbed.live import LiveMesh, NotAccepted
 from frostline.testbed.live.control import socket_address
-from frostline.testbed.live.folder import read_checkpoint
+from frostline.testbed.live.folder import Checkpoint, read_checkpoint, save_checkpoint
 from tests.cli.test_conveniences import contents
 from tests.support.commands import frostline, told_in_json
 from tests.support.live_mesh import kill, live_mesh, processes_of
 from tests.support.process_rig import GIVE_UP_S, state_of, wait_until
-from tests.support.stub_motes import rows
+from tests.support.stub_motes import rows, write_toy
 
 
 @pytest.mark.parametrize("stop", [LiveMesh.down, kill])
@@ -212,3 +212,47 @@ def test_a_client_answers_for_the_mesh_that_is_now_in_its_folder(tmp_path: Path)
     with live_mesh(tmp_path):
         assert not any(old.status().readings.values())
         assert old.submit(1, b"new").mote == 1
+
+
+@pytest.mark.parametrize("is_from_before_the_first_boot", [False, True])
+def test_a_checkpoint_that_is_older_than_the_log_turns_nothing_back(
+    tmp_path: Path, is_from_before_the_first_boot: bool
+) -> None:
+    with live_mesh(tmp_path) as mesh:
+        old = Checkpoint(1) if is_from_before_the_first_boot else read_checkpoint(mesh.run)
+        mesh.inject("corrupt", motes=[1], blocks=64)
+        mesh.wait_until(mesh.status().hour + 3)
+        readings = [mesh.submit(mote, b"before") for mote in (0, 1)]
+        kill(mesh)
+        ended = read_checkpoint(mesh.run).now_s / 3_600
+        save_checkpoint(mesh.run, old)
+        assert mesh.status().hour >= readings[-1].at
+        assert mesh.up().hour >= ended
+        assert mesh.submit(0, b"after").at >= ended
+        assert all(b"before" in (mesh.run / f"flash/{mote}.bin").read_bytes() for mote in (0, 1))
+        end = mesh.down().hour
+    radio = rows(tmp_path, "radio.csv")
+    assert [int(row["hour"]) for row in radio if row["mote"] == "0"] == list(range(int(end)))
+
+
+@pytest.mark.parametrize("radio", ["ideal", "cc2420"])
+def test_a_mote_that_is_paused_from_outside_does_not_fail_the_mesh(tmp_path: Path, radio: str) -> None:
+    mesh = LiveMesh(tmp_path / "run")
+    try:
+        mesh.up(write_toy(tmp_path), hour_seconds=10, radio=radio)
+        os.kill(processes_of(mesh)[2], signal.SIGSTOP)
+        assert not mesh.down().failure
+    finally:
+        kill(mesh)
+    assert not rows(tmp_path, "faults.csv")
+
+
+def test_a_mesh_that_is_down_accepts_no_reading(tmp_path: Path) -> None:
+    (tmp_path / "log.csv").write_text("time,0\n2026-08-01T00:00,1\n")
+    with live_mesh(tmp_path) as mesh:
+        mesh.down()
+        one, file = (
+            frostline("submit", mesh.run, 0, *words) for words in (["a"], ["--csv", tmp_path / "log.csv"])
+        )
+    assert one.exit_code == file.exit_code == 1
+    assert "is down" in one.output and "took the first 0 of 1 rows" in file.output

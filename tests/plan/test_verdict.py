@@ -157,3 +157,12 @@ def test_a_long_narrow_site_is_told_what_it_does_withstand(tmp_path: Path) -> No
     again = frostline("plan", *site, *weaker, "--out", tmp_path / "again")
     assert again.exit_code == 0
     assert f"passes, but only if no landslide buries over {weaker[-1]}% of the motes" in again.output
+
+
+def test_a_failure_that_the_simulated_landslides_miss_fails_the_plan(tmp_path: Path) -> None:
+    """None of the first 32 is among the 26 in 1,000 that cut off a side of the cirque."""
+    site = CIRQUE, "-k", 40, "--range-m", 140, *QUICKLY
+    told = told_in_json("plan", *site, "--out", tmp_path / "plan")
+    assert (told["holds"], told["verdict"]) == (False, LOSS_FAILS)
+    assert (told["landslide"]["failing"], told["landslide"]["failing_percent"]) == (0, 2.6)
+    assert "2.6% of landslides fail" in page_of(tmp_path / "plan") and told["remedies"]

@@ -11,6 +11,7 @@ from pyproj import Geod
 
 from frostline.audit.record import read_record
 from frostline.errors import UserError
+from frostline.plan.calm_run import CalmRun, play
 from frostline.plan.flights import Drone, Flights
 from frostline.plan.landslides import landslides
 from frostline.plan.proposal import Options, read_proposal
@@ -103,3 +104,20 @@ def test_far_north_no_sortie_outlasts_the_endurance(tmp_path: Path) -> None:
             flown = zip(*(origin.locate(*place_m) for place_m in sortie.round_trip_m), strict=True)
             times_s.append(sortie.time_s + (EARTH.line_length(*flown) - sortie.length_m) / sortie.speed_m_s)
     assert 2_300 < max(times_s) <= 2_400
+
+
+def test_the_flash_budget_does_not_depend_on_how_many_hours_are_simulated(tmp_path: Path) -> None:
+    """Scaled up from three hours, it took 280 KB. Fifty-two hours write 208 KB in all."""
+    proposal = read_proposal(CIRQUE, Options(122, 488, range_m=140), "ideal")
+    for hours in 2, 3:
+        play(proposal.scenario, proposal.site, hours, tmp_path / str(hours), lambda _: None)
+        budgets = {one.name: one for one in CalmRun(proposal.site, tmp_path / str(hours)).budgets}
+        assert budgets["Flash"][1:3] == (True, "48 hours take 188 of 226 KB")
+
+
+@pytest.mark.parametrize(("radio", "speed_m_s"), [("ideal", 10), ("cc2420", 2.9)])
+def test_a_radio_that_sleeps_is_in_reach_for_two_calls(tmp_path: Path, radio: str, speed_m_s: float) -> None:
+    """At 46 m a mote at the edge of its lane is in reach for 48 m of the flight, and a call takes 8 s."""
+    site = table(tmp_path, "x,y", [(23 * (mote // 2), 23 * (mote % 2)) for mote in range(20)])
+    flights = Flights(read_proposal(site, Options(readings_per_hour=6, range_m=46), radio), Drone())
+    assert {sortie.speed_m_s for flight in flights.all for sortie in flight.sorties} == {speed_m_s}

@@ -65,6 +65,12 @@ def test_each_kind_of_defect_puts_a_mote_on_the_list_until_it_is_retired(path: P
     assert watched.metric("motes_to_replace", by="reason")["did not answer"] == 0
 
 
+def test_another_defect_does_not_hide_that_a_mote_has_no_link(path: Path) -> None:
+    record_flight(path, SURVEY, 0, HEALTHY | {3: report(3, Battery(3_000, 9), link_percent=20)})
+    header = Watched(path).words("header")
+    assert "The readings of 1 mote" in header and "1 mote had no good link" in header
+
+
 def test_a_new_battery_does_not_inherit_the_rate_of_the_old_one(path: Path) -> None:
     for day, percent in (0, 60), (1, 30), (2, 100), (12, 95):
         record_flight(path, SURVEY, 24 * day, {0: report(0, Battery(None, percent))})

@@ -148,3 +148,13 @@ def test_a_runs_layout_that_has_lost_a_row_is_not_numbered_afresh(run: Path) -> 
     write_rows(run / "motes.csv", "id,x,y,battery_j,longitude,latitude", rows)
     with pytest.raises(UserError, match="unknown mote"):
         frostline("fly", run)
+
+
+@pytest.mark.parametrize(("hours", "is_late"), [(2.5, False), (6, True)])
+def test_readings_of_cut_off_motes_that_have_waited_long_are_trouble(
+    tmp_path: Path, hours: float, is_late: bool
+) -> None:
+    cut = {"at": 0, "kind": "partition", "motes": [0], "until": 40}
+    settings = {"motes": 12, "neighbours": 11, "readings_per_hour": 12, "quorum": 8, "holders": 3}
+    play_mesh(tmp_path / "run", fault=[cut], hours=hours, **settings)
+    assert ("1 mote had waited over 3 hours" in Watched(tmp_path / "run").words("header")) == is_late

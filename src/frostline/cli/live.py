@@ -29,7 +29,7 @@ from frostline.errors import UserError
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
 from frostline.testbed import faults
-from frostline.testbed.live import Injected, LiveMesh, NotAccepted, Status
+from frostline.testbed.live import Injected, LiveMesh, MeshIsDown, NotAccepted, Status
 
 if TYPE_CHECKING:
     from frostline.drone.next_flight import NextFlight
@@ -227,6 +227,8 @@ def submit(
         reading = mesh.submit(mote, raw, limit_s(timeout))
     except NotAccepted as error:
         raise click.ClickException(f"{error}; try again later, or another mote") from error
+    except MeshIsDown as error:
+        raise click.ClickException(str(error)) from error
     follow_reading(mesh, reading.id, wait, timeout, as_json)
 
 
@@ -236,7 +238,7 @@ def _submit_profiles(mesh: LiveMesh, mote: int, path: Path, timeout_s: float | N
     file = LoggerFile(path, mesh.survey().depths_m)
     try:
         ids = file.submit(lambda payload: mesh.submit(mote, payload, limit_s(timeout_s)).id)
-    except NotAccepted as error:
+    except (NotAccepted, MeshIsDown) as error:
         raise click.ClickException(f"{error}; {file.describe_taken()}") from error
     states = file.wait(lambda one, left_s: mesh.wait(one, left_s).state, timeout_s)
     print_result({"readings": list(map(mesh.reading, ids))}, [file.describe(mote, states)], as_json)

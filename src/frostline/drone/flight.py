@@ -374,7 +374,7 @@ class Flight:
         is_first = all(earlier.since_s == inf for earlier in self._archive.chain().covers)
         if is_first and rosters.unwatched_s is None and rosters.lives and not rosters.recovered_epoch:
             rosters.unwatched_s = whole_hour_s(cover.since_s)
-            rosters.first_window_s = self.decoder.window_start_s
+            rosters.first_window_s = self.decoder.window_start_s if rosters.has_met_a_loss else 0
 
     def _resume(self, paused: PausedFlight) -> None:
         self.decoder.recall(paused.heard)

@@ -26,12 +26,13 @@ from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.stripes import stripe_sizes
 from frostline.formats.survey import HOUR_S, Survey, ids_max
-from frostline.formats.visit import FreshnessReport, KeyReport
+from frostline.formats.visit import HAS_LOST_NOTHING, FreshnessReport, KeyReport
 from frostline.mote.storage.roster import digest_of, parts_of
 from frostline.mote.time.clock import LAST_S
 
 _LATELY_S = HOUR_S  # about a flight
 _AHEAD_S = 60  # a flight notes that it is in the air so far ahead, to spare a write at each visit
+_STEP_S_MIN = 10 * 60  # a smaller setting hardly changes how long a reading seems to have waited
 _RANDOM_BITS = 32  # of a real drone's epoch, below its count. So no copy of a record makes the same key
 _LEAP = 16  # of versions and keys, at a recovery: over those that only motes which were not met have seen
 # A mote that shows more is lying, and there would be no room above it.
@@ -87,6 +88,8 @@ class Rosters:
     replaced_s: dict[int, int] = field(default_factory=dict)  # when that was first met
     unwatched_s: int | None = None  # the start of the first hour that a quorum of those could vouch for
     first_window_s: int = 0  # the start of the window, at the flight that met that quorum
+    has_met_a_loss: bool = False  # by then. If not, that window counts as starting at 0
+    steps: dict[int, tuple[int, int]] = field(default_factory=dict)  # its last large setting: when, and lead
     digests: dict[int, bytes] = field(default_factory=dict)  # by version, of the rosters that were replaced
     slow_clocks: SlowClocks = field(default_factory=SlowClocks)
     # What the retired have shown:
@@ -444,6 +447,17 @@ class Rosters:
         """Before this the mote vouches for nothing, whatever it has been told or has proved since."""
         is_in_doubt = any(one.was_overlooked and one.may_lack(mote) for one in self.open)
         return inf if is_in_doubt else self.doubted_s.get(mote, 0)
+
+    def note_losses(self, told: FreshnessReport) -> bool:
+        """Return whether it is news."""
+        is_first = self.unwatched_s is None and bool(self.lives) and not self.has_met_a_loss
+        if is_news := is_first and not told.marks & HAS_LOST_NOTHING:
+            self.has_met_a_loss = True
+        return is_news
+
+    def note_setting(self, mote: int, its_clock_s: int, now_s: int) -> None:
+        if abs(its_clock_s - now_s) > _STEP_S_MIN:
+            self.steps[mote] = now_s, its_clock_s - now_s
 
     def horizon_s(self, mote: int, told: FreshnessReport) -> float:
         """The mote counts towards the quorum for every round that was planned after this."""

@@ -246,8 +246,11 @@ class VisitClient:
         self.freshness = yield from self._ask(sync, FreshnessReport)
         context.take_off.hear(self.freshness)
         self.was_told_time = bracket_s != NO_TIME_S
-        if self.freshness.is_twin:
+        if self.freshness.marks & visit.IS_TWIN:
             context.twins.add(self.mote)
+        context.keep_news(rosters.note_losses(self.freshness))
+        if self.was_told_time and self.report.life and self.report.has_health:
+            rosters.note_setting(self.mote, self.report.wall_s, sync.earliest_s)
         # If it missed the last visit, the drone met another device then, though the two may share a life.
         if has_missed_a_visit := self.freshness.visited_s + _PROMPT_S < rosters.set_s.get(self.mote, 0):
             context.replaced.add(self.mote)
@@ -364,6 +367,7 @@ class VisitClient:
         if self._has_data:
             told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)
             self._own_horizon_s = max(self._own_horizon_s, self._context.rosters.horizon_s(self.mote, told))
+            self._context.rosters.note_losses(told)
 
     def _ask(self, request: Request, kind: type[_Reply]) -> Dialogue[_Reply]:
         exchange = Exchange(self._own_key, self._challenge, request)

@@ -223,6 +223,10 @@ class OpenReply(NamedTuple):
     challenge: bytes
 
 
+IS_TWIN = 1  # it is sure that another device has its id, and so only relays
+HAS_LOST_NOTHING = 2  # it has never evicted a round, nor found damage
+
+
 class FreshnessReport(NamedTuple):
     """What the drone needs to judge a mote (drone/rosters.py). Digests that it expects are left out."""
 
@@ -237,7 +241,7 @@ class FreshnessReport(NamedTuple):
     run_salt: int = 0  # the first of a run of its readings (mote/time/stamps.py)
     run_readings: int = 0
     run_stamp_s: int = 0  # that one more would have had at the opening
-    is_twin: int = 0  # it is sure that another device has its id, and so only relays
+    marks: int = 0  # a sum of `IS_TWIN` and `HAS_LOST_NOTHING`
     digests: bytes = b""
 
 

@@ -27,6 +27,8 @@ from frostline.formats.records import IdsRecord, ReadingState
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
+    HAS_LOST_NOTHING,
+    IS_TWIN,
     NONCE_TIME_BYTES,
     SHORT_ID_BYTES,
     STAMP_S,
@@ -47,7 +49,7 @@ from frostline.mote.repair.freshness import Freshness
 from frostline.mote.round.election import RootElection
 from frostline.mote.storage.round_index import RoundIndex
 from frostline.mote.storage.store import Store
-from frostline.mote.time.clock import LAST_S
+from frostline.mote.time.clock import LAST_S, NEVER
 from frostline.mote.time.stamps import Stamps
 
 NO_TIME_S = 0, LAST_S - 1  # the `TimeSync` of a drone that doubts its own clock
@@ -332,7 +334,7 @@ class MoteView:
             run_salt=run_salt,
             run_readings=run_readings,
             run_stamp_s=run_stamp_s,
-            is_twin=self._store.is_disowned,
+            marks=IS_TWIN * self._store.is_disowned + HAS_LOST_NOTHING * (self._store.lost_until == NEVER),
         )
 
     def index(self) -> Iterator[IndexEntry]:

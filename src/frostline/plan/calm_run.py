@@ -15,7 +15,7 @@ from frostline.formats.cc2420 import ON_S_PER_HOUR
 from frostline.formats.survey import BLOCK_BYTES, FRAMES_PER_HOUR
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
-from frostline.mote.storage.retention import CAPACITY_BYTES
+from frostline.mote.storage.retention import CAPACITY_BYTES, READING_FOOTPRINT
 from frostline.plan.site import Site
 from frostline.plan.sizing import survivors_of
 from frostline.record.figures import figures_of
@@ -89,24 +89,30 @@ class CalmRun:
         return Budget("Radio time", holds, detail, "widen the necks, or lower k")
 
     def _flash(self) -> Budget:
-        """The usual mote's bytes for each sealed reading, times a full window's readings.
+        """A window's codewords by the batches' shape, and the usual mote's own readings.
 
-        Only the first window is looked at, since later the log erases what has expired. Flash is metered in
-        whole blocks, and the last may be all but empty. So that one is not scaled up, and the answer is at
-        least what the batches' shape needs.
+        Flash is metered in whole blocks, so a few hours of it cannot be scaled up. A run that lasts a window
+        shows what that took.
         """
-        window_hours = self.record.survey.window_hours
-        last_hour = min(self.record.radio[-1].hour, window_hours - 1)
-        sealed = sum(row.sealed_at <= last_hour + 1 for row in self.record.ledger)
-        if not sealed:
-            return Budget("Flash", None, "nothing sealed to judge by", "mend the sealing first")
-        used_bytes = np.median([row.flash_bytes for row in self.record.radio if row.hour == last_hour])
-        window = (window_hours + 1) * self.record.survey.readings_per_hour
-        config = self.record.survey.config_of(0)
-        by_shape = PROTOCOLS[DEFAULT_PROTOCOL].shape(config).retention(config).flash_bytes
-        needed_bytes = max(float(used_bytes - BLOCK_BYTES) / sealed * window + BLOCK_BYTES, by_shape)
-        detail = f"{window_hours} hours take {needed_bytes / 1024:,.0f} of {CAPACITY_BYTES / 1024:,.0f} KB"
+        survey = self.record.survey
+        config = survey.config_of(0)
+        retention = PROTOCOLS[DEFAULT_PROTOCOL].shape(config).retention(config)
+        own_bytes = READING_FOOTPRINT * retention.readings / survey.deployed
+        needed_bytes = max(retention.flash_bytes + own_bytes, self._metered_window_bytes())
+        detail = (
+            f"{survey.window_hours} hours take {needed_bytes / 1024:,.0f} of {CAPACITY_BYTES / 1024:,.0f} KB"
+        )
         return Budget("Flash", needed_bytes <= CAPACITY_BYTES, detail, "lower k, or shorten the window")
+
+    def _metered_window_bytes(self) -> float:
+        """By the first window, since later the log erases. Its last block may be all but empty."""
+        hours = self.record.survey.window_hours
+        used_bytes = [row.flash_bytes for row in self.record.radio if row.hour == hours - 1]
+        sealed = sum(row.sealed_at <= hours for row in self.record.ledger)
+        if not (used_bytes and sealed):
+            return 0
+        window = (hours + 1) * self.record.survey.readings_per_hour
+        return float(np.median(used_bytes) - BLOCK_BYTES) / sealed * window + BLOCK_BYTES
 
     def _sealing(self) -> Budget:
         due = [row for row in self.record.ledger if row.at + FAST_TIER.hours <= self.record.hours]

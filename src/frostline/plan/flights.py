@@ -13,7 +13,8 @@ from frostline.audit.record import Points
 from frostline.drone.missions import HEIGHT_M, SPEED_M_S, VISIT_S, Mission
 from frostline.drone.routes import length_of, met_along, stretch, sweep
 from frostline.errors import UserError
-from frostline.formats.survey import DEFAULT_WINDOW_HOURS, Survey
+from frostline.formats.cc2420 import DRONE_CALL_S
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS, DIRECT, Survey
 from frostline.geo.degrees import map_scales
 from frostline.geo.geography import Geography, Point
 from frostline.geo.terrain import Terrain, bounds_around, load_terrain
@@ -27,6 +28,7 @@ _ANSWERING_SHARE = 0.85  # a pull still hears a quorum after the promised loss o
 # Of the radio's reach over the ground: the farthest that a mote may be from its lane. Even that one is then
 # in reach for 1.2 reaches of the flight.
 _LANE_SHARE = 0.8
+_IN_REACH_SHARE = 2 * math.sqrt(1 - _LANE_SHARE**2)
 _NARROWINGS = 6  # by that share again, while the terrain hides a mote. The last lanes are a quarter as wide
 _LOOKS_PER_RANGE = 8  # places along a route from which a mote is looked for
 _VISIT_READINGS = 800 * DEFAULT_WINDOW_HOURS  # a visit takes `VISIT_S` when there are so many to fetch
@@ -165,13 +167,16 @@ class Flights:
     def _flight(
         self, name: str, purpose: str, path_m: list[Point], survey: Survey, dead: int
     ) -> PlannedFlight:
-        """Slow enough that motes come into reach no faster than they can be visited."""
+        """Slow enough that motes come into reach no faster than they can be visited.
+
+        Radios that sleep must be called first, and a mote may come into reach just after a call has begun.
+        """
         visit_s = VISIT_S * survey.readings_per_hour * survey.window_hours / _VISIT_READINGS
         flown_m = met_along(path_m, self._positions_m, self._reach_m)
         per_mote_m = (max(flown_m.values()) + 2 * self._reach_m) / len(flown_m)
-        speed_m_s = min(
-            self._drone.speed_m_s, max(math.floor(10 * per_mote_m / visit_s) / 10, _SPEED_MIN_M_S)
-        )
+        calls_s = 0 if survey.link_layer == DIRECT else 2 * DRONE_CALL_S
+        metre_s = visit_s / per_mote_m + calls_s / (_IN_REACH_SHARE * self._reach_m)
+        speed_m_s = min(self._drone.speed_m_s, max(math.floor(10 / metre_s) / 10, _SPEED_MIN_M_S))
         ways = self._split(path_m, speed_m_s), self._split(path_m[::-1], speed_m_s)
         sorties = min(ways, key=lambda way: (len(way), round(sum(one.time_s for one in way))))
         wait_s = max(self._longest_lull_s(sortie, dead) for sortie in sorties)

@@ -31,7 +31,11 @@ BURIED_PERCENT = 25  # of the motes, as in promise 2. The rest of the loss is sc
 TRIAL_HOURS = 6  # so that the readings of an hour and a half after the roll call each have three hours
 _LOSS_HOUR = 1.4  # after the first rounds
 _ROLL_CALL_HOUR = 1.5
-_TRIES = 32  # each with its own scatter. They cost far less than one simulated hour
+_TRIES = 32  # each with its own scatter. All must be withstood, and the worst is simulated
+# So few often miss a failure that comes once in thirty, so it is also counted in a larger sample. Some
+# scatter cuts any site, so not all of those can be demanded.
+SAMPLE = 1_000
+FAILING_PERCENT_MAX = 1
 # Of the survivors. A mote that is cut off seals nothing more. The scattered loss strands a few on any site,
 # and more than this means that a lobe has been severed (journal/planning.md).
 _CUT_OFF_PERCENT_MAX = 10
@@ -58,19 +62,30 @@ class Landslide(NamedTuple):
 
 
 def landslides(
-    site: Site, seed: int, places_m: Sequence[Point] = (), buried_percent: int = BURIED_PERCENT
+    site: Site,
+    seed: int,
+    places_m: Sequence[Point] = (),
+    buried_percent: int = BURIED_PERCENT,
+    tries: int = _TRIES,
 ) -> list[Landslide]:
     """At these places, or else all over the site. The worst is first."""
     motes = len(site.basin)
     buried = min(round(buried_percent / 100 * motes), motes - survivors_of(motes))
     found = []
-    places_m = places_m or far_apart(site.basin.positions_m, [], _TRIES)
-    for number, place_m in enumerate(islice(cycle(places_m), max(_TRIES, len(places_m)))):
+    places_m = places_m or far_apart(site.basin.positions_m, [], tries)
+    for number, place_m in enumerate(islice(cycle(places_m), max(tries, len(places_m)))):
         nearest = np.argsort(distances_m(site.points, np.array(place_m)), kind="stable").tolist()
         lost = np.ones(motes, dtype=np.bool_)
         lost[stream(seed, "landslide", number).sample(nearest[buried:], survivors_of(motes))] = False
         found.append(Landslide(place_m, lost, site.graph.largest_part(~lost)))
     return sorted(found, key=lambda one: -one.cut_off)
+
+
+def percent_not_withstood(
+    site: Site, survey: Survey, seed: int, places_m: Sequence[Point], buried_percent: int
+) -> float:
+    sample = landslides(site, seed, places_m, buried_percent, SAMPLE)
+    return 100 * sum(not one.is_withstood(survey) for one in sample) / len(sample)
 
 
 def can_seal(survey: Survey, joined: int) -> bool:
@@ -98,11 +113,13 @@ class LandslideRun:
 
     `failing` are not withstood, and `stopping` are those of them that leave too few joined for any seal.
     `percent` is of the readings of the survivors that stay joined.
+    `failing_percent` is of the larger sample.
     """
 
-    def __init__(self, slides: Sequence[Landslide], run: Path) -> None:
+    def __init__(self, slides: Sequence[Landslide], run: Path, failing_percent: float = 0) -> None:
         record = read_record(run)
         self.slides = slides
+        self.failing_percent = failing_percent
         self.worst = slides[0]
         self._survey = record.survey
         self._geography = record.geography
@@ -126,6 +143,9 @@ class LandslideRun:
         if self.failing and (self.percent is None or self.percent >= PERCENT_IN_TIME):
             detail = f"{worst.joined.sum():,} survivors stay joined, too few to be sure of a seal"
             return Budget(name, False, detail, self._cause())
+        if self.failing_percent > FAILING_PERCENT_MAX and not self.failing:
+            detail = f"{self.failing_percent:g}% of landslides fail, over the {FAILING_PERCENT_MAX}% allowed"
+            return Budget(name, False, detail, self._cause())
         if self.percent is None:
             return Budget(name, None, "no reading came to judge by", "try another --seed")
         holds = self.percent >= PERCENT_IN_TIME
@@ -140,12 +160,13 @@ class LandslideRun:
             f"Of {len(self.slides)} landslides tried, {len(self.failing) or 'none'} would cut off over"
             f" {_CUT_OFF_PERCENT_MAX}% of the survivors or leave too few joined to be sure of a seal."
             f" The worst, at {where}, was simulated with a roll call."
+            f" Of {SAMPLE:,} that were reckoned in the same way, {self.failing_percent:g}% would."
         )
 
     def _cause(self) -> str:
         survey = self._survey
         survivors = survivors_of(survey.deployed)
-        if not self.failing:
+        if not self.failing and self.failing_percent <= FAILING_PERCENT_MAX:
             return "the survivors are enough, but their links carry too little; add motes, or lower k"
         if not can_seal(survey, survivors):
             better = better_settings(survey)

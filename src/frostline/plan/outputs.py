@@ -97,6 +97,7 @@ def summary(plan: SurveyPlan, flights: Flights, remedies: Remedies, files: list[
             "buried_percent": plan.proposal.buried_percent,
             "tried": len(landslide.slides),
             "failing": len(landslide.failing),
+            "failing_percent": landslide.failing_percent,
             "stopping": len(landslide.stopping),
             "place_m": landslide.worst.place_m,
             "place": geography.locate(*landslide.worst.place_m),

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 
 from frostline.errors import UserError
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.plan.landslides import landslides
+from frostline.plan.landslides import FAILING_PERCENT_MAX, landslides, percent_not_withstood
 from frostline.plan.proposal import OF_A_LINK_BUDGET, Options, Proposal
 from frostline.plan.radio import gain_needed_db
 from frostline.plan.sizing import fewest_motes, survivors_of
@@ -165,7 +165,7 @@ def _steps(low: float, high: float) -> list[int]:
 def _may_pass(plan: SurveyPlan, options: Options, read: Reader) -> bool:
     """By arithmetic alone, which takes seconds at most."""
     first = plan.proposal.scenario.seed
-    for seed in range(first, first + _SEEDS):
+    for seed in reversed(range(first, first + _SEEDS)):  # the plan's own is last
         try:
             proposal = read(options._replace(seed=seed))
         except UserError:  # such as more motes than there are ids
@@ -174,4 +174,5 @@ def _may_pass(plan: SurveyPlan, options: Options, read: Reader) -> bool:
         worst = landslides(site, seed, plan.landslides_m, proposal.buried_percent)[0]
         if not (site.graph.largest_part().all() and worst.is_withstood(survey)):
             return False
-    return True
+    failing = percent_not_withstood(site, survey, first, plan.landslides_m, proposal.buried_percent)
+    return failing <= FAILING_PERCENT_MAX

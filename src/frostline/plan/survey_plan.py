@@ -12,7 +12,14 @@ from frostline.drone.next_flight import HoldingTime
 from frostline.errors import UserError, writing
 from frostline.geo.geography import Point
 from frostline.plan.calm_run import Budget, CalmRun, play
-from frostline.plan.landslides import BURIED_PERCENT, TRIAL_HOURS, LandslideRun, landslides, play_landslide
+from frostline.plan.landslides import (
+    BURIED_PERCENT,
+    TRIAL_HOURS,
+    LandslideRun,
+    landslides,
+    percent_not_withstood,
+    play_landslide,
+)
 from frostline.plan.necks import find_necks
 from frostline.plan.proposal import Proposal
 from frostline.report.page import counted
@@ -71,7 +78,9 @@ class SurveyPlan:
 
         share_out(simulate, range(len(names)), min(jobs, len(names)))
         self.calm = CalmRun(site, out / CALM_RUN, sleep_ua)
-        self.landslide = LandslideRun(slides, out / _LANDSLIDE_RUN)
+        survey = self.calm.record.survey
+        failing = percent_not_withstood(site, survey, scenario.seed, landslides_m, proposal.buried_percent)
+        self.landslide = LandslideRun(slides, out / _LANDSLIDE_RUN, failing)
 
     @property
     def budgets(self) -> list[Budget]:

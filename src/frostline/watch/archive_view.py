@@ -70,6 +70,7 @@ class ArchiveView:
         self.fetched_s: dict[str, float] = {}  # of those
         self.late: set[int] = set()  # motes, when last heard
         stamps_s = []
+        rosters = archive.rosters()
         for mote in self.reading_counts:
             readings = list(archive.readings_of(mote))
             fetched_s = self.fetch_times_s(archive, mote)
@@ -77,10 +78,10 @@ class ArchiveView:
                 self.last_readings.append(one)
                 self.fetched_s[one.reading] = fetched_s[one.reading]
             stamps_s += [one.at_s for one in readings if not is_ahead(one.at_s, fetched_s[one.reading])][-1:]
-            if _has_waited_long(self.motes[mote].health, readings):
+            leads_s = self._leads_s(archive, mote, rosters.steps.get(mote) if rosters else None)
+            if _has_waited_long(self.motes[mote].health, readings, leads_s):
                 self.late.add(mote)
         self.newest_at = max(stamps_s) / HOUR_S if stamps_s else None  # the hour of its latest reading
-        rosters = archive.rosters()
         members = [row for row in self.motes if rosters is None or row.mote in rosters.standing]
         self.sound = {row.mote for row in members if row.state == "current"}
         # A retired mote is waited for like any other, until a roll call writes it off.
@@ -96,12 +97,22 @@ class ArchiveView:
             for mote, link in archive.links()
             if min(link.percent_in, link.percent_out) >= GOOD_LINK_PERCENT
         }
-        self.unlinked = self.reports.keys() - linked
+        self.unlinked = {
+            mote for mote in self.reports.keys() - linked if self.motes[mote].state not in _UNHEARD
+        }
 
     def fetch_times_s(self, archive: Archive, mote: int) -> dict[str, float]:
         """By reading of this mote: when it had come home at the latest."""
         flights = archive.fetching_flights(mote)
         return {reading: self._landings_s.get(flight, inf) for reading, flight in flights.items()}
+
+    def _leads_s(self, archive: Archive, mote: int, step: tuple[int, int] | None) -> dict[str, int]:
+        """By reading that this mote had stamped before its clock was last set from far out: by how far."""
+        if step is None:
+            return {}
+        set_s, lead_s = step
+        by_then = {one.flight for one in self.flights if one.at_s <= set_s}
+        return {one: lead_s for one, flight in archive.fetching_flights(mote).items() if flight in by_then}
 
     @property
     def is_sure_since_first_met(self) -> bool:
@@ -147,17 +158,17 @@ class ArchiveView:
                 yield text, _pending(troubled)
 
 
-def _has_waited_long(health: Health | None, readings: list[Recovered]) -> bool:
+def _has_waited_long(health: Health | None, readings: list[Recovered], leads_s: dict[str, int]) -> bool:
     """The archive also calls expired readings pending, so only as many count as the mote said that it has."""
     if not (health and health.pending):
         return False
-    its_clock_s = health.heard_s + (health.clock_error_s or 0)
+    lead_s = health.clock_error_s or 0
     waits_s = [
-        (health.heard_s if one.is_corrected else its_clock_s) - one.at_s
+        health.heard_s - one.at_s + (0 if one.is_corrected else leads_s.get(one.reading, lead_s))
         for one in readings
         if one.state == "pending" and not is_clamped(one.at_s)
     ]
-    return any(wait_s > SLOW_TIER.hours * HOUR_S for wait_s in waits_s[-health.pending :])
+    return any(wait_s > SLOW_TIER.hours * HOUR_S for wait_s in sorted(waits_s)[: health.pending])
 
 
 def _pending(rows: list[MoteRow]) -> int:

@@ -8,6 +8,7 @@ import numpy as np
 
 from frostline.audit.history import History
 from frostline.audit.necks import binding_necks, lasting_split
+from frostline.audit.promises.p7_liveness import SLOW_TIER
 from frostline.audit.record import DEATHS
 from frostline.report.energy import Energy
 from frostline.report.fates import count_fates
@@ -56,6 +57,13 @@ class MeshView:
         self.whereabouts = count_fates(history, archived)
         necks = binding_necks(history) if self.fates["pending"] else []
         self.waiting = why_pending(history, necks, archived, last_reasons(follower.mote_events))
+        self.late = {
+            row.mote
+            for row in record.ledger
+            if row.outcome == "accepted" and min(row.sealed_at, row.expired_at) == np.inf
+            if row.at + SLOW_TIER.hours < record.hours and row.mote in living
+            if not history.may_have_lost(row.mote, row.at, record.hours)
+        }
         self.pending_by_mote = self.readings.by_mote(self.readings.pending(record.hours)).tolist()
         unfetched = [
             row for row in record.ledger if row.outcome == "accepted" and row.reading not in archived

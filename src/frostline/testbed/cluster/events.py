@@ -147,6 +147,15 @@ class Incarnation(NamedTuple):
         return [event for event in self.events if isinstance(event, kind)]
 
 
+def lost_events(log: Iterable[ObserverEvent]) -> int:
+    """Those that were dropped as stored and are not there, as after the observer was given an old disk."""
+    numbers = defaultdict(set)
+    for one in log:
+        if isinstance(one, OutboxEntry):
+            numbers[one.host, one.incarnation].add(one.number)
+    return sum(max(held) + 1 - len(held) for held in numbers.values())
+
+
 def incarnations_in(log: Iterable[ObserverEvent]) -> list[Incarnation]:
     """For each host, they are in order of birth. One whose first event was lost with a disk is left out."""
     reports = {(one.host, *one.id): one.event for one in log if isinstance(one, OutboxEntry)}

@@ -20,7 +20,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.record.events import Drained, Event, Finalised, Flown, HourClosed, OfferAnswered, OfferMade
 from frostline.record.log import read_events
 from frostline.record.mote_events import MOTE_EVENTS
-from frostline.record.run_folder import RunFolder
+from frostline.record.run_folder import RunFolder, refresh_views
 from frostline.testbed.cluster import events
 from frostline.testbed.cluster.config import Cluster, digest_of
 from frostline.testbed.cluster.disk import outbox_name
@@ -63,6 +63,11 @@ class Merge:
         ]
         if unheard := [row.host for row in self.hosts if not row.incarnations]:
             self.warnings.append(f"nothing was heard from {len(unheard):,} hosts, such as host {unheard[0]}")
+        if untold := sorted({one.hosts[0] for one in self.outages if one.is_untold}):
+            self.warnings.append(
+                f"{len(untold):,} hosts, such as host {untold[0]}, lived on after their last event that is"
+                " left; their motes count as frozen then, and what they sealed is not checked"
+            )
         if refused := sum(row.datagrams_refused for row in self.hosts):
             self.warnings.append(f"{refused:,} datagrams were not authentic: had a host other options?")
 
@@ -78,6 +83,13 @@ class Merge:
         told = (outbox.with_name(MOTE_EVENTS) for outbox in self._outboxes)
         (out / MOTE_EVENTS).write_bytes(b"".join(path.read_bytes() for path in told if path.exists()))
         write_rows(folder.path / "hosts.csv", ",".join(HostRow._fields), self.hosts)
+        if lost := events.lost_events(self._log):
+            refresh_views(out)
+            raise UserError(
+                f"the observer's log lacks at least {lost:,} events that it had stored, so {out} is left"
+                " unfinished: `report` shows what is there, and `check` cannot judge it. Restore the"
+                " observer's folder, or run the scenario again"
+            )
         lag = Lag()
         lag.dropped = sum(row.datagrams_dropped for row in self.hosts)
         for poll in self._all(events.Polled):
@@ -125,7 +137,8 @@ class Merge:
                 renumbered[made.number] = next(numbers)
                 yield replace(made, number=renumbered[made.number])
             for answer in incarnation.of_kind(OfferAnswered):
-                yield replace(answer, number=renumbered[answer.number])
+                if answer.number in renumbered:  # or else its offer is among the lost events
+                    yield replace(answer, number=renumbered[answer.number])
         for (mote, payload), due_s in unreported.items():
             yield from (
                 OfferMade(at_s, next(numbers), mote, payload) for at_s in due_s if at_s <= self._end_s

@@ -23,6 +23,8 @@ from frostline.testbed.faults import KINDS, Fault
 from frostline.testbed.process.backend import POLL_S
 from frostline.testbed.scenario.placement import graph_of
 
+_UNTOLD_S = 10 * POLL_S  # a host that runs has an event at every poll
+
 
 class Outage(NamedTuple):
     """A time in which some hosts were down, stood still or were cut off."""
@@ -32,6 +34,7 @@ class Outage(NamedTuple):
     kind: str
     hosts: tuple[int, ...]
     to_s: float = 0.0  # of a rollback
+    is_untold: bool = False  # the host ran, but its events of that time are lost
 
     def as_fault(self, number: int, motes: tuple[int, ...]) -> Fault:
         until_s = None if self.until_s == math.inf else self.until_s
@@ -61,14 +64,22 @@ def find_outages(
 def _downs(
     config: ClusterConfig, host: int, incarnations: list[Incarnation], heard_s: set[float], end_s: float
 ) -> Iterator[Outage]:
+    def own_s(incarnation: Incarnation | None) -> float:
+        return max(event.at_s for event in incarnation.events) if incarnation else 0.0
+
     def last_sign_s(incarnation: Incarnation | None, before_s: float) -> float:
-        own_s = max(event.at_s for event in incarnation.events) if incarnation else 0.0
-        return min(max([own_s, *(at_s for at_s in heard_s if at_s < before_s)]), before_s)
+        return min(max([own_s(incarnation), *(at_s for at_s in heard_s if at_s < before_s)]), before_s)
+
+    def untold(incarnation: Incarnation | None, until_s: float) -> Iterator[Outage]:
+        """Or readings whose seals were in an outbox that is lost would pass for late."""
+        if until_s - own_s(incarnation) > _UNTOLD_S + config.silence_s:
+            yield Outage(own_s(incarnation), until_s, "freeze", (host,), is_untold=True)
 
     for earlier, incarnation in zip([None, *incarnations], incarnations, strict=False):
         booted_s = incarnation.booted.at_s
         as_of_s = incarnation.booted.flash_as_of_s
         since_s = last_sign_s(earlier, booted_s)
+        yield from untold(earlier, since_s)
         if as_of_s is None:
             if booted_s:
                 yield Outage(since_s, booted_s, "wipe", (host,))
@@ -78,7 +89,9 @@ def _downs(
             yield Outage(max(since_s, as_of_s), booted_s, "crash", (host,))
         for stall in incarnation.of_kind(Stalled):
             yield Outage(stall.since_s, stall.at_s, "freeze", (host,))
-    since_s = last_sign_s(incarnations[-1] if incarnations else None, end_s)
+    last = incarnations[-1] if incarnations else None
+    since_s = last_sign_s(last, end_s)
+    yield from untold(last, since_s)
     if not incarnations or since_s < end_s - POLL_S - config.silence_s:
         yield Outage(since_s, math.inf, "destroy", (host,))
 

@@ -60,6 +60,10 @@ class NotAccepted(Exception):
         self.refused = bool(refusal)
 
 
+class MeshIsDown(UserError):
+    """No daemon runs the mesh."""
+
+
 def _is_still_on_flash(mote: int, at_s: float, faults: Iterable[FaultBegan]) -> bool:
     """Of what the mote wrote then. A rollback may bring back what a wipe took."""
     as_of_s = math.inf
@@ -146,6 +150,8 @@ class LiveMesh:
         with self._state() as state:
             counts = Counter(entry.state for entry in state.ledger)
             faults = [injected(fault) for fault in state.faults_unended if fault.until_s is not None]
+            if not running:
+                saved.catch_up_with(state.last_s)
         was_killed = saved.process is not None and not running
         return Status(
             name=survey.name,
@@ -318,9 +324,9 @@ class LiveMesh:
         from frostline.testbed.faults import KINDS
         from frostline.testbed.process.flash_file import is_image
 
-        if not read_checkpoint(self.run).horizon_s:  # it has yet to be deployed
-            return
         with self._state() as state:
+            if not (read_checkpoint(self.run).horizon_s or state.last_s):  # it has yet to be deployed
+                return
             fatal = (fault.motes for fault in state.faults_begun if KINDS[fault.kind].is_fatal)
             dead = set(state.drained).union(*fatal)
         paths = (
@@ -399,5 +405,5 @@ class LiveMesh:
                 f"the mesh stopped before it answered; see `frostline status {self.run}`"
             ) from error
 
-    def _is_down(self) -> UserError:
-        return UserError(f"the mesh in {self.run} is down; resume it with `frostline up {self.run}`")
+    def _is_down(self) -> MeshIsDown:
+        return MeshIsDown(f"the mesh in {self.run} is down; resume it with `frostline up {self.run}`")

@@ -11,10 +11,12 @@ import msgspec
 from msgspec import Raw, Struct
 
 from frostline.errors import UserError
+from frostline.formats.survey import HOUR_S
 from frostline.formats.version import FORMAT, refuse_newer
 from frostline.record.log import replace_durably
 
 NO_METER = Raw(msgspec.msgpack.encode(None))
+_ROUNDING_S = 1.0
 
 
 class Checkpoint(Struct):
@@ -30,6 +32,15 @@ class Checkpoint(Struct):
     failure: str = ""
     meter: Raw = NO_METER  # with its open hour and its batteries. Only the daemon decodes it
     format: int = 0  # 0 in one from before they were numbered
+
+    def catch_up_with(self, logged_s: float) -> None:
+        """A backup of a running mesh may have a log that is newer than its checkpoint.
+
+        Every hour's end is logged, so by that log no mote has got beyond the next.
+        """
+        if logged_s > self.horizon_s + _ROUNDING_S:
+            self.now_s, self.horizon_s = logged_s, (logged_s // HOUR_S + 1) * HOUR_S + _ROUNDING_S
+            self.meter = NO_METER
 
 
 class _Numbered(Struct):

@@ -64,6 +64,7 @@ class LiveSession:
         self._survey = survey
         self._basin = basin
         self._saved = saved
+        saved.catch_up_with(folder.state.last_s)
         self._pool = pool
         self._rosters = folder.state.rosters or Rosters.at_deployment(survey.deployed)
         self._meter = self._new_meter()

@@ -11,7 +11,7 @@ A pool `in_lock_step` has no shards. Its motes run only when the client calls th
 
 import os
 import signal
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
@@ -140,6 +140,10 @@ class MotePool(ExitStack):
         for mote in motes:
             self.shared.deafen(mote)
         self._fork_server.ask(ForkServer.send, list(motes), signal.SIGSTOP)
+
+    def rouse(self, motes: Iterable[int]) -> None:
+        """Undo a pause that came from outside. One that is frozen stays so."""
+        self._fork_server.ask(ForkServer.send, list(filter(self.shared.is_up, motes)), signal.SIGCONT)
 
     def kill(self, motes: Collection[int]) -> None:
         """They are gone when this returns."""

@@ -22,7 +22,7 @@ class PoolBackend:
 
     def __init__(self, pool: MotePool, record: Recorder) -> None:
         self.lag = Lag()
-        self.rpc = RpcClient(pool.client_link, pool.shared, pool.addresses, self._take_notice)
+        self.rpc = RpcClient(pool.client_link, pool.shared, pool.addresses, self._take_notice, pool.rouse)
         self._pool = pool
         self._shared = pool.shared
         self._record = record

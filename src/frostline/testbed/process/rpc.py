@@ -15,6 +15,7 @@ from frostline.testbed.process.wire import Address, Call, Notice, Reply
 from frostline.testbed.process.worker import RunFailed
 
 _HUNG_WALL_S = 120.0
+_PAUSED_WALL_S = 10.0
 _CALLS_MAX = 64
 
 
@@ -29,7 +30,10 @@ class _Open:
 
 
 class RpcClient:
-    """`noticed` is given each notice, perhaps more than once, before the mote gets its receipt."""
+    """`noticed` is given each notice, perhaps more than once, before the mote gets its receipt.
+
+    `rouse` is given the motes that have long held up `call_each`, as one does that was paused from outside.
+    """
 
     def __init__(
         self,
@@ -37,11 +41,13 @@ class RpcClient:
         shared: SharedState,
         addresses: Mapping[int, Address],
         noticed: Callable[[Notice], None],
+        rouse: Callable[[Iterable[int]], None] = lambda motes: None,
     ) -> None:
         self._link = link
         self._shared = shared
         self._addresses = addresses
         self._noticed = noticed
+        self._rouse = rouse
         self._trusted = frozenset(addresses.values())
         self._poll = select.poll()
         self._poll.register(link, select.POLLIN)
@@ -91,6 +97,8 @@ class RpcClient:
             self.listen(wire.REPEAT_WALL_S)
             if not finished:
                 watch()
+                if time.monotonic() - progress_wall_s > _PAUSED_WALL_S:
+                    self._rouse(called)
                 if time.monotonic() - progress_wall_s > _HUNG_WALL_S:
                     raise RunFailed(f"mote {min(called)} hangs: it has not replied for {_HUNG_WALL_S:g} s")
             while finished:
