@@ -15,4 +15,4 @@
 An independent test of this mend found the alert on for good in any survey that was deployed over a window after `survey new`. So the earlier hours are trouble only if some reading is as old as the first flight's window
 (`test_unless_the_survey_had_taken_no_reading_by_then`).
 
-**What stays open** is T10. One trial reading from before that window keeps the alert on (`test_or_only_a_trial_reading_that_came_home`, which is expected to fail). Going by whether a mote has erased anything has not been tried.
+One trial reading from before that window still kept the alert on, until [T10](bug-t10-a-trial-reading-kept-the-alert-on.md) was mended.

@@ -191,3 +191,9 @@ def test_a_start_in_a_zone_with_summer_time_shifts_no_profile(tmp_path: Path) ->
     start = datetime(2026, 10, 25, 2, 30, tzinfo=ZoneInfo("Europe/Vienna"))  # the clocks go back at 3
     data = load(flown(tmp_path), start=start)
     assert list(data.borehole(1).index) == [datetime(2026, 10, 25, 2, tzinfo=UTC)]
+
+
+@pytest.mark.parametrize("every", ["1W", "1MS", "soon"])
+def test_a_period_of_no_fixed_length_is_refused(tmp_path: Path, every: str) -> None:
+    with pytest.raises(UserError, match="no fixed length of time"):
+        load(flown(tmp_path)).to_xarray(every)

@@ -150,6 +150,16 @@ def test_an_archive_from_before_formats_were_numbered_is_brought_up_to_date(tmp_
         assert archive.rosters() is None and len(archive.flights()) == 1 and not archive.damage()
 
 
+def test_an_archive_of_the_first_release_gives_its_readings_and_confirms_nothing(tmp_path: Path) -> None:
+    path = tmp_path / "archive.sqlite"
+    path.write_bytes(gzip.decompress((EARLIER / "0.1.0.sqlite.gz").read_bytes()))
+    with closing(sqlite3.connect(path)) as old:
+        written = set(old.execute("SELECT reading, mote, at_s, payload, state FROM readings"))
+    with open_archive(path) as archive:
+        assert {one[:5] for one in archive.readings()} == written and len(written) == 9
+        assert [hour.verdict for hour in archive.every_hour()] == ["unconfirmed"] * 3
+
+
 def test_one_archive_takes_one_flight_at_a_time(tmp_path: Path) -> None:
     path = tmp_path / "archive.sqlite"
     with open_for_flight(path), pytest.raises(UserError, match="another flight"), open_for_flight(path):

@@ -118,6 +118,6 @@ def test_the_flash_budget_does_not_depend_on_how_many_hours_are_simulated(tmp_pa
 @pytest.mark.parametrize(("radio", "speed_m_s"), [("ideal", 10), ("cc2420", 2.9)])
 def test_a_radio_that_sleeps_is_in_reach_for_two_calls(tmp_path: Path, radio: str, speed_m_s: float) -> None:
     """At 46 m a mote at the edge of its lane is in reach for 48 m of the flight, and a call takes 8 s."""
-    site = table(tmp_path, "x,y", [(23 * (mote // 2), 23 * (mote % 2)) for mote in range(20)])
+    site = table(tmp_path, "id,x,y", [(mote, 23 * (mote // 2), 23 * (mote % 2)) for mote in range(20)])
     flights = Flights(read_proposal(site, Options(readings_per_hour=6, range_m=46), radio), Drone())
     assert {sortie.speed_m_s for flight in flights.all for sortie in flight.sorties} == {speed_m_s}

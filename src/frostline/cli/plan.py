@@ -145,7 +145,7 @@ def plan(
     too few for the default quorum and holders, it takes ones that fit. Exits 1 unless every budget holds, and
     then looks for a range or a number of motes that passes.
 
-    For example: frostline plan scenarios/cirque.geojson -k 40 --range-m 140
+    For example: frostline plan scenarios/cirque.geojson -k 40 --range-m 140 --motes 170
     """
     from frostline.audit.workers import cores
     from frostline.plan.flights import Drone, Flights

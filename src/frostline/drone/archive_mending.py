@@ -42,6 +42,7 @@ UNREADABLE = sqlite3.Error, UnicodeError, MemoryError  # what SQLite makes of a 
 STRUCTURE = "structure"  # damage that cost no row
 
 _HEAD_PAGE = 2
+_FIRST_APPLICATION_ID = 0x46524F31  # of 0.1.0, whose readings are as today's, but whose flights cover nothing
 _OF_VERDICTS = {"flights", "open_rounds", "missing", "damage"}  # any hour may rest on any of their rows
 _EVERY_HOUR = "flights", 0
 _OF_ONE_ROW = "survey", "start", "geography"
@@ -110,7 +111,7 @@ def is_of_an_earlier_format(path: Path) -> bool:
     with path.open("rb") as file:
         header = file.read(72)
     is_earlier = int.from_bytes(header[60:64]) < FIRST_WITH_CHECKSUMS and head_of(path) is None
-    return is_earlier and int.from_bytes(header[68:]) == APPLICATION_ID
+    return is_earlier and int.from_bytes(header[68:]) in (APPLICATION_ID, _FIRST_APPLICATION_ID)
 
 
 def upgrade(images: Sequence[Path], new: sqlite3.Connection, survey: Survey | None) -> None:
