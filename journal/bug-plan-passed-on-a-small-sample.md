@@ -7,7 +7,7 @@
 **Cause.** Thirty-two draws miss a failure of that rate two times in five. Flash is metered in whole blocks, and a few hours of it, with the start-up, were scaled to a window.
 
 **Fix.** The 32 must still all be withstood, and of 1,000 at most 1% may fail. The plan gives the share. To demand all 1,000 is a lottery, since the scattered deaths can cut any site: with 185 motes none fails on the cirque, with 195 three do.
-The flash is reckoned from the batches' shape and a mote's own readings.
+The flash is reckoned from the batches' shape and a mote's own readings and records. That gives 201 and 220 KB for two surveys in which a whole window took 200 and 221. A run that lasts a window still goes by its meter, if that shows more.
 
 **Tests.** `test_a_failure_that_the_simulated_landslides_miss_fails_the_plan` and `test_the_flash_budget_does_not_depend_on_how_many_hours_are_simulated`.
 

@@ -102,8 +102,8 @@ def test_every_kind_of_fault_strikes_and_is_recorded(tmp_path: Path) -> None:
         assert "cannot seal" in frostline("reading", mesh.run, newer["id"], "--wait").stdout
         assert frostline("status", mesh.run).exit_code == frostline("down", mesh.run).exit_code == 0
         assert frostline("status", mesh.run).exit_code == 1
-        with pytest.raises(UserError, match="frostline up"):
-            frostline("submit", mesh.run, 2, "x")
+        refused = frostline("submit", mesh.run, 2, "x")
+        assert refused.exit_code == 1 and "frostline up" in refused.output
     assert len({row["kind"] for row in rows(tmp_path, "faults.csv")}) == 10
     assert frostline("check", mesh.run, "--jobs", 1).exit_code == 0
 

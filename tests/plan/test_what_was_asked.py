@@ -107,12 +107,12 @@ def test_far_north_no_sortie_outlasts_the_endurance(tmp_path: Path) -> None:
 
 
 def test_the_flash_budget_does_not_depend_on_how_many_hours_are_simulated(tmp_path: Path) -> None:
-    """Scaled up from three hours, it took 280 KB. Fifty-two hours write 208 KB in all."""
+    """Scaled up from three hours, it took 280 KB. A run of a whole window takes 200."""
     proposal = read_proposal(CIRQUE, Options(122, 488, range_m=140), "ideal")
     for hours in 2, 3:
         play(proposal.scenario, proposal.site, hours, tmp_path / str(hours), lambda _: None)
         budgets = {one.name: one for one in CalmRun(proposal.site, tmp_path / str(hours)).budgets}
-        assert budgets["Flash"][1:3] == (True, "48 hours take 188 of 226 KB")
+        assert budgets["Flash"][1:3] == (True, "48 hours take 201 of 226 KB")
 
 
 @pytest.mark.parametrize(("radio", "speed_m_s"), [("ideal", 10), ("cc2420", 2.9)])

@@ -25,6 +25,7 @@ from frostline.report.standing_cost import SLEEP_UA
 from frostline.testbed.scenario.resolved import ResolvedScenario
 from frostline.testbed.sim.simulator import Simulator
 
+_OTHER_BYTES_AN_HOUR = 280  # of flash, in records of state and the like, as runs of a whole window show
 _NEAR_THE_BUDGET = 0.9  # a mote stops somewhat short of it
 _NEAR_THE_TIME_BUDGET = 0.75  # and further short of this one, since it can only estimate its own time
 
@@ -89,7 +90,7 @@ class CalmRun:
         return Budget("Radio time", holds, detail, "widen the necks, or lower k")
 
     def _flash(self) -> Budget:
-        """A window's codewords by the batches' shape, and the usual mote's own readings.
+        """A window's codewords by the batches' shape, and the usual mote's own readings and records.
 
         Flash is metered in whole blocks, so a few hours of it cannot be scaled up. A run that lasts a window
         shows what that took.
@@ -98,6 +99,7 @@ class CalmRun:
         config = survey.config_of(0)
         retention = PROTOCOLS[DEFAULT_PROTOCOL].shape(config).retention(config)
         own_bytes = READING_FOOTPRINT * retention.readings / survey.deployed
+        own_bytes += _OTHER_BYTES_AN_HOUR * survey.window_hours
         needed_bytes = max(retention.flash_bytes + own_bytes, self._metered_window_bytes())
         detail = (
             f"{survey.window_hours} hours take {needed_bytes / 1024:,.0f} of {CAPACITY_BYTES / 1024:,.0f} KB"
