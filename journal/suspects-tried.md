@@ -3,6 +3,13 @@
 Each of these stood in [the list of suspects](../checks/suspects.md), and proved not to break a promise, or could not be shown.
 
 ## The drone and its archive
+All were played on a desk (`tests/support/desk.py`), with six motes unless a test is named.
+
+- **`complete` leaves out what sealed between sorties.** It does, and may: the promise is of what sealed before the flight, which begins with its first sortie. Later hours are `unconfirmed` until the next flight. A roll call is refused while a numbered sortie is missing (`tests/device/test_sorties.py`).
+- **A slow clock that was confirmed.** Ten hours slow with a window of six, it misdated a reading by ten hours, and the next good flight made one expire after half an hour. Both readings were in the archive, and `fly` said `CLOCKS OVERRULED`. That a confirmed clock is right is [assumed](../docs/promises.md), and no verdict was wrong.
+- **Each flight at its deadline leaves a gap.** Four flights 46 hours apart, with a window of 46 and a flash that holds less than two, left none.
+- **A mote that misses the first round, or a first round that fails.** With two motes switched on late, and with all switched on and off at the desk, only the hours up to the first flight were `unconfirmed`, only that flight exited 1, and all were `current` a window after it. That is what [every real survey](../docs/freshness.md#the-first-boot) gets.
+- **`behind` past the deadline** after a wipe and a later freeze, or after 338 hours with no flight and a freeze: all were `current` a window after the next visit. A mote whose clock no flight sets has no deadline yet. Two other cases are [A25](bug-a25-behind-past-the-deadline.md).
 
 ## The flash and the store
 
@@ -10,7 +17,6 @@ Each of these stood in [the list of suspects](../checks/suspects.md), and proved
 
 ## Tools
 - **After a flight that was killed with its clock far ahead, `export` never ends.** With six motes it took 1.5 s of processor for a clock 9 years ahead, and 13 s for 70. Every hour is `unconfirmed`, and after the next flight the export has only the true hours, all `complete`.
-- **The disk fills at `visits.csv`, after a landing.** `fly` names the file and fails. The archive has the flight, with its reading and its `complete`, and the next flight exits 0.
 - **A reading that only its source gave has a check of 32 bits.** It has 96, in three MACs under its source's key. `test_a_reading_that_only_its_source_gives_passes_three_macs_of_32_bits` changes a payload on the way, lets none, one and two of them fit, and the next refuses it.
 - **The documents disagree** on when `fly` exits 1, on the hours after all motes boot at once, on when an added mote counts, on `--start` and `--depths` in `watch`, on who refuses a newer archive, on a decode's rows and on the first bytes of a round's messages.
   The program did what the most exact page said, and the other pages now say the same. What the changelog says of a full index of rounds is of 0.2.0.
