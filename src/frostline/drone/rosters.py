@@ -26,12 +26,13 @@ from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.stripes import stripe_sizes
 from frostline.formats.survey import HOUR_S, Survey, ids_max
-from frostline.formats.visit import FreshnessReport, KeyReport
+from frostline.formats.visit import HAS_LOST_NOTHING, FreshnessReport, KeyReport
 from frostline.mote.storage.roster import digest_of, parts_of
 from frostline.mote.time.clock import LAST_S
 
 _LATELY_S = HOUR_S  # about a flight
 _AHEAD_S = 60  # a flight notes that it is in the air so far ahead, to spare a write at each visit
+_STEP_S_MIN = 10 * 60  # a smaller setting hardly changes how long a reading seems to have waited
 _RANDOM_BITS = 32  # of a real drone's epoch, below its count. So no copy of a record makes the same key
 _LEAP = 16  # of versions and keys, at a recovery: over those that only motes which were not met have seen
 # A mote that shows more is lying, and there would be no room above it.
@@ -91,6 +92,8 @@ class Rosters:
     replaced_s: dict[int, int] = field(default_factory=dict)  # when that was first met
     unwatched_s: int | None = None  # the start of the first hour that a quorum of those could vouch for
     first_window_s: int = 0  # the start of the window, at the flight that met that quorum
+    has_met_a_loss: bool = False  # by then. If not, that window counts as starting at 0
+    steps: dict[int, tuple[int, int]] = field(default_factory=dict)  # its last large setting: when, and lead
     digests: dict[int, bytes] = field(default_factory=dict)  # by version, of the rosters that were replaced
     slow_clocks: SlowClocks = field(default_factory=SlowClocks)
     # What the retired have shown:
@@ -107,6 +110,7 @@ class Rosters:
     tells_ids_s: int = LAST_S  # flights since then have told the motes of ids, which earlier releases did not
     upheld_s: int = 0  # when they were last all, or it was recovered. Flights before that are allowed for
     may_lack_retirements: bool = False  # those of such a flight, until the operator names the motes
+    given_next_key: set[int] = field(default_factory=set)  # until it is used, they take no neighbour's roster
     strange_version: int = 0  # the highest that a mote has shown, of rosters that it never made
     strange_epoch: int = 0  # likewise, of keys
     known_ids: int = 0  # the most that such a roster has shown the survey to have, or a recovery has known
@@ -158,17 +162,28 @@ class Rosters:
         return version <= self.standing.version and (not made or told.roster_digest in (b"", made))
 
     def is_stray_key(self, told: KeyReport) -> bool:
-        """Whether the mote's next key is from a copy of this record which had missed one of its roll calls.
-
-        No roll call of that copy can put the key to use, since it would meet a mote that knows better.
-        """
+        """Whether the mote's next key is from another copy of this record, and can simply be withdrawn."""
         is_waiting = told.epoch_in_use in self.key_epochs and told.epoch not in self.key_epochs
-        has_missed = told.roster_version < self.standing.version or told.epoch_in_use < self.key_epoch
-        return is_waiting and has_missed and self.has_made_roster(told) and not self.is_old
+        has_no_rival = self._has_missed_a_roll_call(told) or self.next_key_epoch == self.key_epoch
+        return is_waiting and has_no_rival and self.has_made_roster(told) and not self.is_old
 
-    def note_stray_key(self, told: KeyReport) -> None:
+    def note_stray_key(self, mote: int, told: KeyReport, take_off_s: int) -> None:
         """Its maker may know of a theft, unless the operator has named the motes since."""
-        self.may_lack_retirements |= told.epoch > self.named_epoch and not self.is_recovering
+        if told.epoch > self.named_epoch and not self.is_recovering:
+            self.may_lack_retirements = True
+            if not self._has_missed_a_roll_call(told):  # it flew after the mote was last met
+                met_s = self.set_s.get(mote, 0)
+                landings_s = (end_s for start_s, end_s in self.in_the_air_s.items() if start_s <= met_s + 1)
+                self.note_missed_flight(max(landings_s, default=0), take_off_s)
+
+    def _has_missed_a_roll_call(self, told: KeyReport) -> bool:
+        """Then so had the maker of its key, who can call none without meeting a mote that knows better."""
+        return told.roster_version < self.standing.version or told.epoch_in_use < self.key_epoch
+
+    def is_declined_key(self, told: KeyReport) -> bool:
+        """Whether the mote's next key is this record's, and will not be put to use."""
+        is_waiting = told.epoch in self.key_epochs and told.epoch > max(told.epoch_in_use, self.key_epoch)
+        return is_waiting and self.may_lack_retirements and not self.is_old
 
     def note_in_the_air(self, since_s: int, now_s: int) -> bool:
         """Return whether it is news, which must be durable before a mote is told the time."""
@@ -232,15 +247,17 @@ class Rosters:
             self.upholders = set()
 
     def _may_have_sealed_without(self, survey: Survey, motes: Collection[int]) -> bool:
-        """Under a missed roster. It has a quorum, and most must hold it. A new flash may have forgotten."""
+        """Under a missed roster. It has a quorum, and most must hold it. A new flash may have forgotten.
+
+        Any mote may have been taken in, also one that this record has written off or retired.
+        """
         never_held = {mote for mote in motes if self.replaced_s.get(mote, 0) < self.missed_s} - self.retired
-        gone = {mote for mote in self.retired - self.speaking if mote not in self.standing}
         # A roll call tells a quorum of each id that it takes in. So ids that too few knew of are newer.
         known = {mote: self.shown_ids[mote] for mote in never_held & self.shown_ids.keys()}
         could_be_on_it = set(range(survey.motes))
         if self.tells_ids_s < self.missed_s and not survey.is_quorum(could_be_on_it - known.keys()):
             could_be_on_it &= self.added.union(range(max([survey.deployed, *known.values()])))
-        others = Counter(map(survey.stripe_of, could_be_on_it - never_held - gone))
+        others = Counter(map(survey.stripe_of, could_be_on_it - never_held))
         return max(others.values(), default=0) > survey.stripe_quorum // 2
 
     def note_strange(self, mote: int, told: KeyReport) -> bool:
@@ -252,6 +269,8 @@ class Rosters:
         if not has_made_roster and told.roster_version < _VERSION_MAX:
             self.strange_version = max(self.strange_version, told.roster_version)
         is_proof = is_strange_key or (not has_made_roster and told.epoch >= self.recovered_epoch)
+        # Only a roll call puts a key to use.
+        is_proof |= told.epoch_in_use > self.key_epoch and told.epoch_in_use >= self.named_epoch
         # A recovery that knew of too few motes would take a roster of the others to be closed.
         # A mote that has the recovery's key was asked before, and may since have been told of later ids.
         is_unasked = told.epoch < self.recovered_epoch and not self._has_told_of_ids(told)
@@ -382,6 +401,7 @@ class Rosters:
         if stands:
             self.added.update(mote for mote in heard if mote >= survey.deployed)
             self.key_epoch = self.newest_key_epoch
+            self.given_next_key.clear()
         called = self._roster_of(survey, max(old.version, self.strange_version) + 1, heard)
         is_surpassed = self.strange_version >= max(old.version, 1)
         if stands and (is_surpassed or (called.members, called.in_service) != (old.members, old.in_service)):
@@ -462,6 +482,17 @@ class Rosters:
         """Before this the mote vouches for nothing, whatever it has been told or has proved since."""
         is_in_doubt = any(one.was_overlooked and one.may_lack(mote) for one in self.open)
         return inf if is_in_doubt else self.doubted_s.get(mote, 0)
+
+    def note_losses(self, told: FreshnessReport) -> bool:
+        """Return whether it is news."""
+        is_first = self.unwatched_s is None and bool(self.lives) and not self.has_met_a_loss
+        if is_news := is_first and not told.marks & HAS_LOST_NOTHING:
+            self.has_met_a_loss = True
+        return is_news
+
+    def note_setting(self, mote: int, its_clock_s: int, now_s: int) -> None:
+        if abs(its_clock_s - now_s) > _STEP_S_MIN:
+            self.steps[mote] = now_s, its_clock_s - now_s
 
     def horizon_s(self, mote: int, told: FreshnessReport) -> float:
         """The mote counts towards the quorum for every round that was planned after this."""

@@ -250,6 +250,7 @@ class VisitClient:
         if self.mote not in rosters.retired and not must_wait:
             self.has_newest_key = not rosters.key_epoch or (yield from self._hand_key(rosters.key_epoch))
             if self.has_newest_key and rosters.newest_key_epoch > rosters.key_epoch:
+                rosters.given_next_key.add(self.mote)
                 self.has_newest_key = yield from self._hand_key(rosters.newest_key_epoch)
             yield from self._check_record(check)  # a key replaces a roster that was left from before it
             if check and self.has_newest_key and check.ids.get(self.mote, inf) < context.survey.motes:
@@ -272,6 +273,9 @@ class VisitClient:
         self.was_told_time = bracket_s != NO_TIME_S
         if self.freshness.marks & visit.IS_TWIN:
             context.twins.add(self.mote)
+        context.keep_news(rosters.note_losses(self.freshness))
+        if self.was_told_time and self.report.life and self.report.has_health:
+            rosters.note_setting(self.mote, self.report.wall_s, sync.earliest_s)
         # If it missed the last visit, the drone met another device then, though the two may share a life.
         if has_missed_a_visit := self.freshness.visited_s + _PROMPT_S < rosters.set_s.get(self.mote, 0):
             context.replaced.add(self.mote)
@@ -343,12 +347,16 @@ class VisitClient:
             clock.hear(self.mote, *clocks_s, set_s)
 
     def _check_record(self, check: BackupCheck | None) -> Dialogue[None]:
-        if check and self.mote not in check.sound:
+        context, rosters = self._context, self._context.rosters
+        may_have_declined_key = rosters.may_lack_retirements and self.mote in rosters.given_next_key
+        if check and (self.mote not in check.sound or may_have_declined_key):
             told = yield from self._ask(_WHICH_KEY, KeyReport)
-            if self._context.rosters.is_stray_key(told):
-                self._context.rosters.note_stray_key(told)
-                self._context.keep_news(True)
+            if is_stray := rosters.is_stray_key(told):
+                rosters.note_stray_key(self.mote, told, context.take_off.at_s)
+                context.keep_news(True)
+            if is_stray or rosters.is_declined_key(told):
                 told = yield from self._ask(KeyGrant(told.epoch, 0, 0, b""), KeyReport)
+            rosters.given_next_key.discard(self.mote)
             check.hear(self.mote, told)
 
     def _hand_roster(self, its_version: int) -> Dialogue[None]:
@@ -411,6 +419,7 @@ class VisitClient:
         if self._has_data:
             told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)
             self._own_horizon_s = max(self._own_horizon_s, self._context.rosters.horizon_s(self.mote, told))
+            self._context.rosters.note_losses(told)
 
     def _ask(self, request: Request, kind: type[_Reply]) -> Dialogue[_Reply]:
         exchange = Exchange(self._own_key, self._challenge, request)

@@ -224,8 +224,8 @@ class OpenReply(NamedTuple):
     challenge: bytes
 
 
-# The marks of a `FreshnessReport`.
 IS_TWIN = 1  # it is sure that another device has its id, and so only relays
+HAS_LOST_NOTHING = 2  # it has never evicted a round, nor found damage
 IS_SET_IN_RAM = 4  # its flash has not taken the drone's setting of its clock
 
 
@@ -243,7 +243,7 @@ class FreshnessReport(NamedTuple):
     run_salt: int = 0  # the first of a run of its readings (mote/time/stamps.py)
     run_readings: int = 0
     run_stamp_s: int = 0  # that one more would have had at the opening
-    marks: int = 0
+    marks: int = 0  # a sum of `IS_TWIN` and the like
     digests: bytes = b""
 
 

@@ -28,6 +28,9 @@ from frostline.formats.survey import HOUR_S
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
+    HAS_LOST_NOTHING,
+    IS_SET_IN_RAM,
+    IS_TWIN,
     NONCE_TIME_BYTES,
     SHORT_ID_BYTES,
     STAMP_S,
@@ -48,7 +51,7 @@ from frostline.mote.repair.freshness import Freshness
 from frostline.mote.round.election import RootElection
 from frostline.mote.storage.round_index import RoundIndex
 from frostline.mote.storage.store import Store
-from frostline.mote.time.clock import LAST_S
+from frostline.mote.time.clock import LAST_S, NEVER
 from frostline.mote.time.stamps import Stamps
 
 NO_TIME_S = 0, LAST_S - 1  # the `TimeSync` of a drone that doubts its own clock
@@ -343,8 +346,9 @@ class MoteView:
             run_salt=run_salt,
             run_readings=run_readings,
             run_stamp_s=run_stamp_s,
-            marks=visit.IS_TWIN * store.is_disowned
-            | visit.IS_SET_IN_RAM * (kept_s != store.clock.correction_s),
+            marks=IS_TWIN * store.is_disowned
+            + HAS_LOST_NOTHING * (store.lost_until == NEVER)
+            + IS_SET_IN_RAM * (kept_s != store.clock.correction_s),
         )
 
     def index(self) -> Iterator[IndexEntry]:
