@@ -16,7 +16,7 @@ from typing import Any
 import pytest
 
 from frostline.device import daemon, sensor_server
-from frostline.device.clock import SurveyClock
+from frostline.device.clock import SurveyClock, uptime_s
 from frostline.device.coprocessor.drone import CoprocessorDrone
 from frostline.device.coprocessor.line import Line, line_opener
 from frostline.device.coprocessor.messages import Hello, Report
@@ -68,6 +68,24 @@ def test_a_daemon_that_was_paused_does_not_date_a_reading_by_an_old_report(tmp_p
             bench.daemons[0].send_signal(signal.SIGCONT)
             reading = json.loads(link.recv(1_000))["reading"]
         assert offered_s - 60 <= dated_s(reading) <= bench.hour(1) * HOUR_S + 60
+
+
+def test_nor_by_the_end_of_the_pause_if_the_sensor_says_when_it_asked(tmp_path: Path) -> None:
+    with SleepingBench(tmp_path) as bench:
+        clock = SurveyClock.of(read_survey(bench.survey))
+        bench.start(0, 1)
+        with connect(bench.sensor(0)) as link:
+            before_s = bench.hour(0) * HOUR_S
+            bench.daemons[0].send_signal(signal.SIGSTOP)
+            link.sendall(
+                json.dumps({"do": "submit", "payload": "00", "uptime_s": uptime_s()}).encode() + b"\n"
+            )
+            offered_s = clock.now_s()
+            while bench.hour(1) * HOUR_S < offered_s + 600:
+                bench.wait_hours(0.05, mote=1)
+            bench.daemons[0].send_signal(signal.SIGCONT)
+            reply = json.loads(link.recv(1_000))
+        assert reply.get("held_up") or before_s - 60 <= dated_s(reply["reading"]) <= offered_s + 60
 
 
 def test_a_bench_keeps_its_speed_while_the_coprocessors_are_down(tmp_path: Path) -> None:

@@ -229,7 +229,9 @@ class Daemon:
             why = "the daemon was held up, and cannot tell when this was offered"
             _log.warning("a reading was refused: %s", why)
             return {"refused": f"{why}; offer it again", "held_up": True}
-        ago_s = self._sensors.waited_real_s(told_uptime_s) * self._settings.clock.speed * self._keeps_pace
+        ago_s = self._sensors.waited_real_s(told_uptime_s) * self._settings.clock.speed
+        if isinstance(self._clock, CoprocessorPort):  # an emulator's time may have stood still meanwhile
+            ago_s = max(ago_s - max(self._clock.reckoned_s() - clock_s, 0), 0)
         try:
             return {"reading": self._mote.submit_reading(payload, clock_s, ago_s)}
         except Refused as refusal:

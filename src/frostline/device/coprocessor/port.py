@@ -97,14 +97,14 @@ class CoprocessorPort:
                 self._begin_turn(session.wait(self._clock_s))
             except RadioDown as error:
                 self._note_down(error)
-        return self._reckoned_s() if self.trouble else self._clock_s
+        return self.reckoned_s() if self.trouble else self._clock_s
 
     def fresh_s(self) -> float:
         """The time at some instant of this call, from a report that was asked for in it.
 
         It ends a turn, so it must not be called from within a call of the mote.
         """
-        began_s = self._reckoned_s()
+        began_s = self.reckoned_s()
         self.now_s()
         self._tell_mote()
         if (session := self._session) and session.report:
@@ -113,13 +113,14 @@ class CoprocessorPort:
         return max(began_s, self._clock_s) if self.trouble else self._clock_s  # it may have waited in vain
 
     def _keep_lead(self) -> None:
-        lead_s = round(self._reckoned_s() - self._system_clock.now_s())
+        lead_s = round(self.reckoned_s() - self._system_clock.now_s())
         has_moved = abs(lead_s - self._lead_s) > _LEAD_KEPT_WITHIN_S
         if self._lead_path and has_moved and uptime_s() > self._lead_at_s + _LEAD_KEPT_EVERY_REAL_S:
             self._lead_s, self._lead_at_s = lead_s, uptime_s()
             jot(self._lead_path, lead_s)
 
-    def _reckoned_s(self, rate: float = 1.0) -> float:
+    def reckoned_s(self, rate: float = 1.0) -> float:
+        """The time by the best report so far and the survey's speed. An emulator may lag it."""
         return self._known_s + (uptime_s() - self._known_at_s) * self._speed * rate
 
     def real_s_until(self, at_s: float) -> float:
@@ -139,8 +140,8 @@ class CoprocessorPort:
         self._clock_s = report.tick / TICKS_PER_S
         is_new_clock = report.serial == 1
         if is_new_clock and self._session:
-            self._may_be_behind |= self._session.may_have_set_it_behind(self._reckoned_s(), self._speed)
-        self._known_s = self._clock_s if is_new_clock else max(self._clock_s, self._reckoned_s(_RATE_MIN))
+            self._may_be_behind |= self._session.may_have_set_it_behind(self.reckoned_s(), self._speed)
+        self._known_s = self._clock_s if is_new_clock else max(self._clock_s, self.reckoned_s(_RATE_MIN))
         self._known_at_s = uptime_s()
         self._news = report
         self._has_had_timer = False
