@@ -132,15 +132,30 @@ def test_a_loss_under_format_2_brings_no_doubt_if_the_log_shows_that_it_was_only
     assert host.mote.clock.is_in_doubt == doubts
 
 
-@known_bug("M18")
-def test_an_eviction_under_format_2_brings_no_doubt() -> None:
-    """It raised `lost_until` as a loss did, and the log has turned over since the last visit."""
+def after_an_eviction_under_format_2(*earlier: bytes, known_damage: int = 0) -> MoteHost:
+    """It raised `lost_until` as a loss did, and the log has turned over since any visit."""
     flash = MemoryFlash()
     log = FlashLog(flash)
-    for record in VISIT, former_state(500_000, lost_until=310_000):
+    for record in *earlier, former_state(500_000, 310_000, known_damage):
         log.append(record)
     log.sync()
     host = MoteHost(flash)
     assert not host.mote.store.is_damaged
+    return host
+
+
+def test_an_eviction_under_format_2_brings_no_doubt() -> None:
+    host = after_an_eviction_under_format_2(VISIT)
+    assert not is_in_doubt(host) and not host.mote.clock.is_in_doubt
+
+
+def test_unless_a_state_shows_that_it_may_have_been_damage() -> None:
+    assert is_in_doubt(after_an_eviction_under_format_2(VISIT, known_damage=9))
+    assert is_in_doubt(after_an_eviction_under_format_2(VISIT, former_state(450_000, 310_000, 9)))
+
+
+@known_bug("M18")
+def test_an_eviction_under_format_2_brings_no_doubt_to_a_mote_that_was_never_visited() -> None:
+    host = after_an_eviction_under_format_2()
     with promised():
         assert not is_in_doubt(host)

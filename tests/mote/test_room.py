@@ -10,6 +10,7 @@ from frostline.formats.frames import Decision, Outcome, RoundName, SubtreeReport
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import Refused
 from frostline.mote.round.flash_room import flash_room
+from frostline.mote.round.round import Round
 from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.mote_host import MoteHost, blank
@@ -77,6 +78,52 @@ def test_after_an_upgrade_readings_wait_for_room_and_none_is_refused(tmp_path, m
     readings = offer_steadily(desk, 26, range(66, 109), flies_every=40)
     desk.wait(3 * HOUR_S)
     assert len(readings) == 26 * 43 and fates(desk, readings)["sealed"] >= 0.99 * len(readings)
+
+
+def test_a_source_that_browns_out_before_each_decision_does_not_fill_the_others_flash(tmp_path, monkeypatch):
+    desk, rng = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 26), Random(1)
+    decide, until, browned_out = Round._decide, desk.until, set()
+
+    def decide_unless_5(self: Round, *arguments, **keys) -> None:
+        if self.participant.config.mote == 5 and self.tree.parent is not None:
+            browned_out.add(5)
+        else:
+            decide(self, *arguments, **keys)
+
+    def until_and_restart(hour: float) -> None:
+        until(hour)
+        desk.kill(*browned_out)
+        desk.start(*browned_out)
+        browned_out.clear()
+
+    monkeypatch.setattr(Round, "_decide", decide_unless_5)
+    monkeypatch.setattr(desk, "until", until_and_restart)
+    stores = [desk.hosts[mote].mote.store for mote in range(5)]
+    for hour in range(1, 72):
+        offer_steadily(desk, 26, range(hour, hour + 1), 12, rng)
+        ages_s = [store.clock.age_s(one.created) for store in stores for one in store.pending.values()]
+        assert max(ages_s, default=0) < 1.5 * HOUR_S
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+def test_a_source_that_hears_no_decisions_holds_its_readings_back_until_it_hears_one(
+    host: MoteHost, reboots: bool
+) -> None:
+    host.offer()
+    for _ in range(4):
+        host.wait(1.1 * HOUR_S)
+        host.offer()
+        host.wait(600)
+        store = host.mote.store
+        assert store.add_codeword(BatchName(len(store.rounds), 0, 0, 0), store.clock.timestamp(), bytes(50))
+        host.mote.source.note_assignment(store.clock.timestamp())
+        store.save_state()
+        host = host.reboot() if reboots else host
+    host.offer()
+    chosen, backlog = host.mote.source.choose(can_seal=True, backlog_share=1)
+    assert (len(chosen), backlog) == (1, 5)
+    host.mote.source.note_decision()
+    assert len(host.mote.source.choose(can_seal=True, backlog_share=1)[0]) == 6
 
 
 def count_in_next_vote(host: MoteHost, previous: int) -> int:

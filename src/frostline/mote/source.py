@@ -14,8 +14,8 @@ from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.flash import succeeds
 from frostline.mote.storage.index import READINGS_MAX, OwnReading, key_of
 from frostline.mote.storage.retention import CAPACITY_BYTES, READING_FOOTPRINT, Retention
-from frostline.mote.storage.store import SAVE_EVERY_S, Store
-from frostline.mote.time.clock import GAP_S
+from frostline.mote.storage.store import SAVE_EVERY_S, Store, Unanswered
+from frostline.mote.time.clock import GAP_S, Timestamp
 from frostline.mote.time.stamps import Stamps
 
 PENDING_MIN = 64  # that a mote will hold, however full the window
@@ -23,6 +23,8 @@ _KEYS_PER_RECORD = 24
 _URGENT_S_MIN = 1.6 * HOUR_S  # a reading this young goes in every round that can seal,
 _URGENT_S_MAX = 3 * HOUR_S  # and so does one this young if it came after the last stall
 _URGENT_IN_OVERLOAD_S = 40 * 60  # as a round begins; such a reading has time for two more
+_UNANSWERED_MIN = 3  # rounds in a row, over `_URGENT_S_MAX`, after which the fault is taken to be this mote's
+_COLLECTING_S = 5 * 60  # from a report to the assignment, so a later reading was not in that round
 _STILL_IN_TIME_S = HOUR_S / 3
 _EXPIRY_MARGIN_S = GAP_S + 60  # a jump too small to notice must not expire a reading early
 _UPLOAD_SHARE = 0.75  # of its pending readings, so that an upload leaves room for the usual ones
@@ -51,6 +53,7 @@ class Source:
         self._asked_s = store.clock.monotonic_s
         self._stalled_s = store.clock.monotonic_s
         self._backlog_before_s = -inf  # in monotonic time
+        self._unanswered = store.unanswered()
         self.age_min_s = 0.0  # younger readings stay out of the next round
         self.stamps = Stamps(store.clock, rng, store.is_first_boot, config.window_s)
         self._pending_max = pending_max(store.retention)
@@ -115,7 +118,12 @@ class Source:
 
         A reading is spread once whatever the prospects. It goes again only when the mesh can seal, and
         once it is old, only as the round has room, so that a backlog does not delay new readings.
+        Nor does it go again while no decision reaches this mote, or the others would store it in each round.
         """
+        rounds, first, last = self._unanswered
+        is_deaf = rounds >= _UNANSWERED_MIN and last - first >= _URGENT_S_MAX
+        can_seal &= not is_deaf
+        sent_before = last - (_COLLECTING_S if is_deaf else _URGENT_S_MAX)
         chosen = []
         backlog = 0
         urgent_s = min(max(self._clock.monotonic_s - self._stalled_s, _URGENT_S_MIN), _URGENT_S_MAX)
@@ -124,7 +132,8 @@ class Source:
             is_too_young = self.age_min_s and self._clock.age_s(reading.created) < self.age_min_s
             if is_too_young or reading.has_passed:
                 continue
-            if reading.was_sent and not (can_seal and self._clock.age_s(reading.created) < urgent_s):
+            was_sent = reading.was_sent or reading.created < sent_before
+            if was_sent and not (can_seal and self._clock.age_s(reading.created) < urgent_s):
                 backlog += 1
                 if not can_seal or self._rng.random() >= backlog_share:
                     continue
@@ -138,6 +147,12 @@ class Source:
         return max(
             self._clock.age_s(reading.created), self._clock.wall_s - describe_reading(raw)[2] if raw else 0
         )
+
+    def note_assignment(self, timestamp: Timestamp) -> None:
+        self._unanswered = self._unanswered.including(timestamp)
+
+    def note_decision(self) -> None:
+        self._unanswered = Unanswered()
 
     def note_stall(self) -> None:
         """A round was too small to seal."""

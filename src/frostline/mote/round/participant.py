@@ -130,6 +130,7 @@ class Participant:
     def take_assignment(self, assignment: Assignment) -> None:
         self._assignment = assignment
         self._assigned = self.clock.timestamp()
+        self._source.note_assignment(self._assigned)
         if self.role is not Role.RELAY_ONLY:
             self._room = self._store.room_bytes() // self._shape.footprint
         if assignment.can_seal:
@@ -210,6 +211,7 @@ class Participant:
             self.missed_something |= not holds_all or self._may_have_missed_a_round(decision)
         sealed: list[OwnReading] = []
         if assignment and decision.follows_votes:
+            self._source.note_decision()
             for reading in self._sent if decision.outcome == Outcome.SEALED else passed:
                 reading.was_sent = True
             sealed = passed if decision.sealed else []

@@ -91,6 +91,7 @@ class LogIndex:
         self._gaps_discounted = 0
         self._has_gap_at_start = False
         self._has_former_state = False  # the last is of format 2
+        self._has_known_damage = False  # in any state on flash
         self._unharmed_since_s = -1  # all states since then know of the same damage; -1 is the deployment
         self._sync_record = SyncRecord(())
         self._sync_address = -1
@@ -112,6 +113,7 @@ class LogIndex:
                 kinds.add(type(record))
                 if isinstance(record, StateRecord):
                     self._discount_gaps(log, record.monotonic_s)
+                    self._has_known_damage |= record.known_damage != 0
                     last = self.state
                     if last.known_damage != record.known_damage if last else DeploymentRecord not in kinds:
                         self._unharmed_since_s = record.monotonic_s

@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
 from heapq import merge
+from typing import NamedTuple
 from zlib import crc32
 
 from frostline.errors import Malformed
@@ -72,6 +73,17 @@ def _lasting(state: StateRecord) -> tuple[int, bool]:
     return state.setting, state.lost_until == _MONOTONIC_S_MAX
 
 
+class Unanswered(NamedTuple):
+    """The rounds that have had the mote's readings since it last heard a decision."""
+
+    rounds: int = 0
+    first: Timestamp = NEVER
+    last: Timestamp = NEVER
+
+    def including(self, assigned: Timestamp) -> "Unanswered":
+        return Unanswered(self.rounds + 1, min(self.first or assigned, assigned), max(self.last, assigned))
+
+
 class Store(LogIndex):
     """A mote's flash, and its clock, which resumes from what is there.
 
@@ -120,8 +132,12 @@ class Store(LogIndex):
         """A state of format 2 names no roster, and does not say whether a loss was more than a boot.
 
         It was not, if the log reaches back to before the last visit, and has had no new damage since.
-        A boot on blank flash saved no loss at all, and left no visit.
+        A boot on blank flash saved no loss at all, and left no visit. So with a visit and no sign of damage,
+        a loss from before the window is taken for the eviction that it looks like.
         """
+        is_before_window = former.lost_until <= former.monotonic_s - self.retention.period_s
+        if self.clock.visits and is_before_window and not self._has_known_damage:
+            return self.is_damaged
         has_undated_loss = not self.clock.visits or self.clock.latest_s(former.lost_until) == LAST_S
         return self.is_damaged or (has_undated_loss and self._unharmed_since_s >= self._visited)
 
@@ -514,6 +530,16 @@ class Store(LogIndex):
         for index in sorted(later, key=lambda index: index.created):
             if (tally := self._tally_of(index)) is not None:
                 yield index.created, tally
+
+    def unanswered(self) -> Unanswered:
+        """For a boot. An outcome that has no tally came from a neighbour, and sealed no reading here."""
+        found = Unanswered()
+        for index in sorted(self.rounds.values(), key=lambda index: -index.created):
+            if not index.is_copy:
+                if index.sealed == 0 or self._tally_of(index) is not None:
+                    break
+                found = found.including(index.created)
+        return found
 
     def _find_outnumbered(self) -> None:
         most = self.tally - self.retention.readings
