@@ -111,9 +111,9 @@ def test_a_source_that_hears_no_decisions_holds_its_readings_back_until_it_hears
 ) -> None:
     host.offer()
     for _ in range(4):
-        host.wait(1.1 * HOUR_S)
         host.offer()
-        host.wait(600)
+        host.mote.clock.monotonic_s += 1.1 * HOUR_S  # a wait would let it lead a round of its own
+        host.clock_s += 1.1 * HOUR_S
         store = host.mote.store
         assert store.add_codeword(BatchName(len(store.rounds), 0, 0, 0), store.clock.timestamp(), bytes(50))
         host.mote.source.note_assignment(store.clock.timestamp())

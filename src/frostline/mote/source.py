@@ -123,7 +123,7 @@ class Source:
         rounds, first, last = self._unanswered
         is_deaf = rounds >= _UNANSWERED_MIN and last - first >= _URGENT_S_MAX
         can_seal &= not is_deaf
-        sent_before = last - (_COLLECTING_S if is_deaf else _URGENT_S_MAX)
+        sent_before = last - (_COLLECTING_S if is_deaf else _URGENT_S_MIN)
         chosen = []
         backlog = 0
         urgent_s = min(max(self._clock.monotonic_s - self._stalled_s, _URGENT_S_MIN), _URGENT_S_MAX)
