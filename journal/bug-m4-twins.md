@@ -26,6 +26,7 @@ A branch whose ids cannot be got through is not counted. No table grew but by ni
   Only a roster that names each member's flash, and votes that prove it, could close this. Nothing would then seal before the first flight. A test that is expected to fail shows it.
 - Two other rules were weighed. If a device counted only once it had voted since its boot, every mote that reboots while cut off would be `behind` for good, against the promise of a window; and twins that take turns in the mesh would still pass.
   If a seal counted only devices that the drone had met, nothing would seal before a flight over most of the basin; and a copy made after that visit would still pass, since it has all that the original has. No secret on flash tells a copy from its original.
+- A board's own serial number would tell a later copy from its original, but not two boards that were started from one first image: each would be the original. It would also disown a sound flash that was moved to a spare board.
 - So it is with twins that part before either is sure. None is told in its first hour, in a round whose tree took half an hour, or below a graft.
 - In one visit the drone takes the first reply to its opening, and draws nothing from a second with another challenge.
 - Ids from 40,952 on are not named, for want of RAM. That is beyond the 30,000 motes to which sealing is promised, unless over 10,000 are added to so large a survey.

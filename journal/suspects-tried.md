@@ -5,6 +5,17 @@ Each of these stood in [the list of suspects](../checks/suspects.md), and proved
 ## The drone and its archive
 
 ## The flash and the store
+- **A lost end block, with its neighbour's marks flipped too.** `test_noise.py` loses the oldest and the newest block of 100 logs that have turned over, and turns the marks right round. The links show every loss but that of a newest block which had dropped no other.
+  That leaves the very log of an earlier moment, which is a rollback. Only a flash of format 2 still rests on the marks, until its first write.
+- **Damage between the votes and the seal.** Promise 1 asks for evidence of the holders, and any evidence is older than the seal: the source hears the same whether or not a voter's flash is lost a moment after its vote. So no protocol can do better.
+  Each voter reads its codewords back just before it votes (`test_a_codeword_lost_before_its_vote_is_not_read_back`), and one that then loses them is `behind`, so promise 2 is not touched.
+- **Clocks that go to and fro, on a full flash.** Six motes at 28 readings an hour, whose clocks stepped by 200 s or 500 s every two minutes for a day, evicted rounds and none of the window (`test_clocks_that_go_to_and_fro_…`).
+- **Damage makes an expiry late.** It does, by the span of the gap and four minutes (`test_nor_if_the_notes_of_its_set_backs_are_lost`). A mote cannot tell a lost note of a set-back from any other lost record, and promise 3 allows a late expiry where the mote cannot know the time, and never an early one.
+- **The tables do not pack into 64 KB.** With `csl` and a received train they come to 64,310 bytes at 3,000 motes, and to 64,730 without. Whole addresses would add 5,370, but say nothing that the block and the name do not.
+  `test_a_codewords_block_and_name_…` checks that for the index, as a flash turns over and a mote refills. The overflow is a set of records in the order of their names, which by arithmetic packs as small; no test shows that.
+- **A boot's randomness hashes only 262,144 bytes of a larger flash.** The log never writes beyond them, so the rest could set no two boots apart.
+- **A root forgets the last round of another stripe when it reboots.** Its round then names none, so it has no witnesses and clears no boot, and adds nothing to the tally of a mote that has voted.
+  With that memory taken from every mote, a striped mesh kept every promise through crashes, rollbacks and wipes (`test_a_root_that_has_forgotten_…`).
 
 ## The daemon, its clock and its radio
 

@@ -111,3 +111,22 @@ def test_copies_give_way_to_the_rounds_that_a_mote_votes_for(batches: int) -> No
     store.sync()
     for life in store, host.reboot().mote.store:
         assert all(len(life.rounds[name].addresses) == batches for name in own) and life.lost_until == NEVER
+
+
+@pytest.mark.parametrize("step_s", [200, 500], ids=["steps that pass for time", "gaps"])
+def test_clocks_that_go_to_and_fro_make_a_full_flash_give_up_nothing_of_the_window(
+    tmp_path: Path, step_s: int
+) -> None:
+    steps = [
+        {"at": 66 + n / 30, "kind": "skew", "hours": (-1) ** n * step_s / HOUR_S} for n in range(24 * 30)
+    ]
+    sources = [n % 6 for n in range(90 * K)]
+    simulator = six_motes(tmp_path, sources, hours=90, window_hours=46, fault=steps)
+    sealed = {}
+    for hour in range(1, 91):
+        simulator.run_until(hour)
+        sealed[hour] = sealed_rounds(simulator, 0)
+        if hour > 66:
+            of_the_window = set().union(*(sealed[then] for then in range(hour - 46, hour)))
+            assert of_the_window - sealed[hour - 47] <= sealed[hour]
+    assert sealed[66] - sealed[90], "the flash was not full"

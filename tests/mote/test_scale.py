@@ -10,6 +10,7 @@ from frostline.drone.decode import decode
 from frostline.formats.frames import Decision, Outcome, SubtreeReport
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.repair.freshness import Freshness
 from frostline.testbed.sim.simulator import Simulator
 from tests.drone.flights import fly, real
 from tests.support.mote_host import blank, pull
@@ -115,3 +116,12 @@ def test_rounds_that_a_spent_neck_starves_come_further_apart(batch_budget: int, 
     )
     last = Decision(Outcome.SEALED, passed=1, due_ticks=35)
     assert (decide(root_of(config, 100, report, last), 100).due_ticks > last.due_ticks) == backs_off
+
+
+def test_a_root_that_has_forgotten_the_last_round_of_another_stripe_breaks_no_promise(
+    tmp_path: Path, monkeypatch
+) -> None:
+    """Any reboot forgets it. Here no mote ever knows it, while some are rolled back."""
+    monkeypatch.setattr(Freshness, "note_relayed", lambda *_: None)
+    play_mesh(tmp_path, **STRIPED, hours=4.5, fault=STORM, flight=[{"at": 3}, {"at": 4.5}])
+    assert {finding.verdict for finding in check_run(tmp_path).values()} == {"kept"}

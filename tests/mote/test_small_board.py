@@ -13,9 +13,16 @@ from frostline.coding.basis import combine
 from frostline.device.folder import MoteFolder
 from frostline.device.provision import provision_motes
 from frostline.device.settings_file import read_settings
-from frostline.formats.batch import BatchName
+from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.frames import RoundName
-from frostline.formats.records import RECORDS, CodewordRecord, FlashRecord, OutcomeRecord, SyncRecord
+from frostline.formats.records import (
+    RECORDS,
+    CodewordRecord,
+    CopyRecord,
+    FlashRecord,
+    OutcomeRecord,
+    SyncRecord,
+)
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S, Survey
 from frostline.formats.survey_file import write_survey
 from frostline.mote import seal_bound
@@ -24,11 +31,13 @@ from frostline.mote.events import Telemetry
 from frostline.mote.protocols import PROTOCOLS, with_shape
 from frostline.mote.seal_bound import blind_at_full_rank, blind_with_rows, log_choose, log_hyperplanes
 from frostline.mote.storage.index import EXTRA_ROUNDS_AT_BOOT
-from frostline.mote.storage.log import FlashLog
+from frostline.mote.storage.log import BLOCKS, FlashLog
 from frostline.mote.storage.retention import ROUNDS_MAX
 from frostline.mote.storage.store import Store
 from frostline.testbed.flash import MemoryFlash
+from tests.support.bench import SIX
 from tests.support.mote_host import MoteHost
+from tests.support.seasons_on_a_desk import offer_steadily, started
 from tests.support.small_mesh import FULL_SIZE, SURVEY
 
 RETENTION = Guided.shape(FULL_SIZE).retention(FULL_SIZE)
@@ -185,3 +194,25 @@ def test_a_row_of_the_outer_code_holds_each_power_in_turn(x: int) -> None:
     for count in range(len(powers) + 1):
         both = b"".join(powers[:count])
         assert gf65536.powers(x, count) == both[::2] + both[1::2]
+
+
+def test_a_codewords_block_and_name_are_all_that_its_address_says(tmp_path, monkeypatch) -> None:
+    """The sum of 64 KB counts six bits for it. The flash here turns over, and one mote refills."""
+    desk = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 28, "--window-hours", 24)
+    for hour in range(1, 81, 4):
+        offer_steadily(desk, 28, range(hour, hour + 4), flies_every=12)
+        if hour == 13:
+            desk.kill(5)
+            desk.wipe(5)
+            desk.start(5)
+        for host in desk.hosts[0], desk.hosts[5]:
+            last_in_block = {
+                (address // BLOCK_BYTES, record.name_and_row[:NAME_BYTES]): address
+                for address, raw in FlashLog(host.flash).records()
+                if isinstance(record := RECORDS.unpack(raw), CodewordRecord | CopyRecord)
+            }
+            for name, index in host.mote.store.rounds.items():
+                for number, address in index.addresses.items():
+                    batch = BatchName(*name, number, index.max_age_hours)
+                    assert last_in_block[address // BLOCK_BYTES, batch.pack()] == address
+    assert desk.hosts[0].mote.store.blocks_written > BLOCKS

@@ -129,12 +129,17 @@ class SummaryEntry(NamedTuple):
 
 
 class CopyRequest(NamedTuple):
-    """Send me your codewords of these batches of that round."""
+    """Send me the first and second halves of your codewords of these batches of that round."""
 
     to: int
     start_tick: int
     nonce: int
-    batches: int
+    firsts: int
+    seconds: int
+
+    @property
+    def batches(self) -> int:
+        return self.firsts | self.seconds
 
 
 class Copy(NamedTuple):

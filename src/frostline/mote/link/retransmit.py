@@ -56,6 +56,10 @@ class Retransmitter:
         self._tries = 0
         self._again()
 
+    def renew(self) -> None:
+        """A part of the answer has come, so the tries count afresh."""
+        self._tries = min(self._tries, 1)
+
     def stop(self) -> None:
         self._attempt = None
         self._timers.cancel(self._again)

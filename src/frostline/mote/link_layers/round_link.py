@@ -128,6 +128,8 @@ class RoundLink(LinkLayer):
 
     def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
         is_relayed = frame[0] & REPEATED != 0 if kind is Coded else kind is not Fragment
+        if is_relayed and kind is Coded:
+            self.mac.cancel(frozenset((Copy,)))  # which share its little room, and are asked for again
         parcel = Parcel(frame, kind, kind in _IN_TRAINS, is_relayed, kind in _REPLACED)
         for mote in to or self._station.links.worth_calling():
             self.mac.send(parcel, mote)

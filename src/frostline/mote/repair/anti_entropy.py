@@ -97,6 +97,11 @@ class AntiEntropy:
         self._standbys: list[int] = []
         self._copies = 0  # stored in this repair, of batches that are known to have sealed
         self._peer = 0
+        self._frontier: RoundName | None = None  # while pages bring copies, any peer goes on from here
+        self._before = _AFTER_ALL_ROUNDS  # the page is of the rounds before this,
+        self._next_page: RoundName | None = None  # and the next of those before this, if there are any
+        self._has_gained = False  # from this page
+        self._heeds_news_until_s = 0.0  # in monotonic time
         self._page: list[SummaryEntry] = []  # what is left of it to compare
         self._requested = 0  # a bitmap of the batches of the page's first round
         self._created = NEVER  # the timestamp of their copies
@@ -106,11 +111,14 @@ class AntiEntropy:
         """The mote may lack something, so a repair must begin after this instant."""
         self._plan.peers_min = _PEERS_MIN
         self._plan.is_retry = False
+        self._heeds_news_until_s = self._store.clock.monotonic_s + self._store.retention.period_s
         self._timers.within(delay_s, self._begin)
 
     def on_neighbour_gained(self, sender: int) -> None:
-        self._name_peer(sender)
-        self._timers.within(_NEWS_DELAY_S, self._begin)
+        """It is no news to a mote that has had no sign of missing anything for a window."""
+        if self._store.clock.monotonic_s < self._heeds_news_until_s:
+            self._name_peer(sender)
+            self._timers.within(_NEWS_DELAY_S, self._begin)
 
     def on_summary_request(self, sender: int, request: SummaryRequest) -> None:
         self._server.send_summary(sender, request)
@@ -142,7 +150,8 @@ class AntiEntropy:
         self._telemetry.report(RepairStarted(plan.is_retry))
         peers = sorted(self._neighbours.usable() or self._neighbours.table, key=self._peer_cost)
         peers.sort(key=lambda mote: mote not in plan.named)
-        if plan.is_retry:  # it may go on for as long as this mote is cut off, so it must cost little
+        # A retry that brings nothing may go on for as long as this mote is cut off, so it must cost little.
+        if plan.is_retry and not self._copies:
             peers = [mote for mote in peers if self._neighbours[mote].frames][:_PEERS_ON_RETRY]
         self._standbys = peers
         self._cursors = {}
@@ -174,7 +183,8 @@ class AntiEntropy:
             self._end(RepairTrigger.OUT_OF_FRAMES)
         else:
             self._peer = next(iter(self._cursors))
-            request = SummaryRequest(self._peer, self._config.stripe, *self._cursors[self._peer])
+            self._before = self._frontier or self._cursors[self._peer]
+            request = SummaryRequest(self._peer, self._config.stripe, *self._before)
             ask = partial(self._radio.send, request, (self._peer,))
             self._retransmitter.start(ask, self._radio.paced(_SUMMARY_RETRIES, self._peer), self._drop_peer)
 
@@ -204,7 +214,7 @@ class AntiEntropy:
             return
         if summary.is_busy:
             self._defer_peer()
-        elif state is RepairState.LISTING and summary.before_tick == self._cursors[sender].start_tick:
+        elif state is RepairState.LISTING and summary.before_tick == self._before.start_tick:
             self._read_page(summary)
 
     def _read_page(self, summary: Summary) -> None:
@@ -212,11 +222,12 @@ class AntiEntropy:
         self._retransmitter.stop()
         cursor = self._cursors.pop(self._peer)
         entries = (SummaryEntry(*entry) for entry in in_groups(summary.entries, len(SummaryEntry._fields)))
-        self._page = [entry for entry in entries if _is_valid(entry) and _name(entry) < cursor]
-        if self._page:
-            cursor = _name(self._page[-1])
-        is_last = not self._page or summary.older in (0, self._server.digest(cursor))
-        self._cursors[self._peer] = _BEFORE_ALL_ROUNDS if is_last else cursor
+        self._page = [entry for entry in entries if _is_valid(entry) and _name(entry) < self._before]
+        is_last = not self._page or summary.older in (0, self._server.digest(_name(self._page[-1])))
+        self._next_page = None if is_last else _name(self._page[-1])
+        self._has_gained = False
+        has_skipped = self._before != cursor  # then it lists the rest once the copying is done
+        self._cursors[self._peer] = cursor if has_skipped else self._next_page or _BEFORE_ALL_ROUNDS
         if self._standbys and len(self._cursors) < _PEERS_MAX and any(map(self._lacking, self._page)):
             self._add_peer()  # to share the cost
         self._compare()
@@ -228,13 +239,14 @@ class AntiEntropy:
             entry = self._page[0]
             lacking = self._lacking(entry)
             if lacking and self._finds_place_for(entry):
-                self._request_copies(entry, lacking)
+                self._request_copies()
                 return
             del self._page[0]
             if entry.sealed:
                 with suppress(OSError):  # nothing else would resume the repair
                     self._store.set_outcome(_name(entry), entry.sealed, entry.serial)
         self._machine.fire(RepairTrigger.PAGE_DONE)
+        self._frontier = self._next_page if self._has_gained else None
         if self._cursors[self._peer] == _BEFORE_ALL_ROUNDS:
             del self._cursors[self._peer]
         self._request_page()
@@ -259,15 +271,22 @@ class AntiEntropy:
 
     # Copying
 
-    def _request_copies(self, entry: SummaryEntry, numbers: list[int]) -> None:
+    def _request_copies(self) -> None:
         self._machine.fire(RepairTrigger.COPIES_REQUESTED)
-        self._requested = sum(1 << number for number in numbers[:COPIES_PER_REQUEST])
         self._halves.clear()
         policy = self._radio.paced(_COPY_RETRIES, self._peer)
         self._retransmitter.start(self._send_copy_request, policy, self._defer_peer)
 
     def _send_copy_request(self) -> None:
-        self._radio.send(CopyRequest(self._peer, *_name(self._page[0]), self._requested), (self._peer,))
+        """Each try asks for the halves that are missing, and for further batches in place of the rest."""
+        entry = self._page[0]
+        numbers = self._lacking(entry)[:COPIES_PER_REQUEST] or batches_in(self._requested)
+        self._requested = sum(1 << number for number in numbers)
+        self._halves = {number: self._halves[number] for number in numbers if number in self._halves}
+        wanted = [self._requested, self._requested]
+        for number, copy in self._halves.items():
+            wanted[copy.half > 0] ^= 1 << number
+        self._radio.send(CopyRequest(self._peer, *_name(entry), *wanted), (self._peer,))
 
     def on_copy(self, sender: int, copy: Copy) -> None:
         if has_frames_to_spare(self._radio):
@@ -280,11 +299,14 @@ class AntiEntropy:
         row = self._reassemble(copy)
         if row is None:
             return
+        del self._halves[copy.number]
         if not self._store_copy(entry, copy.number, row):
             if not self._store.works():
                 self._stop_for_flash()
             return
         self._requested ^= 1 << copy.number
+        self._retransmitter.renew()
+        self._has_gained = True
         if self._is_known_sealed(entry):
             self._copies += 1
         if not self._requested:
@@ -325,6 +347,8 @@ class AntiEntropy:
         self._retransmitter.stop()
         self._telemetry.report(RepairEnded(self._copies, will_retry=self._plan.is_retry))
         if self._copies:
+            if self._plan.is_retry:  # its peers were short of frames
+                self._timers.within(_OUT_OF_FRAMES_S, self._begin)
             self._announce()
             self._store.sync()
 

@@ -92,7 +92,8 @@ class RepairServer:
             if row := self._store.row_of(index, number):
                 middle = len(row) // 2
                 for half, data in enumerate((row[:middle], row[middle:])):
-                    self._radio.send(Copy(request.nonce, number, crc32(row), half, data), (sender,))
+                    if (request.seconds if half else request.firsts) >> number & 1:
+                        self._radio.send(Copy(request.nonce, number, crc32(row), half, data), (sender,))
 
     def _accepts(self, sender: int, to: int, stripe: int) -> bool:
         """Whether to serve a request. A mote that is short of frames answers that it is busy."""

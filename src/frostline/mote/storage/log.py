@@ -54,6 +54,7 @@ class _Contents:
     uncommitted: list[int] = field(default_factory=list)
     end: int = _HEADER_BYTES
     damage: list[tuple[int, int]] = field(default_factory=list)  # where each stretch of it starts and ends
+    corrected: list[int] = field(default_factory=list)  # entries that were read with a bit put right
     sums: list[int] = field(default_factory=list)  # of its records and links
     follows: int | None = None  # the sum that its first link names, if the block begins with that
     oldest: int | None = None  # the block that its last link names
@@ -85,7 +86,9 @@ def _scan(block: bytes, number: int, start: int = _HEADER_BYTES) -> _Contents:
     offset = start
     torn = False
     while offset < written:
-        record = log_entry.unpack(room, offset, base + offset)
+        record = intact = log_entry.unpack(room, offset, base + offset, repair=False)
+        if record is None and log_entry.is_committed(room[offset]):  # a torn write is noise
+            record = log_entry.unpack(room, offset, base + offset)
         if record is None:
             found = log_entry.search(room, range(offset + 1, written), base)
             if log_entry.is_committed(room[offset]):
@@ -95,6 +98,9 @@ def _scan(block: bytes, number: int, start: int = _HEADER_BYTES) -> _Contents:
             if found is None:
                 break
             offset, record = found
+            intact = log_entry.unpack(room, offset, base + offset, repair=False)
+        if intact is None:
+            contents.corrected.append(offset)
         committed = log_entry.is_committed(room[offset])
         # An unsynced entry that outlived an earlier one is left out, so that what survives is a prefix.
         if committed or not record or not torn:
@@ -174,6 +180,7 @@ class FlashLog:
         self._orphan_blocks = set(written) - in_use
         self._is_broken = False  # there are entries, and no header to place them
         self._has_lost_blocks = False
+        self.corrected_blocks = 0  # a bitmap of those in which an entry has needed a bit put right
         self.damage_sum = 0  # a checksum of the damage, by which a later boot can know it again
         self._damaged_until = 0  # the position of the last damaged entry
         self.gaps_passed = 0  # lost blocks and stretches of damage, before the record that `replay` is at
@@ -242,6 +249,9 @@ class FlashLog:
                 self._damaged_until = number * BLOCK_BYTES + first
                 stretch = self._damaged_until.to_bytes(8) + block[first:end].rstrip(b"\xff")
                 self.damage_sum = crc32(stretch, self.damage_sum)
+            for offset in contents.corrected:
+                self.corrected_blocks |= 1 << number % BLOCKS
+                self.damage_sum = crc32((number * BLOCK_BYTES + offset).to_bytes(8), self.damage_sum)
             sums_before = contents.sums if self._has_header(number) else None
             if sums_before is None:
                 self._note_lost(number)
@@ -281,7 +291,9 @@ class FlashLog:
         )
 
     def has_new_damage(self, known_sum: int) -> bool:
-        return self._is_broken or (self.damaged and self.damage_sum != known_sum)
+        """A corrected entry counts, since noise passes for one flipped bit far more often than 2⁻³²."""
+        is_in_doubt = self.damaged or self.corrected_blocks != 0
+        return self._is_broken or (is_in_doubt and self.damage_sum != known_sum)
 
     def is_damaged_after(self, address: int) -> bool:
         """Whether an entry written later than this one is damaged. A lost block counts as a rollback."""
@@ -316,7 +328,11 @@ class FlashLog:
         if number < self._oldest:
             return None
         entry = self._flash.read(address, min(footprint(RECORD_BYTES_MAX), BLOCK_BYTES - offset))
-        return log_entry.unpack(entry, 0, number * BLOCK_BYTES + offset) or None
+        position = number * BLOCK_BYTES + offset
+        record = log_entry.unpack(entry, 0, position, repair=False)
+        if record is None and (record := log_entry.unpack(entry, 0, position)):
+            self.corrected_blocks |= 1 << index
+        return record or None
 
     def sync(self) -> None:
         if not self._uncommitted:
@@ -354,6 +370,7 @@ class FlashLog:
             self._write_link(self._oldest + 1)
         self.sync()
         self._orphan_blocks.add(self._oldest % BLOCKS)
+        self.corrected_blocks &= ~(1 << self._oldest % BLOCKS)
         self._oldest += 1
         self._erase_orphans()
 

@@ -365,7 +365,11 @@ class Store(LogIndex):
     # Reading. Damage is noticed here, and nothing damaged leaves.
 
     def _read(self, address: int) -> FlashRecord | None:
+        corrected_blocks = self._log.corrected_blocks
         raw = self._log.read(address)
+        if self._log.corrected_blocks != corrected_blocks:  # it is probably right, and so is still given
+            self.lost_until = max(self.lost_until, self.clock.timestamp())
+            self.found_damage = True
         try:
             return RECORDS.unpack(raw or b"")
         except Malformed:

@@ -1,0 +1,13 @@
+# Noise on flash could pass for one flipped bit, and the mote stayed `current`
+
+**Who found it.** It was a stated limit of the log. The test below showed it, with noise that was chosen to pass.
+
+**How it showed.** Twenty bytes of a codeword were overwritten. The mote changed one more bit, took the result for its codeword, and was `current`. No value was wrong, since a batch has a keyed digest, but a bare quorum with that mote was one short.
+
+**The cause.** To correct one bit, the log accepts any of up to 1,640 checksums. So noise passes 4 times in 10⁷, and the promises allow 2⁻³². A write that a power cut had torn was corrected in the same way.
+
+**The fix.** A corrected entry is still used, but counts as damage, at a boot and in a running mote. An entry that was never committed is not corrected. A longer checksum would have kept such a mote `current`, but takes flash from surveys that only just fit.
+
+**The tests.** `tests/mote/test_noise.py`.
+
+**What it cost.** No format changes. One flipped bit in a record now makes its mote `behind` for a window from the next visit, as two did. It loses nothing.
