@@ -15,10 +15,13 @@ from the moment at which it had read the last report, and by a clock that stands
 - The emulator sets each clock by its first Hello.
 - The same mistake had a mirror, on every radio: a request that waited out a pause was dated by the pause's end. A Unix stream socket does not say when its bytes were written.
   So the daemon refuses a reading whose socket it last found idle over 50 real seconds ago. `Sensor` knows how long it has waited, and asks again if that is under 20 s.
-- `Sensor` says when it made its request, by the system's uptime, and the reading is dated by that.
+- `Sensor` says when it made its request, by the system's uptime, and the reading is dated by that. An emulator's time may have stood still for some of the wait, so what it lags is taken off the wait.
 
 **The tests.** `tests/device/test_dating.py`.
 
 **What it cost.** One more turn on the line for each reading and each `status`. Those refusals.
-On a bench with `--speed`, a request that waits out a shorter pause is still dated by its end if it does not say when it was made, or if an emulator keeps the time, whose pace the daemon cannot know. The speed magnifies that. A limit in survey seconds would be milliseconds there, and would refuse readings whenever the machine was busy.
 If a line is cut while the emulator lags the survey's clock, that mote's clock runs ahead of the emulator's, and steps back when the line is mended.
+
+**What stays open.** On a bench with `--speed`, a request that does not say when it was made is dated by the end of a shorter pause. Nothing records when it was written, so the daemon could only refuse it.
+That was tried, with the limit in survey seconds. At `--speed 900` six idle daemons refused none of 600 readings, but each must look at its socket 90 times a second, and any pause or sync of 55 ms refuses one.
+That breaks the rule of [the recorded history](../checks/README.md#a-recorded-history) that a daemon accepts unless it was paused for long, so it was not kept.

@@ -1,10 +1,14 @@
 """Whoever records the drone, or calls as it does, gets no frame outside the budget (promise 6)."""
 
+import random
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from itertools import pairwise
+from types import SimpleNamespace
 
 import pytest
 
+from frostline.drone.dump import Drone
 from frostline.drone.visit_client import probe_for
 from frostline.formats.call import ANSWER, pack_call
 from frostline.formats.frames import RosterRequest, TreeBeacon
@@ -16,7 +20,6 @@ from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.time.clock import GAP_S
 from tests.drone.flights import kind_of_request
 from tests.mote.test_serving import stocked, traced
-from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost, blank, call_on
 from tests.support.small_mesh import SURVEY
 
@@ -291,16 +294,19 @@ def test_more_recorded_beacons_than_it_remembers_seal_nothing_and_keep_the_budge
     assert max(sent) <= FRAMES_PER_HOUR and host.mote.source.is_pending(reading) and host.visit()
 
 
-@known_bug("M22")
 def test_a_testbeds_request_is_not_answered_long_after_the_drone_has_left() -> None:
     host, held = stocked(20), []
 
-    def ask(frame: bytes) -> list[bytes]:
-        return (
-            (held.append(frame) or []) if held or kind_of_request(frame) is DumpRequest else host.ask(frame)
-        )
+    def exchange(motes: list[int], request_for: Callable[[int], bytes]) -> Iterator[tuple[int, bytes]]:
+        for mote in motes:
+            frame = request_for(mote)
+            if held or kind_of_request(frame) is DumpRequest:
+                held.append(frame)
+            else:
+                yield mote, b"".join(host.ask(frame))
 
-    assert not call_on(ask, host.config, host.clock_s)
-    host.wait(29 * 60)
-    with promised():
-        assert not host.ask(held[0])
+    link = SimpleNamespace(now_s=lambda: host.clock_s, exchange=exchange)
+    assert not list(Drone(SURVEY, random.Random(1)).pull([host.config.mote], link))
+    assert host.ask(held[0])
+    host.wait(VALID_S + 1)
+    assert not host.ask(held[1])

@@ -7,7 +7,6 @@ from functools import partial
 import pytest
 
 from frostline.drone.rosters import Rosters
-from frostline.drone.visit_client import TESTBED_VALID_S
 from frostline.errors import Malformed
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import BATCHES_MAX, RoundName, SubtreeReport
@@ -29,7 +28,7 @@ from frostline.mote.storage.index import READINGS_MAX
 from frostline.mote.storage.retention import ROUNDS_MAX
 from frostline.testbed.drone_link import DroneLink
 from tests.drone.flights import kind_of_request
-from tests.support.mote_host import PAYLOAD, MoteHost, call_on
+from tests.support.mote_host import PAYLOAD, TESTBED_VALID_S, MoteHost, call_on
 from tests.support.scripted_round import joined, wait_for
 from tests.support.small_mesh import SURVEY, FailingFlash
 

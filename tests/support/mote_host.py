@@ -27,6 +27,8 @@ from frostline.testbed.flash import MemoryFlash, deployed
 from tests.support.small_mesh import SURVEY
 
 PAYLOAD = bytes(range(64))
+TESTBED_PACE = 360  # so that a test may let a mote's time run in mid-visit,
+TESTBED_VALID_S = 5 * TESTBED_PACE  # for so long
 
 
 def blank(kind: Any, **fields: object) -> Any:
@@ -59,7 +61,14 @@ def call_on(
     """A visit at that true time. It takes all, and returns the `AnswerFile` if the mote answers."""
     survey: Any = _OneKey(config, 0 if is_real else None)
     rosters = rosters or Rosters.at_deployment(config.deployed)
-    context = VisitContext(survey, rosters, lambda: now_s, window_start_s(survey, now_s), tries)
+    context = VisitContext(
+        survey,
+        rosters,
+        lambda: now_s,
+        window_start_s(survey, now_s),
+        tries,
+        pace=1 if is_real else TESTBED_PACE,
+    )
     business = partial(take_all, FlightId(now_s, bytes(NONCE_BYTES)), IndexCache())
     return run_dialogue(visit_mote(context, config.mote, business), ask)
 

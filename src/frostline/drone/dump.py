@@ -58,10 +58,13 @@ class MoteDump(NamedTuple):
 class Drone:
     """The testbeds' drone. Without `rosters`, it has called no roll yet."""
 
-    def __init__(self, survey: Survey, rng: random.Random, rosters: Rosters | None = None) -> None:
+    def __init__(
+        self, survey: Survey, rng: random.Random, rosters: Rosters | None = None, pace: float = 1
+    ) -> None:
         self.rosters = rosters or Rosters.at_deployment(survey.deployed)
         self._survey = survey
         self._rng = rng
+        self._pace = pace
 
     def fly(
         self, motes: Sequence[int], link: MeshLink, roll_call: bool, briefs: Collection[int] | None = None
@@ -114,7 +117,7 @@ class Drone:
 
     def _context(self, at_s: float, link: MeshLink) -> VisitContext:
         start_s = window_start_s(self._survey, at_s)
-        return VisitContext(self._survey, self.rosters, link.now_s, start_s, _TRIES)
+        return VisitContext(self._survey, self.rosters, link.now_s, start_s, _TRIES, pace=self._pace)
 
     def _pull(self, flight: FlightId, motes: Sequence[int], link: MeshLink) -> Iterator[MoteDump]:
         context = self._context(flight.at_s, link)

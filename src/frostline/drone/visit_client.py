@@ -45,9 +45,6 @@ from frostline.mote.visit import NO_TIME_S
 ATTEMPTS_PER_VISIT = 3  # a mote may reboot in mid-visit, or hear an old `OpenRequest` replayed
 PAGES_MAX = 128  # more than a flash can fill, so that a captured mote cannot keep the drone for ever
 _VALID_REAL_S = 5  # more than twice the longest that the drone waits for a reply
-TESTBED_VALID_S = (
-    30 * 60
-)  # a testbed's time runs hundreds of times too fast, so a request can be minutes late
 _BAD_REPLIES_MAX = 3
 _PROMPT_S = 20  # an opening that takes longer may leave the mote's readings more than a minute out
 _OLD_ROUND_S = 6 * HOUR_S  # half of what a flash should spare beyond its window
@@ -141,12 +138,12 @@ class VisitContext:
     expect: Expect = lambda _mote, _exchange: None
     twins: set[int] = field(default_factory=set)  # the motes that are sure that another device has their id
     take_off: TakeOff = field(default_factory=TakeOff)
+    pace: float = 1  # survey seconds to a real one, in a testbed whose clock is not held for a flight
 
     @property
     def valid_s(self) -> float:
         """For how long a request is valid. After that, a recording of it gets no answer."""
-        survey = self.survey
-        return TESTBED_VALID_S if survey.start_unix_s is None else _VALID_REAL_S * survey.clock_speed
+        return _VALID_REAL_S * self.survey.clock_speed * self.pace
 
     @property
     def has_old_record(self) -> bool:

@@ -127,7 +127,8 @@ class FlightOperator:
 
     def fly(self, flight: FlightPlan) -> None:
         """Do whatever is left to do of this flight."""
-        drone = Drone(self._cluster.survey, random.SystemRandom(), deepcopy(self._last.rosters))
+        pace = max(self._cluster.config.rate, 1)
+        drone = Drone(self._cluster.survey, random.SystemRandom(), deepcopy(self._last.rosters), pace)
         with closing(ClusterTransport(self._cluster, self._channel_to)) as transport:
             if self._last.flight < flight.number:
                 self._take_answers(flight, drone, transport)
