@@ -49,7 +49,7 @@ def basin() -> Basin:
 
 
 def test_files_bear_the_flights_start_and_a_slow_flight_sets_no_clock_wrong(basin):
-    basin.step_s = 2
+    basin.step_s, basin.drone = 2, Drone(SURVEY, random.Random(1), pace=360)  # as on many hosts
     files = [parse_answer_file(SURVEY, pulled.file) for pulled in basin.drone.fly(EVERYONE, basin, False)]
     assert [(file.body.mote, file.flight.at_s) for file in files] == [(mote, 100.0) for mote in EVERYONE]
     assert {host.mote.clock.correction_s for host in basin.hosts} == {0}

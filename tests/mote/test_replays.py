@@ -294,7 +294,8 @@ def test_more_recorded_beacons_than_it_remembers_seal_nothing_and_keep_the_budge
     assert max(sent) <= FRAMES_PER_HOUR and host.mote.source.is_pending(reading) and host.visit()
 
 
-def test_a_testbeds_request_is_not_answered_long_after_the_drone_has_left() -> None:
+@pytest.mark.parametrize("held_s", [VALID_S - 1, VALID_S + 1])
+def test_a_testbeds_request_is_not_answered_long_after_the_drone_has_left(held_s: int) -> None:
     host, held = stocked(20), []
 
     def exchange(motes: list[int], request_for: Callable[[int], bytes]) -> Iterator[tuple[int, bytes]]:
@@ -307,6 +308,5 @@ def test_a_testbeds_request_is_not_answered_long_after_the_drone_has_left() -> N
 
     link = SimpleNamespace(now_s=lambda: host.clock_s, exchange=exchange)
     assert not list(Drone(SURVEY, random.Random(1)).pull([host.config.mote], link))
-    assert host.ask(held[0])
-    host.wait(VALID_S + 1)
-    assert not host.ask(held[1])
+    host.wait(held_s)
+    assert bool(host.ask(held[0])) == (held_s < VALID_S)
