@@ -222,3 +222,16 @@ def test_a_visit_says_nothing_of_the_age_of_what_came_after_it():
 def test_nor_does_one_that_a_nonsense_record_has_put_twenty_years_back() -> None:
     clock = Clock(0, 2 * LAST_S - 9, visits=[Visit(0, 4, 60)])
     assert clock.best_age_s(clock.timestamp()) <= 0
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+def test_a_flight_with_a_wrong_clock_expires_no_reading(host: MoteHost, reboots: bool) -> None:
+    """The first flight's clock was slow, or the second's is fast."""
+    reading = host.offer()
+    host.wait(60)
+    host.visit(60)
+    host = host.reboot(HOUR_S) if reboots else host
+    host.wait(60)
+    host.visit(2 * WINDOW_S)
+    host.wait(HOUR_S)
+    assert host.mote.source.is_pending(reading)

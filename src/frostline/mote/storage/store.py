@@ -141,6 +141,8 @@ class Store(LogIndex):
             self.is_damaged = True
             return Clock(hardware_s, start_s, state.setting)
         clock = Clock(hardware_s, monotonic_s, state.setting, visits)
+        if self.state:
+            clock.last_gap = clock.timestamp(), max(elapsed_s - (monotonic_s - state.monotonic_s), 0)
         if self.state and elapsed_s <= -1:
             clock.set_back_s = -elapsed_s
         return clock

@@ -54,6 +54,7 @@ class Clock:
         "correction_s",
         "gap_s",
         "is_in_doubt",
+        "last_gap",
         "monotonic_s",
         "set_back_s",
         "slipped_s",
@@ -65,6 +66,7 @@ class Clock:
     ) -> None:
         self.monotonic_s = monotonic_s
         self.gap_s = hardware_s - monotonic_s  # the hardware clock's lead on monotonic time
+        self.last_gap = NEVER, 0.0  # when the hardware clock last leapt, and how far ahead: perhaps a sleep
         self.slipped_s = 0.0  # of monotonic time, which the radio has shown to be small jumps; timers omit it
         self.set_back_s = 0.0  # by the hardware clock, since the mote last allowed for that
         # It is in doubt from a boot that may have lost the last correction, until the drone gives another.
@@ -92,6 +94,7 @@ class Clock:
                 self.monotonic_s += step_s
             return True
         self.gap_s += step_s
+        self.last_gap = self.timestamp(), max(step_s, 0)
         self.set_back_s += max(-step_s, 0)
         return False
 
@@ -163,9 +166,12 @@ class Clock:
         return self.visited_s - self.latest_s(timestamp) if self._visit_after(timestamp) else -inf
 
     def best_age_s(self, timestamp: Timestamp) -> float:
-        """As `age_s`, with whatever time asleep the drone's visits have shown."""
+        """As `age_s`, with a sleep that both the hardware clock and the visits show. Either may be wrong."""
+        gap_at, gap_s = self.last_gap
+        by_hardware_s = self.age_s(timestamp) + (gap_s if timestamp < gap_at else 0)
         since_visit_s = self.monotonic_s - self.visits[-1].timestamp if self.visits else 0
-        return max(self.age_s(timestamp), self.age_at_last_visit_s(timestamp) + since_visit_s)
+        by_visits_s = self.age_at_last_visit_s(timestamp) + since_visit_s
+        return max(self.age_s(timestamp), min(by_hardware_s, by_visits_s))
 
     def _visit_after(self, timestamp: Timestamp) -> Visit | None:
         return next((visit for visit in self.visits if timestamp <= visit.timestamp), None)
