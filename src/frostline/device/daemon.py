@@ -11,7 +11,7 @@ from socket import socket
 from typing import Any, NoReturn
 
 from frostline.device.battery import check_battery, read_battery
-from frostline.device.clock import uptime_s
+from frostline.device.clock import Pace, Standstill, uptime_s
 from frostline.device.clock_setting import ClockSetting
 from frostline.device.coprocessor.line import Line, line_opener
 from frostline.device.coprocessor.port import CoprocessorPort
@@ -44,6 +44,7 @@ from frostline.mote.events import (
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.flash import succeeds
+from frostline.mote.time.clock import LAST_S
 
 _WARNED_OF = ClockGap, DamageFound, ReadingRefused, ReadingsExpired, TwinFound
 _TEND_EVERY_REAL_S = 10.0
@@ -61,7 +62,7 @@ def run_daemon(
     if battery:
         check_battery(battery)
     socket_path = socket_path or folder.socket
-    deleted = folder.first_image, folder.fates, folder.clock_setting, folder.clock_lead
+    deleted = folder.first_image, folder.fates, folder.clock_setting, folder.clock_lead, folder.radio_lead
     if flash_path and flash_path.resolve() in map(Path.resolve, deleted):
         raise UserError(
             f"{flash_path} cannot be the flash, as the daemon deletes that file; leave --flash out"
@@ -118,7 +119,9 @@ class Daemon:
         self._fates = Fates(folder.fates)
         config = settings.config
         sleeps = config.link_layer != DIRECT
-        coprocessor = CoprocessorPort(open_radio, config.mote, settings.clock) if sleeps else None
+        coprocessor = (
+            CoprocessorPort(open_radio, config.mote, settings.clock, folder.radio_lead) if sleeps else None
+        )
         self._clock: HardwareClock = coprocessor or settings.clock
         self._fresh_s = coprocessor.fresh_s if coprocessor else settings.clock.now_s
         # An emulator's time falls behind the system's, and catches up.
@@ -128,6 +131,8 @@ class Daemon:
         self._gain = Gain(folder.clock_lead, self._mote, settings.clock.speed)
         self._setting = ClockSetting(folder.clock_setting, self._mote.store)
         self._keys = KeyWatch()
+        self._pace = Pace(settings.clock.speed)
+        self._standstill = None if sleeps else Standstill(settings.clock)
         if coprocessor:
             coprocessor.attach(self._host, self._take_frame)
         self._radio = coprocessor or RadioPort(self._host, open_radio, self._take_frame)
@@ -138,7 +143,12 @@ class Daemon:
         self._host.run(self)
 
     def broadcast(self, frames: list[bytes]) -> None:
-        self._radio.send(frames)
+        if not self._is_clock_stopped():
+            self._radio.send(frames)
+
+    def _is_clock_stopped(self) -> bool:
+        """Then it keeps out of the mesh. It would answer but never report, and all would wait for it."""
+        return bool(self._standstill and self._standstill.is_on())
 
     def notify(self, notices: list[ReadingEvent]) -> None:
         self._fates.add(notices)
@@ -166,21 +176,31 @@ class Daemon:
         # The clock was set back, and the mote's deadline would otherwise be that much later.
         if (clock_s := self._clock.now_s()) < mote.clock.hardware_s - 1:
             mote.handle_timer(clock_s)
+        if self._keeps_pace:
+            self._gain.keep(clock_s)
         if self._battery:
             mote.attach_to_health(pack_battery(read_battery(self._battery)))
+        self._is_clock_stopped()  # for the status
         self.notify([])
         self._setting.tend()
         with suppress(OSError):  # the flash has logged it, and the next tending tries again
             begin_life(mote.store, mote.config)
 
+    def _checked_s(self, read_clock: Callable[[], float]) -> float:
+        """For a reading or a visit. A mote cannot see its clock stop, or take a small step."""
+        clock_s, is_steady = self._pace.read(read_clock)
+        if self._keeps_pace and not is_steady:
+            self._mote.source.stamps.end_run()
+        return clock_s
+
     def _take_frame(self, sender: int, frame: bytes) -> None:
         mote = self._mote
         if sender == DRONE:
-            reply = list(mote.handle_request(frame, self._clock.now_s()))
+            reply = list(mote.handle_request(frame, self._checked_s(self._clock.now_s)))
             self._setting.note()
             self._keys.note_request(frame, mote.config.own_key)
             self._radio.send(reply, DRONE)
-        else:
+        elif not self._is_clock_stopped():
             opened = mote.radio.opened
             mote.receive_frame(sender, frame, self._clock.now_s())
             self._keys.note_frame(frame, mote.radio.opened > opened)
@@ -204,7 +224,7 @@ class Daemon:
             return {"error": "the payload is not hex"}
         if len(payload) > PAYLOAD_BYTES:
             return {"error": f"a reading has {PAYLOAD_BYTES} bytes at most, and this has {len(payload)}"}
-        clock_s = self._fresh_s()
+        clock_s = self._checked_s(self._fresh_s)
         if self._sensors.is_request_stale():
             why = "the daemon was held up, and cannot tell when this was offered"
             _log.warning("a reading was refused: %s", why)
@@ -217,18 +237,20 @@ class Daemon:
             return {"refused": f"{refusal}: {cause}" if cause else str(refusal)}
 
     def _fate(self, reading: str) -> dict[str, Any]:
-        if (state := self._fates.states.get(reading)) == "sealed":
-            return {"state": state}
+        if self._fates.states.get(reading) == "sealed":
+            return {"state": "sealed"}
         try:
             if self._mote.source.is_pending(reading):  # even one that expired, after a rollback
                 return {"state": "pending"}
-            if state:
+            if state := self._fates.state_of(reading):
                 return {"state": state}
             if self._flash.is_partial:  # it may be in the part that cannot be read
                 self._flash.check()
         except OSError:
             return {"error": f"the flash failed: {self._flash.last_error}; ask again later"}
-        return {"state": "unknown"} if self._fates.is_read else {"error": self._fates.trouble}
+        except UserError as error:
+            return {"error": str(error)}
+        return {"state": "unknown"}
 
     def _flash_trouble(self) -> str:
         is_failing = not succeeds(self._flash.check, tries=1) or self._mote.is_flash_failing
@@ -256,6 +278,12 @@ class Daemon:
             )
         if hour < 0:
             troubles.append("its clock is before the survey's start, so it dates no reading; set it, or fly")
+        elif hour * HOUR_S >= LAST_S:
+            troubles.append(
+                "its clock is past the survey's ten years, so it dates no reading; set it, or begin anew"
+            )
+        if self._standstill and self._standstill.was_on:
+            troubles.append("its clock stands still or crawls, so it keeps out of the mesh; mend the clock")
         return {
             "survey": self._settings.survey,
             "start_unix_s": self._settings.start_unix_s,

@@ -23,11 +23,13 @@ from frostline.formats.answer import SourceReading
 from frostline.formats.frames import BATCHES_MAX, RosterPart, RoundName, batches_in
 from frostline.formats.health import LINKS_PER_REPLY, Link, Vitals, pack_health
 from frostline.formats.packing import pack_integers
-from frostline.formats.records import IdsRecord, ReadingState
+from frostline.formats.records import IdsRecord, ReadingState, parse_setting
+from frostline.formats.survey import HOUR_S
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
     HAS_LOST_NOTHING,
+    IS_SET_IN_RAM,
     IS_TWIN,
     NONCE_TIME_BYTES,
     SHORT_ID_BYTES,
@@ -124,6 +126,9 @@ class VisitServer:
             raise Malformed("a request is a replay, or was held back")
         else:
             self._view.refund_unproven(self._unproven)
+            # The real drone is asking, so a nonce that is far later than its own was of a wrong clock.
+            if _time_of(self._greatest_nonce) > _time_of(self._nonce) + HOUR_S:
+                self._greatest_nonce = self._nonce
             self._stamp, self._unproven = stamp, 0
             now_s = self._view.open_for_s()
             self._goes_on_until_s = now_s + (stamp * STAMP_S - now_s) * _GOES_ON_SHARE
@@ -133,7 +138,7 @@ class VisitServer:
         """Whether it is this visit's own opening over again, or an earlier one while the visit goes on."""
         if nonce == self._nonce:
             return self._stamp > 0
-        is_earlier = nonce[:NONCE_TIME_BYTES] < self._nonce[:NONCE_TIME_BYTES]
+        is_earlier = _time_of(nonce) < _time_of(self._nonce)
         return is_earlier and self._view.open_for_s() < self._goes_on_until_s
 
     def _reply(self, request: visit.Request) -> Iterator[bytes]:
@@ -226,6 +231,10 @@ class VisitServer:
         return (visit.pack_reading(reading) for reading in readings if reading.short_id in wanted)
 
 
+def _time_of(nonce: bytes) -> int:
+    return int.from_bytes(nonce[:NONCE_TIME_BYTES].ljust(NONCE_TIME_BYTES, b"\0"))
+
+
 def _entry_of(name: RoundName, index: RoundIndex) -> IndexEntry:
     outcome = 0 if index.sealed is None else 1 + index.sealed % (1 << BATCHES_MAX)
     return IndexEntry(*name, index.max_age_hours, index.held, outcome)
@@ -260,11 +269,12 @@ class MoteView:
         self._opened = store.clock.sample()
         self._opened_by_s = LAST_S  # in true time
         self._visited_s = 0  # likewise, as the visit found it
+        self._told_s = 0  # at the last visit of this boot, which a clock that stands still cannot record
 
     def begin_visit(self) -> None:
         self._opened = self._store.clock.sample()
         self._opened_by_s = LAST_S
-        self._visited_s = self._store.clock.visited_s
+        self._visited_s = self._told_s or self._store.clock.visited_s
         self._freshness.roster.is_as_visit_found_it = True
         self._store.scrub()
 
@@ -322,6 +332,8 @@ class MoteView:
     def freshness(self) -> FreshnessReport:
         name, since_s = self._election.open_round() or (RoundName(0, 0), LAST_S)
         run_salt, run_readings, run_stamp_s = self._stamps.run_at(self._opened)
+        store = self._store
+        kept_s, _ = parse_setting(store.state.setting if store.state else 0)
         return FreshnessReport(
             roster_version=self._freshness.roster.version,
             lost_s=self._freshness.lost_s(),
@@ -334,7 +346,9 @@ class MoteView:
             run_salt=run_salt,
             run_readings=run_readings,
             run_stamp_s=run_stamp_s,
-            marks=IS_TWIN * self._store.is_disowned + HAS_LOST_NOTHING * (self._store.lost_until == NEVER),
+            marks=IS_TWIN * store.is_disowned
+            + HAS_LOST_NOTHING * (store.lost_until == NEVER)
+            + IS_SET_IN_RAM * (kept_s != store.clock.correction_s),
         )
 
     def index(self) -> Iterator[IndexEntry]:
@@ -363,6 +377,7 @@ class MoteView:
         self._opened_by_s = sync.latest_s
         self._election.abstain(sync.abstain_from)
         if (sync.earliest_s, sync.latest_s) != NO_TIME_S:
+            self._told_s = sync.earliest_s
             earlier = self._store.before_joining(sync.earlier_round), sync.take_off_s
             with suppress(OSError):
                 self._freshness.synchronise(self._opened, sync.earliest_s, sync.latest_s, earlier)
