@@ -510,6 +510,25 @@ def test_a_key_that_a_backup_has_declined_does_not_make_the_newest_archive_old(n
     assert not any(host.mote.keys.next_key for host in nine.hosts.values())
 
 
+@pytest.mark.parametrize("shown_by", ["a roster", "a visit", "a visit, and the others are retired"])
+def test_a_flight_that_could_not_know_the_archive_to_be_old_keeps_no_cover(nine: Desk, shown_by: str) -> None:
+    """It meets only the motes that a missed roll call wrote off."""
+    nine.until(1)
+    nine.fly("--trust-clock", route=[5])
+    nine.apart = nine.frozen = {5, 6, 7, 8}
+    nine.fly("--roll-call")
+    nine.frozen = set()
+    hour = nine.sealed[nine.seal(0)]
+    restore(nine)
+    nine.wait(HOUR_S)
+    nine.fly("--trust-clock", route=[6, 7, 8])
+    orders = ("--retire", "0-4") if "retired" in shown_by else ()
+    nine.fly("--trust-clock", route=[4 if shown_by == "a roster" else 5])
+    nine.fly("--trust-clock", *orders, route=range(5, 9))
+    with open_archive(nine.folder / "drone" / "archive.sqlite") as archive:
+        assert archive.judged()[hour].complete_until_flight in (None, 0)
+
+
 # A lost archive
 
 

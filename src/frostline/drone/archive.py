@@ -322,6 +322,11 @@ class Archive:
         """By hour, from hour 0 to that of the last flight."""
         chain = self.chain()
         last = len(chain.covers) - 1
+        rosters = self.rosters()
+        if rosters and rosters.upholders is not None and chain.covers and chain.covers[-1].since_s == inf:
+            # The flights since a missed one may have met only motes that it wrote off.
+            covers = [one if one.at_s + 1 < rosters.missed_s else Cover(one.at_s) for one in chain.covers]
+            chain = CoverChain(covers, chain.unwatched_s)
         since = self.damaged_hours()
         chains = {first: chain.without_those_before(first) for first in set(since.values())}
         ranks = Counter[int]()

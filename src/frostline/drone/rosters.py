@@ -216,8 +216,14 @@ class Rosters:
             return False
         knowing = {mote for mote, count in ids.items() if count > survey.motes} - self.outdated_by
         self.known_ids = max([self.known_ids, *(ids[mote] for mote in knowing)])
-        self.outdated_by |= knowing
-        return bool(knowing)
+        return self._note_outdated_by(knowing)
+
+    def _note_outdated_by(self, motes: set[int]) -> bool:
+        """Nothing dates the fork, so any flight may have counted motes that a roster had left out."""
+        if is_news := not motes <= self.outdated_by:
+            self.outdated_by |= motes
+            self.reopened_s = 0
+        return is_news
 
     def yet_to_uphold(self, survey: Survey) -> set[int]:
         """Any one of them may hold the roster of a missed flight, and pass it on."""
@@ -237,6 +243,7 @@ class Rosters:
             return not self._may_have_sealed_without(survey, motes)
         if self._may_have_sealed_without(survey, self.upholders):
             self.doubted_s |= dict.fromkeys(range(survey.motes), date_of(now_s))
+            self.reopened_s = min(self.missed_s, LAST_S if self.reopened_s is None else self.reopened_s)
         self.upholders, self.upheld_s = None, max(self.upheld_s, date_of(now_s))
         self.shown_ids = {}
         return True
@@ -276,9 +283,7 @@ class Rosters:
         is_unasked = told.epoch < self.recovered_epoch and not self._has_told_of_ids(told)
         if told.roster_ids > self.known_ids and (is_unasked or not has_made_roster):
             self.known_ids, is_proof = told.roster_ids, True
-        is_news = is_proof and mote not in self.outdated_by
-        self.outdated_by.update([mote] if is_news else [])
-        return is_news
+        return is_proof and self._note_outdated_by({mote})
 
     def _has_told_of_ids(self, told: KeyReport) -> bool:
         """Whether the mote has them from a roster of this record's, which it can get without the key."""
@@ -321,7 +326,7 @@ class Rosters:
         self.unnamed = set()
         if not is_upheld:
             version = max(self.standing.version, self.strange_version) + _LEAP
-            self.open = [_unknown_rosters(survey, version)]
+            self.open, self.reopened_s = [_unknown_rosters(survey, version)], 0
             self.presumed_closed, self.outdated_by, self.is_lost, self.upholders = [], set(), False, None
             self.recovered_epoch, self.upheld_s = self.next_key_epoch, LAST_S  # `bring_back_to` dates it
             self.added.update(mote for mote in members if mote >= survey.deployed)
