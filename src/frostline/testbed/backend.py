@@ -6,7 +6,7 @@ from typing import NamedTuple, Protocol
 
 from frostline.record.events import OfferOutcome
 from frostline.testbed.channel import Channel
-from frostline.testbed.flash import MemoryFlash
+from frostline.testbed.flash import Access, MemoryFlash
 
 
 class Receipt(NamedTuple):
@@ -76,6 +76,9 @@ class Backend(Protocol):
 
     def corrupt_flash(self, motes: Collection[int], damage: Callable[[MemoryFlash], None]) -> None:
         """Do that to each mote's flash in turn, whether the mote runs or not."""
+
+    def fail_flash(self, motes: Collection[int], access: Access, chance: float) -> None:
+        """Each such call fails with this chance from now on. A mote that cannot boot for it tries again."""
 
     def skew(self, motes: Collection[int], jump_s: float) -> None: ...
 

@@ -20,6 +20,7 @@ from frostline.testbed.backend import Backend
 from frostline.testbed.channel import Channel, Duplication, OutLinks
 from frostline.testbed.event_queue import Priority
 from frostline.testbed.fading import Fading, FadingLinks
+from frostline.testbed.flash import Access
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.values import Count, Hour, Minutes, Share, Signed
 
@@ -183,6 +184,32 @@ class Corrupt(Fault, frozen=True):
             backend.corrupt_flash(self.motes, lambda flash: flash.flip_bits(self.bits, rng))
 
 
+class FlashFailure(Fault, frozen=True):
+    """Calls to the motes' flash fail. What it holds stays as it is."""
+
+    chance: Annotated[Share, Meta(title="the chance that a call to the flash fails")]
+
+    access: ClassVar[Access]
+
+    def apply(self, backend: Backend, rng: random.Random) -> None:
+        backend.fail_flash(self.motes, self.access, self.chance)
+
+    def lift(self, backend: Backend) -> None:
+        backend.fail_flash(self.motes, self.access, 0)
+
+
+class Unreadable(FlashFailure, frozen=True):
+    """Reads fail."""
+
+    access = "read"
+
+
+class Unwritable(FlashFailure, frozen=True):
+    """Programs, erases and syncs fail."""
+
+    access = "write"
+
+
 class Skew(Fault, frozen=True):
     """The motes' clocks jump, and stay wrong by that much."""
 
@@ -290,7 +317,10 @@ class Fade(ChannelFault, frozen=True):
         channel.filter_frames(self.number, FadingLinks(fading, frozenset(self.motes)).alive)
 
 
-_CLASSES = Destroy, Crash, Freeze, Wipe, Rollback, Corrupt, Partition, Loss, Echo, Skew, Fade
+_CLASSES = (
+    *(Destroy, Crash, Freeze, Wipe, Rollback, Corrupt, Partition, Loss, Echo, Skew, Fade),
+    *(Unreadable, Unwritable),
+)
 KINDS: dict[str, type[Fault]] = {kind.__name__.lower(): kind for kind in _CLASSES}
 KEYS = {key: annotation for kind in KINDS.values() for key, annotation in kind.keys().items()}
 COLUMNS = list(dict.fromkeys(column for kind in KINDS.values() for column in kind.columns()))

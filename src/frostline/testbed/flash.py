@@ -1,13 +1,15 @@
-"""A NOR flash chip in memory, which can lose power, be put back to an earlier state, rot, and lose blocks.
+"""A NOR flash chip in memory, which can lose power, be put back to an earlier state, rot, lose blocks and fail.
 
 Each block is an immutable `bytes` without its erased tail. So a blank chip costs next to nothing, and a
 snapshot shares its blocks with the chip. Reads see every write at once, but it is only safe after `sync`.
 """
 
+import errno
 import random
 from bisect import bisect_right
 from functools import cache
 from itertools import accumulate
+from typing import Literal
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
@@ -15,6 +17,7 @@ from frostline.mote.storage.log import number_in_header
 from frostline.mote.storage.store import deploy
 
 Snapshot = tuple[bytes, ...]
+Access = Literal["read", "write"]  # to write is to program, erase or sync
 
 ERASED = b"\xff"
 BLOCKS = FLASH_BYTES // BLOCK_BYTES
@@ -42,17 +45,22 @@ def snapshot_of(image: bytes) -> Snapshot:
 
 
 class MemoryFlash:
-    """Implements `mote.ports.Flash`. `operations` counts programs, erases and syncs."""
+    """Implements `mote.ports.Flash`. `operations` counts programs, erases and syncs.
 
-    __slots__ = ("_blocks", "_cut", "_safe", "_unsynced", "erases", "operations", "writes")
+    A call that fails raises `OSError`, and does nothing.
+    """
+
+    __slots__ = ("_blocks", "_cut", "_failures", "_safe", "_unsynced", "erases", "operations", "writes")
 
     def __init__(self, snapshot: Snapshot = BLANK) -> None:
         self.operations = 0
         self.writes = self.erases = 0  # since the host last took the time for them
         self._cut: tuple[int, random.Random] | None = None
+        self._failures: dict[Access, tuple[float, random.Random]] = {}
         self.restore(snapshot)
 
     def read(self, offset: int, size: int) -> bytes:
+        self._may_fail("read")
         _check_range(offset, size)
         block, start = divmod(offset, BLOCK_BYTES)
         if 0 < size <= BLOCK_BYTES - start:
@@ -61,6 +69,7 @@ class MemoryFlash:
         return b"".join(held.ljust(BLOCK_BYTES, ERASED) for held in spanned)[start : start + size]
 
     def program(self, offset: int, data: bytes) -> None:
+        self._may_fail("write")
         _check_range(offset, len(data))
         block, start = divmod(offset, BLOCK_BYTES)
         while data:
@@ -74,6 +83,7 @@ class MemoryFlash:
         self._count_operation()
 
     def erase(self, block: int) -> None:
+        self._may_fail("write")
         _check_range(block * BLOCK_BYTES, BLOCK_BYTES)
         self._note(block, 0, None)
         self._blocks[block] = b""
@@ -81,9 +91,17 @@ class MemoryFlash:
         self._count_operation()
 
     def sync(self) -> None:
+        self._may_fail("write")
         self._count_operation()
         self._safe.clear()
         self._unsynced.clear()
+
+    def fail(self, access: Access, chance: float, rng: random.Random) -> None:
+        """From now on, each call of that sort runs this chance of failing."""
+        if chance:
+            self._failures[access] = chance, rng
+        else:
+            self._failures.pop(access, None)
 
     def arm(self, operations: int, rng: random.Random) -> None:
         """Cut the power during that operation from now, 1 being the next, and raise `PowerCut` from it."""
@@ -152,6 +170,12 @@ class MemoryFlash:
             self._blocks[block] = b""
             self._safe.pop(block, None)
         self._unsynced = [write for write in self._unsynced if write[0] not in lost]
+
+    def _may_fail(self, access: Access) -> None:
+        if access in self._failures:
+            chance, rng = self._failures[access]
+            if rng.random() < chance:
+                raise OSError(errno.EIO, f"the flash failed to {access}")
 
     def _note(self, block: int, start: int, data: bytes | None) -> None:
         self._safe.setdefault(block, self._blocks[block])

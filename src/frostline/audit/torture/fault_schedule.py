@@ -18,6 +18,7 @@ from frostline.testbed.faults import KINDS
 Table = dict[str, Any]
 
 YEAR_HOURS = 8_766
+DRAWN_ON_REQUEST = "fade", "unreadable", "unwritable"  # so that older seeds keep their scenarios
 _AT_ONCE_HOURS = 0.0003  # about a second
 _SHARES = (0.004, 0.004, 0.01, 0.02, 0.04, 0.1, 0.2)
 _LANDSLIDE_SHARE = 0.25
@@ -43,7 +44,7 @@ class FaultSchedule:
         self._start, self._end = start, end
         if rng.random() < _LANDSLIDE_CHANCE:
             self._landslide()
-        for kind in (kind for kind in KINDS if kind != "fade"):
+        for kind in (kind for kind in KINDS if kind not in DRAWN_ON_REQUEST):
             share = rng.choice((0.1, 0.3, 1) if kind == "echo" else _SHARES)
             fault = self._fault(kind, self._instant(), self._some(share, together=kind == "partition"))
             if kind in ("wipe", "rollback") and rng.random() < 0.5:

@@ -17,7 +17,7 @@ from frostline.record.run_folder import RunFolder
 from frostline.testbed.backend import Receipt, refusal_of_stopped
 from frostline.testbed.channel import Channel, OversizedFrame, Tap
 from frostline.testbed.event_queue import EventQueue, Priority
-from frostline.testbed.flash import BLANK, MemoryFlash, PowerCut, Snapshot, deployed
+from frostline.testbed.flash import BLANK, Access, MemoryFlash, PowerCut, Snapshot, deployed
 from frostline.testbed.meter import Meter
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.resolved import ResolvedScenario
@@ -25,6 +25,7 @@ from frostline.testbed.sim.huge_pages import gather_into_huge_pages
 
 AIRTIME_S = 0.005  # a full frame at 250 kbit/s, and the gap after it
 OVERDUE_WAKE_S = 0.001  # so that time passes even if a mote's alarm stays in the past
+BOOT_AGAIN_S = 60.0  # after a boot in which the flash failed
 _HUGE_PAGES_MOTES_MIN = 1_000  # fewer stay within the processor's reach anyway
 
 
@@ -55,6 +56,7 @@ class Mesh:
         self._tap = tap
         self._is_stopped = [False] * motes
         self._destroyed: set[int] = set()
+        self._unbooted: set[int] = set()  # since their flash failed in the boot
         self._boots = [0] * motes
         self._skews_s = [0.0] * motes
         self._alarms_s = [math.inf] * motes  # by each mote's own clock
@@ -84,7 +86,7 @@ class Mesh:
 
     def submit(self, mote: int, payload: bytes, done: Callable[[Receipt], None]) -> None:
         now_s = self.now_s()
-        if self._is_stopped[mote]:
+        if self._is_stopped[mote] or mote in self._unbooted:
             done(refusal_of_stopped(now_s, mote in self._destroyed))
             return
         if mote not in self.cores:
@@ -135,10 +137,16 @@ class Mesh:
     def start(self, motes: Collection[int]) -> None:
         for mote in motes:
             self._is_stopped[mote] = False
+            self._unbooted.discard(mote)
             try:
                 if mote not in self.cores:
                     self._boot(mote)
             except PowerCut:
+                continue
+            except OSError:
+                self._unbooted.add(mote)
+                self._silence(mote)
+                self._queue.add(self.now_s() + BOOT_AGAIN_S, Priority.MOTE, self._boot_again, [mote])
                 continue
             self._channel.set_listening(mote, True)
             self._settle(mote, self.cores[mote])
@@ -167,6 +175,15 @@ class Mesh:
     def corrupt_flash(self, motes: Collection[int], damage: Callable[[MemoryFlash], None]) -> None:
         for mote in motes:
             damage(self.flashes[mote])
+
+    def fail_flash(self, motes: Collection[int], access: Access, chance: float) -> None:
+        for mote in motes:
+            self.flashes[mote].fail(access, chance, stream(self._seed, access, mote, self.now_s()))
+        if not chance:
+            self._boot_again(motes)
+
+    def _boot_again(self, motes: Collection[int]) -> None:
+        self.start([mote for mote in motes if mote in self._unbooted and not self._is_stopped[mote]])
 
     def skew(self, motes: Collection[int], jump_s: float) -> None:
         for mote in motes:
