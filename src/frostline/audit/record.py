@@ -20,7 +20,7 @@ from frostline.geo.geography import UNKNOWN, Geography
 from frostline.record.events import BoardRow, OnTimeRow, RadioRow
 from frostline.record.run_folder import COVERED, NEW_KEY, refresh_views, require_whole
 from frostline.testbed.fading import Fading
-from frostline.testbed.faults import KINDS, Fault
+from frostline.testbed.faults import KINDS, Fault, FlashFailure
 from frostline.testbed.scenario.csv_inputs import read_links
 from frostline.testbed.scenario.layouts import layout_of_run
 from frostline.testbed.scenario.resolved import ResolvedScenario, by_pair
@@ -29,6 +29,7 @@ from frostline.testbed.scenario.resolved import ResolvedScenario, by_pair
 BOOTS = tuple(name for name, kind in KINDS.items() if kind.reboots)
 DATA_LOSSES = tuple(name for name, kind in KINDS.items() if kind.loses_data)
 DEATHS = (*(name for name, kind in KINDS.items() if kind.is_fatal), "drained")
+FLASH_FAILURES = tuple(name for name, kind in KINDS.items() if issubclass(kind, FlashFailure))
 OUTAGES = (*(name for name, kind in KINDS.items() if kind.takes_down), "drained")
 
 Motes = NDArray[np.intp]

@@ -16,7 +16,7 @@ from scipy.sparse.csgraph import connected_components
 
 from frostline.audit.fades import FadeEffect
 from frostline.audit.keys import KeyHistory
-from frostline.audit.record import DATA_LOSSES, OUTAGES, FaultRow, Mask, Motes, Record
+from frostline.audit.record import DATA_LOSSES, FLASH_FAILURES, OUTAGES, FaultRow, Mask, Motes, Record
 from frostline.audit.rosters import RosterHistory, stands
 
 _CUTS_LINKS = ("partition", "loss", "fade")
@@ -30,7 +30,8 @@ _STOPPED_HOURS = 10 / 60  # lost in one hour
 class Timeline:
     """The state of the basin in each interval.
 
-    `up`, `joined` and `roster` are indexed by interval, then mote, and `stripes` by mote.
+    `up`, `joined` and `roster` are indexed by interval, then mote, and `stripes` by mote. A mote whose flash
+    is failing is not `up`, since it owes no more work than a dead one. It still counts wherever it answers.
     """
 
     def __init__(self, record: Record) -> None:
@@ -44,7 +45,7 @@ class Timeline:
         self._ends = np.array(pairs, dtype=np.intp).reshape(-1, 2).T
         self._delivery = np.array([min(record.links[pair], record.links[pair[::-1]]) for pair in pairs])
         spans = [(fault, max(fault.until, fault.at + _INSTANT_HOURS)) for fault in record.faults]
-        self._outages = [span for span in spans if span[0].kind in OUTAGES]
+        self._outages = [span for span in spans if span[0].kind in (*OUTAGES, *FLASH_FAILURES)]
         self._cuts = [span for span in spans if span[0].kind in _CUTS_LINKS]
         self._fades = {
             fault.fading: FadeEffect(fault, self._ends, record.hours)
@@ -71,6 +72,11 @@ class Timeline:
         versions = self.rosters.versions
         self.roster = np.array([versions[self.rosters.number_at(start)].members for start in self.starts])
         self.silent: list[int] = (self.roster & ~self.joined).sum(axis=1).tolist()
+
+    @cached_property
+    def running(self) -> Mask:
+        """As `up`, with the motes whose flash is failing."""
+        return self._up_for([span for span in self._outages if span[0].kind in OUTAGES], 0)
 
     @cached_property
     def settled(self) -> Mask:

@@ -86,6 +86,11 @@ def report(run: Path, quick: bool, as_json: bool, jobs: int | None) -> None:
 )
 @click.option("--upkeep", is_flag=True, help="With --aimed: add and replace motes, and change the key.")
 @click.option("--clocks", is_flag=True, help="With --aimed: add clocks that go wrong and come right again.")
+@click.option(
+    "--wear",
+    is_flag=True,
+    help="Flashes fail and blocks revert. With --aimed, long outages too, and seasons that fill the motes.",
+)
 @click.option("--shrink/--no-shrink", default=True, help="With --aimed: find a failure's fewest faults.")
 @click.option(
     "--branches", is_flag=True, help="List the mote's branches that no seed took. Several times slower."
@@ -121,6 +126,7 @@ def torture(
     window_hours: int | None,
     upkeep: bool,
     clocks: bool,
+    wear: bool,
     shrink: bool,
     branches: bool,
     motes: int,
@@ -172,13 +178,14 @@ def torture(
     is_monitored = aimed and not processes
     method = campaign.Method(
         playing,
-        partial(drawing, draws_settings=settings, loses_blocks=lost_blocks),
+        partial(drawing, draws_settings=settings, loses_blocks=lost_blocks, wears=wear),
         is_monitored and shrink,
         branches,
         needs_a_decode=not is_monitored,
     )
     options += f" --ground {ground} --protocol {protocol}"
     options += " --settings" if settings else ""
+    options += " --wear" if wear else ""
     options += "" if lost_blocks else " --no-lost-blocks"
     options += " --processes" if processes else ""
     options += f" --hour-seconds {hour_seconds:g}" if hour_seconds else ""

@@ -65,6 +65,8 @@ DEEDS = {
     "wipe": "wiped",
     "rollback": "rolled back",
     "corrupt": "corrupted",
+    "unreadable": "failing to read flash",
+    "unwritable": "failing to write flash",
     "partition": "partitioned off",
     "loss": "losing frames",
     "fade": "on fading links",

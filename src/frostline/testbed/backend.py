@@ -6,7 +6,7 @@ from typing import NamedTuple, Protocol
 
 from frostline.record.events import OfferOutcome
 from frostline.testbed.channel import Channel
-from frostline.testbed.flash import Access, MemoryFlash
+from frostline.testbed.flash import Access, MemoryFlash, Snapshot
 
 
 class Receipt(NamedTuple):
@@ -71,6 +71,9 @@ class Backend(Protocol):
 
     def save_flash(self, motes: Collection[int], label: str) -> None: ...
 
+    def saved_flash(self, mote: int, label: str) -> Snapshot:
+        """Blank if there is no such copy."""
+
     def restore_flash(self, motes: Collection[int], label: str | None) -> None:
         """Put back what was saved under this label. With no such copy, the flash is blank."""
 
@@ -78,7 +81,7 @@ class Backend(Protocol):
         """Do that to each mote's flash in turn, whether the mote runs or not."""
 
     def fail_flash(self, motes: Collection[int], access: Access, chance: float) -> None:
-        """Each such call fails with this chance from now on. A mote that cannot boot for it tries again."""
+        """Each such call fails with this chance from now on."""
 
     def skew(self, motes: Collection[int], jump_s: float) -> None: ...
 

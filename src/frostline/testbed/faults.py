@@ -8,6 +8,7 @@ One with a default may be left out, and its cell is then empty.
 
 import random
 from collections.abc import Collection, Iterable
+from functools import partial
 from typing import Annotated, Any, ClassVar, get_args
 
 import msgspec
@@ -20,7 +21,7 @@ from frostline.testbed.backend import Backend
 from frostline.testbed.channel import Channel, Duplication, OutLinks
 from frostline.testbed.event_queue import Priority
 from frostline.testbed.fading import Fading, FadingLinks
-from frostline.testbed.flash import Access
+from frostline.testbed.flash import Access, MemoryFlash
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.values import Count, Hour, Minutes, Share, Signed
 
@@ -161,11 +162,12 @@ class Rollback(Wipe, frozen=True):
 
 
 class Corrupt(Fault, frozen=True):
-    """Bits flip in the written part of each mote's flash, or whole blocks of it are lost. It runs on."""
+    """Bits flip in the written part of each mote's flash, or whole blocks are lost or revert. It runs on."""
 
     bits: Annotated[Count, Meta(title="how many bits flip")] = 0
     blocks: Annotated[Count, Meta(title="or how many written blocks read as erased")] = 0
     place: Annotated[Share, Meta(title="which blocks, from 0 (oldest) to 1 (newest); by default, any")] = -1
+    to: Annotated[Hour, Meta(title="the blocks go back to what they held at that snapshot instead")] = -1
 
     lasts = False
     loses_data = True
@@ -174,10 +176,24 @@ class Corrupt(Fault, frozen=True):
     def lacks(cls, given: Collection[str]) -> str:
         if ("bits" in given) == ("blocks" in given):
             return "needs `bits` or `blocks`; give one of the two"
-        return "takes `place` only with `blocks`; remove it" if "bits" in given and "place" in given else ""
+        if "place" in given and "to" in given:
+            return "takes `place` or `to`; give one of the two"
+        foreign = (key for key in ("place", "to") if key in given and "bits" in given)
+        return next((f"takes `{key}` only with `blocks`; remove it" for key in foreign), "")
+
+    def preparation(self, quiet_since_s: float) -> tuple[float, Priority] | None:
+        return (self.to * HOUR_S, Priority.SNAPSHOT) if self.to >= 0 else None
+
+    def prepare(self, backend: Backend, seed: int) -> None:
+        backend.save_flash(self.motes, str(self.to))
 
     def damage_flash(self, backend: Backend, rng: random.Random) -> None:
-        if self.blocks:
+        if self.to >= 0:
+            for mote in self.motes:
+                earlier = backend.saved_flash(mote, str(self.to))
+                revert = partial(MemoryFlash.revert_blocks, blocks=self.blocks, earlier=earlier, rng=rng)
+                backend.corrupt_flash([mote], revert)
+        elif self.blocks:
             place = self.place if self.place >= 0 else None
             backend.corrupt_flash(self.motes, lambda flash: flash.lose_blocks(self.blocks, place, rng))
         else:

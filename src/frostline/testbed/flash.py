@@ -1,4 +1,4 @@
-"""A NOR flash chip in memory, which can lose power, be put back to an earlier state, rot, lose blocks and fail.
+"""A NOR flash chip in memory, which can lose power, go back to an earlier state, rot, lose blocks and fail.
 
 Each block is an immutable `bytes` without its erased tail. So a blank chip costs next to nothing, and a
 snapshot shares its blocks with the chip. Reads see every write at once, but it is only safe after `sync`.
@@ -26,6 +26,10 @@ BLANK: Snapshot = (b"",) * BLOCKS
 
 class PowerCut(BaseException):
     """The power went during this call. No `except Exception` in a mote can outlive it."""
+
+
+def failure_to(access: Access) -> OSError:
+    return OSError(errno.EIO, f"the flash failed to {access}")
 
 
 @cache
@@ -166,16 +170,24 @@ class MemoryFlash:
             in_log = sorted((number, block) for block, number in numbers.items() if number is not None)
             first = round(place * max(len(in_log) - blocks, 0))
             lost = [block for _, block in in_log[first : first + blocks]]
-        for block in lost:
-            self._blocks[block] = b""
+        self._put_back(lost, BLANK)
+
+    def revert_blocks(self, blocks: int, earlier: Snapshot, rng: random.Random) -> None:
+        """That many of the blocks that have changed go back to what they held, or all if there are fewer."""
+        changed = [block for block, held in enumerate(self._blocks) if held != earlier[block]]
+        self._put_back(rng.sample(changed, min(blocks, len(changed))), earlier)
+
+    def _put_back(self, blocks: list[int], snapshot: Snapshot) -> None:
+        for block in blocks:
+            self._blocks[block] = snapshot[block]
             self._safe.pop(block, None)
-        self._unsynced = [write for write in self._unsynced if write[0] not in lost]
+        self._unsynced = [write for write in self._unsynced if write[0] not in blocks]
 
     def _may_fail(self, access: Access) -> None:
         if access in self._failures:
             chance, rng = self._failures[access]
             if rng.random() < chance:
-                raise OSError(errno.EIO, f"the flash failed to {access}")
+                raise failure_to(access)
 
     def _note(self, block: int, start: int, data: bytes | None) -> None:
         self._safe.setdefault(block, self._blocks[block])

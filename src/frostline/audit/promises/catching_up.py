@@ -50,7 +50,7 @@ class CatchingUp(Checker):
         ]
         for fault in self.record.faults:
             if fault.kind in (*_LOSSES, "skew"):
-                lost_from = fault.to if fault.kind in DATA_LOSSES else fault.at  # hour 0, but for a rollback
+                lost_from = {"rollback": fault.to, "wipe": 0, "corrupt": 0}.get(fault.kind, fault.at)
                 for mote in fault.motes:
                     disruptions[mote].append(_Disruption(fault.kind, fault.at, fault.end, lost_from))
         return disruptions

@@ -146,4 +146,4 @@ class Durability(Checker):
             for fault in self.record.faults
             if fault.kind == "partition" and fault.at <= start and end <= fault.until
         ]
-        return bits_of(np.asarray(history.up[first:stop].any(axis=0))), sides
+        return bits_of(np.asarray(history.running[first:stop].any(axis=0))), sides

@@ -17,7 +17,9 @@ import numpy as np
 
 from frostline.audit.adversary import blind_set
 from frostline.audit.evidence import DueReadings, FlightEvidence
+from frostline.audit.history import History
 from frostline.audit.promises.base import Checker
+from frostline.audit.promises.eviction_order import EvictionOrder
 from frostline.audit.record import Motes
 from frostline.audit.subsets import MoteOrder, awkward
 from frostline.audit.workers import share_out
@@ -43,7 +45,12 @@ class QuorumDecoding(Checker):
     promise = "2"
     title = "Any quorum decodes"
 
+    def __init__(self, history: History, jobs: int) -> None:
+        super().__init__(history, jobs)
+        self._evictions = EvictionOrder(history)
+
     def examine(self, evidence: FlightEvidence) -> None:
+        self.finding.breach(f"{evidence.name}: erased out of order", self._evictions.flaws(evidence))
         quorum = self.record.survey.quorum
         if not self.record.survey.is_quorum(evidence.counted):
             self.finding.notes.append(
@@ -99,6 +106,8 @@ class QuorumDecoding(Checker):
                 " motes that forgot or missed a roll call were enough to seal,"
                 f" and cut off from all who knew better; safety is not owed for {unsafe:,} of their readings"
             )
+        if judged := self._evictions.judged:
+            self.finding.notes.append(f"{judged:,} erased codewords were held to the order of their seals")
         if figures:
             striped = (
                 f", {survey.stripe_quorum:,} in each of {survey.stripes} stripes"

@@ -16,6 +16,7 @@ from frostline.audit.torture.radio import as_lasting, radio_table
 from frostline.audit.torture.settings import draw_settings
 from frostline.audit.torture.terrain import GROUNDS, Terrain, draw_shadowed_terrain, draw_terrain
 from frostline.audit.torture.traffic import TRAFFIC, draw_traffic
+from frostline.audit.torture.wear import with_wear
 from frostline.csv_files import write_rows
 from frostline.formats.board import Board
 from frostline.formats.survey import DIRECT, quorum_of
@@ -30,6 +31,7 @@ _QUIET_START_HOURS = 1.2
 _HEALED_HOURS = 6.4  # long enough for a backlog to fall due
 _SHORT_HEALED_HOURS = 3.6  # long enough for the slower tier to
 _FAULTY_HOURS = 5
+_CALM_HOURS = 0.1  # between the last of the wear and the roll call
 _FLIGHT_EVERY_HOURS = 12
 _SEAL_FLIGHTS = 2
 
@@ -51,6 +53,7 @@ def draw(
     link_layer: str = DIRECT,
     loses_blocks: bool = False,
     board: Board | None = None,
+    wears: bool = False,
 ) -> DrawnScenario:
     """Writes the scenario's layout, links and readings in `folder`. Shadowed links also fade."""
     rng = stream(seed, "torture")
@@ -101,6 +104,8 @@ def draw(
     write_terrain(folder, terrain, as_lasting(batteries_j, resolve_scenario(table, folder / "scenario.toml")))
     if loses_blocks:
         table = with_lost_blocks(table, schedule, stream(seed, "lost blocks"))
+    if wears:
+        table = with_wear(table, terrain.positions_m, healed_at - _CALM_HOURS, folder, stream(seed, "wear"))
     return DrawnScenario(
         table, sorted(round(rng.uniform(0.5, healed_at), 5) for _ in range(_SEAL_FLIGHTS)), healed_at
     )

@@ -105,6 +105,8 @@ class FaultSchedule:
             "delay": rng.choice((0.002, 0.05, 1, 5)),
             "hours": round(rng.choice((-1, 1)) * rng.choice((0.2, 3, 60, YEAR_HOURS)) * rng.uniform(1, 4), 3),
         }
+        if kind == "corrupt":
+            del drawn["to"]  # it flips bits
         self.faults.append(
             {
                 "at": at,

@@ -25,7 +25,17 @@ from frostline.record.events import FaultBegan, Flown, HourClosed, RostersKept, 
 from frostline.record.log import EVENTS, read_events
 from frostline.record.run_folder import RunFolder
 from frostline.testbed.event_queue import EventQueue
-from frostline.testbed.faults import KINDS, Crash, Destroy, Fault, Skew, Wipe, refuse_vast_skew, vast_skews
+from frostline.testbed.faults import (
+    KINDS,
+    Crash,
+    Destroy,
+    Fault,
+    Rollback,
+    Skew,
+    Wipe,
+    refuse_vast_skew,
+    vast_skews,
+)
 from frostline.testbed.live import control
 from frostline.testbed.live.control import Command, ControlServer, receive
 from frostline.testbed.live.folder import NO_METER, Checkpoint, home_of, save_checkpoint
@@ -246,7 +256,7 @@ class LiveSession:
                     f"say how long the {table['kind']} lasts: give --for with 0 or more survey hours"
                 )
             table["until"] = table["at"] + for_hours
-        if "to" in kind.columns():
+        if kind is Rollback or ("to" in table and "to" in kind.columns()):
             table["to"] = self._snapshot_by(table.get("to", table["at"]))
         fault = lone_fault(
             table, self._basin, self._folder.started.seed, self._next_number(), self._faults.dead

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
-from frostline.testbed.flash import ERASED, MemoryFlash, PowerCut, deployed, snapshot_of
+from frostline.testbed.flash import ERASED, Access, MemoryFlash, PowerCut, deployed, failure_to, snapshot_of
 from frostline.testbed.process.shared_state import SharedState
 
 BLANK_IMAGE = ERASED * FLASH_BYTES
@@ -30,9 +30,11 @@ class FileFlash:
         self.writes = self.erases = 0  # as in `MemoryFlash`
         self._unsynced: list[_Operation] = []
         self._dirty: dict[int, None] = {}  # blocks, in the order of their first unsynced write
+        self.may_fail = False  # not in the boot, since nothing would start the process again
         self._load()
 
     def read(self, offset: int, size: int) -> bytes:
+        self._risk("read")
         return self._fresh_chip().read(offset, size)
 
     def program(self, offset: int, data: bytes) -> None:
@@ -46,12 +48,18 @@ class FileFlash:
         self.erases += 1
 
     def sync(self) -> None:
+        self._risk("write")
         self._operate(MemoryFlash.sync)
         self._store()
         self._unsynced.clear()
         self._dirty.clear()
 
+    def _risk(self, access: Access) -> None:
+        if self.may_fail and random.random() < self._shared.failing[access][self._mote]:
+            raise failure_to(access)
+
     def _write(self, blocks: range, operation: _Operation) -> None:
+        self._risk("write")
         self._dirty |= dict.fromkeys(blocks)
         self._operate(operation)
         self._unsynced.append(operation)

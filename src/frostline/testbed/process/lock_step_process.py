@@ -89,6 +89,7 @@ class LockStepProcess:
             slot = self._slot
             self._flash = flash = FileFlash(slot.flash, self._shared, self._mote)
             core = self._factory(slot.config, flash, random.SystemRandom(), clock_s, slot.protocol)
+            flash.may_fail = True
             self._core = cast(SleepingMote, core)
         elif verb == wire.RADIO:
             result = unpack_result(argument, self._orders)

@@ -87,6 +87,7 @@ class MoteProcess:
         self._unreceipted: dict[bytes, None] = {}
         flash = FileFlash(slot.flash, shared, self._mote)
         self._host = Host(factory, slot.config, slot.protocol, flash, self._clock)
+        flash.may_fail = True
         self._core = self._host.mote
         self._host.watch(link.fileno(), self._take)
 

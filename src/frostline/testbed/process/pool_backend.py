@@ -8,7 +8,7 @@ from typing import Any
 
 from frostline.record.events import BrownedOut, Finalised
 from frostline.record.state import Recorder
-from frostline.testbed.flash import MemoryFlash
+from frostline.testbed.flash import BLANK, Access, MemoryFlash, Snapshot, snapshot_of
 from frostline.testbed.process import flash_file, wire
 from frostline.testbed.process.lag import Lag
 from frostline.testbed.process.mote_pool import MotePool
@@ -84,6 +84,9 @@ class PoolBackend:
         for mote in self._living(motes):
             flash_file.put_image(self._copy_of(mote, label), flash_file.image_in(self._pool.flash_of(mote)))
 
+    def saved_flash(self, mote: int, label: str) -> Snapshot:
+        return snapshot_of(flash_file.image_in(self._copy_of(mote, label))) if self._living([mote]) else BLANK
+
     def restore_flash(self, motes: Collection[int], label: str | None) -> None:
         for mote in self._living(motes):
             image = (
@@ -95,6 +98,10 @@ class PoolBackend:
         for mote in self._living(motes):
             flash_file.corrupt(self._pool.flash_of(mote), damage)
             self._shared.flash_edits[mote] += 1
+
+    def fail_flash(self, motes: Collection[int], access: Access, chance: float) -> None:
+        for mote in motes:
+            self._shared.failing[access][mote] = chance
 
     def _living(self, motes: Collection[int]) -> list[int]:
         return [mote for mote in motes if mote in self._pool.addresses and mote not in self._destroyed]

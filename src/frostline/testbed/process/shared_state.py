@@ -25,7 +25,7 @@ _CELL_BYTES = 8
 _SEGMENT_CELLS = 4  # the wall clock at its start, survey time then, the rate, the stop
 _CLOCK_CELLS = 3 + 2 * _SEGMENT_CELLS
 _PAUSE, _SEGMENTS, _TOP_RATE = range(_CLOCK_CELLS - 3, _CLOCK_CELLS)
-_COLUMNS = 11
+_COLUMNS = 13
 _HELD_POLL_WALL_S = 0.01  # a timer that is nearly due must not spin while the clock is held
 
 
@@ -63,6 +63,7 @@ class SharedState:
         self.due_s = columns[8]  # since when a frame or a timer waits for it, or will
         self.sent_s = columns[9]  # since when a frame of its own waits for the shard; 0 if none does
         self.frame_late_s = columns[10]  # as `late_s`, of frames alone
+        self.failing = {"read": columns[11], "write": columns[12]}  # the chance that its flash fails to
 
     @classmethod
     def create(cls, motes: int, top_rate: float) -> "SharedState":

@@ -168,6 +168,9 @@ class Mesh:
         for mote in motes:
             self._snapshots[mote, label] = self.flashes[mote].snapshot()
 
+    def saved_flash(self, mote: int, label: str) -> Snapshot:
+        return self._snapshots.get((mote, label), BLANK)
+
     def restore_flash(self, motes: Collection[int], label: str | None) -> None:
         for mote in motes:
             self.flashes[mote].restore(self._snapshots.get((mote, label), BLANK))

@@ -18,6 +18,7 @@ from frostline.audit.torture.radio import radio_table
 from frostline.audit.torture.settings import draw_settings
 from frostline.audit.torture.terrain import Terrain, draw_shadowed_terrain, draw_terrain
 from frostline.audit.torture.traffic import draw_traffic
+from frostline.audit.torture.wear import season_of, with_wear
 from frostline.csv_files import write_rows
 from frostline.formats.board import Board
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, DIRECT, PAYLOAD_BYTES, quorum_of
@@ -52,21 +53,28 @@ def draw(
     with_clocks: bool = False,
     loses_blocks: bool = False,
     board: Board | None = None,
+    wears: bool = False,
 ) -> DrawnScenario:
     """Writes the scenario's layout, links and readings in `folder`. Shadowed links may also fade."""
     rng = stream(seed, "aimed")
-    is_loaded = seed % _LOADED_EVERY == 0 and not window_hours
+    season = season_of(seed) if wears and not (window_hours or draws_settings) else None
+    is_loaded = seed % _LOADED_EVERY == 0 and not (window_hours or season)
     motes, k = _SIZES[0] if is_loaded else rng.choice(_SIZES)
     short = _WINDOWS_HOURS[0] if is_loaded else rng.choice(_WINDOWS_HOURS)
     window = window_hours or (DEFAULT_WINDOW_HOURS if seed % _WHOLE_WINDOW_EVERY == 1 else short)
     settings = draw_settings(seed, motes, k, window) if draws_settings else {}
+    least_hours, offered = (_LOADED_HOURS, _LOAD * k) if is_loaded else (0, k)
+    if season:
+        motes, k, least_hours, offered = season.motes, season.k, season.least_hours, season.offers_an_hour
+        window = rng.choice(season.windows_hours)
+        settings = {"quorum": season.quorum, "holders": season.holders}
     quorum = settings.get("quorum", quorum_of(k))
     ground, terrain = _draw_ground(motes, quorum, shadowed, rng)
     write_terrain(folder, terrain, {})
-    roll_calls = draw_roll_calls(window, _LOADED_HOURS if is_loaded else 0, rng)
+    roll_calls = draw_roll_calls(window, least_hours, rng)
     hours = round(roll_calls[-1] + rng.uniform(0.01, 0.5), 2)
     table = {
-        "name": f"{ground}-{motes}-w{window}" + ("-loaded" if is_loaded else ""),
+        "name": f"{ground}-{motes}-w{window}" + (f"-{season.name}" if season else "-loaded" * is_loaded),
         "seed": seed,
         "hours": hours,
         "readings_per_hour": k,
@@ -86,18 +94,20 @@ def draw(
         table |= {"fault": schedule.faults, "flight": draw_flights(schedule, roll_calls, hours, rng)}
         if keeps_the_assumptions(table, folder):
             break
-    offers = _draw_offers(terrain.positions_m, schedule, k * (_LOAD if is_loaded else 1), hours, rng)
+    offers = _draw_offers(terrain.positions_m, schedule, offered, hours, rng)
     if with_upkeep and (upkeep := draw_upkeep(table, schedule, motes, folder, stream(seed, "upkeep"))):
         table = upkeep.table | {"name": f"{table['name']}-upkeep"}
         offers = [(at, upkeep.source_for(mote, at), payload) for at, mote, payload in offers]
     write_rows(folder / "readings.csv", "at,mote,payload", offers)
-    if rng.random() < _STEP_CHANCE and not is_loaded:
+    if rng.random() < _STEP_CHANCE and not (is_loaded or season):
         aimed = _with_a_fault_at_a_step(table, schedule, folder, protocol, rng)
         table = aimed if keeps_the_assumptions(aimed, folder) else table
     if with_clocks:
         table = draw_clocks(table, schedule, folder, stream(seed, "clocks"))
     if loses_blocks:
         table = with_aimed_lost_blocks(table, schedule, folder, stream(seed, "lost blocks"))
+    if wears:
+        table = with_wear(table, terrain.positions_m, hours, folder, stream(seed, "wear"))
     return DrawnScenario(table, [], 0)
 
 

@@ -1,0 +1,88 @@
+"""The last part of promise 2: a mote that erases sealed data erases the oldest first.
+
+A breach is a mote that gave a batch to one flight, and at a later one lacks it but gives an older one. Only
+the ledger dates a batch: its round came after the offer of each of its readings, and before each one's seal.
+
+A copy from a neighbour gives way to a mote's own codewords, whatever its age. So the batch that is gone
+must be of a round for which the mote was there.
+"""
+
+import math
+from collections import defaultdict
+from typing import NamedTuple
+
+import numpy as np
+
+from frostline.audit.evidence import FlightEvidence
+from frostline.audit.history import History
+from frostline.audit.record import DATA_LOSSES, LedgerRow, Mask
+from frostline.audit.rosters import Hours
+from frostline.formats.answer import BatchState
+
+
+class _Held(NamedTuple):
+    """A sealed batch, the hours between which its round came, and who gave it when last asked."""
+
+    earliest: float
+    latest: float
+    holders: Mask
+
+
+class EvictionOrder:
+    """It is shown each flight in turn."""
+
+    def __init__(self, history: History) -> None:
+        self.judged = 0  # codewords that were gone
+        self._history = history
+        self._held: dict[str, _Held] = {}  # by name
+
+    def flaws(self, evidence: FlightEvidence) -> list[str]:
+        record = self._history.record
+        answered = record.mask(evidence.flight.current)
+        given: dict[str, Mask] = defaultdict(lambda: record.mask([]))
+        for batch in evidence.batches:
+            given[batch.name][batch.holders] = True
+        self._date_new_batches(evidence)
+        oldest = np.full(record.survey.motes, math.inf)  # by mote: it has a batch from before then
+        for name, held in self._held.items():
+            oldest[given[name]] = np.minimum(oldest[given[name]], held.latest)
+        harmed_until = self._harmed_until(evidence)
+        flaws = []
+        for name, held in self._held.items():
+            gone = held.holders & answered & ~given[name] & (harmed_until < held.earliest)
+            held.holders[answered] = given[name][answered]
+            if gone.any():
+                gone &= self._history.settled[self._history.intervals(held.earliest, held.latest)].all(axis=0)
+                self.judged += int(gone.sum())
+                flaws += [
+                    f"mote {mote} gave up {name}, of hour {held.earliest:.3f} or later,"
+                    f" and kept what had sealed by hour {oldest[mote]:.3f}"
+                    for mote in np.flatnonzero(gone & (oldest < held.earliest)).tolist()
+                ]
+        return flaws
+
+    def _date_new_batches(self, evidence: FlightEvidence) -> None:
+        """A source that has lost flash may send a reading again after its seal."""
+        history = self._history
+        readings: dict[int, list[LedgerRow]] = defaultdict(list)
+        for row in evidence.sealed:
+            places = evidence.symbols.get(row.reading, {})
+            if len(places) == 1 and not history.may_have_lost(row.mote, row.at, evidence.drone_at):
+                readings[min(places)].append(row)
+        for number, rows in readings.items():
+            batch = evidence.batches[number]
+            if batch.state == BatchState.SEALED and batch.name not in self._held:
+                hours = max(row.at for row in rows), min(row.sealed_at for row in rows)
+                self._held[batch.name] = _Held(*hours, history.record.mask([]))
+
+    def _harmed_until(self, evidence: FlightEvidence) -> Hours:
+        """By mote: a fault may have taken what it had stored by then, or may hide it from this flight."""
+        record = self._history.record
+        until = np.full(record.survey.motes, -math.inf)
+        for fault in record.faults:
+            if fault.at <= evidence.drone_at + record.lag_hours:
+                if fault.kind in DATA_LOSSES:
+                    until[fault.motes] = np.maximum(until[fault.motes], fault.end + record.lag_hours)
+                elif fault.kind == "unreadable" and evidence.flight.at <= fault.until:
+                    until[fault.motes] = math.inf
+        return until
