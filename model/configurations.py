@@ -45,7 +45,8 @@ _OVERLAP = "OBSERVED=0 MOTES=3 OVERLAP=2 CRASHING=1 LOSING=1"
 _STALLED_ROSTERS = "OBSERVED=0 MOTES=3 OVERLAP=1 ROLL_CALLS=2"
 _WIPES = "ROLL_CALLS=2 CRASHING=1 LOSING=1 WIPES_ONLY DOUBT WITHOUT_ASSUMPTION_4"
 _ADDITION_AND_WIPES = "ADDED=2 ROLL_CALLS=1 CRASHING=2 LOSING=2 WIPES_ONLY DOUBT WITHOUT_ASSUMPTION_4"
-_COPIES = "CRASHING=4 LOSING=1 COPIES"
+_COPIES = "CRASHING=4 LOSING=1 COPIES WITHOUT_LIVES"
+_MANY_COPIES = "OBSERVED=0 CRASHING=4 LOSING=4 COPIES"
 
 # The longest come first, so that the cores finish together.
 CONFIGURATIONS = (
@@ -69,6 +70,7 @@ CONFIGURATIONS = (
     _holds("wipes", _WIPES),
     _holds("addition-and-wipes", _ADDITION_AND_WIPES),
     _holds("a-copied-image", _COPIES),
+    _holds("copies-and-losses", _MANY_COPIES),
     _holds("replacement", _REPLACEMENT),
     _holds("addition-and-losses", "OBSERVED=3 ADDED=1 ROLL_CALLS=2 CRASHING=3 LOSING=3"),
     _holds("an-added-mote-loses", "OBSERVED=2 MOTES=3 ADDED=1 ROLL_CALLS=2 CRASHING=3 LOSING=3"),
@@ -101,12 +103,13 @@ CONFIGURATIONS = (
     ),
     Configuration(
         "most-images-are-first",
-        "CRASHING=2 LOSING=2 COPIES",
+        "CRASHING=2 LOSING=2 COPIES WITHOUT_LIVES",
         finds=True,
         story=("is sealed", "first image back", "first image back", "proves continuity"),
     ),
     _mutant("first-image-vouches", _COPIES, "is sealed", "first image back"),
     _mutant("a-quorum-begins-a-survey", _COPIES, "first image back", "proves continuity"),
+    _mutant("first-round-clears-any-boot", _MANY_COPIES, "is sealed", "first image back", "proves continuity"),
     _mutant("wiped-mote-is-sure", _ADDITION_AND_WIPES, "is wiped", "under roster 0", "is sealed"),
     _mutant("any-roster-ends-doubt", _WIPES, "is wiped", "adopts roster 1", "is sealed"),
     _mutant("no-closure", _ROSTERS),

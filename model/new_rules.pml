@@ -49,9 +49,15 @@ inline boot_blank(m) {
 #endif
 }
 
-/* A real device's first image. It is a witness, and suspects its boot like any other. */
+/* A real device's first image. It is a witness, and suspects its boot like any other. It begins a new life,
+ * which vouches for nothing before the drone meets it, and that is now at the earliest.
+ */
 inline boot_first_image(m) {
     deploy(m);
+#ifndef WITHOUT_LIVES
+    M.lost_until = present;
+    save_state(m);
+#endif
 #ifdef MUTANT_FIRST_IMAGE_VOUCHES
     M.booted = 0;
     M.missed_until = 0
@@ -174,13 +180,20 @@ inline note_vote(m, r, stored) {
     save_state(m)
 }
 
+/* Where first images may be copies, a round that passes for the first says nothing of a flash that has run. */
+#if defined(COPIES) && !defined(MUTANT_FIRST_ROUND_CLEARS_ANY_BOOT)
+#define MAY_CLEAR(m, r) (rounds[r].previous != NO_VOTE || mote[m].is_first_boot)
+#else
+#define MAY_CLEAR(m, r) true
+#endif
+
 inline confirm_continuity(m, r) {
     if
     :: M.flash.version <= R.version ->
         M.is_on_every_roster = M.is_on_every_roster || M.is_member;
         M.missed_until = (M.follows -> M.missed_before : M.missed_until);
         if
-        :: M.follows && M.suspect_until -> M.flash.cleared_boot = 1; M.suspect_until = 0; save_state(m)
+        :: M.follows && M.suspect_until && MAY_CLEAR(m, r) -> M.flash.cleared_boot = 1; M.suspect_until = 0; save_state(m)
         :: else
         fi
     :: else

@@ -35,8 +35,9 @@
 
 /* Other switches: OLD_RULES; OBSERVED, GOAL and ONLY_PROMISE_4 (promises.pml); WITHOUT_ASSUMPTION_4
  * (rounds.pml); TELLS_ALL, with which no roll call is cut short; COPIES, with which a mote that may be wiped
- * may also get its first image back; WIPES_ONLY, with which no mote is rolled back; DOUBT; and the mutants of
- * new_rules.pml. Without DOUBT a wiped mote is part of a majority like any other, which only allows more.
+ * may also get its first image back; WITHOUT_LIVES, with which the drone cannot tell that; WIPES_ONLY, with
+ * which no mote is rolled back; DOUBT; and the mutants of new_rules.pml.
+ * Without DOUBT a wiped mote is part of a majority like any other, which only allows more.
  */
 
 #if OVERLAP

@@ -19,6 +19,7 @@ from tests.support.small_mesh import contents
 from tests.support.stub_motes import Doomed
 
 PLAY = partial(in_simulator, protocol=DEFAULT_PROTOCOL)
+WEAR = {"unreadable", "unwritable"}
 
 
 @pytest.mark.parametrize("seed", range(1, 6))
@@ -45,7 +46,7 @@ def test_a_storm_has_every_fault_and_kills_no_more_than_is_promised(
 ) -> None:
     drawn = draw(seed, tmp_path, shadowed=shadowed)
     season = resolve_scenario(drawn.table, tmp_path / "scenario.toml")
-    assert {fault.kind for fault in season.faults} == set(KINDS) - (set() if shadowed else {"fade"})
+    assert {fault.kind for fault in season.faults} == set(KINDS) - WEAR - (set() if shadowed else {"fade"})
     assert sum(len(fault.motes) for fault in season.faults if fault.kind == "destroy") <= 0.4 * len(
         season.basin
     )

@@ -138,3 +138,21 @@ def test_motes_that_are_met_before_the_clock_is_trusted_vouch_from_that_flight_t
         desk.fly(route=ALL)
         desk.wait(2 * HOUR_S)
     assert list(desk.export()[1].values()) == ["unconfirmed", "complete", "complete"]
+
+
+def test_copies_that_pass_for_a_new_survey_clear_no_other_motes_rollback(desk: Desk) -> None:
+    """Motes 4 and 5 never vote, mote 3 forgets that it has, and the drone does not meet the copies."""
+    desk.fly()
+    before_its_vote = bytes(desk.hosts[3].flash.image)
+    desk.frozen = {4, 5}
+    desk.until(1)
+    lost = desk.seal(2)
+    desk.kill(0, 1, 2, 3)
+    (desk.folder / "motes/3/flash").write_bytes(before_its_vote)
+    desk.frozen = set()
+    desk.start(3)
+    desk.start(0, 1, 2, out="copies")
+    later = desk.seal(1)
+    desk.fly(route=[3, 4, 5])
+    readings, verdicts = desk.export()
+    assert later in readings and lost not in readings and verdicts[1] == "unconfirmed"

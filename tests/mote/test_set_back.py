@@ -178,3 +178,28 @@ def test_a_wiped_basin_whose_clocks_make_up_a_set_back_is_not_complete(
     faults += [{"at": 7.3 + step / 250, "kind": "skew", "hours": 0.03} for step in range(200)]
     play_mesh(tmp_path, **BASIN, hours=9.1, fault=faults, flight=[*flights, {"at": 9}])
     assert not breaches(tmp_path)
+
+
+@pytest.mark.parametrize("boots", [1, 2])
+@pytest.mark.parametrize("first_foreign", [1, 2, 3])
+def test_blocks_of_another_history_expire_no_reading_early(
+    host: MoteHost, first_foreign: int, boots: int
+) -> None:
+    """A backup from before a rollback is copied over the later blocks of the flash."""
+    young = host.flash.snapshot()
+    for _ in range(6):
+        host.wait(5 * HOUR_S)
+        open_blocks(host.mote.store, 1)
+        host.mote.store.save_state()
+    backup = host.flash.snapshot()
+    host.flash.restore(young)
+    host = host.reboot()
+    host.offer()
+    due_s = host.clock_s + WINDOW_S
+    host.flash.restore(host.flash.snapshot()[:first_foreign] + backup[first_foreign:])
+    for _ in range(boots):
+        host = host.reboot()
+    host.wait_until(due_s)
+    assert not host.notices
+    host.wait(HOUR_S)
+    assert [notice.state for notice in host.notices] == ["expired"]

@@ -57,6 +57,9 @@ REPEATABLE_FAULTS = [
     {"at": 0.45, "kind": "fade", "motes": [8], "chance": 0.3, "minutes": 1, "until": 0.9},
     {"at": 0.50, "kind": "rollback", "motes": [2], "to": 0.05, "until": 0.55},
     {"at": 0.60, "kind": "corrupt", "motes": [3], "bits": 20},
+    {"at": 0.62, "kind": "corrupt", "motes": [4], "blocks": 1, "to": 0.05},
+    {"at": 0.65, "kind": "unreadable", "motes": [5], "chance": 1, "until": 0.85},
+    {"at": 0.70, "kind": "unwritable", "motes": [0], "chance": 1, "until": 0.85},
     {"at": 0.80, "kind": "destroy", "motes": [9]},
 ]
 

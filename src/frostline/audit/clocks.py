@@ -101,10 +101,13 @@ class Clocks:
         """Damage undoes it only with a boot, since it is in RAM too, and only by taking both its copies.
 
         They are in two blocks. One bit may take a copy, if another had flipped there before the setting.
+        If both have reverted, that may be a whole rollback, which no mote can mark.
         """
         timeline = self._timeline
         if not (boots := timeline.faults_of(mote, BOOTS, by + self._lag_hours)):
             return False
         losses = timeline.losses_of(mote, setting, max(boot.until for boot in boots))
         copies = sum(one.blocks + one.bits for one in losses)
+        if sum(one.blocks for one in losses if one.reverts and one.to <= setting + self._lag_hours) >= _COPIES:
+            return True
         return (is_marked and copies >= _COPIES) or any(one.kind != "corrupt" for one in losses)

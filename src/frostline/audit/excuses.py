@@ -1,7 +1,8 @@
 """Which motes need not count towards a quorum while they are `behind`.
 
 The excuses are a wipe, a rollback, a corruption, a wrong clock and being off a roster. Each ends when a
-flight finds the mote `current`, and at the latest when its hour has left the window.
+flight finds the mote `current`, and at the latest when its hour has left the window. A flash that cannot be
+read is as good as corrupted, but only while that lasts.
 """
 
 import math
@@ -39,4 +40,4 @@ class Excuses:
         current_at = self._current_at[bisect_left(self._flight_times, at)]
         since = np.maximum(current_at, math.floor(at - self._record.survey.window_hours))
         excused: Mask = np.maximum(stale_until, self._rosters.off_until(at)) >= since
-        return excused
+        return excused | self._record.unreadable_at(at)

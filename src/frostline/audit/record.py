@@ -62,6 +62,7 @@ class FaultRow(NamedTuple):
     hours: float = 0.0  # of a skew
     blocks: int = 0  # that a corruption took whole
     bits: int = 0  # or that it flipped
+    reverts: bool = False  # those blocks went back to hour `to`
 
     @property
     def end(self) -> float:
@@ -118,6 +119,12 @@ class Record:
         chosen = np.zeros(self.survey.motes, dtype=np.bool_)
         chosen[list(motes)] = True
         return chosen
+
+    def unreadable_at(self, at: float) -> Mask:
+        """The motes whose flash then fails to give what it holds."""
+        failures = (fault for fault in self.faults if fault.kind == "unreadable")
+        during = (fault for fault in failures if fault.at <= at <= fault.until + self.lag_hours)
+        return self.mask([mote for fault in during for mote in fault.motes])
 
     def covered(self, flight: FlightRow) -> list[int]:
         """The motes that a flight went over, or none if that is not on record."""
@@ -262,7 +269,8 @@ def _fault(row: dict[str, str]) -> FaultRow:
     if row["kind"] == "fade":
         fading = Fading(float(row["chance"]), 60 * float(row["minutes"]), int(row["seed"]))
     damage = (int(row.get(key) or 0) for key in ("blocks", "bits"))
-    return FaultRow(row["kind"], float(row["at"]), _time(row["until"]), to, loss, [], fading, hours, *damage)
+    fault = FaultRow(row["kind"], float(row["at"]), _time(row["until"]), to, loss, [], fading, hours, *damage)
+    return fault._replace(reverts=bool(fault.blocks and row.get("to")))
 
 
 def _time(cell: str) -> float:

@@ -57,6 +57,8 @@ class Source:
         for reading in store.readings.values():
             if reading.state != ReadingState.PENDING:  # the power may have gone between that and its notice
                 self._notify(self._id_of(reading), reading.state)
+        if store.may_have_two_histories:  # the time that has passed may be that of the other
+            self.note_set_back(store.clock.monotonic_s)
 
     def accept(self, payload: bytes, ago_s: float = 0.0) -> str:
         """Return the reading's id once it is durable, or raise `Refused`."""

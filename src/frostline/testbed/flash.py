@@ -54,13 +54,13 @@ class MemoryFlash:
     A call that fails raises `OSError`, and does nothing.
     """
 
-    __slots__ = ("_blocks", "_cut", "_failures", "_safe", "_unsynced", "erases", "operations", "writes")
+    __slots__ = ("_blocks", "_cut", "_safe", "_unsynced", "erases", "failures", "operations", "writes")
 
     def __init__(self, snapshot: Snapshot = BLANK) -> None:
         self.operations = 0
         self.writes = self.erases = 0  # since the host last took the time for them
         self._cut: tuple[int, random.Random] | None = None
-        self._failures: dict[Access, tuple[float, random.Random]] = {}
+        self.failures: dict[Access, tuple[float, random.Random]] = {}
         self.restore(snapshot)
 
     def read(self, offset: int, size: int) -> bytes:
@@ -103,9 +103,9 @@ class MemoryFlash:
     def fail(self, access: Access, chance: float, rng: random.Random) -> None:
         """From now on, each call of that sort runs this chance of failing."""
         if chance:
-            self._failures[access] = chance, rng
+            self.failures[access] = chance, rng
         else:
-            self._failures.pop(access, None)
+            self.failures.pop(access, None)
 
     def arm(self, operations: int, rng: random.Random) -> None:
         """Cut the power during that operation from now, 1 being the next, and raise `PowerCut` from it."""
@@ -184,8 +184,8 @@ class MemoryFlash:
         self._unsynced = [write for write in self._unsynced if write[0] not in blocks]
 
     def _may_fail(self, access: Access) -> None:
-        if access in self._failures:
-            chance, rng = self._failures[access]
+        if access in self.failures:
+            chance, rng = self.failures[access]
             if rng.random() < chance:
                 raise failure_to(access)
 

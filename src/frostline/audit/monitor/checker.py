@@ -147,7 +147,7 @@ class Monitor:
         mesh = self._simulator.mesh
         seen = self._seen
         for mote, flash in enumerate(mesh.flashes):
-            listed = rounds_listed(mesh.cores.get(mote))
+            listed = rounds_listed(self._simulator, mote)
             if seen[mote] != (now := (flash.operations, -1 if listed is None else len(listed))):
                 if given_up := self._holdings.update(mote, flash.snapshot(), listed):
                     self._see_losses(mote, given_up)

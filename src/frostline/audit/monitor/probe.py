@@ -11,7 +11,6 @@ from frostline.formats.records import RECORDS, FlashRecord
 from frostline.formats.survey import FLASH_BYTES
 from frostline.formats.visit import FreshnessReport
 from frostline.mote.mote import Mote
-from frostline.mote.ports import MoteProtocol
 from frostline.mote.storage.overflow import Overflow
 from frostline.mote.storage.retention import ROUNDS_MAX
 from frostline.mote.storage.store import Store
@@ -20,8 +19,9 @@ from frostline.testbed.sim.simulator import Simulator
 _FULL = 0.85  # the log keeps a few blocks spare
 
 
-def rounds_listed(core: MoteProtocol | None) -> Collection[RoundKey] | None:
+def rounds_listed(simulator: Simulator, mote: int) -> Collection[RoundKey] | None:
     """The rounds whose codewords the mote would give."""
+    core = simulator.mesh.cores.get(mote)
     if not isinstance(core, Mote):
         return None
     store = core.store
@@ -29,7 +29,11 @@ def rounds_listed(core: MoteProtocol | None) -> Collection[RoundKey] | None:
         return store.rounds.keys()
     overflow = Overflow(partial(_record_at, store))  # so that the mote itself finds no damage by this
     overflow.addresses = list(store.overflow.addresses)
-    return store.rounds.keys() | {name for name, _ in overflow.rounds()}
+    flash = simulator.mesh.flashes[mote]
+    failures, flash.failures = flash.failures, {}  # nor do these reads fail
+    listed = store.rounds.keys() | {name for name, _ in overflow.rounds()}
+    flash.failures = failures
+    return listed
 
 
 def _record_at(store: Store, address: int) -> FlashRecord | None:
@@ -46,7 +50,7 @@ def last_vote(simulator: Simulator, mote: int) -> int:
 
 def is_full(simulator: Simulator, mote: int) -> bool:
     """Whether the mote's flash or its table of rounds has no room to speak of."""
-    listed = rounds_listed(simulator.mesh.cores.get(mote)) or ()
+    listed = rounds_listed(simulator, mote) or ()
     return simulator.mesh.flashes[mote].used_bytes() > _FULL * FLASH_BYTES or len(listed) > _FULL * ROUNDS_MAX
 
 

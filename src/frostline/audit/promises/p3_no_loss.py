@@ -19,6 +19,7 @@ class NoLoss(Checker):
 
     def examine(self, evidence: FlightEvidence) -> None:
         at = evidence.flight.at
+        unreadable = self.record.unreadable_at(at)
         pending = [
             row
             for row in self.record.ledger
@@ -26,6 +27,7 @@ class NoLoss(Checker):
             and evidence.window_start + TIME_GOOD_TO_HOURS < row.at <= at - self.record.lag_hours
             and min(row.sealed_at, row.expired_at) > at
             and row.mote in evidence.flight.current
+            and not unreadable[row.mote]
             and not self.history.may_have_lost(row.mote, row.at, evidence.drone_at + self.record.lag_hours)
         ]
         self.finding.count("pending_at_flights", len(pending))

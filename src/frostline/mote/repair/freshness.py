@@ -193,6 +193,9 @@ class Freshness:
         self._vote = _LastVote(membership, follows_previous, self._missed_until)
         self._missed_until = self._clock.timestamp()
         store.lost_until = max(store.lost_until, store.suspect_until)  # no decision cleared it
+        if not previous and store.owner and not store.is_first_boot:
+            # Copies of first images can make any round pass for the survey's first.
+            store.lost_until = max(store.lost_until, self._booted)
         store.suspect_until = self._booted
         self._booted = NEVER
         store.last_vote = membership.nonce

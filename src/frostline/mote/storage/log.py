@@ -174,6 +174,7 @@ class FlashLog:
         self._orphan_blocks = set(written) - in_use
         self._is_broken = False  # there are entries, and no header to place them
         self._has_lost_blocks = False
+        self.has_broken_link = False  # so the blocks after it may be of another history
         self.damage_sum = 0  # a checksum of the damage, by which a later boot can know it again
         self._damaged_until = 0  # the position of the last damaged entry
         self.gaps_passed = 0  # lost blocks and stretches of damage, before the record that `replay` is at
@@ -238,6 +239,9 @@ class FlashLog:
             contents = _scan(block, number)
             if sums_before is not None and not self._follows(contents, number - 1, sums_before):
                 self._note_lost(number - 1)
+                self.has_broken_link = True
+            elif sums_before is not None and not self._has_header(number):
+                self.has_broken_link |= not self._is_marked(number - 1, _NEXT_MARK)
             for first, end in contents.damage:
                 self._damaged_until = number * BLOCK_BYTES + first
                 stretch = self._damaged_until.to_bytes(8) + block[first:end].rstrip(b"\xff")

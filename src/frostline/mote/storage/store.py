@@ -109,6 +109,7 @@ class Store(LogIndex):
         self.last_vote = state.last_vote
         self.frames = state.frames
         self.doubted_until = self.keys.doubted_until  # no neighbour is offered the rounds up to then
+        self.may_have_two_histories = self.is_damaged and self._log.has_broken_link
         self.found_damage = self.is_damaged  # since the mote last began a repair
         may_have_newer_state = not self.state or self._log.is_damaged_after(self._state_address)
         self.has_stale_state = self.is_damaged and may_have_newer_state
