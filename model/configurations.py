@@ -109,7 +109,9 @@ CONFIGURATIONS = (
     ),
     _mutant("first-image-vouches", _COPIES, "is sealed", "first image back"),
     _mutant("a-quorum-begins-a-survey", _COPIES, "first image back", "proves continuity"),
-    _mutant("first-round-clears-any-boot", _MANY_COPIES, "is sealed", "first image back", "proves continuity"),
+    _mutant(
+        "first-round-clears-any-boot", _MANY_COPIES, "is sealed", "first image back", "proves continuity"
+    ),
     _mutant("wiped-mote-is-sure", _ADDITION_AND_WIPES, "is wiped", "under roster 0", "is sealed"),
     _mutant("any-roster-ends-doubt", _WIPES, "is wiped", "adopts roster 1", "is sealed"),
     _mutant("no-closure", _ROSTERS),

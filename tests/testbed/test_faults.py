@@ -104,6 +104,27 @@ def test_corrupt_flips_that_many_bits_of_the_written_part(tmp_path: Path) -> Non
     assert run.mesh.cores[0].booted_at_s == 0
 
 
+def test_corrupt_with_to_puts_blocks_back_and_is_on_record(tmp_path: Path) -> None:
+    offers = traffic(tmp_path, (0.2, 0, ONES), (0.7, 0, TWOS))
+    run = play_toys(tmp_path, traffic=offers, fault=[fault("corrupt", blocks=1, to=0.5)])
+    assert run.mesh.flashes[0].read(0, 2 * RECORD_BYTES) == ONES + BLANK
+    assert read_record(tmp_path / "run").faults[0].reverts
+
+
+@pytest.mark.parametrize("kind", ["unreadable", "unwritable"])
+def test_a_flash_fails_one_way_and_only_while_the_fault_lasts(tmp_path: Path, kind: str) -> None:
+    run = simulator(tmp_path, Beacon, fault=[fault(kind, until=2.0, chance=1)])
+    flash = run.mesh.flashes[0]
+    calls = {"unreadable": lambda: flash.read(0, 1), "unwritable": flash.sync}
+    run.run_until(1.0)
+    with pytest.raises(OSError, match="the flash failed"):
+        calls[kind]()
+    calls["unwritable" if kind == "unreadable" else "unreadable"]()
+    run.mesh.stop([0])  # a toy mote would not outlive a failure
+    run.run_until(2.0)
+    calls[kind]()
+
+
 def test_corrupt_with_blocks_erases_under_a_running_mote_and_is_on_record(tmp_path: Path) -> None:
     run = play_toys(tmp_path, traffic=traffic(tmp_path, (0.2, 0, ONES)), fault=[fault("corrupt", blocks=2)])
     assert run.mesh.flashes[0].read(0, RECORD_BYTES) == BLANK

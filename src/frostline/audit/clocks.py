@@ -108,6 +108,9 @@ class Clocks:
             return False
         losses = timeline.losses_of(mote, setting, max(boot.until for boot in boots))
         copies = sum(one.blocks + one.bits for one in losses)
-        if sum(one.blocks for one in losses if one.reverts and one.to <= setting + self._lag_hours) >= _COPIES:
+        if (
+            sum(one.blocks for one in losses if one.reverts and one.to <= setting + self._lag_hours)
+            >= _COPIES
+        ):
             return True
         return (is_marked and copies >= _COPIES) or any(one.kind != "corrupt" for one in losses)

@@ -38,8 +38,8 @@ class Season(NamedTuple):
     offers_an_hour: int
 
 
-_FULL_FLASH = Season("flash", 30, 48, 12, 6, (6, 8, 12), 44, 48)
-_FULL_INDEX = Season("index", 16, 6, 7, 4, (48, 168), 340, 2)
+_FULL_FLASH = Season("flash", 24, 56, 10, 5, (12, 24, 24), 100, 56)
+_FULL_INDEX = Season("index", 16, 6, 7, 4, (48, 168), 400, 3)
 _FULL_INDEX_EVERY = 10  # seeds
 
 
