@@ -40,12 +40,14 @@ class Season(NamedTuple):
 
 _FULL_FLASH = Season("flash", 24, 56, 10, 5, (12, 24, 24), 100, 56)
 _FULL_INDEX = Season("index", 16, 6, 7, 4, (48, 168), 400, 3)
-_FULL_INDEX_EVERY = 10  # seeds
+_FULL_FLASH_EVERY = 4  # seeds, and likewise:
+_FULL_INDEX_EVERY = 10
 
 
 def season_of(seed: int) -> Season | None:
-    """Every odd seed fills the flash, and every tenth the index of rounds."""
-    return _FULL_FLASH if seed % 2 else None if seed % _FULL_INDEX_EVERY else _FULL_INDEX
+    if seed % _FULL_INDEX_EVERY == 0:
+        return _FULL_INDEX
+    return _FULL_FLASH if seed % _FULL_FLASH_EVERY == 1 else None
 
 
 def with_wear(table: Table, positions_m: Points, end: float, folder: Path, rng: random.Random) -> Table:
