@@ -235,8 +235,12 @@ inline find_closed() {
 
 inline admit(m) {
     M.is_admitted = true;
-    M.flash.is_in_doubt = false;
     M.flash.cleared_boot = 0
+}
+
+/* The drone says which roster is the newest, also while an older one is open. */
+inline end_doubt(m) {
+    M.flash.is_in_doubt = M.flash.is_in_doubt && M.flash.version != standing
 }
 
 #define HAS_LOST(m) (mote[m].lost_until || mote[m].suspect_until || mote[m].booted)

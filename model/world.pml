@@ -21,6 +21,9 @@ inline settle() {
     end_rounds();
     find_closed();
     for (i : 0 .. MOTES - 1) {
+#ifdef DOUBT
+        end_doubt(i);
+#endif
         if
         :: MAY_ADMIT(i) -> admit(i)
         :: else
