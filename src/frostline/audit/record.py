@@ -268,9 +268,9 @@ def _fault(row: dict[str, str]) -> FaultRow:
     fading = None
     if row["kind"] == "fade":
         fading = Fading(float(row["chance"]), 60 * float(row["minutes"]), int(row["seed"]))
-    damage = (int(row.get(key) or 0) for key in ("blocks", "bits"))
-    fault = FaultRow(row["kind"], float(row["at"]), _time(row["until"]), to, loss, [], fading, hours, *damage)
-    return fault._replace(reverts=bool(fault.blocks and row.get("to")))
+    blocks, bits = (int(row.get(key) or 0) for key in ("blocks", "bits"))
+    damage = blocks, bits, bool(blocks and row.get("to"))
+    return FaultRow(row["kind"], float(row["at"]), _time(row["until"]), to, loss, [], fading, hours, *damage)
 
 
 def _time(cell: str) -> float:
