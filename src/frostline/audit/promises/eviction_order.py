@@ -71,7 +71,7 @@ class EvictionOrder:
         readings: dict[int, list[LedgerRow]] = defaultdict(list)
         for row in evidence.sealed:
             places = evidence.symbols.get(row.reading, {})
-            if len(places) == 1 and not history.may_have_lost(row.mote, row.at, evidence.drone_at):
+            if len(places) == 1 and not history.may_have_lost(row.mote, row.sealed_at, evidence.drone_at):
                 readings[min(places)].append(row)
         for number, rows in readings.items():
             batch = evidence.batches[number]
