@@ -66,7 +66,7 @@ def test_a_layout_does_not_change_under_one_number() -> None:
     """If this fails, raise `FORMAT` and the purposes of the mesh's MACs, unless nothing can be misread."""
     kinds = [kind for module in (frames, records, visit) for kind in vars(module).values()]
     layouts = sorted({f"{kind.__name__}{kind._fields}" for kind in kinds if hasattr(kind, "_fields")})
-    assert (FORMAT, crc32(" ".join(layouts).encode())) == (4, 2214386735)
+    assert (FORMAT, crc32(" ".join(layouts).encode())) == (4, 1761735477)
 
 
 def test_the_drone_refuses_a_newer_survey_file(tmp_path: Path) -> None:
@@ -148,6 +148,16 @@ def test_an_archive_from_before_formats_were_numbered_is_brought_up_to_date(tmp_
         connection.executescript(f"{dropped} PRAGMA user_version = 0")
     with open_archive(path) as archive:
         assert archive.rosters() is None and len(archive.flights()) == 1 and not archive.damage()
+
+
+def test_an_archive_of_the_first_release_gives_its_readings_and_confirms_nothing(tmp_path: Path) -> None:
+    path = tmp_path / "archive.sqlite"
+    path.write_bytes(gzip.decompress((EARLIER / "0.1.0.sqlite.gz").read_bytes()))
+    with closing(sqlite3.connect(path)) as old:
+        written = set(old.execute("SELECT reading, mote, at_s, payload, state FROM readings"))
+    with open_archive(path) as archive:
+        assert {one[:5] for one in archive.readings()} == written and len(written) == 9
+        assert [hour.verdict for hour in archive.every_hour()] == ["unconfirmed"] * 3
 
 
 def test_one_archive_takes_one_flight_at_a_time(tmp_path: Path) -> None:

@@ -10,7 +10,7 @@ from math import inf
 from typing import TypeVar
 
 from frostline.drone.clock_check import ClockCheck
-from frostline.drone.corrections import correction_of
+from frostline.drone.corrections import correction_of, doubt_of
 from frostline.drone.coverage import date_of
 from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed
@@ -19,7 +19,8 @@ from frostline.formats.answer import SourceReading
 from frostline.formats.frames import RoundName
 from frostline.formats.health import LINKS_PER_REPLY, Battery, Link, Vitals, parse_health, parse_links
 from frostline.formats.packing import unpack_integers
-from frostline.formats.survey import Survey
+from frostline.formats.reading import IN_DOUBT, TICK_S
+from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.version import FORMAT, NewerFormat
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
@@ -49,6 +50,7 @@ TESTBED_VALID_S = (
 )  # a testbed's time runs hundreds of times too fast, so a request can be minutes late
 _BAD_REPLIES_MAX = 3
 _PROMPT_S = 20  # an opening that takes longer may leave the mote's readings more than a minute out
+_OLD_ROUND_S = 6 * HOUR_S  # half of what a flash should spare beyond its window
 _WHICH_KEY = KeyGrant(0, 0, 0, b"")  # epoch 0 is new to no mote, so it only tells its newest
 
 _OPENINGS = count()  # which orders those of one second
@@ -72,12 +74,17 @@ class BackupCheck:
     def __init__(self, survey: Survey, rosters: Rosters, keep: Callable[[Rosters], None]) -> None:
         self.sound: set[int] = set()  # the motes that have shown this flight a roster of the record's own
         self.ids: dict[int, int] = {}  # by mote: how many it knows the survey to have
+        self._epochs: dict[int, int] = {}  # by mote: of its newest key
         self._survey = survey
         self._rosters = rosters
         self._keep = keep
 
+    def must_wait_for_key(self, mote: int) -> bool:
+        """Whether it lacks the key in use, while a missed flight may have retired it."""
+        return self._rosters.upholders is not None and self._epochs.get(mote, 0) < self._rosters.key_epoch
+
     def hear(self, mote: int, told: KeyReport) -> None:
-        self.ids[mote] = told.roster_ids
+        self.ids[mote], self._epochs[mote] = told.roster_ids, told.epoch
         if self._rosters.note_strange(mote, told) or self._rosters.surpass(self._survey):
             self._keep(self._rosters)
         if self._rosters.has_made_roster(told):
@@ -89,13 +96,24 @@ class TakeOff:
     """What ties a flight's take-off to the order of the rounds, so that covers join (docs/drone.md)."""
 
     at_s: int = 0
-    rounds_before: Sequence[int] = ()  # by stripe, the nonce of one that had been assigned by then
+    rounds_before: Sequence[int] = ()  # by stripe, the nonce of one that had been assigned by `named_s`
     abstain_from: int = 0  # as in a `TimeSync`. Only the first round that the flight meets is spoilt
+    named_s: int = 0  # the take-off, unless the first mote knew only old rounds and a later one named them
+    began_s: float = -inf  # the latest of them, by its root's clock. That bears only on which are of use
+
+    def is_outdone_by(self, index: Sequence[visit.IndexEntry], now_s: float) -> bool:
+        """Whether this mote could name far later rounds."""
+        sealed_s = {entry.nonce: entry.start_tick * TICK_S for entry in index if entry.sealed}
+        self.began_s = max([self.began_s, *(sealed_s[one] for one in sealed_s.keys() & self.rounds_before)])
+        latest_s = max(sealed_s.values(), default=-inf)
+        if is_outdone := latest_s > self.began_s + _OLD_ROUND_S + now_s - self.named_s:
+            self.began_s = latest_s
+        return is_outdone
 
     def told_to(self, mote: int, survey: Survey) -> tuple[int, int, int]:
         stripe = survey.stripe_of(mote) if self.rounds_before else 0
         nonce = self.rounds_before[stripe] if stripe < len(self.rounds_before) else 0
-        return self.at_s if nonce else 0, nonce, self.abstain_from
+        return self.named_s if nonce else 0, nonce, self.abstain_from
 
     def hear(self, told: FreshnessReport) -> None:
         is_a_round = told.open_nonce and RoundName(told.open_tick, told.open_nonce).is_valid()
@@ -228,9 +246,11 @@ class VisitClient:
         yield from self._check_record(check)
         yield from self._hand_roster(self.report.roster_version)
         # From an old record, a key would make the mote drop its true roster, and an admission may be false.
-        if self.mote not in rosters.retired and not context.has_old_record:
+        must_wait = context.has_old_record or (check is not None and check.must_wait_for_key(self.mote))
+        if self.mote not in rosters.retired and not must_wait:
             self.has_newest_key = not rosters.key_epoch or (yield from self._hand_key(rosters.key_epoch))
             if self.has_newest_key and rosters.newest_key_epoch > rosters.key_epoch:
+                rosters.given_next_key.add(self.mote)
                 self.has_newest_key = yield from self._hand_key(rosters.newest_key_epoch)
             yield from self._check_record(check)  # a key replaces a roster that was left from before it
             if check and self.has_newest_key and check.ids.get(self.mote, inf) < context.survey.motes:
@@ -240,6 +260,9 @@ class VisitClient:
         newest = 0 if is_in_doubt or self.mote in rosters.retired else rosters.standing.version + 1
         admitted = newest if rosters.may_admit(self.mote) else 0
         bracket_s = self._bracket_s if context.tells_time else NO_TIME_S
+        is_same_flash = rosters.lives.get(self.mote) == self.report.life
+        if was_set_in_ram := context.tells_time and self.mote in rosters.set_in_ram_s:
+            self._note_doubt()  # now, since the reply to the setting may never come
         # Setting the clock wipes out its vote, and starts the window after which a new flash must count.
         context.keep_news(rosters.note_life(self.mote, self.report.life, context.trusted_now_s()))
         sync = visit.TimeSync(
@@ -248,13 +271,16 @@ class VisitClient:
         self.freshness = yield from self._ask(sync, FreshnessReport)
         context.take_off.hear(self.freshness)
         self.was_told_time = bracket_s != NO_TIME_S
-        if self.freshness.is_twin:
+        if self.freshness.marks & visit.IS_TWIN:
             context.twins.add(self.mote)
+        context.keep_news(rosters.note_losses(self.freshness))
+        if self.was_told_time and self.report.life and self.report.has_health:
+            rosters.note_setting(self.mote, self.report.wall_s, sync.earliest_s)
         # If it missed the last visit, the drone met another device then, though the two may share a life.
         if has_missed_a_visit := self.freshness.visited_s + _PROMPT_S < rosters.set_s.get(self.mote, 0):
             context.replaced.add(self.mote)
-        if self.was_told_time and (found := correction_of(self.freshness, *bracket_s, has_missed_a_visit)):
-            context.keep_news(rosters.note_correction(self.mote, found))
+        if self.was_told_time:
+            self._note_setting(was_set_in_ram, has_missed_a_visit, is_same_flash)
         if check and self._tells_of_another_flight():
             context.keep_news(rosters.note_missed_flight(self.freshness.visited_s, context.take_off.at_s))
         if check:
@@ -269,6 +295,29 @@ class VisitClient:
         # One that is yet to be dated was met by now, and no cover rests on a clock that stays in doubt.
         self._met_s = min(rosters.replaced_s.get(self.mote, 0), date_of(context.now_s()))
         self._own_horizon_s = inf if is_strange else rosters.horizon_s(self.mote, self.freshness)
+
+    def _note_setting(self, was_set_in_ram: bool, has_missed_a_visit: bool, is_same_flash: bool) -> None:
+        """What becomes of the times of its readings, if it has lost the last setting or may lose this one."""
+        context, told = self._context, self.freshness
+        if found := correction_of(told, *self._bracket_s, has_missed_a_visit or was_set_in_ram):
+            context.keep_news(context.rosters.note_correction(self.mote, found))
+        # A mote that knows of its loss marks its own readings.
+        if was_set_in_ram or (has_missed_a_visit and is_same_flash and not told.run_salt & IN_DOUBT):
+            self._note_doubt(told.run_salt + told.run_readings if told.run_readings else None)
+        if self.report.life and told.marks & visit.IS_SET_IN_RAM:
+            context.rosters.set_in_ram_s.setdefault(self.mote, min(self.report.wall_s, self._bracket_s[0]))
+            context.keep_news(True)
+        elif was_set_in_ram:
+            del context.rosters.set_in_ram_s[self.mote]
+            context.keep_news(True)
+
+    def _note_doubt(self, next_salt: int | None = None) -> None:
+        rosters = self._context.rosters
+        if doubt := doubt_of(
+            self.report.wall_s, rosters.set_s.get(self.mote, 0), *self._bracket_s, next_salt
+        ):
+            rosters.note_doubt(self.mote, doubt)
+            self._context.keep_news(True)
 
     def _tells_of_another_flight(self) -> bool:
         """Whether its last visit was none of the record's. A recovery allows for those before it."""
@@ -298,12 +347,16 @@ class VisitClient:
             clock.hear(self.mote, *clocks_s, set_s)
 
     def _check_record(self, check: BackupCheck | None) -> Dialogue[None]:
-        if check and self.mote not in check.sound:
+        context, rosters = self._context, self._context.rosters
+        may_have_declined_key = rosters.may_lack_retirements and self.mote in rosters.given_next_key
+        if check and (self.mote not in check.sound or may_have_declined_key):
             told = yield from self._ask(_WHICH_KEY, KeyReport)
-            if self._context.rosters.is_stray_key(told):
-                self._context.rosters.note_stray_key(told)
-                self._context.keep_news(True)
+            if is_stray := rosters.is_stray_key(told):
+                rosters.note_stray_key(self.mote, told, context.take_off.at_s)
+                context.keep_news(True)
+            if is_stray or rosters.is_declined_key(told):
                 told = yield from self._ask(KeyGrant(told.epoch, 0, 0, b""), KeyReport)
+            rosters.given_next_key.discard(self.mote)
             check.hear(self.mote, told)
 
     def _hand_roster(self, its_version: int) -> Dialogue[None]:
@@ -366,6 +419,7 @@ class VisitClient:
         if self._has_data:
             told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)
             self._own_horizon_s = max(self._own_horizon_s, self._context.rosters.horizon_s(self.mote, told))
+            self._context.rosters.note_losses(told)
 
     def _ask(self, request: Request, kind: type[_Reply]) -> Dialogue[_Reply]:
         exchange = Exchange(self._own_key, self._challenge, request)

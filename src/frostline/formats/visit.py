@@ -224,6 +224,11 @@ class OpenReply(NamedTuple):
     challenge: bytes
 
 
+IS_TWIN = 1  # it is sure that another device has its id, and so only relays
+HAS_LOST_NOTHING = 2  # it has never evicted a round, nor found damage
+IS_SET_IN_RAM = 4  # its flash has not taken the drone's setting of its clock
+
+
 class FreshnessReport(NamedTuple):
     """What the drone needs to judge a mote (drone/rosters.py). Digests that it expects are left out."""
 
@@ -238,7 +243,7 @@ class FreshnessReport(NamedTuple):
     run_salt: int = 0  # the first of a run of its readings (mote/time/stamps.py)
     run_readings: int = 0
     run_stamp_s: int = 0  # that one more would have had at the opening
-    is_twin: int = 0  # it is sure that another device has its id, and so only relays
+    marks: int = 0  # a sum of `IS_TWIN` and the like
     digests: bytes = b""
 
 
