@@ -20,7 +20,7 @@ from frostline.geo.geography import UNKNOWN, Geography
 from frostline.record.events import BoardRow, OnTimeRow, RadioRow
 from frostline.record.run_folder import COVERED, NEW_KEY, refresh_views, require_whole
 from frostline.testbed.fading import Fading
-from frostline.testbed.faults import KINDS, Fault
+from frostline.testbed.faults import KINDS, Fault, FlashFailure
 from frostline.testbed.scenario.csv_inputs import read_links
 from frostline.testbed.scenario.layouts import layout_of_run
 from frostline.testbed.scenario.resolved import ResolvedScenario, by_pair
@@ -29,6 +29,7 @@ from frostline.testbed.scenario.resolved import ResolvedScenario, by_pair
 BOOTS = tuple(name for name, kind in KINDS.items() if kind.reboots)
 DATA_LOSSES = tuple(name for name, kind in KINDS.items() if kind.loses_data)
 DEATHS = (*(name for name, kind in KINDS.items() if kind.is_fatal), "drained")
+FLASH_FAILURES = tuple(name for name, kind in KINDS.items() if issubclass(kind, FlashFailure))
 OUTAGES = (*(name for name, kind in KINDS.items() if kind.takes_down), "drained")
 
 Motes = NDArray[np.intp]
@@ -61,6 +62,7 @@ class FaultRow(NamedTuple):
     hours: float = 0.0  # of a skew
     blocks: int = 0  # that a corruption took whole
     bits: int = 0  # or that it flipped
+    reverts: bool = False  # those blocks went back to hour `to`
 
     @property
     def end(self) -> float:
@@ -117,6 +119,12 @@ class Record:
         chosen = np.zeros(self.survey.motes, dtype=np.bool_)
         chosen[list(motes)] = True
         return chosen
+
+    def unreadable_at(self, at: float) -> Mask:
+        """The motes whose flash then fails to give what it holds."""
+        failures = (fault for fault in self.faults if fault.kind == "unreadable")
+        during = (fault for fault in failures if fault.at <= at <= fault.until + self.lag_hours)
+        return self.mask([mote for fault in during for mote in fault.motes])
 
     def covered(self, flight: FlightRow) -> list[int]:
         """The motes that a flight went over, or none if that is not on record."""
@@ -260,7 +268,8 @@ def _fault(row: dict[str, str]) -> FaultRow:
     fading = None
     if row["kind"] == "fade":
         fading = Fading(float(row["chance"]), 60 * float(row["minutes"]), int(row["seed"]))
-    damage = (int(row.get(key) or 0) for key in ("blocks", "bits"))
+    blocks, bits = (int(row.get(key) or 0) for key in ("blocks", "bits"))
+    damage = blocks, bits, bool(blocks and row.get("to"))
     return FaultRow(row["kind"], float(row["at"]), _time(row["until"]), to, loss, [], fading, hours, *damage)
 
 
