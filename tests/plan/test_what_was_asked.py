@@ -10,7 +10,9 @@ import shapely
 from pyproj import Geod
 
 from frostline.audit.record import read_record
+from frostline.drone.next_flight import HoldingTime
 from frostline.errors import UserError
+from frostline.formats.survey_file import read_survey
 from frostline.plan.calm_run import CalmRun, play
 from frostline.plan.flights import Drone, Flights
 from frostline.plan.landslides import landslides
@@ -19,6 +21,7 @@ from frostline.plan.survey_plan import SurveyPlan
 from frostline.testbed.scenario import layouts
 from frostline.testbed.scenario.layouts import load_layout, load_route
 from frostline.testbed.scenario.outlines import is_outline, load_outline
+from tests.support.commands import frostline, told_in_json
 
 CIRQUE = Path(__file__).parents[2] / "scenarios" / "cirque.geojson"
 WEST, EAST = shapely.box(10.75, 46.8, 10.756, 46.804), shapely.box(10.756, 46.8, 10.762, 46.804)
@@ -121,3 +124,13 @@ def test_a_radio_that_sleeps_is_in_reach_for_two_calls(tmp_path: Path, radio: st
     site = table(tmp_path, "id,x,y", [(mote, 23 * (mote // 2), 23 * (mote % 2)) for mote in range(20)])
     flights = Flights(read_proposal(site, Options(readings_per_hour=6, range_m=46), radio), Drone())
     assert {sortie.speed_m_s for flight in flights.all for sortie in flight.sorties} == {speed_m_s}
+
+
+def test_the_batches_are_those_of_the_survey_that_is_made_from_it(tmp_path: Path) -> None:
+    site = table(tmp_path, "id,x,y", [(mote, 10 * (mote // 5), 10 * (mote % 5)) for mote in range(30)])
+    options = "-k", 30, "--window-hours", 100, "--range-m", 140, "--hours", 2, "--radio", "ideal"
+    told = told_in_json("plan", site, *options, "--jobs", 1, "--tries", 0, "--out", tmp_path / "plan")
+    frostline("survey", "new", tmp_path / "survey", "--scenario", tmp_path / "plan/scenario.toml")
+    made = read_survey(tmp_path / "survey/survey.toml")
+    assert made.shape and read_survey(tmp_path / "plan/as-given/survey.toml").shape == made.shape
+    assert told["holding_time"]["flash_hours"] == HoldingTime.of(made).flash_hours

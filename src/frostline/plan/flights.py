@@ -197,7 +197,8 @@ class Flights:
         return min(scales)
 
     def _split(self, path_m: list[Point], speed_m_s: float) -> list[Mission]:
-        """Each sortie takes the path up where the last left it, and follows it as far as it can."""
+        """Each sortie takes the path up where the last left it, or after an empty leg from there, and
+        follows it as far as it can."""
         endurance_s, whole_m = self._drone.endurance_s * self._least_scale(path_m), length_of(path_m)
 
         def sortie(from_m: float, to_m: float) -> Mission:
@@ -206,6 +207,10 @@ class Flights:
         sorties: list[Mission] = []
         from_m = 0.0
         while True:
+            while from_m + _PROGRESS_MIN_M < whole_m and not self._is_near_a_mote(
+                stretch(path_m, from_m, from_m + _PROGRESS_MIN_M)
+            ):
+                from_m += _PROGRESS_MIN_M
             fits_m = min(from_m + _PROGRESS_MIN_M, whole_m)
             if (shortest := sortie(from_m, fits_m)).time_s > endurance_s:
                 place = self._geography.place_text(*shortest.path_m[-1])
@@ -224,6 +229,9 @@ class Flights:
                     fails_m = middle_m
             sorties.append(sortie(from_m, fits_m))
             from_m = fits_m
+
+    def _is_near_a_mote(self, path_m: list[Point]) -> bool:
+        return bool(met_along(path_m, self._positions_m, self._proposal.range_m))
 
     def _longest_lull_s(self, sortie: Mission, dead: int) -> float:
         """If so many motes in a row are dead. The way home does not count, since nothing is left to do."""

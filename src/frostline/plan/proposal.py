@@ -146,7 +146,7 @@ def read_proposal(
     basin = proposal.site.basin
     if options.battery_j:
         basin = replace(basin, batteries_j=[options.battery_j] * len(basin))
-    scenario = replace(proposal.scenario, basin=basin).on_radio(radio, link_layer)
+    scenario = replace(proposal.scenario, basin=basin, may_grow=True).on_radio(radio, link_layer)
     check_settings(scenario.survey(DEFAULT_PROTOCOL, b""))
     return replace(
         proposal, scenario=scenario, site=replace(proposal.site, basin=basin, link_layer=scenario.link_layer)

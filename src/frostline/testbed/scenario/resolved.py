@@ -107,6 +107,7 @@ class ResolvedScenario:
     depths_m: tuple[float, ...] = ()
     start_unix_s: int | None = None  # the date of hour 0
     board: Board | None = None  # if that radio is the board
+    may_grow: bool = False  # its batches are those of real devices, even if no mote is added
 
     def on_radio(self, radio: str | None, link_layer: str | None = None) -> "ResolvedScenario":
         """The same season on another radio or link layer. None leaves either as it is."""
@@ -140,7 +141,7 @@ class ResolvedScenario:
         survey = replace(
             survey, added=len(self.added_at_s), depths_m=self.depths_m, testbed_start_unix_s=self.start_unix_s
         )
-        return shaped_to_grow(survey) if survey.added else survey
+        return shaped_to_grow(survey) if survey.added or self.may_grow else survey
 
     @property
     def deployed(self) -> int:
