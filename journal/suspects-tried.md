@@ -16,6 +16,9 @@ All were played on a desk (`tests/support/desk.py`), with six motes unless a tes
 ## The daemon, its clock and its radio
 
 ## Tools
+- **Real processes seal late at a quick, fixed `--hour-seconds`.** Ninety motes on lossy links sealed nothing at one second an hour, and `run` said that the machine had lagged by up to 3,123 survey seconds and named the option. At the default pace all sealed in time.
+  Such a pace stands for motes that take many minutes to answer. The verdict is true of that run, and the pace is the user's own choice.
+- **`plan` finds no number of motes for a ridge of 90 m.** On the cirque, with two such ridges and three seeds, it found 167 each time. Whether a grid has a mote on a crest is chance, as [planning.md](../docs/planning.md#terrain) says, and the refusal names three ways on. The larger glacier was not run again.
 - **After a flight that was killed with its clock far ahead, `export` never ends.** With six motes it took 1.5 s of processor for a clock 9 years ahead, and 13 s for 70. Every hour is `unconfirmed`, and after the next flight the export has only the true hours, all `complete`.
 - **A reading that only its source gave has a check of 32 bits.** It has 96, in three MACs under its source's key. `test_a_reading_that_only_its_source_gives_passes_three_macs_of_32_bits` changes a payload on the way, lets none, one and two of them fit, and the next refuses it.
 - **The documents disagree** on when `fly` exits 1, on the hours after all motes boot at once, on when an added mote counts, on `--start` and `--depths` in `watch`, on who refuses a newer archive, on a decode's rows and on the first bytes of a round's messages.

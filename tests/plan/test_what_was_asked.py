@@ -134,3 +134,13 @@ def test_the_batches_are_those_of_the_survey_that_is_made_from_it(tmp_path: Path
     made = read_survey(tmp_path / "survey/survey.toml")
     assert made.shape and read_survey(tmp_path / "plan/as-given/survey.toml").shape == made.shape
     assert told["holding_time"]["flash_hours"] == HoldingTime.of(made).flash_hours
+
+
+def test_no_sortie_is_refused_for_a_leg_that_has_no_mote(tmp_path: Path) -> None:
+    """The lanes cross the empty corner between two arms, far from any take-off."""
+    places_m = [(along, along) for along in range(0, 6_001, 300)]
+    places_m += [(-along, along) for along in range(300, 6_001, 300)]
+    site = table(tmp_path, "id,x,y", [(mote, *place_m) for mote, place_m in enumerate(places_m)])
+    proposal = read_proposal(site, Options(readings_per_hour=10, range_m=900), "ideal")
+    roll_call = Flights(proposal, Drone(take_offs_m=places_m[::2], endurance_s=400)).all[-1]
+    assert roll_call.motes == len(places_m) and max(one.time_s for one in roll_call.sorties) <= 400
