@@ -192,3 +192,11 @@ def test_a_sleep_counts_as_time_in_a_round_though_the_clock_lost_some_of_it(
     host.jump((8 - lost_hours) * HOUR_S)
     assert host.visit(true_s).body.in_round_s == true_s - visited_s
     assert host.visit(true_s + 9).body.in_round_s == true_s + 9 - visited_s
+
+
+def test_a_mote_whose_clock_stands_still_does_not_seem_to_have_missed_a_visit(host: MoteHost) -> None:
+    """The drone would take that for a rollback, and move the times of all its readings by the stop."""
+    host.visit(HOUR_S)
+    for hour in range(2, 7):
+        host.visit(hour * HOUR_S)
+        assert host.mote._view.freshness().visited_s == (hour - 1) * HOUR_S

@@ -10,6 +10,7 @@ import shapely
 from pyproj import Geod
 
 from frostline.audit.record import read_record
+from frostline.drone.missions import VISIT_S
 from frostline.drone.next_flight import HoldingTime
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
@@ -144,3 +145,13 @@ def test_no_sortie_is_refused_for_a_leg_that_has_no_mote(tmp_path: Path) -> None
     proposal = read_proposal(site, Options(readings_per_hour=10, range_m=900), "ideal")
     roll_call = Flights(proposal, Drone(take_offs_m=places_m[::2], endurance_s=400)).all[-1]
     assert roll_call.motes == len(places_m) and max(one.time_s for one in roll_call.sorties) <= 400
+
+
+def test_the_drone_is_slow_enough_for_the_densest_part_of_its_route(tmp_path: Path) -> None:
+    """Two hundred motes stand within 30 m of each other, at the end of a line of 10 km."""
+    places_m = [(100 * mote, 0) for mote in range(100)]
+    places_m += [(10_000 + mote // 20, mote % 20) for mote in range(200)]
+    site = table(tmp_path, "id,x,y", [(mote, *place_m) for mote, place_m in enumerate(places_m)])
+    proposal = read_proposal(site, Options(readings_per_hour=800, range_m=140, quorum=180), "ideal")
+    (sortie,) = Flights(proposal, Drone()).all[-1].sorties
+    assert (2 * 140 + 30) / sortie.speed_m_s >= 200 * VISIT_S

@@ -226,6 +226,7 @@ class OpenReply(NamedTuple):
 
 IS_TWIN = 1  # it is sure that another device has its id, and so only relays
 HAS_LOST_NOTHING = 2  # it has never evicted a round, nor found damage
+IS_SET_IN_RAM = 4  # its flash has not taken the drone's setting of its clock
 
 
 class FreshnessReport(NamedTuple):
@@ -242,7 +243,7 @@ class FreshnessReport(NamedTuple):
     run_salt: int = 0  # the first of a run of its readings (mote/time/stamps.py)
     run_readings: int = 0
     run_stamp_s: int = 0  # that one more would have had at the opening
-    marks: int = 0  # a sum of `IS_TWIN` and `HAS_LOST_NOTHING`
+    marks: int = 0  # a sum of `IS_TWIN` and the like
     digests: bytes = b""
 
 

@@ -172,10 +172,16 @@ class Flights:
         Radios that sleep must be called first, and a mote may come into reach just after a call has begun.
         """
         visit_s = VISIT_S * survey.readings_per_hour * survey.window_hours / _VISIT_READINGS
-        flown_m = met_along(path_m, self._positions_m, self._reach_m)
-        per_mote_m = (max(flown_m.values()) + 2 * self._reach_m) / len(flown_m)
+        in_reach_m = _IN_REACH_SHARE * self._reach_m
+        met_m = np.sort(list(met_along(path_m, self._positions_m, self._reach_m).values()))
+        # Any run of motes must be visited between the first one's coming into reach and the last one's going.
+        runs = range(1, len(met_m) + 1)
+        per_mote_m = min(
+            (float((met_m[run - 1 :] - met_m[: len(met_m) - run + 1]).min()) + in_reach_m) / run
+            for run in runs
+        )
         calls_s = 0 if survey.link_layer == DIRECT else 2 * DRONE_CALL_S
-        metre_s = visit_s / per_mote_m + calls_s / (_IN_REACH_SHARE * self._reach_m)
+        metre_s = visit_s / per_mote_m + calls_s / in_reach_m
         speed_m_s = min(self._drone.speed_m_s, max(math.floor(10 / metre_s) / 10, _SPEED_MIN_M_S))
         ways = self._split(path_m, speed_m_s), self._split(path_m[::-1], speed_m_s)
         sorties = min(ways, key=lambda way: (len(way), round(sum(one.time_s for one in way))))
