@@ -119,12 +119,13 @@ def test_the_flash_budget_does_not_depend_on_how_many_hours_are_simulated(tmp_pa
         assert budgets["Flash"][1:3] == (True, "48 hours take 201 of 226 KB")
 
 
-@pytest.mark.parametrize(("radio", "speed_m_s"), [("ideal", 10), ("cc2420", 2.9)])
-def test_a_radio_that_sleeps_is_in_reach_for_two_calls(tmp_path: Path, radio: str, speed_m_s: float) -> None:
+@pytest.mark.parametrize("radio", ["ideal", "cc2420"])
+def test_a_radio_that_sleeps_is_in_reach_for_two_calls(tmp_path: Path, radio: str) -> None:
     """At 46 m a mote at the edge of its lane is in reach for 48 m of the flight, and a call takes 8 s."""
     site = table(tmp_path, "id,x,y", [(mote, 23 * (mote // 2), 23 * (mote % 2)) for mote in range(20)])
     flights = Flights(read_proposal(site, Options(readings_per_hour=6, range_m=46), radio), Drone())
-    assert {sortie.speed_m_s for flight in flights.all for sortie in flight.sorties} == {speed_m_s}
+    for flight in flights.all:
+        assert (48 / flight.sorties[0].speed_m_s > 2 * 8) == (radio == "cc2420")
 
 
 def test_the_batches_are_those_of_the_survey_that_is_made_from_it(tmp_path: Path) -> None:
@@ -155,3 +156,11 @@ def test_the_drone_is_slow_enough_for_the_densest_part_of_its_route(tmp_path: Pa
     proposal = read_proposal(site, Options(readings_per_hour=800, range_m=140, quorum=180), "ideal")
     (sortie,) = Flights(proposal, Drone()).all[-1].sorties
     assert (2 * 140 + 30) / sortie.speed_m_s >= 200 * VISIT_S
+
+
+def test_a_small_surveys_window_takes_time_to_fetch_too(tmp_path: Path) -> None:
+    """Each of these motes holds 100 KB, and a flight takes 286 KB, which is over 10 s on the air."""
+    site = table(tmp_path, "id,x,y", [(mote, 30 * (mote // 4), 30 * (mote % 4)) for mote in range(20)])
+    proposal = read_proposal(site, Options(readings_per_hour=40, range_m=46), "ideal")
+    (sortie,) = Flights(proposal, Drone()).all[-1].sorties
+    assert 10 * sortie.speed_m_s < 48  # for which a mote at the edge of its lane is in reach

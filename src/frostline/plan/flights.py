@@ -14,11 +14,11 @@ from frostline.drone.missions import HEIGHT_M, SPEED_M_S, VISIT_S, Mission
 from frostline.drone.routes import length_of, met_along, stretch, sweep
 from frostline.errors import UserError
 from frostline.formats.cc2420 import DRONE_CALL_S
-from frostline.formats.survey import DEFAULT_WINDOW_HOURS, DIRECT, Survey
+from frostline.formats.survey import DIRECT, Survey
 from frostline.geo.degrees import map_scales
 from frostline.geo.geography import Geography, Point
 from frostline.geo.terrain import Terrain, bounds_around, load_terrain
-from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.plan.diffraction import terrain_loss_db
 from frostline.plan.proposal import Proposal
 from frostline.plan.radio import shortened_by
@@ -31,7 +31,7 @@ _LANE_SHARE = 0.8
 _IN_REACH_SHARE = 2 * math.sqrt(1 - _LANE_SHARE**2)
 _NARROWINGS = 6  # by that share again, while the terrain hides a mote. The last lanes are a quarter as wide
 _LOOKS_PER_RANGE = 8  # places along a route from which a mote is looked for
-_VISIT_READINGS = 800 * DEFAULT_WINDOW_HOURS  # a visit takes `VISIT_S` when there are so many to fetch
+_USUAL = Survey("", 3_000, 800, DEFAULT_PROTOCOL, b"")  # in which a visit takes `VISIT_S`
 _SPEED_MIN_M_S = 0.1
 _MAP_ERROR_MIN = 0.01  # a sortie allows for at least this share more than the site's flat map says
 _CUT_WITHIN_M = 10  # a sortie ends so near to the farthest place that it could
@@ -171,7 +171,7 @@ class Flights:
 
         Radios that sleep must be called first, and a mote may come into reach just after a call has begun.
         """
-        visit_s = VISIT_S * survey.readings_per_hour * survey.window_hours / _VISIT_READINGS
+        visit_s = VISIT_S * _held_bytes(survey) / _held_bytes(_USUAL)
         in_reach_m = _IN_REACH_SHARE * self._reach_m
         met_m = np.sort(list(met_along(path_m, self._positions_m, self._reach_m).values()))
         # Any run of motes must be visited between the first one's coming into reach and the last one's going.
@@ -267,6 +267,12 @@ class Flights:
         up_m = drone[:, 2] - terrain.heights_m(drone[:, :2])
         losses_db = terrain_loss_db(terrain, points[motes], drone[:, :2], antenna_m, up_m)
         return len(set(motes[pairs["v"] <= shortened_by(range_m, losses_db)]))
+
+
+def _held_bytes(survey: Survey) -> int:
+    """By one mote, of a window. That hardly shrinks with k, since a small survey has narrow batches."""
+    config = survey.config_of(0)
+    return PROTOCOLS[DEFAULT_PROTOCOL].shape(config).retention(config).flash_bytes
 
 
 def _most_central(points: Points) -> Point:
