@@ -16,8 +16,34 @@ of which the last is all that are owed, and `check` passes each at a flight half
 
 **What it cost.** No format changes.
 
-**What stays open.** Three of those six seeds were not done in three hours, and lossier links are slower. Every peer lists every round, at each try afresh, which takes a good part of the frames.
-Asking with no pause between requests made it two of six, and was left out.
+## Lossy links
+**The cause.** The peers ran out of frames. A retry asked for both halves of a codeword if either was lost, and for nothing new, so a request brought two codewords. Every peer listed every round, at each try afresh.
+And each time that the mote said it had gained something, all its neighbours listed its rounds, though they lacked nothing.
 
-A mote that was down for a day and a half still lacked 268 of the 840 readings that it had missed, five hours later. Its own old rounds take the room. Its time stood still, so only a visit can show that they
-have left the window, and a neighbour's word for that is only another clock's. No mend was tried, since it would erase codewords that a seal counts, for copies that none does.
+**The fix.** A `CopyRequest` names the halves that it wants, and a retry fills up with further batches. While pages bring copies, any peer goes on where the last ended. A try that gained something is followed in ten minutes, with every neighbour.
+A gain is news only to a mote that has had cause for a repair within a window. A codeword that a round relays displaces waiting copies, which had the same 32 places.
+
+| loss | seed | batches after three hours, of 1,268: before | now |
+| --: | --: | --: | --: |
+| 0.3 | 1 | 658 | 1,041 |
+| 0.3 | 2 | | 1,165 |
+
+At a loss of 0.1, seed 2, the first three of those changes had it done in 2.5 hours, where it had taken 2.75. The tests are the last four of `tests/mote/test_repair.py`.
+
+## A mote that was down
+**How it showed.** A mote that was down for a day and a half still lacked 268 of the 840 readings that it had missed, five hours later.
+
+**The cause.** Its own old rounds took the room. Its time and its tally had stood still, so only a visit could show that they had left the window.
+
+**The fix.** A neighbour's tally and visits have not stood still, and rest on no clock. Its summary names the last round that they show to be old. A mote that stored that round too lets it go, with those that it stored earlier, if its own hardware clock agrees.
+So neither a neighbour's clock nor its own can cost it a round of the window. A serial in place of the name would also serve a mote that never had that round, but serials start again if all motes are wiped, and a round whose decision few heard may have a higher one than the next.
+
+**The tests.** `test_a_mote_that_was_down_for_most_of_a_window_…` in `tests/mote/test_refill.py`, and `test_a_round_leaves_the_window_on_a_neighbours_word_…` in `tests/mote/test_eviction_order.py`.
+
+**What both cost.** `CopyRequest` has one more field and `Summary` two, under format 4. A mote that returns may give up rounds from before the window sooner, though no sooner than its neighbour may.
+
+## What stays open
+- Lossy links still take over three hours for a full window. No protocol can always do it: 1,300 codewords are 2,600 frames, a link that loses half makes that 5,200, and a mote's only neighbour may send 4,500 in three hours.
+- A mote that was down for over a window has none of the rounds that its neighbours name, and one that was frozen, or has restarted again, cannot say how long it was away. These still wait for a flight if their flash is full.
+
+Two tests that are expected to fail show these.

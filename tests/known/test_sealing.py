@@ -8,7 +8,7 @@ from frostline.formats.survey_file import pack_survey, read_survey
 from tests.support.commands import program
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
-from tests.support.refill import refill_of_a_full_window
+from tests.support.refill import refill_after_an_outage, refill_of_a_full_window
 from tests.support.small_mesh import breaches, play_mesh
 
 
@@ -43,18 +43,8 @@ def test_a_lone_wiped_mote_refills_a_full_window_over_lossy_links_within_three_h
 
 
 @known_bug("S4")
-def test_a_mote_that_was_down_for_most_of_a_window_refills_within_three_hours(tmp_path: Path) -> None:
-    k = 28
-    rows = [f"{number / k},{number % 5},{number:0128x}\n" for number in range(1, 80 * k)]
-    (readings := tmp_path / "readings.csv").write_text("".join(["at,mote,payload\n", *rows]))
-    season = {
-        "traffic": {"readings": str(readings)},
-        "fault": [{"at": 45, "kind": "crash", "motes": [5], "until": 80}],
-        "flight": [{"at": hour} for hour in (*range(6, 80, 12), 85)],
-    }
-    survey = {"motes": 6, "k": k, "quorum": 3, "holders": 3, "window_hours": 46, "neighbours": 5}
-    play_mesh(tmp_path / "run", hours=85.1, **survey, **season)
-    found = breaches(tmp_path / "run")
+def test_a_mote_that_was_down_for_over_a_window_refills_within_three_hours(tmp_path: Path) -> None:
+    found = refill_after_an_outage(tmp_path, back_at=104)
     assert all("not refilled" in breach for lines in found.values() for breach in lines)
     with promised():
         assert not found

@@ -130,3 +130,18 @@ def test_clocks_that_go_to_and_fro_make_a_full_flash_give_up_nothing_of_the_wind
             of_the_window = set().union(*(sealed[then] for then in range(hour - 46, hour)))
             assert of_the_window - sealed[hour - 47] <= sealed[hour]
     assert sealed[66] - sealed[90], "the flash was not full"
+
+
+@pytest.mark.parametrize(("down_hours", "named", "left"), [(60, 2, 1), (60, 9, 3), (10, 2, 3), (-60, 2, 3)])
+def test_a_round_leaves_the_window_on_a_neighbours_word_only_if_the_motes_own_clock_agrees(
+    host: MoteHost, down_hours: int, named: int, left: int
+) -> None:
+    store = host.mote.store
+    for tick in 1, 2, 3:
+        assert store.add_codeword(BatchName(tick, 0, 0, 0), store.clock.timestamp(), bytes(50))
+        host.jump(5)
+    store.save_state()
+    store = host.reboot(down_s=down_hours * HOUR_S).mote.store
+    store.note_outdated(RoundName(named, 0))
+    assert len(store.protected()) == left
+    assert store.last_outdated() is None, "it passes on no other's word"

@@ -5,7 +5,7 @@ from pathlib import Path
 from frostline.formats.frames import SummaryRequest
 from frostline.formats.survey import HOUR_S
 from frostline.testbed.sim.simulator import Simulator
-from tests.support.refill import refill_of_a_full_window
+from tests.support.refill import refill_after_an_outage, refill_of_a_full_window
 from tests.support.small_mesh import KindsSent, small_mesh
 
 MOTES = 400
@@ -15,6 +15,10 @@ MOST_ASKS_A_PASS = 5  # two donors passed over, a page, the empty page after it,
 
 def test_a_lone_wiped_mote_that_sleeps_refills_a_full_window(tmp_path: Path) -> None:
     assert not refill_of_a_full_window(tmp_path, loss=0.1)
+
+
+def test_a_mote_that_was_down_for_most_of_a_window_refills_within_three_hours(tmp_path: Path) -> None:
+    assert not refill_after_an_outage(tmp_path, back_at=80)
 
 
 def test_the_batches_of_a_round_that_lost_its_root_do_not_keep_the_basin_refilling(tmp_path: Path) -> None:

@@ -42,7 +42,7 @@ def repairing() -> MoteHost:
 
 def answer(host: MoteHost, entries: tuple[int, ...] = (), older: int = 0) -> None:
     request = host.said(SummaryRequest)[-1]
-    host.hear(request.to, Summary(0, 0, 0, request.before_tick, older, entries))
+    host.hear(request.to, Summary(0, 0, 0, request.before_tick, older, entries=entries))
 
 
 def hold(host: MoteHost, tick: int) -> None:

@@ -103,6 +103,7 @@ class Summary(NamedTuple):
     """Some `SummaryEntry`s, newest first and flattened. `older` is a digest of all the rest, or 0 for none.
 
     If `is_busy`, I have no frames to spare, and say nothing else.
+    The first page names the last of my own rounds that I know to have left the window, if any.
     """
 
     to: int
@@ -110,6 +111,8 @@ class Summary(NamedTuple):
     is_busy: int
     before_tick: int = 0
     older: int = 0
+    outdated_tick: int = 0
+    outdated_nonce: int = 0
     entries: tuple[int, ...] = ()
 
 

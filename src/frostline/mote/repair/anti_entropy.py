@@ -220,6 +220,7 @@ class AntiEntropy:
     def _read_page(self, summary: Summary) -> None:
         self._machine.fire(RepairTrigger.PAGE_RECEIVED)
         self._retransmitter.stop()
+        self._store.note_outdated(RoundName(summary.outdated_tick, summary.outdated_nonce))
         cursor = self._cursors.pop(self._peer)
         entries = (SummaryEntry(*entry) for entry in in_groups(summary.entries, len(SummaryEntry._fields)))
         self._page = [entry for entry in entries if _is_valid(entry) and _name(entry) < self._before]

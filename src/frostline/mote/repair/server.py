@@ -14,7 +14,7 @@ from frostline.formats.frames import (
     batches_in,
 )
 from frostline.formats.packing import pack_integers
-from frostline.formats.reading import TICK_S
+from frostline.formats.reading import LAST_TICK, TICK_S
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.repair.proxy import RepairProxy
@@ -52,15 +52,18 @@ class RepairServer:
         if request.stripe != self._config.stripe:
             self._proxy.forward_summary_request(sender, request)
             return
+        outdated = (before.start_tick == LAST_TICK and self._store.last_outdated()) or RoundName(0, 0)
         page: tuple[int, ...] = ()
         for listed in self._entries(before):
             name = RoundName(listed.start_tick, listed.nonce)
             entry = listed._replace(serial=self._store.serial_of(self._store.rounds[name]))
-            if len(pack_integers(page + entry)) > _PAGE_BYTES:
+            if len(pack_integers(outdated + page + entry)) > _PAGE_BYTES:
                 break
             page += entry
             before = name
-        summary = Summary(sender, request.stripe, 0, request.before_tick, self.digest(before), page)
+        summary = Summary(
+            sender, request.stripe, 0, request.before_tick, self.digest(before), *outdated, page
+        )
         self._radio.send(summary, (sender,))
 
     def digest(self, before: RoundName) -> int:

@@ -126,6 +126,8 @@ class Store(LogIndex):
         self.has_stale_state = self.is_damaged and may_have_newer_state
         self._outnumbered = NEVER  # the newest round that is (retention.py)
         self._since_visit = SinceVisit()
+        self._outdated = NEVER  # the newest round that is, on a neighbour's word
+        self._down_s = hardware_s - to_signed(state.hardware_s) - self.resumed_s  # which ages leave out
         self._finish_boot()
 
     def _may_have_lost_data(self, former: StateRecord) -> bool:
@@ -559,8 +561,27 @@ class Store(LogIndex):
     # Eviction
 
     def _protected_from(self) -> Timestamp:
+        return max(self._protected_by_own_evidence(), self._outdated + 1)
+
+    def _protected_by_own_evidence(self) -> Timestamp:
         since_visit = self._since_visit.readings(self._visited, self.tally)
         return self.retention.protected_from(self.clock, self._outnumbered, since_visit)
+
+    def last_outdated(self) -> RoundName | None:
+        """The newest of its own rounds that the mote's own evidence shows to have left the window."""
+        until = self._protected_by_own_evidence()
+        old = [(i.created, name) for name, i in self.rounds.items() if i.created < until and i.is_counted_on]
+        return max(old)[1] if old else None
+
+    def note_outdated(self, name: RoundName) -> None:
+        """A neighbour's tally or visits have shown that. This mote's stood still while it was down.
+
+        The hardware clock must agree, so that no neighbour's clock alone costs this mote a round.
+        """
+        index = self.rounds.get(name)
+        if self.state and index and not index.is_copy and index.created <= self.booted_s:
+            by_clock = int(self.clock.monotonic_s + self._down_s - self.retention.period_s)
+            self._outdated = max(self._outdated, min(index.created, by_clock))
 
     def expiries(self) -> Iterator[tuple[float, int]]:
         """For each round of the window, copies too: how much longer it should be so, and its bytes.
