@@ -1,13 +1,15 @@
-"""A NOR flash chip in memory, which can lose power, be put back to an earlier state, rot, and lose blocks.
+"""A NOR flash chip in memory, which can lose power, go back to an earlier state, rot, lose blocks and fail.
 
 Each block is an immutable `bytes` without its erased tail. So a blank chip costs next to nothing, and a
 snapshot shares its blocks with the chip. Reads see every write at once, but it is only safe after `sync`.
 """
 
+import errno
 import random
 from bisect import bisect_right
 from functools import cache
 from itertools import accumulate
+from typing import Literal
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
@@ -15,6 +17,7 @@ from frostline.mote.storage.log import number_in_header
 from frostline.mote.storage.store import deploy
 
 Snapshot = tuple[bytes, ...]
+Access = Literal["read", "write"]  # to write is to program, erase or sync
 
 ERASED = b"\xff"
 BLOCKS = FLASH_BYTES // BLOCK_BYTES
@@ -23,6 +26,10 @@ BLANK: Snapshot = (b"",) * BLOCKS
 
 class PowerCut(BaseException):
     """The power went during this call. No `except Exception` in a mote can outlive it."""
+
+
+def failure_to(access: Access) -> OSError:
+    return OSError(errno.EIO, f"the flash failed to {access}")
 
 
 @cache
@@ -42,17 +49,22 @@ def snapshot_of(image: bytes) -> Snapshot:
 
 
 class MemoryFlash:
-    """Implements `mote.ports.Flash`. `operations` counts programs, erases and syncs."""
+    """Implements `mote.ports.Flash`. `operations` counts programs, erases and syncs.
 
-    __slots__ = ("_blocks", "_cut", "_safe", "_unsynced", "erases", "operations", "writes")
+    A call that fails raises `OSError`, and does nothing.
+    """
+
+    __slots__ = ("_blocks", "_cut", "_safe", "_unsynced", "erases", "failures", "operations", "writes")
 
     def __init__(self, snapshot: Snapshot = BLANK) -> None:
         self.operations = 0
         self.writes = self.erases = 0  # since the host last took the time for them
         self._cut: tuple[int, random.Random] | None = None
+        self.failures: dict[Access, tuple[float, random.Random]] = {}
         self.restore(snapshot)
 
     def read(self, offset: int, size: int) -> bytes:
+        self._may_fail("read")
         _check_range(offset, size)
         block, start = divmod(offset, BLOCK_BYTES)
         if 0 < size <= BLOCK_BYTES - start:
@@ -61,6 +73,7 @@ class MemoryFlash:
         return b"".join(held.ljust(BLOCK_BYTES, ERASED) for held in spanned)[start : start + size]
 
     def program(self, offset: int, data: bytes) -> None:
+        self._may_fail("write")
         _check_range(offset, len(data))
         block, start = divmod(offset, BLOCK_BYTES)
         while data:
@@ -74,6 +87,7 @@ class MemoryFlash:
         self._count_operation()
 
     def erase(self, block: int) -> None:
+        self._may_fail("write")
         _check_range(block * BLOCK_BYTES, BLOCK_BYTES)
         self._note(block, 0, None)
         self._blocks[block] = b""
@@ -81,9 +95,17 @@ class MemoryFlash:
         self._count_operation()
 
     def sync(self) -> None:
+        self._may_fail("write")
         self._count_operation()
         self._safe.clear()
         self._unsynced.clear()
+
+    def fail(self, access: Access, chance: float, rng: random.Random) -> None:
+        """From now on, each call of that sort runs this chance of failing."""
+        if chance:
+            self.failures[access] = chance, rng
+        else:
+            self.failures.pop(access, None)
 
     def arm(self, operations: int, rng: random.Random) -> None:
         """Cut the power during that operation from now, 1 being the next, and raise `PowerCut` from it."""
@@ -148,10 +170,24 @@ class MemoryFlash:
             in_log = sorted((number, block) for block, number in numbers.items() if number is not None)
             first = round(place * max(len(in_log) - blocks, 0))
             lost = [block for _, block in in_log[first : first + blocks]]
-        for block in lost:
-            self._blocks[block] = b""
+        self._put_back(lost, BLANK)
+
+    def revert_blocks(self, blocks: int, earlier: Snapshot, rng: random.Random) -> None:
+        """That many of the blocks that have changed go back to what they held, or all if there are fewer."""
+        changed = [block for block, held in enumerate(self._blocks) if held != earlier[block]]
+        self._put_back(rng.sample(changed, min(blocks, len(changed))), earlier)
+
+    def _put_back(self, blocks: list[int], snapshot: Snapshot) -> None:
+        for block in blocks:
+            self._blocks[block] = snapshot[block]
             self._safe.pop(block, None)
-        self._unsynced = [write for write in self._unsynced if write[0] not in lost]
+        self._unsynced = [write for write in self._unsynced if write[0] not in blocks]
+
+    def _may_fail(self, access: Access) -> None:
+        if access in self.failures:
+            chance, rng = self.failures[access]
+            if rng.random() < chance:
+                raise failure_to(access)
 
     def _note(self, block: int, start: int, data: bytes | None) -> None:
         self._safe.setdefault(block, self._blocks[block])
