@@ -10,7 +10,10 @@ import shapely
 from pyproj import Geod
 
 from frostline.audit.record import read_record
+from frostline.drone.missions import VISIT_S
+from frostline.drone.next_flight import HoldingTime
 from frostline.errors import UserError
+from frostline.formats.survey_file import read_survey
 from frostline.plan.calm_run import CalmRun, play
 from frostline.plan.flights import Drone, Flights
 from frostline.plan.landslides import landslides
@@ -19,6 +22,7 @@ from frostline.plan.survey_plan import SurveyPlan
 from frostline.testbed.scenario import layouts
 from frostline.testbed.scenario.layouts import load_layout, load_route
 from frostline.testbed.scenario.outlines import is_outline, load_outline
+from tests.support.commands import frostline, told_in_json
 
 CIRQUE = Path(__file__).parents[2] / "scenarios" / "cirque.geojson"
 WEST, EAST = shapely.box(10.75, 46.8, 10.756, 46.804), shapely.box(10.756, 46.8, 10.762, 46.804)
@@ -121,3 +125,33 @@ def test_a_radio_that_sleeps_is_in_reach_for_two_calls(tmp_path: Path, radio: st
     site = table(tmp_path, "id,x,y", [(mote, 23 * (mote // 2), 23 * (mote % 2)) for mote in range(20)])
     flights = Flights(read_proposal(site, Options(readings_per_hour=6, range_m=46), radio), Drone())
     assert {sortie.speed_m_s for flight in flights.all for sortie in flight.sorties} == {speed_m_s}
+
+
+def test_the_batches_are_those_of_the_survey_that_is_made_from_it(tmp_path: Path) -> None:
+    site = table(tmp_path, "id,x,y", [(mote, 10 * (mote // 5), 10 * (mote % 5)) for mote in range(30)])
+    options = "-k", 30, "--window-hours", 100, "--range-m", 140, "--hours", 2, "--radio", "ideal"
+    told = told_in_json("plan", site, *options, "--jobs", 1, "--tries", 0, "--out", tmp_path / "plan")
+    frostline("survey", "new", tmp_path / "survey", "--scenario", tmp_path / "plan/scenario.toml")
+    made = read_survey(tmp_path / "survey/survey.toml")
+    assert made.shape and read_survey(tmp_path / "plan/as-given/survey.toml").shape == made.shape
+    assert told["holding_time"]["flash_hours"] == HoldingTime.of(made).flash_hours
+
+
+def test_no_sortie_is_refused_for_a_leg_that_has_no_mote(tmp_path: Path) -> None:
+    """The lanes cross the empty corner between two arms, far from any take-off."""
+    places_m = [(along, along) for along in range(0, 6_001, 300)]
+    places_m += [(-along, along) for along in range(300, 6_001, 300)]
+    site = table(tmp_path, "id,x,y", [(mote, *place_m) for mote, place_m in enumerate(places_m)])
+    proposal = read_proposal(site, Options(readings_per_hour=10, range_m=900), "ideal")
+    roll_call = Flights(proposal, Drone(take_offs_m=places_m[::2], endurance_s=400)).all[-1]
+    assert roll_call.motes == len(places_m) and max(one.time_s for one in roll_call.sorties) <= 400
+
+
+def test_the_drone_is_slow_enough_for_the_densest_part_of_its_route(tmp_path: Path) -> None:
+    """Two hundred motes stand within 30 m of each other, at the end of a line of 10 km."""
+    places_m = [(100 * mote, 0) for mote in range(100)]
+    places_m += [(10_000 + mote // 20, mote % 20) for mote in range(200)]
+    site = table(tmp_path, "id,x,y", [(mote, *place_m) for mote, place_m in enumerate(places_m)])
+    proposal = read_proposal(site, Options(readings_per_hour=800, range_m=140, quorum=180), "ideal")
+    (sortie,) = Flights(proposal, Drone()).all[-1].sorties
+    assert (2 * 140 + 30) / sortie.speed_m_s >= 200 * VISIT_S

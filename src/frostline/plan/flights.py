@@ -172,10 +172,16 @@ class Flights:
         Radios that sleep must be called first, and a mote may come into reach just after a call has begun.
         """
         visit_s = VISIT_S * survey.readings_per_hour * survey.window_hours / _VISIT_READINGS
-        flown_m = met_along(path_m, self._positions_m, self._reach_m)
-        per_mote_m = (max(flown_m.values()) + 2 * self._reach_m) / len(flown_m)
+        in_reach_m = _IN_REACH_SHARE * self._reach_m
+        met_m = np.sort(list(met_along(path_m, self._positions_m, self._reach_m).values()))
+        # Any run of motes must be visited between the first one's coming into reach and the last one's going.
+        runs = range(1, len(met_m) + 1)
+        per_mote_m = min(
+            (float((met_m[run - 1 :] - met_m[: len(met_m) - run + 1]).min()) + in_reach_m) / run
+            for run in runs
+        )
         calls_s = 0 if survey.link_layer == DIRECT else 2 * DRONE_CALL_S
-        metre_s = visit_s / per_mote_m + calls_s / (_IN_REACH_SHARE * self._reach_m)
+        metre_s = visit_s / per_mote_m + calls_s / in_reach_m
         speed_m_s = min(self._drone.speed_m_s, max(math.floor(10 / metre_s) / 10, _SPEED_MIN_M_S))
         ways = self._split(path_m, speed_m_s), self._split(path_m[::-1], speed_m_s)
         sorties = min(ways, key=lambda way: (len(way), round(sum(one.time_s for one in way))))
@@ -197,7 +203,8 @@ class Flights:
         return min(scales)
 
     def _split(self, path_m: list[Point], speed_m_s: float) -> list[Mission]:
-        """Each sortie takes the path up where the last left it, and follows it as far as it can."""
+        """Each sortie takes the path up where the last left it, or after an empty leg from there, and
+        follows it as far as it can."""
         endurance_s, whole_m = self._drone.endurance_s * self._least_scale(path_m), length_of(path_m)
 
         def sortie(from_m: float, to_m: float) -> Mission:
@@ -206,6 +213,10 @@ class Flights:
         sorties: list[Mission] = []
         from_m = 0.0
         while True:
+            while from_m + _PROGRESS_MIN_M < whole_m and not self._is_near_a_mote(
+                stretch(path_m, from_m, from_m + _PROGRESS_MIN_M)
+            ):
+                from_m += _PROGRESS_MIN_M
             fits_m = min(from_m + _PROGRESS_MIN_M, whole_m)
             if (shortest := sortie(from_m, fits_m)).time_s > endurance_s:
                 place = self._geography.place_text(*shortest.path_m[-1])
@@ -224,6 +235,9 @@ class Flights:
                     fails_m = middle_m
             sorties.append(sortie(from_m, fits_m))
             from_m = fits_m
+
+    def _is_near_a_mote(self, path_m: list[Point]) -> bool:
+        return bool(met_along(path_m, self._positions_m, self._proposal.range_m))
 
     def _longest_lull_s(self, sortie: Mission, dead: int) -> float:
         """If so many motes in a row are dead. The way home does not count, since nothing is left to do."""
