@@ -14,11 +14,11 @@ from frostline.drone.missions import HEIGHT_M, SPEED_M_S, VISIT_S, Mission
 from frostline.drone.routes import length_of, met_along, stretch, sweep
 from frostline.errors import UserError
 from frostline.formats.cc2420 import DRONE_CALL_S
-from frostline.formats.survey import DEFAULT_WINDOW_HOURS, DIRECT, Survey
+from frostline.formats.survey import DIRECT, Survey
 from frostline.geo.degrees import map_scales
 from frostline.geo.geography import Geography, Point
 from frostline.geo.terrain import Terrain, bounds_around, load_terrain
-from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.plan.diffraction import terrain_loss_db
 from frostline.plan.proposal import Proposal
 from frostline.plan.radio import shortened_by
@@ -31,7 +31,7 @@ _LANE_SHARE = 0.8
 _IN_REACH_SHARE = 2 * math.sqrt(1 - _LANE_SHARE**2)
 _NARROWINGS = 6  # by that share again, while the terrain hides a mote. The last lanes are a quarter as wide
 _LOOKS_PER_RANGE = 8  # places along a route from which a mote is looked for
-_VISIT_READINGS = 800 * DEFAULT_WINDOW_HOURS  # a visit takes `VISIT_S` when there are so many to fetch
+_USUAL = Survey("", 3_000, 800, DEFAULT_PROTOCOL, b"")  # in which a visit takes `VISIT_S`
 _SPEED_MIN_M_S = 0.1
 _MAP_ERROR_MIN = 0.01  # a sortie allows for at least this share more than the site's flat map says
 _CUT_WITHIN_M = 10  # a sortie ends so near to the farthest place that it could
@@ -171,11 +171,17 @@ class Flights:
 
         Radios that sleep must be called first, and a mote may come into reach just after a call has begun.
         """
-        visit_s = VISIT_S * survey.readings_per_hour * survey.window_hours / _VISIT_READINGS
-        flown_m = met_along(path_m, self._positions_m, self._reach_m)
-        per_mote_m = (max(flown_m.values()) + 2 * self._reach_m) / len(flown_m)
+        visit_s = VISIT_S * _held_bytes(survey) / _held_bytes(_USUAL)
+        in_reach_m = _IN_REACH_SHARE * self._reach_m
+        met_m = np.sort(list(met_along(path_m, self._positions_m, self._reach_m).values()))
+        # Any run of motes must be visited between the first one's coming into reach and the last one's going.
+        runs = range(1, len(met_m) + 1)
+        per_mote_m = min(
+            (float((met_m[run - 1 :] - met_m[: len(met_m) - run + 1]).min()) + in_reach_m) / run
+            for run in runs
+        )
         calls_s = 0 if survey.link_layer == DIRECT else 2 * DRONE_CALL_S
-        metre_s = visit_s / per_mote_m + calls_s / (_IN_REACH_SHARE * self._reach_m)
+        metre_s = visit_s / per_mote_m + calls_s / in_reach_m
         speed_m_s = min(self._drone.speed_m_s, max(math.floor(10 / metre_s) / 10, _SPEED_MIN_M_S))
         ways = self._split(path_m, speed_m_s), self._split(path_m[::-1], speed_m_s)
         sorties = min(ways, key=lambda way: (len(way), round(sum(one.time_s for one in way))))
@@ -197,7 +203,8 @@ class Flights:
         return min(scales)
 
     def _split(self, path_m: list[Point], speed_m_s: float) -> list[Mission]:
-        """Each sortie takes the path up where the last left it, and follows it as far as it can."""
+        """Each sortie takes the path up where the last left it, or after an empty leg from there, and
+        follows it as far as it can."""
         endurance_s, whole_m = self._drone.endurance_s * self._least_scale(path_m), length_of(path_m)
 
         def sortie(from_m: float, to_m: float) -> Mission:
@@ -206,6 +213,10 @@ class Flights:
         sorties: list[Mission] = []
         from_m = 0.0
         while True:
+            while from_m + _PROGRESS_MIN_M < whole_m and not self._is_near_a_mote(
+                stretch(path_m, from_m, from_m + _PROGRESS_MIN_M)
+            ):
+                from_m += _PROGRESS_MIN_M
             fits_m = min(from_m + _PROGRESS_MIN_M, whole_m)
             if (shortest := sortie(from_m, fits_m)).time_s > endurance_s:
                 place = self._geography.place_text(*shortest.path_m[-1])
@@ -224,6 +235,9 @@ class Flights:
                     fails_m = middle_m
             sorties.append(sortie(from_m, fits_m))
             from_m = fits_m
+
+    def _is_near_a_mote(self, path_m: list[Point]) -> bool:
+        return bool(met_along(path_m, self._positions_m, self._proposal.range_m))
 
     def _longest_lull_s(self, sortie: Mission, dead: int) -> float:
         """If so many motes in a row are dead. The way home does not count, since nothing is left to do."""
@@ -253,6 +267,12 @@ class Flights:
         up_m = drone[:, 2] - terrain.heights_m(drone[:, :2])
         losses_db = terrain_loss_db(terrain, points[motes], drone[:, :2], antenna_m, up_m)
         return len(set(motes[pairs["v"] <= shortened_by(range_m, losses_db)]))
+
+
+def _held_bytes(survey: Survey) -> int:
+    """By one mote, of a window. That hardly shrinks with k, since a small survey has narrow batches."""
+    config = survey.config_of(0)
+    return PROTOCOLS[DEFAULT_PROTOCOL].shape(config).retention(config).flash_bytes
 
 
 def _most_central(points: Points) -> Point:
