@@ -1,3 +1,13 @@
+# A24: motes that are added after a missed flight cost the earlier verdicts (partly open)
+
+**Found by** an independent test of the rules for a missed flight, on real daemons.
+
+**How it showed.** A restore lost one plain flight. The operator then replaced a mote, or added two, with a quorum of 3. Every earlier hour turned `unconfirmed` for good. It came with the rules for a missed flight.
+
+**Cause.** A mote that is met for the first time counts like a wiped one, which may have held a missed roster. More than half a quorum of those put all motes in doubt, and that makes a gap.
+
+**Mend.** A roll call tells a quorum of every id that it takes in. So if all but less than a quorum have kept their flash and did not know an id, it was on no missed roster. To excuse every new id would be unsafe: the mote may have sealed under that roster, and have been wiped.
+
 **That mend could give a false `complete`,** as a reading of it suggested and a test then showed. Motes that did not know an id were taken for proof, though a roll call need not have told them: one of an earlier release told nobody, and one of this release counted visits that broke off after the opening.
 Added motes then sealed under the missed roster, out of the drone's reach, and the hour was `complete` without their reading.
 Now the excuse holds only if the backup had been flown with by a release that tells ids (`tells_ids_s`). And a roll call takes in new ids only if a quorum of its visits got far enough to tell them.

@@ -8,6 +8,6 @@
 
 **Fix.** Health reports are compared too. So were corrected times at first, but an independent test of that showed a sound archive refused for good once it had withdrawn a wrong correction, so that was undone. A row that was cut before the end of its time is passed over.
 
-**Tests.** `test_a_restored_archive_replaces_no_health_reports`, `test_an_archive_that_lacks_a_correction_does_not_undo_it` and `test_an_export_that_was_cut_short_within_an_id_is_renewed`.
+**Tests.** `test_a_restored_archive_replaces_no_health_reports` and `test_an_export_that_was_cut_short_within_an_id_is_renewed`.
 
 **Cost.** After a restore, or once a flight has withdrawn a slow clock's corrections, the next export needs another `--out`.

@@ -15,7 +15,7 @@ from frostline.audit.promises.p6_budgets import Budgets
 from frostline.audit.record import FaultRow, FlightRow, LedgerRow, Record
 from frostline.audit.values import ValueCheck
 from frostline.drone.decode import Recovered
-from frostline.formats.survey import FLASH_BYTES, HOUR_S
+from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S
 from frostline.record.events import RadioRow
 from tests.audit.records import MOTES, SURVEY, fault, judge, record, roll_call
 
@@ -180,6 +180,11 @@ CREEP = [hit("skew", 2 + step / 100, hours=0.03) for step in range(100)]
         ([hit("crash", 2, 5)], 15.1, "BREACHED"),
         ([hit("crash", 2, 5)], math.inf, "BREACHED"),
         ([hit("partition", 2, 24)], 12.1, "BREACHED"),
+        ([hit("unwritable", 2, 5)], 12.1, "BREACHED"),
+        ([hit("unwritable", 2, 5), hit("crash", 4.9, 5)], 14.9, "kept"),
+        ([hit("unreadable", 2, 14)], 14.9, "kept"),
+        ([hit("unreadable", 2, 14)], 15.1, "BREACHED"),
+        ([hit("unreadable", 12.1, 14)], 14, "BREACHED"),
         ([hit("skew", 2, hours=-3)], 14.9, "kept"),
         ([hit("skew", 2, hours=-3)], 10.9, "BREACHED"),
         (CREEP, 8.1, "kept"),
@@ -285,3 +290,29 @@ def keeps_its_key(*damage: FaultRow) -> bool:
     flights = [call(1, range(MOTES))._replace(new_key=True), call(2, range(MOTES))]
     used = History(quiet(*damage, hit("crash", 3, 4), flights=flights)).keys.used_at(5)
     return bool(used[0] == used[1])
+
+
+@pytest.mark.parametrize(
+    ("at", "blocks", "is_undone"), [(2, 1, False), (2, 2, True), (9, 5, False), (9, 6, True)]
+)
+def test_blocks_that_revert_undo_a_setting_unmarked_only_if_they_may_be_all_since(
+    at: float, blocks: int, is_undone: bool
+) -> None:
+    radio = [RadioRow(hour, 0, 0, 0, 0, 0, 0, hour * BLOCK_BYTES, 0) for hour in range(12)]
+    faults = hit("corrupt", at, to=0.5)._replace(blocks=blocks, reverts=True), hit("crash", at, at + 0.1)
+    clocks = History(quiet(*faults, flights=[call(1.5, range(50))], radio=radio)).clocks
+    assert clocks.set_at(0, 10, is_marked=False) == (-math.inf if is_undone else 1.5)
+
+
+@pytest.mark.parametrize("kind", ["unreadable", "unwritable"])
+@pytest.mark.parametrize("boots", [False, True])
+def test_a_mote_whose_flash_fails_must_listen_unless_it_cannot_boot(kind: str, boots: bool) -> None:
+    history = History(quiet(hit(kind, 2, 5), *[hit("crash", 3, 3.1)] * boots))
+    assert history.listening[history.interval_at(4), 0] != (boots and kind == "unreadable")
+    assert history.listening[history.interval_at(5.1), 0]
+
+
+def test_an_unreadable_flash_excuses_what_an_answer_lacks_only_if_its_mote_is_behind() -> None:
+    run = quiet(hit("unreadable", 2, 5)._replace(motes=[0, 1]))
+    flights = (FlightRow(0, at, False, {0: False, 1: True, 2: False}) for at in (3, 6))
+    assert [run.unread_by(flight).nonzero()[0].tolist() for flight in flights] == [[0], []]

@@ -127,6 +127,7 @@ def test_fates_outlast_a_torn_line_and_are_capped(tmp_path: Path, monkeypatch: p
     capped = Fates(path)
     capped.add([ReadingEvent(name, "sealed") for name in "defg"])
     assert list(capped.states) == ["e", "f", "g"]
+    assert [*map(Fates(path).state_of, "abcdefg")] == ["expired", None, *["sealed"] * 5]
 
 
 class _Woken(Exception):

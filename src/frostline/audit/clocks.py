@@ -3,11 +3,13 @@
 import math
 from bisect import bisect_right
 from collections import defaultdict
+from functools import cached_property
 from itertools import accumulate
 from typing import NamedTuple
 
-from frostline.audit.record import BOOTS
+from frostline.audit.record import BOOTS, FaultRow
 from frostline.audit.timeline import Timeline
+from frostline.formats.survey import BLOCK_BYTES
 from frostline.testbed.board_crystal import drift_max
 from frostline.testbed.crystal import DRIFT_MAX
 
@@ -101,16 +103,34 @@ class Clocks:
         """Damage undoes it only with a boot, since it is in RAM too, and only by taking both its copies.
 
         They are in two blocks. One bit may take a copy, if another had flipped there before the setting.
-        If both have reverted, that may be a whole rollback, which no mote can mark.
         """
         timeline = self._timeline
         if not (boots := timeline.faults_of(mote, BOOTS, by + self._lag_hours)):
             return False
         losses = timeline.losses_of(mote, setting, max(boot.until for boot in boots))
         copies = sum(one.blocks + one.bits for one in losses)
-        if (
-            sum(one.blocks for one in losses if one.reverts and one.to <= setting + self._lag_hours)
-            >= _COPIES
-        ):
-            return True
-        return (is_marked and copies >= _COPIES) or any(one.kind != "corrupt" for one in losses)
+        is_whole = any(one.kind != "corrupt" for one in losses) or self._may_be_rollback(
+            mote, setting, losses
+        )
+        return is_whole or (is_marked and copies >= _COPIES)
+
+    def _may_be_rollback(self, mote: int, setting: float, losses: list[FaultRow]) -> bool:
+        """Whether every block that was written since the setting may have reverted, which no mote can mark.
+
+        They are at least its two copies, and as many as the meter shows the flash to have grown by.
+        """
+        reversions = [one for one in losses if one.reverts and one.to <= setting + self._lag_hours]
+        if not reversions:
+            return False
+        after, before = setting + self._lag_hours, min(one.at for one in reversions) - self._lag_hours
+        used = [used for closed, used in self._flash_bytes[mote] if after < closed < before]
+        written = max(_COPIES, math.ceil((used[-1] - used[0]) / BLOCK_BYTES) if used else 0)
+        return sum(one.blocks for one in reversions) >= written
+
+    @cached_property
+    def _flash_bytes(self) -> dict[int, list[tuple[int, int]]]:
+        """By mote: each hour's end, and how much of its flash was written then."""
+        by_mote = defaultdict(list)
+        for row in sorted(self._timeline.record.radio, key=lambda row: row.hour):
+            by_mote[row.mote].append((row.hour + 1, row.flash_bytes))
+        return by_mote

@@ -126,6 +126,11 @@ class Record:
         during = (fault for fault in failures if fault.at <= at <= fault.until + self.lag_hours)
         return self.mask([mote for fault in during for mote in fault.motes])
 
+    def unread_by(self, flight: FlightRow) -> Mask:
+        """Those of them that may give a flight less than they hold. A mote that is `current` may not."""
+        behind = [mote for mote, current in flight.current.items() if not current]
+        return self.unreadable_at(flight.at) & self.mask(behind)
+
     def covered(self, flight: FlightRow) -> list[int]:
         """The motes that a flight went over, or none if that is not on record."""
         if flight.roll_call:

@@ -16,7 +16,7 @@ from scipy.sparse.csgraph import connected_components
 
 from frostline.audit.fades import FadeEffect
 from frostline.audit.keys import KeyHistory
-from frostline.audit.record import DATA_LOSSES, FLASH_FAILURES, OUTAGES, FaultRow, Mask, Motes, Record
+from frostline.audit.record import BOOTS, DATA_LOSSES, FLASH_FAILURES, OUTAGES, FaultRow, Mask, Motes, Record
 from frostline.audit.rosters import RosterHistory, stands
 
 _CUTS_LINKS = ("partition", "loss", "fade")
@@ -31,7 +31,7 @@ class Timeline:
     """The state of the basin in each interval.
 
     `up`, `joined` and `roster` are indexed by interval, then mote, and `stripes` by mote. A mote whose flash
-    is failing is not `up`, since it owes no more work than a dead one. It still counts wherever it answers.
+    is failing is not `up`, since it can take no part in a seal. It still counts wherever it answers.
     """
 
     def __init__(self, record: Record) -> None:
@@ -77,6 +77,27 @@ class Timeline:
     def running(self) -> Mask:
         """As `up`, with the motes whose flash is failing."""
         return self._up_for([span for span in self._outages if span[0].kind in OUTAGES], 0)
+
+    @cached_property
+    def listening(self) -> Mask:
+        """As `running`, without the motes that may have failed to boot, since their flash cannot be read."""
+        return self._running_unless_booted_in(["unreadable"])
+
+    @cached_property
+    def keeping_time(self) -> Mask:
+        """As `running`, without the hours of a failing flash that a boot may have made the mote forget."""
+        return self._running_unless_booted_in(FLASH_FAILURES)
+
+    def _running_unless_booted_in(self, kinds: Collection[str]) -> Mask:
+        def boots(mote: int, during: FaultRow) -> bool:
+            return any(boot.until >= during.at for boot in self.faults_of(mote, BOOTS, during.until))
+
+        failures = [
+            (fault._replace(motes=[mote for mote in fault.motes if boots(mote, fault)]), until)
+            for fault, until in self._outages
+            if fault.kind in kinds
+        ]
+        return self.running & self._up_for(failures, 0)
 
     @cached_property
     def settled(self) -> Mask:

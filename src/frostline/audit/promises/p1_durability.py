@@ -26,7 +26,7 @@ def bits_of(mask: Mask) -> int:
 
 def _legible(evidence: FlightEvidence) -> Mask:
     """The motes whose answers show all that they hold. Short of a quorum, a batch may not decode."""
-    motes = evidence.record.mask(evidence.flight.current) & ~evidence.record.unreadable_at(evidence.flight.at)
+    motes = evidence.record.mask(evidence.flight.current) & ~evidence.record.unread_by(evidence.flight)
     if not evidence.record.survey.is_quorum(evidence.counted):
         decoded = {number for batches in evidence.symbols.values() for number in batches}
         for number, batch in enumerate(evidence.batches):

@@ -5,7 +5,7 @@ from collections import Counter
 
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.promises.base import Checker
-from frostline.audit.record import LedgerRow
+from frostline.audit.record import FLASH_FAILURES, LedgerRow
 from frostline.audit.values import TIME_GOOD_TO_HOURS
 
 _REPORT_HOURS = 1  # a reading may be kept pending until its whole epoch has left the window
@@ -19,7 +19,7 @@ class NoLoss(Checker):
 
     def examine(self, evidence: FlightEvidence) -> None:
         at = evidence.flight.at
-        unreadable = self.record.unreadable_at(at)
+        unreadable = self.record.unread_by(evidence.flight)
         pending = [
             row
             for row in self.record.ledger
@@ -68,8 +68,14 @@ class NoLoss(Checker):
         return row.expired_at + crept + slack < row.at + self.record.survey.window_hours
 
     def _is_overdue(self, row: LedgerRow) -> bool:
-        """It may be late by as long as its source was down, or the source's clock was set back."""
+        """It may be late by as long as its source was down, or the source's clock was set back.
+
+        A fate must be on flash before it is told, so it may also wait for the end of a flash's failure.
+        """
         end = min(row.sealed_at, row.expired_at, self.record.hours)
+        for failure in sorted(self.history.faults_of(row.mote, FLASH_FAILURES), key=lambda one: -one.until):
+            if failure.at < end <= failure.until + _REPORT_HOURS:
+                end = failure.at
         allowed = self.record.survey.window_hours + _REPORT_HOURS + self.record.lag_hours
         if end - row.at <= allowed or self.history.may_have_lost(row.mote, row.at, end):
             return False
@@ -80,7 +86,7 @@ class NoLoss(Checker):
 
     def _hours_up(self, mote: int, start: float, end: float) -> float:
         """To the mote, the hours that a rollback undid are hours in which it was down."""
-        stretches = self.history.stretches(self.history.up[:, mote])
+        stretches = self.history.stretches(self.history.keeping_time[:, mote])
         rollbacks = self.history.faults_of(mote, ["rollback"], end)
         undone = sum(fault.at - fault.to for fault in rollbacks if fault.at >= start)
         return sum(max(min(until, end) - max(at, start), 0) for at, until in stretches) - undone

@@ -44,7 +44,8 @@ class RadioRules(Checker):
         called_at = flight.at - DRONE_CALL_S / HOUR_S - self.record.lag_hours
         if called_at < 0:
             return
-        was_up: Mask = history.up[history.intervals(called_at, flight.at + self.record.lag_hours)].min(axis=0)
+        call = history.intervals(called_at, flight.at + self.record.lag_hours)
+        was_up: Mask = history.listening[call].min(axis=0)
         shut_out = history.keys.shut_out(flight.at)
         owed = [
             mote
@@ -131,7 +132,7 @@ class RadioRules(Checker):
         hours = math.floor(self.record.hours)
         samples: Counter[tuple[int, int]] = Counter()
         for mote in range(self.record.survey.motes):
-            for start, end in history.stretches(history.up[:, mote]):
+            for start, end in history.stretches(history.listening[:, mote]):
                 end = min(end - BROWN_OUT_S / HOUR_S, hours)
                 for hour in range(math.floor(start), math.ceil(end)):
                     up_s = max(min(end, hour + 1) - max(start, hour), 0) * HOUR_S
