@@ -228,6 +228,12 @@ def test_a_crash_kills_the_process_and_keeps_only_what_was_synced(rig: Rig) -> N
     assert rig.ask(1, "flash", "read", 0, 8) == b"safe\xff\xff\xff\xff"
 
 
+def test_damage_strikes_unsynced_writes_as_in_the_simulator(rig: Rig) -> None:
+    rig.ask(1, "flash", "program", 4096, b"\x00")
+    rig.backend.corrupt_flash([1], lambda flash: flash.flip_bits(10**6, random.Random(1)))
+    assert rig.ask(1, "flash", "read", 4096, 1) == b"\xff"
+
+
 def test_a_freeze_stops_the_process(rig: Rig) -> None:
     process = rig.ask(1, "process")
     rig.begin("freeze", 1)

@@ -50,6 +50,11 @@ class FileFlash:
     def sync(self) -> None:
         self._risk("write")
         self._operate(MemoryFlash.sync)
+        self.write_out()
+
+    def write_out(self) -> None:
+        """Put the unsynced writes into the file, as a write cache may at any time."""
+        self._fresh_chip().sync()
         self._store()
         self._unsynced.clear()
         self._dirty.clear()

@@ -167,6 +167,13 @@ class LockStepBackend(PoolBackend):
         super().destroy(motes)
         self._mesh.destroy(motes)
 
+    def corrupt_flash(self, motes: Collection[int], damage: Callable[[MemoryFlash], None]) -> None:
+        """As in the simulator, it may strike what is not synced yet. So that must first be in the file."""
+        for mote in motes:
+            if mote in self._mesh.cores and self._shared.is_up(mote):
+                self._call(mote, wire.WRITE_OUT, b"")
+        super().corrupt_flash(motes, damage)
+
     def skew(self, motes: Collection[int], jump_s: float) -> None:
         self._mesh.skew(motes, jump_s)
 

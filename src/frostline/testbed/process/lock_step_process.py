@@ -68,6 +68,9 @@ class LockStepProcess:
                 gc.collect()
 
     def _answer(self, call: Call) -> Reply:
+        if call.verb == wire.WRITE_OUT:
+            self._flash.write_out()
+            return Reply(call.number, self._shared.now_s(), True, b"")
         try:
             returned, is_granted = self._call_mote(call.verb, *msgpack.decode(call.body)), True
         except Refused as refusal:
