@@ -2,14 +2,17 @@
 
 import json
 from dataclasses import replace
+from math import inf
 from pathlib import Path
 
+from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import pack_survey, read_survey
+from frostline.mote.mote import Mote
 from tests.support.commands import program
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
 from tests.support.refill import refill_after_an_outage, refill_of_a_full_window
-from tests.support.small_mesh import breaches, play_mesh
+from tests.support.small_mesh import breaches, play_mesh, small_mesh
 
 
 @known_bug("S1")
@@ -58,3 +61,35 @@ def test_a_shadowed_strip_with_a_neck_seals_in_time_while_clocks_jump(tmp_path: 
     assert all(failure.startswith("promise 7") for failure in failures)
     with promised():
         assert not failures
+
+
+class Stoppable(Mote):
+    """Once `stopped_s` is set, its clock shows that for ever."""
+
+    stopped_s = 0.0
+
+    def _read_clock(self, clock_s: float, is_jump: bool = False) -> bool:
+        return super()._read_clock(self.stopped_s or clock_s, is_jump)
+
+    def _finish_call(self) -> None:
+        super()._finish_call()
+        if self.stopped_s and self.wake_at_s > self.stopped_s + 1e-3:
+            self.wake_at_s = inf
+
+
+@known_bug("S7")
+def test_a_clock_that_stops_in_a_round_delays_no_other_motes_seals(tmp_path: Path) -> None:
+    found = []
+    for seed in 1, 2, 3:
+        simulator = small_mesh(tmp_path / str(seed), factory=Stoppable, hours=6, seed=seed)
+        simulator.run_until(1.5)
+        core = simulator.mesh.cores[27]
+        while not (core.election.running and core.election.running.tree.parent is not None):
+            assert simulator.hour < 4
+            simulator.run_until(simulator.hour + 0.1 / HOUR_S)
+        core.stopped_s = core.clock.hardware_s
+        simulator.run()
+        found += breaches(tmp_path / str(seed))
+    assert set(found) <= {"7"}
+    with promised():
+        assert not found

@@ -52,3 +52,12 @@ def test_a_backlog_gets_the_room_at_a_neck_that_new_readings_leave(
     root = root_of(config, 1_200, report, Decision(Outcome.SEALED, passed=2**7 - 1))
     share = decide(root, 1_200).backlog_share / FULL_SHARE
     assert least < share * report.backlog / Guided.shape(config).readings < most
+
+
+def test_a_backlog_of_hundreds_of_times_the_spare_room_gets_that_room_on_average() -> None:
+    config = Survey("neck", 1_200, 800, DEFAULT_PROTOCOL, bytes(32)).config_of(0)
+    room = Guided.shape(config).readings
+    report = blank(SubtreeReport, motes=1_200, members=1_200, batches=7, batch_budget=7, backlog=400 * room)
+    root = root_of(config, 1_200, report, Decision(Outcome.SEALED, passed=2**7 - 1))
+    shares = [decide(root, 1_200).backlog_share / FULL_SHARE for _ in range(1_000)]
+    assert 0.8 < sum(shares) / len(shares) * report.backlog / room < 1.2

@@ -340,4 +340,7 @@ class Pacing:
         spare = max(batches * size - fresh, size)
         if (fitting := self._backlog_that_fits(assignment)) < report.backlog:
             spare = min(spare, fitting)
-        return min(max(int(FULL_SHARE * spare / max(report.backlog, 1)), 0), FULL_SHARE)
+        share = FULL_SHARE * spare / max(report.backlog, 1)
+        if 0 < share < 1:  # less than a decision can name, so the least that it can is named now and then
+            return int(self._rng.random() < share)
+        return min(max(int(share), 0), FULL_SHARE)
