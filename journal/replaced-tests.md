@@ -2,7 +2,7 @@
 
 A fault test's limits, timing, workload and seed may not be changed. One that is itself wrong is replaced by one as strict, and someone who did not
 write the change checks it. This page records the reviews of such edits, each made afterwards and apart from the edit, for everything since commit d994524. The promises changed then, so a test of the old wording was wrong.
-Later sections check [the restructuring](#the-restructuring) that followed, [the work on grafts, hints and daemons](#grafts-hints-and-daemons), [release 0.2.0](#release-020), [the field, the data and the co-processor](#the-field-the-data-and-the-co-processor), [everything since 31e1e7d](#everything-since-31e1e7d), and last [the mends since c4ef9a75](#the-mends-since-c4ef9a75).
+Later sections check [the restructuring](#the-restructuring) that followed, [the work on grafts, hints and daemons](#grafts-hints-and-daemons), [release 0.2.0](#release-020), [the field, the data and the co-processor](#the-field-the-data-and-the-co-processor), [everything since 31e1e7d](#everything-since-31e1e7d), [the mends since c4ef9a75](#the-mends-since-c4ef9a75), [those since 72743365](#the-mends-since-72743365), and last [those since 674ba182](#the-mends-since-674ba182).
 
 ## What did not change
 - The fifteen seasons of `tests/audit/cases.py` were compared, key by key, with the files in which the breaches were first reported. Faults, seeds, sizes, hours, flights
@@ -546,3 +546,41 @@ A mote that is added between sorties joins at the next roll call, not at the one
 | `test_sleeping_mesh`: groups merge | Still 90 minutes. All links work after 45, and one does not after 30. It rests on when the next round falls, and promise 7 gives a backlog 6 hours |
 | What a receipt leaves out | No twin. `csl` has no receipts, and no promise names them |
 | First flights that wait for the first round | Since M9 no first flight is owed a `complete` |
+
+## The mends since 674ba182
+Every changed test, checker and model up to d20cbb2a was read. No limit or seed of a fault test was eased, and no test was dropped.
+Seeds 1 to 30 of the first torture draw the same scenarios. So do 1 to 20 of the aimed one, but that two of the faults that aim at a step of the protocol come up to 12 s apart.
+
+### What the checkers allow wear
+| allowance | verdict |
+| --- | --- |
+| A mote whose flash fails counted as down, in every rule | Too wide. It owed no standby and no answer to the drone, and any failure put its expiries off by its whole length. **Tightened:** it must listen unless it booted on an unreadable flash, and answer if it can read. An expiry may wait only for the end of a failure, or for hours that a boot in one made it forget |
+| It counts as silent for promise 7 | Kept. It must refuse a reading that it cannot write: with 40% of the motes failing one write in a hundred, 97.7% sealed in time. But so many silent motes excuse any delay, so `test_flashes_that_fail_now_and_then_…` now holds the accepted readings to 90 minutes |
+| An unreadable flash need not give its pending readings, and rules out no holder | Also for a mote that was `current`. **Tightened** to one that is `behind` |
+| It need not count towards a quorum | Sound: only while it is `behind`, and while the failure lasts |
+| It need not answer | Kept. No promise owes an answer, but it is not forced: a read that fails breaks the reply off, and is not tried again. One read in a hundred silenced a mote in seed 14 of `torture --aimed --wear --radio cc2420` |
+| Any two blocks that revert excused a wrong time with no mark | Forced only if all blocks since the setting revert, which is a rollback. **Tightened** to as many as the meter shows to have been written. On a flash that is already full the meter shows none, so there it is still two |
+| A host whose last events are lost counts as frozen | Sound, since nothing of that time can be judged, and `merge` says so |
+
+The order of evictions is a new rule. It leaves out motes that have booted, which the monitor still judges.
+
+### Tests and the model
+| test | verdict |
+| --- | --- |
+| The known bugs A14, A24, M10, M18, S6 and T10, and one each of A15, M15 and S4 | The same seasons now pass with the same demands, or more. What is left of A15, A24, M18 and S4 has new tests that are expected to fail |
+| M15: a late expiry | What is left, a lost `lead.txt`, had no test. **Added** |
+| M15: a full disk | The old set-up, in which no write succeeds, is still expected to fail, under a new name |
+| `test_hours_before_a_late_first_flights_window_are_trouble` | It had asserted T10. It now really loses a reading, and its old season is `test_or_no_mote_had_erased_anything` |
+| `test_fates_outlast_a_torn_line_and_are_capped` | It had asserted W9, and no longer reopened the file. **Restored:** every fate is asked of the file |
+| `test_dump`, `call_on` | They set the pace that keeps a request valid for half an hour, as it was. A new test holds the testbeds to five seconds |
+| `live/test_commands`: `submit` to a mesh that is down | Exit 1, as O19 says |
+| `test_torture`: a storm has every fault | But for the two new ones, which `test_wear` demands |
+| `test_process_lock_step` | Three more faults |
+| `test_changed_flash`, `test_drone_radio`, `test_decode`, `test_drone_formats`, `test_versions`, `checks/devices` | New fields and seams, and the same demands |
+| The model | Two searches of first images go without the drone's new rule, and have the same counts of states as before. In `copies-and-losses` a batch seals and a rebooted mote is `current`, so it does not hold in vain |
+
+No test shows what is left of A14 where less than a quorum follows the first sound mote, of A15 among hundreds of motes, of M18 after a recent restart, or of S4 for a frozen mote.
+
+### Can the new tests fail?
+They were run on the source of 674ba182. Each mend has a test that fails there for its bug's reason, but for the bound in the kernel radio's `receive`, which has none.
+Six that fail there only for a name that is new were run on today's source with their rule taken out, and each then failed.

@@ -166,7 +166,8 @@ def wakes_between(sampling: Sampling, since_s: float, until_s: float) -> int:
     return count
 
 
-def test_a_mote_that_sleeps_through_the_drones_call_is_caught(tmp_path: Path) -> None:
+@pytest.mark.parametrize("failures", [[], ["unwritable"]], ids=["sound", "unwritable"])
+def test_a_mote_that_sleeps_through_the_drones_call_is_caught(tmp_path: Path, failures: list[str]) -> None:
     class Deaf(Mote):
         def take_order(self) -> Order | None:
             order = super().take_order()
@@ -178,7 +179,10 @@ def test_a_mote_that_sleeps_through_the_drones_call_is_caught(tmp_path: Path) ->
             super().handle_radio(Result() if self.config.mote == VICTIM else result, clock_s)
 
     flights = [{"at": 0.3, "motes": [VICTIM, 8]}, {"at": 0.4, "motes": [8]}, {"at": 0.5}]
-    play_mesh(tmp_path, factory=Deaf, radio=RADIO, hours=0.5, flight=flights)
+    faults = [
+        {"at": 0.1, "until": 0.45, "kind": kind, "chance": 1, "motes": [VICTIM, 8]} for kind in failures
+    ]
+    play_mesh(tmp_path, factory=Deaf, radio=RADIO, hours=0.5, flight=flights, fault=faults)
     lines = breaches_of(tmp_path, "R").splitlines()
     assert [line.split()[1] for line in lines] == ["0", "2"]
     assert all(line.endswith(f"yet did not answer: mote {VICTIM}") for line in lines)

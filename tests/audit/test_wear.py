@@ -7,6 +7,7 @@ from typing import Any
 import pytest
 
 from frostline.audit.check import check_run
+from frostline.audit.record import read_record
 from frostline.audit.torture import draw
 from frostline.audit.torture.aimed import draw as aimed_draw
 from frostline.audit.torture.campaign import Method, try_seed
@@ -65,3 +66,13 @@ def test_a_flash_that_has_failed_excuses_no_later_loss(tmp_path: Path) -> None:
     failure = {"kind": "unreadable", "at": 1.5, "until": 1.6, "chance": 1}
     play_mesh(tmp_path, factory=letting_go(3.5), hours=6, fault=[failure], flight=FLIGHTS)
     assert "sealed but not decoded" in breaches_of(tmp_path, "2")
+
+
+@pytest.mark.parametrize("kind", ["unreadable", "unwritable"])
+def test_flashes_that_fail_now_and_then_delay_no_accepted_reading(tmp_path: Path, kind: str) -> None:
+    """`check` counts them as silent, and so many would excuse any delay."""
+    failure = {"kind": kind, "at": 1.2, "until": 6, "chance": 0.01, "fraction": 0.4}
+    play_mesh(tmp_path, hours=6, fault=[failure], flight=FLIGHTS)
+    due = [row for row in read_record(tmp_path).ledger if row.outcome == "accepted" and row.at <= 4.5]
+    assert sum(row.sealed_at <= row.at + 1.5 for row in due) >= 0.99 * len(due) > 150
+    assert not breaches(tmp_path)

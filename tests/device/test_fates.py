@@ -110,14 +110,18 @@ def test_steps_of_the_clock_expire_no_reading_early(board: Board, step_s: int, r
     assert board.fate(reading) == "expired"
 
 
-def test_restarts_of_the_system_put_an_expiry_back_by_no_more_than_they_took(board: Board) -> None:
+@pytest.mark.parametrize("lead", ["kept", pytest.param("lost", marks=known_bug("M15"))])
+def test_restarts_of_the_system_put_an_expiry_back_by_no_more_than_they_took(board: Board, lead: str) -> None:
     reading, ends_s = board.offer(), board._clock_s + CONFIG.window_s
     for _ in range(20):
         board.wait(420)
         board.up_s = 100.0
+        if lead == "lost":
+            board.folder.clock_lead.unlink()
         board.restart()
     board.wait(ends_s - board._clock_s + HOUR_S)
-    assert board.fate(reading) == "expired"
+    with promised():
+        assert board.fate(reading) == "expired"
 
 
 @pytest.mark.parametrize("down_s", [30, 900])

@@ -46,6 +46,7 @@ class RadioRules(Checker):
             return
         call = history.intervals(called_at, flight.at + self.record.lag_hours)
         was_up: Mask = history.listening[call].min(axis=0)
+        was_up &= ~self.record.unreadable_at(flight.at)  # a read that fails breaks its reply off
         shut_out = history.keys.shut_out(flight.at)
         owed = [
             mote
