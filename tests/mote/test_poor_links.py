@@ -1,12 +1,13 @@
 """Promise 7 counts links that deliver only half, where a full-size trunk has few frames to spare."""
 
+from itertools import product
 from pathlib import Path
 
 import pytest
 
 from frostline.formats.frames import Coded, Probe, RankReport
 from frostline.formats.survey import HOUR_S
-from frostline.mote.link.neighbours import NeighbourTable
+from frostline.mote.link.neighbours import NEIGHBOURS_MAX, NeighbourTable
 from tests.support.small_mesh import KindsSent, breaches, play_mesh
 
 FOG = {"k": 800, "neighbours": 10, "loss": 0.5}
@@ -59,3 +60,36 @@ def test_spares_are_sent_in_a_fog_and_stop_soon_after_it() -> None:
         neighbours.note_frame(1, sequence)
     neighbours.refresh()
     assert neighbours.with_redundancy(37, 1) < 40
+
+
+def outlive_all_it_knew(out: Path, others_boot_at: float, seed: int) -> None:
+    """Mote 0's table fills with 24 motes, which die and are retired. Twelve others boot later than those."""
+    dead, others = list(range(1, 25)), list(range(25, 37))
+    faults = [
+        {"at": 0, "kind": "crash", "motes": others, "until": others_boot_at},
+        {"at": 4, "kind": "destroy", "motes": dead},
+    ]
+    radio = {"model": "board", "neighbours": 36, "loss": 0.1}
+    season = {"hours": 9, "seed": seed, "fault": faults, "flight": [{"at": 4.3, "retire": dead}]}
+    play_mesh(out, motes=37, k=8, quorum=8, holders=6, radio=radio, **season)
+
+
+def test_a_table_that_is_full_of_the_dead_takes_new_neighbours(tmp_path: Path) -> None:
+    outlive_all_it_knew(tmp_path, others_boot_at=4.2, seed=2)
+    assert not breaches(tmp_path)
+
+
+def test_a_mote_whose_best_neighbours_are_dead_asks_the_living_for_the_next_round(tmp_path: Path) -> None:
+    outlive_all_it_knew(tmp_path, others_boot_at=2, seed=2)
+    assert not breaches(tmp_path)
+
+
+def test_a_table_that_overhears_gives_half_of_its_places_to_new_neighbours_once_the_old_are_silent() -> None:
+    neighbours = NeighbourTable(0)
+    old, new = range(1, NEIGHBOURS_MAX + 1), range(100, 100 + NEIGHBOURS_MAX)
+    for motes in old, new:
+        for sequence, mote in product(range(1, 40), motes):
+            neighbours.note_frame(mote, sequence)
+        neighbours.age()
+        neighbours.age()
+    assert sum(mote in new for mote in neighbours.table) == NEIGHBOURS_MAX // 2

@@ -1,6 +1,6 @@
 """Who is in range, and what to make of each link: whom to take as a parent, and how long to keep trying."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from math import log, sqrt
 
 from frostline.formats.frames import HELLO_ALL, Hello, Message, in_groups
@@ -11,6 +11,7 @@ from frostline.mote.time.timers import STEP_S
 
 NEIGHBOURS_MAX = 48
 _WORTH_KEEPING = 0.55  # a link better than this keeps its place in a full table
+_LOST_HOURS = 2  # that have ended in silence, so one of them whole
 
 # Reports
 _LINKS_PER_HELLO = 24
@@ -75,14 +76,14 @@ class NeighbourTable:
             link.silent_hours = 0
             if sequence >= 0:
                 link.note_sequence(sequence, self.are_fading)
-        elif sequence >= 0 and self._make_room():
+        elif sequence >= 0 and self._make_room(self._silent()):
             # Numbers start at one. But after a boot, the others show how long this mote has been listening.
             listened = max((other.sent for other in self.table.values()), default=0.0)
             self.table[mote] = LinkEstimator(sequence, min(float(max(sequence - 1, 0)), listened))
 
-    def meet(self, mote: int) -> LinkEstimator | None:
+    def meet(self, mote: int, lost: Sequence[int] = ()) -> LinkEstimator | None:
         """The link with a mote that has just been heard, unless there is no room for it."""
-        if mote not in self.table and self._make_room():
+        if mote not in self.table and self._make_room(lost):
             self.table[mote] = LinkEstimator(0)
         return self.table.get(mote)
 
@@ -99,10 +100,15 @@ class NeighbourTable:
                     each.restore()
             self.refresh()
 
-    def _make_room(self) -> bool:
+    def _silent(self) -> list[int]:
+        return [mote for mote, link in self.table.items() if link.silent_hours >= _LOST_HOURS]
+
+    def _make_room(self, lost: Sequence[int]) -> bool:
+        """A dead neighbour keeps its last estimate, so the `lost` may have only half of a full table."""
         if len(self.table) >= self.capacity:
-            worst = min(self.table, key=lambda mote: self.table[mote].prr_in)
-            if self.table[worst].prr_in > _WORTH_KEEPING:
+            are_many_lost = 2 * len(lost) > self.capacity
+            worst = min(lost if are_many_lost else self.table, key=lambda mote: self.table[mote].prr_in)
+            if self.table[worst].prr_in > _WORTH_KEEPING and not are_many_lost:
                 return False
             del self.table[worst]
         return True

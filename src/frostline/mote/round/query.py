@@ -29,27 +29,30 @@ class RoundQueries:
         self._retransmitter = Retransmitter(timers)
         self.asking_s = _SLEEPY_ASKING_S if radio.is_addressed else _ASKING_S  # by then any reply has come
         self._nonce = 0
-        self._asked = 0
+        self._asked: list[int] = []
         self._asked_s = -inf
         self._unanswered: dict[int, RoundQuery] = {}  # by sender
 
     def ask(self) -> None:
         self._nonce = self._rng.getrandbits(28)
         self._asked_s = self._timers.now_s
-        self._asked = 0
+        self._asked = []
         tries = self._radio.neighbours.tries_to_reach_any()
         policy = _SLEEPY if self._radio.is_addressed else RetryPolicy(tries, STEP_S * _ASKING_STEPS / tries)
         self._retransmitter.start(self._send_query, policy, self._retransmitter.stop)
 
     def _send_query(self) -> None:
-        self._asked += _ASKED_EACH_TIME
-        self._radio.send(RoundQuery(self._nonce), self._radio.neighbours.best(self._asked))
+        """The best links may all lead to the dead, so a usable one that has not failed goes before them."""
+        neighbours, failures = self._radio.neighbours, self._radio.layer.failures
+        others = [mote for mote in neighbours.best(len(neighbours.table)) if mote not in self._asked]
+        others.sort(key=lambda mote: failures(mote) > 0 or not neighbours.is_usable(mote))
+        self._asked += others[:_ASKED_EACH_TIME]
+        self._radio.send(RoundQuery(self._nonce), tuple(self._asked))
 
     @property
     def is_unheard(self) -> bool:
         """Whether the link layer knows that no neighbour has had the last query."""
-        asked = self._radio.neighbours.best(self._asked)
-        return self._radio.is_addressed and all(map(self._radio.layer.failures, asked))
+        return self._radio.is_addressed and all(map(self._radio.layer.failures, self._asked))
 
     def take_reply(self, reply: RoundReply) -> bool:
         """Return whether it answers this mote's last query."""

@@ -62,7 +62,8 @@ class Peers:
         offset = signed(stamp - time)
         peer = self.table.get(mote)
         if peer is None:
-            if self.links.meet(mote) is None:
+            lost = [other for other in self.links.table if other in self.table and self.table[other].failures]
+            if self.links.meet(mote, lost) is None:
                 return None
             for gone in [other for other in self.table if other not in self.links.table]:
                 del self.table[gone]
