@@ -8,6 +8,6 @@
 
 **Fix.** It is 4. The tables are the same, so an archive of format 3 is checked and read as it is, and takes the new number in the same transaction as its next write.
 
-**Tests.** `test_an_archive_of_format_3_is_whole_and_its_next_write_bars_older_programs`.
+**Tests.** `test_a_former_archive_is_whole_and_its_next_write_bars_older_programs`.
 
 **Cost.** Programs of format 3 refuse the archive after its next flight.
