@@ -548,7 +548,7 @@ A mote that is added between sorties joins at the next roll call, not at the one
 | First flights that wait for the first round | Since M9 no first flight is owed a `complete` |
 
 ## The mends since 674ba182
-Every changed test, checker and model up to d20cbb2a was read. No limit or seed of a fault test was eased, and no test was dropped.
+Every changed test, checker and model up to 4e420a9e was read. No limit or seed of a fault test was eased, and no test was dropped.
 Seeds 1 to 30 of the first torture draw the same scenarios. So do 1 to 20 of the aimed one, but that two of the faults that aim at a step of the protocol come up to 12 s apart.
 
 ### What the checkers allow wear
@@ -576,11 +576,12 @@ The order of evictions is a new rule. It leaves out motes that have booted, whic
 | `live/test_commands`: `submit` to a mesh that is down | Exit 1, as O19 says |
 | `test_torture`: a storm has every fault | But for the two new ones, which `test_wear` demands |
 | `test_process_lock_step` | Three more faults |
-| `test_changed_flash`, `test_drone_radio`, `test_decode`, `test_drone_formats`, `test_versions`, `checks/devices` | New fields and seams, and the same demands |
+| `test_changed_flash`, `test_drone_radio`, `test_decode`, `test_drone_formats`, `checks/devices` | New fields and seams, and the same demands |
+| `test_versions`: the checksum of the layouts | It was changed under the same number, which [was a bug](bug-two-layouts-under-format-4.md). The format is now 5, and the cases for 3 stay beside those for 4 |
 | The model | Two searches of first images go without the drone's new rule, and have the same counts of states as before. In `copies-and-losses` a batch seals and a rebooted mote is `current`, so it does not hold in vain |
 
 No test shows what is left of A14 where less than a quorum follows the first sound mote, of A15 among hundreds of motes, of M18 after a recent restart, or of S4 for a frozen mote.
 
 ### Can the new tests fail?
-They were run on the source of 674ba182. Each mend has a test that fails there for its bug's reason, but for the bound in the kernel radio's `receive`, which has none.
+They were run on the source of 674ba182, and those of the last three mends on that of d20cbb2a. Each mend has a test that fails there for its bug's reason, but for the bound in the kernel radio's `receive`, which has none.
 Six that fail there only for a name that is new were run on today's source with their rule taken out, and each then failed.
