@@ -31,6 +31,7 @@ All were played on a desk (`tests/support/desk.py`), with six motes unless a tes
 - Three tests had never been seen to fail. With its mend taken out, each does: the `absent` case of `test_a_bridge_that_was_misjudged_is_measured_again`, `test_a_damaged_file_of_the_setting_puts_the_clock_in_doubt` and `test_no_flipped_bit_changes_the_setting`.
 
 ## Tools
+- **The observer's disk has the only copy of a run's record.** It has, as [hosts.md](../docs/hosts.md#limits) says, and a record that is lost cannot be judged. No reading is lost with it. A log that lacks its beginning, a sector or its end, or that holds only what an observer on an empty disk would get, makes `merge` exit 2 (`test_a_log_that_lacks_its_end_its_beginning_or_a_sector_is_no_shorter_run`). The last case was made by editing a log.
 - **Real processes seal late at a quick, fixed `--hour-seconds`.** Ninety motes on lossy links sealed nothing at one second an hour, and `run` said that the machine had lagged by up to 3,123 survey seconds and named the option. At the default pace all sealed in time.
   Such a pace stands for motes that take many minutes to answer. The verdict is true of that run, and the pace is the user's own choice.
 - **`plan` finds no number of motes for a ridge of 90 m.** On the cirque, with two such ridges and three seeds, it found 167 each time. Whether a grid has a mote on a crest is chance, as [planning.md](../docs/planning.md#terrain) says, and the refusal names three ways on. The larger glacier was not run again.

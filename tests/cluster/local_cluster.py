@@ -95,7 +95,9 @@ class LocalCluster(ExitStack):
 
     def merge(self, source: str = "observer", out: str = "run") -> Merge:
         resolved = load_scenario(self.folder / "toy.toml")
-        merged = Merge(resolved, read_secret(self.folder / "toy.key"), [self.folder / source])
+        merged = Merge(
+            resolved, read_secret(self.folder / "toy.key"), [self.folder / source], stopped_early=True
+        )
         merged.write(self.folder / out)
         return merged
 

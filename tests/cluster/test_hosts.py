@@ -203,6 +203,38 @@ def test_a_record_with_a_hole_is_not_judged(tmp_path: Path, kind: str) -> None:
     assert (tmp_path / "run/report.html").exists()
 
 
+def test_a_log_that_lacks_its_end_its_beginning_or_a_sector_is_no_shorter_run(tmp_path: Path) -> None:
+    def merge(log: bytes, out: str, *words: str) -> float:
+        cluster.log_path.write_bytes(log)
+        given = tmp_path / "toy.toml", cluster.log_path.parent, "--key", tmp_path / "toy.key"
+        frostline("merge", *given, "--out", tmp_path / out, *words)
+        return read_record(tmp_path / out).hours
+
+    with LocalCluster(tmp_path, 1, 3, Beacon, hours=3) as cluster:
+        cluster.start(OBSERVER, 0)
+        assert cluster.running[OBSERVER].wait(GIVE_UP_S) == 0
+        whole = cluster.log_path.read_bytes()
+        half = whole[: len(whole) // 2]
+        holed = half + bytes(512) + whole[len(half) + 512 :]
+        cluster.log_path.write_bytes(holed)
+        cluster.launch(OBSERVER)
+        assert cluster.running[OBSERVER].wait(GIVE_UP_S) == 0
+        assert cluster.log_path.read_bytes().startswith(holed)
+    assert merge(whole, "whole") == 3
+    lines = whole.splitlines(keepends=True)
+    on_an_empty_disk = b"".join([lines[0], *lines[len(lines) // 2 :]])
+    for out, log, said in (
+        ("holed", holed, "lacks at least"),
+        ("cut", half, "--stopped-early"),
+        ("replaced", on_an_empty_disk, "heard no host"),
+        ("headless", bytes(8) + whole[8:], "lost its beginning"),
+    ):
+        with pytest.raises(UserError, match=said):
+            merge(log, out)
+        assert not (tmp_path / out / "run.json").exists()
+    assert merge(half, "early", "--stopped-early") < 3
+
+
 def test_a_roll_call_before_any_host_is_up_changes_no_roster(tmp_path: Path) -> None:
     with LocalCluster(tmp_path, 1, 1, Mote, motes=8, flight=[{"at": 1}, {"at": 2}]) as cluster:
         cluster.observe_until_power_cut(f"{FLIGHTS}:FlightOperator.fly", 2)

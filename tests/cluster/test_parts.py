@@ -2,6 +2,7 @@
 
 from collections import Counter
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -16,11 +17,12 @@ from frostline.testbed.cluster.disk import Disk, Stamp
 from frostline.testbed.cluster.events import AnswersStored, Landed
 from frostline.testbed.cluster.flights import FlightOperator
 from frostline.testbed.cluster.outbox import Outbox
+from frostline.testbed.faults import KINDS
 from frostline.testbed.process import machine, wire
 from frostline.testbed.process.shared_state import SharedState
 from frostline.testbed.process.worker import Worker
 from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.resolved import FlightPlan
+from frostline.testbed.scenario.resolved import Basin, FlightPlan, ResolvedScenario
 from tests.support.process_rig import GIVE_UP_S
 from tests.support.stub_motes import scenario
 
@@ -172,3 +174,26 @@ def test_a_flight_waits_for_a_dead_host_once_and_visits_the_others_in_turn(tmp_p
     assert {calls[host] for host in dead} == {1}
     assert max(calls.values()) <= 3  # that first call, and a group or two
     assert sorted(asked) == [mote for mote in range(3_000) if made.host_of[mote] not in dead]
+
+
+def test_a_scenario_has_the_digest_that_earlier_releases_gave_it() -> None:
+    """Or an upgrade changes a run's keys. A new field must be left out of `digest_of` unless it is set."""
+    assert digest_of(every_field()) == "ad364a5304864e85ea298bea8268b30b"
+    assert digest_of(every_field(), as_in_0_2_0=True) == "d226d7951ee3316e628bff118c3b4ea4"
+    assert digest_of(replace(every_field(), may_grow=True)) != digest_of(every_field())
+
+
+def every_field() -> ResolvedScenario:
+    """With a flight, and each kind of fault that 0.2.0 had."""
+    keys = {
+        **{kind: {} for kind in ("destroy", "crash", "freeze", "wipe", "partition")},
+        "rollback": {"to": 0.5},
+        "corrupt": {"bits": 1},
+        "loss": {"loss": 0.5},
+        "echo": {"chance": 0.5, "delay": 1.0},
+        "skew": {"hours": 1.0},
+        "fade": {"chance": 0.5, "minutes": 1.0, "seed": 1},
+    }
+    faults = [KINDS[kind](number=0, at_s=1.0, motes=(0,), **more) for kind, more in keys.items()]
+    basin = Basin([(0.0, 0.0), (1.0, 0.0)], [1.0, 1.0], [[(1, 1.0)], [(0, 1.0)]])
+    return ResolvedScenario("toy", 1, 3.0, 4, basin, faults, [FlightPlan(0, 2.0, (0, 1), True)])

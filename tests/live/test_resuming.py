@@ -7,6 +7,7 @@ import select
 import shutil
 import signal
 import socket
+import subprocess
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -15,6 +16,7 @@ from pathlib import Path
 
 import pytest
 
+from frostline.csv_files import rows_of
 from frostline.errors import UserError
 from frostline.record.events import FaultBegan
 from frostline.record.run_folder import RunFolder
@@ -256,3 +258,60 @@ def test_a_mesh_that_is_down_accepts_no_reading(tmp_path: Path) -> None:
         )
     assert one.exit_code == file.exit_code == 1
     assert "is down" in one.output and "took the first 0 of 1 rows" in file.output
+
+
+@pytest.mark.parametrize("stop", [LiveMesh.down, kill])
+def test_a_log_with_a_zeroed_sector_is_cut_only_by_its_owner(
+    tmp_path: Path, stop: Callable[[LiveMesh], object]
+) -> None:
+    with live_mesh(tmp_path) as mesh:
+        readings = [mesh.submit(1, payload) for payload in (b"before", b"hit", b"after")]
+        stop(mesh)
+        log = mesh.run / "events.jsonl"
+        log.write_bytes(log.read_bytes().replace(readings[1].id.encode(), bytes(len(readings[1].id))))
+        kept = {name: (mesh.run / name).read_bytes() for name in ("events.jsonl", "ledger.csv")}
+        with suppress(UserError):  # it reads the log only if the run is unfinished
+            frostline("report", mesh.run)
+        for words in ["reading", readings[2].id], ["down"], ["up"]:
+            with pytest.raises(UserError, match="has zeros at byte") as refusal:
+                frostline(words[0], mesh.run, *words[1:])
+        assert kept == {name: (mesh.run / name).read_bytes() for name in kept}
+        subprocess.run(str(refusal.value).split("`")[1], shell=True, check=True)
+        assert mesh.up().running and mesh.reading(readings[0].id).at == readings[0].at
+        assert b"after" in (mesh.run / "flash/1.bin").read_bytes()
+
+
+def test_a_backup_whose_log_lacks_a_roll_call_can_be_recovered(tmp_path: Path) -> None:
+    with live_mesh(tmp_path, motes=8, neighbours=7, quorum=4, holders=3) as mesh:
+        mesh.inject("destroy", motes=[7])
+        old = (mesh.run / "events.jsonl").read_bytes()
+        frostline("fly", mesh.run, "--roll-call")
+        before = mesh.submit(0, b"before")
+        mesh.wait(before.id, GIVE_UP_S)
+        kill(mesh)
+        (mesh.run / "events.jsonl").write_bytes(old)
+        mesh.up()
+        with pytest.raises(UserError, match="--recover"):
+            frostline("fly", mesh.run, "--roll-call")
+        assert "roll call: the roster is" in frostline("fly", mesh.run, "--recover", "0-6").output
+        mesh.down()
+        mesh.up()
+        frostline("fly", mesh.run)
+        mesh.wait_until(int(mesh.status().hour) + 2)
+        after = mesh.submit(1, b"after")
+        assert mesh.wait(after.id, GIVE_UP_S).state == "sealed"
+        mesh.wait_until(int(after.at) + 1)
+        assert "OLD ARCHIVE" not in frostline("fly", mesh.run, "--roll-call").output
+    frostline("export", mesh.run, "--out", tmp_path / "exports")
+    assert {before.id, after.id} <= {row["reading"] for row in rows_of(tmp_path / "exports/readings.csv")}
+    verdicts = [row["verdict"] for row in rows_of(tmp_path / "exports/hours.csv")]
+    assert (verdicts[int(before.at)], verdicts[int(after.at)]) == ("unconfirmed", "complete")
+
+
+def test_a_mote_that_is_paused_from_outside_is_continued_with_no_command(tmp_path: Path) -> None:
+    with live_mesh(tmp_path) as mesh:
+        paused = processes_of(mesh)[2]
+        os.kill(paused, signal.SIGSTOP)
+        hour = mesh.status().hour
+        wait_until(lambda: mesh.status().hour > hour + 2)
+        assert state_of(paused) != "T"

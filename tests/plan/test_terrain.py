@@ -193,3 +193,13 @@ def test_the_map_shows_the_ridge_lit_from_the_west(made) -> None:
         west, east = np.median(greys[crest - 15 : crest - 5]), np.median(greys[crest + 5 : crest + 15])
         assert west > east + 50 > 100
         assert page.overflow_px() == 0
+
+
+def test_the_wait_lasts_until_the_first_mote_comes_out_from_behind_a_ridge(tmp_path: Path) -> None:
+    """They are all in range from the take-off, which is across the ridge."""
+    write_rows(tmp_path / "site.csv", "id,x,y", [(n, 500 + 20 * (n // 2), 20 * (n % 2)) for n in range(12)])
+    model = write_model(tmp_path / "dem.tif", HERE, ridge(450, 100, 45))
+    options = Options(readings_per_hour=6, range_m=900, terrain=model)
+    proposal = read_proposal(tmp_path / "site.csv", options, origin=HERE)
+    for flight in Flights(proposal, Drone(speed_m_s=1, take_offs_m=[(0, 0)])).all:
+        assert flight.wait_s > 200

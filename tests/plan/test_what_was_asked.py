@@ -2,8 +2,10 @@
 
 import json
 from collections import Counter
+from itertools import groupby
 from pathlib import Path
 
+import numpy as np
 import pyogrio
 import pytest
 import shapely
@@ -128,6 +130,23 @@ def test_a_radio_that_sleeps_is_in_reach_for_two_calls(tmp_path: Path, radio: st
         assert (48 / flight.sorties[0].speed_m_s > 2 * 8) == (radio == "cc2420")
 
 
+@pytest.mark.parametrize("seed", range(6))
+def test_it_is_also_where_a_lane_or_a_sortie_ends(tmp_path: Path, seed: int) -> None:
+    rng = np.random.default_rng(seed)
+    places_m = [23 * np.array(divmod(mote, 6)) + rng.uniform(-8, 8, 2) for mote in range(30)]
+    site = table(tmp_path, "id,x,y", [(mote, *place_m) for mote, place_m in enumerate(places_m)])
+    proposal = read_proposal(site, Options(readings_per_hour=4, range_m=46))
+    longest_s = np.zeros(30)
+    for sortie in Flights(proposal, Drone(endurance_s=300)).all[-1].sorties:
+        route = shapely.LineString(sortie.round_trip_m)
+        looks = shapely.line_interpolate_point(route, np.arange(0, route.length, sortie.speed_m_s / 10))
+        for mote, place_m in enumerate(proposal.site.points):
+            is_heard = np.hypot(shapely.distance(looks, shapely.Point(place_m)), sortie.height_m) <= 46
+            passes_s = (len(list(run)) / 10 for heard, run in groupby(is_heard) if heard)
+            longest_s[mote] = max([longest_s[mote], *passes_s])
+    assert longest_s.min() >= 2 * 8 - 0.1
+
+
 def test_the_batches_are_those_of_the_survey_that_is_made_from_it(tmp_path: Path) -> None:
     site = table(tmp_path, "id,x,y", [(mote, 10 * (mote // 5), 10 * (mote % 5)) for mote in range(30)])
     options = "-k", 30, "--window-hours", 100, "--range-m", 140, "--hours", 2, "--radio", "ideal"
@@ -136,6 +155,8 @@ def test_the_batches_are_those_of_the_survey_that_is_made_from_it(tmp_path: Path
     made = read_survey(tmp_path / "survey/survey.toml")
     assert made.shape and read_survey(tmp_path / "plan/as-given/survey.toml").shape == made.shape
     assert told["holding_time"]["flash_hours"] == HoldingTime.of(made).flash_hours
+    frostline("sim", tmp_path / "plan/scenario.toml", "--hours", 1, "--out", tmp_path / "run")
+    assert read_survey(tmp_path / "run/survey.toml").shape == made.shape
 
 
 def test_no_sortie_is_refused_for_a_leg_that_has_no_mote(tmp_path: Path) -> None:

@@ -143,6 +143,27 @@ def test_motes_that_a_roll_call_wrote_off_are_no_margin_even_once_they_have_rejo
     assert "outlast" not in header and "No sign of trouble" not in header
 
 
+def test_motes_that_cannot_read_their_flash_are_no_margin_while_that_lasts(tmp_path: Path) -> None:
+    def header(name: str, motes: int, until: float) -> str:
+        fault = {"at": 2, "kind": "unreadable", "motes": list(range(motes)), "chance": 1, "until": until}
+        settings = {"neighbours": 11, "readings_per_hour": 6, "quorum": 4, "holders": 3, "hours": 3}
+        play_mesh(tmp_path / name, motes=12, fault=[fault], flight=[], **settings)
+        return Watched(tmp_path / name).words("header")
+
+    assert "the loss of 3 of the 7 motes that are sound" in header("some", 5, 4)
+    assert "the loss of 8 of the 12 motes that are sound" in header("over", 5, 2.5)
+    most = header("most", 9, 4)
+    assert "No sign of trouble" not in most and "Fewer than a quorum are sure" in most, most
+
+
+def test_a_log_that_is_restored_is_read_anew(run: Path) -> None:
+    (run / "run.json").unlink()
+    watched = Watched(run)
+    whole, lines = watched.words("header"), (run / "events.jsonl").read_bytes().splitlines(keepends=True)
+    (run / "events.jsonl").write_bytes(b"".join(lines[: len(lines) // 2]))
+    assert watched.words("header") == Watched(run).words("header") != whole
+
+
 def test_a_runs_layout_that_has_lost_a_row_is_not_numbered_afresh(run: Path) -> None:
     rows = [(mote, "", "", "", 10 + mote / 1_000, 46) for mote in range(MOTES + 1) if mote != 2]
     write_rows(run / "motes.csv", "id,x,y,battery_j,longitude,latitude", rows)

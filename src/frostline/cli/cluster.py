@@ -173,8 +173,15 @@ def observe(out: Path, patience: float, **shared: Any) -> None:
 @click.argument("folders", type=Path, nargs=-1, required=True)
 @_key_option
 @click.option("--out", type=Path, metavar="RUN", required=True, help="A new folder for the run.")
+@click.option(
+    "--stopped-early",
+    is_flag=True,
+    help="Your word that the run did not get to its end, as its log does not.",
+)
 @json_option
-def merge(scenario: Path, folders: tuple[Path, ...], key_file: Path, out: Path, as_json: bool) -> None:
+def merge(
+    scenario: Path, folders: tuple[Path, ...], key_file: Path, out: Path, stopped_early: bool, as_json: bool
+) -> None:
     """Make a run's folder from what the observer of SCENARIO wrote, which is in one of FOLDERS.
 
     For example: frostline merge scenarios/small.toml runs/observer --key survey.key --out runs/merged
@@ -184,7 +191,7 @@ def merge(scenario: Path, folders: tuple[Path, ...], key_file: Path, out: Path, 
     from frostline.testbed.cluster.merge import Merge
     from frostline.testbed.scenario.resolve import load_scenario
 
-    merged = Merge(load_scenario(scenario), read_secret(key_file), folders)
+    merged = Merge(load_scenario(scenario), read_secret(key_file), folders, stopped_early)
     merged.write(out)
     outages = Counter(outage.kind for outage in merged.outages)
     busiest = max(merged.hosts, key=lambda row: row.mean_cores)

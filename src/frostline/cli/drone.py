@@ -40,7 +40,6 @@ from frostline.geo.places import SAME_PLACE_M, Places, add_layout
 
 _TESTBED_OPTIONS = {"flight", "route", "reach_m", "loss", "seed"}
 _RADIO_OPTIONS = {
-    "recover",
     "wait_s",
     "new_key",
     "trust_clock",
@@ -92,8 +91,8 @@ _RADIO_OPTIONS = {
 @ids_option("--reinstate", "Take back the retirement of these motes.")
 @ids_option(
     "--recover",
-    "With --radio: go on though the newest archive is lost. Name every mote that is still yours; only these"
-    " get the new key. No earlier hour will be complete.",
+    "Go on though the newest archive is lost, or a live mesh's newest log. Name every mote that is still"
+    " yours; only these get the new key. No earlier hour will be complete.",
 )
 @click.option(
     "--new-key",
@@ -180,7 +179,7 @@ def fly(
         from frostline.cli.flying import testbed_lines
 
         facts = _fly_in_the_testbed(
-            run, flight, route, reach_m, loss, seed, roll_call, retire, reinstate, out, trust_layout
+            run, flight, route, reach_m, loss, seed, roll_call, retire, reinstate, recover, out, trust_layout
         )
         lines_of = testbed_lines
     with open_archive(Path(facts["folder"]) / ARCHIVE) as archive:
@@ -200,6 +199,7 @@ def _fly_in_the_testbed(
     roll_call: bool,
     retire: list[int] | None,
     reinstate: list[int] | None,
+    recover: list[int] | None,
     out: Path | None,
     trust_layout: bool,
 ) -> dict[str, Any]:
@@ -221,12 +221,18 @@ def _fly_in_the_testbed(
     if flight is not None and is_live(run) and not out:
         raise UserError(f"an old flight must stay out of the archive of {run}; give it a folder with --out")
     live = flight is None and is_live(run)
+    if recover is not None and not live:
+        raise UserError("--recover means nothing without --radio or a live mesh; remove it")
     with LiveMesh(run).take_off() if live else nullcontext(ReplayedMotes(run, flight)) as motes:
         plan = plan_route(route, motes.setup, reach_m, stream(seed, "route", motes.now_s()))
         link = DroneLink(motes.serve, motes.now_s, loss, stream(seed, "drone link"))
         retired = [mote_id(mote, motes.setup.survey.motes, "--retire: ") for mote in retire or ()]
         out = folder_to_fly_with(run, motes.setup.survey, out)
         motes.setup.rosters.reinstate(motes.setup.survey, reinstate or ())
+        if recover is not None:
+            motes.setup.rosters.retire(motes.setup.survey, retired, None)
+            motes.setup.rosters.recover(motes.setup.survey, recover)
+            roll_call = True
         # A finished run may be flown again into any number of archives, so none is noted as its own.
         home, layout = run if live else None, run / MOTES_FILE
         return fly_and_file(motes.setup, link, plan, roll_call, retired, out, home, layout, trust_layout)

@@ -85,17 +85,38 @@ def met_along(path: Sequence[Point], positions_m: Sequence[Point], reach_m: floa
     flown = np.full(len(positions), np.inf)
     before_m = 0.0
     for start, end in pairwise([*path, path[-1]]):
-        length_m = dist(start, end)
-        offsets = positions - start
-        along = offsets @ (np.subtract(end, start) / (length_m or 1))
-        half_chord_squared = reach_m**2 - ((offsets**2).sum(axis=1) - along**2)
-        half_chord = np.sqrt(np.maximum(half_chord_squared, 0))
-        met = (half_chord_squared >= 0) & (along + half_chord >= 0) & (along - half_chord <= length_m)
-        flown[met] = np.minimum(flown, before_m + np.maximum(along - half_chord, 0))[met]
-        before_m += length_m
+        met, from_m, _ = _in_reach(start, end, positions, reach_m)
+        flown[met] = np.minimum(flown, before_m + from_m)[met]
+        before_m += dist(start, end)
     return {
         int(mote): float(flown[mote]) for mote in np.argsort(flown, kind="stable") if flown[mote] < np.inf
     }
+
+
+def longest_passes_m(
+    path: Sequence[Point], positions_m: Sequence[Point], reach_m: float
+) -> NDArray[np.float64]:
+    """For each mote, the farthest that the drone flies without a break while it is within reach."""
+    positions = np.array(positions_m)
+    longest_m = pass_m = np.zeros(len(positions))
+    for start, end in pairwise(path):
+        met, from_m, to_m = _in_reach(start, end, positions, reach_m)
+        pass_m = met * ((from_m == 0) * pass_m + to_m - from_m)
+        longest_m = np.maximum(longest_m, pass_m)
+    return longest_m
+
+
+def _in_reach(
+    start: Point, end: Point, positions: NDArray[np.float64], reach_m: float
+) -> tuple[NDArray[np.bool_], NDArray[np.float64], NDArray[np.float64]]:
+    """For each mote: whether it is in reach on this leg, and from and to how far along it."""
+    length_m = dist(start, end)
+    offsets = positions - start
+    along = offsets @ (np.subtract(end, start) / (length_m or 1))
+    half_chord_squared = reach_m**2 - ((offsets**2).sum(axis=1) - along**2)
+    half_chord = np.sqrt(np.maximum(half_chord_squared, 0))
+    met = (half_chord_squared >= 0) & (along + half_chord >= 0) & (along - half_chord <= length_m)
+    return met, np.maximum(along - half_chord, 0), np.minimum(along + half_chord, length_m)
 
 
 def far_apart(positions_m: Sequence[Point], others_m: Sequence[Point], places: int) -> list[Point]:

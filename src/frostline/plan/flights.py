@@ -11,7 +11,7 @@ from scipy.spatial import KDTree
 
 from frostline.audit.record import Points
 from frostline.drone.missions import HEIGHT_M, SPEED_M_S, VISIT_S, Mission
-from frostline.drone.routes import length_of, met_along, stretch, sweep
+from frostline.drone.routes import length_of, longest_passes_m, met_along, stretch, sweep
 from frostline.errors import UserError
 from frostline.formats.cc2420 import DRONE_CALL_S
 from frostline.formats.survey import DIRECT, Survey
@@ -26,7 +26,7 @@ from frostline.report.page import counted
 
 _ANSWERING_SHARE = 0.85  # a pull still hears a quorum after the promised loss of 15% of the motes at random
 # Of the radio's reach over the ground: the farthest that a mote may be from its lane. Even that one is then
-# in reach for 1.2 reaches of the flight.
+# in reach for 1.2 reaches of the flight, unless the lane or the sortie ends there.
 _LANE_SHARE = 0.8
 _IN_REACH_SHARE = 2 * math.sqrt(1 - _LANE_SHARE**2)
 _NARROWINGS = 6  # by that share again, while the terrain hides a mote. The last lanes are a quarter as wide
@@ -127,15 +127,19 @@ class Flights:
                 break
         wanted = math.ceil(survey.quorum / _ANSWERING_SHARE)
         nearest_m = sorted(positions_m, key=lambda one: math.dist(one, home_m))
-        pull_m = sweep(nearest_m[:wanted], lane_m, home_m)
-        next_m = sweep(nearest_m[: 2 * wanted][-wanted:], lane_m, home_m)
+        near_m, next_m = nearest_m[:wanted], nearest_m[: 2 * wanted][-wanted:]
         # A pull can spare only so many, and a roll call that has lost half of the motes writes nobody off.
         spare, half = wanted - survey.quorum, len(positions_m) // 2
         self.all = [
-            self._flight("pull", "the usual flight, over a quorum", pull_m, survey, spare),
-            self._flight("next", "a quorum further out, if a pull fell short", next_m, survey, spare),
+            self._flight("pull", "the usual flight, over a quorum", near_m, lane_m, survey, spare),
+            self._flight("next", "a quorum further out, if a pull fell short", next_m, lane_m, survey, spare),
             self._flight(
-                "roll-call", "over every mote, after losses or to replace motes", path_m, survey, half
+                "roll-call",
+                "over every mote, after losses or to replace motes",
+                positions_m,
+                lane_m,
+                survey,
+                half,
             ),
         ]
 
@@ -165,12 +169,13 @@ class Flights:
         return self._proposal.site.basin.geography
 
     def _flight(
-        self, name: str, purpose: str, path_m: list[Point], survey: Survey, dead: int
+        self, name: str, purpose: str, motes_m: list[Point], lane_m: float, survey: Survey, dead: int
     ) -> PlannedFlight:
         """Slow enough that motes come into reach no faster than they can be visited.
 
         Radios that sleep must be called first, and a mote may come into reach just after a call has begun.
         """
+        path_m = sweep(motes_m, lane_m, self.take_offs_m[0])
         visit_s = VISIT_S * _held_bytes(survey) / _held_bytes(_USUAL)
         in_reach_m = _IN_REACH_SHARE * self._reach_m
         met_m = np.sort(list(met_along(path_m, self._positions_m, self._reach_m).values()))
@@ -181,10 +186,18 @@ class Flights:
             for run in runs
         )
         calls_s = 0 if survey.link_layer == DIRECT else 2 * DRONE_CALL_S
-        metre_s = visit_s / per_mote_m + calls_s / in_reach_m
-        speed_m_s = min(self._drone.speed_m_s, max(math.floor(10 / metre_s) / 10, _SPEED_MIN_M_S))
-        ways = self._split(path_m, speed_m_s), self._split(path_m[::-1], speed_m_s)
-        sorties = min(ways, key=lambda way: (len(way), round(sum(one.time_s for one in way))))
+
+        def speed_for(pass_m: float) -> float:
+            metre_s = visit_s / per_mote_m + calls_s / pass_m
+            return min(self._drone.speed_m_s, max(math.floor(10 / metre_s) / 10, _SPEED_MIN_M_S))
+
+        speed_m_s = math.inf
+        while (slower_m_s := speed_for(in_reach_m)) < speed_m_s:  # at another speed, sorties end elsewhere
+            speed_m_s = slower_m_s
+            ways = self._split(path_m, speed_m_s), self._split(path_m[::-1], speed_m_s)
+            sorties = min(ways, key=lambda way: (len(way), round(sum(one.time_s for one in way))))
+            passes_m = [longest_passes_m(one.round_trip_m, motes_m, self._reach_m) for one in sorties]
+            in_reach_m = float(np.max(passes_m, axis=0).min()) or in_reach_m
         wait_s = max(self._longest_lull_s(sortie, dead) for sortie in sorties)
         return PlannedFlight(name, purpose, sorties, self._reached(sorties), 60 * (int(wait_s // 60) + 1))
 
@@ -241,32 +254,41 @@ class Flights:
 
     def _longest_lull_s(self, sortie: Mission, dead: int) -> float:
         """If so many motes in a row are dead. The way home does not count, since nothing is left to do."""
-        met_m = met_along(sortie.path_m, self._positions_m, self._reach_m).values()
-        waypoints = sortie.waypoints_m
-        along_m = np.cumsum([0, *np.hypot(*np.diff(waypoints[:, :2], axis=0).T)])
-        met_s = np.interp(list(met_m), along_m, sortie.arrivals_s)
+        met_s = sorted(self._met_s(sortie, sortie.path_m).values())
         last_living_s = np.concatenate([np.zeros(dead + 1), met_s])[: len(met_s)]
         return float((met_s - last_living_s).max(initial=0))
 
     def _reached(self, sorties: list[Mission]) -> int:
-        """How many motes come within the radio's range, less what the terrain takes of it."""
-        positions_m, range_m = self._positions_m, self._proposal.range_m
+        return len(set().union(*(self._met_s(one, one.round_trip_m) for one in sorties)))
+
+    def _met_s(self, sortie: Mission, path_m: Sequence[Point]) -> dict[int, float]:
+        """When each mote first comes within the radio's range, less what the terrain takes of it.
+
+        Without terrain only `path_m` counts. With it, a mote may be hidden until the way home.
+        """
+        waypoints, arrivals_s = sortie.waypoints_m, sortie.arrivals_s
         if not (terrain := self._terrain):
-            return len(
-                set().union(*(met_along(one.round_trip_m, positions_m, self._reach_m) for one in sorties))
-            )
+            met_m = met_along(path_m, self._positions_m, self._reach_m)
+            along_m = np.cumsum([0, *np.hypot(*np.diff(waypoints[:, :2], axis=0).T)])
+            return dict(zip(met_m, np.interp([*met_m.values()], along_m, arrivals_s).tolist(), strict=True))
         antenna_m, points = self._proposal.antenna_m, self._proposal.site.points
-        legs = (leg for sortie in sorties for leg in pairwise(sortie.waypoints_m))
+        range_m = self._proposal.range_m
+        timed = np.column_stack([waypoints, arrivals_s])
         looks = np.concatenate(
-            [sorties[0].waypoints_m[:1]]
-            + [np.linspace(*leg, 2 + int(_LOOKS_PER_RANGE * math.dist(*leg) / range_m)) for leg in legs]
+            [timed[:1]]
+            + [
+                np.linspace(start, end, 2 + int(_LOOKS_PER_RANGE * math.dist(start[:3], end[:3]) / range_m))
+                for start, end in pairwise(timed)
+            ]
         )
         antennas = KDTree(np.column_stack([points, terrain.heights_m(points) + antenna_m]))
-        pairs = antennas.sparse_distance_matrix(KDTree(looks), range_m, output_type="ndarray")
+        pairs = antennas.sparse_distance_matrix(KDTree(looks[:, :3]), range_m, output_type="ndarray")
         motes, drone = pairs["i"], looks[pairs["j"]]
         up_m = drone[:, 2] - terrain.heights_m(drone[:, :2])
         losses_db = terrain_loss_db(terrain, points[motes], drone[:, :2], antenna_m, up_m)
-        return len(set(motes[pairs["v"] <= shortened_by(range_m, losses_db)]))
+        is_heard = pairs["v"] <= shortened_by(range_m, losses_db)
+        heard = zip(motes[is_heard].tolist(), drone[is_heard, 3].tolist(), strict=True)
+        return dict(sorted(heard, reverse=True))  # so the earliest of each mote stays
 
 
 def _held_bytes(survey: Survey) -> int:

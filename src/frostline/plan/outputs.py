@@ -36,6 +36,7 @@ def write_outputs(plan: SurveyPlan, flights: Flights, remedies: Remedies) -> lis
         **({"quorum": scenario.quorum} if scenario.chosen_quorum else {}),
         "window_hours": scenario.window_hours,
         "holders": scenario.holders,
+        "may_grow": scenario.may_grow,
         **({"depths_m": scenario.depths_m} if scenario.depths_m else {}),
         **({"start": start} if (start := Calendar.from_unix(scenario.start_unix_s).start) else {}),
         "basin": {"layout": f"{CALM_RUN}/motes.csv"},

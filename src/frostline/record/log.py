@@ -2,6 +2,9 @@
 
 An event is in the file when `append` returns, so killing the writer loses none. A power cut may leave half a
 line or zeros at the end. Readers ignore that tail, and the next writer cuts it off.
+
+Zeros may also be a sector that has gone bad. A durable log has only its last line to lose to a power cut, so
+`require_no_hole` can tell. In a log whose events stand alone, what follows such a *hole* is kept and read.
 """
 
 import os
@@ -19,12 +22,14 @@ EVENTS = "events.jsonl"  # the log of a run, in its folder
 class EventLog:
     """The one writer of a log. If it is `durable`, each event is on the disk when `append` returns."""
 
-    def __init__(self, path: Path, durable: bool = False) -> None:
+    def __init__(self, path: Path, durable: bool = False, past_holes: bool = False) -> None:
         self.path = path
         self._durable = durable
         with writing(path):
             path.touch()
-            self._size = len(whole_lines(path, 0))
+            if durable:
+                require_no_hole(path)
+            self._size = path.read_bytes().rfind(b"\n") + 1 if past_holes else len(whole_lines(path, 0))
             os.truncate(path, self._size)
             if durable:
                 sync(path.parent)
@@ -45,11 +50,57 @@ class EventLog:
             sync(self.path)
 
 
+class LogReader:
+    """Follows a log as it grows."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.offset = 0
+        self._last_line = b""
+
+    def new_events(self, kinds: Any) -> list[Any]:
+        lines = whole_lines(self.path, self.offset)
+        events = _decode(self.path, kinds, lines)
+        self.offset += len(lines)
+        self._last_line = lines[lines.rfind(b"\n", 0, -1) + 1 :] or self._last_line
+        return events
+
+    def is_outdated(self) -> bool:
+        """Whether the log has lost some of what was read, as when it is restored."""
+        with self.path.open("rb") as file:
+            file.seek(self.offset - len(self._last_line))
+            return file.read(len(self._last_line)) != self._last_line
+
+
 def read_events(path: Path, kinds: Any, offset: int = 0) -> tuple[list[Any], int]:
     """The events from `offset` on, each of a class in the union `kinds`, and the offset of the next."""
     lines = whole_lines(path, offset)
+    return _decode(path, kinds, lines), offset + len(lines)
+
+
+def read_past_holes(path: Path, kinds: Any) -> list[Any]:
+    """The events of every line that is whole."""
+    *lines, _ = path.read_bytes().split(b"\n")
+    return _decode(path, kinds, b"\n".join(line for line in lines if b"\0" not in line))
+
+
+def require_no_hole(path: Path, offset: int = 0) -> None:
+    """Refuse a durable log that has zeros from `offset` on, anywhere but in its last line."""
+    with path.open("rb") as file:
+        file.seek(offset)
+        before, _, after = file.read().partition(b"\0")
+    if after.partition(b"\n")[2]:
+        size = offset + before.rfind(b"\n") + 1
+        raise UserError(
+            f"{path} is damaged: it has zeros at byte {offset + len(before):,}, and events after them."
+            " Restore it. Or copy the folder, and give up the record from there on, but no flash, with"
+            f" `truncate -s {size} {path}; rm -f {path.with_name('run.json')}`"
+        )
+
+
+def _decode(path: Path, kinds: Any, lines: bytes) -> list[Any]:
     try:
-        return msgspec.json.Decoder(kinds).decode_lines(lines), offset + len(lines)
+        return msgspec.json.Decoder(kinds).decode_lines(lines)
     except msgspec.DecodeError as error:
         raise UserError(f"{path} is damaged ({error}); restore it, or start a new run") from error
 

@@ -35,7 +35,7 @@ from frostline.record.events import (
     Started,
 )
 from frostline.record.ledger import Ledger
-from frostline.record.log import EVENTS, EventLog, read_events
+from frostline.record.log import EVENTS, EventLog, read_events, require_no_hole, whole_lines
 from frostline.record.mote_events import MOTE_EVENTS
 from frostline.record.state import RunState
 
@@ -52,6 +52,7 @@ _GROWING_VIEWS = {
 }
 _OTHER_FILES = "survey.toml", "motes.csv", "links.csv", "faults.csv", "ledger.csv", "run.json", "flights"
 # The log is last, so that a folder whose deletion was cut short is still known for a run's.
+LIVE = "live"  # the part of a run's folder that makes it a live mesh
 RUN_FILES = *_OTHER_FILES, *_GROWING_VIEWS, "flash", "hosts.csv", "report.html", MOTE_EVENTS, EVENTS
 _DECIMALS = 9  # of an hour, so 4 µs: events keep their order, and 20.4 comes back as 20.4
 
@@ -165,7 +166,12 @@ def refresh_views(run: Path) -> Started:
 
 
 def require_whole(run: Path, *names: str) -> None:
-    """Refuse a finished run in which one of these files has lost its end. By default, any but the log."""
+    """Refuse a finished run in which one of these files has lost its end. By default, any but the log.
+
+    A live mesh's log is refused for a hole, finished or not.
+    """
+    if EVENTS in names and (run / LIVE).is_dir() and (run / EVENTS).is_file():
+        require_no_hole(run / EVENTS)
     try:
         lines = msgspec.json.decode((run / "run.json").read_bytes(), type=_Finished).lines
     except FileNotFoundError:
@@ -194,8 +200,8 @@ def _counted_files(run: Path) -> list[str]:
 
 
 def _lines_in(path: Path) -> int:
-    """Half a line does not count."""
-    return path.read_bytes().count(b"\n") if path.is_file() else 0
+    """Half a line does not count, nor does what follows zeros."""
+    return whole_lines(path, 0).count(b"\n") if path.is_file() else 0
 
 
 def _lines_by_the_log(run: Path) -> dict[str, int]:

@@ -23,7 +23,7 @@ class Fate(Enum):
     PENDING = "basin", "Not sealed yet", "Each is on its own mote, which goes on trying to seal it."
     TOO_OLD = "doubt", "Sealed, but not fetched in time", "The motes may still hold them. Fly soon."
     TOO_FEW = "doubt", "Sealed, but too few motes are left", "Fewer than a quorum live, so they may be lost."
-    UNSOUND = "doubt", "Sealed, but too many motes lost data", "Fewer than a quorum are sure to have them."
+    UNSOUND = "doubt", "Sealed, but too many motes lost data", "Fewer than a quorum are sure to give them."
     ORPHANED = "doubt", "Their mote died or lost data", "They had not sealed, so they may be lost."
     UNANSWERED = "doubt", "Offered, with no reply", "The mote went down just then, and may have kept them."
     EXPIRED = "lost", "Never sealed", "They waited for a whole window, and their motes gave them up."
@@ -46,12 +46,13 @@ def count_fates(history: History, home: Container[str] | None) -> list[FateCount
     dead = {mote for fault in record.faults if fault.kind in DEATHS for mote in fault.motes}
     spare = record.survey.motes - len(dead) - record.survey.quorum
     damaged = {mote for fault in record.faults if fault.kind in DATA_LOSSES for mote in fault.motes} - dead
+    unreadable = set(record.unreadable_at(record.hours).nonzero()[0].tolist()) - dead
 
     @cache
     def has_a_sound_quorum(sealed_at: float) -> bool:
         """A mote that has lost data may have refilled since, but only from others that still had it."""
         lost = (mote for mote in damaged if history.may_have_lost(mote, sealed_at, record.hours))
-        return len(damaged) <= spare or sum(1 for _ in lost) <= spare
+        return len(damaged) + len(unreadable) <= spare or len(unreadable.union(lost)) <= spare
 
     def fate_of(row: LedgerRow) -> Fate:
         if row.outcome != "accepted":

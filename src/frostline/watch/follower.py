@@ -9,7 +9,7 @@ from frostline.audit.record import FaultRow, FlightRow, LedgerRow, Record, fault
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.events import MoteEvent
 from frostline.record.events import Drained, FaultBegan, HourClosed, RunEvent
-from frostline.record.log import EVENTS, read_events, whole_lines
+from frostline.record.log import EVENTS, LogReader, whole_lines
 from frostline.record.mote_events import MOTE_EVENTS, parse_mote_events
 from frostline.record.run_folder import require_whole
 from frostline.record.state import RunState
@@ -32,12 +32,11 @@ class RunFollower:
         self._links = by_pair(read_links(run / "links.csv", "", self.survey.motes))
         self._metered: dict[int, HourClosed] = {}
         self._flights: list[FlightRow] = []
-        self._offset = 0
+        self.log = LogReader(run / EVENTS)
         self._mote_offset = 0
 
     def catch_up(self) -> None:
-        events, self._offset = read_events(self.run / EVENTS, RunEvent, self._offset)
-        for event in events:
+        for event in self.log.new_events(RunEvent):
             self.state.apply(event)
             if isinstance(event, HourClosed):
                 self._metered.setdefault(event.hour, event)  # a resumed mesh may close an hour again

@@ -47,10 +47,12 @@ class MeshView:
         # A seal owes nothing to a mote that was off the roster, so one that has rejoined may lack it too.
         off_until = history.rosters.off_until(np.inf)
         rosters = follower.state.rosters  # it has a roll call whose flight has yet to land
+        unreadable = record.unreadable_at(record.hours)
         self.sound = {
             mote
             for mote in living
             if off_until[mote] < since
+            and not unreadable[mote]
             and (rosters is None or mote in rosters.standing)
             and not history.may_have_lost(mote, since, record.hours)
         }

@@ -82,9 +82,13 @@ class Watcher:
         )
 
     def _update_survey(self) -> None:
-        """A new survey file in a run's folder means that another run has taken its place."""
+        """A new survey file in a run's folder means that another run has taken its place.
+
+        One that is restored from a backup is read anew too.
+        """
         _, path, run = self._sources
-        if path and (stamp := _stamp(path)) != self._stamps.get("survey"):
+        is_restored = self._follower and self._follower.log.is_outdated()
+        if path and ((stamp := _stamp(path)) != self._stamps.get("survey") or is_restored):
             self._survey = read_survey(path)
             self._follower = RunFollower(run, self._survey) if run else None
             self._stamps = {"survey": stamp}

@@ -15,6 +15,7 @@ import msgspec
 
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, mac
+from frostline.testbed.faults import Corrupt
 from frostline.testbed.scenario.resolved import Basin, ResolvedScenario
 
 _SECRET_BYTES = 32
@@ -77,7 +78,8 @@ class Cluster:
     def require_this_run(self, folder: Path, fingerprint: str) -> None:
         if fingerprint != self.fingerprint:
             raise UserError(
-                f"{folder} belongs to another run; give a new folder, or that run's scenario, key and options"
+                f"{folder} belongs to another run; give a new folder, or that run's scenario, key and"
+                " options. A run that release 0.2.0 began must be finished by it"
             )
 
     def hosts_in_range(self, sender: int) -> set[int]:
@@ -86,8 +88,16 @@ class Cluster:
         return hosts - {self.host_of[sender]}
 
 
-def digest_of(scenario: ResolvedScenario) -> str:
-    return blake2s(msgspec.msgpack.encode(scenario), digest_size=16).hexdigest()
+def digest_of(scenario: ResolvedScenario, as_in_0_2_0: bool = False) -> str:
+    """A run's keys follow from it, so no upgrade may change it: a later field counts only if it is set."""
+    plain = msgspec.msgpack.decode(msgspec.msgpack.encode(scenario))
+    for name in "may_grow", *(("depths_m", "start_unix_s", "board") if as_in_0_2_0 else ()):
+        if not plain[name]:
+            del plain[name]
+    for fault, fields in zip(scenario.faults, plain["faults"], strict=True):
+        if isinstance(fault, Corrupt) and fault.to < 0:
+            del fields["to"]
+    return blake2s(msgspec.msgpack.encode(plain), digest_size=16).hexdigest()
 
 
 def cut_into_shares(basin: Basin, motes: list[int], hosts: int) -> list[list[int]]:

@@ -4,7 +4,7 @@ An *incarnation* of a host lasts from one start of its command to the end of tha
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple, TypeVar
 
 from msgspec import Struct
@@ -147,13 +147,15 @@ class Incarnation(NamedTuple):
         return [event for event in self.events if isinstance(event, kind)]
 
 
-def lost_events(log: Iterable[ObserverEvent]) -> int:
+def lost_events(log: Sequence[ObserverEvent]) -> int:
     """Those that were dropped as stored and are not there, as after the observer was given an old disk."""
     numbers = defaultdict(set)
     for one in log:
         if isinstance(one, OutboxEntry):
             numbers[one.host, one.incarnation].add(one.number)
-    return sum(max(held) + 1 - len(held) for held in numbers.values())
+    landed = {one.flight for one in log if isinstance(one, Landed)}
+    unstored = landed - {one.flight for one in log if isinstance(one, AnswersStored)}
+    return len(unstored) + sum(max(held) + 1 - len(held) for held in numbers.values())
 
 
 def incarnations_in(log: Iterable[ObserverEvent]) -> list[Incarnation]:

@@ -18,7 +18,7 @@ from frostline.errors import UserError
 from frostline.formats.answer import parse_answer_file
 from frostline.formats.survey import HOUR_S
 from frostline.record.events import Drained, Event, Finalised, Flown, HourClosed, OfferAnswered, OfferMade
-from frostline.record.log import read_events
+from frostline.record.log import read_events, read_past_holes
 from frostline.record.mote_events import MOTE_EVENTS
 from frostline.record.run_folder import RunFolder, refresh_views
 from frostline.testbed.cluster import events
@@ -39,14 +39,22 @@ _Kind = TypeVar("_Kind", bound=Event)
 
 
 class Merge:
-    """Reads the observer's log, which is in one of `folders`. `write` adds to its `warnings`."""
+    """Reads the observer's log, which is in one of `folders`. `write` adds to its `warnings`.
 
-    def __init__(self, scenario: ResolvedScenario, secret: bytes, folders: Sequence[Path]) -> None:
+    A log that has lost its end looks like that of a run which was `stopped_early`, so that takes a word.
+    """
+
+    def __init__(
+        self, scenario: ResolvedScenario, secret: bytes, folders: Sequence[Path], stopped_early: bool = False
+    ) -> None:
+        self._stopped_early = stopped_early
         self._home = _observers_home(folders)
-        self._log, _ = read_events(self._home / LOG_NAME, events.ObserverEvent)
+        self._log = read_past_holes(self._home / LOG_NAME, events.ObserverEvent)
         if not self._log:
             raise UserError(f"the observer in {self._home} stored nothing; start it again")
-        self._cluster = cluster = _cluster_of(scenario, secret, self._log[0], self._home)
+        if not (starts := [event for event in self._log if isinstance(event, events.ObserverStarted)]):
+            raise UserError(f"the observer's log in {self._home} has lost its beginning; restore it")
+        self._cluster = cluster = _cluster_of(scenario, secret, starts[0], self._home)
         self._outboxes = {path for folder in folders for path in folder.rglob(outbox_name(cluster))}
         for outbox in self._outboxes:
             self._log += read_events(outbox, events.OutboxEntry)[0]
@@ -89,6 +97,13 @@ class Merge:
                 f"the observer's log lacks at least {lost:,} events that it had stored, so {out} is left"
                 " unfinished: `report` shows what is there, and `check` cannot judge it. Restore the"
                 " observer's folder, or run the scenario again"
+            )
+        if self._end_s < cluster.config.end_s and not self._stopped_early:
+            refresh_views(out)
+            raise UserError(
+                f"the observer's log ends at hour {self._end_s / HOUR_S:.2f} of"
+                f" {cluster.config.end_s / HOUR_S:g}, so {out} is left unfinished. If the log is cut short or"
+                " an old copy, restore it. If the run ended then, merge it anew with --stopped-early"
             )
         lag = Lag()
         lag.dropped = sum(row.datagrams_dropped for row in self.hosts)
@@ -207,7 +222,7 @@ def _observers_home(folders: Sequence[Path]) -> Path:
 def _cluster_of(
     scenario: ResolvedScenario, secret: bytes, started: events.ObserverStarted, where: Path
 ) -> Cluster:
-    if started.config.scenario != digest_of(scenario):
+    if started.config.scenario not in (digest_of(scenario), digest_of(scenario, as_in_0_2_0=True)):
         raise UserError(f"the run in {where} had another scenario; give the one that it was given")
     cluster = Cluster(started.config, scenario, secret)
     if cluster.fingerprint != started.fingerprint:

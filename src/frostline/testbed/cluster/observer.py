@@ -14,7 +14,7 @@ from threading import Event, Lock
 
 from frostline.atomic_write import sync
 from frostline.errors import UserError
-from frostline.record.log import EventLog, read_events
+from frostline.record.log import EventLog, read_past_holes
 from frostline.testbed.cluster.config import Cluster
 from frostline.testbed.cluster.directory import Directory
 from frostline.testbed.cluster.disk import make_folder
@@ -51,7 +51,7 @@ class Observer(ExitStack):
         except BlockingIOError:  # two observers would be two drones
             self.close()
             raise UserError(f"another observer is using {home}; stop it first") from None
-        self._log = EventLog(home / LOG_NAME)
+        self._log = EventLog(home / LOG_NAME, past_holes=True)
         sync(home)
 
     def run(self) -> None:
@@ -71,7 +71,7 @@ class Observer(ExitStack):
         """Returns where the flights had got to."""
         cluster = self._cluster
         last = None
-        for event in read_events(self._log.path, ObserverEvent)[0]:
+        for event in read_past_holes(self._log.path, ObserverEvent):
             if isinstance(event, ObserverStarted):
                 cluster.require_this_run(self._home, event.fingerprint)
             elif not isinstance(event, OutboxEntry):

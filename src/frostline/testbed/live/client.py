@@ -23,7 +23,7 @@ from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import FLASH_BYTES, HOUR_S, PAYLOAD_BYTES, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.record.events import FaultBegan, RunEvent
-from frostline.record.log import EVENTS, read_events
+from frostline.record.log import EVENTS, LogReader, require_no_hole
 from frostline.record.run_folder import require_whole
 from frostline.record.state import RunState
 from frostline.testbed.backend import Receipt
@@ -82,7 +82,7 @@ class LiveMesh:
 
     def __init__(self, run: str | PathLike[str]) -> None:
         self.run = Path(run)
-        self._read = RunState(), 0  # the log so far, and where it goes on
+        self._read = RunState(), LogReader(self.run / EVENTS)  # the log so far, and where it goes on
         self._survey_read = b""  # whose key is that mesh's alone
         self._reading_log = threading.Lock()
 
@@ -138,6 +138,7 @@ class LiveMesh:
             with self._lock() as lock:
                 if lock:
                     if read_checkpoint(self.run).process is not None:
+                        require_whole(self.run, EVENTS)
                         self._require_flash()
                         self._start_daemon(lock, "none")
                     return self.status()
@@ -299,13 +300,13 @@ class LiveMesh:
     def _state(self) -> Iterator[RunState]:
         """What the log says by now. Only its new events are read."""
         with self._reading_log:
-            if (survey := (self.run / "survey.toml").read_bytes()) != self._survey_read:  # a new mesh is here
-                self._read, self._survey_read = (RunState(), 0), survey
-            state, offset = self._read
-            events, offset = read_events(self.run / EVENTS, RunEvent, offset)
-            for event in events:
+            survey = (self.run / "survey.toml").read_bytes()
+            if survey != self._survey_read or self._read[1].is_outdated():  # a new mesh is here, or a backup
+                self._read, self._survey_read = (RunState(), LogReader(self.run / EVENTS)), survey
+            state, log = self._read
+            require_no_hole(log.path, log.offset)
+            for event in log.new_events(RunEvent):
                 state.apply(event)
-            self._read = state, offset
             yield state
 
     @contextmanager

@@ -14,6 +14,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from frostline.formats.version import FORMAT, refuse_newer
 from frostline.record.log import replace_durably
+from frostline.record.run_folder import LIVE
 
 NO_METER = Raw(msgspec.msgpack.encode(None))
 _ROUNDING_S = 1.0
@@ -51,7 +52,7 @@ class _Numbered(Struct):
 
 def home_of(run: Path) -> Path:
     """The part of a run's folder that makes it a live mesh."""
-    return run / "live"
+    return run / LIVE
 
 
 def is_live(run: Path) -> bool:

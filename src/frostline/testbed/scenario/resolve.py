@@ -82,6 +82,7 @@ def _resolve(scenario: Scenario, path: Path) -> ResolvedScenario:
         scenario.holders,
         added_at_s=tuple(at * HOUR_S for at in selector.added_at),
         depths_m=_depths(scenario, path),
+        may_grow=scenario.may_grow,
         start_unix_s=_start(scenario, path),
         board=scenario.radio.board,
     ).on_radio(scenario.radio.model, scenario.radio.link_layer)

@@ -139,6 +139,7 @@ class Scenario(Struct):
     quorum: Count | None = None
     window_hours: Count = DEFAULT_WINDOW_HOURS
     holders: Count = DEFAULT_HOLDERS
+    may_grow: Annotated[bool, Meta(description="true or false")] = False
     depths_m: Depths | None = None
     start: Time | None = None
     traffic: TrafficTable | None = None
