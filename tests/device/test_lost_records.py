@@ -11,6 +11,7 @@ from frostline.drone.archive import open_archive
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
+from frostline.formats.visit import TimeSync
 from frostline.mote.time.clock import LAST_S
 from tests.support.bench import SIX
 from tests.support.desk import Desk
@@ -424,7 +425,7 @@ def test_a_backup_that_has_missed_a_flight_changes_the_key_only_for_named_motes(
         nine.fly("--new-key")
     nine.fly("--roll-call")
     assert {host.mote.keys.key for host in nine.hosts.values()} == {before}
-    nine.fly("--recover", "0-7")
+    nine.fly("--new-key-for", "0-7")
     assert nine.verdicts() == {"complete"}
     assert_goes_on(nine, 8)
     assert keys_of(nine, 0).isdisjoint(keys_of(nine, 8))
@@ -527,6 +528,95 @@ def test_a_flight_that_could_not_know_the_archive_to_be_old_keeps_no_cover(nine:
     nine.fly("--trust-clock", *orders, route=range(5, 9))
     with open_archive(nine.folder / "drone" / "archive.sqlite") as archive:
         assert archive.judged()[hour].complete_until_flight in (None, 0)
+
+
+def lose_a_roster_of_four(desk: Desk) -> None:
+    """Its flight meets mote 3, and tells only motes 0 to 2, which then seal by themselves."""
+    desk.wait(HOUR_S)
+    desk.fly("--trust-clock")
+    back_up(desk)
+    desk.wait(600)
+    desk.apart = {0, 1, 2}
+    desk.fly("--trust-clock", "--roll-call", "--sortie", "1/2", route=[3])
+    desk.frozen = {3, 4, 5, 6}
+    desk.fly("--trust-clock", "--sortie", "2/2")
+    desk.frozen = set()
+    desk.seal(1)
+    restore(desk)
+    desk.wait(600)
+    desk.frozen = {0, 1, 2}
+
+
+@pytest.fixture
+def seven(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:
+    return deploy(tmp_path, monkeypatch, 7, holders=2)
+
+
+def test_a_missed_flight_shows_while_the_key_of_a_recovery_waits(seven: Desk) -> None:
+    seven.fly("--trust-clock", "--recover", "0-6", route=range(3))
+    seven.fly("--trust-clock")
+    seven.wait(HOUR_S)
+    lose_a_roster_of_four(seven)
+    assert "MISSED FLIGHT" in seven.fly("--trust-clock").stdout and "complete" not in seven.verdicts()
+
+
+def test_a_missed_flight_shows_though_a_visit_breaks_off_at_the_setting(seven: Desk, monkeypatch) -> None:
+    lose_a_roster_of_four(seven)
+    view = seven.hosts[3].mote._view
+
+    def take_and_fall(sync: TimeSync, take=view.take_time_sync) -> None:
+        take(sync)
+        raise UserError("the drone falls")
+
+    with monkeypatch.context() as patch, pytest.raises(UserError, match="falls"):
+        patch.setattr(view, "take_time_sync", take_and_fall)
+        seven.fly("--trust-clock")
+    assert "MISSED FLIGHT" in seven.fly("--trust-clock").stdout and "complete" not in seven.verdicts()
+
+
+def test_a_recovery_vouches_for_nothing_though_an_earlier_doubt_has_ended(seven: Desk) -> None:
+    miss_a_flight(seven)
+    seven.fly("--trust-clock")
+    lose_a_roster_of_four(seven)
+    seven.fly("--trust-clock", "--recover", "0-6", route=[4, 5, 6])
+    assert "complete" not in seven.verdicts()
+
+
+def test_no_key_is_made_for_named_motes_while_a_missed_flight_is_in_doubt(seven: Desk) -> None:
+    miss_a_flight(seven)
+    seven.fly(route=range(3))
+    with pytest.raises(UserError, match="--recover"):
+        seven.fly("--new-key-for", "0-5")
+    seven.fly("--recover", "0-5")
+    assert_goes_on(seven, 6)
+
+
+@pytest.mark.parametrize("case", ["a roll call", "sorties"])
+def test_a_doubt_that_ends_in_mid_flight_holds_the_key_back_until_the_landing(seven: Desk, case: str) -> None:
+    seven.fly("--new-key", route=range(6))
+    back_up(seven)
+    miss_a_flight(seven, "--retire", 6, route=range(6))
+    if case == "sorties":
+        seven.fly("--sortie", "1/2")
+    orders = ("--sortie", "2/2") if case == "sorties" else ("--retire", 5, "--roll-call")
+    assert "Repeat any such --retire" in seven.fly(*orders).stdout
+    assert keys_of(seven, 6).isdisjoint(keys_of(seven, 0))
+
+
+def test_a_stray_key_at_a_mote_that_the_backup_never_met_costs_no_verdict(desk: Desk, monkeypatch) -> None:
+    desk.provision("--add", 1)
+    desk.start(6)
+    miss_a_flight(desk, "--trust-clock", "--new-key", route=[6, 1])
+    desk.fly("--trust-clock", route=[6, *range(6)])
+    assert desk.verdicts() == {"complete"}
+
+
+def test_a_recovery_does_not_make_the_next_flight_overdue(desk: Desk) -> None:
+    for _ in range(2):
+        desk.wait(2 * HOUR_S)
+        due_at = desk.facts("--trust-clock")["next_flight"]["due_at"]
+    for orders in ("--recover", "0-5"), ():
+        assert desk.facts("--trust-clock", *orders)["next_flight"]["due_at"] == due_at
 
 
 # A lost archive

@@ -43,6 +43,7 @@ _RADIO_OPTIONS = {
     "recover",
     "wait_s",
     "new_key",
+    "new_key_for",
     "trust_clock",
     "newest_archive",
     "sortie",
@@ -100,6 +101,11 @@ _RADIO_OPTIONS = {
     is_flag=True,
     help="With --radio: change the mesh key, which shuts the retired motes out. It calls the roll too.",
 )
+@ids_option(
+    "--new-key-for",
+    "With --radio: as --new-key, for an archive that has missed a flight and has met all motes since. Name"
+    " every mote that is still yours; the others are retired.",
+)
 @click.option(
     "--trust-clock",
     is_flag=True,
@@ -134,6 +140,7 @@ def fly(
     reinstate: list[int] | None,
     recover: list[int] | None,
     new_key: bool,
+    new_key_for: list[int] | None,
     trust_clock: bool,
     trust_layout: bool,
     newest_archive: bool,
@@ -155,6 +162,8 @@ def fly(
     refuse_options(_TESTBED_OPTIONS if radio else _RADIO_OPTIONS, f"{'with' if radio else 'without'} --radio")
     if both := set(retire or ()).intersection(reinstate or ()):
         raise UserError(f"mote {min(both)} is in --retire and in --reinstate; leave it out of one")
+    if recover is not None and new_key_for is not None:
+        raise UserError("--recover changes the key too; leave out --new-key-for")
     if radio:
         from frostline.cli.flying_by_radio import Orders, fly_by_radio, radio_lines
         from frostline.cli.sorties import Sortie
@@ -173,7 +182,7 @@ def fly(
             start_over,
             trust_layout,
         )
-        orders = orders._replace(reinstate=reinstate or (), recover=recover)
+        orders = orders._replace(reinstate=reinstate or (), recover=recover, new_key_for=new_key_for)
         facts = fly_by_radio(run, radio, orders, out)
         lines_of = radio_lines
     else:

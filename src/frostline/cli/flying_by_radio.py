@@ -53,7 +53,8 @@ from frostline.testbed.scenario.layouts import MOTES_FILE, load_places
 
 _NAME_THE_MOTES = (
     "the archive has missed a flight, which may have retired motes. Repeat any such --retire; to change the"
-    " key, fly with the newest archive, or with --recover and the ids of all your motes"
+    " key, fly with the newest archive, or with --new-key-for and the ids of all your motes (with"
+    " --recover instead, if it says MISSED FLIGHT or a newer archive is lost)"
 )
 _LANDING_SIGNALS = signal.SIGINT, signal.SIGTERM
 _LANDS_WITHIN_REAL_S = 2.0  # of a signal. The visit under way may come to its end meanwhile
@@ -73,19 +74,26 @@ class Orders(NamedTuple):
     trust_layout: bool = False
     reinstate: Sequence[int] = ()
     recover: Sequence[int] | None = None
+    new_key_for: Sequence[int] | None = None
+
+    @property
+    def named(self) -> Sequence[int] | None:
+        """All the motes that are still the operator's, if they are given."""
+        return self.new_key_for if self.recover is None else self.recover
 
     @property
     def changes(self) -> Changes:
-        recover = None if self.recover is None else frozenset(self.recover)
-        return Changes(frozenset(self.retire), frozenset(self.reinstate), recover, self.new_key)
+        recover, key_for = (
+            None if ids is None else frozenset(ids) for ids in (self.recover, self.new_key_for)
+        )
+        return Changes(frozenset(self.retire), frozenset(self.reinstate), recover, self.new_key, key_for)
 
     def after(self, paused: Paused) -> "Orders":
         """For a flight that goes on, and has made its changes."""
         roll_call = self.roll_call or paused.roll_call
         sortie = place_in(paused, self.sortie, roll_call)
-        return self._replace(
-            roll_call=roll_call, sortie=sortie, retire=(), reinstate=(), recover=None, new_key=False
-        )
+        done = self._replace(retire=(), reinstate=(), recover=None, new_key=False, new_key_for=None)
+        return done._replace(roll_call=roll_call, sortie=sortie)
 
 
 def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path | None) -> dict[str, Any]:
@@ -101,7 +109,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         )
     goes_on, is_last = not orders.sortie.is_first, orders.sortie.is_last
     # The motes that were met before would not have the key.
-    if goes_on and (orders.retire or orders.new_key or orders.reinstate or orders.recover):
+    if goes_on and orders.changes != Changes():
         raise UserError(
             "--retire, --reinstate, --recover and --new-key hold for a whole flight; give them only with"
             " --sortie first, or number 1"
@@ -120,7 +128,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         rosters = archive.rosters() or Rosters.at_deployment(survey.deployed)
         rosters.is_lost |= archive.has_lost_its_rosters()
         # The survey's file may be a backup from before motes were added.
-        listed = () if orders.recover is None else (*orders.recover, *orders.retire)
+        listed = () if orders.named is None else (*orders.named, *orders.retire)
         named = (mote + 1 for mote in listed if mote < ids_max(survey.deployed))
         survey = replace(survey, added=max(survey.motes, len(archive.motes()), *named) - survey.deployed)
         positions_m, geography = _with_layout(archive.places(), survey_path, survey.motes, orders)
@@ -128,7 +136,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         paused = _flight_that_goes_on(archive, survey, link.now_s(), orders)
         orders = orders.after(paused) if paused else orders
         rosters.upgrade(survey)
-        if orders.recover is None:  # or else the names are given anew
+        if orders.named is None:  # or else the names are given anew
             rosters.retire_the_unnamed(survey)
         if not paused:
             orders = _obey(orders, rosters, survey)  # in memory, until a mote answers
@@ -251,6 +259,11 @@ def _obey(orders: Orders, rosters: Rosters, survey: Survey) -> Orders:
     rosters.retire(survey, orders.retire, None)
     if orders.recover is not None:
         rosters.recover(survey, orders.recover)
+        return orders._replace(roll_call=True)
+    if orders.new_key_for is not None:
+        if rosters.is_old or rosters.upholders is not None:
+            raise UserError(f"the archive is old, or has motes yet to meet after a missed flight; {WAY_ON}")
+        rosters.change_key_for(survey, orders.new_key_for)
         return orders._replace(roll_call=True)
     if orders.newest_archive and rosters.is_old:
         raise UserError(f"--newest-archive is no longer taken, since a backup may lack a --retire; {WAY_ON}")

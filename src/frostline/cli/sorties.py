@@ -43,6 +43,7 @@ class Changes(NamedTuple):
     reinstate: frozenset[int] = frozenset()
     recover: frozenset[int] | None = None
     new_key: bool = False
+    new_key_for: frozenset[int] | None = None
 
 
 class Paused(NamedTuple):

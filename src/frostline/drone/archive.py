@@ -400,7 +400,7 @@ class Archive:
             Cover(at_s, rosters.slow_clocks.latest_s(since_s, date_of(at_s)), in_round_s)
             for at_s, since_s, in_round_s in self._run(query)
         ]
-        return CoverChain(covers, rosters.unwatched_s or 0)
+        return CoverChain(covers, rosters.unwatched_s or 0, rosters.was_sure_s)
 
     def given_up_s(self) -> float:
         """A flight that called every mote has failed to close any gap before this."""

@@ -72,9 +72,10 @@ def best_cover(
 class CoverChain:
     """Flights in order of time. Each *reaches back* as far as its cover and those before it are unbroken."""
 
-    def __init__(self, covers: Sequence[Cover], unwatched_s: int = 0) -> None:
+    def __init__(self, covers: Sequence[Cover], unwatched_s: int = 0, was_sure_s: float = 0) -> None:
         self.covers = covers
         self.unwatched_s = unwatched_s  # no flight can cover the hours before a real survey's first
+        self.was_sure_s = was_sure_s  # as in `Rosters`. It bears on no verdict
         self.backs_s: list[float] = []
         for cover in covers:
             earlier = zip(covers, self.backs_s, strict=False)

@@ -20,6 +20,7 @@ from frostline.drone.encounters import Encounters, Meet, in_turn
 from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL, NULL_VECTORS_ONLY, Fetcher, FetchPolicy
 from frostline.drone.incremental import HeardSoFar, IncrementalDecoder, VisitEnd
 from frostline.drone.index_cache import IndexCache
+from frostline.drone.next_flight import unfetched_since_s
 from frostline.drone.partial_batch import PartialBatch
 from frostline.drone.rosters import RollCall, Rosters
 from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_window
@@ -364,6 +365,7 @@ class Flight:
                 self._note_first_cover(cover)
             archive.end_flight(cover, missing, self.decoder.window_start_s, tried_all)
             archive.note_rounds(self.decoder.open_rounds(cover), self.decoder.settled_rounds())
+        self.rosters.holds_keys_back = False
         self._keep(self.rosters)
         judged = archive.judged()
         ranks = {hour: one.missing_rank for hour, one in enumerate(judged) if one.missing_rank}
@@ -448,6 +450,8 @@ class Flight:
                 self._archive.note_mote(visit.mote, visit.state, None)
 
     def _keep(self, rosters: Rosters) -> None:
+        if rosters.reopened_s == 0:  # which says nothing of when the motes will erase what
+            rosters.was_sure_s = unfetched_since_s(self._survey, self._archive.chain())
         if rosters.reopened_s is not None:
             with self._archive.saving():
                 self._archive.void_covers(rosters.reopened_s)

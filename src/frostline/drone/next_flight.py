@@ -98,7 +98,7 @@ def next_flight(
 ) -> NextFlight:
     """`damaged_hours` are as `Archive` gives them."""
     holding = HoldingTime.of(survey)
-    unfetched_s = _unfetched_since_s(survey, flights)
+    unfetched_s = unfetched_since_s(survey, flights)
     erased_s = unfetched_s - holding.flash_hours * HOUR_S  # so no haste would bring it back
     lost_s = (at_s for at_s in _unmended_s(survey, flights, damaged_hours or {}) if at_s >= erased_s)
     unfetched_s = min([unfetched_s, *lost_s])
@@ -112,7 +112,7 @@ def next_flight(
     return NextFlight(due_at, due_utc, hours_left, flash_until, survey.hour_0_unix_s, survey.clock_speed)
 
 
-def _unfetched_since_s(survey: Survey, flights: CoverChain) -> float:
+def unfetched_since_s(survey: Survey, flights: CoverChain) -> float:
     """A flight that does not reach back to its window's start, for want of a quorum, puts nothing off."""
     pairs = zip(flights.covers, flights.backs_s, strict=True)
     sure = (
@@ -120,7 +120,7 @@ def _unfetched_since_s(survey: Survey, flights: CoverChain) -> float:
         for cover, back_s in pairs
         if back_s <= max(window_start_s(survey, cover.at_s), flights.unwatched_s)
     )
-    return max((cover.at_s for cover in sure), default=0.0)
+    return max([flights.was_sure_s, *(cover.at_s for cover in sure)])
 
 
 def _unmended_s(survey: Survey, flights: CoverChain, damaged_hours: Mapping[int, int]) -> Iterator[float]:

@@ -110,6 +110,8 @@ class Rosters:
     tells_ids_s: int = LAST_S  # flights since then have told the motes of ids, which earlier releases did not
     upheld_s: int = 0  # when they were last all, or it was recovered. Flights before that are allowed for
     may_lack_retirements: bool = False  # those of such a flight, until the operator names the motes
+    holds_keys_back: bool = False  # the doubt has ended, but no flight has landed since and warned of those
+    was_sure_s: float = 0  # the last take-off that was sure of its window, before all covers were voided
     given_next_key: set[int] = field(default_factory=set)  # until it is used, they take no neighbour's roster
     strange_version: int = 0  # the highest that a mote has shown, of rosters that it never made
     strange_epoch: int = 0  # likewise, of keys
@@ -167,11 +169,11 @@ class Rosters:
         has_no_rival = self._has_missed_a_roll_call(told) or self.next_key_epoch == self.key_epoch
         return is_waiting and has_no_rival and self.has_made_roster(told) and not self.is_old
 
-    def note_stray_key(self, mote: int, told: KeyReport, take_off_s: int) -> None:
+    def note_stray_key(self, mote: int, told: KeyReport, take_off_s: int, has_told_when: bool) -> None:
         """Its maker may know of a theft, unless the operator has named the motes since."""
         if told.epoch > self.named_epoch and not self.is_recovering:
             self.may_lack_retirements = True
-            if not self._has_missed_a_roll_call(told):  # it flew after the mote was last met
+            if not (has_told_when or self._has_missed_a_roll_call(told)):  # it flew since the mote was met
                 met_s = self.set_s.get(mote, 0)
                 landings_s = (end_s for start_s, end_s in self.in_the_air_s.items() if start_s <= met_s + 1)
                 self.note_missed_flight(max(landings_s, default=0), take_off_s)
@@ -193,8 +195,6 @@ class Rosters:
 
     def allowed_for_s(self, mote: int) -> float:
         """Until when the mote may have had visits that the record lacks, and no harm done."""
-        if self.is_recovering:
-            return inf
         is_undated = self.recovered_epoch and not self.upheld_s  # an earlier release's recovery
         return self.doubted_until_s(mote) if is_undated else self.upheld_s
 
@@ -245,7 +245,7 @@ class Rosters:
             self.doubted_s |= dict.fromkeys(range(survey.motes), date_of(now_s))
             self.reopened_s = min(self.missed_s, LAST_S if self.reopened_s is None else self.reopened_s)
         self.upholders, self.upheld_s = None, max(self.upheld_s, date_of(now_s))
-        self.shown_ids = {}
+        self.shown_ids, self.holds_keys_back = {}, True
         return True
 
     def _lose_witnesses(self, motes: set[int]) -> None:
@@ -302,9 +302,26 @@ class Rosters:
     def recover(self, survey: Survey, named: Collection[int]) -> None:
         """Go on with a roster and a key above all that motes have shown, and vouch for nothing earlier.
 
-        If they have all upheld the roster, and only the list of the retired is in doubt, the key is enough.
+        However sound the record looks, since only the operator may know that a newer one was lost.
         """
-        _require_ids(survey, named, "recover")
+        members = self._name(survey, named)
+        version = max(self.standing.version, self.strange_version) + _LEAP
+        self.open, self.reopened_s = [_unknown_rosters(survey, version)], 0
+        self.presumed_closed, self.outdated_by, self.is_lost = [], set(), False
+        self.upholders = None
+        self.recovered_epoch, self.upheld_s = self.next_key_epoch, LAST_S  # `bring_back_to` dates it
+        self.added.update(mote for mote in members if mote >= survey.deployed)
+        self.standing = self._roster_of(survey, version, members)
+        self._presume_silent(survey, self.retired, None)
+
+    def change_key_for(self, survey: Survey, named: Collection[int]) -> None:
+        """Where only the list of the retired is in doubt, a key is enough."""
+        self._name(survey, named)
+        self._presume_silent(survey, self.retired, None)
+
+    def _name(self, survey: Survey, named: Collection[int]) -> set[int]:
+        """Retire all the others, and make a key. Return the motes that may have it."""
+        _require_ids(survey, named, "keep")
         if (ids := min(self.known_ids, ids_max(survey.deployed))) > survey.motes:
             raise UserError(
                 f"motes have shown that ids run to {ids - 1}, so the survey's file is an old one; use the"
@@ -315,7 +332,6 @@ class Rosters:
         members = set(named) - self.retired
         if not survey.is_quorum(members):
             raise UserError(f"it takes a quorum of {survey.quorum:,} motes to go on; name all that you have")
-        is_upheld = self.may_lack_retirements and self.upholders is None and not self.is_old
         # An id that no roll call has heard may be retired only since an earlier recovery did not know it.
         unheard = set(named) - self.added.union(range(survey.deployed))
         self.speaking |= unheard & self.retired
@@ -323,15 +339,8 @@ class Rosters:
         self.change_key(may_be_a_backup=True, leap=_LEAP)
         self.named, self.named_epoch, self.may_lack_retirements = members, self.next_key_epoch, False
         self.retire_the_unnamed(survey)
-        self.unnamed = set()
-        if not is_upheld:
-            version = max(self.standing.version, self.strange_version) + _LEAP
-            self.open, self.reopened_s = [_unknown_rosters(survey, version)], 0
-            self.presumed_closed, self.outdated_by, self.is_lost, self.upholders = [], set(), False, None
-            self.recovered_epoch, self.upheld_s = self.next_key_epoch, LAST_S  # `bring_back_to` dates it
-            self.added.update(mote for mote in members if mote >= survey.deployed)
-            self.standing = self._roster_of(survey, version, members)
-        self._presume_silent(survey, self.retired, None)
+        self.unnamed, self.holds_keys_back = set(), False
+        return members
 
     def upgrade(self, survey: Survey) -> None:
         """An earlier release kept no digests, nor the rosters that it closed on the word of `--retire`."""
@@ -468,6 +477,8 @@ class Rosters:
         for times_s in self.off_until_s, self.set_s, self.replaced_s, self.doubted_s:
             times_s.update({mote: date_of(now_s) for mote, at_s in times_s.items() if at_s > now_s})
         self.upheld_s, self.missed_s = min(self.upheld_s, date_of(now_s)), min(self.missed_s, date_of(now_s))
+        if self.was_sure_s > now_s:  # so it is not known when
+            self.was_sure_s = 0
         if self.unwatched_s and (lead_s := self.unwatched_s - whole_hour_s(now_s)) > 0:
             self.unwatched_s -= lead_s
             self.first_window_s = max(self.first_window_s - lead_s, 0)

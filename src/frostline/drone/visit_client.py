@@ -78,7 +78,8 @@ class BackupCheck:
 
     def must_wait_for_key(self, mote: int) -> bool:
         """Whether it lacks the key in use, while a missed flight may have retired it."""
-        return self._rosters.upholders is not None and self._epochs.get(mote, 0) < self._rosters.key_epoch
+        is_in_doubt = self._rosters.upholders is not None or self._rosters.holds_keys_back
+        return is_in_doubt and self._epochs.get(mote, 0) < self._rosters.key_epoch
 
     def hear(self, mote: int, told: KeyReport) -> None:
         self.ids[mote], self._epochs[mote] = told.roster_ids, told.epoch
@@ -175,6 +176,7 @@ class VisitClient:
         self._own_key = context.survey.key_of(mote)
         self._challenge = b""
         self._bracket_s = 0, 0
+        self._visited_s: int | None = None  # its last visit before this one, once it has been asked
         self._has_data = False
         self._began_s = 0.0
         self._stamp = 0
@@ -240,6 +242,9 @@ class VisitClient:
         check = context.backup_check if is_believed or rosters.may_be_overlooked(self.mote) else None
         if check and self.report.roster_version > rosters.standing.version:
             check.sound.discard(self.mote)
+        # Before anything is handed over, and durably before a `TimeSync` wipes out the mote's word of it.
+        if check and self._is_of_another_flight(visited_s := (yield from self._last_visit_s())):
+            context.keep_news(rosters.note_missed_flight(visited_s, context.take_off.at_s))
         yield from self._check_record(check)
         yield from self._hand_roster(self.report.roster_version)
         # From an old record, a key would make the mote drop its true roster, and an admission may be false.
@@ -252,6 +257,8 @@ class VisitClient:
             yield from self._check_record(check)  # a key replaces a roster that was left from before it
             if check and self.has_newest_key and check.ids.get(self.mote, inf) < context.survey.motes:
                 yield from self._ask(visit.IdsNotice(context.survey.motes), Data)
+        if check:
+            context.keep_news(rosters.note_missed_ids(context.survey, check.ids))
         is_strange = check is not None and self.mote not in check.sound
         is_in_doubt = context.has_old_record or is_strange or rosters.upholders is not None
         newest = 0 if is_in_doubt or self.mote in rosters.retired else rosters.standing.version + 1
@@ -278,10 +285,6 @@ class VisitClient:
             context.replaced.add(self.mote)
         if self.was_told_time:
             self._note_setting(was_set_in_ram, has_missed_a_visit, is_same_flash)
-        if check and self._tells_of_another_flight():
-            context.keep_news(rosters.note_missed_flight(self.freshness.visited_s, context.take_off.at_s))
-        if check:
-            context.keep_news(rosters.note_missed_ids(context.survey, check.ids))
         if self.was_told_time and self.report.life:
             rosters.set_s[self.mote] = sync.earliest_s
         now_s = context.trusted_now_s()
@@ -316,9 +319,15 @@ class VisitClient:
             rosters.note_doubt(self.mote, doubt)
             self._context.keep_news(True)
 
-    def _tells_of_another_flight(self) -> bool:
-        """Whether its last visit was none of the record's. A recovery allows for those before it."""
-        rosters, visited_s = self._context.rosters, self.freshness.visited_s
+    def _last_visit_s(self) -> Dialogue[int]:
+        if self._visited_s is None:
+            told = yield from self._ask(visit.FreshnessRequest(is_early=True), FreshnessReport)
+            self._visited_s = told.visited_s
+        return self._visited_s
+
+    def _is_of_another_flight(self, visited_s: int) -> bool:
+        """Whether that visit was none of the record's. A recovery allows for those before it."""
+        rosters = self._context.rosters
         is_own = abs(visited_s - rosters.set_s.get(self.mote, 0)) <= _PROMPT_S or any(
             first_s - 1 <= visited_s <= last_s for first_s, last_s in rosters.in_the_air_s.items()
         )
@@ -338,9 +347,7 @@ class VisitClient:
         if self.report.has_health:
             set_s = 0
             if clock.agrees_only_by_drift(self.mote, *clocks_s):
-                set_s = (
-                    yield from self._ask(visit.FreshnessRequest(is_early=True), FreshnessReport)
-                ).visited_s
+                set_s = yield from self._last_visit_s()
             clock.hear(self.mote, *clocks_s, set_s)
 
     def _check_record(self, check: BackupCheck | None) -> Dialogue[None]:
@@ -349,7 +356,8 @@ class VisitClient:
         if check and (self.mote not in check.sound or may_have_declined_key):
             told = yield from self._ask(_WHICH_KEY, KeyReport)
             if is_stray := rosters.is_stray_key(told):
-                rosters.note_stray_key(self.mote, told, context.take_off.at_s)
+                has_told_when = self._is_of_another_flight((yield from self._last_visit_s()))
+                rosters.note_stray_key(self.mote, told, context.take_off.at_s, has_told_when)
                 context.keep_news(True)
             if is_stray or rosters.is_declined_key(told):
                 told = yield from self._ask(KeyGrant(told.epoch, 0, 0, b""), KeyReport)
