@@ -10,4 +10,4 @@
 
 **The tests.** `tests/mote/test_noise.py`.
 
-**What it cost.** No format changes. One flipped bit in a record now makes its mote `behind` for a window from the next visit, as two did. It loses nothing.
+**What it cost.** No format changes. One flipped bit in a record now makes its mote `behind` for a window from the next visit, as two did. It loses nothing. A running mote [dates it by its round](bug-corrected-bit-was-dated-late.md).

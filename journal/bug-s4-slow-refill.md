@@ -42,8 +42,17 @@ So neither a neighbour's clock nor its own can cost it a round of the window. A 
 
 **What both cost.** `CopyRequest` has one more field and `Summary` two, under format 4. A mote that returns may give up rounds from before the window sooner, though no sooner than its neighbour may.
 
+## A mote that was down for over a window, or frozen
+**The cause.** It has none of the rounds that its neighbours name, or its last boot does not say how long it was away.
+
+**The fix.** A summary also names the true time before which all has left the window, by its sender's visits and tally. The mote's own visits date its rounds, so it needs no round in common. Its wall clock must agree, which a freeze and any number of boots leave right.
+
+**The tests.** `test_a_mote_that_was_down_for_over_a_window_or_frozen_refills_too` in `tests/mote/test_refill.py`, and `test_so_does_one_that_a_visit_dates_…` in `tests/mote/test_eviction_order.py`.
+
+**What it cost.** `Summary` has one more field.
+
 ## What stays open
 - Lossy links still take over three hours for a full window. No protocol can always do it: 1,300 codewords are 2,600 frames, a link that loses half makes that 5,200, and a mote's only neighbour may send 4,500 in three hours.
-- A mote that was down for over a window has none of the rounds that its neighbours name, and one that was frozen, or has restarted again, cannot say how long it was away. These still wait for a flight if their flash is full.
+- No visit dates what a mote stored after the drone last met it. If that is most of its flash, and it was then down for over a window, or frozen, or has restarted again, it still waits for a flight.
 
 Two tests that are expected to fail show these.

@@ -66,7 +66,7 @@ def test_a_layout_does_not_change_under_one_number() -> None:
     """If this fails, raise `FORMAT` and the purposes of the mesh's MACs, unless nothing can be misread."""
     kinds = [kind for module in (frames, records, visit) for kind in vars(module).values()]
     layouts = sorted({f"{kind.__name__}{kind._fields}" for kind in kinds if hasattr(kind, "_fields")})
-    assert (FORMAT, crc32(" ".join(layouts).encode())) == (4, 949431168)
+    assert (FORMAT, crc32(" ".join(layouts).encode())) == (4, 1282549267)
 
 
 def test_the_drone_refuses_a_newer_survey_file(tmp_path: Path) -> None:

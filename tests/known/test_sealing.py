@@ -46,8 +46,8 @@ def test_a_lone_wiped_mote_refills_a_full_window_over_lossy_links_within_three_h
 
 
 @known_bug("S4")
-def test_a_mote_that_was_down_for_over_a_window_refills_within_three_hours(tmp_path: Path) -> None:
-    found = refill_after_an_outage(tmp_path, back_at=104)
+def test_a_mote_that_no_flight_had_met_refills_after_over_a_window_within_three_hours(tmp_path: Path) -> None:
+    found = refill_after_an_outage(tmp_path, back_at=104, first_flight=54)
     assert all("not refilled" in breach for lines in found.values() for breach in lines)
     with promised():
         assert not found

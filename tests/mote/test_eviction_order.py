@@ -145,3 +145,27 @@ def test_a_round_leaves_the_window_on_a_neighbours_word_only_if_the_motes_own_cl
     store.note_outdated(RoundName(named, 0))
     assert len(store.protected()) == left
     assert store.last_outdated() is None, "it passes on no other's word"
+
+
+@pytest.mark.parametrize(
+    ("away_hours", "outdated_hour", "left"), [(60, 9, 1), (60, 1.5, 2), (60, 0, 3), (10, 9, 3)]
+)
+@pytest.mark.parametrize("boots", [0, 2])
+def test_so_does_one_that_a_visit_dates_before_the_time_that_a_neighbour_names(
+    host: MoteHost, boots: int, away_hours: int, outdated_hour: float, left: int
+) -> None:
+    """The drone comes at hours 1 and 2, and not after the third round."""
+    store = host.mote.store
+    for tick in 1, 2, 3:
+        assert store.add_codeword(BatchName(tick, 0, 0, 0), store.clock.timestamp(), bytes(50))
+        host.wait_until(tick * HOUR_S)
+        if tick < 3:
+            host.tell_time(tick * HOUR_S)
+    host.jump(away_hours * HOUR_S)
+    for _ in range(boots):
+        host.mote.store.save_state()
+        host = host.reboot()
+    store = host.mote.store
+    store.note_outdated_s(int(outdated_hour * HOUR_S))
+    assert len(store.protected()) == left
+    assert not store.outdated_s(), "it passes on no other's word"

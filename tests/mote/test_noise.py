@@ -73,3 +73,29 @@ def test_an_end_block_that_is_lost_with_its_neighbours_marks_is_found_or_is_a_ro
             log = FlashLog(flash)
             found = list(log.replay())
             assert log.damaged or (lost == newest and found in earlier)
+
+
+@pytest.mark.parametrize("is_outcome", [False, True])
+def test_a_correction_is_dated_by_its_round_however_late_it_is_read(host: MoteHost, is_outcome: bool) -> None:
+    """The second round's record is in the same block as the first's."""
+    store = host.mote.store
+    for number in 1, 2:
+        go_through_round(host, number)
+    for name, index in store.rounds.items():
+        store.set_outcome(name, 1)
+        address = (index.outcome_address if is_outcome else index.addresses[0]) + 4
+        overwrite(host.flash, address, bytes([host.flash.read(address, 1)[0] ^ 1]))
+        host.jump(200)
+        store.serial_of(index) if is_outcome else store.scrub()
+        assert store.lost_until == index.created
+
+
+def test_a_reading_that_was_corrected_wrongly_is_not_given(host: MoteHost) -> None:
+    host.offer()
+    [reading] = host.mote.store.pending.values()
+    record = FlashLog(host.flash).read(reading.address)
+    assert record
+    noise = bytearray(log_entry.pack(record[:-20] + bytes(20), reading.address))
+    noise[-10] ^= 1
+    overwrite(host.flash, reading.address + 1, bytes(noise))
+    assert host.mote.store.raw_of(reading) is None

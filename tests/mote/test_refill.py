@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from frostline.formats.frames import SummaryRequest
 from frostline.formats.survey import HOUR_S
 from frostline.testbed.sim.simulator import Simulator
@@ -19,6 +21,13 @@ def test_a_lone_wiped_mote_that_sleeps_refills_a_full_window(tmp_path: Path) -> 
 
 def test_a_mote_that_was_down_for_most_of_a_window_refills_within_three_hours(tmp_path: Path) -> None:
     assert not refill_after_an_outage(tmp_path, back_at=80)
+
+
+@pytest.mark.parametrize(("kind", "back_at"), [("crash", 104), ("freeze", 80)])
+def test_a_mote_that_was_down_for_over_a_window_or_frozen_refills_too(
+    tmp_path: Path, kind: str, back_at: int
+) -> None:
+    assert not refill_after_an_outage(tmp_path, back_at, kind)
 
 
 def test_the_batches_of_a_round_that_lost_its_root_do_not_keep_the_basin_refilling(tmp_path: Path) -> None:

@@ -18,7 +18,11 @@ from frostline.formats.frames import (
     Summary,
     SummaryEntry,
     SummaryRequest,
+    open_frame,
+    sign_frame,
 )
+from frostline.formats.packing import pack_integers
+from frostline.formats.survey import mac
 from frostline.mote.events import RepairEnded
 from frostline.mote.link_layers.csl.outbox import RELAYED_FRAMES_MAX
 from frostline.testbed.flash import MemoryFlash
@@ -135,3 +139,10 @@ def test_copies_do_not_keep_a_rounds_relayed_codewords_from_a_sleeping_radio() -
         layer.send(bytes([8, number]), Copy, [1])
     layer.send(bytes([CODED | REPEATED]), Coded, [2])
     assert [parcel.kind for parcel in layer.mac.outbox.queue_for(2).train] == [Coded]
+
+
+def test_a_summary_in_the_first_layout_of_format_4_is_not_read() -> None:
+    """Its entries would be read out of step, and a nonce taken for a serial."""
+    key, body = SURVEY.config_of(0).mesh_key, bytes([6]) + pack_integers((0, 0, 0, 9, 0, *ENTRY, *ENTRY, 0))
+    assert open_frame(key, b"", 1, sign_frame(key, b"", 1, body))
+    assert not open_frame(key, b"", 1, body + mac(key, b"between4", (1).to_bytes(4) + body, 4))

@@ -13,6 +13,7 @@ from frostline.mote.storage.log import BLOCKS, FlashLog
 from frostline.mote.time.clock import GAP_S, Clock
 from frostline.testbed.flash import MemoryFlash
 from tests.mote.test_losing_blocks import lose, open_blocks
+from tests.mote.test_noise import overwrite
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import MOTES, breaches, play_mesh
 from tests.support.stub_motes import Table
@@ -199,6 +200,24 @@ def test_blocks_of_another_history_expire_no_reading_early(
     host.flash.restore(host.flash.snapshot()[:first_foreign] + backup[first_foreign:])
     for _ in range(boots):
         host = host.reboot()
+    host.wait_until(due_s)
+    assert not host.notices
+    host.wait(HOUR_S)
+    assert [notice.state for notice in host.notices] == ["expired"]
+
+
+def test_damage_to_the_last_entry_of_a_block_is_not_taken_for_another_history(host: MoteHost) -> None:
+    host.offer()
+    due_s = host.clock_s + WINDOW_S
+    host.wait(10 * HOUR_S)
+    store = host.mote.store
+    store.save_state()
+    last = store._state_address + 4
+    store._log.close_block()
+    host.wait(HOUR_S)
+    overwrite(host.flash, last, bytes([host.flash.read(last, 1)[0] ^ 3]))
+    host = host.reboot()
+    assert host.mote.store.is_damaged
     host.wait_until(due_s)
     assert not host.notices
     host.wait(HOUR_S)

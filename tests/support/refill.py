@@ -20,15 +20,17 @@ def refill_of_a_full_window(folder: Path, loss: float) -> dict[str, list[str]]:
     return breaches(folder / "run")
 
 
-def refill_after_an_outage(folder: Path, back_at: int) -> dict[str, list[str]]:
+def refill_after_an_outage(
+    folder: Path, back_at: int, kind: str = "crash", first_flight: int = 6
+) -> dict[str, list[str]]:
     """The breaches of a season in which a mote goes down at hour 45, with its flash nearly full."""
     k = 28
     rows = [f"{number / k},{number % 5},{number:0128x}\n" for number in range(1, back_at * k)]
     (readings := folder / "readings.csv").write_text("".join(["at,mote,payload\n", *rows]))
     season = {
         "traffic": {"readings": str(readings)},
-        "fault": [{"at": 45, "kind": "crash", "motes": [5], "until": back_at}],
-        "flight": [{"at": hour} for hour in (*range(6, back_at, 12), back_at + 5)],
+        "fault": [{"at": 45, "kind": kind, "motes": [5], "until": back_at}],
+        "flight": [{"at": hour} for hour in (*range(first_flight, back_at, 12), back_at + 5)],
     }
     survey = {"motes": 6, "k": k, "quorum": 3, "holders": 3, "window_hours": 46, "neighbours": 5}
     play_mesh(folder / "run", hours=back_at + 5.1, **survey, **season)

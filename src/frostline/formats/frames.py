@@ -103,7 +103,8 @@ class Summary(NamedTuple):
     """Some `SummaryEntry`s, newest first and flattened. `older` is a digest of all the rest, or 0 for none.
 
     If `is_busy`, I have no frames to spare, and say nothing else.
-    The first page names the last of my own rounds that I know to have left the window, if any.
+    The first page says what I know to have left the window, if anything: the last of my own rounds that has,
+    and all from before the true time `outdated_s`.
     """
 
     to: int
@@ -113,6 +114,7 @@ class Summary(NamedTuple):
     older: int = 0
     outdated_tick: int = 0
     outdated_nonce: int = 0
+    outdated_s: int = 0
     entries: tuple[int, ...] = ()
 
 
@@ -494,7 +496,7 @@ def pack_frame(mesh_key: bytes, round_name: bytes, sender: int, sequence: int, m
 def sign_frame(mesh_key: bytes, round_name: bytes, sender: int, body: bytes) -> bytes:
     within = body[0] >= len(_BETWEEN)
     signed = sender.to_bytes(4) + (round_name if within else b"") + body
-    return body + mac(mesh_key, b"within4" if within else b"between4", signed, MAC_BYTES)
+    return body + mac(mesh_key, b"within4" if within else b"among4", signed, MAC_BYTES)
 
 
 @lru_cache(maxsize=64)  # simulated neighbours share a process, and so the work

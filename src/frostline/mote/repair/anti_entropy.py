@@ -221,6 +221,7 @@ class AntiEntropy:
         self._machine.fire(RepairTrigger.PAGE_RECEIVED)
         self._retransmitter.stop()
         self._store.note_outdated(RoundName(summary.outdated_tick, summary.outdated_nonce))
+        self._store.note_outdated_s(summary.outdated_s)
         cursor = self._cursors.pop(self._peer)
         entries = (SummaryEntry(*entry) for entry in in_groups(summary.entries, len(SummaryEntry._fields)))
         self._page = [entry for entry in entries if _is_valid(entry) and _name(entry) < self._before]

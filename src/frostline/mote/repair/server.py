@@ -52,7 +52,9 @@ class RepairServer:
         if request.stripe != self._config.stripe:
             self._proxy.forward_summary_request(sender, request)
             return
-        outdated = (before.start_tick == LAST_TICK and self._store.last_outdated()) or RoundName(0, 0)
+        outdated = 0, 0, 0
+        if before.start_tick == LAST_TICK:
+            outdated = *(self._store.last_outdated() or RoundName(0, 0)), self._store.outdated_s()
         page: tuple[int, ...] = ()
         for listed in self._entries(before):
             name = RoundName(listed.start_tick, listed.nonce)

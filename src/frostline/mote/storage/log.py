@@ -181,7 +181,7 @@ class FlashLog:
         self._is_broken = False  # there are entries, and no header to place them
         self._has_lost_blocks = False
         self.has_broken_link = False  # so the blocks after it may be of another history
-        self.corrected_blocks = 0  # a bitmap of those in which an entry has needed a bit put right
+        self.corrections = 0  # how often an entry has been read with a bit put right
         self.damage_sum = 0  # a checksum of the damage, by which a later boot can know it again
         self._damaged_until = 0  # the position of the last damaged entry
         self.gaps_passed = 0  # lost blocks and stretches of damage, before the record that `replay` is at
@@ -240,13 +240,14 @@ class FlashLog:
         """Every record with its address, oldest first. Afterwards `damaged` says whether something that had
         been synced may be lost."""
         sums_before: list[int] | None = None  # of the block before, unless that is known to be lost
+        is_end_damaged = False  # of that block, and so perhaps the very entry that the link names
         for number in self._numbers():
             block = self._block(number)
             self.replayed_sums[number % BLOCKS] = crc32(block)
             contents = _scan(block, number)
             if sums_before is not None and not self._follows(contents, number - 1, sums_before):
                 self._note_lost(number - 1)
-                self.has_broken_link = True
+                self.has_broken_link |= not (is_end_damaged and self._is_marked(number - 1, _NEXT_MARK))
             elif sums_before is not None and not self._has_header(number):
                 self.has_broken_link |= not self._is_marked(number - 1, _NEXT_MARK)
             for first, end in contents.damage:
@@ -254,9 +255,10 @@ class FlashLog:
                 stretch = self._damaged_until.to_bytes(8) + block[first:end].rstrip(b"\xff")
                 self.damage_sum = crc32(stretch, self.damage_sum)
             for offset in contents.corrected:
-                self.corrected_blocks |= 1 << number % BLOCKS
+                self.corrections += 1
                 self.damage_sum = crc32((number * BLOCK_BYTES + offset).to_bytes(8), self.damage_sum)
             sums_before = contents.sums if self._has_header(number) else None
+            is_end_damaged = any(first >= contents.end for first, _ in contents.damage)
             if sums_before is None:
                 self._note_lost(number)
             start = _address_of(number)
@@ -296,7 +298,7 @@ class FlashLog:
 
     def has_new_damage(self, known_sum: int) -> bool:
         """A corrected entry counts, since noise passes for one flipped bit far more often than 2⁻³²."""
-        is_in_doubt = self.damaged or self.corrected_blocks != 0
+        is_in_doubt = self.damaged or self.corrections > 0
         return self._is_broken or (is_in_doubt and self.damage_sum != known_sum)
 
     def is_damaged_after(self, address: int) -> bool:
@@ -335,7 +337,7 @@ class FlashLog:
         position = number * BLOCK_BYTES + offset
         record = log_entry.unpack(entry, 0, position, repair=False)
         if record is None and (record := log_entry.unpack(entry, 0, position)):
-            self.corrected_blocks |= 1 << index
+            self.corrections += 1
         return record or None
 
     def sync(self) -> None:
@@ -374,7 +376,6 @@ class FlashLog:
             self._write_link(self._oldest + 1)
         self.sync()
         self._orphan_blocks.add(self._oldest % BLOCKS)
-        self.corrected_blocks &= ~(1 << self._oldest % BLOCKS)
         self._oldest += 1
         self._erase_orphans()
 

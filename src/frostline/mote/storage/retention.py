@@ -62,11 +62,14 @@ class Retention(NamedTuple):
         round's whole age, or for the time since the last visit, with so many readings `since_visit`.
         """
         until = min(outnumbered, floor(clock.monotonic_s - self.period_s))
-        if clock.visits:
-            since_s = min(clock.monotonic_s - clock.visits[-1].timestamp, self.takes_s(since_visit))
-            old_s = clock.visited_s + max(since_s, 0) - self.period_s
-            until = max([until, *(visit.timestamp for visit in clock.visits if visit.latest_s < old_s)])
-        return max(until, NEVER) + 1
+        return max(until, clock.last_before(self.outdated_s(clock, since_visit))) + 1
+
+    def outdated_s(self, clock: Clock, since_visit: int) -> float:
+        """A true time, before which all has left the window."""
+        if not clock.visits:
+            return 0
+        since_s = min(clock.monotonic_s - clock.visits[-1].timestamp, self.takes_s(since_visit))
+        return max(clock.visited_s + max(since_s, 0) - self.period_s, 0)
 
 
 class SinceVisit(NamedTuple):

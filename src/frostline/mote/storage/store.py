@@ -38,7 +38,7 @@ from frostline.formats.survey import BLOCK_BYTES
 from frostline.mote.events import DamageFound, Telemetry
 from frostline.mote.ports import Flash
 from frostline.mote.storage.flash import MonitoredFlash, succeeds
-from frostline.mote.storage.index import LogIndex, OwnReading
+from frostline.mote.storage.index import LogIndex, OwnReading, key_of
 from frostline.mote.storage.log import BLOCKS, FlashLog, LogFull
 from frostline.mote.storage.overflow import Overflow
 from frostline.mote.storage.retention import (
@@ -342,7 +342,8 @@ class Store(LogIndex):
         for index in self.rounds.values():
             for number, address in list(index.addresses.items()):
                 if address in block:
-                    if (has_slack or index.is_pinned(number)) and (record := self._read(address)):
+                    is_wanted = has_slack or index.is_pinned(number)
+                    if is_wanted and (record := self._read(address, index.created)):
                         index.addresses[number] = self._append(record)
                     else:
                         self._lose(index, number)
@@ -369,11 +370,12 @@ class Store(LogIndex):
 
     # Reading. Damage is noticed here, and nothing damaged leaves.
 
-    def _read(self, address: int) -> FlashRecord | None:
-        corrected_blocks = self._log.corrected_blocks
+    def _read(self, address: int, created: Timestamp = NEVER) -> FlashRecord | None:
+        """A corrected record is probably right, so it is given. But its round, `created` then, is as lost."""
+        corrections = self._log.corrections
         raw = self._log.read(address)
-        if self._log.corrected_blocks != corrected_blocks:  # it is probably right, and so is still given
-            self.lost_until = max(self.lost_until, self.clock.timestamp())
+        if self._log.corrections > corrections and created > self.lost_until:
+            self.lost_until = created
             self.found_damage = True
         try:
             return RECORDS.unpack(raw or b"")
@@ -382,7 +384,7 @@ class Store(LogIndex):
             return None
 
     def _read_overflow(self, address: int) -> FlashRecord | None:
-        if (record := self._read(address)) is None:
+        if (record := self._read(address, self.overflow.newest)) is None:
             self.lost_until = max(self.lost_until, self.overflow.newest)
             self.found_damage = True
         return record
@@ -403,7 +405,7 @@ class Store(LogIndex):
             return True
 
     def row_of(self, index: RoundIndex, number: int) -> bytes | None:
-        record = self._read(index.addresses[number])
+        record = self._read(index.addresses[number], index.created)
         if isinstance(record, CodewordRecord | CopyRecord):
             return record.name_and_row[NAME_BYTES:]
         self._lose(index, number)
@@ -427,14 +429,14 @@ class Store(LogIndex):
         """A round's place stays on flash, for want of RAM. If it cannot be read, the round has none."""
         with suppress(OSError):
             if index.sealed is not None and isinstance(
-                record := self._read(index.outcome_address), OutcomeRecord
+                record := self._read(index.outcome_address, index.created), OutcomeRecord
             ):
                 return record
         return None
 
     def raw_of(self, reading: OwnReading) -> bytes | None:
         record = self._read(reading.address)
-        return record.raw if isinstance(record, ReadingRecord) else None
+        return record.raw if isinstance(record, ReadingRecord) and key_of(record.raw) == reading.key else None
 
     def readable(self, reading: OwnReading) -> bytes | None:
         """As `raw_of`, for work that must go on without a reading that the chip will not give."""
@@ -567,8 +569,15 @@ class Store(LogIndex):
         return max(self._protected_by_own_evidence(), self._outdated + 1)
 
     def _protected_by_own_evidence(self) -> Timestamp:
-        since_visit = self._since_visit.readings(self._visited, self.tally)
-        return self.retention.protected_from(self.clock, self._outnumbered, since_visit)
+        return self.retention.protected_from(self.clock, self._outnumbered, self._readings_since_visit)
+
+    @property
+    def _readings_since_visit(self) -> int:
+        return self._since_visit.readings(self._visited, self.tally)
+
+    def outdated_s(self) -> int:
+        """The true time before which the mote's own evidence shows all to have left the window."""
+        return int(self.retention.outdated_s(self.clock, self._readings_since_visit))
 
     def last_outdated(self) -> RoundName | None:
         """The newest of its own rounds that the mote's own evidence shows to have left the window."""
@@ -585,6 +594,11 @@ class Store(LogIndex):
         if self.state and index and not index.is_copy and index.created <= self.booted_s:
             by_clock = int(self.clock.monotonic_s + self._down_s - self.retention.period_s)
             self._outdated = max(self._outdated, min(index.created, by_clock))
+
+    def note_outdated_s(self, true_s: int) -> None:
+        """The same by the drone's time, which needs no round in common. The wall clock must agree."""
+        agreed_s = min(true_s, self.clock.wall_s - self.retention.period_s)
+        self._outdated = max(self._outdated, self.clock.last_before(agreed_s))
 
     def expiries(self) -> Iterator[tuple[float, int]]:
         """For each round of the window, copies too: how much longer it should be so, and its bytes.

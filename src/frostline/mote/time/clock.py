@@ -167,6 +167,10 @@ class Clock:
         visit = self._visit_after(timestamp)
         return min(max(visit.latest_s, 1), LAST_S) if visit else LAST_S  # 0 would say "never"
 
+    def last_before(self, true_s: float) -> Timestamp:
+        """The latest timestamp that a visit shows to have come before that true time."""
+        return max((visit.timestamp for visit in self.visits if visit.latest_s < true_s), default=NEVER)
+
     def age_at_last_visit_s(self, timestamp: Timestamp) -> float:
         """At least this long had passed by then, whatever this mote's clock did. Negative if unknown."""
         return self.visited_s - self.latest_s(timestamp) if self._visit_after(timestamp) else -inf

@@ -1,0 +1,13 @@
+# One corrected bit made a mote `behind` a window later
+
+**Who found it.** An independent test of [the fix for noise](bug-noise-passes-for-a-flipped-bit.md), with real daemons.
+
+**How it showed.** One bit of an outcome flipped on four motes of six, while they ran. They were `current` for a window, then `behind` for another, and sixteen hours that had been `complete` turned `unconfirmed`.
+
+**The cause.** A correction was dated by the moment of the read. An outcome is next read when its round leaves the window, and a visit scrubs just after it has sampled the clock. Also, only the first correction in a block was noticed.
+
+**The fix.** Each correction is dated by its record's round, as a lost codeword is. No visit after the damage comes before that. A corrected reading is checked against its digest in RAM.
+
+**The tests.** The last two of `tests/mote/test_noise.py`.
+
+**What it cost.** Nothing. A mote that boots after such damage still dates it by the boot ([A25](bug-a25-behind-past-the-deadline.md)).
