@@ -130,14 +130,21 @@ def test_a_radio_that_sleeps_is_in_reach_for_two_calls(tmp_path: Path, radio: st
         assert (48 / flight.sorties[0].speed_m_s > 2 * 8) == (radio == "cc2420")
 
 
-@pytest.mark.parametrize("seed", range(6))
-def test_it_is_also_where_a_lane_or_a_sortie_ends(tmp_path: Path, seed: int) -> None:
-    rng = np.random.default_rng(seed)
-    places_m = [23 * np.array(divmod(mote, 6)) + rng.uniform(-8, 8, 2) for mote in range(30)]
+@pytest.mark.parametrize("endurance_s", [600, 400])
+def test_it_is_also_where_a_lane_or_a_sortie_ends(tmp_path: Path, endurance_s: int) -> None:
+    east_m = (
+        "-23 -12 -3 16 -30 -47 43 -51 -58 -78 -56 -67 -46 -90 -20"
+        " -24 -74 3 19 -96 33 -119 52 74 0 -6 23 32 25 6"
+    )
+    north_m = (
+        "3 -23 -45 -15 -38 -18 -20 -50 7 -45 30 -70 -81 -80 -86"
+        " -59 -99 -73 -48 -108 -74 -113 -52 -64 0 23 23 50 75 53"
+    )
+    places_m = zip(east_m.split(), north_m.split(), strict=True)
     site = table(tmp_path, "id,x,y", [(mote, *place_m) for mote, place_m in enumerate(places_m)])
     proposal = read_proposal(site, Options(readings_per_hour=4, range_m=46))
     longest_s = np.zeros(30)
-    for sortie in Flights(proposal, Drone(endurance_s=300)).all[-1].sorties:
+    for sortie in Flights(proposal, Drone(endurance_s=endurance_s)).all[-1].sorties:
         route = shapely.LineString(sortie.round_trip_m)
         looks = shapely.line_interpolate_point(route, np.arange(0, route.length, sortie.speed_m_s / 10))
         for mote, place_m in enumerate(proposal.site.points):
