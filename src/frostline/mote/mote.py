@@ -255,6 +255,8 @@ class Mote:
 
     def _read_clock(self, clock_s: float, is_jump: bool = False) -> bool:
         """Begin a call. Return False if the clock had a gap."""
+        if not self.notices:
+            self.store.has_untold = False
         self._layer.read_clock(clock_s)
         gap_s = self.clock.gap_s
         before_s = self.clock.monotonic_s

@@ -54,6 +54,7 @@ class Source:
         self._stalled_s = store.clock.monotonic_s
         self._backlog_before_s = -inf  # in monotonic time
         self._unanswered = store.unanswered()
+        self._narrowly_spread: tuple[int, Timestamp] | None = None  # to so few motes, from that reading on
         self.age_min_s = 0.0  # younger readings stay out of the next round
         self.stamps = Stamps(store.clock, rng, store.is_first_boot, config.window_s)
         self._pending_max = pending_max(store.retention)
@@ -156,6 +157,23 @@ class Source:
     def note_decision(self) -> None:
         self._unanswered = Unanswered()
 
+    def note_spread(self, readings: list[OwnReading], motes: int) -> None:
+        """A round of so many motes, which could not seal, has stored these.
+
+        Those that reached less than a quorum go again once a round has one, or twice as many motes.
+        """
+        quorum = self._config.quorum
+        fewest, since = self._narrowly_spread or (quorum, inf)
+        if self._narrowly_spread and motes >= min(2 * fewest, quorum):
+            for reading in self._store.pending.values():
+                reading.was_sent &= reading.created < since
+            self._narrowly_spread, fewest, since = None, quorum, inf
+        for reading in readings:
+            reading.was_sent = True
+        if readings and motes < quorum:
+            first = min(reading.created for reading in readings)
+            self._narrowly_spread = min(fewest, motes), int(min(since, first))
+
     def note_stall(self) -> None:
         """A round was too small to seal."""
         self._stalled_s = self._clock.monotonic_s
@@ -231,4 +249,5 @@ class Source:
 
     def _notify(self, name: str, state: ReadingState) -> None:
         if name:
+            self._store.has_untold = True
             self.notices.append(ReadingEvent(name, "sealed" if state == ReadingState.SEALED else "expired"))

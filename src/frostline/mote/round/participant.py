@@ -212,8 +212,12 @@ class Participant:
         sealed: list[OwnReading] = []
         if assignment and decision.follows_votes:
             self._source.note_decision()
-            for reading in self._sent if decision.outcome == Outcome.SEALED else passed:
-                reading.was_sent = True
+            if decision.outcome == Outcome.SEALED:
+                for reading in self._sent:
+                    reading.was_sent = True
+            else:
+                members = self._freshness.roster.electorate(self.stripe).members
+                self._source.note_spread(passed, max(members - decision.absent, 1))
             sealed = passed if decision.sealed else []
             accepted = self._newly_accepted(decision)
             succeeds(partial(self._store.set_outcome, self.name, decision.sealed, decision.serial, accepted))

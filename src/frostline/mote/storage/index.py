@@ -67,8 +67,9 @@ class OwnReading:
 class LogIndex:
     """The tables, which are built by replaying the log."""
 
-    def __init__(self, log: FlashLog, rounds_max: int, overflow: Overflow) -> None:
+    def __init__(self, log: FlashLog, rounds_max: int, wanted_s: int, overflow: Overflow) -> None:
         self._rounds_max = rounds_max
+        self._wanted_s = wanted_s
         self.rounds: dict[RoundName, RoundIndex] = {}
         self.overflow = overflow
         self.readings: dict[bytes, OwnReading] = {}
@@ -173,9 +174,14 @@ class LogIndex:
             self._take_out(name)
 
     def _worth(self, name: RoundName) -> tuple[bool, bool, Timestamp]:
-        """At a boot, rounds of which nothing sealed are taken out first, then copies, and then the oldest."""
+        """At a boot, spare rounds are taken out first, then copies, and then the oldest."""
         index = self.rounds[name]
-        return index.sealed != 0, not index.is_copy, index.created
+        is_spare = self._is_spare(index, self._newest_replayed)
+        return not is_spare, not is_spare and not index.is_copy, index.created
+
+    def _is_spare(self, index: RoundIndex, now: float) -> bool:
+        """Nothing of it sealed, or it seems long past. The first may still hold pending readings."""
+        return index.sealed == 0 or now - index.created >= self._wanted_s
 
     def _take_out(self, name: RoundName) -> None:
         """Of the index. It goes to the overflow, if a seal may count on it."""

@@ -183,6 +183,7 @@ class FlashLog:
         self.has_broken_link = False  # so the blocks after it may be of another history
         self.corrections = 0  # how often an entry has been read with a bit put right
         self.damage_sum = 0  # a checksum of the damage, by which a later boot can know it again
+        self._summed_blocks = 0  # a bitmap of those that have a part in it
         self._damaged_until = 0  # the position of the last damaged entry
         self.gaps_passed = 0  # lost blocks and stretches of damage, before the record that `replay` is at
         self.replayed_sums = [0] * BLOCKS  # a checksum of each block, as `replay` read it
@@ -242,6 +243,7 @@ class FlashLog:
         sums_before: list[int] | None = None  # of the block before, unless that is known to be lost
         is_end_damaged = False  # of that block, and so perhaps the very entry that the link names
         for number in self._numbers():
+            damage_sum = self.damage_sum
             block = self._block(number)
             self.replayed_sums[number % BLOCKS] = crc32(block)
             contents = _scan(block, number)
@@ -261,6 +263,8 @@ class FlashLog:
             is_end_damaged = any(first >= contents.end for first, _ in contents.damage)
             if sums_before is None:
                 self._note_lost(number)
+            if self.damage_sum != damage_sum:  # its link may tell of the block before
+                self._summed_blocks |= 1 << number % BLOCKS | 1 << (number - 1) % BLOCKS
             start = _address_of(number)
             for offset, record in contents.records:
                 while contents.damage and contents.damage[0][0] < offset:
@@ -366,9 +370,14 @@ class FlashLog:
         return range(start, start + BLOCK_BYTES) if self._numbers() else range(0)
 
     def drop_oldest(self) -> None:
-        """Syncs, then erases the oldest block. The caller has appended again what it still needs of it."""
+        """Syncs, then erases the oldest block. The caller has appended again what it still needs of it.
+
+        `damage_sum` follows, or the next boot would take the rest of the known damage for new.
+        """
         if not self._numbers():
             return
+        bit = 1 << self._oldest % BLOCKS
+        is_all_known = self._summed_blocks & bit and self._sum_at_a_boot() == self.damage_sum
         if self._oldest == self._newest:
             self.close_block()
         with suppress(LogFull):  # then a boot before the next link takes the block for lost
@@ -377,7 +386,19 @@ class FlashLog:
         self.sync()
         self._orphan_blocks.add(self._oldest % BLOCKS)
         self._oldest += 1
+        self._summed_blocks &= ~bit
         self._erase_orphans()
+        if is_all_known and (damage_sum := self._sum_at_a_boot()) is not None:
+            self.damage_sum = damage_sum
+
+    def _sum_at_a_boot(self) -> int | None:
+        try:
+            log = FlashLog(self._flash)
+            for _ in log.replay():
+                pass
+        except OSError:
+            return None
+        return log.damage_sum
 
     def _numbers(self) -> range:
         return range(self._oldest, self._newest + 1)

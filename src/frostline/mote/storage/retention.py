@@ -51,6 +51,10 @@ class Retention(NamedTuple):
     readings: int  # of all stripes
     spare_s: int = 0  # for which rounds are kept beyond that, unless their room is needed
 
+    @property
+    def wanted_s(self) -> int:
+        return self.period_s + self.spare_s
+
     def takes_s(self, readings: int) -> float:
         """How long so many readings take at the survey's rate."""
         return readings * self.period_s / self.readings

@@ -97,9 +97,10 @@ class Store(LogIndex):
         self._flash = MonitoredFlash(flash, telemetry)
         self.is_failing = False  # when it was last put to the test
         self.keeps_finalised = False  # while its host has nowhere else to keep their fates
+        self.has_untold = True  # fates, which its host has yet to take. A boot tells them all again
         self._failures_tested = 0
         self._log = FlashLog(self._flash)
-        super().__init__(self._log, ROUNDS_MAX, Overflow(self._read_overflow))
+        super().__init__(self._log, ROUNDS_MAX, retention.wanted_s, Overflow(self._read_overflow))
         self._block_sums = self._log.replayed_sums  # the boot has served as a scrub
         self._unread_blocks = 0  # a bitmap of those that the chip would not give at the last scrub
         state = self.state or _NO_STATE
@@ -312,14 +313,12 @@ class Store(LogIndex):
         self.forget_finalised()
         self.evict_overflow()
         self._evict_for(block)
-        for name in self._copies():
-            if self.room_for_copies_bytes() >= 0:
-                break
-            self._evict(name)
-        has_slack = self._live_bytes() < _SLACK_BELOW * CAPACITY_BYTES
+        self._evict_for_unsealed(block)
+        self._evict_copies()
+        has_slack = self._has_slack()
         self.overflow.move_out_of(block, self._append)
         self._move_rounds(block, has_slack)
-        self._move_readings(block, has_slack)
+        self._move_readings(block, has_slack or self.has_untold)
         for key in [key for key, address in self.roster_parts.items() if address in block]:
             if part := self.roster_part(*key):
                 self.roster_parts[key] = self._append(part)
@@ -334,9 +333,16 @@ class Store(LogIndex):
             self._keys_address = self._append(self.keys)
         # An erase takes the evidence of a loss with it, so the loss must be on flash first.
         if not self.state or self.state.lost_until < self.lost_until or self._state_address in block:
-            state = self._state_now()
-            self._enter(self._append(state), state)
+            self._append_state()
+        damage_sum = self._log.damage_sum
         self._log.drop_oldest()
+        if self._log.damage_sum != damage_sum:
+            self._append_state()
+            self.sync()
+
+    def _append_state(self) -> None:
+        state = self._state_now()
+        self._enter(self._append(state), state)
 
     def _move_rounds(self, block: range, has_slack: bool) -> None:
         for index in self.rounds.values():
@@ -353,9 +359,9 @@ class Store(LogIndex):
                     self._outcome(index) or OutcomeRecord(*name, index.sealed)
                 )
 
-    def _move_readings(self, block: range, has_slack: bool) -> None:
+    def _move_readings(self, block: range, keeps_all: bool) -> None:
         for reading in [reading for reading in self.readings.values() if reading.address in block]:
-            if (has_slack or reading.state == ReadingState.PENDING) and (raw := self.raw_of(reading)):
+            if (keeps_all or reading.state == ReadingState.PENDING) and (raw := self.raw_of(reading)):
                 reading.address = self._append(ReadingRecord(reading.created, reading.state, raw))
             else:
                 del self.readings[reading.key]
@@ -363,7 +369,7 @@ class Store(LogIndex):
 
     def forget_finalised(self) -> None:
         """Forget readings from before the window. If they sealed, they are in codewords like any others."""
-        for reading in [] if self.keeps_finalised else list(self.readings.values()):
+        for reading in [] if self.keeps_finalised or self.has_untold else list(self.readings.values()):
             is_old = self.clock.age_s(reading.created) > self.retention.period_s
             if is_old and reading.state != ReadingState.PENDING:
                 del self.readings[reading.key]
@@ -616,15 +622,24 @@ class Store(LogIndex):
         since = self._protected_from()
         return [index for index in self.rounds.values() if index.created >= since and index.sealed != 0]
 
-    def _copies(self) -> list[RoundName]:
-        """The rounds of which the mote has only copies, oldest first."""
-        copies = [name for name, index in self.rounds.items() if index.is_copy]
-        return sorted(copies, key=lambda name: self.rounds[name].created)
+    def _evict_copies(self) -> None:
+        """Oldest first. The rounds of one outage may all share a timestamp."""
+
+        def place(name: RoundName) -> tuple[Timestamp, int, RoundName]:
+            outcome = self._outcome(self.rounds[name])
+            return self.rounds[name].created, outcome.serial if outcome else 0, name
+
+        if self.room_for_copies_bytes() < 0:
+            for name in sorted([name for name, index in self.rounds.items() if index.is_copy], key=place):
+                self._evict(name)
+                if self.room_for_copies_bytes() >= 0:
+                    break
 
     def _make_way_for(self, record: CodewordRecord | CopyRecord) -> bool:
         """Make room in the index for this record's round, unless it is a copy that is worth no other."""
         self.evict_overflow()
-        name = min(self.rounds, key=lambda name: (self.rounds[name].sealed != 0, self.rounds[name].created))
+        spare = [name for name, index in self.rounds.items() if self._is_spare(index, self.clock.monotonic_s)]
+        name = min(spare or self.rounds, key=lambda name: self.rounds[name].created)
         index = self.rounds[name]
         if index.sealed == 0 or index.created < self._protected_from():
             self._evict(name)
@@ -670,12 +685,26 @@ class Store(LogIndex):
         pinned_bytes = sum(index.pinned_bytes for index in self.rounds.values())
         for name in sorted(self.rounds, key=lambda name: self.rounds[name].created):
             index = self.rounds[name]
-            is_wanted = self.clock.age_s(index.created) < self.retention.period_s + self.retention.spare_s
+            is_wanted = self.clock.age_s(index.created) < self.retention.wanted_s
             most = (_CROWDED_ABOVE if is_wanted else _SLACK_BELOW) * (CAPACITY_BYTES - self._own_bytes())
             if pinned_bytes <= most or index.created > max(in_block, default=-1):
                 break
             pinned_bytes -= index.pinned_bytes
             self._evict(name)
+
+    def _evict_for_unsealed(self, block: range) -> None:
+        """Rounds that are long past leave slack for this block's unsealed ones, whose readings may be pending."""
+        unsealed = [index for index in self.rounds.values() if index.sealed == 0]
+        young = [index for index in unsealed if self.clock.age_s(index.created) < self.retention.period_s]
+        if any(at in block for index in young for at in index.addresses.values()):
+            until = min(self._protected_from(), self.clock.monotonic_s - self.retention.wanted_s)
+            for name in sorted(self.rounds, key=lambda name: self.rounds[name].created):
+                if self.rounds[name].created >= until or self._has_slack():
+                    break
+                self._evict(name)
+
+    def _has_slack(self) -> bool:
+        return self._live_bytes() < _SLACK_BELOW * CAPACITY_BYTES
 
     def _own_bytes(self) -> int:
         return len(self.roster_parts) * ROSTER_PART_FOOTPRINT + len(self.pending) * READING_FOOTPRINT

@@ -1,0 +1,130 @@
+"""A mote whose flash or index has been full for long still keeps what matters most."""
+
+from pathlib import Path
+
+import pytest
+
+from frostline.formats.batch import BatchName
+from frostline.formats.frames import BATCHES_MAX, RoundName
+from frostline.formats.records import ReadingState
+from frostline.formats.survey import BLOCK_BYTES, HOUR_S
+from frostline.mote.storage.index import codeword_footprint
+from frostline.mote.storage.log import BLOCKS
+from frostline.mote.storage.retention import ROUNDS_MAX
+from frostline.mote.storage.store import Store
+from tests.mote.test_noise import overwrite
+from tests.mote.test_overflow import add_round
+from tests.mote.test_store import ROW_BYTES, store_round
+from tests.support.bench import SIX
+from tests.support.mote_host import MoteHost
+from tests.support.seasons_on_a_desk import started
+
+EVERY_BATCH = (1 << BATCHES_MAX) - 1
+
+
+def fill(store: Store) -> None:
+    tick = 1
+    while store.room_bytes() > BATCHES_MAX * codeword_footprint(ROW_BYTES):
+        store_round(store, tick, EVERY_BATCH)
+        tick += 1
+
+
+def write_blocks(store: Store, blocks: int) -> None:
+    until = store.blocks_written + blocks
+    while store.blocks_written < until:
+        store.save_state()
+
+
+def pass_four_days(host: MoteHost) -> None:
+    host.tell_time(host.clock_s)
+    host.wait(96 * HOUR_S)
+    host.tell_time(host.clock_s)
+
+
+def test_a_full_index_gives_up_rounds_that_are_long_past_before_unsealed_ones(host: MoteHost) -> None:
+    assert all(add_round(host, tick) for tick in range(1, ROUNDS_MAX + 1))
+    pass_four_days(host)
+    store, unsealed = host.mote.store, {RoundName(1_000 + n, 0) for n in range(10)}
+    for name in sorted(unsealed):
+        assert store.add_codeword(BatchName(*name, 0, 0), store.clock.timestamp(), bytes(50))
+        store.set_outcome(name, 0)
+    store.sync()
+    assert unsealed <= store.rounds.keys()
+    assert unsealed <= host.reboot().mote.store.rounds.keys()
+
+
+def test_so_does_a_full_flash(host: MoteHost) -> None:
+    store = host.mote.store
+    fill(store)
+    pass_four_days(host)
+    for tick in 1_000, 1_001:
+        store_round(store, tick, 0)
+    write_blocks(store, BLOCKS)
+    assert store.rounds[RoundName(1_000, 0)].held == store.rounds[RoundName(1_001, 0)].held == EVERY_BATCH
+
+
+def test_copies_of_one_timestamp_go_in_the_order_of_their_serials(host: MoteHost) -> None:
+    store = host.mote.store
+    for serial in range(12, 0, -1):  # as they are fetched
+        for number in range(BATCHES_MAX):
+            assert store.add_copy(
+                BatchName(2_000 - serial, 0, number, 0), store.clock.timestamp(), bytes(ROW_BYTES)
+            )
+        store.set_outcome(RoundName(2_000 - serial, 0), EVERY_BATCH, serial)
+    for tick in range(1, 60):
+        if sum(index.is_copy for index in store.rounds.values()) == 12:
+            store_round(store, tick, EVERY_BATCH)
+    left = {store.serial_of(index) for index in store.rounds.values() if index.is_copy}
+    assert 12 in left and 1 not in left
+
+
+@pytest.mark.parametrize("boots", [1, 2])
+def test_compaction_keeps_a_fate_until_the_host_has_taken_it(host: MoteHost, boots: int) -> None:
+    """The power goes before the call that sealed it returns, and again before the next boot's does."""
+    reading, mote = host.offer(), host.mote
+    fill(mote.store)
+    mote.source.finalise(list(mote.store.pending.values()), ReadingState.SEALED)
+    for _ in range(boots):
+        write_blocks(host.mote.store, BLOCKS)
+        host = host.reboot()
+    assert (reading, "sealed") in host.notices
+    host.wait(1)
+    write_blocks(host.mote.store, BLOCKS)
+    assert not host.mote.store.readings
+
+
+@pytest.mark.parametrize("is_damaged_again", [False, True])
+@pytest.mark.parametrize("bits", [1, 3])
+def test_known_damage_is_no_news_once_a_part_of_it_is_erased(
+    host: MoteHost, bits: int, is_damaged_again: bool
+) -> None:
+    def flip(block: int) -> None:
+        at = block * BLOCK_BYTES + 28
+        overwrite(host.flash, at, bytes([host.flash.read(at, 1)[0] ^ bits]))
+
+    write_blocks(host.mote.store, 45)
+    flip(2)
+    flip(40)
+    host = host.reboot()
+    assert host.mote.store.is_damaged
+    if is_damaged_again:
+        flip(41)
+    write_blocks(host.mote.store, 30)
+    assert host.reboot().mote.store.is_damaged == is_damaged_again
+
+
+def test_a_reading_that_only_its_cut_off_source_stored_is_spread_while_nothing_seals(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    desk = started(tmp_path, monkeypatch, "--motes", 12, *SIX[2:], "--quorum", 4, motes=range(6))
+    desk.until(2)
+    desk.apart = {0}
+    reading = desk.awake()[0].offer()
+    desk.until(5)
+    assert [one.was_sent for one in desk.hosts[0].mote.store.pending.values()] == [True]
+    desk.apart = set()
+    desk.until(12)
+    assert len(desk.hosts[1].mote.store.rounds) == 1, "it goes once more, and no oftener"
+    desk.kill(0)
+    desk.fly("--trust-clock")
+    assert reading in desk.export()[0]
