@@ -693,7 +693,7 @@ class Store(LogIndex):
             self._evict(name)
 
     def _evict_for_unsealed(self, block: range) -> None:
-        """Rounds that are long past leave slack for this block's unsealed ones, whose readings may be pending."""
+        """Rounds long past leave slack for this block's unsealed ones, which hold pending readings."""
         unsealed = [index for index in self.rounds.values() if index.sealed == 0]
         young = [index for index in unsealed if self.clock.age_s(index.created) < self.retention.period_s]
         if any(at in block for index in young for at in index.addresses.values()):
