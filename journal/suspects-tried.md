@@ -42,3 +42,4 @@ All were played on a desk (`tests/support/desk.py`), with six motes unless a tes
 ## The checker
 
 ## Sealing
+- **Three seeds of `frostline torture --aimed --wear`.** On the cc2420, seed 17 keeps every promise. Seed 61 is [S5](../README.md#known-issues): a partition of 71 hours heals, relays run out of frames, and 17 of 1,351 readings are late, of which some become backlog and never seal. Seed 165 on the ideal radio is [A25](bug-a25-behind-past-the-deadline.md).

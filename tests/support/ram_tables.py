@@ -265,6 +265,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "AntiEntropy._standbys": SmallTable(NEIGHBOURS_MAX, 20),
         "AntiEntropy._page": SmallTable(FRAME_BYTES // _SHORTEST_SUMMARY_ENTRY, 8 * _SHORTEST_SUMMARY_ENTRY),
         "AntiEntropy._halves": SmallTable(COPIES_PER_REQUEST, 32 + 1 + 8 * -(-shape.row_bytes // 2)),
+        "RoundQueries._asked": SmallTable(NEIGHBOURS_MAX, 20),
         "RoundQueries._unanswered": SmallTable(query._QUERIES_MAX, 20 + 49),
         "RootElection._heard_s": SmallTable(
             election._REMEMBERED_MAX, 56 + 13

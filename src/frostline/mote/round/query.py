@@ -5,6 +5,7 @@ from math import inf
 from random import Random
 
 from frostline.formats.frames import RoundQuery, RoundReply
+from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.time.timers import STEP_S, Timers
@@ -46,7 +47,7 @@ class RoundQueries:
         neighbours, failures = self._radio.neighbours, self._radio.layer.failures
         others = [mote for mote in neighbours.best(len(neighbours.table)) if mote not in self._asked]
         others.sort(key=lambda mote: failures(mote) > 0 or not neighbours.is_usable(mote))
-        self._asked += others[:_ASKED_EACH_TIME]
+        self._asked = (self._asked + others[:_ASKED_EACH_TIME])[:NEIGHBOURS_MAX]
         self._radio.send(RoundQuery(self._nonce), tuple(self._asked))
 
     @property
