@@ -8,7 +8,7 @@
 
 **Mend.** Until the doubt ends, no mote gets a key that it lacks. The flight that ends it gives none either, so the operator is told first.
 
-A mote that is met before any has told of the missed flight still gets the key, since the drone cannot know better. `fly` then asks for `--recover`, which replaces that key. A key that was made to shut the mote out is not in the backup at all.
+A mote that is met before any has told of the missed flight [may still get the key](bug-key-for-a-retired-mote-met-first.md), since the drone cannot know better. `fly` then asks for the motes' names, which replaces that key. A key that was made to shut the mote out is not in the backup at all.
 
 **Tests.** `test_a_mote_that_a_missed_flight_may_have_retired_waits_…` and `test_a_key_that_a_retired_mote_had_before_any_told_…`, in `tests/device/test_lost_records.py`.
 

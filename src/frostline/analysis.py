@@ -255,7 +255,7 @@ class SurveyData:
         table = pd.DataFrame(places, ids, _OF_A_MOTE).astype(dict.fromkeys(_OF_A_MOTE[1:], float))
         return table.assign(
             state=[row.state for row in rows],
-            heard=self._times([row.health.heard_s if row.health else np.nan for row in rows]),
+            heard=self._times([np.nan if row.heard_s is None else row.heard_s for row in rows]),
             readings=[counts.get(row.mote, 0) for row in rows],
         )
 

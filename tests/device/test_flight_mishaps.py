@@ -1,14 +1,17 @@
 """Flights that are killed, meet few motes, or are flown with a slow clock that was confirmed."""
 
 import errno
+import json
 import os
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import pytest
 
+from frostline.analysis import load
 from frostline.cli import flight_report
 from frostline.csv_files import Cells, append_rows, rows_of
+from frostline.drone.coverage import Cover
 from frostline.drone.flight import Flight
 from frostline.drone.incremental import IncrementalDecoder
 from frostline.errors import writing
@@ -17,6 +20,7 @@ from tests.drone.overflight import Killed
 from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.seasons_on_a_desk import started
+from tests.watch.watching import Watched
 
 ALL = range(6)
 
@@ -176,3 +180,38 @@ def test_a_disk_that_fills_at_the_list_of_visits_spoils_no_flight(tmp_path, monk
     assert flown.exit_code == 0 and "complete" in flown.stdout and "visits.csv" in flown.stderr
     assert desk.fly().exit_code == desk.fly().exit_code == 0
     assert [row["flight"] for row in rows_of(tmp_path / "drone" / "visits.csv")] == ["1"] * 6 + ["2"] * 6
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("lead_hours", [6, -2])
+def test_no_export_or_page_dates_an_undated_flight(tmp_path: Path, monkeypatch, lead_hours: float) -> None:
+    desk = running(tmp_path, monkeypatch)
+    desk.fly()
+    desk.until(4)
+    desk.seal(1)
+    assert not desk.facts(lead_hours=lead_hours)["is_dated"]
+    assert desk.export()[1][4] == "unconfirmed"
+    for feature in json.loads((tmp_path / "exports" / "motes.geojson").read_text())["features"]:
+        assert {feature["properties"][name] for name in ("heard_at", "heard_time", "clock_error_s")} == {None}
+    path = tmp_path / "drone" / "archive.sqlite"
+    assert load(path).motes.heard.isna().all()
+    page = str(Watched(path).state(mote=0)["panels"])
+    assert "clock was in doubt" in page and "last heard it at" not in page and "flight was at" not in page
+
+
+def test_a_loss_before_the_first_cover_is_not_put_down_to_the_first_meeting(
+    tmp_path: Path, monkeypatch
+) -> None:
+    desk = Desk(tmp_path, monkeypatch, is_met_at_once=False)
+    desk.provision()
+    desk.start(*ALL)
+    with monkeypatch.context() as patch:  # as when no round has yet cleared their boots
+        patch.setattr(IncrementalDecoder, "cover", lambda decoder, _: Cover(desk.now_s))
+        desk.fly("--trust-clock")
+    desk.until(2.5)
+    desk.kill(*ALL)
+    desk.wipe(*ALL)
+    desk.start(*ALL)
+    desk.fly("--trust-clock")
+    desk.seal(1)
+    assert desk.facts("--trust-clock")["unwatched_hours"] == 1

@@ -603,6 +603,26 @@ def test_a_doubt_that_ends_in_mid_flight_holds_the_key_back_until_the_landing(se
     assert keys_of(seven, 6).isdisjoint(keys_of(seven, 0))
 
 
+@pytest.mark.parametrize("missed", [(), ("--roll-call",)])
+def test_a_mote_that_a_missed_flight_retired_gets_no_key_by_being_met_first(seven: Desk, missed) -> None:
+    seven.fly("--new-key", route=range(1, 7))
+    back_up(seven)
+    miss_a_flight(seven, "--retire", 0, *missed, route=range(1, 6))
+    seven.fly(route=range(7))
+    assert keys_of(seven, 0).isdisjoint(keys_of(seven, 1))
+
+
+@pytest.mark.parametrize("case", ["in reach", "alone", "passed"])
+def test_a_mote_that_is_met_before_any_that_has_the_key_is_given_it_later(seven: Desk, case: str) -> None:
+    seven.fly("--new-key", route=range(1, 7))
+    if case == "passed":
+        assert "NO KEY YET: motes 0 " in seven.fly(route=range(7)).stdout
+    seven.frozen = set(range(1, 7)) if case == "alone" else set()
+    facts = seven.facts("--roll-call", route=range(7) if case == "passed" else None)
+    assert keys_of(seven, 0) == keys_of(seven, 1) and not facts["owed_key"]
+    assert case == "alone" or facts["roster"]["motes"] == 7
+
+
 def test_a_stray_key_at_a_mote_that_the_backup_never_met_costs_no_verdict(desk: Desk, monkeypatch) -> None:
     desk.provision("--add", 1)
     desk.start(6)

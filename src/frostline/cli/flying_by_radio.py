@@ -231,6 +231,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             "next": rosters.key_epochs.index(rosters.next_key_epoch),
         },
         "may_lack_retirements": rosters.may_lack_retirements and not rosters.is_old,
+        "owed_key": sorted(rosters.owed_key - rosters.retired),
         "with_declined_key": sorted(flight.with_declined_key),
         "in_service": {"motes": len(rosters.in_service(survey)), "most": most_suited(survey)},
         "awaits_recovery": sum(max(one.wanted) for one in rosters.open if one.is_unknown),
@@ -358,6 +359,12 @@ def radio_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]
         of_the_link.append(
             f"NO ROLL CALL: motes {some_motes(keyed, geography)} were given a key that will not be used, and"
             " take no new roster until a visit takes it back; fly the roll call again"
+        )
+    if owed := facts["owed_key"]:
+        of_the_link.append(
+            f"NO KEY YET: motes {some_motes(owed, geography)} lack the key in use, and were met before any"
+            " that has it; they are cut off until the next visit, so fly over them again, with --roll-call"
+            " if one has written them off"
         )
     of_the_link += *_unvisited_lines(facts, geography), *_clock_lines(facts, geography), *_upkeep_lines(facts)
     yield from lines_of(facts, of_the_link, advice_of(facts, geography), geography)

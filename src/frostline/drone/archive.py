@@ -18,6 +18,7 @@ from functools import lru_cache
 from math import inf, isfinite, nextafter
 from operator import attrgetter
 from pathlib import Path
+from statistics import median_low
 from typing import Any, Literal, NamedTuple
 
 import msgspec
@@ -84,6 +85,11 @@ class MoteRow(NamedTuple):
     y: float | None
     state: MoteState
     health: Health | None  # None if it was never heard
+    is_dated: bool = True  # or else `health` has the time at which it is filed, and the clock's lead on that
+
+    @property
+    def heard_s(self) -> float | None:
+        return self.health.heard_s if self.health and self.is_dated else None
 
 
 class HealthRow(NamedTuple):
@@ -370,11 +376,17 @@ class Archive:
                 of_hour[1] += change * (one.state == "pending")
         verdicts: list[Verdict] = [one.verdict for one in self.judged()]
         # A clock that runs ahead stamps hours that have yet to begin.
-        (heard_s,) = self._run("SELECT coalesce(max(heard_s), 0) FROM motes").fetchone()
+        heard_s = self._last_heard_s()
         last = max((hour for hour in counts if counts[hour][0] and hour * HOUR_S <= heard_s), default=-1)
         while len(verdicts) <= last:
             verdicts.append("unconfirmed")
         return [HourSummary(hour, one, *counts.get(hour, (0, 0))) for hour, one in enumerate(verdicts)]
+
+    def _last_heard_s(self) -> float:
+        """An undated flight has only the motes' clocks to go by."""
+        heard = [(row.health, row.is_dated) for row in self._listed_motes() if row.health]
+        clocks_s = [one.heard_s + (one.clock_error_s or 0) for one, is_dated in heard if not is_dated]
+        return max([median_low(clocks_s or [0]), *(one.heard_s for one, _ in heard)])
 
     def gaps(self) -> list[tuple[int, int]]:
         """The first and last of each run of hours that are not complete."""
@@ -430,6 +442,7 @@ class Archive:
     def _listed_motes(self) -> list[MoteRow]:
         rosters = self.rosters()
         retired = rosters.retired if rosters else set()
+        filed_s = set(self.undated_flights().values())
         return [
             MoteRow(
                 mote,
@@ -437,6 +450,7 @@ class Archive:
                 y,
                 "retired" if mote in retired else state,
                 None if health[0] is None else Health(*health),
+                health[0] not in filed_s,
             )
             for mote, x, y, state, *health in self._run(f"{select('motes')} ORDER BY mote")
         ]
@@ -541,8 +555,13 @@ class Archive:
         at_s: float = nextafter(self._run(query, (flight,)).fetchone()[0], inf)
         query = "UPDATE flights SET at_s = ?, since_s = ?, in_round_s = ?, given_up_s = 0 WHERE flight = ?"
         self._run(query, (*Cover(at_s), flight))
-        reports = "SELECT mote, heard_s FROM health WHERE flight = ?"
-        self._run(f"UPDATE motes SET heard_s = ? WHERE (mote, heard_s) IN ({reports})", (at_s, flight))
+        # A visit that was begun again is later than its health report.
+        query = """
+            UPDATE motes SET heard_s = :at_s, clock_error_s = clock_error_s + heard_s - :at_s
+            WHERE (mote, heard_s) IN (SELECT mote, heard_s FROM health WHERE flight = :flight)
+            OR mote IN (SELECT mote FROM health GROUP BY mote HAVING max(flight) = :flight)
+            AND heard_s >= (SELECT min(heard_s) FROM health WHERE flight = :flight)"""
+        self._run(query, {"at_s": at_s, "flight": flight})
         self._run("UPDATE health SET heard_s = ? WHERE flight = ?", (at_s, flight))
         return at_s
 

@@ -287,6 +287,13 @@ class Flight:
         if self._context.tells_time:  # those that it met before it knew that are owed the time too
             for mote in encounters.meet(sorted(self.without_time), partial(self._brief, set())):
                 yield self.visits[mote]
+        check = self._context.backup_check
+        if check and check.keyless and not self.rosters.doubts_its_retired:
+            check.has_a_witness |= is_last_sortie() and not encounters.is_cut_short()
+            if check.has_a_witness:
+                for mote in encounters.meet(sorted(check.keyless), partial(self._brief, set())):
+                    yield self.visits[mote]
+                self.rosters.owed_key |= check.keyless
 
     def call_roll(self, meet: Meet = in_turn) -> Iterator[int]:
         """After flying over the whole basin to the end. Yields each mote that it goes back to."""
@@ -390,8 +397,17 @@ class Flight:
         rosters = self.rosters
         is_first = all(earlier.since_s == inf for earlier in self._archive.chain().covers)
         if is_first and rosters.unwatched_s is None and rosters.lives and not rosters.recovered_epoch:
-            rosters.unwatched_s = whole_hour_s(cover.since_s)
+            rosters.unwatched_s = whole_hour_s(min(cover.since_s, self._first_met_a_quorum_s()))
             rosters.first_window_s = self.decoder.window_start_s if rosters.has_met_a_loss else 0
+
+    def _first_met_a_quorum_s(self) -> float:
+        """By the end of an earlier flight. What the motes have lost since is a gap like any other."""
+        heard_s: dict[int, dict[int, int]] = {}  # by flight and mote
+        for row in self._archive.health():
+            if row.is_dated and row.flight < self.number:
+                heard_s.setdefault(row.flight, {})[row.mote] = date_of(row.heard_s)
+        ends_s = (max(one.values()) for one in heard_s.values() if self._survey.is_quorum(one.keys()))
+        return min(ends_s, default=inf)
 
     def _resume(self, paused: PausedFlight) -> None:
         self.decoder.recall(paused.heard)
@@ -465,6 +481,8 @@ class Flight:
         def synchronise(client: VisitClient) -> Dialogue[None]:
             yield from client.synchronise()
             briefed.add(mote)
+            if client.has_newest_key:
+                self._without_key.discard(mote)
             if client.was_told_time:
                 self.without_time.discard(mote)
 

@@ -111,6 +111,7 @@ class Rosters:
     upheld_s: int = 0  # when they were last all, or it was recovered. Flights before that are allowed for
     may_lack_retirements: bool = False  # those of such a flight, until the operator names the motes
     holds_keys_back: bool = False  # the doubt has ended, but no flight has landed since and warned of those
+    owed_key: set[int] = field(default_factory=set)  # met too early for it, by a flight that found no doubt
     was_sure_s: float = 0  # the last take-off that was sure of its window, before all covers were voided
     given_next_key: set[int] = field(default_factory=set)  # until it is used, they take no neighbour's roster
     strange_version: int = 0  # the highest that a mote has shown, of rosters that it never made
@@ -137,6 +138,11 @@ class Rosters:
     @property
     def is_old(self) -> bool:
         return self.is_lost or bool(self.outdated_by)
+
+    @property
+    def doubts_its_retired(self) -> bool:
+        """Whether a missed flight may have retired motes, and the operator has yet to repeat that."""
+        return self.is_old or self.upholders is not None or self.holds_keys_back
 
     @property
     def newest_key_epoch(self) -> int:
@@ -207,7 +213,7 @@ class Rosters:
             self.upholders = {mote for mote in before if self.set_s.get(mote, 0) >= visited_s}
             self.shown_ids = {}
         self.missed_s = min(visited_s, take_off_s, LAST_S if before is None else self.missed_s)
-        self.may_lack_retirements = True
+        self.may_lack_retirements, self.owed_key = True, set()
         return (self.upholders, self.shown_ids) != (before, shown_before)
 
     def note_missed_ids(self, survey: Survey, ids: Mapping[int, int]) -> bool:

@@ -71,15 +71,28 @@ class BackupCheck:
     def __init__(self, survey: Survey, rosters: Rosters, keep: Callable[[Rosters], None]) -> None:
         self.sound: set[int] = set()  # the motes that have shown this flight a roster of the record's own
         self.ids: dict[int, int] = {}  # by mote: how many it knows the survey to have
+        self.has_a_witness = False  # this flight has met a mote with the key in use, or will meet no more
+        self.keyless: set[int] = set()  # the motes that wait for the key only until then
         self._epochs: dict[int, int] = {}  # by mote: of its newest key
         self._survey = survey
         self._rosters = rosters
         self._keep = keep
 
     def must_wait_for_key(self, mote: int) -> bool:
-        """Whether it lacks the key in use, while a missed flight may have retired it."""
-        is_in_doubt = self._rosters.upholders is not None or self._rosters.holds_keys_back
-        return is_in_doubt and self._epochs.get(mote, 0) < self._rosters.key_epoch
+        """Whether it lacks the key in use, while a missed flight may have retired it.
+
+        Such a mote is just the one that cannot tell of that flight, so another must have had the chance.
+        """
+        rosters = self._rosters
+        self.keyless.discard(mote)
+        if self._epochs.get(mote, 0) >= rosters.key_epoch:
+            self.has_a_witness |= mote not in rosters.retired
+            return False
+        if rosters.doubts_its_retired or mote in rosters.retired:
+            return True
+        if not self.has_a_witness and mote not in rosters.owed_key:
+            self.keyless.add(mote)
+        return mote in self.keyless
 
     def hear(self, mote: int, told: KeyReport) -> None:
         self.ids[mote], self._epochs[mote] = told.roster_ids, told.epoch
@@ -251,6 +264,8 @@ class VisitClient:
         must_wait = context.has_old_record or (check is not None and check.must_wait_for_key(self.mote))
         if self.mote not in rosters.retired and not must_wait:
             self.has_newest_key = not rosters.key_epoch or (yield from self._hand_key(rosters.key_epoch))
+            if self.has_newest_key:
+                rosters.owed_key.discard(self.mote)
             if self.has_newest_key and rosters.newest_key_epoch > rosters.key_epoch:
                 rosters.given_next_key.add(self.mote)
                 self.has_newest_key = yield from self._hand_key(rosters.newest_key_epoch)

@@ -54,6 +54,7 @@ class ArchiveView:
         self.depths_m = archive.depths_m()
         self.places = archive.places()
         self.flights = archive.flights()
+        self.is_dated = len(self.flights) - 1 not in archive.undated_flights()  # the last of them
         self.gaps = archive.gaps()
         self.unwatched_hours = archive.unwatched_hours()
         self.judged = archive.judged()
@@ -121,7 +122,7 @@ class ArchiveView:
 
     @property
     def hour(self) -> float:
-        """Of the last flight."""
+        """Of the last flight, or of the last that has a date."""
         return self.flights[-1].at_s / HOUR_S if self.flights else 0.0
 
     def waiting(self, survey: Survey | None) -> list[Waiting]:

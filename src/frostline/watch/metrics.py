@@ -85,7 +85,7 @@ def _of_the_archive(archive: ArchiveView) -> Iterator[Metric]:
     yield _counts("visited_motes", "Motes, as the drone last found them.", "state", VISITS, archive.visits)
     yield CounterMetricFamily("frostline_flights", "Flights in the archive.", len(archive.flights))
     if archive.flights:
-        yield _gauge("last_flight_seconds", "When the archive's last flight began.", archive.hour * HOUR_S)
+        yield _gauge("last_flight_seconds", "When the last dated flight began.", archive.hour * HOUR_S)
 
 
 def _of_each_mote(view: View) -> Iterator[Metric]:

@@ -69,7 +69,7 @@ def _with_archive(figures: MoteFigures, archive: ArchiveView, hour: float) -> Mo
     flat_at = archive.flat_at.get(mote)
     return figures._replace(
         visit=row.state,
-        heard_at=row.health.heard_s / HOUR_S if row.health else None,
+        heard_at=None if row.heard_s is None else row.heard_s / HOUR_S,
         pending=row.health.pending if row.health else None,
         archived=archive.reading_counts.get(mote, 0),
         battery_percent=report.battery.battery_percent if report else None,

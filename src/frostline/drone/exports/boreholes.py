@@ -50,7 +50,7 @@ def read_boreholes(
         return
     survey = archive.survey_name()
     site_ids = _site_ids([f"{survey}-{metadata.geography.title(row.mote)}" for row in motes])
-    for (mote, x_m, y_m, _, _), site_id in zip(motes, site_ids, strict=True):
+    for (mote, x_m, y_m, *_), site_id in zip(motes, site_ids, strict=True):
         found = measurements_of(archive.readings_of(mote), metadata, metadata.probe, left_out)
         if series := {one.time: one.temperatures_c for one in found}:
             place = (

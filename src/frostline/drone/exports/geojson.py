@@ -31,17 +31,19 @@ def write_motes(archive: Archive, motes: Iterable[MoteRow], metadata: SurveyMeta
 def _feature(
     row: MoteRow, readings: int, in_doubt: int, report: HealthRow | None, metadata: SurveyMetadata
 ) -> dict[str, object]:
-    mote, x_m, y_m, state, health = row
+    mote, x_m, y_m, state, health, is_dated = row
     told = health._asdict() if health else dict.fromkeys(Health._fields)
     del told["heard_s"]
+    if not is_dated:
+        told["clock_error_s"] = None
     properties = {
         "mote": mote,
         **({"name": metadata.geography.name_of(mote)} if metadata.names else {}),
         "state": state,
         "readings": readings,
         "times_in_doubt": in_doubt,
-        "heard_at": round(health.heard_s / HOUR_S, 5) if health else None,
-        "heard_time": iso(metadata.time_of(health.heard_s)) if health else None,
+        "heard_at": None if row.heard_s is None else round(row.heard_s / HOUR_S, 5),
+        "heard_time": None if row.heard_s is None else iso(metadata.time_of(row.heard_s)),
         **told,
         **(report.battery if report else Battery())._asdict(),
         "erase_cycles": report.erase_cycles if report else None,
