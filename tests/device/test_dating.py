@@ -165,11 +165,12 @@ def test_a_hello_that_waited_out_a_pause_puts_the_motes_clock_in_doubt(monkeypat
 
 
 @pytest.mark.parametrize("is_kept", [True, False], ids=["kept", "lost"])
+@pytest.mark.parametrize("wrong", ["neither", "coprocessor", "system", "system, unflown"])
 @pytest.mark.parametrize("is_down", [True, False], ids=["down", "reset"])
 def test_a_boot_without_the_coprocessors_clock_misdates_nothing(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_down: bool, is_kept: bool
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_down: bool, is_kept: bool, wrong: str
 ) -> None:
-    """The drone has corrected that clock, which was half an hour ahead of the system's."""
+    """One clock was half an hour out. If that was the system's, it has been set since."""
 
     def boot(open_line: Callable[[], Line]) -> daemon.Daemon:
         return daemon.Daemon(settings, flash, open_line, listener, MoteFolder(tmp_path))
@@ -183,16 +184,23 @@ def test_a_boot_without_the_coprocessors_clock_misdates_nothing(
         closing(open_flash(tmp_path / "flash")) as flash,
         sensor_server.listen_at(tmp_path / "s") as listener,
     ):
-        with firmware(pauses, 0, lead_s=1_800) as open_line:
+        lead_s, real = 0 if wrong == "neither" else 1_800, time.time
+        with firmware(pauses, 0, lead_s) as open_line, monkeypatch.context() as patch:
+            patch.setattr(time, "time", lambda: real() - lead_s * wrong.startswith("system"))
             mote = boot(open_line)._mote
-            mote.freshness.synchronise(mote.clock.sample(), HOUR_S, HOUR_S)
+            mote.clock.is_in_doubt = False
+            mote.store.save_setting()
+            if wrong != "system, unflown":
+                true_s = round(real() - settings.start_unix_s)
+                mote.freshness.synchronise(mote.clock.sample(), true_s, true_s)
         if not is_kept:
             (tmp_path / "radio-lead.txt").write_bytes(b"damaged")
         with firmware(pauses, 0) as open_line:
             booted = boot(line_opener(f"socket:{tmp_path}/none") if is_down else open_line)
             reading = booted._mote.submit_reading(bytes(64), booted._clock.now_s())
-    assert is_marked_in_doubt(reading) != is_kept
-    assert not is_kept or dated_s(reading) == pytest.approx(settings.clock.now_s(), abs=60)
+    is_known = wrong == "system, unflown" or (wrong == "neither" and is_kept)
+    assert is_marked_in_doubt(reading) != is_known
+    assert wrong == "coprocessor" or dated_s(reading) == pytest.approx(settings.clock.now_s(), abs=60)
 
 
 def test_a_hello_that_waited_does_not_put_the_drones_behind(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -5,10 +5,12 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing
 from pathlib import Path
+from random import Random
 
 import pytest
 
 from frostline.device import fates, sensor_server
+from frostline.device.clock import Pace
 from frostline.device.daemon import Daemon
 from frostline.device.flash import open_flash
 from frostline.device.folder import MoteFolder
@@ -18,8 +20,12 @@ from frostline.device.settings_file import MoteSettings
 from frostline.formats.call import pack_call
 from frostline.formats.frames import Hello, pack_frame
 from frostline.formats.survey import HOUR_S
+from frostline.mote.link.budget import TxBudget
+from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.index import READINGS_MAX
+from frostline.mote.storage.log import BLOCKS
+from frostline.mote.storage.store import Store
 from frostline.testbed.flash import MemoryFlash, deployed
 from tests.device.test_adapters import CONFIG
 from tests.device.test_dating import dated_s
@@ -156,6 +162,53 @@ def test_a_visit_corrects_no_reading_across_a_slip_of_the_clock(board: Board, sl
     assert readings == (slip_s == 0)
 
 
+@pytest.mark.parametrize("step_s", [0, 100, -100])
+def test_nor_after_days_of_uptime(board: Board, step_s: int) -> None:
+    for hours in 0, 144:
+        board.pause(hours * HOUR_S)
+        board.daemon._sensors._request_s = board.up_s
+        board.daemon._answer_sensor({"do": "submit", "payload": "00"})
+    board.pause(120)
+    board._clock_s += step_s
+    board.daemon._take_frame(DRONE, pack_call([]))
+    _, readings, _ = board.mote.source.stamps.run_at(board.mote.clock.sample())
+    assert readings == (step_s == 0)
+
+
+@pytest.mark.parametrize("drift", [-150e-6, 0, 150e-6])
+@pytest.mark.parametrize("step_s", [20, -20])
+def test_a_second_crystal_may_drift_for_days_and_a_step_still_shows(board, drift: float, step_s: int) -> None:
+    board.rate, pace = 1 + drift, Pace(1, has_own_crystal=True)
+    pace.read(time.time)
+    for _ in range(300):
+        board.pause(HOUR_S)
+        assert pace.read(time.time)[1]
+    board._clock_s += step_s
+    assert not pace.read(time.time)[1]
+
+
+@pytest.mark.parametrize("age_s", [0, 2 * CONFIG.window_s])
+def test_a_fate_outlasts_kills_before_its_notice_though_a_full_flash_compacts(monkeypatch, age_s) -> None:
+    def go_round(store: Store) -> None:
+        until = store.blocks_written + BLOCKS
+        while store.blocks_written < until:
+            store.save_state()
+
+    monkeypatch.setattr("frostline.mote.storage.store._SLACK_BELOW", 0)
+    host = MoteHost()
+    reading, store = host.offer(), host.mote.store
+    store.clock.catch_up(age_s)
+    host.mote.source.seal(list(store.pending.values()))
+    go_round(store)
+    monkeypatch.setattr(TxBudget, "recall", lambda budget: go_round(budget._store))
+    for _ in range(2):
+        mote = Mote(host.config, host.flash, Random(0), host.clock_s)
+        assert mote.notices == [(reading, "sealed")]
+    mote.notices.clear()
+    go_round(mote.store)
+    assert not mote.store.readings
+
+
 def test_a_reading_that_seals_after_a_rollback_is_not_called_expired(board: Board) -> None:
     reading, image = board.offer(), board.folder.flash.read_bytes()
     board.wait(CONFIG.window_s + HOUR_S)
@@ -283,7 +336,7 @@ def test_a_reading_that_was_refused_is_not_pending_after_a_boot(failed: int, las
     assert not rebooted.mote.store.readings and not rebooted.notices
 
 
-@pytest.mark.parametrize("rate", [0, 0.01, 0.5])
+@pytest.mark.parametrize("rate", [0, 0.01, 0.05, 0.1, 0.35, 0.5])
 def test_a_mote_whose_clock_stands_still_is_to_the_mesh_as_a_dead_one(board: Board, rate: float) -> None:
     def takes_part() -> tuple[bool, bool]:
         opened, sent = board.mote.radio.opened, []
@@ -297,8 +350,8 @@ def test_a_mote_whose_clock_stands_still_is_to_the_mesh_as_a_dead_one(board: Boa
     assert takes_part() == (True, True)
     board.rate = rate
     board.pause(60)
-    assert takes_part() == (rate > 0.4, rate > 0.4)
-    assert bool(board.daemon._status()["troubles"]) == (rate < 0.4) and board.offer()
+    assert takes_part() == (rate >= 0.1, rate >= 0.1)
+    assert bool(board.daemon._status()["troubles"]) == (rate < 0.1) and board.offer()
     board.rate = 1
     board.pause(60)
     assert takes_part() == (True, True)

@@ -12,8 +12,10 @@ from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
+from frostline.formats.visit import TimeSync
 from frostline.mote.storage.log import number_in_header
 from frostline.mote.time.clock import LAST_S
+from frostline.mote.visit import MoteView
 from frostline.testbed.flash import snapshot_of
 from tests.support.bench import SIX
 from tests.support.commands import frostline
@@ -23,6 +25,10 @@ from tests.support.small_mesh import FailingFlash, fail
 
 MINUTE_HOURS = 1 / 60
 PROFILE = ProbeLayout([0, 1]).pack([-1.5, -3.0], None)
+
+
+class _Killed(BaseException):
+    """Ends a flight at once."""
 
 
 def blocks_in_order(image: bytes) -> list[int]:
@@ -226,6 +232,48 @@ def test_nor_if_the_mote_is_never_met_again(tmp_path, monkeypatch) -> None:
     desk.seal(2)
     desk.kill(2)
     assert dating_of(desk, taken) == ["in doubt"]
+
+
+def test_such_a_setting_at_1970_leaves_what_earlier_flights_brought_as_it_was(tmp_path, monkeypatch) -> None:
+    desk = begun(tmp_path, monkeypatch, 0)
+    before = offer(desk)
+    assert dating_of(desk, before) == ["stamped"]
+    desk.kill(2)
+    desk.start(2, lead_hours=-400_000)
+    with monkeypatch.context() as failing:
+        failing.setattr(desk.hosts[2].flash, "program", fail)
+        desk.fly("--trust-clock")
+    desk.kill(2)
+    desk.start(2, lead_hours=-400_000)
+    after = offer(desk)
+    desk.seal(2)
+    desk.kill(2)
+    assert dating_of(desk, before, after) == ["stamped", "in doubt"]
+
+
+@pytest.mark.parametrize("is_set", [True, False], ids=["after", "before"])
+def test_a_flight_that_dies_as_it_sets_a_rolled_back_mote_leaves_no_time_wrong(
+    tmp_path, monkeypatch, is_set: bool
+) -> None:
+    def die(view: MoteView, sync: TimeSync) -> None:
+        is_the_one = view is desk.hosts[2].mote._view
+        if is_set or not is_the_one:
+            take(view, sync)
+        if is_the_one:
+            raise _Killed
+
+    desk, take = begun(tmp_path, monkeypatch, 2), MoteView.take_time_sync
+    image = bytes(desk.hosts[2].flash.image)
+    desk.wait(100)
+    desk.fly("--trust-clock")
+    desk.kill(2)
+    (tmp_path / "motes/2/flash").write_bytes(image)
+    desk.start(2, lead_hours=2)
+    taken = offer(desk)
+    with monkeypatch.context() as patch, pytest.raises(_Killed):
+        patch.setattr(MoteView, "take_time_sync", die)
+        desk.fly("--trust-clock")
+    assert dating_of(desk, taken, offer(desk)) == ["corrected", "stamped" if is_set else "corrected"]
 
 
 def test_a_setting_that_the_flash_takes_late_leaves_no_doubt(tmp_path, monkeypatch) -> None:

@@ -235,3 +235,30 @@ def test_a_flight_with_a_wrong_clock_expires_no_reading(host: MoteHost, reboots:
     host.visit(2 * WINDOW_S)
     host.wait(HOUR_S)
     assert host.mote.source.is_pending(reading)
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+def test_nor_on_a_board_that_has_booted_at_1970_and_was_set(host: MoteHost, reboots: bool) -> None:
+    reading = host.offer()
+    host.wait(60)
+    host.visit(60)
+    host = host.reboot(-50 * YEAR_S)
+    host.wait(HOUR_S)
+    host.jump(50 * YEAR_S)
+    host.wait(HOUR_S)
+    host = host.reboot() if reboots else host
+    host.visit(2 * WINDOW_S)
+    host.wait(HOUR_S)
+    assert host.mote.source.is_pending(reading)
+
+
+def test_visits_count_all_the_outages_between_them(host: MoteHost) -> None:
+    host.offer()
+    host.wait(60)
+    host.tell_time(host.clock_s)
+    for down_s in WINDOW_S / 2, WINDOW_S / 2, 0:
+        host = host.reboot(down_s)
+        host.wait(600)
+    host.tell_time(host.clock_s)
+    host.wait(HEARTBEAT_S + 1)
+    assert [notice.state for notice in host.notices] == ["expired"]

@@ -252,6 +252,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Store._block_sums": SmallTable(BLOCKS, 32),
         "Store.frames": SmallTable(budget._SLOTS // budget._SLOTS_SAVED_AS_ONE + 4, 24),
         "Clock.visits": visits,
+        "Clock.gaps_at_visits_s": SmallTable(clock.VISITS_MAX, 1 + 32),  # a further column of those
         "Store._sync_record": visits,  # as they were last saved
         "Freshness._last_of_stripe": SmallTable(config.stripes, 32),
         "Source._uncounted": SmallTable(config.stripes, 16),

@@ -9,7 +9,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import Survey
 
 _STEADY_WITHIN_S = 10
-_RATE_MIN = 0.4  # a mote at half speed still holds up no round
+_RATE_MIN = 0.08  # at 0.1 a daemon was seen to hold up no round, and at 0.05 to do so
 _DRIFT_MAX = 200e-6  # of one cheap crystal on another
 
 
@@ -38,24 +38,28 @@ class SurveyClock(NamedTuple):
 
 
 class Pace:
-    """Holds a clock against the system's uptime."""
+    """Holds a clock against the system's uptime. Only one that has another crystal may drift from that."""
 
-    def __init__(self, speed: float) -> None:
+    def __init__(self, speed: float, has_own_crystal: bool) -> None:
         self._speed = speed
-        self._since_s = 0.0  # the uptime at which it was last found unsteady
-        self._least_s = self._most_s = inf  # of its lead then
+        self._drift_max = _DRIFT_MAX if has_own_crystal else 0
+        self._read_s = 0.0  # the uptime at which it was last read
+        self._least_s = self._most_s = inf  # of its lead when it was last found unsteady, and its drift since
 
     def read(self, read_clock: Callable[[], float]) -> tuple[float, bool]:
         """The time, and whether the clock has kept pace since this last returned False."""
         before_s, clock_s, after_s = uptime_s() * self._speed, read_clock(), uptime_s() * self._speed
         least_s, most_s = clock_s - after_s, clock_s - before_s
-        slip_s = max(least_s - self._most_s, self._least_s - most_s)
-        if slip_s <= _STEADY_WITHIN_S + _DRIFT_MAX * (after_s - self._since_s):
+        allowed_s, self._read_s = self._drift_max * (after_s - self._read_s), after_s
+        slip_s = max(least_s - self._most_s, 0) - max(self._least_s - most_s, 0)
+        drift_s = max(min(slip_s, allowed_s), -allowed_s)
+        if abs(slip_s - drift_s) <= _STEADY_WITHIN_S:
+            self._least_s, self._most_s = self._least_s + drift_s, self._most_s + drift_s
             # So that a slow read at the start does not loosen every later one.
             if most_s - least_s < self._most_s - self._least_s - _STEADY_WITHIN_S:
                 self._least_s, self._most_s = least_s, most_s
             return clock_s, True
-        self._since_s, self._least_s, self._most_s = after_s, least_s, most_s
+        self._least_s, self._most_s = least_s, most_s
         return clock_s, False
 
 

@@ -131,7 +131,7 @@ class Daemon:
         self._gain = Gain(folder.clock_lead, self._mote, settings.clock.speed)
         self._setting = ClockSetting(folder.clock_setting, self._mote.store)
         self._keys = KeyWatch()
-        self._pace = Pace(settings.clock.speed)
+        self._pace = Pace(settings.clock.speed, has_own_crystal=sleeps)
         self._standstill = None if sleeps else Standstill(settings.clock)
         if coprocessor:
             coprocessor.attach(self._host, self._take_frame)

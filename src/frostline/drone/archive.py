@@ -295,11 +295,13 @@ class Archive:
 
     def readings_of(self, mote: int) -> Iterator[Recovered]:
         """In order of time."""
-        query = f"SELECT {_READING} FROM readings WHERE mote = ? ORDER BY {_AS_TAKEN}"
-        readings = (Recovered(*row) for row in self._run(query, (mote,)))
+        query = f"SELECT flight, {_READING} FROM readings WHERE mote = ? ORDER BY {_AS_TAKEN}"
+        brought = ((Recovered(*row), flight) for flight, *row in self._run(query, (mote,)))
         if corrections := self._corrections().get(mote):
-            return iter(sorted((corrected(one, *corrections) for one in readings), key=_BY_TIME))
-        return readings
+            return iter(
+                sorted((corrected(one, flight, *corrections) for one, flight in brought), key=_BY_TIME)
+            )
+        return (one for one, _ in brought)
 
     def _corrections(self) -> dict[int, tuple[list[Correction], list[Doubt]]]:
         """A reading's row keeps the time that was signed."""

@@ -38,16 +38,24 @@ class Doubt(NamedTuple):
     from_s: int
     until_s: int
     next_salt: int | None = None  # of the readings that it took once it was set again, until it restarted
+    from_flight: int = 0  # what earlier ones brought home was stamped before
 
-    def covers(self, found: Recovered) -> bool:
+    def covers(self, found: Recovered, flight: int) -> bool:
+        """That flight was the first to bring it."""
         salt = salt_of(found.reading)
         is_later = self.next_salt is not None and (salt - self.next_salt) % SALTS < _LATER_READINGS_MAX
-        return self.from_s - _OPENING_S_MAX <= found.at_s <= self.until_s + _OPENING_S_MAX and not is_later
+        is_within = self.from_s - _OPENING_S_MAX <= found.at_s <= self.until_s + _OPENING_S_MAX
+        return is_within and flight >= self.from_flight and not is_later
+
+
+def is_out(wall_s: int, earliest_s: int, latest_s: int) -> bool:
+    """Whether a clock that showed `wall_s` between the other two is over a minute out."""
+    return not earliest_s - _OPENING_S_MAX <= wall_s <= latest_s + _OPENING_S_MAX
 
 
 def doubt_of(wall_s: int, set_s: int, earliest_s: int, latest_s: int, next_salt: int | None) -> Doubt | None:
     """Of a mote that may have lost the setting of `set_s`, and showed `wall_s` between the next two."""
-    if earliest_s - _OPENING_S_MAX <= wall_s <= latest_s + _OPENING_S_MAX:
+    if not is_out(wall_s, earliest_s, latest_s):
         return None
     since_s = max(latest_s - set_s, 0)
     return Doubt(wall_s - round(since_s * (1 + DRIFT_MAX)), wall_s, next_salt)
@@ -65,9 +73,11 @@ def correction_of(
     return None
 
 
-def corrected(found: Recovered, corrections: Iterable[Correction], doubts: Iterable[Doubt]) -> Recovered:
-    """Both are those of its source."""
+def corrected(
+    found: Recovered, flight: int, corrections: Iterable[Correction], doubts: Iterable[Doubt]
+) -> Recovered:
+    """The last two are those of its source."""
     for correction in corrections:
         if correction.covers(found):
             return found._replace(at_s=max(found.at_s + correction.step_s, 0.0), is_corrected=True)
-    return found._replace(is_doubted=any(doubt.covers(found) for doubt in doubts))
+    return found._replace(is_doubted=any(doubt.covers(found, flight) for doubt in doubts))

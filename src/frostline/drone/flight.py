@@ -191,6 +191,7 @@ class Flight:
             keep_news=self._keep_news,
             expect=setup.expect,
             take_off=TakeOff(date_of(self.at_s), rounds_before, abstain_from, named_s),
+            flight=self.number,
         )
         if paused:
             self._resume(paused)

@@ -87,6 +87,7 @@ class Rosters:
     set_in_ram_s: dict[int, int] = field(
         default_factory=dict
     )  # its time then, if its flash did not take that
+    set_in_ram_flight: dict[int, int] = field(default_factory=dict)  # the first that found it so
     doubts: dict[int, list[Doubt]] = field(default_factory=dict)  # of its readings' times
     lives: dict[int, int] = field(default_factory=dict)  # the `life` of the flash that it was last met with
     replaced_s: dict[int, int] = field(default_factory=dict)  # when that was first met
@@ -445,6 +446,8 @@ class Rosters:
         first = known.setdefault(correction.first_salt, correction)
         if first.contradicts(correction):
             known[first.first_salt] = first._replace(readings=0)
+        elif 0 < first.readings < correction.readings:  # the run went on, as that visit did not set the clock
+            known[first.first_salt] = correction
         is_news = self.corrections.get(mote) != [*known.values()]
         self.corrections[mote] = [*known.values()]
         return is_news
@@ -460,8 +463,10 @@ class Rosters:
 
     def all_doubts(self, mote: int) -> list[Doubt]:
         """A setting that is in RAM alone may be lost at any time, and only the next visit can tell."""
-        is_open = mote in self.set_in_ram_s
-        return self.doubts.get(mote, []) + ([Doubt(self.set_in_ram_s[mote], LAST_S)] if is_open else [])
+        if mote not in self.set_in_ram_s:
+            return self.doubts.get(mote, [])
+        still_open = Doubt(self.set_in_ram_s[mote], LAST_S, from_flight=self.set_in_ram_flight.get(mote, 0))
+        return [*self.doubts.get(mote, []), still_open]
 
     def bring_back_to(self, now_s: float) -> None:
         """All that is recorded has happened by now, whatever an earlier flight's clock said."""

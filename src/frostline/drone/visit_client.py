@@ -10,7 +10,7 @@ from math import inf
 from typing import TypeVar
 
 from frostline.drone.clock_check import ClockCheck
-from frostline.drone.corrections import correction_of, doubt_of
+from frostline.drone.corrections import correction_of, doubt_of, is_out
 from frostline.drone.coverage import date_of
 from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed
@@ -138,6 +138,7 @@ class VisitContext:
     expect: Expect = lambda _mote, _exchange: None
     twins: set[int] = field(default_factory=set)  # the motes that are sure that another device has their id
     take_off: TakeOff = field(default_factory=TakeOff)
+    flight: int = 0  # its number in the archive
     pace: float = 1  # survey seconds to a real one, in a testbed whose clock is not held for a flight
 
     @property
@@ -258,10 +259,13 @@ class VisitClient:
         admitted = newest if rosters.may_admit(self.mote) else 0
         bracket_s = self._bracket_s if context.tells_time else NO_TIME_S
         is_same_flash = rosters.lives.get(self.mote) == self.report.life
-        if was_set_in_ram := context.tells_time and self.mote in rosters.set_in_ram_s:
-            self._note_doubt()  # now, since the reply to the setting may never come
         # Setting the clock wipes out its vote, and starts the window after which a new flash must count.
         context.keep_news(rosters.note_life(self.mote, self.report.life, context.trusted_now_s()))
+        was_set = self.mote in rosters.set_s or self.mote in rosters.set_in_ram_s
+        if context.tells_time and was_set and self.report.life and is_out(self.report.wall_s, *bracket_s):
+            # Now, since the setting wipes out the signs, and the reply to it may never come.
+            told = yield from self._ask(visit.FreshnessRequest(is_early=True), FreshnessReport)
+            self._note_lost_setting(told, is_same_flash)
         sync = visit.TimeSync(
             *bracket_s, admitted, *context.take_off.told_to(self.mote, context.survey), newest, expected
         )
@@ -274,10 +278,10 @@ class VisitClient:
         if self.was_told_time and self.report.life and self.report.has_health:
             rosters.note_setting(self.mote, self.report.wall_s, sync.earliest_s)
         # If it missed the last visit, the drone met another device then, though the two may share a life.
-        if has_missed_a_visit := self.freshness.visited_s + _PROMPT_S < rosters.set_s.get(self.mote, 0):
+        if has_missed_a_visit := self._has_missed_a_visit(self.freshness):
             context.replaced.add(self.mote)
         if self.was_told_time:
-            self._note_setting(was_set_in_ram, has_missed_a_visit, is_same_flash)
+            self._note_setting(is_same_flash)
         if check and self._tells_of_another_flight():
             context.keep_news(rosters.note_missed_flight(self.freshness.visited_s, context.take_off.at_s))
         if check:
@@ -293,28 +297,36 @@ class VisitClient:
         self._met_s = min(rosters.replaced_s.get(self.mote, 0), date_of(context.now_s()))
         self._own_horizon_s = inf if is_strange else rosters.horizon_s(self.mote, self.freshness)
 
-    def _note_setting(self, was_set_in_ram: bool, has_missed_a_visit: bool, is_same_flash: bool) -> None:
+    def _has_missed_a_visit(self, told: FreshnessReport) -> bool:
+        return told.visited_s + _PROMPT_S < self._context.rosters.set_s.get(self.mote, 0)
+
+    def _note_setting(self, is_same_flash: bool) -> None:
         """What becomes of the times of its readings, if it has lost the last setting or may lose this one."""
-        context, told = self._context, self.freshness
-        if found := correction_of(told, *self._bracket_s, has_missed_a_visit or was_set_in_ram):
-            context.keep_news(context.rosters.note_correction(self.mote, found))
-        # A mote that knows of its loss marks its own readings.
-        if was_set_in_ram or (has_missed_a_visit and is_same_flash and not told.run_salt & IN_DOUBT):
-            self._note_doubt(told.run_salt + told.run_readings if told.run_readings else None)
+        context, rosters, told = self._context, self._context.rosters, self.freshness
+        next_salt = told.run_salt + told.run_readings if told.run_readings else None
+        self._note_lost_setting(told, is_same_flash, next_salt)
         if self.report.life and told.marks & visit.IS_SET_IN_RAM:
-            context.rosters.set_in_ram_s.setdefault(self.mote, min(self.report.wall_s, self._bracket_s[0]))
+            rosters.set_in_ram_s.setdefault(self.mote, min(self.report.wall_s, self._bracket_s[0]))
+            rosters.set_in_ram_flight.setdefault(self.mote, context.flight)
             context.keep_news(True)
-        elif was_set_in_ram:
-            del context.rosters.set_in_ram_s[self.mote]
+        elif self.mote in rosters.set_in_ram_s:
+            del rosters.set_in_ram_s[self.mote]
+            rosters.set_in_ram_flight.pop(self.mote, None)
             context.keep_news(True)
 
-    def _note_doubt(self, next_salt: int | None = None) -> None:
-        rosters = self._context.rosters
-        if doubt := doubt_of(
-            self.report.wall_s, rosters.set_s.get(self.mote, 0), *self._bracket_s, next_salt
-        ):
+    def _note_lost_setting(
+        self, told: FreshnessReport, is_same_flash: bool, next_salt: int | None = None
+    ) -> None:
+        context, rosters = self._context, self._context.rosters
+        was_set_in_ram, has_missed_a_visit = self.mote in rosters.set_in_ram_s, self._has_missed_a_visit(told)
+        if found := correction_of(told, *self._bracket_s, has_missed_a_visit or was_set_in_ram):
+            context.keep_news(rosters.note_correction(self.mote, found))
+        # A mote that knows of its loss marks its own readings.
+        is_unaware = was_set_in_ram or (has_missed_a_visit and is_same_flash and not told.run_salt & IN_DOUBT)
+        doubt = doubt_of(self.report.wall_s, rosters.set_s.get(self.mote, 0), *self._bracket_s, next_salt)
+        if is_unaware and doubt:
             rosters.note_doubt(self.mote, doubt)
-            self._context.keep_news(True)
+            context.keep_news(True)
 
     def _tells_of_another_flight(self) -> bool:
         """Whether its last visit was none of the record's. A recovery allows for those before it."""

@@ -40,7 +40,7 @@ from frostline.mote.roster_gossip import RosterGossip
 from frostline.mote.round.election import RootElection
 from frostline.mote.round.factory import RoundFactory
 from frostline.mote.round.retry_times import RetryTimes
-from frostline.mote.source import Source
+from frostline.mote.source import Source, tell_fates_again
 from frostline.mote.storage.flash import succeeds
 from frostline.mote.storage.store import SHORT_OUTAGE_S, Store
 from frostline.mote.time.clock import HEARTBEAT_S
@@ -73,6 +73,7 @@ class Mote:
         self.telemetry = telemetry = Telemetry()
         self.store = store = Store(flash, clock_s, shape.retention(config), telemetry)
         store.is_first_boot &= not config.is_added  # whatever its flash says, it has missed what came before
+        tell_fates_again(store)
         self.clock = store.clock
         self._timers = timers = Timers(store.clock)
         budget = TxBudget(store, shape.backbone_frames(config.stripe_readings_per_hour), telemetry)
@@ -115,7 +116,7 @@ class Mote:
         )
         self._visit_server = VisitServer(config.own_key, self._view, rng)
         self.outbox = layer.outbox
-        self.notices = source.notices
+        self.notices = store.notices
         self.events = telemetry.events
         self.wake_at_s = 0.0
         layer.read_clock(clock_s)

@@ -37,11 +37,28 @@ def pending_max(retention: Retention) -> int:
     return min(max(fitting, PENDING_MIN), READINGS_MAX)
 
 
+def tell_fates_again(store: Store) -> None:
+    """The power may have gone before their notices. Call it before a boot writes, which may compact."""
+    for reading in store.readings.values():
+        if reading.state != ReadingState.PENDING:
+            _notify(store, _id_of(store, reading), reading.state)
+
+
+def _id_of(store: Store, reading: OwnReading) -> str:
+    """It is empty if the reading is damaged."""
+    raw = store.raw_of(reading)
+    return reading_id(raw) if raw else ""
+
+
+def _notify(store: Store, name: str, state: ReadingState) -> None:
+    if name:
+        store.notices.append(ReadingEvent(name, "sealed" if state == ReadingState.SEALED else "expired"))
+
+
 class Source:
     """Accepts the sensor's readings, chooses those that go in a round, and reports what becomes of each."""
 
     def __init__(self, config: MoteConfig, store: Store, rng: Random, telemetry: Telemetry) -> None:
-        self.notices: list[ReadingEvent] = []
         self._config = config
         self._clock = store.clock
         self._store = store
@@ -57,9 +74,6 @@ class Source:
         self.age_min_s = 0.0  # younger readings stay out of the next round
         self.stamps = Stamps(store.clock, rng, store.is_first_boot, config.window_s)
         self._pending_max = pending_max(store.retention)
-        for reading in store.readings.values():
-            if reading.state != ReadingState.PENDING:  # the power may have gone between that and its notice
-                self._notify(self._id_of(reading), reading.state)
         if store.may_have_two_histories:  # the time that has passed may be that of the other
             self.note_set_back(store.clock.monotonic_s)
 
@@ -213,22 +227,13 @@ class Source:
             if some := list(self._with_ids(readings[at : at + _KEYS_PER_RECORD])):
                 self._store.write(FinalStateRecord(state, b"".join(one.key for one, _ in some)), sync=True)
                 for _, name in some:
-                    self._notify(name, state)
+                    _notify(self._store, name, state)
 
     def _with_ids(self, readings: Iterable[OwnReading]) -> Iterator[tuple[OwnReading, str]]:
         """It leaves out any that the flash fails to read."""
         for reading in readings:
             try:
-                name = self._id_of(reading)
+                name = _id_of(self._store, reading)
             except OSError:
                 continue
             yield reading, name
-
-    def _id_of(self, reading: OwnReading) -> str:
-        """It is empty if the reading is damaged."""
-        raw = self._store.raw_of(reading)
-        return reading_id(raw) if raw else ""
-
-    def _notify(self, name: str, state: ReadingState) -> None:
-        if name:
-            self.notices.append(ReadingEvent(name, "sealed" if state == ReadingState.SEALED else "expired"))

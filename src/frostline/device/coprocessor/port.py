@@ -7,8 +7,9 @@ left for the radio. While the co-processor is down the clock runs on by the syst
 A report may be of any age when it is read, since this process may have been paused. So its tick says only
 that it is no earlier than that.
 
-The drone's correction is of the co-processor's clock. So that clock's lead on the system's is kept in a file,
-for a boot at which the co-processor is down, or has been reset.
+The drone's correction is of the co-processor's clock, and a boot at which that is down or has been reset goes
+by the system's. So the lead of the one on the other is kept in a file. If it is large, nothing tells which
+clock was wrong, or whether it still is, and the time is in doubt.
 """
 
 from collections.abc import Callable
@@ -32,6 +33,7 @@ from frostline.mote.mote import Mote
 
 LINK_LAYER = "csl"  # of a survey whose radios are co-processors, since it gives only timed orders
 _LEAD_KEPT_WITHIN_S = 5
+_LEAD_S_MAX = 10  # that leaves a reading's time good to a minute
 _LEAD_KEPT_EVERY_REAL_S = 1.0  # at most
 _RATE_MIN = 1 - 500e-6  # of the co-processor's clock, by the system's
 
@@ -57,7 +59,7 @@ class CoprocessorPort:
         self._lead_path = lead_path
         kept = jotted(lead_path) if lead_path else [0]
         self._lead_s, self._lead_at_s = kept[0] if kept else inf, -inf  # as kept, and the uptime then
-        self._clock_s = offered_s = system_clock.now_s() + sum(kept)  # as last reported
+        self._clock_s = offered_s = system_clock.now_s()  # as last reported
         self._known_s, self._known_at_s = self._clock_s, uptime_s()  # it was at least so late then
         self._news: Report | None = None  # that the mote has yet to be told
         self._frames_for_drone: list[bytes] = []
@@ -71,7 +73,7 @@ class CoprocessorPort:
         is_the_systems = (
             offered_s - _LEAD_KEPT_WITHIN_S <= self._clock_s <= system_clock.now_s() + _LEAD_KEPT_WITHIN_S
         )
-        self._may_be_another = is_the_systems and not kept  # clock than the drone has corrected
+        self._may_be_another = is_the_systems and abs(self._lead_s) > _LEAD_S_MAX  # than the drone corrected
 
     def attach(self, host: Host[Mote], take: Callable[[int, bytes], None]) -> None:
         """`take` is given each frame from the drone."""

@@ -18,6 +18,7 @@ from zlib import crc32
 from frostline.errors import Malformed
 from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.frames import ACCEPTED_MAX, SERIAL_MAX, RosterPart, RoundName, in_groups
+from frostline.formats.reading import reading_id
 from frostline.formats.records import (
     LOST_ROSTER,
     RECORDS,
@@ -36,7 +37,7 @@ from frostline.formats.records import (
 )
 from frostline.formats.survey import BLOCK_BYTES
 from frostline.mote.events import DamageFound, Telemetry
-from frostline.mote.ports import Flash
+from frostline.mote.ports import Flash, ReadingEvent
 from frostline.mote.storage.flash import MonitoredFlash, succeeds
 from frostline.mote.storage.index import LogIndex, OwnReading, key_of
 from frostline.mote.storage.log import BLOCKS, FlashLog, LogFull
@@ -51,7 +52,7 @@ from frostline.mote.storage.retention import (
     SinceVisit,
 )
 from frostline.mote.storage.round_index import RoundIndex
-from frostline.mote.time.clock import LAST_S, NEVER, VISITS_MAX, Clock, Timestamp, Visit
+from frostline.mote.time.clock import GAP_S, LAST_S, NEVER, VISITS_MAX, Clock, Timestamp, Visit
 
 SAVE_EVERY_S = 6 * 60  # while it matters that a crash should lose little monotonic time
 SHORT_OUTAGE_S = 2 * SAVE_EVERY_S  # a boot so soon after the last save counts the time between
@@ -96,6 +97,7 @@ class Store(LogIndex):
         self._telemetry = telemetry
         self._flash = MonitoredFlash(flash, telemetry)
         self.is_failing = False  # when it was last put to the test
+        self.notices: list[ReadingEvent] = []  # of fates, which are only on flash until the host takes these
         self.keeps_finalised = False  # while its host has nowhere else to keep their fates
         self._failures_tested = 0
         self._log = FlashLog(self._flash)
@@ -160,11 +162,26 @@ class Store(LogIndex):
             self.is_damaged = True
             return Clock(hardware_s, start_s, state.setting)
         clock = Clock(hardware_s, monotonic_s, state.setting, visits)
-        if self.state:
-            clock.last_gap = clock.timestamp(), max(elapsed_s - (monotonic_s - state.monotonic_s), 0)
+        if self.pending and visits:
+            with suppress(OSError, Malformed):  # or else they expire later
+                self._recall_gaps(clock)
         if self.state and elapsed_s <= -1:
             clock.set_back_s = -elapsed_s
         return clock
+
+    def _recall_gaps(self, clock: Clock) -> None:
+        """A visit saves the state just after its own record, and that shows the hardware clock then."""
+        visit = None
+        for _, raw in self._log.records():
+            if RECORDS.is_kind(raw, SyncRecord) or (visit and RECORDS.is_kind(raw, StateRecord)):
+                match RECORDS.unpack(raw):
+                    case SyncRecord(fields) if len(fields) >= len(Visit._fields):
+                        visit = Visit(*fields[-len(Visit._fields) :])
+                    case StateRecord() as state if visit:
+                        if visit in clock.visits and abs(state.monotonic_s - visit.timestamp) < GAP_S:
+                            gap_s = to_signed(state.hardware_s) - state.monotonic_s
+                            clock.gaps_at_visits_s.setdefault(visit.timestamp, gap_s)
+                        visit = None
 
     def _finish_boot(self) -> None:
         if self.is_damaged:
@@ -355,15 +372,22 @@ class Store(LogIndex):
 
     def _move_readings(self, block: range, has_slack: bool) -> None:
         for reading in [reading for reading in self.readings.values() if reading.address in block]:
-            if (has_slack or reading.state == ReadingState.PENDING) and (raw := self.raw_of(reading)):
+            is_wanted = has_slack or reading.state == ReadingState.PENDING or self._is_untold(reading)
+            if is_wanted and (raw := self.raw_of(reading)):
                 reading.address = self._append(ReadingRecord(reading.created, reading.state, raw))
             else:
                 del self.readings[reading.key]
                 self.pending.pop(reading.key, None)
 
+    def _is_untold(self, reading: OwnReading) -> bool:
+        """Whether the host has yet to take the notice of its fate, which a boot would then give again."""
+        raw = self.raw_of(reading) if self.notices else None
+        name = reading_id(raw) if raw else ""
+        return any(notice.reading == name for notice in self.notices)
+
     def forget_finalised(self) -> None:
         """Forget readings from before the window. If they sealed, they are in codewords like any others."""
-        for reading in [] if self.keeps_finalised else list(self.readings.values()):
+        for reading in [] if self.keeps_finalised or self.notices else list(self.readings.values()):
             is_old = self.clock.age_s(reading.created) > self.retention.period_s
             if is_old and reading.state != ReadingState.PENDING:
                 del self.readings[reading.key]

@@ -53,8 +53,8 @@ class Clock:
         "_sampled",
         "correction_s",
         "gap_s",
+        "gaps_at_visits_s",
         "is_in_doubt",
-        "last_gap",
         "monotonic_s",
         "set_back_s",
         "slipped_s",
@@ -66,7 +66,7 @@ class Clock:
     ) -> None:
         self.monotonic_s = monotonic_s
         self.gap_s = hardware_s - monotonic_s  # the hardware clock's lead on monotonic time
-        self.last_gap = NEVER, 0.0  # when the hardware clock last leapt, and how far ahead: perhaps a sleep
+        self.gaps_at_visits_s: dict[Timestamp, float] = {}  # what that was then, oldest first, if it is known
         self.slipped_s = 0.0  # of monotonic time, which the radio has shown to be small jumps; timers omit it
         self.set_back_s = 0.0  # by the hardware clock, since the mote last allowed for that
         # It is in doubt from a boot that may have lost the last correction, until the drone gives another.
@@ -94,7 +94,6 @@ class Clock:
                 self.monotonic_s += step_s
             return True
         self.gap_s += step_s
-        self.last_gap = self.timestamp(), max(step_s, 0)
         self.set_back_s += max(-step_s, 0)
         return False
 
@@ -133,6 +132,7 @@ class Clock:
             # A visit dated after this one was misdated. The last is kept, in case it is this one that is.
             self.visits[:-1] = [old for old in self.visits[:-1] if old.latest_s <= latest_s]
             self.visits.append(Visit(latest_s - earliest_s, sample.timestamp, latest_s))
+            self.gaps_at_visits_s[sample.timestamp] = sample.hardware_s - sample.monotonic_s
 
     def date_earlier(self, timestamp: Timestamp, latest_s: int) -> None:
         """Between the last two visits, true time at this timestamp was at most that. It counts as one."""
@@ -154,6 +154,8 @@ class Clock:
             if visits[gone + 1].latest_s >= self.visited_s - window_s:
                 gone = min(others, key=lambda place: visits[place + 1].latest_s - visits[place - 1].latest_s)
             del visits[gone]
+        dated = [visit.timestamp for visit in visits]
+        self.gaps_at_visits_s = {at: gap_s for at, gap_s in self.gaps_at_visits_s.items() if at in dated}
 
     @property
     def visited_s(self) -> int:
@@ -177,8 +179,8 @@ class Clock:
 
     def best_age_s(self, timestamp: Timestamp) -> float:
         """As `age_s`, with a sleep that both the hardware clock and the visits show. Either may be wrong."""
-        gap_at, gap_s = self.last_gap
-        by_hardware_s = self.age_s(timestamp) + (gap_s if timestamp < gap_at else 0)
+        gap_then_s = next((gap_s for at, gap_s in self.gaps_at_visits_s.items() if timestamp <= at), inf)
+        by_hardware_s = self.age_s(timestamp) + self.gap_s - gap_then_s
         since_visit_s = self.monotonic_s - self.visits[-1].timestamp if self.visits else 0
         by_visits_s = self.age_at_last_visit_s(timestamp) + since_visit_s
         return max(self.age_s(timestamp), min(by_hardware_s, by_visits_s))
