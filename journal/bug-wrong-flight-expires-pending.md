@@ -10,4 +10,4 @@
 
 **Test.** `test_a_flight_with_a_wrong_clock_expires_no_reading`, in `tests/mote/test_clock.py`.
 
-**Cost.** Visits allow only for the last outage, so after several an expiry is later than it was, as promise 3 allows. Two more words of RAM.
+**Cost.** Visits allow only for the last outage, so after several an expiry is later than it was, as promise 3 allows. Two more words of RAM. [A later mend](bug-wrong-flight-after-1970.md) counts all gaps.

@@ -69,3 +69,14 @@ def test_motes_that_restart_in_turn_with_a_seal_between_cost_no_verdict(tmp_path
         desk.seal(some[0])
     desk.fly("--trust-clock")
     assert desk.verdicts() == {"complete"}
+
+
+def test_a_blackout_just_after_a_seal_leaves_its_witnesses(tmp_path, monkeypatch) -> None:
+    desk = Desk(tmp_path, monkeypatch)
+    desk.provision()
+    desk.start(*range(6))
+    desk.seal(0)
+    desk.wait(60)
+    for host in desk.hosts.values():
+        assert any(index.sealed for index in host.mote.store.rounds.values())
+        assert not host.mote.store._log._uncommitted

@@ -240,8 +240,8 @@ def test_a_flight_with_a_wrong_clock_expires_no_reading(host: MoteHost, reboots:
 @pytest.mark.parametrize("reboots", [False, True])
 def test_nor_on_a_board_that_has_booted_at_1970_and_was_set(host: MoteHost, reboots: bool) -> None:
     reading = host.offer()
-    host.wait(60)
-    host.visit(60)
+    host.wait(HOUR_S)
+    host.visit()
     host = host.reboot(-50 * YEAR_S)
     host.wait(HOUR_S)
     host.jump(50 * YEAR_S)

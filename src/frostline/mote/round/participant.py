@@ -218,6 +218,8 @@ class Participant:
             accepted = self._newly_accepted(decision)
             succeeds(partial(self._store.set_outcome, self.name, decision.sealed, decision.serial, accepted))
             self._source.seal(sealed)
+            if decision.sealed:  # or after a blackout no holder could witness it
+                succeeds(self._store.sync)
             if decision.proves_continuity:
                 self._freshness.confirm_continuity(self.name.nonce, holds_all)
         if decision.outcome != Outcome.PARENT_LOST:
