@@ -5,8 +5,10 @@ from pathlib import Path
 
 import pytest
 
+from frostline.device.flash import ImageFlash
 from frostline.formats.survey import HOUR_S
 from tests.support.bench import SIX
+from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import started
 
 ALL = range(6)
@@ -72,11 +74,14 @@ def test_motes_that_restart_in_turn_with_a_seal_between_cost_no_verdict(tmp_path
 
 
 def test_a_blackout_just_after_a_seal_leaves_its_witnesses(tmp_path, monkeypatch) -> None:
-    desk = Desk(tmp_path, monkeypatch)
-    desk.provision()
-    desk.start(*range(6))
+    def sync(flash: ImageFlash) -> None:
+        synced[id(flash)] = bytes(flash.image)
+
+    synced: dict[int, bytes] = {}
+    monkeypatch.setattr(ImageFlash, "sync", sync)
+    desk = started(tmp_path, monkeypatch, *SIX)
     desk.seal(0)
     desk.wait(60)
     for host in desk.hosts.values():
-        assert any(index.sealed for index in host.mote.store.rounds.values())
-        assert not host.mote.store._log._uncommitted
+        booted = MoteHost(ImageFlash(synced[id(host.flash)]), host.clock_s, host.config)
+        assert any(index.sealed for index in booted.mote.store.rounds.values())
