@@ -80,8 +80,8 @@ def test_a_blackout_just_after_a_seal_leaves_its_witnesses(tmp_path, monkeypatch
     synced: dict[int, bytes] = {}
     monkeypatch.setattr(ImageFlash, "sync", sync)
     desk = started(tmp_path, monkeypatch, *SIX)
-    desk.seal(0)
-    desk.wait(60)
-    for host in desk.hosts.values():
-        booted = MoteHost(ImageFlash(synced[id(host.flash)]), host.clock_s, host.config)
-        assert any(index.sealed for index in booted.mote.store.rounds.values())
+    for source in range(4):
+        desk.seal(source)
+        for host in desk.hosts.values():
+            booted = MoteHost(ImageFlash(synced[id(host.flash)]), host.clock_s, host.config)
+            assert sum(bool(index.sealed) for index in booted.mote.store.rounds.values()) == source + 1
