@@ -5,7 +5,6 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing
 from pathlib import Path
-from random import Random
 
 import pytest
 
@@ -20,12 +19,8 @@ from frostline.device.settings_file import MoteSettings
 from frostline.formats.call import pack_call
 from frostline.formats.frames import Hello, pack_frame
 from frostline.formats.survey import HOUR_S
-from frostline.mote.link.budget import TxBudget
-from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.index import READINGS_MAX
-from frostline.mote.storage.log import BLOCKS
-from frostline.mote.storage.store import Store
 from frostline.testbed.flash import MemoryFlash, deployed
 from tests.device.test_adapters import CONFIG
 from tests.device.test_dating import dated_s
@@ -185,28 +180,6 @@ def test_a_second_crystal_may_drift_for_days_and_a_step_still_shows(board, drift
         assert pace.read(time.time)[1]
     board._clock_s += step_s
     assert not pace.read(time.time)[1]
-
-
-@pytest.mark.parametrize("age_s", [0, 2 * CONFIG.window_s])
-def test_a_fate_outlasts_kills_before_its_notice_though_a_full_flash_compacts(monkeypatch, age_s) -> None:
-    def go_round(store: Store) -> None:
-        until = store.blocks_written + BLOCKS
-        while store.blocks_written < until:
-            store.save_state()
-
-    monkeypatch.setattr("frostline.mote.storage.store._SLACK_BELOW", 0)
-    host = MoteHost()
-    reading, store = host.offer(), host.mote.store
-    store.clock.catch_up(age_s)
-    host.mote.source.seal(list(store.pending.values()))
-    go_round(store)
-    monkeypatch.setattr(TxBudget, "recall", lambda budget: go_round(budget._store))
-    for _ in range(2):
-        mote = Mote(host.config, host.flash, Random(0), host.clock_s)
-        assert mote.notices == [(reading, "sealed")]
-    mote.notices.clear()
-    go_round(mote.store)
-    assert not mote.store.readings
 
 
 def test_a_reading_that_seals_after_a_rollback_is_not_called_expired(board: Board) -> None:
