@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from frostline.analysis import load
-from frostline.cli import flight_report
+from frostline.cli import flight_report, next_route
 from frostline.csv_files import Cells, append_rows, rows_of
 from frostline.drone.coverage import Cover
 from frostline.drone.flight import Flight
@@ -215,3 +215,34 @@ def test_a_loss_before_the_first_cover_is_not_put_down_to_the_first_meeting(
     desk.fly("--trust-clock")
     desk.seal(1)
     assert desk.facts("--trust-clock")["unwatched_hours"] == 1
+
+
+def test_a_source_is_asked_whether_its_archived_reading_has_sealed(tmp_path: Path, monkeypatch) -> None:
+    """The holders have lost the outcome, and the flight is sure before it meets the source."""
+    desk = started(tmp_path, monkeypatch, *SIX)
+    reading = desk.seal(5)
+    for mote in range(5):
+        view = desk.hosts[mote].mote._view
+        monkeypatch.setattr(
+            view, "index", lambda index=view.index: (one._replace(outcome=0) for one in index())
+        )
+    desk.fly("--trust-clock", route=ALL)
+    desk.export()
+    states = {row["reading"]: row["state"] for row in rows_of(tmp_path / "exports" / "readings.csv")}
+    assert states[reading] == "sealed"
+
+
+def test_a_full_disk_at_the_next_route_does_not_hide_the_flights_report(tmp_path: Path, monkeypatch) -> None:
+    def fill(folder: Path, *_: object) -> None:
+        with writing(folder):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    desk = started(tmp_path, monkeypatch, *SIX)
+    desk.survey.with_name("motes.csv").write_text(
+        "id,x,y\n" + "".join(f"{mote},{10 * mote},0\n" for mote in ALL)
+    )
+    land = Flight.land
+    monkeypatch.setattr(Flight, "land", lambda flight: land(flight)._replace(motes_wanted=1))
+    monkeypatch.setattr(next_route, "_write_route", fill)
+    flown = desk.fly("--trust-clock", route=range(2))
+    assert "GAP" in flown.stdout and "fly over" in flown.stdout and "no route was written" in flown.stderr

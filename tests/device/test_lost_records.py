@@ -560,6 +560,17 @@ def test_a_missed_flight_shows_while_the_key_of_a_recovery_waits(seven: Desk) ->
     assert "MISSED FLIGHT" in seven.fly("--trust-clock").stdout and "complete" not in seven.verdicts()
 
 
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_an_undated_recovery_allows_only_for_the_flights_before_it(seven: Desk, is_restored: bool) -> None:
+    seven.wait(HOUR_S)
+    lose(seven)
+    assert not seven.facts("--recover", "0-6", lead_hours=24)["is_dated"]
+    back_up(seven)
+    if is_restored:
+        miss_a_flight(seven, "--trust-clock")
+    assert seven.facts("--trust-clock", route=range(3))["has_missed_a_flight"] == is_restored
+
+
 def test_a_missed_flight_shows_though_a_visit_breaks_off_at_the_setting(seven: Desk, monkeypatch) -> None:
     lose_a_roster_of_four(seven)
     view = seven.hosts[3].mote._view

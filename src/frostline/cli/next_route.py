@@ -13,7 +13,7 @@ from frostline.csv_files import write_rows
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.missions import SUFFIX, VISIT_S, Mission, write_mission
 from frostline.drone.routes import where_next
-from frostline.errors import writing
+from frostline.errors import UserError, writing
 from frostline.formats.origin import Origin
 from frostline.geo.geography import Geography, Point
 
@@ -56,7 +56,10 @@ def write_next_route(
     if waypoints and foreign:
         click.echo(f"frostline: {foreign[0]} is not this drone's, so no route was written", err=True)
     elif waypoints:
-        figures = _write_route(folder, waypoints, setup.geography.origin)
+        try:
+            figures = _write_route(folder, waypoints, setup.geography.origin)
+        except UserError as error:  # the flight's verdicts and warnings must still be told
+            click.echo(f"frostline: {error}; no route was written, but the archive has all", err=True)
     return {"next_waypoints": waypoints, "next_mission": figures}
 
 

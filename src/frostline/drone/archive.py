@@ -320,6 +320,11 @@ class Archive:
         """By mote, for those that have any."""
         return dict(self._run("SELECT mote, count(*) FROM readings GROUP BY mote"))
 
+    def has_pending(self, mote: int) -> bool:
+        return bool(
+            self._run("SELECT 1 FROM readings WHERE mote = ? AND state = 'pending'", (mote,)).fetchone()
+        )
+
     def counts_in_doubt(self) -> Counter[int]:
         """By mote: its readings whose times are."""
         return Counter(one.mote for one in self.readings() if one.is_in_doubt)

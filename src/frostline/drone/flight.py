@@ -362,6 +362,8 @@ class Flight:
             if not self._is_dated:
                 self.at_s = archive.undate_flight(self.number)
                 self.hours = hours_in_window(self._survey, self.at_s)
+                # By the earlier of the drone's clock and the motes', since one of them may be right.
+                self.rosters.date_recovery(self._link.now_s() - max(self.clock.median_lead_s, 0))
             if not is_upheld:
                 # What it found sealed stays as it was noted. Its clock and its horizons can add nothing.
                 cover = Cover(self.at_s)
@@ -587,6 +589,8 @@ class Flight:
                 visit.useful += sum(gains)
         # A pending reading may be in no batch yet, and a retired mote's seals may be on no mote that counts.
         sealed_too |= client.mote in self.rosters.retired
+        # Real holders may have lost a round's outcome, and then only the source can tell of the seal.
+        sealed_too |= self._is_real and self._archive.has_pending(client.mote)
         if client.freshness.pending or sealed_too:
             yield from self._pull_own(client, sealed_too)
         if client.report.has_health and client.mote not in self._has_reported:
@@ -616,10 +620,13 @@ class Flight:
         self._has_reported.add(client.mote)
 
     def _pull_own(self, client: VisitClient, sealed_too: bool) -> Dialogue[None]:
-        """The mote's own readings that the archive lacks."""
-        known = {short_id_of(found.reading) for found in self._archive.readings_of(client.mote)}
+        """The mote's own readings that the archive lacks, or does not know to have sealed."""
+        known = {short_id_of(found.reading): found.state for found in self._archive.readings_of(client.mote)}
         short_ids = yield from client.fetch_short_ids(sealed_too)
         wanted = [short_id for short_id in short_ids if short_id not in known]
+        if sealed_too and (unsure := [one for one in short_ids if known.get(one) == "pending"]):
+            pending = (yield from client.fetch_short_ids(False)) if client.freshness.pending else []
+            wanted += sorted(set(unsure).difference(pending))
         readings = yield from client.fetch_readings(wanted)
         with self._archive.saving():
             self.decoder.take_own(client.mote, readings)

@@ -320,6 +320,11 @@ class Rosters:
         self.standing = self._roster_of(survey, version, members)
         self._presume_silent(survey, self.retired, None)
 
+    def date_recovery(self, earliest_s: float) -> None:
+        """If its flight had no date. A later flight's date would allow for those that were missed between."""
+        if self.upheld_s == LAST_S:
+            self.upheld_s = min(max(date_of(earliest_s), 1), LAST_S)
+
     def change_key_for(self, survey: Survey, named: Collection[int]) -> None:
         """Where only the list of the retired is in doubt, a key is enough."""
         self._name(survey, named)
