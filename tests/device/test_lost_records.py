@@ -626,11 +626,12 @@ def test_a_mote_that_a_missed_flight_retired_gets_no_key_by_being_met_first(seve
 @pytest.mark.parametrize("case", ["in reach", "alone", "passed"])
 def test_a_mote_that_is_met_before_any_that_has_the_key_is_given_it_later(seven: Desk, case: str) -> None:
     seven.fly("--new-key", route=range(1, 7))
+    new_key = keys_of(seven, 1) - keys_of(seven, 0)
     if case == "passed":
         assert "NO KEY YET: motes 0 " in seven.fly(route=range(7)).stdout
     seven.frozen = set(range(1, 7)) if case == "alone" else set()
     facts = seven.facts("--roll-call", route=range(7) if case == "passed" else None)
-    assert keys_of(seven, 0) == keys_of(seven, 1) and not facts["owed_key"]
+    assert keys_of(seven, 0) == new_key and not facts["owed_key"]
     assert case == "alone" or facts["roster"]["motes"] == 7
 
 

@@ -624,9 +624,10 @@ class Flight:
         known = {short_id_of(found.reading): found.state for found in self._archive.readings_of(client.mote)}
         short_ids = yield from client.fetch_short_ids(sealed_too)
         wanted = [short_id for short_id in short_ids if short_id not in known]
-        if sealed_too and (unsure := [one for one in short_ids if known.get(one) == "pending"]):
+        unsure = {short_id for short_id in short_ids if known.get(short_id) == "pending"}
+        if self._is_real and sealed_too and unsure:
             pending = (yield from client.fetch_short_ids(False)) if client.freshness.pending else []
-            wanted += sorted(set(unsure).difference(pending))
+            wanted += sorted(unsure.difference(pending))
         readings = yield from client.fetch_readings(wanted)
         with self._archive.saving():
             self.decoder.take_own(client.mote, readings)
