@@ -51,7 +51,7 @@ from frostline.mote.storage.retention import (
     SinceVisit,
 )
 from frostline.mote.storage.round_index import RoundIndex
-from frostline.mote.time.clock import LAST_S, NEVER, VISITS_MAX, Clock, Timestamp, Visit
+from frostline.mote.time.clock import GAP_S, LAST_S, NEVER, VISITS_MAX, Clock, Timestamp, Visit
 
 SAVE_EVERY_S = 6 * 60  # while it matters that a crash should lose little monotonic time
 SHORT_OUTAGE_S = 2 * SAVE_EVERY_S  # a boot so soon after the last save counts the time between
@@ -161,11 +161,26 @@ class Store(LogIndex):
             self.is_damaged = True
             return Clock(hardware_s, start_s, state.setting)
         clock = Clock(hardware_s, monotonic_s, state.setting, visits)
-        if self.state:
-            clock.last_gap = clock.timestamp(), max(elapsed_s - (monotonic_s - state.monotonic_s), 0)
+        if self.pending and visits:
+            with suppress(OSError, Malformed):  # or else they expire later
+                self._recall_gaps(clock)
         if self.state and elapsed_s <= -1:
             clock.set_back_s = -elapsed_s
         return clock
+
+    def _recall_gaps(self, clock: Clock) -> None:
+        """A visit saves the state just after its own record, and that shows the hardware clock then."""
+        visit = None
+        for _, raw in self._log.records():
+            if RECORDS.is_kind(raw, SyncRecord) or (visit and RECORDS.is_kind(raw, StateRecord)):
+                match RECORDS.unpack(raw):
+                    case SyncRecord(fields) if len(fields) >= len(Visit._fields):
+                        visit = Visit(*fields[-len(Visit._fields) :])
+                    case StateRecord() as state if visit:
+                        if visit in clock.visits and abs(state.monotonic_s - visit.timestamp) < GAP_S:
+                            gap_s = to_signed(state.hardware_s) - state.monotonic_s
+                            clock.gaps_at_visits_s.setdefault(visit.timestamp, gap_s)
+                        visit = None
 
     def _finish_boot(self) -> None:
         if self.is_damaged:
