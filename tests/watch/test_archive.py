@@ -450,6 +450,25 @@ def test_a_wait_for_a_seal_is_by_the_motes_own_clock(path: Path, lead: int, wait
     assert ("Sealing is late" in Watched(path).words("header")) == (waited > 3)
 
 
+@pytest.mark.parametrize(("lead", "waited"), [(-5, 0.1), (-5, 4), (5, 0.1), (5, 4)])
+def test_a_clock_may_have_stepped_after_the_stamp(path: Path, lead: int, waited: float) -> None:
+    record_flight(path, SURVEY, 16, HEALTHY)
+    with open_archive(path, create=True) as archive, archive.saving():
+        archive.note_mote(0, "current", Health(16 * HOUR_S, 1, 0, 4096, 5, lead * HOUR_S, 0))
+        archive.add_readings([Recovered("0-1", 0, (16 - waited) * HOUR_S, bytes(64), "pending", "")])
+    assert ("Sealing is late" in Watched(path).words("header")) == (waited > 3)
+
+
+def test_before_the_first_flight_no_figure_says_that_nothing_waits(tmp_path: Path) -> None:
+    frostline("survey", "new", tmp_path / "survey", "--motes", 300, "--readings-per-hour", 80)
+    watched = Watched(tmp_path / "survey")
+    assert (
+        watched.metric("pending_readings", by="cause")
+        == watched.metric("motes_to_replace", by="reason")
+        == {}
+    )
+
+
 @pytest.mark.parametrize(("pending", "is_late"), [(1, False), (2, True)])
 def test_readings_that_have_waited_long_are_a_sign_of_trouble(
     path: Path, pending: int, is_late: bool

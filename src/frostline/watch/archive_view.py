@@ -36,6 +36,7 @@ _UNDECIDED = (
     "A healthy mesh seals within 90 minutes. The next flight will tell.",
 )
 CAUSES = _SILENT[0], _NO_LINK[0], _TOO_FEW[0], _STALLED[0], LATE[0], _UNDECIDED[0]
+_VISIT_S_MAX = 300  # a reading may be taken so long after its mote told of itself, and still be fetched
 _UNHEARD = "silent", "retired"
 _TROUBLES = {
     "rounds_left": "it has left a round early since it booted",
@@ -108,7 +109,7 @@ class ArchiveView:
         return {reading: self._landings_s.get(flight, inf) for reading, flight in flights.items()}
 
     def _leads_s(self, archive: Archive, mote: int, step: tuple[int, int] | None) -> dict[str, int]:
-        """By reading that this mote had stamped before its clock was last set from far out: by how far."""
+        """By reading that this mote may have stamped before its clock was last set from far out: by how far."""
         if step is None:
             return {}
         set_s, lead_s = step
@@ -165,11 +166,17 @@ def _has_waited_long(health: Health | None, readings: list[Recovered], leads_s: 
         return False
     lead_s = health.clock_error_s or 0
     waits_s = [
-        health.heard_s - one.at_s + (0 if one.is_corrected else leads_s.get(one.reading, lead_s))
+        _least_wait_s(health.heard_s - one.at_s, 0 if one.is_corrected else leads_s.get(one.reading, lead_s))
         for one in readings
         if one.state == "pending" and not is_clamped(one.at_s)
     ]
     return any(wait_s > SLOW_TIER.hours * HOUR_S for wait_s in sorted(waits_s)[: health.pending])
+
+
+def _least_wait_s(since_stamp_s: float, lead_s: float) -> float:
+    """The clock may have had that lead at the stamp, or none. But no reading is from the future."""
+    waits_s = since_stamp_s, since_stamp_s + lead_s
+    return min((wait_s for wait_s in waits_s if wait_s > -_VISIT_S_MAX), default=0)
 
 
 def _pending(rows: list[MoteRow]) -> int:

@@ -55,6 +55,8 @@ def _of_any(view: View) -> Iterator[Metric]:
         meaning = "Time left until the next flight must take off; negative once it is overdue."
         yield _gauge("next_flight_due_seconds", meaning, due.hours_left * HOUR_S)
     yield _gauge("archived_readings", "Readings in the drone's archive.", view.archived)
+    if not (view.mesh or (view.archive and view.archive.flights)):
+        return
     causes = [cause.value[0] for cause in Cause] if view.mesh else CAUSES
     pending = {line.cause: line.readings for line in view.waiting}
     yield _counts("pending_readings", "Readings that await a seal.", "cause", causes, pending)

@@ -6,6 +6,7 @@ column.
 """
 
 from collections.abc import Sequence
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
@@ -46,6 +47,10 @@ def read_logged(path: Path, depths_m: Sequence[float]) -> tuple[ProbeLayout, lis
 
 
 def _probe_of(columns: Sequence[str]) -> ProbeLayout | None:
+    """None if they are no header. A row of temperatures may rise as depths do, but begins with a time."""
+    with suppress(ValueError, IndexError):
+        parse_time(columns[0].strip())
+        return None
     try:
         return ProbeLayout([float(depth) for depth in columns[1:]])
     except ValueError:
