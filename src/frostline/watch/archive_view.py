@@ -109,7 +109,7 @@ class ArchiveView:
         return {reading: self._landings_s.get(flight, inf) for reading, flight in flights.items()}
 
     def _leads_s(self, archive: Archive, mote: int, step: tuple[int, int] | None) -> dict[str, int]:
-        """By reading that this mote may have stamped before its clock was last set from far out: by how far."""
+        """By reading that it may have stamped before its clock was last set from far out: by how far."""
         if step is None:
             return {}
         set_s, lead_s = step
