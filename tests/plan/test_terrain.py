@@ -1,7 +1,7 @@
 """Planning on made-up terrain: links, the number of motes, the missions' clearance, and the map."""
 
 import math
-from itertools import pairwise
+from itertools import groupby, pairwise
 from pathlib import Path
 
 import numpy as np
@@ -19,7 +19,7 @@ from frostline.geo.terrain import load_terrain
 from frostline.plan.diffraction import knife_edge_db, terrain_loss_db
 from frostline.plan.flights import Drone, Flights
 from frostline.plan.proposal import Options, read_proposal
-from frostline.plan.radio import Radio
+from frostline.plan.radio import Radio, shortened_by
 from frostline.testbed.scenario.outlines import load_outline
 from tests.plan.made_up_terrain import heights_in, ridge, write_model
 from tests.report.browser import PHONE_PX, opened
@@ -203,3 +203,23 @@ def test_the_wait_lasts_until_the_first_mote_comes_out_from_behind_a_ridge(tmp_p
     proposal = read_proposal(tmp_path / "site.csv", options, origin=HERE)
     for flight in Flights(proposal, Drone(speed_m_s=1, take_offs_m=[(0, 0)])).all:
         assert flight.wait_s > 200
+
+
+@pytest.mark.parametrize("steepness", [2, 3, 4])
+def test_a_radio_that_sleeps_in_a_trench_is_heard_for_two_calls(tmp_path: Path, steepness: int) -> None:
+    write_rows(tmp_path / "site.csv", "id,x,y", [(n, 160 * (n % 2), 100 * (n // 2)) for n in range(30)])
+    model = write_model(
+        tmp_path / "dem.tif", HERE, lambda x, y: 2_500 + np.minimum(60, steepness * abs(abs(x - 80) - 80))
+    )
+    options = Options(readings_per_hour=6, range_m=200, terrain=model)
+    proposal = read_proposal(tmp_path / "site.csv", options, origin=HERE)
+    [sortie] = Flights(proposal, Drone(speed_m_s=20)).all[-1].sorties
+    terrain, antenna_m = sortie.terrain, proposal.antenna_m
+    times_s = np.arange(0, sortie.arrivals_s[-1], 0.25)
+    drone = np.column_stack([np.interp(times_s, sortie.arrivals_s, axis) for axis in sortie.waypoints_m.T])
+    up_m = drone[:, 2] - terrain.heights_m(drone[:, :2])
+    for place in proposal.site.points:
+        away_m = np.linalg.norm(drone - [*place, terrain.heights_m([place])[0] + antenna_m], axis=1)
+        losses_db = terrain_loss_db(terrain, np.tile(place, (len(drone), 1)), drone[:, :2], antenna_m, up_m)
+        spells = groupby(away_m <= shortened_by(200, losses_db))
+        assert max(len(list(looks)) / 4 for is_heard, looks in spells if is_heard) >= 2 * 8

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 import shapely
+from numpy.typing import NDArray
 from scipy.spatial import KDTree
 
 from frostline.audit.record import Points
@@ -126,17 +127,20 @@ class Flights:
             if self._reached([self._mission(path_m, drone.speed_m_s)]) == len(positions_m):
                 break
         wanted = math.ceil(survey.quorum / _ANSWERING_SHARE)
-        nearest_m = sorted(positions_m, key=lambda one: math.dist(one, home_m))
-        near_m, next_m = nearest_m[:wanted], nearest_m[: 2 * wanted][-wanted:]
+        motes = range(len(positions_m))
+        nearest = sorted(motes, key=lambda mote: math.dist(positions_m[mote], home_m))
+        near, further = nearest[:wanted], nearest[: 2 * wanted][-wanted:]
         # A pull can spare only so many, and a roll call that has lost half of the motes writes nobody off.
         spare, half = wanted - survey.quorum, len(positions_m) // 2
         self.all = [
-            self._flight("pull", "the usual flight, over a quorum", near_m, lane_m, survey, spare),
-            self._flight("next", "a quorum further out, if a pull fell short", next_m, lane_m, survey, spare),
+            self._flight("pull", "the usual flight, over a quorum", near, lane_m, survey, spare),
+            self._flight(
+                "next", "a quorum further out, if a pull fell short", further, lane_m, survey, spare
+            ),
             self._flight(
                 "roll-call",
                 "over every mote, after losses or to replace motes",
-                positions_m,
+                motes,
                 lane_m,
                 survey,
                 half,
@@ -169,13 +173,13 @@ class Flights:
         return self._proposal.site.basin.geography
 
     def _flight(
-        self, name: str, purpose: str, motes_m: list[Point], lane_m: float, survey: Survey, dead: int
+        self, name: str, purpose: str, motes: Sequence[int], lane_m: float, survey: Survey, dead: int
     ) -> PlannedFlight:
         """Slow enough that motes come into reach no faster than they can be visited.
 
         Radios that sleep must be called first, and a mote may come into reach just after a call has begun.
         """
-        path_m = sweep(motes_m, lane_m, self.take_offs_m[0])
+        path_m = sweep([self._positions_m[mote] for mote in motes], lane_m, self.take_offs_m[0])
         visit_s = VISIT_S * _held_bytes(survey) / _held_bytes(_USUAL)
         in_reach_m = _IN_REACH_SHARE * self._reach_m
         met_m = np.sort(list(met_along(path_m, self._positions_m, self._reach_m).values()))
@@ -196,8 +200,9 @@ class Flights:
             speed_m_s = slower_m_s
             ways = self._split(path_m, speed_m_s), self._split(path_m[::-1], speed_m_s)
             sorties = min(ways, key=lambda way: (len(way), round(sum(one.time_s for one in way))))
-            passes_m = [longest_passes_m(one.round_trip_m, motes_m, self._reach_m) for one in sorties]
-            in_reach_m = float(np.max(passes_m, axis=0).min()) or in_reach_m
+            if calls_s:
+                passes_m = np.max([self._passes_m(one) for one in sorties], axis=0)[motes]
+                in_reach_m = min(passes_m[passes_m > 0].tolist(), default=in_reach_m)
         wait_s = max(self._longest_lull_s(sortie, dead) for sortie in sorties)
         return PlannedFlight(name, purpose, sorties, self._reached(sorties), 60 * (int(wait_s // 60) + 1))
 
@@ -266,14 +271,29 @@ class Flights:
 
         Without terrain only `path_m` counts. With it, a mote may be hidden until the way home.
         """
-        waypoints, arrivals_s = sortie.waypoints_m, sortie.arrivals_s
-        if not (terrain := self._terrain):
-            met_m = met_along(path_m, self._positions_m, self._reach_m)
-            along_m = np.cumsum([0, *np.hypot(*np.diff(waypoints[:, :2], axis=0).T)])
-            return dict(zip(met_m, np.interp([*met_m.values()], along_m, arrivals_s).tolist(), strict=True))
+        if self._terrain:
+            return {mote: from_s for mote, from_s, _ in reversed(self._spells(sortie, self._terrain))}
+        met_m = met_along(path_m, self._positions_m, self._reach_m)
+        along_m = np.cumsum([0, *np.hypot(*np.diff(sortie.waypoints_m[:, :2], axis=0).T)])
+        return dict(
+            zip(met_m, np.interp([*met_m.values()], along_m, sortie.arrivals_s).tolist(), strict=True)
+        )
+
+    def _passes_m(self, sortie: Mission) -> NDArray[np.float64]:
+        """For each mote, how far the sortie's speed goes in its longest spell within range."""
+        if not self._terrain:
+            return longest_passes_m(sortie.round_trip_m, self._positions_m, self._reach_m)
+        passes_m = np.zeros(len(self._positions_m))
+        glimpse_m = self._proposal.range_m / _LOOKS_PER_RANGE  # the looks cannot measure less
+        for mote, from_s, to_s in self._spells(sortie, self._terrain):
+            passes_m[mote] = max(passes_m[mote], (to_s - from_s) * sortie.speed_m_s, glimpse_m)
+        return passes_m
+
+    def _spells(self, sortie: Mission, terrain: Terrain) -> list[tuple[int, float, float]]:
+        """Each time that a mote can be heard without a break: the mote, from and until when. In order."""
         antenna_m, points = self._proposal.antenna_m, self._proposal.site.points
         range_m = self._proposal.range_m
-        timed = np.column_stack([waypoints, arrivals_s])
+        timed = np.column_stack([sortie.waypoints_m, sortie.arrivals_s])
         looks = np.concatenate(
             [timed[:1]]
             + [
@@ -287,8 +307,11 @@ class Flights:
         up_m = drone[:, 2] - terrain.heights_m(drone[:, :2])
         losses_db = terrain_loss_db(terrain, points[motes], drone[:, :2], antenna_m, up_m)
         is_heard = pairs["v"] <= shortened_by(range_m, losses_db)
-        heard = zip(motes[is_heard].tolist(), drone[is_heard, 3].tolist(), strict=True)
-        return dict(sorted(heard, reverse=True))  # so the earliest of each mote stays
+        heard = set(zip(motes[is_heard].tolist(), pairs["j"][is_heard].tolist(), strict=True))
+        firsts = sorted((mote, look) for mote, look in heard if (mote, look - 1) not in heard)
+        lasts = sorted((mote, look) for mote, look in heard if (mote, look + 1) not in heard)
+        spells = zip(firsts, lasts, strict=True)
+        return [(mote, looks[first, 3], looks[last, 3]) for (mote, first), (_, last) in spells]
 
 
 def _held_bytes(survey: Survey) -> int:
