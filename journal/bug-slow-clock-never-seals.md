@@ -6,7 +6,7 @@
 
 **The cause.** The limit of 0.4 was far above the rate that does harm.
 
-**The fix.** It is 0.08. With no limit, among eight daemons in one hop, a rate of 0.05 left 21 of the others' 68 readings late or unsealed, and sealed two of its own nine. At 0.1 none was late.
+**The fix.** It is 0.08. With no limit, among eight daemons in one hop, a rate of 0.05 left 21 of the others' 68 readings late or unsealed, and sealed two of its own nine. At 0.1 all its own sealed, and none of the others' was late in one run, and 1 of 66 in another on an overloaded machine.
 
 **The test.** `test_a_mote_whose_clock_stands_still_is_to_the_mesh_as_a_dead_one` in `tests/device/test_fates.py`.
 
