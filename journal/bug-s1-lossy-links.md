@@ -115,4 +115,6 @@ Of the 20 torture seeds on the cc2420 that had been late at some time, five were
 
 **What was tried.** Reckoning 30% fewer calls for each burst gave 38, 72 and 57 at 300 motes, against 51, 24 and 54, and was left out. So was taking at least one batch in every round.
 
-**What stays open.** At 300 motes and 0.5, relays still run out of frames. The round's own `Ack` repeats what the link's acknowledgement says, and doing without it has not been tried.
+**What stays open.** At 300 motes and 0.5, relays still run out of frames.
+The six busiest sent 6,100 calls and 2,215 codewords in 2.5 hours, and 18% of the calls were acknowledged. The round's own `Ack` was 22% of them, and `RankReport` 14%.
+Both are answers that are asked for again if lost, so a third trial gave them two tries each. On seeds 1 and 3, 48% and 57% sealed in time without it, 66% and 46% with brief `Ack`s, and 22% and 66% with both. So it was left out.

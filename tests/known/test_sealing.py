@@ -93,3 +93,14 @@ def test_a_clock_that_stops_in_a_round_delays_no_other_motes_seals(tmp_path: Pat
     assert set(found) <= {"7"}
     with promised():
         assert not found
+
+
+@known_bug("S8")
+def test_a_survey_with_a_high_quorum_seals_with_half_of_its_motes_dead(tmp_path: Path) -> None:
+    """The quorum is 83, so promise 7 allows 55 to be silent."""
+    half = {"at": 0.1, "kind": "destroy", "motes": list(range(51))}
+    play_mesh(tmp_path, motes=100, k=72, neighbours=40, hours=4.5, fault=[half])
+    found = breaches(tmp_path)
+    assert found.keys() <= {"7"}
+    with promised():
+        assert not found
