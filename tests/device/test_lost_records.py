@@ -560,6 +560,17 @@ def test_a_missed_flight_shows_while_the_key_of_a_recovery_waits(seven: Desk) ->
     assert "MISSED FLIGHT" in seven.fly("--trust-clock").stdout and "complete" not in seven.verdicts()
 
 
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_an_undated_recovery_allows_only_for_the_flights_before_it(seven: Desk, is_restored: bool) -> None:
+    seven.wait(HOUR_S)
+    lose(seven)
+    assert not seven.facts("--recover", "0-6", lead_hours=24)["is_dated"]
+    back_up(seven)
+    if is_restored:
+        miss_a_flight(seven, "--trust-clock")
+    assert seven.facts("--trust-clock", route=range(3))["has_missed_a_flight"] == is_restored
+
+
 def test_a_missed_flight_shows_though_a_visit_breaks_off_at_the_setting(seven: Desk, monkeypatch) -> None:
     lose_a_roster_of_four(seven)
     view = seven.hosts[3].mote._view
@@ -601,6 +612,27 @@ def test_a_doubt_that_ends_in_mid_flight_holds_the_key_back_until_the_landing(se
     orders = ("--sortie", "2/2") if case == "sorties" else ("--retire", 5, "--roll-call")
     assert "Repeat any such --retire" in seven.fly(*orders).stdout
     assert keys_of(seven, 6).isdisjoint(keys_of(seven, 0))
+
+
+@pytest.mark.parametrize("missed", [(), ("--roll-call",)])
+def test_a_mote_that_a_missed_flight_retired_gets_no_key_by_being_met_first(seven: Desk, missed) -> None:
+    seven.fly("--new-key", route=range(1, 7))
+    back_up(seven)
+    miss_a_flight(seven, "--retire", 0, *missed, route=range(1, 6))
+    seven.fly(route=range(7))
+    assert keys_of(seven, 0).isdisjoint(keys_of(seven, 1))
+
+
+@pytest.mark.parametrize("case", ["in reach", "alone", "passed"])
+def test_a_mote_that_is_met_before_any_that_has_the_key_is_given_it_later(seven: Desk, case: str) -> None:
+    seven.fly("--new-key", route=range(1, 7))
+    new_key = keys_of(seven, 1) - keys_of(seven, 0)
+    if case == "passed":
+        assert "NO KEY YET: motes 0 " in seven.fly(route=range(7)).stdout
+    seven.frozen = set(range(1, 7)) if case == "alone" else set()
+    facts = seven.facts("--roll-call", route=range(7) if case == "passed" else None)
+    assert keys_of(seven, 0) == new_key and not facts["owed_key"]
+    assert case == "alone" or facts["roster"]["motes"] == 7
 
 
 def test_a_stray_key_at_a_mote_that_the_backup_never_met_costs_no_verdict(desk: Desk, monkeypatch) -> None:

@@ -54,7 +54,7 @@ from frostline.testbed.scenario.layouts import MOTES_FILE, load_places
 _NAME_THE_MOTES = (
     "the archive has missed a flight, which may have retired motes. Repeat any such --retire; to change the"
     " key, fly with the newest archive, or with --new-key-for and the ids of all your motes (with"
-    " --recover instead, if it says MISSED FLIGHT or a newer archive is lost)"
+    " --recover instead, if motes are yet to be met or a newer archive is lost)"
 )
 _LANDING_SIGNALS = signal.SIGINT, signal.SIGTERM
 _LANDS_WITHIN_REAL_S = 2.0  # of a signal. The visit under way may come to its end meanwhile
@@ -231,6 +231,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             "next": rosters.key_epochs.index(rosters.next_key_epoch),
         },
         "may_lack_retirements": rosters.may_lack_retirements and not rosters.is_old,
+        "owed_key": sorted(rosters.owed_key - rosters.retired),
         "with_declined_key": sorted(flight.with_declined_key),
         "in_service": {"motes": len(rosters.in_service(survey)), "most": most_suited(survey)},
         "awaits_recovery": sum(max(one.wanted) for one in rosters.open if one.is_unknown),
@@ -358,6 +359,12 @@ def radio_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]
         of_the_link.append(
             f"NO ROLL CALL: motes {some_motes(keyed, geography)} were given a key that will not be used, and"
             " take no new roster until a visit takes it back; fly the roll call again"
+        )
+    if owed := facts["owed_key"]:
+        of_the_link.append(
+            f"NO KEY YET: motes {some_motes(owed, geography)} lack the key in use, and were met before any"
+            " that has it; they are cut off until the next visit, so fly over them again, with --roll-call"
+            " if one has written them off"
         )
     of_the_link += *_unvisited_lines(facts, geography), *_clock_lines(facts, geography), *_upkeep_lines(facts)
     yield from lines_of(facts, of_the_link, advice_of(facts, geography), geography)

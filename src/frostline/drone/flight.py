@@ -287,6 +287,13 @@ class Flight:
         if self._context.tells_time:  # those that it met before it knew that are owed the time too
             for mote in encounters.meet(sorted(self.without_time), partial(self._brief, set())):
                 yield self.visits[mote]
+        check = self._context.backup_check
+        if check and check.keyless and not self.rosters.doubts_its_retired:
+            check.has_a_witness |= is_last_sortie() and not encounters.is_cut_short()
+            if check.has_a_witness:
+                for mote in encounters.meet(sorted(check.keyless), partial(self._brief, set())):
+                    yield self.visits[mote]
+                self.rosters.owed_key |= check.keyless
 
     def call_roll(self, meet: Meet = in_turn) -> Iterator[int]:
         """After flying over the whole basin to the end. Yields each mote that it goes back to."""
@@ -355,6 +362,8 @@ class Flight:
             if not self._is_dated:
                 self.at_s = archive.undate_flight(self.number)
                 self.hours = hours_in_window(self._survey, self.at_s)
+                # By the earlier of the drone's clock and the motes', since one of them may be right.
+                self.rosters.date_recovery(self._link.now_s() - max(self.clock.median_lead_s, 0))
             if not is_upheld:
                 # What it found sealed stays as it was noted. Its clock and its horizons can add nothing.
                 cover = Cover(self.at_s)
@@ -390,8 +399,17 @@ class Flight:
         rosters = self.rosters
         is_first = all(earlier.since_s == inf for earlier in self._archive.chain().covers)
         if is_first and rosters.unwatched_s is None and rosters.lives and not rosters.recovered_epoch:
-            rosters.unwatched_s = whole_hour_s(cover.since_s)
+            rosters.unwatched_s = whole_hour_s(min(cover.since_s, self._first_met_a_quorum_s()))
             rosters.first_window_s = self.decoder.window_start_s if rosters.has_met_a_loss else 0
+
+    def _first_met_a_quorum_s(self) -> float:
+        """By the end of an earlier flight. What the motes have lost since is a gap like any other."""
+        heard_s: dict[int, dict[int, int]] = {}  # by flight and mote
+        for row in self._archive.health():
+            if row.is_dated and row.flight < self.number:
+                heard_s.setdefault(row.flight, {})[row.mote] = date_of(row.heard_s)
+        ends_s = (max(one.values()) for one in heard_s.values() if self._survey.is_quorum(one.keys()))
+        return min(ends_s, default=inf)
 
     def _resume(self, paused: PausedFlight) -> None:
         self.decoder.recall(paused.heard)
@@ -465,6 +483,8 @@ class Flight:
         def synchronise(client: VisitClient) -> Dialogue[None]:
             yield from client.synchronise()
             briefed.add(mote)
+            if client.has_newest_key:
+                self._without_key.discard(mote)
             if client.was_told_time:
                 self.without_time.discard(mote)
 
@@ -569,6 +589,8 @@ class Flight:
                 visit.useful += sum(gains)
         # A pending reading may be in no batch yet, and a retired mote's seals may be on no mote that counts.
         sealed_too |= client.mote in self.rosters.retired
+        # Real holders may have lost a round's outcome, and then only the source can tell of the seal.
+        sealed_too |= self._is_real and self._archive.has_pending(client.mote)
         if client.freshness.pending or sealed_too:
             yield from self._pull_own(client, sealed_too)
         if client.report.has_health and client.mote not in self._has_reported:
@@ -598,10 +620,14 @@ class Flight:
         self._has_reported.add(client.mote)
 
     def _pull_own(self, client: VisitClient, sealed_too: bool) -> Dialogue[None]:
-        """The mote's own readings that the archive lacks."""
-        known = {short_id_of(found.reading) for found in self._archive.readings_of(client.mote)}
+        """The mote's own readings that the archive lacks, or does not know to have sealed."""
+        known = {short_id_of(found.reading): found.state for found in self._archive.readings_of(client.mote)}
         short_ids = yield from client.fetch_short_ids(sealed_too)
         wanted = [short_id for short_id in short_ids if short_id not in known]
+        unsure = {short_id for short_id in short_ids if known.get(short_id) == "pending"}
+        if self._is_real and sealed_too and unsure:
+            pending = (yield from client.fetch_short_ids(False)) if client.freshness.pending else []
+            wanted += sorted(unsure.difference(pending))
         readings = yield from client.fetch_readings(wanted)
         with self._archive.saving():
             self.decoder.take_own(client.mote, readings)
