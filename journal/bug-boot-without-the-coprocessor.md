@@ -6,7 +6,7 @@
 
 **The cause.** The drone's correction is of the co-processor's clock, and the boot added it to the system's.
 
-**The fix.** The daemon keeps the lead of the one on the other in `radio-lead.txt`, with a checksum, and a boot adds that. If the file is missing or damaged, and the time may be the system's, a clock that the drone has set is put in doubt.
+**The fix.** The daemon keeps the lead of the one on the other in `radio-lead.txt`, with a checksum, and a boot [no longer adds that](bug-stale-radio-lead.md). If it is over ten seconds, or the file is missing or damaged, and the time may be the system's, a clock that the drone has set is put in doubt.
 
 **The test.** `test_a_boot_without_the_coprocessors_clock_misdates_nothing` in `tests/device/test_dating.py`.
 

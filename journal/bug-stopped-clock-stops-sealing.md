@@ -6,7 +6,7 @@
 
 **The cause.** A mote answers frames at once, but reports and votes by its timers. So it joined each round and never reported, and a parent gives up only a child that is silent.
 
-**The fix.** A daemon whose clock runs at under 0.4 of the uptime neither takes nor sends frames of the mesh (`Standstill` in `device/clock.py`), and `sensor status` says so. To the others it is dead.
+**The fix.** A daemon whose clock runs at under [0.08](bug-slow-clock-never-seals.md) of the uptime neither takes nor sends frames of the mesh (`Standstill` in `device/clock.py`), and `sensor status` says so. To the others it is dead.
 
 **The test.** `test_a_mote_whose_clock_stands_still_is_to_the_mesh_as_a_dead_one` in `tests/device/test_fates.py`.
 

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from frostline.device import fates, sensor_server
+from frostline.device.clock import Pace
 from frostline.device.daemon import Daemon
 from frostline.device.flash import open_flash
 from frostline.device.folder import MoteFolder
@@ -156,6 +157,31 @@ def test_a_visit_corrects_no_reading_across_a_slip_of_the_clock(board: Board, sl
     assert readings == (slip_s == 0)
 
 
+@pytest.mark.parametrize("step_s", [0, 100, -100])
+def test_nor_after_days_of_uptime(board: Board, step_s: int) -> None:
+    for hours in 0, 144:
+        board.pause(hours * HOUR_S)
+        board.daemon._sensors._request_s = board.up_s
+        board.daemon._answer_sensor({"do": "submit", "payload": "00"})
+    board.pause(120)
+    board._clock_s += step_s
+    board.daemon._take_frame(DRONE, pack_call([]))
+    _, readings, _ = board.mote.source.stamps.run_at(board.mote.clock.sample())
+    assert readings == (step_s == 0)
+
+
+@pytest.mark.parametrize("drift", [-150e-6, 0, 150e-6])
+@pytest.mark.parametrize("step_s", [20, -20])
+def test_a_second_crystal_may_drift_for_days_and_a_step_still_shows(board, drift: float, step_s: int) -> None:
+    board.rate, pace = 1 + drift, Pace(1, has_own_crystal=True)
+    pace.read(time.time)
+    for _ in range(300):
+        board.pause(HOUR_S)
+        assert pace.read(time.time)[1]
+    board._clock_s += step_s
+    assert not pace.read(time.time)[1]
+
+
 def test_a_reading_that_seals_after_a_rollback_is_not_called_expired(board: Board) -> None:
     reading, image = board.offer(), board.folder.flash.read_bytes()
     board.wait(CONFIG.window_s + HOUR_S)
@@ -283,7 +309,7 @@ def test_a_reading_that_was_refused_is_not_pending_after_a_boot(failed: int, las
     assert not rebooted.mote.store.readings and not rebooted.notices
 
 
-@pytest.mark.parametrize("rate", [0, 0.01, 0.5])
+@pytest.mark.parametrize("rate", [0, 0.01, 0.05, 0.1, 0.35, 0.5])
 def test_a_mote_whose_clock_stands_still_is_to_the_mesh_as_a_dead_one(board: Board, rate: float) -> None:
     def takes_part() -> tuple[bool, bool]:
         opened, sent = board.mote.radio.opened, []
@@ -297,8 +323,8 @@ def test_a_mote_whose_clock_stands_still_is_to_the_mesh_as_a_dead_one(board: Boa
     assert takes_part() == (True, True)
     board.rate = rate
     board.pause(60)
-    assert takes_part() == (rate > 0.4, rate > 0.4)
-    assert bool(board.daemon._status()["troubles"]) == (rate < 0.4) and board.offer()
+    assert takes_part() == (rate >= 0.1, rate >= 0.1)
+    assert bool(board.daemon._status()["troubles"]) == (rate < 0.1) and board.offer()
     board.rate = 1
     board.pause(60)
     assert takes_part() == (True, True)

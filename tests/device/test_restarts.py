@@ -5,8 +5,10 @@ from pathlib import Path
 
 import pytest
 
+from frostline.device.flash import ImageFlash
 from frostline.formats.survey import HOUR_S
 from tests.support.bench import SIX
+from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import started
 
 ALL = range(6)
@@ -69,3 +71,17 @@ def test_motes_that_restart_in_turn_with_a_seal_between_cost_no_verdict(tmp_path
         desk.seal(some[0])
     desk.fly("--trust-clock")
     assert desk.verdicts() == {"complete"}
+
+
+def test_a_blackout_just_after_a_seal_leaves_its_witnesses(tmp_path, monkeypatch) -> None:
+    def sync(flash: ImageFlash) -> None:
+        synced[id(flash)] = bytes(flash.image)
+
+    synced: dict[int, bytes] = {}
+    monkeypatch.setattr(ImageFlash, "sync", sync)
+    desk = started(tmp_path, monkeypatch, *SIX)
+    for source in range(4):
+        desk.seal(source)
+        for host in desk.hosts.values():
+            booted = MoteHost(ImageFlash(synced[id(host.flash)]), host.clock_s, host.config)
+            assert sum(bool(index.sealed) for index in booted.mote.store.rounds.values()) == source + 1
