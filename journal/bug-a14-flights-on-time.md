@@ -24,10 +24,11 @@ The motes after it date the past by that visit. So the cover may end there too, 
 Also, a round that was left open is now settled by a flight that meets only two of its holders, who agree (`test_two_holders_settle_a_round_that_was_left_open`).
 
 **What stays open.** The third case, where motes do not abstain. Promise 7 would pay for the rest: until a mote has voted or abstained, its round may seal on it, and only a holder can show later that it did not.
-And the first, if less than a quorum follows the first sound mote, or the first sortie meets none.
+And the first, if less than a quorum follows the first sound mote, or the first sortie meets none, or its motes stay in a round: once that is settled the cover reaches the take-off, and not the later visit.
+To move it there would need that visit kept, and weighed wherever covers are voided. An error in that is a false `complete`, so it was not built.
 A scenario's flights, which visit all motes at once, ask for neither of these.
 
 **Cost.** One more request a flight, and up to 14 bytes in a `TimeSync`. A take-off uses one of a mote's 13 visits until they are thinned. A flight in mid-round may fail that round, and its readings seal in the next.
 A survey with little flash to spare copies more in compaction, and so wears it faster.
 
-**Test.** `tests/drone/test_flights_on_time.py`. `test_nor_if_the_flight_before_has_just_spoilt_a_round` shows the third case.
+**Test.** `tests/drone/test_flights_on_time.py`. `test_nor_if_the_flight_before_has_just_spoilt_a_round` shows the third case, and `test_and_wherever_the_first_sound_mote_is` what is left of the first.

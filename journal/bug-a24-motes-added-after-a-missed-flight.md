@@ -16,6 +16,7 @@ Now the excuse holds only if the backup had been flown with by a release that te
 
 **Still open, and no mend is possible.** More than half a quorum of motes that are wiped or retired may have been most of a missed roster, and have sealed under it among themselves.
 `test_most_of_a_roster_do_not_uphold_a_backup_against_those_who_had_the_next` plays that, and the reading is then really gone. The drone hears the same whether or not it happened. [Older hours cannot be spared](bug-a23-upgrade-voids-the-season.md) either. `fly` now warns of it.
+Ids that `provision --first-id` skipped count too (`test_ids_that_were_skipped_…`): they are skipped just because a lost file may have given them to motes.
 
 **Tests.** In `tests/device/test_lost_records.py`: `test_motes_that_were_not_told_of_ids_…`, `test_motes_that_are_added_after_a_missed_flight_cost_no_verdict` and `test_added_motes_that_the_missed_flight_knew_of_…`. `test_motes_that_are_wiped_after_a_missed_flight_cost_no_verdict` is expected to fail.
 

@@ -8,7 +8,7 @@
 
 **Mend.** Such a mote waits until the flight has met one that has the key, and the drone goes back to it at the end. If it is out of reach by then, `fly` says `NO KEY YET`, and the next visit gives it.
 
-It still gets the key if the motes that were met before it know of no missed flight, or if a whole flight meets no mote that has the key. The drone cannot then know better.
+It still gets the key if the motes that were met before it know of no missed flight, or if a whole flight meets no mote that has the key. That is [A26](bug-a26-key-for-a-mote-retired-unawares.md).
 
 **Test.** `test_a_mote_that_a_missed_flight_retired_gets_no_key_by_being_met_first` and the one after it, in `tests/device/test_lost_records.py`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The recovery took the date of the archive's next dated flight, and allows for all visits before its date.
 
-**Mend.** As it lands it takes the earlier of the drone's clock and the motes' median. One that is killed before its clock is trusted is still dated as before.
+**Mend.** As it lands it takes the earlier of the drone's clock and the motes' median. One that is killed before its clock is trusted [allows for none](bug-killed-recovery-excuses-later-flights.md).
 
 **Test.** `test_an_undated_recovery_allows_only_for_the_flights_before_it`, in `tests/device/test_lost_records.py`.
 

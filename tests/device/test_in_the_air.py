@@ -92,15 +92,17 @@ class Air:
         self._frames += self.noise()
 
 
-@pytest.fixture
-def air(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Air:
-    desk = Desk(
-        tmp_path, monkeypatch, ("--motes", 30, "--readings-per-hour", 6, "--quorum", 3, "--holders", 3)
-    )
-    desk.provision()
+def air_over(motes: int, folder: Path, patch: pytest.MonkeyPatch) -> Air:
+    desk = Desk(folder, patch, ("--motes", motes, "--readings-per-hour", 6, "--quorum", 3, "--holders", 3))
+    desk.provision("--motes", f"0-{LIVING[-1]}")
     desk.start(*LIVING)
     desk.wait(60)
-    return Air(desk, monkeypatch)
+    return Air(desk, patch)
+
+
+@pytest.fixture
+def air(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Air:
+    return air_over(30, tmp_path, monkeypatch)
 
 
 def in_turn(from_s: float = 0) -> Callable[[float], Collection[int]]:
@@ -304,6 +306,15 @@ def test_so_is_one_that_has_spent_half_its_budget(air: Air) -> None:
     for host in air.desk.hosts.values():
         while not host.mote.radio.budget.is_half_spent:
             host.mote.radio.budget.charge()
+    air.overhears, air.reach = LIVING, in_turn(from_s=200)
+    motes = met(air.facts(wait_s=230))
+    with promised():
+        assert motes == len(LIVING)
+
+
+@known_bug("A15")
+def test_so_is_one_among_hundreds_that_are_yet_to_be_met(tmp_path: Path, monkeypatch) -> None:
+    air = air_over(600, tmp_path, monkeypatch)
     air.overhears, air.reach = LIVING, in_turn(from_s=200)
     motes = met(air.facts(wait_s=230))
     with promised():

@@ -2,6 +2,7 @@
 
 import shutil
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -337,6 +338,19 @@ def test_motes_that_are_wiped_after_a_missed_flight_cost_no_verdict(desk: Desk) 
         assert desk.verdicts() == {"complete"}
 
 
+@known_bug("A24")
+def test_ids_that_were_skipped_cost_no_verdict_after_a_missed_flight(desk: Desk) -> None:
+    desk.provision("--add", 1, "--first-id", 8)
+    desk.start(8)
+    desk.fly("--trust-clock", "--roll-call")
+    back_up(desk)
+    assert desk.verdicts() == {"complete"}
+    miss_a_flight(desk)
+    desk.fly("--trust-clock", "--retire", "6,7")
+    with promised():
+        assert desk.verdicts() == {"complete"}
+
+
 @pytest.mark.parametrize("cause", ["an earlier release", "visits that broke off"])
 def test_motes_that_were_not_told_of_ids_do_not_show_them_to_be_on_no_roster(tmp_path, monkeypatch, cause):
     """The missed roll call heard motes 0 to 2, and gave its roster only to mote 3 and the added ones."""
@@ -560,6 +574,32 @@ def test_a_missed_flight_shows_while_the_key_of_a_recovery_waits(seven: Desk) ->
     assert "MISSED FLIGHT" in seven.fly("--trust-clock").stdout and "complete" not in seven.verdicts()
 
 
+@pytest.mark.parametrize("orders", [(), ("--new-key-for", "0-6")])
+def test_a_recovery_whose_key_was_declined_excuses_no_strange_roster(seven: Desk, orders) -> None:
+    seven.fly("--trust-clock", "--recover", "0-6", route=range(3))
+    back_up(seven)
+    miss_a_flight(seven, "--trust-clock")
+    for earlier in (), ("--roll-call",), ():
+        seven.fly("--trust-clock", *earlier)
+    seven.wait((WINDOW_HOURS + 1) * HOUR_S)
+    seven.fly("--trust-clock")
+    back_up(seven)
+    seven.wait(600)
+    seven.frozen = {4, 5, 6}
+    seven.fly("--trust-clock", "--roll-call")
+    seven.frozen = set()
+    seven.seal(1)  # the others hear of that roster from their neighbours
+    seven.apart = {4, 5, 6}
+    reading = seven.seal(1)
+    restore(seven)
+    with suppress(UserError):  # which refuses the roll call
+        seven.fly("--trust-clock", *orders, route=[4, 5, 6])
+    assert record_of(seven).is_old and seven.export()[1].get(seven.sealed[reading]) != "complete"
+    seven.apart = set()
+    seven.fly("--trust-clock", "--recover", "0-6")
+    assert_goes_on(seven, 7)
+
+
 @pytest.mark.parametrize("is_restored", [False, True])
 def test_an_undated_recovery_allows_only_for_the_flights_before_it(seven: Desk, is_restored: bool) -> None:
     seven.wait(HOUR_S)
@@ -569,6 +609,25 @@ def test_an_undated_recovery_allows_only_for_the_flights_before_it(seven: Desk, 
     if is_restored:
         miss_a_flight(seven, "--trust-clock")
     assert seven.facts("--trust-clock", route=range(3))["has_missed_a_flight"] == is_restored
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_recovery_that_dies_undated_allows_for_no_flight(seven: Desk, monkeypatch, is_restored) -> None:
+    def fall(_: TimeSync) -> None:
+        raise UserError("the drone falls")
+
+    seven.wait(HOUR_S)
+    lose(seven)
+    with monkeypatch.context() as patch, pytest.raises(UserError, match="falls"):
+        patch.setattr(seven.hosts[0].mote._view, "take_time_sync", fall)
+        seven.fly("--recover", "0-6")
+    back_up(seven)
+    if is_restored:
+        miss_a_flight(seven, "--trust-clock")
+    said = seven.fly("--trust-clock", route=range(1, 4)).stdout
+    assert "MISSED FLIGHT" in said and "--recover" in said
+    assert not seven.facts("--recover", "0-6")["may_lack_retirements"]
+    assert_goes_on(seven, 7)
 
 
 def test_a_missed_flight_shows_though_a_visit_breaks_off_at_the_setting(seven: Desk, monkeypatch) -> None:
@@ -623,6 +682,39 @@ def test_a_mote_that_a_missed_flight_retired_gets_no_key_by_being_met_first(seve
     assert keys_of(seven, 0).isdisjoint(keys_of(seven, 1))
 
 
+UNAWARES = pytest.mark.parametrize("case", ["after one that knows nothing", "alone", "owed the key"])
+
+
+def meet_a_retired_mote_unawares(desk: Desk, case: str) -> None:
+    """Mote 0 has missed a change of key. The flight that retired it is lost, and did not meet mote 6."""
+    desk.fly("--new-key", route=range(1, 7))
+    if case == "owed the key":
+        desk.fly(route=range(7))
+    back_up(desk)
+    miss_a_flight(desk, "--retire", 0, route=range(1, 6))
+    desk.frozen = set(range(1, 7)) if case == "alone" else set()
+    desk.fly(route={"alone": None, "owed the key": [0, 1]}.get(case, [6, 0, 1]))
+    desk.frozen = set()
+
+
+@known_bug("A26")
+@UNAWARES
+def test_nor_by_being_met_before_any_that_knows_of_that_flight(seven: Desk, case: str) -> None:
+    meet_a_retired_mote_unawares(seven, case)
+    with promised():
+        assert keys_of(seven, 0).isdisjoint(keys_of(seven, 1))
+
+
+@UNAWARES
+def test_a_retired_mote_that_was_given_the_key_is_named_until_it_is_changed(seven: Desk, case: str) -> None:
+    meet_a_retired_mote_unawares(seven, case)
+    for orders, first in (("--retire", 0), 1), ((), 0):
+        said = seven.fly(*orders, route=range(first, 7)).stdout
+        assert "RETIRED WITH THE KEY: motes 0 " in said and "get no key" not in said
+    assert "WITH THE KEY" not in seven.fly("--new-key-for", "1-6").stdout
+    assert keys_of(seven, 0).isdisjoint(keys_of(seven, 1))
+
+
 @pytest.mark.parametrize("case", ["in reach", "alone", "passed"])
 def test_a_mote_that_is_met_before_any_that_has_the_key_is_given_it_later(seven: Desk, case: str) -> None:
     seven.fly("--new-key", route=range(1, 7))
@@ -633,6 +725,19 @@ def test_a_mote_that_is_met_before_any_that_has_the_key_is_given_it_later(seven:
     facts = seven.facts("--roll-call", route=range(7) if case == "passed" else None)
     assert keys_of(seven, 0) == new_key and not facts["owed_key"]
     assert case == "alone" or facts["roster"]["motes"] == 7
+
+
+@pytest.mark.parametrize("place", [0, 1])
+def test_motes_that_a_sortie_meets_alone_are_given_the_key(seven: Desk, place: int) -> None:
+    """If it is the first sortie, by the next flight."""
+    seven.fly("--new-key", route=range(2, 7))
+    routes = [[2, 3], [4, 5, 6]]
+    routes.insert(place, [0, 1])
+    for is_owed in [True, False][place:]:
+        for number, route in enumerate(routes, 1):
+            said = seven.fly("--roll-call", "--sortie", f"{number}/3", route=route).stdout
+        assert ("NO KEY YET: motes 0, 1 " in said) == is_owed
+    assert keys_of(seven, 0) == keys_of(seven, 2) and record_of(seven).standing.size == 7
 
 
 def test_a_stray_key_at_a_mote_that_the_backup_never_met_costs_no_verdict(desk: Desk, monkeypatch) -> None:

@@ -23,7 +23,7 @@ from frostline.formats.survey_file import read_survey
 from frostline.mote.round.election import RootElection
 from frostline.mote.storage.roster import parts_of
 from tests.support.bench import SIX
-from tests.support.commands import frostline
+from tests.support.commands import frostline, program
 from tests.support.desk import Desk
 from tests.support.mote_host import blank
 from tests.support.roots import decide, root_of
@@ -674,3 +674,22 @@ def test_a_gap_fails_flights_only_until_one_has_found_that_it_cannot_be_closed(t
         later = desk.fly()
         assert later.exit_code == 0 and re.search(r"GAP: \S+ \S+ to \S+ \S+ UTC \(hours? 0", later.stdout)
         assert desk.verdicts() == {"unconfirmed", "complete"} and not desk.facts()["complete"]
+
+
+def test_a_speed_that_is_no_number_makes_no_survey(tmp_path: Path) -> None:
+    assert frostline("survey", "new", tmp_path / "survey", *SIX, "--speed", "nan").exit_code == 2
+    assert not (tmp_path / "survey").exists()
+
+
+def test_a_folder_whose_name_is_not_utf_8_serves_like_any_other(tmp_path: Path) -> None:
+    folder = tmp_path / os.fsdecode(b"gl\xe9cier")
+    strict = {"env": os.environ | {"PYTHONIOENCODING": "utf-8:strict"}, "errors": "replace"}
+    assert program("survey", "new", folder, *SIX, **strict).returncode == 0
+    assert program("provision", folder, "--out", folder / "motes", **strict).returncode == 0
+
+
+def test_and_a_flight_into_one_is_told_in_json(tmp_path: Path, monkeypatch) -> None:
+    desk = Desk(tmp_path, monkeypatch)
+    desk.provision()
+    desk.start(*range(6))
+    assert desk.facts("--trust-clock", out=os.fsdecode(b"gl\xe9cier"))["folder"].endswith("gl?cier")

@@ -1,9 +1,11 @@
 """A flight that hears a quorum of sound motes within a window of the last leaves no gap."""
 
+from collections.abc import Sequence
 from random import Random
 
 import pytest
 
+from frostline.drone import flight
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import SubtreeReport
 from frostline.formats.survey import HOUR_S
@@ -83,13 +85,25 @@ def test_one_motes_false_name_of_a_round_spoils_no_later_visit(tmp_path, monkeyp
     assert desk.facts("--trust-clock", route=OTHERS)["motes"]["current"] == len(OTHERS)
 
 
-def freeze_root(desk: Desk) -> None:
+def test_a_retired_mote_names_no_rounds(tmp_path, monkeypatch) -> None:
+    """The first mote knows of none."""
+    desk = started(tmp_path, monkeypatch, *SIX, "--motes", 9, motes=range(9))
+    desk.apart = {0}
+    desk.seal(1)
+    monkeypatch.setattr(desk.hosts[1].mote._view, "last_rounds", lambda: [77])
+    told: list[TimeSync] = []
+    monkeypatch.setattr(desk.hosts[8].mote._view, "take_time_sync", told.append)
+    desk.fly("--trust-clock", "--retire", 1, route=range(9))
+    assert [told[0].earlier_round] == desk.hosts[2].mote._view.last_rounds()
+
+
+def freeze_root(desk: Desk, motes: Sequence[int] = OTHERS) -> None:
     """Once the others have joined its round. Then wait until they have reported."""
-    elections = [desk.hosts[mote].mote.election for mote in OTHERS]
+    elections = {mote: desk.hosts[mote].mote.election for mote in motes}
     for _ in range(4 * HOUR_S):
-        rounds = {mote: one.running for mote, one in enumerate(elections) if one.running}
+        rounds = {mote: one.running for mote, one in elections.items() if one.running}
         seeking = {mote for mote, one in rounds.items() if one.tree.parent is None}
-        if len(rounds) == len(OTHERS) and len(seeking) == 1 and not rounds[min(seeking)].report:
+        if len(rounds) == len(motes) and len(seeking) == 1 and not rounds[min(seeking)].report:
             desk.frozen = seeking
         if desk.frozen and all(one.report for mote, one in rounds.items() if mote not in seeking):
             return
@@ -155,3 +169,41 @@ def test_covers_join_though_the_first_mote_on_the_route_is_cut_off(tmp_path, mon
             facts = desk.facts("--trust-clock", "--sortie", f"{number}/{len(sorties)}", route=route)
             desk.wait(60 * (len(sorties) - number))
         assert all(last_hour < 4 for _, last_hour in facts["gaps"])
+
+
+def gaps_of_a_full_flash(folder, patch, apart: set[int], sorties, is_in_mid_round: bool) -> list:
+    """The flight at hour 40 is in those `sorties`, and the others meet only sound motes. A quorum is 4."""
+    k, rng, sound = 28, Random(1), sorted({*OTHERS} - apart)
+    desk = started(folder, patch, *SIX, "--quorum", 4, "--readings-per-hour", k, "--window-hours", 46)
+    desk.seal(0)
+    desk.apart = apart
+    for first, last in (2, 3), (3, 40), (41, 80):
+        for number in range(k * first, k * last):
+            desk.until(number / k)
+            desk.awake()[sound[number % len(sound)]].offer(rng.randbytes(64))
+        if last == 40 and is_in_mid_round:
+            patch.setattr(flight, "_ABSTAINING_QUORUM_MAX", 0)  # as if the quorum were large
+            freeze_root(desk, sound)
+        routes = sorties if last == 40 else [sound]
+        for number, route in enumerate(routes, 1):
+            awake = [mote for mote in route if mote not in desk.frozen]
+            facts = desk.facts("--trust-clock", "--sortie", f"{number}/{len(routes)}", route=awake)
+        desk.frozen = set()
+    return [gap for gap in facts["gaps"] if gap[1] >= 4]
+
+
+@pytest.mark.parametrize(("apart", "is_in_mid_round"), [({0}, True), ({0, 1}, False)])
+def test_covers_join_if_a_sound_mote_is_met_first(tmp_path, monkeypatch, apart, is_in_mid_round) -> None:
+    assert not gaps_of_a_full_flash(tmp_path, monkeypatch, apart, [OTHERS[::-1]], is_in_mid_round)
+
+
+@known_bug("A14")
+@pytest.mark.parametrize(
+    ("apart", "sorties", "is_in_mid_round"),
+    [({0}, [OTHERS], True), ({0, 1}, [OTHERS], False), ({0}, [[0], OTHERS[1:]], False)],
+    ids=["in a round", "too few follow", "in a later sortie"],
+)
+def test_and_wherever_the_first_sound_mote_is(tmp_path, monkeypatch, apart, sorties, is_in_mid_round) -> None:
+    gaps = gaps_of_a_full_flash(tmp_path, monkeypatch, apart, sorties, is_in_mid_round)
+    with promised():
+        assert not gaps

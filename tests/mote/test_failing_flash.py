@@ -1,12 +1,14 @@
 """A mote whose flash fails costs the mesh no more than a dead one, and takes part again when it works."""
 
 from collections.abc import Collection
+from itertools import count
 from pathlib import Path
 
 import pytest
 
 from frostline.drone.rosters import Rosters
-from frostline.formats.frames import Decision, Outcome, SubtreeReport, Vote
+from frostline.formats.batch import BatchName
+from frostline.formats.frames import Decision, Outcome, RoundName, SubtreeReport, Vote
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from frostline.mote.mote import Mote
@@ -107,3 +109,19 @@ def test_a_setting_of_the_clock_reaches_the_flash_once_that_works() -> None:
     host.wait(300)
     rebooted = MoteHost(chip, host.clock_s).mote.clock
     assert rebooted.visits and abs(rebooted.correction_s - 5 * HOUR_S) < 60
+
+
+def test_a_flash_that_fails_now_and_then_gives_the_drone_all_at_the_first_try() -> None:
+    def read(offset: int, size: int) -> bytes:
+        return fail() if next(reads) % 20 == 0 else chip.read(offset, size)
+
+    chip, reads = MemoryFlash(deployed()), count(1)
+    host = MoteHost(FailingFlash(chip, "nothing"))
+    store, view = host.mote.store, host.mote._view
+    for nonce in range(1, 41):
+        host.offer()
+        assert store.add_codeword(BatchName(0, nonce, 0, 0), store.clock.timestamp(), bytes(50))
+    host.flash.read = read
+    view.begin_visit()
+    assert all(view.rows(RoundName(0, nonce), 0) for nonce in range(1, 41))
+    assert len(list(view.readings(True))) == 40

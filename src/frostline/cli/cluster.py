@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from frostline.cli.options import all_of, caution_about, given_or_shipped, json_option, print_json
+from frostline.cli.options import Number, all_of, caution_about, given_or_shipped, json_option, print_json
 from frostline.cli.progress import progress_bar
 from frostline.cli.run import check_pace, hours_option, print_summary, protocol_option, verbose_option
 from frostline.errors import UserError
@@ -60,7 +60,7 @@ _shared_options = all_of(
     click.option("--port", default=7300, show_default=True, help="For UDP and TCP, where a line names none."),
     click.option(
         "--patience",
-        type=click.FloatRange(0.1, 3_600),
+        type=Number(0.1, 3_600),
         metavar="S",
         default=5.0,
         show_default=True,

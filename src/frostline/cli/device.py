@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING
 import click
 
 from frostline.cli.options import (
+    Number,
     TakesNegativeNumbers,
     all_of,
     caution_about,
@@ -85,7 +86,7 @@ def survey() -> None:
 )
 @click.option(
     "--speed",
-    type=click.FloatRange(1, 3_600),
+    type=Number(1, 3_600),
     default=1.0,
     metavar="X",
     help="For a bench: the clocks of the motes and the drone run X times as fast as real time.",
@@ -136,7 +137,7 @@ def new(
     elif places or motes is None:
         raise UserError("give one of --motes, which is their number, and --layout, which has their places")
     made = Survey(
-        name=folder.resolve().name,
+        name=click.format_filename(folder.resolve().name),
         deployed=motes,
         readings_per_hour=readings_per_hour,
         protocol=DEFAULT_PROTOCOL,
@@ -165,7 +166,7 @@ def _new_as_planned(
     scenario = load_scenario(path)
     made = replace(
         scenario.survey(DEFAULT_PROTOCOL, new_master_key()),
-        name=folder.resolve().name,
+        name=click.format_filename(folder.resolve().name),
         link_layer=link_layer,  # of the devices' radio, whichever the plan simulated
         added=0,
         start_unix_s=int(time.time()),

@@ -194,8 +194,8 @@ def lines_of(
 def retired_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]:
     if heard := facts["retired_but_heard"]:
         yield (
-            f"RETIRED BUT SPEAKING: motes {some_motes(heard, geography)}. They get no key, and may keep an"
-            " old roster open; switch them off and --retire them again, or --reinstate them"
+            f"RETIRED BUT SPEAKING: motes {some_motes(heard, geography)}. They get no new key, and may keep"
+            " an old roster open; switch them off and --retire them again, or --reinstate them"
         )
 
 

@@ -136,6 +136,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         paused = _flight_that_goes_on(archive, survey, link.now_s(), orders)
         orders = orders.after(paused) if paused else orders
         rosters.upgrade(survey)
+        rosters.date_recovery(0)  # its flight was killed, so nothing shows which visits came before it
         if orders.named is None:  # or else the names are given anew
             rosters.retire_the_unnamed(survey)
         if not paused:
@@ -222,6 +223,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         facts = facts_of(flight, outcome, archive, survey, landed_s)
     add_visits(out, flight, setup, lambda mote: (*astuple(link.traffic[mote]), None))
     silent = {mote for mote, visit in flight.visits.items() if visit.state == "silent"}
+    named_or_heard = encounters.verified | (paused or orders).changes.retire
     return facts | {
         "received_bytes": sum(traffic.received_bytes for traffic in link.traffic.values()),
         "sent_bytes": sum(traffic.sent_bytes for traffic in link.traffic.values()),
@@ -232,6 +234,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         },
         "may_lack_retirements": rosters.may_lack_retirements and not rosters.is_old,
         "owed_key": sorted(rosters.owed_key - rosters.retired),
+        "retired_with_key": sorted(rosters.given_key_in_use(rosters.retired & named_or_heard)),
         "with_declined_key": sorted(flight.with_declined_key),
         "in_service": {"motes": len(rosters.in_service(survey)), "most": most_suited(survey)},
         "awaits_recovery": sum(max(one.wanted) for one in rosters.open if one.is_unknown),
@@ -366,7 +369,8 @@ def radio_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]
             " that has it; they are cut off until the next visit, so fly over them again, with --roll-call"
             " if one has written them off"
         )
-    of_the_link += *_unvisited_lines(facts, geography), *_clock_lines(facts, geography), *_upkeep_lines(facts)
+    of_the_link += *_unvisited_lines(facts, geography), *_clock_lines(facts, geography)
+    of_the_link += _upkeep_lines(facts, geography)
     yield from lines_of(facts, of_the_link, advice_of(facts, geography), geography)
 
 
@@ -426,7 +430,7 @@ def _clock_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str
         yield f"clock: flights {some(misdated)} were dated after this one, and no longer cover any hour"
 
 
-def _upkeep_lines(facts: Mapping[str, Any]) -> Iterator[str]:
+def _upkeep_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]:
     key = facts["key"]
     in_service = facts["in_service"]
     if facts["may_lack_retirements"]:
@@ -435,6 +439,11 @@ def _upkeep_lines(facts: Mapping[str, Any]) -> Iterator[str]:
         yield f"key: NOT changed yet; number {key['next']} comes into use at the next roll call that stands"
     elif key["in_use"]:
         yield f"key: number {key['in_use']} is in use; a mote without it is cut off until the drone meets it"
+    if keyed := facts["retired_with_key"]:
+        yield (
+            f"RETIRED WITH THE KEY: motes {some_motes(keyed, geography)} were given the key in use before the"
+            " archive had them as retired; if they may be in other hands, change it"
+        )
     if wanted := facts["awaits_recovery"]:
         yield (
             f"recovery: no mote counts until {wanted:,} more have been met with the new roster, or retired;"

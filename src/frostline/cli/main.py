@@ -1,5 +1,6 @@
 """The `frostline` command. Every failure that a person can mend leaves here as one line."""
 
+import io
 import sys
 from importlib import import_module
 
@@ -72,6 +73,8 @@ def main(command: click.Command = frostline) -> None:
         from frostline.compiled import restart_compiled
 
         restart_compiled()
+    if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.errors == "strict":
+        sys.stdout.reconfigure(errors="backslashreplace")  # a folder's name may be any bytes
     try:
         command()
     except UserError as error:

@@ -1,10 +1,12 @@
 """Options that many commands share: `--json`, shipped examples, lists of motes, seeds and cores."""
 
+import json
 import math
 import re
 from collections.abc import Callable, Container, Iterable
 from functools import reduce
 from itertools import islice
+from operator import methodcaller
 from pathlib import Path
 from typing import Any
 
@@ -140,7 +142,12 @@ def print_json(value: object) -> None:
     """On one line. A number that is nan becomes null."""
     import msgspec
 
-    click.echo(msgspec.json.encode(value, enc_hook=lambda numpy_number: numpy_number.item()))
+    as_number = methodcaller("item")  # of numpy's
+    try:
+        click.echo(msgspec.json.encode(value, enc_hook=as_number))
+    except UnicodeEncodeError:  # a folder's name may be any bytes
+        text = json.dumps(msgspec.to_builtins(value, enc_hook=as_number), ensure_ascii=False)
+        print_json(json.loads(text.encode(errors="replace")))
 
 
 def print_result(value: object, lines: Iterable[str], as_json: bool) -> None:

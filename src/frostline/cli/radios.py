@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from frostline.cli.options import json_option, print_result
+from frostline.cli.options import Number, json_option, print_result
 from frostline.errors import UserError
 from frostline.formats.survey import DIRECT, HOUR_S
 
@@ -26,7 +26,7 @@ _SPARE_RADIOS = 8  # for motes that are added while it runs
 @click.option("--socket", "path", type=Path, required=True, metavar="PATH", help="For the daemons and drone.")
 @click.option(
     "--loss",
-    type=click.FloatRange(0, 1, max_open=True),
+    type=Number(0, 1, max_open=True),
     default=0.1,
     show_default=True,
     metavar="F",
@@ -34,7 +34,7 @@ _SPARE_RADIOS = 8  # for motes that are added while it runs
 )
 @click.option(
     "--latency-ms",
-    type=click.FloatRange(0.1, 1_000),
+    type=Number(0.1, 1_000),
     default=5.0,
     show_default=True,
     metavar="MS",

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from frostline.cli.options import depths_option, start_option
+from frostline.cli.options import Number, depths_option, start_option
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError, how_to_install
@@ -28,7 +28,7 @@ from frostline.watch.watcher import Sources, Watcher
 @start_option
 @click.option(
     "--battery-days",
-    type=click.FloatRange(min=0),
+    type=Number(min=0),
     default=180,
     show_default=True,
     metavar="D",

@@ -110,6 +110,7 @@ class PausedFlight(NamedTuple):
     rounds_before: tuple[int, ...] = ()
     told_ids: int = 0  # or 0, from an earlier release
     rounds_named_s: int = 0  # or 0, likewise
+    has_met_the_key: bool = False  # the one in use, at a mote that is not retired
 
 
 class FlightResult(NamedTuple):
@@ -294,7 +295,7 @@ class Flight:
             if check.has_a_witness:
                 for mote in encounters.meet(sorted(check.keyless), partial(self._brief, set())):
                     yield self.visits[mote]
-                self.rosters.owed_key |= check.keyless
+            self.rosters.owed_key |= check.keyless
 
     def call_roll(self, meet: Meet = in_turn) -> Iterator[int]:
         """After flying over the whole basin to the end. Yields each mote that it goes back to."""
@@ -332,6 +333,7 @@ class Flight:
         self._finish_decoding()
         self._uphold()
         self._keep(self.rosters)
+        check = self._context.backup_check
         return PausedFlight(
             self.at_s,
             self.decoder.heard_so_far(),
@@ -347,6 +349,7 @@ class Flight:
             tuple(self._context.take_off.rounds_before),
             self._told_ids,
             self._context.take_off.named_s,
+            bool(check and check.has_a_witness),
         )
 
     def land(self) -> FlightResult:
@@ -427,6 +430,8 @@ class Flight:
         self.replaced.update(paused.replaced)
         self.twins.update(paused.twins)
         self._without_key |= paused.without_key
+        if check := self._context.backup_check:
+            check.has_a_witness = paused.has_met_the_key
 
     def _date_once_trusted(self) -> None:
         if self.clock.is_trusted and not self._is_dated:
@@ -609,7 +614,8 @@ class Flight:
         quorum has to be yet to come."""
         take_off = self._context.take_off
         is_early = len(self.answered) + self._survey.quorum <= self.clock.motes and not self._paused
-        if is_early and take_off.is_outdone_by(index, self._link.now_s()):
+        may_name = is_early and client.mote not in self.rosters.retired
+        if may_name and take_off.is_outdone_by(index, self._link.now_s()):
             take_off.rounds_before = yield from client.fetch_last_rounds()
             take_off.named_s = date_of(self._link.now_s())
 

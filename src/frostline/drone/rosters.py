@@ -113,12 +113,14 @@ class Rosters:
     may_lack_retirements: bool = False  # those of such a flight, until the operator names the motes
     holds_keys_back: bool = False  # the doubt has ended, but no flight has landed since and warned of those
     owed_key: set[int] = field(default_factory=set)  # met too early for it, by a flight that found no doubt
+    given_epochs: dict[int, int] = field(default_factory=dict)  # by mote: of the newest key that it was sent
     was_sure_s: float = 0  # the last take-off that was sure of its window, before all covers were voided
     given_next_key: set[int] = field(default_factory=set)  # until it is used, they take no neighbour's roster
     strange_version: int = 0  # the highest that a mote has shown, of rosters that it never made
     strange_epoch: int = 0  # likewise, of keys
     known_ids: int = 0  # the most that such a roster has shown the survey to have, or a recovery has known
     recovered_epoch: int = 0  # of the key that its last recovery made
+    is_recovery_declined: bool = False  # a missed flight showed first, so an older key dates no roster
     named: set[int] | None = None  # the only motes that get keys, since the operator has named them
     named_epoch: int = 0  # of the key that was made then
     unnamed: set[int] = field(default_factory=set)  # they are retired only since their ids are new since
@@ -152,7 +154,7 @@ class Rosters:
 
     @property
     def is_recovering(self) -> bool:
-        return self.recovered_epoch > self.key_epoch
+        return self.recovered_epoch > self.key_epoch and not self.is_recovery_declined
 
     def change_key(self, may_be_a_backup: bool = False, leap: int = 1) -> None:
         """Make a mesh key that no mote which is retired by now will ever be given (docs/upkeep.md)."""
@@ -162,6 +164,16 @@ class Rosters:
         else:
             self.next_key_epoch += 1
         self.key_epochs.append(self.next_key_epoch)
+
+    def note_key_given(self, mote: int, epoch: int) -> bool:
+        """Return whether it is news, which must be durable before the mote is sent that key."""
+        if is_news := epoch > self.given_epochs.get(mote, 0):
+            self.given_epochs[mote] = epoch
+        return is_news
+
+    def given_key_in_use(self, motes: Iterable[int]) -> set[int]:
+        """Those of them that this record knows to have been sent it. No flight sends the deployment's."""
+        return {mote for mote in motes if self.given_epochs.get(mote, 0) >= self.key_epoch > 0}
 
     def has_made_roster(self, told: KeyReport) -> bool:
         """A mote or a record of an earlier release has no digest, and then only the version can tell."""
@@ -215,6 +227,7 @@ class Rosters:
             self.shown_ids = {}
         self.missed_s = min(visited_s, take_off_s, LAST_S if before is None else self.missed_s)
         self.may_lack_retirements, self.owed_key = True, set()
+        self.is_recovery_declined |= self.is_recovering
         return (self.upholders, self.shown_ids) != (before, shown_before)
 
     def note_missed_ids(self, survey: Survey, ids: Mapping[int, int]) -> bool:
@@ -282,7 +295,8 @@ class Rosters:
             self.strange_epoch = max(self.strange_epoch, min(told.epoch, _EPOCH_MAX))
         if not has_made_roster and told.roster_version < _VERSION_MAX:
             self.strange_version = max(self.strange_version, told.roster_version)
-        is_proof = is_strange_key or (not has_made_roster and told.epoch >= self.recovered_epoch)
+        predates_recovery = told.epoch < self.recovered_epoch and not self.is_recovery_declined
+        is_proof = is_strange_key or not (has_made_roster or predates_recovery)
         # Only a roll call puts a key to use.
         is_proof |= told.epoch_in_use > self.key_epoch and told.epoch_in_use >= self.named_epoch
         # A recovery that knew of too few motes would take a roster of the others to be closed.
@@ -315,7 +329,7 @@ class Rosters:
         version = max(self.standing.version, self.strange_version) + _LEAP
         self.open, self.reopened_s = [_unknown_rosters(survey, version)], 0
         self.presumed_closed, self.outdated_by, self.is_lost = [], set(), False
-        self.upholders = None
+        self.upholders, self.is_recovery_declined = None, False
         self.recovered_epoch, self.upheld_s = self.next_key_epoch, LAST_S  # `bring_back_to` dates it
         self.added.update(mote for mote in members if mote >= survey.deployed)
         self.standing = self._roster_of(survey, version, members)

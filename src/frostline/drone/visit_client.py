@@ -401,6 +401,8 @@ class VisitClient:
     def _hand_key(self, epoch: int) -> Dialogue[bool]:
         """Return whether the mote has it. One with a false roster drops that, and needs the true one."""
         rosters = self._context.rosters
+        if self._context.backup_check:
+            self._context.keep_news(rosters.note_key_given(self.mote, epoch))
         wrapped = visit.wrap_key(self._own_key, epoch, self._context.survey.mesh_key_of(epoch))
         body = digest_of(parts_of(rosters.standing)) + wrapped
         grant = KeyGrant(epoch, epoch == rosters.key_epoch, rosters.standing.version, body)

@@ -11,6 +11,7 @@ sending. A call or an opening cannot show it, so the reply to one is *unproven* 
 
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import partial
 from heapq import merge
 from itertools import groupby
 from random import Random
@@ -49,6 +50,7 @@ from frostline.mote.link.neighbours import percent
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.repair.freshness import Freshness
 from frostline.mote.round.election import RootElection
+from frostline.mote.storage.flash import retried
 from frostline.mote.storage.round_index import RoundIndex
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import LAST_S, NEVER
@@ -364,13 +366,13 @@ class MoteView:
         index = self._store.find(name)
         if not index or number not in index.addresses or self._store.is_unread(index.addresses[number]):
             return ()
-        row = self._store.row_of(index, number)
+        row = retried(partial(self._store.row_of, index, number))
         return self._shape.gf256_rows(row) if row else ()
 
     def readings(self, sealed_too: bool) -> Iterator[SourceReading]:
         for reading in (self._store.readings if sealed_too else self._store.pending).values():
             is_given = reading.state != ReadingState.EXPIRED and not self._store.is_unread(reading.address)
-            if is_given and (raw := self._store.raw_of(reading)):
+            if is_given and (raw := retried(partial(self._store.raw_of, reading))):
                 yield SourceReading(raw, reading.state == ReadingState.SEALED)
 
     def take_time_sync(self, sync: TimeSync) -> None:

@@ -2,12 +2,14 @@
 
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
+from typing import Any, TypeVar
 
 from frostline.mote.events import FlashFailed, Telemetry
 from frostline.mote.ports import Flash
 
 _TRIES = 10  # most work takes many operations, so a flaky chip would otherwise be taken for a dead one
+
+_Result = TypeVar("_Result")
 
 
 def succeeds(work: Callable[[], object], tries: int = _TRIES) -> bool:
@@ -17,6 +19,14 @@ def succeeds(work: Callable[[], object], tries: int = _TRIES) -> bool:
             work()
             return True
     return False
+
+
+def retried(work: Callable[[], _Result]) -> _Result:
+    """As `succeeds`, for work whose result is wanted. It raises the last failure."""
+    for _ in range(_TRIES - 1):
+        with suppress(OSError):
+            return work()
+    return work()
 
 
 class MonitoredFlash:

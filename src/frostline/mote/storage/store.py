@@ -37,7 +37,7 @@ from frostline.formats.records import (
 from frostline.formats.survey import BLOCK_BYTES
 from frostline.mote.events import DamageFound, Telemetry
 from frostline.mote.ports import Flash
-from frostline.mote.storage.flash import MonitoredFlash, succeeds
+from frostline.mote.storage.flash import MonitoredFlash, retried, succeeds
 from frostline.mote.storage.index import LogIndex, OwnReading, key_of
 from frostline.mote.storage.log import BLOCKS, FlashLog, LogFull
 from frostline.mote.storage.overflow import Overflow
@@ -405,7 +405,7 @@ class Store(LogIndex):
             return None
 
     def _read_overflow(self, address: int) -> FlashRecord | None:
-        if (record := self._read(address, self.overflow.newest)) is None:
+        if (record := retried(partial(self._read, address, self.overflow.newest))) is None:
             self.lost_until = max(self.lost_until, self.overflow.newest)
             self.found_damage = True
         return record
@@ -485,7 +485,7 @@ class Store(LogIndex):
         changed = {block for block in range(BLOCKS) if sums[block] != self._block_sums[block]} - {*unread}
         for index in self.rounds.values():
             for number in [n for n, address in index.addresses.items() if address // BLOCK_BYTES in changed]:
-                self.row_of(index, number)
+                retried(partial(self.row_of, index, number))
         self.overflow.scrub(changed)
         self._block_sums[:] = sums  # only now, so that a read that fails is made again
 

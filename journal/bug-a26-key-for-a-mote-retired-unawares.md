@@ -1,0 +1,13 @@
+# A26: a restored archive can give the key to a mote whose retirement it lost (open)
+
+**Found by** independent tests of the operator's tools and of the drone, on real daemons.
+
+**How it showed.** [After the first mend](bug-key-for-a-retired-mote-met-first.md), such a mote still got the key in use if the motes before it had not met the lost flight, if the flight met nobody with the key, or if the backup already owed it the key. Once it was retired again, `fly` said that it would "get no key".
+
+**Cause.** Until a mote tells of the lost flight, the drone hears just what it would from an honest mote that had missed a change of key, which must get it. To wait longer only moves the case, since the lost flight may have met nobody whom this one meets.
+
+**Mend.** Only of what is said. The record notes each key before it is sent. A flight that retires or hears a mote which was sent the key in use says `RETIRED WITH THE KEY`.
+
+**Test.** `test_a_retired_mote_that_was_given_the_key_is_named_until_it_is_changed`, in `tests/device/test_lost_records.py`. The one before it is expected to fail.
+
+**Cost.** One more field in the record, and one more write of it for each mote and key. It does not know of keys that a lost flight or an earlier release sent.
