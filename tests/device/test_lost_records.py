@@ -184,6 +184,21 @@ def test_a_backup_that_has_missed_no_roll_call_goes_on_once_all_do(nine: Desk) -
     assert nine.fly(route=[0, 1, 2]).exit_code == 0
 
 
+def test_a_slow_clock_that_is_in_doubt_does_not_date_a_missed_flight(tmp_path: Path, monkeypatch) -> None:
+    desk = Desk(tmp_path, monkeypatch, is_met_at_once=False)
+    desk.provision()
+    desk.start(*range(6))
+    for hour in 0.5, 2:
+        desk.until(hour)
+        desk.seal(0)
+        desk.fly()
+    shutil.copytree(tmp_path / "drone", tmp_path / "backup")
+    miss_a_flight(desk)
+    assert not desk.facts(lead_hours=(500 - desk.now_s) / HOUR_S)["is_dated"]
+    desk.fly()
+    assert desk.export()[1][2] == "complete"
+
+
 def test_a_flight_that_meets_nearly_all_can_rely_on_a_backup(nine: Desk) -> None:
     miss_a_flight(nine)
     nine.kill(8)
@@ -650,6 +665,20 @@ def test_a_recovery_vouches_for_nothing_though_an_earlier_doubt_has_ended(seven:
     lose_a_roster_of_four(seven)
     seven.fly("--trust-clock", "--recover", "0-6", route=[4, 5, 6])
     assert "complete" not in seven.verdicts()
+
+
+def test_named_motes_get_a_key_at_no_cost_once_the_last_to_meet_is_retired(seven: Desk) -> None:
+    miss_a_flight(seven)
+    seven.fly(route=range(6))
+    with pytest.raises(UserError, match="first meet or --retire"):
+        seven.fly("--new-key-for", "0-5")
+    seven.kill(6)
+    seven.fly("--retire", 6)
+    assert seven.facts("--new-key-for", "0-5")["key"]["in_use"] and seven.verdicts() == {"complete"}
+
+
+def test_an_undated_recovery_awaits_no_fewer_motes_than_none(seven: Desk) -> None:
+    assert seven.facts("--recover", "0-6", lead_hours=24)["awaits_recovery"] == 0
 
 
 def test_no_key_is_made_for_named_motes_while_a_missed_flight_is_in_doubt(seven: Desk) -> None:

@@ -237,7 +237,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         "retired_with_key": sorted(rosters.given_key_in_use(rosters.retired & named_or_heard)),
         "with_declined_key": sorted(flight.with_declined_key),
         "in_service": {"motes": len(rosters.in_service(survey)), "most": most_suited(survey)},
-        "awaits_recovery": sum(max(one.wanted) for one in rosters.open if one.is_unknown),
+        "awaits_recovery": sum(max(0, *one.wanted) for one in rosters.open if one.is_unknown),
         "spared": sorted(spared),
         **outage,
         "clock": _clock_facts(flight, orders),
@@ -265,8 +265,13 @@ def _obey(orders: Orders, rosters: Rosters, survey: Survey) -> Orders:
         rosters.recover(survey, orders.recover)
         return orders._replace(roll_call=True)
     if orders.new_key_for is not None:
-        if rosters.is_old or rosters.upholders is not None:
-            raise UserError(f"the archive is old, or has motes yet to meet after a missed flight; {WAY_ON}")
+        if rosters.is_old:
+            raise UserError(f"the archive is old; {WAY_ON}")
+        if rosters.upholders is not None:
+            raise UserError(
+                "the archive has motes yet to meet after a missed flight; first meet or --retire those in a"
+                f" flight of its own, or else {WAY_ON}"
+            )
         rosters.change_key_for(survey, orders.new_key_for)
         return orders._replace(roll_call=True)
     if orders.newest_archive and rosters.is_old:

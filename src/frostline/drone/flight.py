@@ -438,6 +438,7 @@ class Flight:
             with self._archive.saving():
                 self.misdated = self._archive.date_flight(self.at_s)
             self.rosters.bring_back_to(self._link.now_s())
+            self.rosters.missed_s = min(self.rosters.missed_s, date_of(self.at_s))
             self._slow_before, self._is_dated = self.rosters.slow_clocks, True
             self._keep_news(True)
 

@@ -169,6 +169,11 @@ class VisitContext:
         """Not from an old record, or the newest would take this flight for one that it has missed."""
         return self.clock.is_trusted and not self.rosters.is_old
 
+    @property
+    def took_off_by_s(self) -> int:
+        """A clock that is in doubt dates nothing."""
+        return self.take_off.at_s if self.clock.is_trusted else LAST_S
+
     def trusted_now_s(self) -> float | None:
         return self.now_s() if self.clock.is_trusted else None
 
@@ -258,7 +263,7 @@ class VisitClient:
             check.sound.discard(self.mote)
         # Before anything is handed over, and durably before a `TimeSync` wipes out the mote's word of it.
         if check and self._is_of_another_flight(visited_s := (yield from self._last_visit_s())):
-            context.keep_news(rosters.note_missed_flight(visited_s, context.take_off.at_s))
+            context.keep_news(rosters.note_missed_flight(visited_s, context.took_off_by_s))
         yield from self._check_record(check)
         yield from self._hand_roster(self.report.roster_version)
         # From an old record, a key would make the mote drop its true roster, and an admission may be false.
@@ -384,7 +389,7 @@ class VisitClient:
             told = yield from self._ask(_WHICH_KEY, KeyReport)
             if is_stray := rosters.is_stray_key(told):
                 has_told_when = self._is_of_another_flight((yield from self._last_visit_s()))
-                rosters.note_stray_key(self.mote, told, context.take_off.at_s, has_told_when)
+                rosters.note_stray_key(self.mote, told, context.took_off_by_s, has_told_when)
                 context.keep_news(True)
             if is_stray or rosters.is_declined_key(told):
                 told = yield from self._ask(KeyGrant(told.epoch, 0, 0, b""), KeyReport)
