@@ -8,6 +8,6 @@
 
 **Mend.** Only of what is said. The record notes each key before it is sent. A flight that retires or hears a mote which was sent the key in use says `RETIRED WITH THE KEY`.
 
-**Test.** `test_a_retired_mote_that_was_given_the_key_is_named_until_it_is_changed`, in `tests/device/test_lost_records.py`. The one before it is expected to fail.
+**Test.** `test_a_retired_mote_that_was_given_the_key_is_named_until_it_is_changed`, in `tests/device/test_lost_records.py`. `test_nor_by_being_met_before_any_that_knows_of_that_flight` is expected to fail.
 
 **Cost.** One more field in the record, and one more write of it for each mote and key. It does not know of keys that a lost flight or an earlier release sent.

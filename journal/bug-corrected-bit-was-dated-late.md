@@ -8,6 +8,6 @@
 
 **The fix.** Each correction is dated by its record's round, as a lost codeword is. No visit after the damage comes before that. A corrected reading is checked against its digest in RAM.
 
-**The tests.** The last two of `tests/mote/test_noise.py`.
+**The tests.** `test_a_correction_is_dated_by_its_round_however_late_it_is_read` and `test_a_reading_that_was_corrected_wrongly_is_not_given` in `tests/mote/test_noise.py`.
 
 **What it cost.** Nothing. A mote that boots after such damage still dates it by the boot ([A25](bug-a25-behind-past-the-deadline.md)).

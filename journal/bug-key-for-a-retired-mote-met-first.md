@@ -10,6 +10,6 @@
 
 It still gets the key if the motes that were met before it know of no missed flight, or if a whole flight meets no mote that has the key. That is [A26](bug-a26-key-for-a-mote-retired-unawares.md).
 
-**Test.** `test_a_mote_that_a_missed_flight_retired_gets_no_key_by_being_met_first` and the one after it, in `tests/device/test_lost_records.py`.
+**Test.** `test_a_mote_that_a_missed_flight_retired_gets_no_key_by_being_met_first` and `test_a_mote_that_is_met_before_any_that_has_the_key_is_given_it_later`, in `tests/device/test_lost_records.py`.
 
 **Cost.** In a survey whose key has been changed, a wiped or added mote at the very start of a route may be cut off for one more flight, and be written off by that flight's roll call. Going back takes up to one more `--wait`.

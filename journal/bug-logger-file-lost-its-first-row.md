@@ -8,4 +8,4 @@
 
 **Fix.** A header that begins with a time is refused, with the form of a right one.
 
-**Tests.** A case of the test of a logger's bad files in `tests/live/test_commands.py`.
+**Tests.** A case of `test_no_row_of_a_bad_loggers_file_is_submitted` in `tests/live/test_commands.py`.

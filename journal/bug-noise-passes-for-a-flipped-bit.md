@@ -8,6 +8,6 @@
 
 **The fix.** A corrected entry is still used, but counts as damage, at a boot and in a running mote. An entry that was never committed is not corrected. A longer checksum would have kept such a mote `current`, but takes flash from surveys that only just fit.
 
-**The tests.** `tests/mote/test_noise.py`.
+**The tests.** `test_a_codeword_that_was_corrected_wrongly_is_not_vouched_for` and `test_a_torn_write_is_never_corrected` in `tests/mote/test_noise.py`.
 
 **What it cost.** No format changes. One flipped bit in a record now makes its mote `behind` for a window from the next visit, as two did. It loses nothing. A running mote [dates it by its round](bug-corrected-bit-was-dated-late.md).

@@ -11,3 +11,5 @@
 **Test.** `test_a_recovery_does_not_make_the_next_flight_overdue`, in `tests/device/test_lost_records.py`.
 
 **Cost.** None is known.
+
+**What is left** is [A27](../README.md#known-issues). A new archive knows of no such take-off, and a kept one's runs out before a flight can be sure again. `test_nor_does_the_recovery_of_a_lost_archive` is expected to fail.

@@ -585,3 +585,28 @@ No test shows what is left of A14 where less than a quorum follows the first sou
 ### Can the new tests fail?
 They were run on the source of 674ba182, and those of the last three mends on that of d20cbb2a. Each mend has a test that fails there for its bug's reason, but for the bound in the kernel radio's `receive`, which has none.
 Six that fail there only for a name that is new were run on today's source with their rule taken out, and each then failed.
+
+## A second reading, since 9763a608
+Every changed test, checker and rig was read again, also those that came and changed within these commits. The model and the programs in `checks/` did not change, and no limit or seed of a fault test was eased.
+
+### Looser
+| rule or test | verdict |
+| --- | --- |
+| `p3_no_loss`: an expiry may wait for the end of a flash's failure | Stricter for a long failure that is long over, but looser for short ones. Each excuses the hour after it, and those add up: ten failures of 36 s excuse an expiry that is eight hours late, which 9763a608 calls a breach. The old rule must hold beside the new |
+| `test_a_boot_without_the_coprocessors_clock_misdates_nothing` | It had asserted [a bug](bug-stale-radio-lead.md). Where the co-processor's clock was the wrong one it now demands the mark, and not the right time, which no mote can know. But it allowed any time. **Tightened** to the jump between the two clocks, as in promise 4 |
+
+### As strict, or stricter
+| rule or test | verdict |
+| --- | --- |
+| `unread_by`, `listening`, and blocks that revert | Each excuses only a part of what it did |
+| A mote whose flash fails reads need not answer | As before, but wider than it need be since [reads are tried again](bug-flaky-reads-silence-a-visit.md). The checker does not know the fault's chance, so only a test of one mote demands that answer |
+| `LocalCluster.merge` says `stopped_early` | Sound. All its callers end a run of 1,000 hours early, and a hole is refused all the same. The test of a cut log merges without the word, as do `checks/seasons/hosts.py` and the examples |
+| `test_a_mote_whose_clock_stands_still_…` | The old rates have their old verdicts, and three are new |
+| `test_a_backup_that_has_missed_a_flight_changes_the_key_only_for_named_motes` | The option has a new name, and the demands are the same |
+| S4's outage | The same season must now pass. The one that is expected to fail has no flight before the outage |
+| `test_versions` | The checksum changed once more under the number 5, before any release had it |
+| `test_in_the_air`, `freeze_root`, `refill_after_an_outage` | New parameters, with the old values for the old tests |
+| `ram_tables` | Two more tables, within the same 64 KB |
+| `test_it_is_also_where_a_lane_or_a_sortie_ends` | Its six random layouts gave way to one that shows the bug. Those six pass too |
+| A second test of [an untold fate](bug-compaction-dropped-an-untold-fate.md) | It went with a second mend of that bug. Its kills lose no fate today either. It fails only in that the reading is dropped one call later |
+| `test_a_mote_that_is_met_before_any_that_has_the_key_…` | It compares with the new key, since the other mote may still hold the old one too |

@@ -200,7 +200,8 @@ def test_a_boot_without_the_coprocessors_clock_misdates_nothing(
             reading = booted._mote.submit_reading(bytes(64), booted._clock.now_s())
     is_known = wrong == "system, unflown" or (wrong == "neither" and is_kept)
     assert is_marked_in_doubt(reading) != is_known
-    assert wrong == "coprocessor" or dated_s(reading) == pytest.approx(settings.clock.now_s(), abs=60)
+    jump_s = lead_s if wrong == "coprocessor" else 0  # from its time to the system's
+    assert settings.clock.now_s() - dated_s(reading) == pytest.approx(jump_s / 2, abs=jump_s / 2 + 60)
 
 
 def test_a_hello_that_waited_does_not_put_the_drones_behind(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -785,6 +785,19 @@ def test_a_recovery_does_not_make_the_next_flight_overdue(desk: Desk) -> None:
         assert desk.facts("--trust-clock", *orders)["next_flight"]["due_at"] == due_at
 
 
+@known_bug("A27")
+def test_nor_does_the_recovery_of_a_lost_archive(desk: Desk) -> None:
+    for _ in range(2):
+        desk.wait(2 * HOUR_S)
+        assert "OVERDUE" not in desk.fly("--trust-clock").stdout
+    lose(desk)
+    desk.fly("--trust-clock", "--recover", "0-5")
+    desk.wait(HOUR_S)
+    said = desk.fly("--trust-clock").stdout
+    with promised():
+        assert "OVERDUE" not in said
+
+
 # A lost archive
 
 

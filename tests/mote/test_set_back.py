@@ -14,6 +14,7 @@ from frostline.mote.time.clock import GAP_S, Clock
 from frostline.testbed.flash import MemoryFlash
 from tests.mote.test_losing_blocks import lose, open_blocks
 from tests.mote.test_noise import overwrite
+from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import MOTES, breaches, play_mesh
 from tests.support.stub_motes import Table
@@ -204,6 +205,33 @@ def test_blocks_of_another_history_expire_no_reading_early(
     assert not host.notices
     host.wait(HOUR_S)
     assert [notice.state for notice in host.notices] == ["expired"]
+
+
+@pytest.mark.parametrize("is_damaged", [False, pytest.param(True, marks=known_bug("M15"))])
+def test_such_blocks_put_no_later_readings_expiry_off(host: MoteHost, is_damaged: bool) -> None:
+    """The reading is taken after the boot that found them. One bit may then flip before a restart."""
+    histories, young = [], host.flash.snapshot()
+    for hours in 1, 2:
+        host.flash.restore(young)
+        host = host.reboot()
+        for _ in range(3):
+            host.wait(hours * HOUR_S)
+            open_blocks(host.mote.store, 1)
+            host.mote.store.save_state()
+        histories.append(host.flash.snapshot())
+    host.flash.restore(histories[0][:2] + histories[1][2:])
+    host = host.reboot()
+    assert host.mote.store.may_have_two_histories
+    host.offer()
+    due_s, bit_at = host.clock_s + WINDOW_S, host.mote.store._state_address + 4
+    host.wait(10 * HOUR_S)
+    overwrite(host.flash, bit_at, bytes([host.flash.read(bit_at, 1)[0] ^ is_damaged]))
+    host = host.reboot()
+    host.wait_until(due_s)
+    assert not host.notices
+    host.wait(HOUR_S)
+    with promised():
+        assert [notice.state for notice in host.notices] == ["expired"]
 
 
 def test_damage_to_the_last_entry_of_a_block_is_not_taken_for_another_history(host: MoteHost) -> None:
