@@ -152,7 +152,6 @@ def test_a_scrub_cut_short_by_the_chip_still_finds_the_damage_next_time() -> Non
 
         def read(self, address: int, size: int) -> bytes:
             if address == self.fails_at:
-                self.fails_at = -1
                 raise OSError("the chip does not answer")
             return super().read(address, size)
 
@@ -165,5 +164,6 @@ def test_a_scrub_cut_short_by_the_chip_still_finds_the_damage_next_time() -> Non
     flash.fails_at = addresses[3]
     with pytest.raises(OSError, match="chip"):
         store.scrub()
+    flash.fails_at = -1
     store.scrub()
     assert store.lost_until == store.clock.timestamp() and 7 not in addresses
