@@ -32,7 +32,7 @@ All were played on a desk (`tests/support/desk.py`), with six motes unless a tes
 
 ## Tools
 - **`plan`'s flash budget fails a sound survey.** Near the limit it can, since it is an estimate. For 10 motes, k = 10 and a window of 135 hours it reckons 236 of 226 KB. A run of 170 hours sealed 1,698 of 1,700 readings, and its meter gave 215 KB for a window. So it errs by a tenth there, on the safe side, and `survey new` still takes such a survey. It was left as it is.
-- **The observer's disk has the only copy of a run's record.** It has, as [hosts.md](../docs/hosts.md#limits) says, and a record that is lost cannot be judged. No reading is lost with it. A log that lacks its beginning, a sector or its end, or that holds only what an observer on an empty disk would get, makes `merge` exit 2 (`test_a_log_that_lacks_its_end_its_beginning_or_a_sector_is_no_shorter_run`). The last case was made by editing a log.
+- **The observer's disk has the only copy of a run's record.** It has, as [hosts.md](../docs/hosts.md#limits) says, and a record that is lost cannot be judged. No reading is lost with it. A log that lacks its beginning, a sector or its end, or that holds only what an observer on an empty disk would get, makes `merge` exit 2 (`test_a_log_that_lacks_its_end_its_beginning_or_a_sector_is_no_shorter_run`). The last case was made by editing a log. The loss of only its last few lines [may pass](bug-merge-passed-some-holes.md).
 - **Real processes seal late at a quick, fixed `--hour-seconds`.** Ninety motes on lossy links sealed nothing at one second an hour, and `run` said that the machine had lagged by up to 3,123 survey seconds and named the option. At the default pace all sealed in time.
   Such a pace stands for motes that take many minutes to answer. The verdict is true of that run, and the pace is the user's own choice.
 - **`plan` finds no number of motes for a ridge of 90 m.** On the cirque, with two such ridges and three seeds, it found 167 each time. Whether a grid has a mote on a crest is chance, as [planning.md](../docs/planning.md#terrain) says, and the refusal names three ways on. The larger glacier was not run again.

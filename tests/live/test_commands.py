@@ -146,6 +146,8 @@ def test_a_live_meshs_report_takes_what_came_home_from_the_archive(tmp_path: Pat
         ("time,1,0.5\n2026-08-01,1,2\n", "each deeper"),
         ("time,0\n", "no temperatures"),
         ("2026-02-01T00:00,-8.5,-5.1\n2026-02-01T01:00,-8.4,-5.1\n", "each deeper"),
+        ("2026-02-01T00:00Z,-8.5,-5.1\n2026-02-01T01:00Z,-8.4,-5.1\n", "each deeper"),
+        ("2026-02-01T24:00,-8.5,-5.1\n2026-02-01T01:00,-8.4,-5.1\n", "each deeper"),
         ("time,0\n2026-08-01,1\nMonday,2\n", "line 3: the first column is no time"),
         ("time,0\n2026-08-01,1\n2026-08-02,warm\n", "line 3: `0` is 'warm'"),
         ("time,0\n2026-08-01,-9999\n", "line 2: -9999.0 °C is beyond"),

@@ -19,12 +19,14 @@ import pytest
 from frostline.csv_files import rows_of
 from frostline.errors import UserError
 from frostline.record.events import FaultBegan
+from frostline.record.log import require_no_hole
 from frostline.record.run_folder import RunFolder
 from frostline.testbed.live import LiveMesh, NotAccepted
 from frostline.testbed.live.control import socket_address
 from frostline.testbed.live.folder import Checkpoint, read_checkpoint, save_checkpoint
 from tests.cli.test_conveniences import contents
 from tests.support.commands import frostline, told_in_json
+from tests.support.known import known_bug, promised
 from tests.support.live_mesh import kill, live_mesh, processes_of
 from tests.support.process_rig import GIVE_UP_S, state_of, wait_until
 from tests.support.stub_motes import rows, write_toy
@@ -315,3 +317,44 @@ def test_a_mote_that_is_paused_from_outside_is_continued_with_no_command(tmp_pat
         hour = mesh.status().hour
         wait_until(lambda: mesh.status().hour > hour + 2)
         assert state_of(paused) != "T"
+
+
+def test_the_printed_cut_harms_no_other_file_and_no_running_mesh(tmp_path: Path) -> None:
+    (notes := tmp_path / "north").write_text("field notes")
+    (folder := tmp_path / "north basin").mkdir()
+    with live_mesh(folder) as mesh:
+        readings = [mesh.submit(1, payload) for payload in (b"before", b"hit", b"after")]
+        log = mesh.run / "events.jsonl"
+        with log.open("r+b") as file:
+            file.seek(log.read_bytes().index(readings[1].id.encode()))
+            file.write(bytes(4))
+        with pytest.raises(UserError, match="has zeros at byte") as refusal:
+            LiveMesh(mesh.run).submit(2, b"refused")
+        cut = str(refusal.value).split("`")[1]
+        is_cut = not subprocess.run(cut, shell=True, cwd=tmp_path).returncode
+        assert notes.read_text() == "field notes"
+        assert not is_cut and readings[2].id.encode() in log.read_bytes()
+        with suppress(UserError):
+            mesh.down()
+        assert b"refused" not in (mesh.run / "flash/2.bin").read_bytes()
+        subprocess.run(cut, shell=True, cwd=tmp_path, check=True)
+        assert mesh.up().running and mesh.reading(readings[0].id).at == readings[0].at
+
+
+def test_no_cut_is_advised_that_would_leave_no_log(tmp_path: Path) -> None:
+    (log := tmp_path / "events.jsonl").write_bytes(b"[\0]\n[]\n")
+    with pytest.raises(UserError, match="has zeros at byte") as refusal:
+        require_no_hole(log)
+    assert "truncate" not in str(refusal.value)
+
+
+@known_bug("T11")
+def test_a_sound_mesh_passes_its_check_after_a_recovery(tmp_path: Path) -> None:
+    with live_mesh(tmp_path, motes=8, neighbours=7, quorum=4, holders=3) as mesh:
+        frostline("fly", mesh.run, "--recover", "0-7")
+        mesh.wait(mesh.submit(0, b"after").id, GIVE_UP_S)
+        frostline("fly", mesh.run)
+        mesh.down()
+    told = frostline("check", mesh.run).output
+    with promised():
+        assert "nothing befell it" not in told

@@ -8,6 +8,7 @@ Zeros may also be a sector that has gone bad. A durable log has only its last li
 """
 
 import os
+import shlex
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +18,8 @@ from frostline.atomic_write import sync
 from frostline.errors import UserError, writing
 
 EVENTS = "events.jsonl"  # the log of a run, in its folder
+LIVE = "live"  # the part of a run's folder that makes it a live mesh
+LOCK = "lock"  # in that part: its daemon holds it
 
 
 class EventLog:
@@ -90,12 +93,23 @@ def require_no_hole(path: Path, offset: int = 0) -> None:
         file.seek(offset)
         before, _, after = file.read().partition(b"\0")
     if after.partition(b"\n")[2]:
-        size = offset + before.rfind(b"\n") + 1
+        way_on = _way_to_cut(path.absolute(), offset + before.rfind(b"\n") + 1)
         raise UserError(
             f"{path} is damaged: it has zeros at byte {offset + len(before):,}, and events after them."
-            " Restore it. Or copy the folder, and give up the record from there on, but no flash, with"
-            f" `truncate -s {size} {path}; rm -f {path.with_name('run.json')}`"
+            f" Stop the mesh if it is up, and restore the log. {way_on}"
         )
+
+
+def _way_to_cut(log: Path, size: int) -> str:
+    """The command takes the daemon's lock, since one that runs would write on beyond the cut."""
+    if not size:
+        return "Without its first line no mesh can go on, so else start a new one in another folder"
+    cut = ["flock", "--verbose", "-n", str(log.parent / LIVE / LOCK), "truncate", "-s", str(size), str(log)]
+    unfinish = ["rm", "-f", str(log.with_name("run.json"))]
+    return (
+        "Or stop it, copy the folder, and give up the record from there on, but no flash, with"
+        f" `{shlex.join(cut)} && {shlex.join(unfinish)}`"
+    )
 
 
 def _decode(path: Path, kinds: Any, lines: bytes) -> list[Any]:

@@ -35,7 +35,7 @@ from frostline.record.events import (
     Started,
 )
 from frostline.record.ledger import Ledger
-from frostline.record.log import EVENTS, EventLog, read_events, require_no_hole, whole_lines
+from frostline.record.log import EVENTS, LIVE, EventLog, read_events, require_no_hole, whole_lines
 from frostline.record.mote_events import MOTE_EVENTS
 from frostline.record.state import RunState
 
@@ -52,7 +52,6 @@ _GROWING_VIEWS = {
 }
 _OTHER_FILES = "survey.toml", "motes.csv", "links.csv", "faults.csv", "ledger.csv", "run.json", "flights"
 # The log is last, so that a folder whose deletion was cut short is still known for a run's.
-LIVE = "live"  # the part of a run's folder that makes it a live mesh
 RUN_FILES = *_OTHER_FILES, *_GROWING_VIEWS, "flash", "hosts.csv", "report.html", MOTE_EVENTS, EVENTS
 _DECIMALS = 9  # of an hour, so 4 µs: events keep their order, and 20.4 comes back as 20.4
 

@@ -98,6 +98,14 @@ class Merge:
                 " unfinished: `report` shows what is there, and `check` cannot judge it. Restore the"
                 " observer's folder, or run the scenario again"
             )
+        lines, _, _torn_tail = (self._home / LOG_NAME).read_bytes().rpartition(b"\n")
+        if (hole := lines.find(b"\0")) >= 0:
+            refresh_views(out)
+            raise UserError(
+                f"the observer's log has zeros at byte {hole:,}, which may hide a flight or a host's last"
+                f" events, so {out} is left unfinished. Restore the log. If a loss of the observer's power"
+                " left them, they hide nothing: delete the lines with zeros in a copy, and merge that"
+            )
         if self._end_s < cluster.config.end_s and not self._stopped_early:
             refresh_views(out)
             raise UserError(

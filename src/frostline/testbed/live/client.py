@@ -23,7 +23,7 @@ from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import FLASH_BYTES, HOUR_S, PAYLOAD_BYTES, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.record.events import FaultBegan, RunEvent
-from frostline.record.log import EVENTS, LogReader, require_no_hole
+from frostline.record.log import EVENTS, LOCK, LogReader, require_no_hole
 from frostline.record.run_folder import require_whole
 from frostline.record.state import RunState
 from frostline.testbed.backend import Receipt
@@ -215,6 +215,9 @@ class LiveMesh:
     def submit(self, mote: int, payload: bytes, timeout_s: float = math.inf) -> Reading:
         """Returns once the reading is on the mote's flash, or raises `NotAccepted`. Zeros pad it."""
         request = control.Submit(int(mote), bytes(payload).ljust(PAYLOAD_BYTES, b"\0"))
+        if is_live(self.run):
+            with self._state():  # a damaged log is refused before a mote has the reading, not after
+                pass
         try:
             receipt = self._call(request, Receipt, max(timeout_s, GRACE_S))
         except (ConnectionError, TimeoutError) as error:
@@ -312,7 +315,7 @@ class LiveMesh:
     @contextmanager
     def _lock(self) -> Iterator[IO[bytes] | None]:
         """None if a daemon has it."""
-        with (home_of(self.run) / "lock").open("ab") as lock:
+        with (home_of(self.run) / LOCK).open("ab") as lock:
             try:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:

@@ -13,8 +13,7 @@ from msgspec import Raw, Struct
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from frostline.formats.version import FORMAT, refuse_newer
-from frostline.record.log import replace_durably
-from frostline.record.run_folder import LIVE
+from frostline.record.log import LIVE, replace_durably
 
 NO_METER = Raw(msgspec.msgpack.encode(None))
 _ROUNDING_S = 1.0

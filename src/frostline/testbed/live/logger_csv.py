@@ -5,6 +5,7 @@ depth in metres, and holds °C. An empty cell is a missing value, and so is a de
 column.
 """
 
+import re
 from collections.abc import Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -47,9 +48,9 @@ def read_logged(path: Path, depths_m: Sequence[float]) -> tuple[ProbeLayout, lis
 
 
 def _probe_of(columns: Sequence[str]) -> ProbeLayout | None:
-    """None if they are no header. A row of temperatures may rise as depths do, but begins with a time."""
+    """None if they are no header. A row of temperatures may rise as depths do, but begins with a date."""
     with suppress(ValueError, IndexError):
-        parse_time(columns[0].strip())
+        parse_time(re.split("[T _]", columns[0].strip().upper())[0])
         return None
     try:
         return ProbeLayout([float(depth) for depth in columns[1:]])
