@@ -594,6 +594,7 @@ Every changed test, checker and rig was read again, also those that came and cha
 | --- | --- |
 | `p3_no_loss`: an expiry may wait for the end of a flash's failure | Stricter for a long failure that is long over, but looser for short ones. Each excuses the hour after it, and those add up: ten failures of 36 s excuse an expiry that is eight hours late, which 9763a608 calls a breach. The old rule must hold beside the new |
 | `test_a_boot_without_the_coprocessors_clock_misdates_nothing` | It had asserted [a bug](bug-stale-radio-lead.md). Where the co-processor's clock was the wrong one it now demands the mark, and not the right time, which no mote can know. But it allowed any time. **Tightened** to the jump between the two clocks, as in promise 4 |
+| `test_a_scrub_cut_short_by_the_chip_…` | A scrub now tries a read again, so the chip must fail for longer to cut it short. That left the single failure untested. **Restored** as a second case |
 
 ### As strict, or stricter
 | rule or test | verdict |

@@ -146,12 +146,16 @@ def test_a_full_index_of_the_window_gives_up_nothing() -> None:
     assert [name.start_tick for name, _ in store.all_rounds()] == list(range(400))
 
 
-def test_a_scrub_cut_short_by_the_chip_still_finds_the_damage_next_time() -> None:
+@pytest.mark.parametrize("fails_once", [False, True])
+def test_a_scrub_cut_short_by_the_chip_still_finds_the_damage_next_time(fails_once: bool) -> None:
+    """A read that fails only once is tried again, so that scrub finds it."""
+
     class Hiccup(MemoryFlash):
         fails_at = -1
 
         def read(self, address: int, size: int) -> bytes:
             if address == self.fails_at:
+                self.fails_at = -1 if fails_once else address
                 raise OSError("the chip does not answer")
             return super().read(address, size)
 
@@ -162,8 +166,10 @@ def test_a_scrub_cut_short_by_the_chip_still_finds_the_damage_next_time() -> Non
     addresses = store.rounds[RoundName(1, 0)].addresses
     flash.program(addresses[7] + 20, bytes(20))
     flash.fails_at = addresses[3]
-    with pytest.raises(OSError, match="chip"):
-        store.scrub()
-    flash.fails_at = -1
+    if not fails_once:
+        with pytest.raises(OSError, match="chip"):
+            store.scrub()
+        flash.fails_at = -1
     store.scrub()
+    assert flash.fails_at == -1
     assert store.lost_until == store.clock.timestamp() and 7 not in addresses
