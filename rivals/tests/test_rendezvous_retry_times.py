@@ -21,10 +21,16 @@ def mesh_with(out: Path, hours: float, *faults: dict[str, Any]) -> Simulator:
     return small_mesh(out, hours=hours, motes=MOTES, k=60, radio=radio, fault=list(faults))
 
 
-def crash_of_half(due: float, root: int) -> dict[str, Any]:
-    """In the round that is due then. Its root is spared."""
+def crash_of_half(out: Path, due: float, root: int) -> dict[str, Any]:
+    """Once the round that is due then has most of those motes, so that they lose it. Its root is spared."""
     struck = [mote for mote in range(0, MOTES, 2) if mote != root]
-    return {"at": due + 20 * SECOND, "until": due + 56 * SECOND, "kind": "crash", "motes": struck}
+    calm = mesh_with(out, due + 2)
+    cores: Any = calm.mesh.cores
+    for seconds in range(60 * 4):
+        calm.run_until(at := due + seconds * SECOND)
+        if 2 * sum(cores[mote].election.running is not None for mote in struck) > len(struck):
+            return {"at": at, "until": at + 36 * SECOND, "kind": "crash", "motes": struck}
+    raise AssertionError("the round did not grow")
 
 
 def events_of(out: Path, kind: type, after: float) -> list[tuple[float, int, Any]]:
@@ -44,7 +50,7 @@ def test_motes_that_were_cut_off_or_rebooted_listen_when_the_root_tries_again(
     tmp_path: Path, appointment: tuple[float, int]
 ) -> None:
     due, root = appointment
-    crash = crash_of_half(due, root)
+    crash = crash_of_half(tmp_path / "calm", due, root)
     mesh_with(tmp_path / "first", due + 2, crash).run()
     assert not breaches(tmp_path / "first")
     retry, _, event = events_of(tmp_path / "first", RoundStarted, crash["at"])[0]
