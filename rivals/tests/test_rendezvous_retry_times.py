@@ -46,17 +46,31 @@ def appointment(tmp_path_factory: pytest.TempPathFactory) -> tuple[float, int]:
     return hour, root
 
 
+def retry_after(crash: dict[str, Any], out: Path, due: float) -> float:
+    """The hour of the next round, which must be a retry time, in a run that keeps every promise."""
+    mesh_with(out, due + 2, crash).run()
+    assert not breaches(out)
+    retry, _, event = events_of(out, RoundStarted, crash["at"])[0]
+    assert event.reason == StartReason.ITS_TURN
+    intervals = (retry - due) / EVERY_HOURS
+    assert intervals == pytest.approx(round(intervals), abs=0.01)
+    return retry
+
+
+def test_a_round_that_loses_half_of_the_motes_early_is_tried_again_on_time(
+    tmp_path: Path, appointment: tuple[float, int]
+) -> None:
+    due, root = appointment
+    early = {"at": due + 20 * SECOND, "until": due + 56 * SECOND}
+    retry_after(crash_of_half(tmp_path / "calm", due, root) | early, tmp_path / "first", due)
+
+
 def test_motes_that_were_cut_off_or_rebooted_listen_when_the_root_tries_again(
     tmp_path: Path, appointment: tuple[float, int]
 ) -> None:
     due, root = appointment
     crash = crash_of_half(tmp_path / "calm", due, root)
-    mesh_with(tmp_path / "first", due + 2, crash).run()
-    assert not breaches(tmp_path / "first")
-    retry, _, event = events_of(tmp_path / "first", RoundStarted, crash["at"])[0]
-    assert event.reason == StartReason.ITS_TURN
-    intervals = (retry - due) / EVERY_HOURS
-    assert intervals == pytest.approx(round(intervals), abs=0.01)
+    retry = retry_after(crash, tmp_path / "first", due)
 
     again = mesh_with(tmp_path / "again", due + 2, crash)
     again.run_until(retry)
