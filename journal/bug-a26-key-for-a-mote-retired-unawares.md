@@ -2,7 +2,7 @@
 
 **Found by** independent tests of the operator's tools and of the drone, on real daemons.
 
-**How it showed.** [After the first mend](bug-key-for-a-retired-mote-met-first.md), such a mote still got the key in use if the motes before it had not met the lost flight, if the flight met nobody with the key, or if the backup already owed it the key. Once it was retired again, `fly` said that it would "get no key".
+**How it showed.** [After the first mend](bug-key-for-a-retired-mote-met-first.md), such a mote still got the key in use if the motes before it had not met the lost flight, if the flight met nobody with the key, or if the backup already owed it the key. Since [sorties note to whom they owe it](bug-sortie-gives-no-key.md), an earlier sortie of the same flight is enough for that, though a later one could still wait for a witness. Once it was retired again, `fly` said that it would "get no key".
 
 **Cause.** Until a mote tells of the lost flight, the drone hears just what it would from an honest mote that had missed a change of key, which must get it. To wait longer only moves the case, since the lost flight may have met nobody whom this one meets.
 

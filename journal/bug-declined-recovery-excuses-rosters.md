@@ -6,8 +6,8 @@
 
 **Cause.** A strange roster at a mote that lacks the recovery's key was taken to be from before the recovery. Once that key was taken back, all motes lacked it.
 
-**Mend.** The record notes that the key was declined. From then until the next `--recover`, any strange roster makes it an `OLD ARCHIVE`.
+**Mend.** At first the record noted that the key was declined. [A rule that needs no such note](bug-waiting-recovery-excuses-later-rosters.md) has replaced that.
 
 **Test.** `test_a_recovery_whose_key_was_declined_excuses_no_strange_roster`, in `tests/device/test_lost_records.py`.
 
-**Cost.** A mote that such a recovery never met, and that has a lost roster, calls for a second `--recover`. One more field in the record.
+**Cost.** A mote that such a recovery never met, and that has a higher roster, calls for a second `--recover`. One more field in the record.

@@ -615,6 +615,24 @@ def test_a_recovery_whose_key_was_declined_excuses_no_strange_roster(seven: Desk
     assert_goes_on(seven, 7)
 
 
+def test_a_backup_from_while_a_recovery_waits_excuses_no_later_roster(seven: Desk) -> None:
+    """The motes that show it have had no visit since the recovery."""
+    seven.fly("--trust-clock", "--recover", "0-6", route=range(3))
+    back_up(seven)
+    miss_a_flight(seven, "--trust-clock", route=range(3))
+    seven.frozen = {4, 5, 6}
+    for orders in (), ("--retire", "4-6"), ("--roll-call",):
+        seven.fly("--trust-clock", *orders)
+    seven.frozen = set()
+    seven.seal(1)  # the others hear of that roster from their neighbours
+    seven.apart = {4, 5, 6}
+    restore(seven)
+    assert "OLD ARCHIVE" in seven.fly("--trust-clock", route=[4, 5, 6]).stdout
+    seven.apart = set()
+    seven.fly("--trust-clock", "--recover", "0-6")
+    assert_goes_on(seven, 7)
+
+
 @pytest.mark.parametrize("is_restored", [False, True])
 def test_an_undated_recovery_allows_only_for_the_flights_before_it(seven: Desk, is_restored: bool) -> None:
     seven.wait(HOUR_S)
@@ -711,7 +729,9 @@ def test_a_mote_that_a_missed_flight_retired_gets_no_key_by_being_met_first(seve
     assert keys_of(seven, 0).isdisjoint(keys_of(seven, 1))
 
 
-UNAWARES = pytest.mark.parametrize("case", ["after one that knows nothing", "alone", "owed the key"])
+UNAWARES = pytest.mark.parametrize(
+    "case", ["after one that knows nothing", "alone", "owed the key", "in two sorties"]
+)
 
 
 def meet_a_retired_mote_unawares(desk: Desk, case: str) -> None:
@@ -721,6 +741,10 @@ def meet_a_retired_mote_unawares(desk: Desk, case: str) -> None:
         desk.fly(route=range(7))
     back_up(desk)
     miss_a_flight(desk, "--retire", 0, route=range(1, 6))
+    if case == "in two sorties":
+        desk.fly("--sortie", "1/2", route=[0])
+        desk.fly("--sortie", "2/2", route=[0, 1])
+        return
     desk.frozen = set(range(1, 7)) if case == "alone" else set()
     desk.fly(route={"alone": None, "owed the key": [0, 1]}.get(case, [6, 0, 1]))
     desk.frozen = set()

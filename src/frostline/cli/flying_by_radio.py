@@ -148,7 +148,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
 
         check = ClockCheck(orders.trust_clock, len(motes), rosters.set_s)
         setup = FlightSetup(survey, positions_m, rosters, lambda _: None, geography, check, inf, True)
-        setup = setup._replace(expect=link.expect)
+        setup = setup._replace(expect=link.expect, is_recovery=orders.recover is not None and not paused)
         encounters = Encounters(
             link.call,
             link.now_s,

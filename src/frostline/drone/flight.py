@@ -77,6 +77,7 @@ class FlightSetup(NamedTuple):
     may_be_a_backup: bool = False  # as a real archive may. Then one mote proves it, by a roster or a key
     expect: Expect = lambda _mote, _exchange: None
     rounds_before: tuple[int, ...] = ()  # as a mote named them before the take-off
+    is_recovery: bool = False  # `rosters` was recovered for this very sortie, so no copy of it has flown
 
     @property
     def placed(self) -> dict[int, Point]:
@@ -180,6 +181,7 @@ class Flight:
             rounds_before = () if paused.was_overruled else paused.rounds_before
             named_s = max(named_s, paused.rounds_named_s)
         abstain_from = ANY_ROUND if survey.quorum <= _ABSTAINING_QUORUM_MAX else 0
+        check = BackupCheck(survey, self.rosters, self._keep, setup.is_recovery)
         self._context = VisitContext(
             survey,
             self.rosters,
@@ -189,7 +191,7 @@ class Flight:
             _OPENINGS,
             clock=self.clock,
             roster_witnesses=setup.roster_witnesses,
-            backup_check=BackupCheck(survey, self.rosters, self._keep) if setup.may_be_a_backup else None,
+            backup_check=check if setup.may_be_a_backup else None,
             keep_news=self._keep_news,
             expect=setup.expect,
             take_off=TakeOff(date_of(self.at_s), rounds_before, abstain_from, named_s),

@@ -120,7 +120,7 @@ class Rosters:
     strange_epoch: int = 0  # likewise, of keys
     known_ids: int = 0  # the most that such a roster has shown the survey to have, or a recovery has known
     recovered_epoch: int = 0  # of the key that its last recovery made
-    is_recovery_declined: bool = False  # a missed flight showed first, so an older key dates no roster
+    recovered_version: int = 0  # of its roster, above all that its flight met. Or 0, from an earlier release
     named: set[int] | None = None  # the only motes that get keys, since the operator has named them
     named_epoch: int = 0  # of the key that was made then
     unnamed: set[int] = field(default_factory=set)  # they are retired only since their ids are new since
@@ -154,7 +154,7 @@ class Rosters:
 
     @property
     def is_recovering(self) -> bool:
-        return self.recovered_epoch > self.key_epoch and not self.is_recovery_declined
+        return self.named_epoch == self.recovered_epoch > self.key_epoch and not self.may_lack_retirements
 
     def change_key(self, may_be_a_backup: bool = False, leap: int = 1) -> None:
         """Make a mesh key that no mote which is retired by now will ever be given (docs/upkeep.md)."""
@@ -227,7 +227,6 @@ class Rosters:
             self.shown_ids = {}
         self.missed_s = min(visited_s, take_off_s, LAST_S if before is None else self.missed_s)
         self.may_lack_retirements, self.owed_key = True, set()
-        self.is_recovery_declined |= self.is_recovering
         return (self.upholders, self.shown_ids) != (before, shown_before)
 
     def note_missed_ids(self, survey: Survey, ids: Mapping[int, int]) -> bool:
@@ -287,7 +286,7 @@ class Rosters:
         others = Counter(map(survey.stripe_of, could_be_on_it - never_held))
         return max(others.values(), default=0) > survey.stripe_quorum // 2
 
-    def note_strange(self, mote: int, told: KeyReport) -> bool:
+    def note_strange(self, mote: int, told: KeyReport, is_recovery_flight: bool) -> bool:
         """Return whether this is news that the record is old. What a recovery has yet to replace is none."""
         is_strange_key = told.epoch > self.named_epoch and told.epoch not in self.key_epochs
         has_made_roster = self.has_made_roster(told)
@@ -295,8 +294,8 @@ class Rosters:
             self.strange_epoch = max(self.strange_epoch, min(told.epoch, _EPOCH_MAX))
         if not has_made_roster and told.roster_version < _VERSION_MAX:
             self.strange_version = max(self.strange_version, told.roster_version)
-        predates_recovery = told.epoch < self.recovered_epoch and not self.is_recovery_declined
-        is_proof = is_strange_key or not (has_made_roster or predates_recovery)
+        is_excused = has_made_roster or self._predates_recovery(told, is_recovery_flight)
+        is_proof = is_strange_key or not is_excused
         # Only a roll call puts a key to use.
         is_proof |= told.epoch_in_use > self.key_epoch and told.epoch_in_use >= self.named_epoch
         # A recovery that knew of too few motes would take a roster of the others to be closed.
@@ -305,6 +304,15 @@ class Rosters:
         if told.roster_ids > self.known_ids and (is_unasked or not has_made_roster):
             self.known_ids, is_proof = told.roster_ids, True
         return is_proof and self._note_outdated_by({mote})
+
+    def _predates_recovery(self, told: KeyReport, is_recovery_flight: bool) -> bool:
+        """Whether no later copy of this record can have made the mote's roster.
+
+        While the recovery's key is not in use, such a roster spreads to motes that lack that key.
+        """
+        is_lower = told.roster_version < self.recovered_version
+        is_key_in_use = self.key_epoch == self.recovered_epoch
+        return told.epoch < self.recovered_epoch and (is_recovery_flight or is_lower or is_key_in_use)
 
     def _has_told_of_ids(self, told: KeyReport) -> bool:
         """Whether the mote has them from a roster of this record's, which it can get without the key."""
@@ -317,7 +325,8 @@ class Rosters:
         Otherwise each mote would have to drop its own, and be in doubt until the drone came back.
         """
         if is_due := self.is_recovering and not self.is_old and self.strange_version >= self.standing.version:
-            self._move_to(survey, replace(self.standing, version=self.strange_version + _LEAP), None)
+            self.recovered_version = self.strange_version + _LEAP
+            self._move_to(survey, replace(self.standing, version=self.recovered_version), None)
         return is_due
 
     def recover(self, survey: Survey, named: Collection[int]) -> None:
@@ -329,7 +338,7 @@ class Rosters:
         version = max(self.standing.version, self.strange_version) + _LEAP
         self.open, self.reopened_s = [_unknown_rosters(survey, version)], 0
         self.presumed_closed, self.outdated_by, self.is_lost = [], set(), False
-        self.upholders, self.is_recovery_declined = None, False
+        self.upholders, self.recovered_version = None, version
         self.recovered_epoch, self.upheld_s = self.next_key_epoch, LAST_S  # `bring_back_to` dates it
         self.added.update(mote for mote in members if mote >= survey.deployed)
         self.standing = self._roster_of(survey, version, members)

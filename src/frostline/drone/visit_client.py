@@ -68,7 +68,9 @@ class BackupCheck:
     """Whether a real drone's record is an old copy. One mote may be all that is in reach to say so, and the
     next flight may meet none. So one mote's word is enough, and is kept at once."""
 
-    def __init__(self, survey: Survey, rosters: Rosters, keep: Callable[[Rosters], None]) -> None:
+    def __init__(
+        self, survey: Survey, rosters: Rosters, keep: Callable[[Rosters], None], is_recovery: bool
+    ) -> None:
         self.sound: set[int] = set()  # the motes that have shown this flight a roster of the record's own
         self.ids: dict[int, int] = {}  # by mote: how many it knows the survey to have
         self.has_a_witness = False  # this flight has met a mote with the key in use, or will meet no more
@@ -77,6 +79,7 @@ class BackupCheck:
         self._survey = survey
         self._rosters = rosters
         self._keep = keep
+        self._is_recovery = is_recovery
 
     def must_wait_for_key(self, mote: int) -> bool:
         """Whether it lacks the key in use, while a missed flight may have retired it.
@@ -96,7 +99,7 @@ class BackupCheck:
 
     def hear(self, mote: int, told: KeyReport) -> None:
         self.ids[mote], self._epochs[mote] = told.roster_ids, told.epoch
-        if self._rosters.note_strange(mote, told) or self._rosters.surpass(self._survey):
+        if self._rosters.note_strange(mote, told, self._is_recovery) or self._rosters.surpass(self._survey):
             self._keep(self._rosters)
         if self._rosters.has_made_roster(told):
             self.sound.add(mote)
