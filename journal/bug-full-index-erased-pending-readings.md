@@ -10,4 +10,4 @@
 
 **The test.** `test_a_full_index_gives_up_…` and `test_so_does_a_full_flash` in `tests/mote/test_aged_store.py`.
 
-**What it cost.** Rounds from before the window may go sooner. Where the window itself fills the index, or four fifths of the flash, unsealed rounds still give way to it.
+**What it cost.** Rounds from before the window may go sooner. Where the window itself fills the index, or [nearly all the flash](bug-m19-full-flash-drops-unsealed-rounds.md), unsealed rounds still give way to it.

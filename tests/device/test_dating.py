@@ -40,6 +40,7 @@ from tests.device.test_adapters import CONFIG
 from tests.support.bench import PATIENCE_S, Bench, free_radio
 from tests.support.emulated_radios import HandHost, emulated_radios
 from tests.support.sleeping_bench import SleepingBench
+from tests.support.small_mesh import fail
 
 SUBMIT = json.dumps({"do": "submit", "payload": "00"}).encode() + b"\n"
 
@@ -164,11 +165,12 @@ def test_a_hello_that_waited_out_a_pause_puts_the_motes_clock_in_doubt(monkeypat
             assert is_marked_in_doubt(mote.submit_reading(bytes(64), port.now_s())) == bool(pause_s)
 
 
+@pytest.mark.parametrize("fails", [False, True], ids=["sound", "after one whose flash took no writes"])
 @pytest.mark.parametrize("is_kept", [True, False], ids=["kept", "lost"])
 @pytest.mark.parametrize("wrong", ["neither", "coprocessor", "system", "system, unflown"])
 @pytest.mark.parametrize("is_down", [True, False], ids=["down", "reset"])
 def test_a_boot_without_the_coprocessors_clock_misdates_nothing(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_down: bool, is_kept: bool, wrong: str
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_down: bool, is_kept: bool, wrong: str, fails: bool
 ) -> None:
     """One clock was half an hour out. If that was the system's, it has been set since."""
 
@@ -196,9 +198,13 @@ def test_a_boot_without_the_coprocessors_clock_misdates_nothing(
         if not is_kept:
             (tmp_path / "radio-lead.txt").write_bytes(b"damaged")
         with firmware(pauses, 0) as open_line:
+            if fails:
+                with monkeypatch.context() as patch:
+                    patch.setattr(flash, "program", fail)
+                    boot(line_opener(f"socket:{tmp_path}/none"))
             booted = boot(line_opener(f"socket:{tmp_path}/none") if is_down else open_line)
             reading = booted._mote.submit_reading(bytes(64), booted._clock.now_s())
-    is_known = wrong == "system, unflown" or (wrong == "neither" and is_kept)
+    is_known = wrong == ("neither" if is_kept else "system, unflown")
     assert is_marked_in_doubt(reading) != is_known
     assert wrong == "coprocessor" or dated_s(reading) == pytest.approx(settings.clock.now_s(), abs=60)
 

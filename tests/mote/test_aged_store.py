@@ -10,12 +10,13 @@ from frostline.formats.records import ReadingState
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
 from frostline.mote.storage.index import codeword_footprint
 from frostline.mote.storage.log import BLOCKS
-from frostline.mote.storage.retention import ROUNDS_MAX
+from frostline.mote.storage.retention import CAPACITY_BYTES, ROUNDS_MAX
 from frostline.mote.storage.store import Store
 from tests.mote.test_noise import overwrite
 from tests.mote.test_overflow import add_round
 from tests.mote.test_store import ROW_BYTES, store_round
 from tests.support.bench import SIX
+from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import started
 
@@ -128,3 +129,46 @@ def test_a_reading_that_only_its_cut_off_source_stored_is_spread_while_nothing_s
     desk.kill(0)
     desk.fly("--trust-clock")
     assert reading in desk.export()[0]
+
+
+def test_so_is_one_that_a_sealing_round_had_no_room_for(tmp_path, monkeypatch) -> None:
+    desk = started(tmp_path, monkeypatch, "--motes", 8, *SIX[2:], "--quorum", 3, motes=range(8))
+    desk.until(2)
+    source = desk.hosts[0]
+    readings = {source.offer() for _ in range(200)}
+    while len(source.mote.store.pending) == len(readings):
+        desk.wait(10)
+    desk.kill(4, 5, 6, 7)
+    desk.wait(10 * HOUR_S)
+    assert source.mote.store.pending
+    desk.kill(0)
+    desk.fly("--trust-clock")
+    assert readings <= set(desk.export()[0])
+
+
+@pytest.mark.parametrize("more", [0, 1])
+def test_one_that_a_quorum_stored_goes_again_once_another_quorum_has_joined(
+    host: MoteHost, more: int
+) -> None:
+    host.offer()
+    source, quorum = host.mote.source, host.config.quorum
+    readings, _ = source.choose(False, 0)
+    source.note_spread(readings, quorum)
+    source.note_spread([], 2 * quorum - 1 + more)
+    assert len(source.choose(False, 0)[0]) == more
+    source.note_spread(readings, 2 * quorum)
+    source.note_spread([], 2 * quorum)
+    assert not source.choose(False, 0)[0]
+
+
+@pytest.mark.parametrize("share", [0.85, pytest.param(0.97, marks=known_bug("M19"))])
+def test_unsealed_rounds_stay_beside_old_ones_that_no_visit_has_dated(host: MoteHost, share: float) -> None:
+    store, tick = host.mote.store, 0
+    while store.room_bytes() > (1 - share) * CAPACITY_BYTES + BATCHES_MAX * codeword_footprint(ROW_BYTES):
+        store_round(store, tick := tick + 1, EVERY_BATCH)
+    host.wait(96 * HOUR_S)
+    store_round(store, 1_000, 0)
+    write_blocks(store, BLOCKS)
+    assert len(store.protected()) == tick
+    with promised():
+        assert RoundName(1_000, 0) in store.rounds and store.rounds[RoundName(1_000, 0)].held == EVERY_BATCH

@@ -252,6 +252,20 @@ def test_nor_on_a_board_that_has_booted_at_1970_and_was_set(host: MoteHost, rebo
     assert host.mote.source.is_pending(reading)
 
 
+@pytest.mark.parametrize("reboots", [False, True])
+def test_nor_if_the_first_visit_found_it_at_1970(host: MoteHost, reboots: bool) -> None:
+    reading = host.offer()
+    host = host.reboot(-50 * YEAR_S)
+    host.wait(60)
+    host.visit(60)
+    host.jump(50 * YEAR_S)
+    host.wait(HOUR_S)
+    host = host.reboot() if reboots else host
+    host.visit(2 * WINDOW_S)
+    host.wait(HOUR_S)
+    assert host.mote.source.is_pending(reading)
+
+
 def test_visits_count_all_the_outages_between_them(host: MoteHost) -> None:
     host.offer()
     host.wait(60)

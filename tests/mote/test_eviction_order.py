@@ -169,3 +169,23 @@ def test_so_does_one_that_a_visit_dates_before_the_time_that_a_neighbour_names(
     store.note_outdated_s(int(outdated_hour * HOUR_S))
     assert len(store.protected()) == left
     assert not store.outdated_s(), "it passes on no other's word"
+
+
+@pytest.mark.parametrize("wrong", ["the neighbour's flight", "its own clock", "a flight since put right"])
+def test_no_one_wrong_clock_frees_a_round_of_the_window_by_the_drones_time(
+    host: MoteHost, wrong: str
+) -> None:
+    store = host.mote.store
+    assert store.add_codeword(BatchName(1, 0, 0, 0), store.clock.timestamp(), bytes(50))
+    host.wait_until(HOUR_S)
+    host.tell_time(HOUR_S)
+    host.wait(HOUR_S)
+    if wrong == "its own clock":
+        host.jump(60 * HOUR_S)
+    elif wrong == "a flight since put right":
+        host.tell_time(62 * HOUR_S)
+    store.note_outdated_s(0 if wrong == "its own clock" else 12 * HOUR_S)
+    if wrong == "a flight since put right":
+        host.wait(HOUR_S)
+        host.tell_time(3 * HOUR_S)
+    assert len(store.protected()) == 1

@@ -178,3 +178,16 @@ def test_an_eviction_under_format_2_brings_no_doubt_to_a_mote_that_was_never_vis
     host = after_an_eviction_under_format_2()
     with promised():
         assert not is_in_doubt(host)
+
+
+@known_bug("M18")
+def test_nor_does_a_restart_within_the_window_on_a_log_that_has_turned_over() -> None:
+    flash = MemoryFlash()
+    log = FlashLog(flash)
+    for record in VISIT, AFTER_A_BOOT:
+        log.append(record)
+    log.sync()
+    host = MoteHost(flash)
+    assert not host.mote.store.is_damaged
+    with promised():
+        assert not is_in_doubt(host)

@@ -14,6 +14,7 @@ from frostline.mote.time.clock import GAP_S, Clock
 from frostline.testbed.flash import MemoryFlash
 from tests.mote.test_losing_blocks import lose, open_blocks
 from tests.mote.test_noise import overwrite
+from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import MOTES, breaches, play_mesh
 from tests.support.stub_motes import Table
@@ -222,3 +223,28 @@ def test_damage_to_the_last_entry_of_a_block_is_not_taken_for_another_history(ho
     assert not host.notices
     host.wait(HOUR_S)
     assert [notice.state for notice in host.notices] == ["expired"]
+
+
+@known_bug("M20")
+def test_further_damage_beside_a_known_broken_link_puts_off_no_expiry(host: MoteHost) -> None:
+    young = host.flash.snapshot()
+    for _ in range(3):
+        host.wait(HOUR_S)
+        open_blocks(host.mote.store, 1)
+        host.mote.store.save_state()
+    backup = host.flash.snapshot()
+    host.flash.restore(young)
+    host = host.reboot()
+    host.offer()
+    host.flash.restore(host.flash.snapshot()[:1] + backup[1:])
+    host = host.reboot()
+    assert host.mote.store.may_have_two_histories
+    due_s = host.clock_s + WINDOW_S
+    host.wait(10 * HOUR_S)
+    at = host.mote.store._state_address + 4
+    host.wait(HOUR_S)
+    overwrite(host.flash, at, bytes([host.flash.read(at, 1)[0] ^ 3]))
+    host = host.reboot()
+    host.wait_until(due_s + HOUR_S)
+    with promised():
+        assert [notice.state for notice in host.notices] == ["expired"]

@@ -108,9 +108,9 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
         "open batches": Table(BATCHES_MAX, 16 + peers * (2 + 6 + 4), lambda mote: len(_open_batches(mote))),
         "bytes of others' readings": Table(COLLECTED_MAX * READING_BYTES, 8, _collected_bytes),
         # Its age in seconds, as none is kept for longer than a window; its address and fate, which may
-        # be that it has passed; and whether it
-        # was ever sent, is in this round, and could not be read. Its key is a digest of its record.
-        "own readings": Table(READINGS_MAX, age_bits + 18 + 2 + 3, lambda mote: len(mote.store.readings)),
+        # be that it has passed; and whether it was ever sent, was spread,
+        # is in this round, and could not be read. Its key is a digest of its record.
+        "own readings": Table(READINGS_MAX, age_bits + 18 + 2 + 4, lambda mote: len(mote.store.readings)),
         # Name, moment, reach, footprint, the batches held and sealed, the outcome's block, if any, and
         # whether it is a copy.
         "shelves": Table(ROUNDS_MAX, 56 + 30 + 8 + 8 + 42 + 43 + 7 + 1, lambda mote: len(mote.store.rounds)),

@@ -55,6 +55,7 @@ class Source:
         self._backlog_before_s = -inf  # in monotonic time
         self._unanswered = store.unanswered()
         self._narrowly_spread: tuple[int, Timestamp] | None = None  # to so few motes, from that reading on
+        self._widely_spread = inf  # to so few motes, of those that reached a quorum
         self.age_min_s = 0.0  # younger readings stay out of the next round
         self.stamps = Stamps(store.clock, rng, store.is_first_boot, config.window_s)
         self._pending_max = pending_max(store.retention)
@@ -160,19 +161,25 @@ class Source:
     def note_spread(self, readings: list[OwnReading], motes: int) -> None:
         """A round of so many motes, which could not seal, has stored these.
 
-        Those that reached less than a quorum go again once a round has one, or twice as many motes.
+        Those that reached less than a quorum go again once a round has one, or twice as many motes, and the
+        others once it has a quorum more. Those that sealing rounds had no room for have yet to go at all.
         """
         quorum = self._config.quorum
         fewest, since = self._narrowly_spread or (quorum, inf)
+        again_from = inf
         if self._narrowly_spread and motes >= min(2 * fewest, quorum):
-            for reading in self._store.pending.values():
-                reading.was_sent &= reading.created < since
-            self._narrowly_spread, fewest, since = None, quorum, inf
+            again_from, self._narrowly_spread, fewest, since = since, None, quorum, inf
+        if motes >= self._widely_spread + quorum:
+            again_from, self._widely_spread = -inf, inf
+        for reading in self._store.pending.values():
+            reading.was_sent = reading.was_spread = reading.was_spread and reading.created < again_from
         for reading in readings:
-            reading.was_sent = True
+            reading.was_sent = reading.was_spread = True
         if readings and motes < quorum:
             first = min(reading.created for reading in readings)
             self._narrowly_spread = min(fewest, motes), int(min(since, first))
+        elif readings:
+            self._widely_spread = min(self._widely_spread, motes)
 
     def note_stall(self) -> None:
         """A round was too small to seal."""

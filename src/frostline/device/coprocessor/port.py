@@ -82,7 +82,9 @@ class CoprocessorPort:
         self._credit = Credit(host.mote.radio.budget)
         if self._session:
             host.watch(self._session.line.fileno(), self._receive)
-        if self._may_be_another and host.mote.clock.visits:
+        # No flight has corrected a new mote, which has no file, and an emulator may lag by real seconds.
+        have_differed = _LEAD_S_MAX * self._speed < abs(self._lead_s) < inf
+        if self._may_be_another and (host.mote.clock.visits or have_differed):
             host.mote.doubt_clock()
         self._keep_lead()
         host.later(0, self._tell_mote)
@@ -115,6 +117,11 @@ class CoprocessorPort:
         return max(began_s, self._clock_s) if self.trouble else self._clock_s  # it may have waited in vain
 
     def _keep_lead(self) -> None:
+        assert self._host
+        store = self._host.mote.store
+        is_doubt_saved = store.state and store.state.setting == store.clock.setting
+        if self._may_be_another and store.clock.is_in_doubt and not is_doubt_saved:
+            return  # the old lead is all that would tell the next boot
         lead_s = round(self.reckoned_s() - self._system_clock.now_s())
         has_moved = abs(lead_s - self._lead_s) > _LEAD_KEPT_WITHIN_S
         if self._lead_path and has_moved and uptime_s() > self._lead_at_s + _LEAD_KEPT_EVERY_REAL_S:

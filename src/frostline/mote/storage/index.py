@@ -61,6 +61,7 @@ class OwnReading:
     address: int
     state: ReadingState = ReadingState.PENDING
     was_sent: bool = False  # in some round; a reboot forgets this
+    was_spread: bool = False  # by one that had room for it and could not seal; likewise
     has_passed: bool = False  # in a round that sealed, though the flash has yet to take that; likewise
 
 

@@ -129,6 +129,7 @@ class Store(LogIndex):
         self._outnumbered = NEVER  # the newest round that is (retention.py)
         self._since_visit = SinceVisit()
         self._outdated = NEVER  # the newest round that is, on a neighbour's word
+        self._outdated_until_a_visit = NEVER  # likewise by the last flight's clock, which may prove wrong
         self._down_s = hardware_s - to_signed(state.hardware_s) - self.resumed_s  # which ages leave out
         self._finish_boot()
 
@@ -252,6 +253,7 @@ class Store(LogIndex):
     def save_visits(self) -> None:
         record = SyncRecord(tuple([field for visit in self.clock.visits for field in visit]))
         if record != self._sync_record:
+            self._outdated_until_a_visit = NEVER
             self.write(record)
 
     def disown(self, for_good: bool = True) -> None:
@@ -360,10 +362,12 @@ class Store(LogIndex):
         self._enter(self._append(state), state)
 
     def _move_rounds(self, block: range, has_slack: bool) -> None:
+        is_crowded = self._live_bytes() > _CROWDED_ABOVE * CAPACITY_BYTES
         for index in self.rounds.values():
+            keeps_all = has_slack or (not is_crowded and self._may_hold_pending(index))
             for number, address in list(index.addresses.items()):
                 if address in block:
-                    is_wanted = has_slack or index.is_pinned(number)
+                    is_wanted = keeps_all or index.is_pinned(number)
                     if is_wanted and (record := self._read(address, index.created)):
                         index.addresses[number] = self._append(record)
                     else:
@@ -587,7 +591,7 @@ class Store(LogIndex):
     # Eviction
 
     def _protected_from(self) -> Timestamp:
-        return max(self._protected_by_own_evidence(), self._outdated + 1)
+        return max(self._protected_by_own_evidence(), self._outdated + 1, self._outdated_until_a_visit + 1)
 
     def _protected_by_own_evidence(self) -> Timestamp:
         return self.retention.protected_from(self.clock, self._outnumbered, self._readings_since_visit)
@@ -619,7 +623,7 @@ class Store(LogIndex):
     def note_outdated_s(self, true_s: int) -> None:
         """The same by the drone's time, which needs no round in common. The wall clock must agree."""
         agreed_s = min(true_s, self.clock.wall_s - self.retention.period_s)
-        self._outdated = max(self._outdated, self.clock.last_before(agreed_s))
+        self._outdated_until_a_visit = max(self._outdated_until_a_visit, self.clock.last_before(agreed_s))
 
     def expiries(self) -> Iterator[tuple[float, int]]:
         """For each round of the window, copies too: how much longer it should be so, and its bytes.
@@ -709,14 +713,16 @@ class Store(LogIndex):
 
     def _evict_for_unsealed(self, block: range) -> None:
         """Rounds long past leave slack for this block's unsealed ones, which hold pending readings."""
-        unsealed = [index for index in self.rounds.values() if index.sealed == 0]
-        young = [index for index in unsealed if self.clock.age_s(index.created) < self.retention.period_s]
+        young = filter(self._may_hold_pending, self.rounds.values())
         if any(at in block for index in young for at in index.addresses.values()):
             until = min(self._protected_from(), self.clock.monotonic_s - self.retention.wanted_s)
             for name in sorted(self.rounds, key=lambda name: self.rounds[name].created):
                 if self.rounds[name].created >= until or self._has_slack():
                     break
                 self._evict(name)
+
+    def _may_hold_pending(self, index: RoundIndex) -> bool:
+        return index.sealed == 0 and self.clock.age_s(index.created) < self.retention.period_s
 
     def _has_slack(self) -> bool:
         return self._live_bytes() < _SLACK_BELOW * CAPACITY_BYTES

@@ -180,7 +180,9 @@ class Clock:
     def best_age_s(self, timestamp: Timestamp) -> float:
         """As `age_s`, with a sleep that both the hardware clock and the visits show. Either may be wrong."""
         gap_then_s = next((gap_s for at, gap_s in self.gaps_at_visits_s.items() if timestamp <= at), inf)
-        by_hardware_s = self.age_s(timestamp) + self.gap_s - gap_then_s
+        slept_s = self.gap_s - gap_then_s
+        # No sleep outlasts a survey. That is a board which was at 1970, and has been set.
+        by_hardware_s = self.age_s(timestamp) + (slept_s if slept_s < LAST_S else 0)
         since_visit_s = self.monotonic_s - self.visits[-1].timestamp if self.visits else 0
         by_visits_s = self.age_at_last_visit_s(timestamp) + since_visit_s
         return max(self.age_s(timestamp), min(by_hardware_s, by_visits_s))
