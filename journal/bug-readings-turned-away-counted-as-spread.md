@@ -10,4 +10,4 @@
 
 **The test.** `test_so_is_one_that_a_sealing_round_had_no_room_for` and the next, in `tests/mote/test_aged_store.py`.
 
-**What it cost.** One more bit for each own reading, 120 bytes in all. When sealing stops, a backlog is sent once.
+**What it cost.** When sealing stops, a backlog is sent once.

@@ -207,6 +207,33 @@ def test_blocks_of_another_history_expire_no_reading_early(
     assert [notice.state for notice in host.notices] == ["expired"]
 
 
+@pytest.mark.parametrize("is_damaged", [False, pytest.param(True, marks=known_bug("M15"))])
+def test_such_blocks_put_no_later_readings_expiry_off(host: MoteHost, is_damaged: bool) -> None:
+    """The reading is taken after the boot that found them. One bit may then flip before a restart."""
+    histories, young = [], host.flash.snapshot()
+    for hours in 1, 2:
+        host.flash.restore(young)
+        host = host.reboot()
+        for _ in range(3):
+            host.wait(hours * HOUR_S)
+            open_blocks(host.mote.store, 1)
+            host.mote.store.save_state()
+        histories.append(host.flash.snapshot())
+    host.flash.restore(histories[0][:2] + histories[1][2:])
+    host = host.reboot()
+    assert host.mote.store.may_have_two_histories
+    host.offer()
+    due_s, bit_at = host.clock_s + WINDOW_S, host.mote.store._state_address + 4
+    host.wait(10 * HOUR_S)
+    overwrite(host.flash, bit_at, bytes([host.flash.read(bit_at, 1)[0] ^ is_damaged]))
+    host = host.reboot()
+    host.wait_until(due_s)
+    assert not host.notices
+    host.wait(HOUR_S)
+    with promised():
+        assert [notice.state for notice in host.notices] == ["expired"]
+
+
 def test_damage_to_the_last_entry_of_a_block_is_not_taken_for_another_history(host: MoteHost) -> None:
     host.offer()
     due_s = host.clock_s + WINDOW_S
@@ -223,28 +250,3 @@ def test_damage_to_the_last_entry_of_a_block_is_not_taken_for_another_history(ho
     assert not host.notices
     host.wait(HOUR_S)
     assert [notice.state for notice in host.notices] == ["expired"]
-
-
-@known_bug("M20")
-def test_further_damage_beside_a_known_broken_link_puts_off_no_expiry(host: MoteHost) -> None:
-    young = host.flash.snapshot()
-    for _ in range(3):
-        host.wait(HOUR_S)
-        open_blocks(host.mote.store, 1)
-        host.mote.store.save_state()
-    backup = host.flash.snapshot()
-    host.flash.restore(young)
-    host = host.reboot()
-    host.offer()
-    host.flash.restore(host.flash.snapshot()[:1] + backup[1:])
-    host = host.reboot()
-    assert host.mote.store.may_have_two_histories
-    due_s = host.clock_s + WINDOW_S
-    host.wait(10 * HOUR_S)
-    at = host.mote.store._state_address + 4
-    host.wait(HOUR_S)
-    overwrite(host.flash, at, bytes([host.flash.read(at, 1)[0] ^ 3]))
-    host = host.reboot()
-    host.wait_until(due_s + HOUR_S)
-    with promised():
-        assert [notice.state for notice in host.notices] == ["expired"]
