@@ -25,6 +25,7 @@ All were played on a desk (`tests/support/desk.py`), with six motes unless a tes
   With that memory taken from every mote, a striped mesh kept every promise through crashes, rollbacks and wipes (`test_a_root_that_has_forgotten_…`).
 
 ## The daemon, its clock and its radio
+- **A freeze, and a backward jump of the same length, cancel unnoticed.** They do, and in twenty tries nothing was lost. In eight more simulated runs, six motes of 24 were frozen for half an hour or two hours and set back by as much, and the drone came as they woke. `check` found no breach.
 - A flood of datagrams for other addresses: `UdpRadio.receive` passes over 1,024 at most, and the host rings its timers after 1,000 inputs. Under 1.7 million in ten seconds, a daemon answered each of 98 requests within 19 ms.
 - More than 40 recorded beacons can be replayed without end, which is no worse than the jamming that `docs/threats.md` allows. Sixty, for three hours, sealed nothing and drew at most 382 frames an hour (`test_more_recorded_beacons_than_it_remembers_seal_nothing_and_keep_the_budget`).
 - Overheard frames do not prolong the drone's wait: only a new frame under the request's MAC does. With twenty others a second, it met six motes in under 15 s (`test_frames_with_no_mac_do_not_hold_the_drone`).

@@ -362,7 +362,8 @@ class Store(LogIndex):
         self._enter(self._append(state), state)
 
     def _move_rounds(self, block: range, has_slack: bool) -> None:
-        is_crowded = self._live_bytes() > _CROWDED_ABOVE * CAPACITY_BYTES
+        finalised_bytes = (len(self.readings) - len(self.pending)) * READING_FOOTPRINT  # which go first
+        is_crowded = self._live_bytes() - finalised_bytes > _CROWDED_ABOVE * CAPACITY_BYTES
         for index in self.rounds.values():
             keeps_all = has_slack or (not is_crowded and self._may_hold_pending(index))
             for number, address in list(index.addresses.items()):
