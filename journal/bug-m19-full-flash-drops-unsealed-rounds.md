@@ -6,7 +6,7 @@
 
 **The cause.** While nothing seals the tally stands still, so old rounds stay protected until a visit. Above four fifths of the flash, compaction dropped every unsealed codeword.
 
-**The fix.** It keeps the window's unsealed rounds until the flash is 95% full.
+**The fix.** It keeps the window's unsealed rounds until the flash is 95% full, not counting the mote's own sealed or expired readings, which go first.
 
 **Why the rest is open.** Beyond that, only the mote's clock says that the protected rounds are old. To erase them on its word would let a fast clock cost sealed readings.
 

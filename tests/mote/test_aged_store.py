@@ -168,6 +168,10 @@ def test_unsealed_rounds_stay_beside_old_ones_that_no_visit_has_dated(host: Mote
         store_round(store, tick := tick + 1, EVERY_BATCH)
     host.wait(96 * HOUR_S)
     store_round(store, 1_000, 0)
+    while store._live_bytes() < 0.96 * CAPACITY_BYTES:  # with readings that have sealed, which give way
+        host.offer()
+        host.mote.source.seal(list(store.pending.values()))
+    host.wait(1)
     write_blocks(store, BLOCKS)
     assert len(store.protected()) == tick
     with promised():
