@@ -593,7 +593,7 @@ Every changed test, checker and rig was read again, also those that came and cha
 | rule or test | verdict |
 | --- | --- |
 | `p3_no_loss`: an expiry may wait for the end of a flash's failure | Stricter for a long failure that is long over, but looser for short ones. Each excuses the hour after it, and those add up: ten failures of 36 s excuse an expiry that is eight hours late, which 9763a608 calls a breach. The old rule must hold beside the new |
-| `test_a_boot_without_the_coprocessors_clock_misdates_nothing` | It had asserted [a bug](bug-stale-radio-lead.md). Where the co-processor's clock was the wrong one it now demands the mark, and not the right time, which no mote can know. But it allowed any time. **Tightened** to the jump between the two clocks, as in promise 4 |
+| `test_a_boot_without_the_coprocessors_clock_misdates_nothing` | It had asserted [a bug](bug-stale-radio-lead.md). Where the co-processor's clock was the wrong one it now demands the mark, and not the right time, which no mote can know. But it allowed any time. **Tightened** to the jump between the two clocks, as in promise 4. A mote that no flight has met must now mark such a time too |
 | `test_a_scrub_cut_short_by_the_chip_…` | A scrub now tries a read again, so the chip must fail for longer to cut it short. That left the single failure untested. **Restored** as a second case |
 | `test_rendezvous_retry_times`: the crash comes once most of its motes are in the round, and not after 20 s | **Its timing was changed after it had failed,** at the count of motes that are out of the round. The test was wrong: after 20 s the round has 32 of 150, as at 9763a608, so the others could join it after their boot. The new one fails without the rounding to retry times. The old crash breaks no promise, and is **restored** as a test of that and of the retry's time |
 
@@ -608,7 +608,7 @@ Every changed test, checker and rig was read again, also those that came and cha
 | S4's outage | The same season must now pass. The one that is expected to fail has no flight before the outage |
 | `test_versions` | The checksum changed once more under the number 5, before any release had it |
 | `test_in_the_air`, `freeze_root`, `refill_after_an_outage` | New parameters, with the old values for the old tests |
-| `ram_tables` | Two more tables, within the same 64 KB |
+| `ram_tables` | Two more tables, within the same 64 KB. An own reading's new flag takes no bit, since the flags matter only while it is pending and has not passed, and three bits hold the states that are left |
 | `test_it_is_also_where_a_lane_or_a_sortie_ends` | Its six random layouts gave way to one that shows the bug. Those six pass too |
 | A second test of [an untold fate](bug-compaction-dropped-an-untold-fate.md) | It went with a second mend of that bug. Its kills lose no fate today either. It fails only in that the reading is dropped one call later |
 | `test_a_mote_that_is_met_before_any_that_has_the_key_…` | It compares with the new key, since the other mote may still hold the old one too |
