@@ -5,6 +5,7 @@ from tests.support.bench import SIX
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import share_sealed, started, upgraded_at_hour_66
+from tests.support.small_mesh import fail
 
 ALL = range(6)
 MINUTE_S = 60
@@ -19,6 +20,21 @@ def test_a_fast_clock_expires_no_reading_within_its_window(host: MoteHost) -> No
     host.visit(30 * HOUR_S)
     with promised():
         assert (reading, "expired") not in host.notices
+
+
+@known_bug("A15")
+def test_a_mote_has_its_frames_back_as_soon_as_its_flash_works_again(host: MoteHost, monkeypatch) -> None:
+    host.wait(1)
+    budget = host.mote.radio.budget
+    with monkeypatch.context() as failing:
+        failing.setattr(type(host.flash), "program", fail)
+        for _ in range(100):
+            budget.charge()
+        assert not budget.reserve()
+    host.offer()
+    host.wait(20)
+    with promised():
+        assert budget.frames_left()
 
 
 @known_bug("A23")
