@@ -10,4 +10,7 @@
 
 **Tests.** `test_the_printed_cut_harms_no_other_file_and_no_running_mesh` and `test_no_cut_is_advised_that_would_leave_no_log`.
 
+**What a test of this fix found.** A daemon saved the whole error, so `status` printed the cut after the log had been restored, and running it cut a sound log. The way on is now a second line, which is not saved (`test_no_cut_is_advised_once_the_log_is_restored`).
+Zeros in the last line pass the first reading, so `submit` now names the reading that it has sent (`test_a_reading_that_was_sent_is_named_though_the_log_then_proves_damaged`).
+
 **Cost.** The command needs `flock`.

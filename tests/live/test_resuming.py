@@ -341,6 +341,30 @@ def test_the_printed_cut_harms_no_other_file_and_no_running_mesh(tmp_path: Path)
         assert mesh.up().running and mesh.reading(readings[0].id).at == readings[0].at
 
 
+def test_no_cut_is_advised_once_the_log_is_restored(tmp_path: Path) -> None:
+    with live_mesh(tmp_path) as mesh:
+        hit, _ = (mesh.submit(1, payload).id.encode() for payload in (b"hit", b"after"))
+        with (mesh.run / "events.jsonl").open("r+b", buffering=0) as log:
+            at = log.read().index(hit)
+            os.pwrite(log.fileno(), bytes(len(hit)), at)
+            with suppress(UserError):
+                mesh.down()
+            os.pwrite(log.fileno(), hit, at)
+        assert "truncate" not in frostline("status", mesh.run).output
+
+
+def test_a_reading_that_was_sent_is_named_though_the_log_then_proves_damaged(tmp_path: Path, monkeypatch):
+    def refuse(_: LiveMesh, reading_id: str) -> None:
+        asked.append(reading_id)
+        raise UserError("the log is damaged")
+
+    asked: list[str] = []
+    with live_mesh(tmp_path) as mesh, pytest.raises(UserError) as refusal:
+        monkeypatch.setattr(LiveMesh, "reading", refuse)
+        mesh.submit(1, b"sent")
+    assert asked[0] in str(refusal.value)
+
+
 def test_no_cut_is_advised_that_would_leave_no_log(tmp_path: Path) -> None:
     (log := tmp_path / "events.jsonl").write_bytes(b"[\0]\n[]\n")
     with pytest.raises(UserError, match="has zeros at byte") as refusal:

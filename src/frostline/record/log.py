@@ -94,9 +94,9 @@ def require_no_hole(path: Path, offset: int = 0) -> None:
         before, _, after = file.read().partition(b"\0")
     if after.partition(b"\n")[2]:
         way_on = _way_to_cut(path.absolute(), offset + before.rfind(b"\n") + 1)
-        raise UserError(
+        raise UserError(  # A daemon saves the first line, for `status` to print when the log is sound again.
             f"{path} is damaged: it has zeros at byte {offset + len(before):,}, and events after them."
-            f" Stop the mesh if it is up, and restore the log. {way_on}"
+            f"\nStop the mesh if it is up, and restore the log. {way_on}"
         )
 
 

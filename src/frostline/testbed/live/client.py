@@ -224,7 +224,10 @@ class LiveMesh:
             raise NotAccepted(mote, "") from error
         if not receipt.reading:
             raise NotAccepted(mote, receipt.refusal)
-        return self.reading(receipt.reading)
+        try:
+            return self.reading(receipt.reading)
+        except UserError as error:
+            raise UserError(f"mote {mote} has accepted reading {receipt.reading}, but {error}") from error
 
     def reading(self, reading_id: str) -> Reading:
         dead = read_checkpoint(self.run).dead

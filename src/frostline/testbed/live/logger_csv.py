@@ -17,6 +17,7 @@ from frostline.formats.dates import parse_time
 from frostline.formats.probe import ProbeLayout, name_depths, probe_at
 from frostline.testbed.scenario.csv_inputs import Row, read_rows
 
+_DATE = re.compile("[0-9]{4}-[0-9]{2}-[0-9]{2}")
 _HEADER = "a time and then depths in metres, each deeper than the last, such as time,0,0.2,0.5"
 
 
@@ -50,7 +51,8 @@ def read_logged(path: Path, depths_m: Sequence[float]) -> tuple[ProbeLayout, lis
 def _probe_of(columns: Sequence[str]) -> ProbeLayout | None:
     """None if they are no header. A row of temperatures may rise as depths do, but begins with a date."""
     with suppress(ValueError, IndexError):
-        parse_time(re.split("[T _]", columns[0].strip().upper())[0])
+        if not _DATE.match(first := columns[0].strip().upper()):
+            parse_time(first)
         return None
     try:
         return ProbeLayout([float(depth) for depth in columns[1:]])
