@@ -592,7 +592,7 @@ Every changed test, checker and rig was read again, also those that came and cha
 ### Looser
 | rule or test | verdict |
 | --- | --- |
-| `p3_no_loss`: an expiry may wait for the end of a flash's failure | Stricter for a long failure that is long over, but looser for short ones. Each excuses the hour after it, and those add up: ten failures of 36 s excuse an expiry that is eight hours late, which 9763a608 calls a breach. The old rule must hold beside the new |
+| `p3_no_loss`: an expiry may wait for the end of a flash's failure | Stricter for a long failure that is long over, but looser for short ones. Each excuses the hour after it, and those add up: ten failures of 36 s excuse an expiry that is eight hours late, which 9763a608 calls a breach. **Tightened:** the old rule holds beside the new |
 | `test_a_boot_without_the_coprocessors_clock_misdates_nothing` | It had asserted [a bug](bug-stale-radio-lead.md). Where the co-processor's clock was the wrong one it now demands the mark, and not the right time, which no mote can know. But it allowed any time. **Tightened** to the jump between the two clocks, as in promise 4. A mote that no flight has met must now mark such a time too |
 | `test_a_scrub_cut_short_by_the_chip_…` | A scrub now tries a read again, so the chip must fail for longer to cut it short. That left the single failure untested. **Restored** as a second case |
 | `test_rendezvous_retry_times`: the crash comes once most of its motes are in the round, and not after 20 s | **Its timing was changed after it had failed,** at the count of motes that are out of the round. The test was wrong: after 20 s the round has 32 of 150, as at 9763a608, so the others could join it after their boot. The new one fails without the rounding to retry times. The old crash breaks no promise, and is **restored** as a test of that and of the retry's time |

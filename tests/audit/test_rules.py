@@ -185,6 +185,8 @@ CREEP = [hit("skew", 2 + step / 100, hours=0.03) for step in range(100)]
         ([hit("unreadable", 2, 14)], 14.9, "kept"),
         ([hit("unreadable", 2, 14)], 15.1, "BREACHED"),
         ([hit("unreadable", 12.1, 14)], 14, "BREACHED"),
+        ([hit("unwritable", 11.9, 11.91)], 12.85, "BREACHED"),
+        ([hit("unwritable", 11.5 + 0.9 * step, 11.51 + 0.9 * step) for step in range(10)], 20, "BREACHED"),
         ([hit("skew", 2, hours=-3)], 14.9, "kept"),
         ([hit("skew", 2, hours=-3)], 10.9, "BREACHED"),
         (CREEP, 8.1, "kept"),

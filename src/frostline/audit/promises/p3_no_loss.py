@@ -5,7 +5,7 @@ from collections import Counter
 
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.promises.base import Checker
-from frostline.audit.record import FLASH_FAILURES, LedgerRow
+from frostline.audit.record import FLASH_FAILURES, LedgerRow, Mask
 from frostline.audit.values import TIME_GOOD_TO_HOURS
 
 _REPORT_HOURS = 1  # a reading may be kept pending until its whole epoch has left the window
@@ -70,23 +70,27 @@ class NoLoss(Checker):
     def _is_overdue(self, row: LedgerRow) -> bool:
         """It may be late by as long as its source was down, or the source's clock was set back.
 
-        A fate must be on flash before it is told, so it may also wait for the end of a flash's failure.
+        A fate must be on flash before it is told, so it may also wait for the end of a flash's failure, but
+        for no longer than the flash has failed.
         """
-        end = min(row.sealed_at, row.expired_at, self.record.hours)
+        end = told = min(row.sealed_at, row.expired_at, self.record.hours)
         for failure in sorted(self.history.faults_of(row.mote, FLASH_FAILURES), key=lambda one: -one.until):
             if failure.at < end <= failure.until + _REPORT_HOURS:
                 end = failure.at
+        return self._is_late(row, end, self.history.keeping_time) or self._is_late(row, told, self.history.up)
+
+    def _is_late(self, row: LedgerRow, end: float, up: Mask) -> bool:
         allowed = self.record.survey.window_hours + _REPORT_HOURS + self.record.lag_hours
         if end - row.at <= allowed or self.history.may_have_lost(row.mote, row.at, end):
             return False
         return (
-            self._hours_up(row.mote, row.at, end)
+            self._hours_up(row.mote, row.at, end, up)
             > allowed + self.history.clocks.jumps(row.mote, row.at, end).back
         )
 
-    def _hours_up(self, mote: int, start: float, end: float) -> float:
+    def _hours_up(self, mote: int, start: float, end: float, up: Mask) -> float:
         """To the mote, the hours that a rollback undid are hours in which it was down."""
-        stretches = self.history.stretches(self.history.keeping_time[:, mote])
+        stretches = self.history.stretches(up[:, mote])
         rollbacks = self.history.faults_of(mote, ["rollback"], end)
         undone = sum(fault.at - fault.to for fault in rollbacks if fault.at >= start)
         return sum(max(min(until, end) - max(at, start), 0) for at, until in stretches) - undone
