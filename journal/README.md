@@ -139,6 +139,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [M17: a roll call kept twins that only relay, so nothing sealed](bug-m17-roll-call-keeps-twins.md)
 - [M18: after an upgrade, motes that flights had passed by doubted their roster](bug-m18-upgrade-doubts-unvisited-motes.md)
 - [M19: a full flash gives up the pending readings of other motes (partly open)](bug-m19-full-flash-drops-unsealed-rounds.md)
+- [M21: a pending reading is not spread again when others take its holders' place](bug-m21-holders-are-replaced.md)
 - [Means followed the rate of logging](bug-means-followed-the-logging-rate.md)
 - [A change of key put motes on the roster that never got the key](bug-members-without-the-key.md)
 - [A mended archive lost its mode, and a full disk was said to leave it untouched](bug-mended-archive-loses-its-mode.md)
@@ -226,6 +227,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A flight kept a take-off that its last sortie showed to be wrong](bug-sorties-of-two-clocks.md)
 - [Sorties that fell short counted as flown, or could not be flown again](bug-sorties-that-fell-short.md)
 - [A sealed reading was exported as `pending`, though the drone had met its source](bug-source-not-asked-for-its-seal.md)
+- [Each healing of a partition spread every pending reading again](bug-spreading-again-flooded-the-flash.md)
 - [`fly` took a stale copy as `--out`, though `archives.txt` named a newer archive](bug-stale-copy-as-out.md)
 - [A roll call took in added motes of which it had told nobody](bug-stale-file-tells-no-ids.md)
 - [A host's old clock error was added to a clock that was right again](bug-stale-radio-lead.md)

@@ -3,11 +3,14 @@
 All of these are simulated runs of commit 98699090, each played once. None broke promises 1 to 6. What is late is [S1, S5 and S8](../README.md#known-issues).
 
 ## The weathers
-3,000 motes on the board and rough ground, seed 801 ([the weathers](../docs/weathers.md)). The figures before are those that were known when c4ef9a75 was tested. Harsh ground and `fair` and `blackout` and `reboots` had no run.
+3,000 motes on the board and rough ground, seed 801 ([the weathers](../docs/weathers.md)). The figures before are those that were known when c4ef9a75 was tested. Harsh ground had no run.
 
 | weather | promise 7, before | now | busiest 1%, mJ an hour |
 | --- | --- | --- | --: |
+| fair |  | kept | 137 |
+| blackout |  | kept | 181 |
 | deaths |  | kept | 208 |
+| reboots |  | kept | 216 |
 | burst |  | kept | 168 |
 | fading |  | kept | 214 |
 | snow |  | kept | 256 |

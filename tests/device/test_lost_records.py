@@ -11,8 +11,10 @@ import pytest
 from frostline.drone.archive import open_archive
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
+from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from frostline.formats.visit import TimeSync
+from frostline.mote.storage.roster import parts_of
 from frostline.mote.time.clock import LAST_S
 from tests.support.bench import SIX
 from tests.support.desk import Desk
@@ -630,6 +632,17 @@ def test_a_backup_from_while_a_recovery_waits_excuses_no_later_roster(seven: Des
     assert "OLD ARCHIVE" in seven.fly("--trust-clock", route=[4, 5, 6]).stdout
     seven.apart = set()
     seven.fly("--trust-clock", "--recover", "0-6")
+    assert_goes_on(seven, 7)
+
+
+def test_a_recovery_in_sorties_gets_past_a_roster_that_is_too_high_to_be_the_drones(seven: Desk) -> None:
+    for host in seven.hosts.values():
+        for part in parts_of(replace(Roster.everyone(7), version=40_000)):
+            if roster := host.mote.freshness.roster.take(part):
+                host.mote.freshness.adopt(roster)
+        assert host.mote.freshness.roster.version == 40_000
+    seven.fly("--trust-clock", "--recover", "0-6", "--sortie", "1/2", route=range(3))
+    assert seven.fly("--sortie", "2/2", route=range(3, 7)).exit_code != 2
     assert_goes_on(seven, 7)
 
 

@@ -150,6 +150,7 @@ def test_a_live_meshs_report_takes_what_came_home_from_the_archive(tmp_path: Pat
         ("2026-02-01T24:00,-8.5,-5.1\n2026-02-01T01:00,-8.4,-5.1\n", "each deeper"),
         ("2026-02-01Z,-8.5,-5.1\n2026-02-01T01:00,-8.4,-5.1\n", "each deeper"),
         ("2026-02-30T00:00,-8.5,-5.1\n2026-02-01T01:00,-8.4,-5.1\n", "each deeper"),
+        ("20260801T2400,-8.5,-5.1\n2026-02-01T01:00,-8.4,-5.1\n", "each deeper"),
         ("20230815_time,0\n", "no temperatures"),
         ("time,0\n2026-08-01,1\nMonday,2\n", "line 3: the first column is no time"),
         ("time,0\n2026-08-01,1\n2026-08-02,warm\n", "line 3: `0` is 'warm'"),

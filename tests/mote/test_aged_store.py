@@ -161,6 +161,32 @@ def test_one_that_a_quorum_stored_goes_again_once_another_quorum_has_joined(
     assert not source.choose(False, 0)[0]
 
 
+@pytest.mark.parametrize("quorums", [0.25, 1])
+def test_a_link_that_comes_and_goes_spreads_no_reading_again_and_again(host: MoteHost, quorums: float):
+    source, half = host.mote.source, int(quorums * host.config.quorum)
+    for _ in range(5):
+        host.wait(HOUR_S)
+        host.offer()
+        for motes, due in (half, 1), (2 * half, 0), (2 * half, 1), (2 * half, 0):
+            readings, _ = source.choose(False, 0)
+            assert len(readings) == due
+            source.note_spread(readings, motes)
+
+
+@known_bug("M21")
+def test_a_reading_goes_again_when_others_have_taken_the_place_of_its_holders(tmp_path, monkeypatch) -> None:
+    desk = started(tmp_path, monkeypatch, "--motes", 14, *SIX[2:], "--quorum", 3, motes=range(3))
+    reading = desk.hosts[0].offer()
+    desk.wait(3 * HOUR_S)
+    desk.kill(1, 2)
+    desk.start(3, 4, 5, 6)
+    desk.wait(10 * HOUR_S)
+    desk.kill(0)
+    desk.fly("--trust-clock")
+    with promised():
+        assert reading in desk.export()[0]
+
+
 @pytest.mark.parametrize("share", [0.85, pytest.param(0.97, marks=known_bug("M19"))])
 def test_unsealed_rounds_stay_beside_old_ones_that_no_visit_has_dated(host: MoteHost, share: float) -> None:
     store, tick = host.mote.store, 0

@@ -38,6 +38,7 @@ from frostline.mote.round.census import HELD_BYTES_MAX
 from frostline.mote.round.collect import COLLECTED_MAX
 from frostline.mote.round.commit import Disseminating
 from frostline.mote.round.tree import CALLED_CHILDREN_MAX, CHILDREN_MAX
+from frostline.mote.source import SPREAD_SIZES_MAX
 from frostline.mote.storage.index import EXTRA_ROUNDS_AT_BOOT, READINGS_MAX, codeword_footprint
 from frostline.mote.storage.log import BLOCKS
 from frostline.mote.storage.log_entry import OVERHEAD_BYTES
@@ -266,7 +267,10 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "AntiEntropy._standbys": SmallTable(NEIGHBOURS_MAX, 20),
         "AntiEntropy._page": SmallTable(FRAME_BYTES // _SHORTEST_SUMMARY_ENTRY, 8 * _SHORTEST_SUMMARY_ENTRY),
         "AntiEntropy._halves": SmallTable(COPIES_PER_REQUEST, 32 + 1 + 8 * -(-shape.row_bytes // 2)),
-        "RoundQueries._asked": SmallTable(NEIGHBOURS_MAX, 20),
+        "Source._spread": SmallTable(SPREAD_SIZES_MAX, 20 + 32),
+        "RoundQueries._asked": SmallTable(
+            query._SLEEPY.tries * query._ASKED_EACH_TIME if is_addressed else NEIGHBOURS_MAX, 20
+        ),
         "RoundQueries._unanswered": SmallTable(query._QUERIES_MAX, 20 + 49),
         "RootElection._heard_s": SmallTable(
             election._REMEMBERED_MAX, 56 + 13

@@ -310,7 +310,7 @@ class Rosters:
 
         While the recovery's key is not in use, such a roster spreads to motes that lack that key.
         """
-        is_lower = told.roster_version < self.recovered_version
+        is_lower = not self.recovered_version <= told.roster_version < _VERSION_MAX  # or it is forged
         is_key_in_use = self.key_epoch == self.recovered_epoch
         return told.epoch < self.recovered_epoch and (is_recovery_flight or is_lower or is_key_in_use)
 

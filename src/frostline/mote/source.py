@@ -29,6 +29,7 @@ _STILL_IN_TIME_S = HOUR_S / 3
 _EXPIRY_MARGIN_S = GAP_S + 60  # a jump too small to notice must not expire a reading early
 _UPLOAD_SHARE = 0.75  # of its pending readings, so that an upload leaves room for the usual ones
 _UPLOAD_S = HOUR_S // 12  # an hour's readings within this time are an upload
+SPREAD_SIZES_MAX = 16  # of rounds, in powers of two
 
 
 def pending_max(retention: Retention) -> int:
@@ -54,8 +55,7 @@ class Source:
         self._stalled_s = store.clock.monotonic_s
         self._backlog_before_s = -inf  # in monotonic time
         self._unanswered = store.unanswered()
-        self._narrowly_spread: tuple[int, Timestamp] | None = None  # to so few motes, from that reading on
-        self._widely_spread = inf  # to so few motes, of those that reached a quorum
+        self._spread: dict[int, tuple[int, Timestamp]] = {}  # by size: to so few motes, from then on
         self.age_min_s = 0.0  # younger readings stay out of the next round
         self.stamps = Stamps(store.clock, rng, store.is_first_boot, config.window_s)
         self._pending_max = pending_max(store.retention)
@@ -163,23 +163,21 @@ class Source:
 
         Those that reached less than a quorum go again once a round has one, or twice as many motes, and the
         others once it has a quorum more. Those that sealing rounds had no room for have yet to go at all.
+        Rounds are kept apart by size, in powers of two, so that a link which comes and goes sends none often.
         """
         quorum = self._config.quorum
-        fewest, since = self._narrowly_spread or (quorum, inf)
-        again_from = inf
-        if self._narrowly_spread and motes >= min(2 * fewest, quorum):
-            again_from, self._narrowly_spread, fewest, since = since, None, quorum, inf
-        if motes >= self._widely_spread + quorum:
-            again_from, self._widely_spread = -inf, inf
+        size = motes.bit_length() if motes < quorum else quorum.bit_length() + (motes // quorum).bit_length()
+        size, again_from = min(size, SPREAD_SIZES_MAX - 1), inf
+        for smaller, (fewest, since) in list(self._spread.items()):
+            if smaller < size and motes >= (min(2 * fewest, quorum) if fewest < quorum else fewest + quorum):
+                again_from = min(again_from, since)
+                del self._spread[smaller]
         for reading in self._store.pending.values():
             reading.was_sent = reading.was_spread = reading.was_spread and reading.created < again_from
         for reading in readings:
             reading.was_sent = reading.was_spread = True
-        if readings and motes < quorum:
-            first = min(reading.created for reading in readings)
-            self._narrowly_spread = min(fewest, motes), int(min(since, first))
-        elif readings:
-            self._widely_spread = min(self._widely_spread, motes)
+            fewest, since = self._spread.get(size, (motes, reading.created))
+            self._spread[size] = min(fewest, motes), min(since, reading.created)
 
     def note_stall(self) -> None:
         """A round was too small to seal."""

@@ -17,7 +17,7 @@ from frostline.formats.dates import parse_time
 from frostline.formats.probe import ProbeLayout, name_depths, probe_at
 from frostline.testbed.scenario.csv_inputs import Row, read_rows
 
-_DATE = re.compile("[0-9]{4}-[0-9]{2}-[0-9]{2}")
+_DATE = re.compile("[0-9]{4}-(W[0-9]{2}|[0-9]{2}-[0-9]{2})|[0-9]{8}[T _][0-9]")
 _HEADER = "a time and then depths in metres, each deeper than the last, such as time,0,0.2,0.5"
 
 
