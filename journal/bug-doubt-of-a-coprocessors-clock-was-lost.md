@@ -11,3 +11,6 @@
 **The test.** `test_a_boot_without_the_coprocessors_clock_misdates_nothing` in `tests/device/test_dating.py`.
 
 **What it cost.** If it was the host's clock that has since been put right, such a mote's right times are in doubt until a visit.
+
+**What stays open** is [M23](../README.md#known-issues), which an independent test of this fix found: if the host's clock is put right before that restart, the two clocks differ again, and no doubt is raised.
+A reading was 3,594 s out and `stamped`. No mend has been tried. `test_a_doubt_outlasts_a_restart_by_which_the_systems_clock_is_right_again` shows it.

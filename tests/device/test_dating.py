@@ -39,6 +39,7 @@ from frostline.testbed.flash import MemoryFlash, deployed
 from tests.device.test_adapters import CONFIG
 from tests.support.bench import PATIENCE_S, Bench, free_radio
 from tests.support.emulated_radios import HandHost, emulated_radios
+from tests.support.known import known_bug, promised
 from tests.support.sleeping_bench import SleepingBench
 from tests.support.small_mesh import fail
 
@@ -208,6 +209,40 @@ def test_a_boot_without_the_coprocessors_clock_misdates_nothing(
     assert is_marked_in_doubt(reading) != is_known
     jump_s = lead_s if wrong == "coprocessor" else 0  # from its time to the system's
     assert settings.clock.now_s() - dated_s(reading) == pytest.approx(jump_s / 2, abs=jump_s / 2 + 60)
+
+
+@pytest.mark.parametrize("fails", [False, pytest.param(True, marks=known_bug("M23"))])
+def test_a_doubt_outlasts_a_restart_by_which_the_systems_clock_is_right_again(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, fails: bool
+) -> None:
+    """The co-processor still has the wrong time that the system gave it after its reset."""
+
+    def boot(open_line: Callable[[], Line]) -> daemon.Daemon:
+        return daemon.Daemon(settings, flash, open_line, listener, MoteFolder(tmp_path))
+
+    real, pauses = time.time, Pauses(monkeypatch)
+    config = replace(CONFIG, link_layer=LINK_LAYER)
+    settings = MoteSettings("bench", "guided", int(real()) - HOUR_S, 1, config)
+    with (
+        closing(open_flash(tmp_path / "flash")) as flash,
+        sensor_server.listen_at(tmp_path / "s") as listener,
+    ):
+        with monkeypatch.context() as patch:
+            patch.setattr(time, "time", lambda: real() - 1_800)
+            with firmware(pauses, 0, 1_800) as open_line:
+                mote = boot(open_line)._mote
+                mote.clock.is_in_doubt = False
+                mote.store.save_setting()
+            if fails:
+                patch.setattr(flash, "program", fail)
+            with firmware(pauses, 0) as open_line:
+                boot(open_line)
+        with firmware(pauses, 0, -1_800) as open_line:
+            booted = boot(open_line)
+            reading = booted._mote.submit_reading(bytes(64), booted._clock.now_s())
+    assert settings.clock.now_s() - dated_s(reading) > 1_000
+    with promised():
+        assert is_marked_in_doubt(reading)
 
 
 def test_a_hello_that_waited_does_not_put_the_drones_behind(monkeypatch: pytest.MonkeyPatch) -> None:
