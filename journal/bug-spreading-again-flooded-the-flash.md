@@ -7,7 +7,8 @@
 **The cause.** A source kept one smallest round for all its readings. A new reading in a small round thus made all of them due again in the next large one. The rule for rounds below a quorum had the same fault.
 
 **The fix.** It keeps the smallest round and the oldest reading for each size of round, in powers of two. A reading goes again only to a larger size, so only a few times.
+An independent test of that found the flood again with a link that is up for one round at a time: a large round made the readings due, and a small one carried them, which renewed their claim. Such a round now renews none.
 
-**The test.** `test_a_link_that_comes_and_goes_spreads_no_reading_again_and_again` in `tests/mote/test_aged_store.py`.
+**The test.** `test_a_link_that_comes_and_goes_spreads_no_reading_again_and_again` and the next, in `tests/mote/test_aged_store.py`.
 
-**What it cost.** 104 bytes of RAM. A round that has grown by a quorum but not into the next power of two gets no reading again, which joins [M21](bug-m21-holders-are-replaced.md).
+**What it cost.** 104 bytes of RAM. A round that has grown by a quorum but not into the next power of two gets no reading again, nor does one that is followed by a small round. Both join [M21](bug-m21-holders-are-replaced.md).

@@ -173,6 +173,19 @@ def test_a_link_that_comes_and_goes_spreads_no_reading_again_and_again(host: Mot
             source.note_spread(readings, motes)
 
 
+@pytest.mark.parametrize("quorums", [0.25, 1])
+def test_nor_if_it_is_up_for_one_round_at_a_time(host: MoteHost, quorums: float) -> None:
+    source, half, sent = host.mote.source, int(quorums * host.config.quorum), 0
+    for _ in range(10):
+        host.wait(20)  # too short for a round of its own
+        host.offer()
+        for motes in half, 2 * half:
+            readings, _ = source.choose(False, 0)
+            source.note_spread(readings, motes)
+            sent += len(readings)
+    assert 10 < sent <= 20
+
+
 @known_bug("M21")
 def test_a_reading_goes_again_when_others_have_taken_the_place_of_its_holders(tmp_path, monkeypatch) -> None:
     desk = started(tmp_path, monkeypatch, "--motes", 14, *SIX[2:], "--quorum", 3, motes=range(3))

@@ -56,6 +56,7 @@ class Source:
         self._backlog_before_s = -inf  # in monotonic time
         self._unanswered = store.unanswered()
         self._spread: dict[int, tuple[int, Timestamp]] = {}  # by size: to so few motes, from then on
+        self._again_until = self._again_size = 0  # the newest reading and largest size that made any due
         self.age_min_s = 0.0  # younger readings stay out of the next round
         self.stamps = Stamps(store.clock, rng, store.is_first_boot, config.window_s)
         self._pending_max = pending_max(store.retention)
@@ -173,11 +174,16 @@ class Source:
                 again_from = min(again_from, since)
                 del self._spread[smaller]
         for reading in self._store.pending.values():
+            if reading.was_spread and reading.created >= again_from:
+                self._again_until = max(self._again_until, reading.created)
+                self._again_size = max(self._again_size, size)
             reading.was_sent = reading.was_spread = reading.was_spread and reading.created < again_from
         for reading in readings:
             reading.was_sent = reading.was_spread = True
-            fewest, since = self._spread.get(size, (motes, reading.created))
-            self._spread[size] = min(fewest, motes), min(since, reading.created)
+            # The round after the one that made it due may be small again, and must not renew its claim.
+            if size >= self._again_size or reading.created > self._again_until:
+                fewest, since = self._spread.get(size, (motes, reading.created))
+                self._spread[size] = min(fewest, motes), min(since, reading.created)
 
     def note_stall(self) -> None:
         """A round was too small to seal."""
