@@ -1,11 +1,12 @@
 """A mote whose flash or index has been full for long still keeps what matters most."""
 
 from pathlib import Path
+from random import Random
 
 import pytest
 
 from frostline.formats.batch import BatchName
-from frostline.formats.frames import BATCHES_MAX, RoundName
+from frostline.formats.frames import BATCHES_MAX, Decision, Outcome, RoundName, SubtreeReport, Vote
 from frostline.formats.records import ReadingState
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
 from frostline.mote.storage.index import codeword_footprint
@@ -18,7 +19,8 @@ from tests.mote.test_store import ROW_BYTES, store_round
 from tests.support.bench import SIX
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
-from tests.support.seasons_on_a_desk import started
+from tests.support.scripted_round import PARENT, assign, joined, wait_for
+from tests.support.seasons_on_a_desk import offer_steadily, started
 
 EVERY_BATCH = (1 << BATCHES_MAX) - 1
 
@@ -215,3 +217,65 @@ def test_unsealed_rounds_stay_beside_old_ones_that_no_visit_has_dated(host: Mote
     assert len(store.protected()) == tick
     with promised():
         assert RoundName(1_000, 0) in store.rounds and store.rounds[RoundName(1_000, 0)].held == EVERY_BATCH
+
+
+def test_a_full_flash_keeps_a_dead_motes_readings_through_two_days_without_a_seal(tmp_path, monkeypatch):
+    desk = started(tmp_path, monkeypatch, *SIX, "--motes", 8, "--readings-per-hour", 28, motes=range(8))
+    rng = Random(1)
+    sealed = offer_steadily(desk, 25, range(1, 70), 12, rng)
+    desk.wait(3 * HOUR_S)
+    desk.kill(4, 5, 6, 7)
+    pending = offer_steadily(desk, 25, range(73, 83), 0, rng)
+    desk.wait(2 * HOUR_S)
+    desk.kill(0)
+    pending += offer_steadily(desk, 25, range(85, 114), 0, rng)
+    desk.fly("--trust-clock")
+    assert {*sealed[-4 * 25 :], *pending} <= set(desk.export()[0])
+
+
+def test_rounds_that_cannot_seal_age_no_round_of_the_window_whatever_the_clocks_say(tmp_path, monkeypatch):
+    """Each counts the same readings again."""
+    desk = started(tmp_path, monkeypatch, *SIX)
+    desk.seal(0)
+    desk.kill(3, 4, 5)
+    store = desk.hosts[0].mote.store
+    protected = store.protected()
+    for number in range(store.retention.readings - 1):
+        desk.awake()[number % 3].offer()
+    desk.wait(60 * HOUR_S)  # or a few hours, by fast clocks
+    assert protected and store.protected() == protected
+    desk.awake()[1].offer()
+    desk.wait(3 * HOUR_S)
+    assert not store.protected()
+
+
+@pytest.mark.parametrize(("previous", "is_old"), [(3, True), (4, False)])
+def test_their_count_holds_only_if_it_began_at_the_motes_own_last_vote(
+    host: MoteHost, previous: int, is_old: bool
+) -> None:
+    store = host.mote.store
+    assert store.add_codeword(BatchName(1, 3, 0, 0), store.clock.timestamp(), bytes(50))
+    store.set_outcome(RoundName(1, 3), 1, 1, 1)
+    host.wait(50 * HOUR_S)
+    store.last_vote = 3
+    wait_for(joined(host), lambda: host.said(SubtreeReport))
+    assign(host, can_seal=0, previous=previous)
+    wait_for(host, lambda: host.said(Vote))
+    children = (2 * host.said(Vote)[-1].join_nonce,)
+    host.hear(PARENT, Decision(Outcome.STORED_UNSEALED, accepted=store.retention.readings, children=children))
+    assert (not store.protected()) == is_old
+
+
+def test_a_round_that_has_just_left_the_window_goes_before_an_unsealed_one(host: MoteHost) -> None:
+    store, tick = host.mote.store, 0
+    while store._live_bytes() <= 0.95 * CAPACITY_BYTES:
+        store_round(store, tick := tick + 1, EVERY_BATCH)
+    host.wait(60)
+    host.tell_time(host.clock_s)
+    host.wait(50 * HOUR_S)
+    host.tell_time(host.clock_s)
+    assert not store.protected()
+    store_round(store, 1_000, 0)
+    write_blocks(store, BLOCKS)
+    assert store.rounds[RoundName(1_000, 0)].held == EVERY_BATCH
+    assert len(store.rounds) > tick - 3, "no more go than must"

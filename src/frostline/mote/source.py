@@ -98,10 +98,12 @@ class Source:
             self._refused = b""
         return not self._refused
 
-    def take_count(self, stripe: int) -> int:
-        """How many readings it has accepted since it was last asked for that stripe, or at least so many."""
-        count, self._uncounted[stripe] = self._uncounted[stripe], 0
-        return count
+    def uncounted(self, stripe: int) -> int:
+        """It has accepted at least so many readings since that stripe's last round that could seal."""
+        return self._uncounted[stripe]
+
+    def note_counted(self, stripe: int) -> None:
+        self._uncounted[stripe] = 0
 
     def _refusal(self, reason: str) -> Refused:
         self._telemetry.report(ReadingRefused(reason))

@@ -133,6 +133,8 @@ class Participant:
         self._source.note_assignment(self._assigned)
         if self.role is not Role.RELAY_ONLY:
             self._room = self._store.room_bytes() // self._shape.footprint
+        if self._freshness.last_round_of(self.stripe) == assignment.previous:
+            self._accepted = self._source.uncounted(self.stripe)
         if assignment.can_seal:
             self._note_previous(assignment.previous)
 
@@ -159,8 +161,7 @@ class Participant:
             succeeds(partial(store.disown, for_good=is_sure))
 
     def _note_previous(self, previous: int) -> None:
-        accepted = self._source.take_count(self.stripe)
-        self._accepted = accepted if self._freshness.last_round_of(self.stripe) == previous else 0
+        self._source.note_counted(self.stripe)
         if self.role is Role.RELAY_ONLY:
             self._freshness.note_relayed(self.name.nonce)
             return
@@ -221,6 +222,8 @@ class Participant:
             sealed = passed if decision.sealed else []
             accepted = self._newly_accepted(decision)
             succeeds(partial(self._store.set_outcome, self.name, decision.sealed, decision.serial, accepted))
+            if not assignment.can_seal and self._last_voted_in(assignment.previous):
+                self._store.note_uncounted(decision.accepted)
             self._source.seal(sealed)
             if decision.sealed:  # or after a blackout no holder could witness it
                 succeeds(self._store.sync)
@@ -232,6 +235,9 @@ class Participant:
             outcome = Outcome(decision.outcome).name
             event = RoundEnded(self.name.nonce, outcome, len(self._sent), len(sealed), self._held_back)
             self._telemetry.report(event)
+
+    def _last_voted_in(self, previous: int) -> bool:
+        return self.role is not Role.RELAY_ONLY and self._store.last_vote == previous != 0
 
     def _newly_accepted(self, decision: Decision) -> int | None:
         """The readings since `previous`, unless that round may be older than the mote's own last."""

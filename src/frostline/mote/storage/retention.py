@@ -6,7 +6,8 @@ if that leaves no room, readings wait. docs/time.md explains why no clock can de
 
 The *tally* is a clock that no crystal drives. Each vote counts the readings that its mote has accepted since
 the round before, and a mote adds up the counts of the rounds that follow its own votes. So no reading counts
-twice, or counts late. A round is *outnumbered* once the tally has grown by a window's readings.
+twice, or counts late. A round is *outnumbered* once the tally has grown by a window's readings. While nothing
+can seal, each round counts all readings since the last that could. That outnumbers too, but is not added.
 """
 
 from math import floor

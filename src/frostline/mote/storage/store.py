@@ -362,8 +362,7 @@ class Store(LogIndex):
         self._enter(self._append(state), state)
 
     def _move_rounds(self, block: range, has_slack: bool) -> None:
-        finalised_bytes = (len(self.readings) - len(self.pending)) * READING_FOOTPRINT  # which go first
-        is_crowded = self._live_bytes() - finalised_bytes > _CROWDED_ABOVE * CAPACITY_BYTES
+        is_crowded = self._is_crowded()
         for index in self.rounds.values():
             keeps_all = has_slack or (not is_crowded and self._may_hold_pending(index))
             for number, address in list(index.addresses.items()):
@@ -578,8 +577,12 @@ class Store(LogIndex):
                 found = found.including(index.created)
         return found
 
-    def _find_outnumbered(self) -> None:
-        most = self.tally - self.retention.readings
+    def note_uncounted(self, readings: int) -> None:
+        """A round that could not seal found so many since the mote's last vote. The next counts them anew."""
+        self._find_outnumbered(min(readings, ACCEPTED_MAX))
+
+    def _find_outnumbered(self, uncounted: int = 0) -> None:
+        most = self.tally + uncounted - self.retention.readings
         with suppress(OSError):
             for _, index in self.overflow.rounds() if most >= 0 else ():
                 if (tally := self._tally_of(index)) is not None and tally <= most:
@@ -713,12 +716,17 @@ class Store(LogIndex):
             self._evict(name)
 
     def _evict_for_unsealed(self, block: range) -> None:
-        """Rounds long past leave slack for this block's unsealed ones, which hold pending readings."""
+        """Rounds that have left the window make way for this block's unsealed ones, which hold readings.
+
+        Those that are long past leave slack. The others go only if the unsealed ones would be dropped.
+        """
         young = filter(self._may_hold_pending, self.rounds.values())
         if any(at in block for index in young for at in index.addresses.values()):
-            until = min(self._protected_from(), self.clock.monotonic_s - self.retention.wanted_s)
+            protected_from = self._protected_from()
             for name in sorted(self.rounds, key=lambda name: self.rounds[name].created):
-                if self.rounds[name].created >= until or self._has_slack():
+                created = self.rounds[name].created
+                is_wanted = self.clock.age_s(created) <= self.retention.wanted_s
+                if created >= protected_from or self._has_slack() or (is_wanted and not self._is_crowded()):
                     break
                 self._evict(name)
 
@@ -727,6 +735,10 @@ class Store(LogIndex):
 
     def _has_slack(self) -> bool:
         return self._live_bytes() < _SLACK_BELOW * CAPACITY_BYTES
+
+    def _is_crowded(self) -> bool:
+        finalised_bytes = (len(self.readings) - len(self.pending)) * READING_FOOTPRINT  # which go first
+        return self._live_bytes() - finalised_bytes > _CROWDED_ABOVE * CAPACITY_BYTES
 
     def _own_bytes(self) -> int:
         return len(self.roster_parts) * ROSTER_PART_FOOTPRINT + len(self.pending) * READING_FOOTPRINT
