@@ -4,12 +4,33 @@
 
 **How it showed.** After a landslide at hour 72 a source took 60 readings and died. A day later 21 came home, while the survivors held sealed rounds that were four days old. That was at k = 28 on eight motes. At k = 20, 34 of 44 came home.
 
-**The cause.** While nothing seals the tally stands still, so old rounds stay protected until a visit. Above four fifths of the flash, compaction dropped every unsealed codeword.
+**The cause.** While nothing sealed the tally stood still, so old rounds stayed protected until a visit. Above four fifths of the flash, compaction dropped every unsealed codeword.
 
-**The fix.** It keeps the window's unsealed rounds until the flash is 95% full, not counting the mote's own sealed or expired readings, which go first. At k = 20 all 38 now came home.
+**The first fix** keeps the window's unsealed rounds until the flash is 95% full, not counting the mote's own sealed or expired readings, which go first. At k = 20 all 38 then came home, but at k = 28 only 15 of 61.
 
-**Why the rest is open.** At k = 28 it is no better: 15 of 61 came home. Protected rounds fill 73% of that flash, and a day of unsealed and pending readings the rest. Beyond that, only the mote's clock says that the protected rounds are old. To erase them on its word would let a fast clock cost sealed readings.
+**The second fix.** A round that cannot seal now counts readings too. Its `previous` is the last round that could seal, so each such round counts the whole stall again. A mote whose last vote was in `previous` takes that
+as evidence for [rule 2](../docs/time.md#erasure), and adds nothing to its tally. It is the very count that the next sealing round would bring, so no clock is trusted further. Old rounds thus lose their protection as fast as unsealed ones come.
+A round that has just left the window also goes before an unsealed one, if the flash is 95% full. No frame or record has changed: the count was in the vote and the decision already, as 0.
 
-**The test.** `test_unsealed_rounds_stay_beside_old_ones_that_no_visit_has_dated` in `tests/mote/test_aged_store.py`. Its fuller case is expected to fail.
+Each row is one run on a desk, with 0.9 k offered, a landslide at hour 72, and a source that dies twelve hours later.
 
-**What it cost.** While nothing seals, compaction on a full flash copies more, and so wears it faster.
+| k | the flight comes after | meanwhile | its readings that came home, before | now |
+| --: | --: | --- | --: | --: |
+| 28 | 24 h | | 29 of 62 | 62 |
+| 28 | 44 h | | 0 of 62 | 62 |
+| 28 | 40 h | a link is down for two hours in three | 0 of 36 | 36 |
+| 24 | 44 h | all survivors restart | 0 of 55 | 55 |
+| 28 | 30 h | one survivor restarts | 0 of 62 | 62 |
+| 28 | 30 h | all survivors restart | 0 of 62 | **47** |
+
+**Why the rest is open.** A flash can still fill with what the tally does not count. A boot [spreads its pending readings again](bug-m21-holders-are-replaced.md), as in the last row, whose flash has only ten hours to spare.
+The count leaves out sources that have died, and those that missed `previous`. A mote that missed it can use none, and no count exceeds 65,535.
+
+Such a mote must erase a protected round or an unsealed one. Only its clock says that the first is old, and a fast clock would then cost sealed readings. Among the unsealed ones it cannot choose:
+one codeword of a batch does not show whose readings are in it, nor whether they are in another. To refuse new codewords instead would lose the readings of a source that dies later.
+
+**The tests.** In `tests/mote/test_aged_store.py`, `test_a_full_flash_keeps_a_dead_motes_readings_through_two_days_without_a_seal` and the three after it.
+The fuller case of `test_unsealed_rounds_stay_beside_old_ones_that_no_visit_has_dated` is expected to fail.
+
+**What it cost.** While nothing seals, compaction on a full flash copies more, and so wears it faster, and a vote and a decision have up to two more bytes. A mote that gives up a round within twelve hours of the window's end may be `behind` at the next flight.
+With partitions of 10 to 30 hours at k = 20 to 28, and two flights a day, no more were `behind` than before in five runs.
