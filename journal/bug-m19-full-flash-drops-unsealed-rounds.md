@@ -12,7 +12,7 @@
 as evidence for [rule 2](../docs/time.md#erasure), and adds nothing to its tally. It is the very count that the next sealing round would bring, so no clock is trusted further. Old rounds thus lose their protection as fast as unsealed ones come.
 A round that has just left the window also goes before an unsealed one, if the flash is 95% full. No frame or record has changed: the count was in the vote and the decision already, as 0.
 
-Each row is one run on a desk, with 0.9 k offered, a landslide at hour 72, and a source that dies twelve hours later.
+On daemons, the case of k = 28 now brought home 68 of 68. Each row below is one run on a desk, with 0.9 k offered, a landslide at hour 72, and a source that dies twelve hours later.
 
 | k | the flight comes after | meanwhile | its readings that came home, before | now |
 | --: | --: | --- | --: | --: |

@@ -9,6 +9,8 @@ from frostline.formats.batch import BatchName
 from frostline.formats.frames import BATCHES_MAX, Decision, Outcome, RoundName, SubtreeReport, Vote
 from frostline.formats.records import ReadingState
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
+from frostline.mote.events import DamageFound
+from frostline.mote.round.collect import Collector
 from frostline.mote.storage.index import codeword_footprint
 from frostline.mote.storage.log import BLOCKS
 from frostline.mote.storage.retention import CAPACITY_BYTES, ROUNDS_MAX
@@ -279,3 +281,16 @@ def test_a_round_that_has_just_left_the_window_goes_before_an_unsealed_one(host:
     write_blocks(store, BLOCKS)
     assert store.rounds[RoundName(1_000, 0)].held == EVERY_BATCH
     assert len(store.rounds) > tick - 3, "no more go than must"
+
+
+def test_a_reading_that_expires_and_is_erased_in_a_round_is_no_damage(host: MoteHost) -> None:
+    host.offer()
+    mote = host.mote
+    fill(mote.store)
+    collector = Collector(mote.store, mote.shape.readings)
+    collector.close_batches(list(mote.store.pending.values()), is_root=True)
+    mote.source.finalise(list(mote.store.pending.values()), ReadingState.EXPIRED)
+    host.wait(HOUR_S)
+    write_blocks(mote.store, BLOCKS)
+    assert not mote.store.readings and not collector.readings_of(0)
+    assert not mote.telemetry.count(DamageFound)

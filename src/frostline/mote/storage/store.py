@@ -460,7 +460,8 @@ class Store(LogIndex):
         return None
 
     def raw_of(self, reading: OwnReading) -> bytes | None:
-        record = self._read(reading.address)
+        """A round may still have one that has expired and been forgotten, whose address is then stale."""
+        record = self._read(reading.address) if reading.key in self.readings else None
         return record.raw if isinstance(record, ReadingRecord) and key_of(record.raw) == reading.key else None
 
     def readable(self, reading: OwnReading) -> bytes | None:
