@@ -7,7 +7,6 @@ column.
 
 import re
 from collections.abc import Sequence
-from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
@@ -18,7 +17,8 @@ from frostline.formats.probe import ProbeLayout, name_depths, probe_at
 from frostline.testbed.scenario.csv_inputs import Row, read_rows
 
 _DATE = re.compile("[0-9]{4}-(W[0-9]{2}|[0-9]{2}-[0-9]{2})|[0-9]{8}[T _][0-9]")
-_HEADER = "a time and then depths in metres, each deeper than the last, such as time,0,0.2,0.5"
+_DATE_DIGITS_MIN = 3  # as in "Aug 1 26"
+_HEADER = "`time` and then depths in metres, each deeper than the last, such as time,0,0.2,0.5"
 
 
 class LoggedRow(NamedTuple):
@@ -50,14 +50,18 @@ def read_logged(path: Path, depths_m: Sequence[float]) -> tuple[ProbeLayout, lis
 
 def _probe_of(columns: Sequence[str]) -> ProbeLayout | None:
     """None if they are no header. A row of temperatures may rise as depths do, but begins with a date."""
-    with suppress(ValueError, IndexError):
-        if not _DATE.match(first := columns[0].strip().upper()):
-            parse_time(first)
+    if not columns or _may_be_a_date(columns[0].upper()):
         return None
     try:
         return ProbeLayout([float(depth) for depth in columns[1:]])
     except ValueError:
         return None
+
+
+def _may_be_a_date(cell: str) -> bool:
+    """In any notation, since a row that is taken for the header is lost without a word."""
+    is_heading = sum(map(str.isdigit, cell)) < _DATE_DIGITS_MIN or "TIME" in cell or "DATE" in cell
+    return not is_heading or bool(_DATE.match(cell))
 
 
 def _logged(probe: ProbeLayout, logged: ProbeLayout, row: Row) -> LoggedRow:
