@@ -246,7 +246,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [T8: small wrong answers of times, rows, refusals and files](bug-t8-small-wrong-answers.md)
 - [T9: waits that did not end, and commands that stopped a live mesh](bug-t9-waits-and-stopped-meshes.md)
 - [T10: a trial reading kept the alert for gaps on](bug-t10-a-trial-reading-kept-the-alert-on.md)
-- [T11: `check` finds false breaches after a recovery on a live mesh](bug-t11-check-after-a-live-recovery.md)
+- [T11: `check` found false breaches after a recovery on a live mesh](bug-t11-check-after-a-live-recovery.md)
 - [A table that was full of dead neighbours took no new one](bug-table-full-of-the-dead.md)
 - [A flight deleted a team's own mission](bug-teams-own-mission-is-deleted.md)
 - [A team's row went to an added mote](bug-teams-row-goes-to-the-added-mote.md)

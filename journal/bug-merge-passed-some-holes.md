@@ -12,4 +12,4 @@
 
 **Cost.** Zeros that a power cut left among events that were not yet stored are refused too, until their lines are deleted.
 
-**Open (T12).** A log that lacks only its last few lines passes, since nothing marks its end. A last event of the observer's would, and has not been tried. `test_a_log_that_lacks_only_its_last_line_is_not_judged` shows it.
+A log that lacked only its last few lines still passed, which was [T12](bug-t12-merge-passed-a-log-without-its-last-lines.md).

@@ -9,7 +9,6 @@ import subprocess
 import sys
 import time
 from collections import defaultdict
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -27,7 +26,6 @@ from frostline.testbed.cluster.config import make_secret
 from frostline.testbed.cluster.events import AnswersStored, Incarnation, Landed, Metered, OutboxEntry
 from tests.cluster.local_cluster import OBSERVER, LocalCluster
 from tests.support.commands import assert_one_line, frostline, program
-from tests.support.known import known_bug, promised
 from tests.support.process_rig import GIVE_UP_S, descendants, wait_until
 from tests.support.stub_motes import RECORD_BYTES, Beacon, Doomed, rows, write_toy
 
@@ -238,20 +236,36 @@ def test_a_log_that_lacks_its_end_its_beginning_or_a_sector_is_no_shorter_run(tm
     with pytest.raises(UserError, match="has zeros at byte"):  # over events that no number tells of
         merge(whole + bytes(512) + b"]\n" + lines[0], "unnumbered")
     assert not (tmp_path / "unnumbered/run.json").exists()
-    assert merge(whole + lines[0], "without those lines") == 3
+    assert merge(whole + lines[0] + lines[-1], "without those lines") == 3
 
 
-@known_bug("T12")
-def test_a_log_that_lacks_only_its_last_line_is_not_judged(tmp_path: Path) -> None:
+def test_a_log_that_lacks_only_its_last_lines_is_not_judged(tmp_path: Path) -> None:
+    def merge(log: bytes, out: str, *words: str) -> None:
+        cluster.log_path.write_bytes(log)
+        given = tmp_path / "toy.toml", cluster.log_path.parent, "--key", tmp_path / "toy.key"
+        frostline("merge", *given, "--out", tmp_path / out, *words)
+
     with LocalCluster(tmp_path, 2, 3, Beacon, hours=3) as cluster:
         cluster.start(OBSERVER, 0, 1)
         assert cluster.running[OBSERVER].wait(GIVE_UP_S) == 0
-    cluster.log_path.write_bytes(b"".join(cluster.log_path.read_bytes().splitlines(keepends=True)[:-1]))
-    given = tmp_path / "toy.toml", cluster.log_path.parent, "--key", tmp_path / "toy.key"
-    with suppress(UserError):
-        frostline("merge", *given, "--out", tmp_path / "run")
-    with promised():
-        assert not (tmp_path / "run/run.json").exists()
+    whole = cluster.log_path.read_bytes()
+    started, *between, ended = whole.splitlines(keepends=True)
+    cut = b"".join([started, *between[:-1]])
+    for out, log in (
+        ("unmarked", whole.removesuffix(ended)),
+        ("cut", cut),
+        ("zeroed", cut.ljust(len(whole), b"\0")),
+        ("cut, and observed again", cut + started + ended),
+        ("observed again, and zeroed", whole + bytes(512)),
+    ):
+        with pytest.raises(UserError, match="--stopped-early"):
+            merge(log, out)
+        assert not (tmp_path / out / "run.json").exists()
+    merge(whole, "whole")
+    merge(whole.removesuffix(ended), "stopped", "--stopped-early")
+    merge(b"".join([started.replace(b",true]\n", b"]\n"), *between]), "of an earlier release")
+    ledgers = {(tmp_path / out / "ledger.csv").read_text() for out in ("whole", "stopped")}
+    assert len(ledgers) == 1
 
 
 def test_a_roll_call_before_any_host_is_up_changes_no_roster(tmp_path: Path) -> None:

@@ -16,17 +16,18 @@ from pathlib import Path
 
 import pytest
 
+from frostline.audit.record import read_record
 from frostline.csv_files import rows_of
 from frostline.errors import UserError
 from frostline.record.events import FaultBegan
 from frostline.record.log import require_no_hole
 from frostline.record.run_folder import RunFolder
+from frostline.report.gaps import gaps_of_flights
 from frostline.testbed.live import LiveMesh, NotAccepted
 from frostline.testbed.live.control import socket_address
 from frostline.testbed.live.folder import Checkpoint, read_checkpoint, save_checkpoint
 from tests.cli.test_conveniences import contents
-from tests.support.commands import frostline, told_in_json
-from tests.support.known import known_bug, promised
+from tests.support.commands import assert_one_line, frostline, program, told_in_json
 from tests.support.live_mesh import kill, live_mesh, processes_of
 from tests.support.process_rig import GIVE_UP_S, state_of, wait_until
 from tests.support.stub_motes import rows, write_toy
@@ -372,13 +373,33 @@ def test_no_cut_is_advised_that_would_leave_no_log(tmp_path: Path) -> None:
     assert "truncate" not in str(refusal.value)
 
 
-@known_bug("T11")
-def test_a_sound_mesh_passes_its_check_after_a_recovery(tmp_path: Path) -> None:
+@pytest.mark.parametrize("flies_again", [False, True])
+def test_a_recovered_mesh_gets_no_verdict_but_its_archives(tmp_path: Path, flies_again: bool) -> None:
     with live_mesh(tmp_path, motes=8, neighbours=7, quorum=4, holders=3) as mesh:
-        frostline("fly", mesh.run, "--recover", "0-7")
-        mesh.wait(mesh.submit(0, b"after").id, GIVE_UP_S)
-        frostline("fly", mesh.run)
+        reading = mesh.submit(0, b"before").id
+        mesh.wait(reading, GIVE_UP_S)
+        assert not told_in_json("fly", mesh.run)["gaps"]
         mesh.down()
-    told = frostline("check", mesh.run).output
-    with promised():
-        assert "nothing befell it" not in told
+        assert frostline("check", mesh.run).exit_code == 0
+        mesh.up()
+        frostline("fly", mesh.run, "--recover", "0-7")
+        if flies_again:
+            frostline("fly", mesh.run)
+        mesh.down()
+    assert_one_line(program("check", mesh.run), "frostline export")
+    frostline("export", mesh.run, "--out", tmp_path / "out")
+    assert reading in (tmp_path / "out/readings.csv").read_text()
+    assert "complete" not in {row["verdict"] for row in rows_of(tmp_path / "out/hours.csv")}
+    told = told_in_json("report", mesh.run, "--jobs", 1)
+    assert (told["promises"], told["readings"]) == ({}, {"home": 1})
+    assert "Not judged" in (mesh.run / "report.html").read_text()
+
+
+def test_a_recovery_leaves_a_gap_though_the_archive_is_away(tmp_path: Path) -> None:
+    with live_mesh(tmp_path, motes=8, neighbours=7, quorum=4, holders=3) as mesh:
+        mesh.wait(mesh.submit(0, b"before").id, GIVE_UP_S)
+        frostline("fly", mesh.run)
+        frostline("fly", mesh.run, "--recover", "0-7")
+        mesh.down()
+    shutil.rmtree(mesh.run / "drone")
+    assert gaps_of_flights(read_record(mesh.run))[0][0] == 0

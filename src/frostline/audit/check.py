@@ -18,6 +18,7 @@ from frostline.audit.promises.p6_budgets import Budgets
 from frostline.audit.promises.p7_liveness import Liveness
 from frostline.audit.promises.radio_rules import RadioRules
 from frostline.audit.record import FlightRow, read_record
+from frostline.errors import UserError
 
 _CHECKERS = (Durability, QuorumDecoding, NoLoss, Integrity, StaleAnswers, Budgets, Liveness, CatchingUp)
 
@@ -30,8 +31,13 @@ def check_run(
     Without an `archive` to judge, the run's flights are flown again into a scratch one.
     """
     say("reading the record")
-    history = History(read_record(path))
-    return check_history(history, history.record.flights, jobs, say, archive)
+    record = read_record(path)
+    if record.was_recovered:
+        raise UserError(
+            f"{path} was flown with --recover, so its record no longer tells what was owed, and is not"
+            " judged. `frostline export` gives each hour's verdict, and `frostline report` what came home"
+        )
+    return check_history(History(record), record.flights, jobs, say, archive)
 
 
 def check_history(

@@ -18,7 +18,7 @@ from frostline.formats.survey import DIRECT, HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.geo.geography import UNKNOWN, Geography
 from frostline.record.events import BoardRow, OnTimeRow, RadioRow
-from frostline.record.run_folder import COVERED, NEW_KEY, refresh_views, require_whole
+from frostline.record.run_folder import COVERED, NEW_KEY, flights_by_recovery, refresh_views, require_whole
 from frostline.testbed.fading import Fading
 from frostline.testbed.faults import KINDS, Fault, FlashFailure
 from frostline.testbed.scenario.csv_inputs import read_links
@@ -105,6 +105,12 @@ class Record:
     geography: Geography = UNKNOWN
     board: Board | None = None  # if the run was on one
     board_rows: list[BoardRow] = field(default_factory=list)  # then one for each row of `radio`
+    flights_by_recovery: int | None = None  # as in `RunState`
+
+    @property
+    def was_recovered(self) -> bool:
+        """Then the drone gave up its rosters and keys, from which the checkers work out what was owed."""
+        return self.flights_by_recovery is not None
 
     @property
     def sleeps(self) -> bool:
@@ -215,6 +221,7 @@ class _Reader:
             flights=self.flights(),
             geography=geography,
             board=board,
+            flights_by_recovery=flights_by_recovery(self._path),
         )
         if record.sleeps:
             record.on_times.extend(read_table(self._path / "radio.csv", lambda row: parse_as(OnTimeRow, row)))

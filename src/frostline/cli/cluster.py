@@ -176,7 +176,7 @@ def observe(out: Path, patience: float, **shared: Any) -> None:
 @click.option(
     "--stopped-early",
     is_flag=True,
-    help="Your word that the run did not get to its end, as its log does not.",
+    help="Your word that the run or its observer did not get to the end, as its log does not.",
 )
 @json_option
 def merge(

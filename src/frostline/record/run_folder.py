@@ -164,6 +164,15 @@ def refresh_views(run: Path) -> Started:
     return started
 
 
+def flights_by_recovery(run: Path) -> int | None:
+    """As in `RunState`. Only a live mesh can have had one, and no view tells of it."""
+    if not (run / EVENTS).is_file():
+        return None
+    with (run / EVENTS).open("rb") as log:
+        keeps_rosters = any(line.startswith(b'["RostersKept"') for line in log)
+    return _state_after(_read_log(run)[1]).flights_by_recovery if keeps_rosters else None
+
+
 def require_whole(run: Path, *names: str) -> None:
     """Refuse a finished run in which one of these files has lost its end. By default, any but the log.
 

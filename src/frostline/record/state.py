@@ -19,6 +19,7 @@ class RunState:
         self.ended_s: dict[int, float] = {}  # by the fault's number
         self.flights: list[Flown] = []
         self.rosters: Rosters | None = None
+        self.flights_by_recovery: int | None = None  # up to the last `fly --recover`, with its own
         self.snapshots_s: list[float] = []
 
     @property
@@ -48,6 +49,8 @@ class RunState:
             case Flown():
                 self.flights.append(event)
             case events.RostersKept():
+                if event.rosters.recovered_epoch != (self.rosters.recovered_epoch if self.rosters else 0):
+                    self.flights_by_recovery = len(self.flights)
                 self.rosters = event.rosters
             case events.SnapshotTaken():
                 self.snapshots_s.append(event.at_s)

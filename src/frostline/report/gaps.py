@@ -39,6 +39,8 @@ def chain_of(record: Record) -> CoverChain:
     for flight in record.flights:
         covers.append(_cover_of(record, flight, covers[-1].until_s if covers else 0))
     chain = CoverChain(covers)
+    if record.flights_by_recovery is not None:  # that flight's answers were recorded under the old rosters
+        return chain.without_those_before(record.flights_by_recovery)
     if _gaps_in(chain) == _gaps_in(CoverChain([cover._replace(in_round_s=0) for cover in covers])):
         return chain
     return _chain_of_an_archive(record.path, tuple(covers))

@@ -34,7 +34,7 @@ _RANK_CHARTS_MAX = 6
 
 
 class RunReport:
-    """With `quick` the flights' answers are not opened. An unfinished run is not judged at all."""
+    """With `quick` the flights' answers are not opened. An unfinished or recovered run is not judged."""
 
     def __init__(
         self, run: Path, jobs: int = 1, quick: bool = False, say: Callable[[str], None] = lambda _: None
@@ -54,7 +54,8 @@ class RunReport:
             recovered.update(evidence.everyone.returned)
 
         flights = [] if quick else record.flights
-        findings = check_history(history, flights, jobs, say, None, on_evidence) if self.is_finished else {}
+        is_judged = self.is_finished and not record.was_recovered
+        findings = check_history(history, flights, jobs, say, None, on_evidence) if is_judged else {}
         self.findings = list(findings.values())
         say("drawing")
         self.figures = figures_of(run)

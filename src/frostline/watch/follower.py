@@ -67,6 +67,7 @@ class RunFollower:
             flights=self._flights,
             on_times=[row for hour in self._metered.values() for row in hour.on_times],
             geography=self._layout.geography,
+            flights_by_recovery=self.state.flights_by_recovery,
         )
 
     def _fault(self, fault: FaultBegan | Drained) -> FaultRow:

@@ -115,6 +115,11 @@ class ObserverStarted(Event):
 
     config: ClusterConfig
     fingerprint: str
+    marks_its_end: bool = False  # an earlier release's did not
+
+
+class ObserverEnded(Event):
+    """The last event of an observer that stayed to the run's end."""
 
 
 class AnswersStored(Event):
@@ -133,7 +138,7 @@ class Landed(Event):
     rosters: Rosters
 
 
-ObserverEvent = OutboxEntry | ObserverStarted | AnswersStored | Landed
+ObserverEvent = OutboxEntry | ObserverStarted | ObserverEnded | AnswersStored | Landed
 
 
 class Incarnation(NamedTuple):
@@ -156,6 +161,25 @@ def lost_events(log: Sequence[ObserverEvent]) -> int:
     landed = {one.flight for one in log if isinstance(one, Landed)}
     unstored = landed - {one.flight for one in log if isinstance(one, AnswersStored)}
     return len(unstored) + sum(max(held) + 1 - len(held) for held in numbers.values())
+
+
+def has_its_end(log: Iterable[ObserverEvent], end_s: float) -> bool:
+    """Whether the last observer ended, and any before it that had a host's event from the run's end.
+
+    No later number shows the loss of a host's last events, even once the observer is started again.
+    """
+    is_open = has_seen_the_end = False
+    for one in log:
+        match one:
+            case ObserverStarted():
+                if is_open and has_seen_the_end:
+                    return False
+                is_open, has_seen_the_end = one.marks_its_end, False
+            case ObserverEnded():
+                is_open = False
+            case OutboxEntry():
+                has_seen_the_end |= one.event.at_s >= end_s
+    return not is_open
 
 
 def incarnations_in(log: Iterable[ObserverEvent]) -> list[Incarnation]:

@@ -55,6 +55,7 @@ class Merge:
         if not (starts := [event for event in self._log if isinstance(event, events.ObserverStarted)]):
             raise UserError(f"the observer's log in {self._home} has lost its beginning; restore it")
         self._cluster = cluster = _cluster_of(scenario, secret, starts[0], self._home)
+        self._has_its_end = events.has_its_end(self._log, cluster.config.end_s)
         self._outboxes = {path for folder in folders for path in folder.rglob(outbox_name(cluster))}
         for outbox in self._outboxes:
             self._log += read_events(outbox, events.OutboxEntry)[0]
@@ -98,7 +99,7 @@ class Merge:
                 " unfinished: `report` shows what is there, and `check` cannot judge it. Restore the"
                 " observer's folder, or run the scenario again"
             )
-        lines, _, _torn_tail = (self._home / LOG_NAME).read_bytes().rpartition(b"\n")
+        lines, _, torn_tail = (self._home / LOG_NAME).read_bytes().rpartition(b"\n")
         if (hole := lines.find(b"\0")) >= 0:
             refresh_views(out)
             raise UserError(
@@ -112,6 +113,13 @@ class Merge:
                 f"the observer's log ends at hour {self._end_s / HOUR_S:.2f} of"
                 f" {cluster.config.end_s / HOUR_S:g}, so {out} is left unfinished. If the log is cut short or"
                 " an old copy, restore it. If the run ended then, merge it anew with --stopped-early"
+            )
+        if (torn_tail or not self._has_its_end) and not self._stopped_early:
+            refresh_views(out)
+            raise UserError(
+                f"the observer's log has no mark of its end, and may lack the last events, so {out} is left"
+                " unfinished. If it is cut short, or was copied before the observer exited, restore it. If"
+                " the observer was stopped, merge it anew with --stopped-early, and any hosts' folders"
             )
         lag = Lag()
         lag.dropped = sum(row.datagrams_dropped for row in self.hosts)

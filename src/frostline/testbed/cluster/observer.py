@@ -21,6 +21,7 @@ from frostline.testbed.cluster.disk import make_folder
 from frostline.testbed.cluster.events import (
     AnswersStored,
     Landed,
+    ObserverEnded,
     ObserverEvent,
     ObserverStarted,
     OutboxEntry,
@@ -66,6 +67,10 @@ class Observer(ExitStack):
                 _watch(fetchers, config.wall_s_until(flight.at_s))
                 operator.fly(flight)
         _watch(fetchers, max(config.wall_s_until(config.end_s), 0) + self._patience_wall_s)
+        self._stopping.set()
+        for fetcher in fetchers:
+            fetcher.result()
+        self._store(ObserverEnded(config.now_s()))
 
     def _resume(self) -> AnswersStored | Landed | None:
         """Returns where the flights had got to."""
@@ -74,9 +79,10 @@ class Observer(ExitStack):
         for event in read_past_holes(self._log.path, ObserverEvent):
             if isinstance(event, ObserverStarted):
                 cluster.require_this_run(self._home, event.fingerprint)
-            elif not isinstance(event, OutboxEntry):
+            elif isinstance(event, AnswersStored | Landed):
                 last = event
-        self._store(ObserverStarted(cluster.config.now_s(), cluster.config, cluster.fingerprint))
+        config = cluster.config
+        self._store(ObserverStarted(config.now_s(), config, cluster.fingerprint, marks_its_end=True))
         return last
 
     def _channel_to(self, host: int) -> RpcChannel:
