@@ -195,3 +195,44 @@ def test_only_a_waypoint_that_a_plan_had_to_name_has_no_name(tmp_path: Path) -> 
     ]
     gdal.write_layer(tmp_path / "motes.gpx", "waypoints", waypoints)
     assert load_layout(tmp_path / "motes.gpx").geography.names == ("", "1", "2")
+
+
+def numbered(folder: Path, suffix: str, numbers: list[int | None], track: str = "") -> Path:
+    """A plan's waypoints, or features with ids beside their properties. Each lies north by its number."""
+    places = [(number, 46 + (number or 0) / 1_000) for number in numbers]
+    waypoints = [f'<wpt lat="{y}" lon="10"><name>{n}</name><desc>mote {n}</desc></wpt>' for n, y in places]
+    features = [
+        {"type": "Feature", "id": n, "properties": {}, "geometry": {"type": "Point", "coordinates": [10, y]}}
+        for n, y in places
+    ]
+    texts = {
+        "gpx": f'<?xml version="1.0"?><gpx version="1.1" creator="a GPS">{"".join(waypoints)}{track}</gpx>',
+        "geojson": json.dumps({"type": "FeatureCollection", "features": features}),
+    }
+    (path := folder / f"motes.{suffix}").write_text(texts[suffix])
+    return path
+
+
+@pytest.mark.parametrize("suffix", ["gpx", "geojson"])
+@pytest.mark.parametrize("numbers", [[0, 1, 2], [2, 0, 1], [0, 2, 3], [3, 0, 2], [101, 103, 102]])
+def test_a_points_number_is_its_motes_id_or_name(tmp_path: Path, suffix: str, numbers: list[int]) -> None:
+    positions_m, _, geography = load_layout(numbered(tmp_path, suffix, numbers))
+    for mote, place_m in enumerate(positions_m):
+        number = int(geography.name_of(mote) or mote)
+        assert geography.locate(*place_m)[1] == pytest.approx(46 + number / 1_000, abs=1e-6)
+    assert any(geography.names) == (max(numbers) > 2)
+    known, path = Places(positions_m, geography), numbered(tmp_path, suffix, sorted(numbers, reverse=True))
+    assert add_layout(known, load_places(path, known, 3), path) == known
+
+
+def test_no_features_id_is_made_up(tmp_path: Path) -> None:
+    assert load_layout(numbered(tmp_path, "geojson", [7, None, 5])).geography.names == ("7", "", "5")
+    with pytest.raises(UserError, match="1"):
+        load_layout(numbered(tmp_path, "geojson", [1, 1, 2]))
+
+
+def test_a_tracks_points_are_no_motes(tmp_path: Path) -> None:
+    track = '<trk><trkseg><trkpt lat="46" lon="10.1"/><trkpt lat="46" lon="10.2"/></trkseg></trk>'
+    assert len(load_layout(numbered(tmp_path, "gpx", [0, 1, 2], track)).positions_m) == 3
+    with pytest.raises(UserError, match="no motes"):
+        load_layout(numbered(tmp_path, "gpx", [], track))

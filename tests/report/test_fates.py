@@ -6,10 +6,18 @@ from dataclasses import replace
 import pytest
 
 from frostline.audit.history import History
+from frostline.audit.record import FlightRow
 from frostline.report.fates import Fate, count_fates, headline
 from tests.report.test_pending import MOTES, OLD, STRIP, fault
 
 SEALED = OLD._replace(sealed_at=6)
+THIRTY_LEFT = {"ledger": [SEALED], "faults": fault("destroy", range(MOTES - 30))}
+
+
+def calls(at: float, missing: int, retire: tuple[int, ...] = ()) -> dict[str, object]:
+    """The last motes miss a roll call, and rejoin at the next."""
+    first, second = (dict.fromkeys(range(motes), True) for motes in (MOTES - missing, MOTES))
+    return {"flights": [FlightRow(0, at, True, first), FlightRow(1, 7, True, second, retire)]}
 
 
 @pytest.mark.parametrize(
@@ -26,6 +34,10 @@ SEALED = OLD._replace(sealed_at=6)
         (Fate.SEALED, {"ledger": [SEALED], "faults": fault("wipe", range(MOTES - 25), until=7)}, ()),
         (Fate.SEALED, {"ledger": [SEALED], "faults": fault("wipe", range(MOTES), until=5.5)}, ()),
         (Fate.UNSOUND, {"ledger": [SEALED], "faults": fault("wipe", range(MOTES - 24), until=7)}, ()),
+        (Fate.SEALED, THIRTY_LEFT | calls(1, 5), ()),
+        (Fate.UNSOUND, THIRTY_LEFT | calls(1, 6), ()),
+        (Fate.SEALED, THIRTY_LEFT | calls(6.5, 6), ()),  # they were on the roster when it sealed
+        (Fate.UNSOUND, THIRTY_LEFT | calls(1, 5, retire=(MOTES - 30,)), ()),
         (Fate.ORPHANED, {"faults": fault("drained", range(1))}, ()),
         (Fate.ORPHANED, {"faults": fault("wipe", range(1), until=6)}, ()),
         (Fate.UNANSWERED, {"ledger": [OLD._replace(outcome="unknown", reading="")]}, ()),

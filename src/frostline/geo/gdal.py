@@ -3,9 +3,10 @@
 The two libraries take 140 MB, which a mote's device has no use for, so they are the optional extra `gis`.
 """
 
+import json
 import warnings
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from importlib.util import find_spec
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -18,6 +19,7 @@ from frostline.errors import UserError, how_to_install
 INSTALL = how_to_install("gis")
 POINTS = "Point", "MultiPoint"
 POLYGONS = "Polygon", "MultiPolygon"
+FEATURE_ID = "feature id"  # among the attributes: the number that a GeoJSON has beside the properties
 
 _WGS_84 = "OGC:CRS84"  # longitude first
 _DECIMALS = 9  # of a degree, so 0.1 mm. It removes the noise of a projection there and back
@@ -56,7 +58,8 @@ def _reading(path: Path, what: str) -> Iterator[list[str]]:
 
     try:
         with warnings.catch_warnings(action="ignore"):  # such as that heights or measures are dropped
-            yield [name for name, kind in pyogrio.list_layers(path.resolve()) if kind]
+            names = [name for name, kind in pyogrio.list_layers(path.resolve()) if kind]
+            yield ["waypoints"] if path.suffix.lower() == ".gpx" else names  # a track's points are no motes
     except (RuntimeError, ValueError, shapely.errors.ShapelyError) as error:  # those of both libraries
         reason = " ".join(str(error).split(";")[0].split())
         raise UserError(
@@ -90,11 +93,22 @@ def _read_rows(path: Path, layer: str) -> tuple[dict[str, Any], list[tuple[Any, 
 
     facts, ids, packed, columns = pyogrio.raw.read(path.resolve(), layer, force_2d=True, return_fids=True)
     # GDAL does not count a table's key among its fields, though a GIS shows it as one.
-    key = pyogrio.read_info(path.resolve(), layer)["fid_column"]
-    if key and key not in facts["fields"]:
+    info = pyogrio.read_info(path.resolve(), layer)
+    if (key := info["fid_column"]) and key not in facts["fields"]:
         facts["fields"], columns = [*facts["fields"], key], [*columns, ids]
+    if info["driver"] == "GeoJSON" and (own := _feature_ids(path, len(ids))):
+        facts["fields"], columns = [*facts["fields"], FEATURE_ID], [*columns, np.array(own, dtype=object)]
     rows = zip(shapely.from_wkb(packed), *(column.tolist() for column in columns), strict=True)
     return facts, list(rows)
+
+
+def _feature_ids(path: Path, count: int) -> list[Any]:
+    """Empty if they only count the rows. GDAL would make up those that are missing or given twice."""
+    with suppress(OSError, ValueError, LookupError, TypeError, AttributeError):  # it takes more than JSON
+        ids = [one.get("id") for one in json.loads(path.read_text("utf-8-sig", "replace"))["features"]]
+        if len(ids) == count and ids != list(range(count)):
+            return ids
+    return []
 
 
 def _read_layer(path: Path, layer: str, kinds: Sequence[str], is_counted: bool) -> list[Feature]:

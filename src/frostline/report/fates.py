@@ -23,7 +23,7 @@ class Fate(Enum):
     PENDING = "basin", "Not sealed yet", "Each is on its own mote, which goes on trying to seal it."
     TOO_OLD = "doubt", "Sealed, but not fetched in time", "The motes may still hold them. Fly soon."
     TOO_FEW = "doubt", "Sealed, but too few motes are left", "Fewer than a quorum live, so they may be lost."
-    UNSOUND = "doubt", "Sealed, but too many motes lost data", "Fewer than a quorum are sure to give them."
+    UNSOUND = "doubt", "Sealed, but too many motes lack data", "Fewer than a quorum are sure to give them."
     ORPHANED = "doubt", "Their mote died or lost data", "They had not sealed, so they may be lost."
     UNANSWERED = "doubt", "Offered, with no reply", "The mote went down just then, and may have kept them."
     EXPIRED = "lost", "Never sealed", "They waited for a whole window, and their motes gave them up."
@@ -44,15 +44,22 @@ def count_fates(history: History, home: Container[str] | None) -> list[FateCount
     """A line for each fate that occurs. `home` has the ids that the drone returned, if they are known."""
     record = history.record
     dead = {mote for fault in record.faults if fault.kind in DEATHS for mote in fault.motes}
-    spare = record.survey.motes - len(dead) - record.survey.quorum
     damaged = {mote for fault in record.faults if fault.kind in DATA_LOSSES for mote in fault.motes} - dead
-    unreadable = set(record.unreadable_at(record.hours).nonzero()[0].tolist()) - dead
+    can_give = ~record.unreadable_at(record.hours) & ~history.rosters.retired(math.inf) & ~record.mask(dead)
 
     @cache
     def has_a_sound_quorum(sealed_at: float) -> bool:
-        """A mote that has lost data may have refilled since, but only from others that still had it."""
+        """A mote that has lost data may have refilled since, but only from others that still had it.
+
+        So may one that was off a roster under which the reading may have sealed.
+        """
+        sound = can_give.copy()
+        for roster in history.rosters.versions:
+            if roster.at <= sealed_at <= roster.closed_at:
+                sound &= roster.members
+        spare = int(sound.sum()) - record.survey.quorum
         lost = (mote for mote in damaged if history.may_have_lost(mote, sealed_at, record.hours))
-        return len(damaged) + len(unreadable) <= spare or len(unreadable.union(lost)) <= spare
+        return len(damaged) <= spare or int(sound[list(lost)].sum()) <= spare
 
     def fate_of(row: LedgerRow) -> Fate:
         if row.outcome != "accepted":
@@ -64,7 +71,7 @@ def count_fates(history: History, home: Container[str] | None) -> list[FateCount
                 return Fate.UNOPENED
             if row.at < record.hours - record.survey.window_hours:
                 return Fate.TOO_OLD
-            if spare < 0:
+            if record.survey.motes - len(dead) < record.survey.quorum:
                 return Fate.TOO_FEW
             return Fate.SEALED if has_a_sound_quorum(row.sealed_at) else Fate.UNSOUND
         if row.expired_at < math.inf:

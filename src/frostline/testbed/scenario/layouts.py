@@ -42,7 +42,9 @@ def load_layout(path: Path, named_by: str = "") -> Layout:
     ids = {row.text("id") for row in rows}
     has_own_ids = degree_keys(rows[0].cells) or not any(one.lstrip("+-").isdecimal() for one in ids)
     if has_own_ids and ids != set(map(str, range(len(rows)))):
-        return _layout_of(rows, ["" if _is_unnamed_waypoint(row) else _own_name(row) for row in rows], path)
+        rows = _in_a_plans_order(rows)
+        names = ["" if _planned_id(row) == mote else _own_name(row) for mote, row in enumerate(rows)]
+        return _layout_of(rows, names, path)
     return _numbered_layout(rows, path)
 
 
@@ -123,6 +125,7 @@ def _rows_of_points(path: Path, named_by: str, is_counted: bool) -> list[Row]:
     for number, (shape, attributes) in enumerate(features, 1):
         cells = {key: _as_text(attributes.get(key)) for key in ("id", "name", "battery_j", "x", "y", "desc")}
         cells["id"] = cells["id"] or _as_text(attributes.get("mote"))  # as an export has it
+        cells["id"] = cells["id"] or _as_text(attributes.get(gdal.FEATURE_ID))
         for longitude, latitude in shapely.get_coordinates(shape).tolist():
             degrees = {"longitude": str(longitude), "latitude": str(latitude)}
             rows.append(Row(cells | degrees, f"{path}: point {number}: "))
@@ -228,9 +231,17 @@ def _by_name(rows: list[Row], motes: Mapping[str, int], path: Path) -> dict[int,
     return {motes[_own_name(row)]: row for row in rows}
 
 
-def _is_unnamed_waypoint(row: Row) -> bool:
+def _planned_id(row: Row) -> int | None:
     """A GPX file must name every waypoint, so in a plan's a mote without a name has its id."""
-    return row.text("desc") == f"mote {row.text('name')}" and row.text("name").isdecimal()
+    name = row.text("name")
+    return int(name) if row.text("desc") == f"mote {name}" and name.isdecimal() else None
+
+
+def _in_a_plans_order(rows: list[Row]) -> list[Row]:
+    """If they are such waypoints, which a GPS may have sorted, and none is missing."""
+    by_id = {_planned_id(row): row for row in rows}
+    ids = range(len(rows))
+    return [by_id[mote] for mote in ids] if by_id.keys() == set(ids) else rows
 
 
 def _own_name(row: Row) -> str:
