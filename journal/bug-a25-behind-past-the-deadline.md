@@ -11,6 +11,8 @@
 
 Seed 165 of `frostline torture --aimed --wear` seems to be the first case too. Mote 4 rejoins at hour 41.9, no round can seal for 13 hours, and so it casts no vote. Its horizon is hour 53.3, the first roll call after seven members of the old roster are back.
 
+A desk shows that too. With the basin split so that nothing seals, an added mote is `behind` a window after its roll call, and without the split it is `current`. It has missed nothing, but hears just what it would if the far side were sealing under the old roster, and so does the drone until it sees that roster close.
+
 **What was tried.** For the first, to date the closing by the roll call. But a roll call may tell only one mote, and the rest may seal under the old roster until the next flight: `test_a_retired_mote_that_answers_keeps_its_roster_open` has such a seal. No mote's clock may date its adoption, so no earlier date is safe.
 
 For the second, to let a visit note the damage as known. But a visit reads only codewords, and the same damage may have taken a state or a roster, which only a boot finds missing. That boot would then be in no doubt, so this was not built.

@@ -2,9 +2,11 @@
 
 **Found by** independent tests of the operator's tools and of the drone, on real daemons.
 
-**How it showed.** [After the first mend](bug-key-for-a-retired-mote-met-first.md), such a mote still got the key in use if the motes before it had not met the lost flight, if the flight met nobody with the key, or if the backup already owed it the key. Since [sorties note to whom they owe it](bug-sortie-gives-no-key.md), an earlier sortie of the same flight is enough for that, though a later one could still wait for a witness. Once it was retired again, `fly` said that it would "get no key".
+**How it showed.** [After the first mend](bug-key-for-a-retired-mote-met-first.md), such a mote still got the key in use if the motes before it had not met the lost flight, if the flight met nobody with the key, or if the backup already owed it the key. Its cases with sorties [are mended](bug-later-sortie-gives-the-key-to-a-retired-mote.md). Once it was retired again, `fly` said that it would "get no key".
 
 **Cause.** Until a mote tells of the lost flight, the drone hears just what it would from an honest mote that had missed a change of key, which must get it. To wait longer only moves the case, since the lost flight may have met nobody whom this one meets.
+
+**Why the rest stays.** Take two histories: in one a lost flight retired the mote and set no clock on this route, and in the other there was no such flight. The restored archive and every frame are the same in both, and in the second the mote is owed the key. So only the operator's word for each late mote could tell them apart. Without `NO KEY YET` and its debt, a mote at the start of a route would never get the key.
 
 **Mend.** Only of what is said. The record notes each key before it is sent. A flight that retires or hears a mote which was sent the key in use says `RETIRED WITH THE KEY`.
 

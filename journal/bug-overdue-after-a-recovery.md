@@ -12,4 +12,4 @@
 
 **Cost.** None is known.
 
-**What is left** is [A27](../README.md#known-issues). A new archive knows of no such take-off, and a kept one's runs out before a flight can be sure again. `test_nor_does_the_recovery_of_a_lost_archive` is expected to fail.
+**What was left** was [A27](bug-a27-overdue-for-a-window-after-a-recovery.md).

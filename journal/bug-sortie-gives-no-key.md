@@ -6,7 +6,7 @@
 
 **Cause.** A sortie forgot that an earlier one had met a mote with the key. And only a flight that had met one, or came to its end, noted to whom it owed the key.
 
-**Mend.** A paused flight remembers the first, and every sortie notes the second.
+**Mend.** A paused flight remembers the first, and every sortie notes the second. [A later mend](bug-later-sortie-gives-the-key-to-a-retired-mote.md) takes back the first, and leaves the second until the landing.
 
 **Test.** `test_motes_that_a_sortie_meets_alone_are_given_the_key`, in `tests/device/test_lost_records.py`.
 

@@ -635,12 +635,65 @@ def test_a_backup_from_while_a_recovery_waits_excuses_no_later_roster(seven: Des
     assert_goes_on(seven, 7)
 
 
+def forge_a_roster(desk: Desk, version: int, motes: Sequence[int] = range(7)) -> None:
+    for freshness in (desk.hosts[mote].mote.freshness for mote in motes):
+        for part in parts_of(replace(Roster.everyone(7), version=version)):
+            if roster := freshness.roster.take(part):
+                freshness.adopt(roster)
+        assert freshness.roster.version == version
+
+
+@pytest.mark.parametrize("is_forged_first", [False, True])
+def test_a_forged_roster_does_not_make_the_drones_later_ones_pass_for_forged(seven: Desk, is_forged_first):
+    """The recovery that leaps over it is the backup's own, or a later one."""
+    if is_forged_first:
+        forge_a_roster(seven, 32_760)
+    seven.fly("--trust-clock", "--recover", "0-6", route=range(3))
+    back_up(seven)
+    if not is_forged_first:
+        forge_a_roster(seven, 32_760, range(3))
+        seven.fly("--trust-clock", "--recover", "0-6", route=range(3))
+        shutil.copytree(seven.folder / "drone", seven.folder / "later")
+    seven.wait(HOUR_S)
+    seven.fly("--trust-clock", route=range(3))
+    shutil.copy(
+        seven.folder / ("backup" if is_forged_first else "later") / "archive.sqlite", seven.folder / "drone"
+    )
+    seven.wait(HOUR_S)
+    seven.frozen = {4, 5, 6}
+    for orders in (), ("--retire", "4-6"), ("--roll-call",):
+        seven.fly("--trust-clock", *orders)
+    seven.frozen = set()
+    seven.seal(1)  # the others hear of that roster from their neighbours
+    assert seven.hosts[4].mote.freshness.roster.version == record_of(seven).standing.version > 32_768
+    seven.apart = {4, 5, 6}
+    restore(seven)
+    for hours in 0, 0, WINDOW_HOURS + 1:
+        seven.wait(hours * HOUR_S)
+        seven.fly("--trust-clock", route=[4, 5, 6])
+    seven.wait(HOUR_S)
+    hour = seven.sealed[seven.seal(1)]
+    said = seven.fly("--trust-clock", route=[4, 5, 6]).stdout
+    assert seven.export()[1][hour] != "complete" and "OLD ARCHIVE" in said
+    seven.apart = set()
+    seven.fly("--trust-clock", "--recover", "0-6")
+    assert_goes_on(seven, 7)
+
+
+def test_a_high_roster_that_only_a_later_sortie_meets_takes_one_more_recovery(seven: Desk) -> None:
+    seven.apart = {0, 1, 2}
+    forge_a_roster(seven, 40_000, range(3, 7))
+    recover = "--trust-clock", "--recover", "0-6", "--sortie", "1/2", "--start-over"
+    seven.fly(*recover, route=range(3))
+    with pytest.raises(UserError, match="--recover"):
+        seven.fly("--trust-clock", "--sortie", "2/2", route=range(3, 7))
+    seven.fly(*recover, route=range(3))
+    assert seven.facts("--trust-clock", "--sortie", "2/2", route=range(3, 7))["roll_call"]["stands"]
+    assert_goes_on(seven, 7)
+
+
 def test_a_recovery_in_sorties_gets_past_a_roster_that_is_too_high_to_be_the_drones(seven: Desk) -> None:
-    for host in seven.hosts.values():
-        for part in parts_of(replace(Roster.everyone(7), version=40_000)):
-            if roster := host.mote.freshness.roster.take(part):
-                host.mote.freshness.adopt(roster)
-        assert host.mote.freshness.roster.version == 40_000
+    forge_a_roster(seven, 40_000)
     seven.fly("--trust-clock", "--recover", "0-6", "--sortie", "1/2", route=range(3))
     assert seven.fly("--sortie", "2/2", route=range(3, 7)).exit_code != 2
     assert_goes_on(seven, 7)
@@ -688,6 +741,34 @@ def test_a_missed_flight_shows_though_a_visit_breaks_off_at_the_setting(seven: D
         patch.setattr(view, "take_time_sync", take_and_fall)
         seven.fly("--trust-clock")
     assert "MISSED FLIGHT" in seven.fly("--trust-clock").stdout and "complete" not in seven.verdicts()
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_another_device_of_one_id_shows_though_a_visit_breaks_off_at_the_setting(
+    desk, monkeypatch, is_killed
+):
+    """Two copies of mote 2 share a life. A seal counts one, and the drone meets the other."""
+
+    def take_and_fall(sync: TimeSync) -> None:
+        take(sync)
+        raise UserError("the drone falls")
+
+    copy = desk.hosts[2]
+    desk.kill(2)
+    desk.start(2)
+    for hours in 1, 2, 2:
+        desk.wait(hours * HOUR_S)
+        desk.fly("--trust-clock")
+    desk.frozen = {0, 1}
+    hour = desk.sealed[desk.seal(3)]
+    desk.hosts[2], desk.frozen = copy, {3, 4, 5}
+    take = copy.mote._view.take_time_sync
+    if is_killed:
+        with monkeypatch.context() as patch, pytest.raises(UserError, match="falls"):
+            patch.setattr(copy.mote._view, "take_time_sync", take_and_fall)
+            desk.fly("--trust-clock")
+    facts = desk.facts("--trust-clock")
+    assert desk.export()[1][hour] != "complete" and facts["motes"]["current"] == 2
 
 
 def test_a_recovery_vouches_for_nothing_though_an_earlier_doubt_has_ended(seven: Desk) -> None:
@@ -742,9 +823,24 @@ def test_a_mote_that_a_missed_flight_retired_gets_no_key_by_being_met_first(seve
     assert keys_of(seven, 0).isdisjoint(keys_of(seven, 1))
 
 
-UNAWARES = pytest.mark.parametrize(
-    "case", ["after one that knows nothing", "alone", "owed the key", "in two sorties"]
-)
+@pytest.mark.parametrize("last_route", [[0, 1], [0]])
+@pytest.mark.parametrize("is_backed_up_between", [False, True])
+def test_nor_by_being_met_first_in_a_later_sortie(
+    seven: Desk, is_backed_up_between: bool, last_route
+) -> None:
+    seven.fly("--new-key", route=range(1, 7))
+    if is_backed_up_between:
+        seven.fly("--sortie", "1/2", route=[1, 2])
+    back_up(seven)
+    miss_a_flight(seven, "--trust-clock", "--retire", 0, "--start-over", route=range(1, 6))
+    if not is_backed_up_between:
+        seven.fly("--sortie", "1/2", route=[0])
+    seven.fly("--sortie", "2/2", route=last_route)
+    assert keys_of(seven, 0).isdisjoint(keys_of(seven, 1))
+    assert record_of(seven).owed_key == (set() if 1 in last_route else {0})
+
+
+UNAWARES = pytest.mark.parametrize("case", ["after one that knows nothing", "alone", "owed the key"])
 
 
 def meet_a_retired_mote_unawares(desk: Desk, case: str) -> None:
@@ -754,10 +850,6 @@ def meet_a_retired_mote_unawares(desk: Desk, case: str) -> None:
         desk.fly(route=range(7))
     back_up(desk)
     miss_a_flight(desk, "--retire", 0, route=range(1, 6))
-    if case == "in two sorties":
-        desk.fly("--sortie", "1/2", route=[0])
-        desk.fly("--sortie", "2/2", route=[0, 1])
-        return
     desk.frozen = set(range(1, 7)) if case == "alone" else set()
     desk.fly(route={"alone": None, "owed the key": [0, 1]}.get(case, [6, 0, 1]))
     desk.frozen = set()
@@ -781,6 +873,22 @@ def test_a_retired_mote_that_was_given_the_key_is_named_until_it_is_changed(seve
     assert keys_of(seven, 0).isdisjoint(keys_of(seven, 1))
 
 
+@pytest.mark.parametrize("mishap", ["killed", "started over"])
+def test_it_is_named_though_the_flight_that_retired_it_never_landed(seven: Desk, monkeypatch, mishap) -> None:
+    def fall(_: TimeSync) -> None:
+        raise UserError("the drone falls")
+
+    meet_a_retired_mote_unawares(seven, "alone")
+    if mishap == "killed":
+        with monkeypatch.context() as patch, pytest.raises(UserError, match="falls"):
+            patch.setattr(seven.hosts[1].mote._view, "take_time_sync", fall)
+            seven.fly("--retire", 0, route=range(1, 7))
+    else:
+        seven.fly("--retire", 0, "--sortie", "1/2", route=range(1, 4))
+    assert "RETIRED WITH THE KEY: motes 0 " in seven.fly("--start-over", route=range(1, 7)).stdout
+    assert "WITH THE KEY" not in seven.fly(route=range(1, 7)).stdout
+
+
 @pytest.mark.parametrize("case", ["in reach", "alone", "passed"])
 def test_a_mote_that_is_met_before_any_that_has_the_key_is_given_it_later(seven: Desk, case: str) -> None:
     seven.fly("--new-key", route=range(1, 7))
@@ -793,17 +901,24 @@ def test_a_mote_that_is_met_before_any_that_has_the_key_is_given_it_later(seven:
     assert case == "alone" or facts["roster"]["motes"] == 7
 
 
-@pytest.mark.parametrize("place", [0, 1])
+@pytest.mark.parametrize("place", [0, 1, 2])
 def test_motes_that_a_sortie_meets_alone_are_given_the_key(seven: Desk, place: int) -> None:
-    """If it is the first sortie, by the next flight."""
+    """By the next flight."""
     seven.fly("--new-key", route=range(2, 7))
     routes = [[2, 3], [4, 5, 6]]
     routes.insert(place, [0, 1])
-    for is_owed in [True, False][place:]:
+    for is_owed in True, False:
         for number, route in enumerate(routes, 1):
             said = seven.fly("--roll-call", "--sortie", f"{number}/3", route=route).stdout
         assert ("NO KEY YET: motes 0, 1 " in said) == is_owed
     assert keys_of(seven, 0) == keys_of(seven, 2) and record_of(seven).standing.size == 7
+
+
+def test_a_mote_that_a_later_sortie_gives_the_key_is_not_owed_it(seven: Desk) -> None:
+    seven.fly("--new-key", route=range(2, 7))
+    seven.fly("--sortie", "1/2", route=[0, 1])
+    assert seven.facts("--sortie", "2/2", route=[2, 0])["owed_key"] == [1]
+    assert keys_of(seven, 0) == keys_of(seven, 2)
 
 
 def test_a_stray_key_at_a_mote_that_the_backup_never_met_costs_no_verdict(desk: Desk, monkeypatch) -> None:
@@ -822,17 +937,39 @@ def test_a_recovery_does_not_make_the_next_flight_overdue(desk: Desk) -> None:
         assert desk.facts("--trust-clock", *orders)["next_flight"]["due_at"] == due_at
 
 
-@known_bug("A27")
 def test_nor_does_the_recovery_of_a_lost_archive(desk: Desk) -> None:
     for _ in range(2):
         desk.wait(2 * HOUR_S)
         assert "OVERDUE" not in desk.fly("--trust-clock").stdout
     lose(desk)
-    desk.fly("--trust-clock", "--recover", "0-5")
+    assert "OVERDUE" not in desk.fly("--trust-clock", "--recover", "0-5").stdout
     desk.wait(HOUR_S)
     said = desk.fly("--trust-clock").stdout
-    with promised():
-        assert "OVERDUE" not in said
+    assert "OVERDUE" not in said and desk.export()[1][0] == "unconfirmed"
+
+
+@pytest.mark.parametrize("mishap", [lose, back_up])
+def test_each_flight_after_a_recovery_puts_the_next_off_by_a_window(desk: Desk, monkeypatch, mishap) -> None:
+    meet_at_once(monkeypatch, False)
+    mishap(desk)
+    for orders in ("--recover", "0-5"), (), (), ():
+        desk.wait((WINDOW_HOURS - 1) * HOUR_S)
+        assert desk.facts("--trust-clock", *orders)["next_flight"]["hours_left"] > WINDOW_HOURS - 0.2
+
+
+@pytest.mark.parametrize("case", ["no quorum", "too few for the recovery", "wiped since", "undated"])
+def test_but_not_one_that_may_have_left_readings_behind(desk: Desk, monkeypatch, case: str) -> None:
+    meet_at_once(monkeypatch, False)
+    met = range(4 if case == "too few for the recovery" else 6)
+    due_at = desk.facts("--trust-clock", "--recover", "0-5", route=met)["next_flight"]["due_at"]
+    desk.wait(2 * HOUR_S)
+    if case == "wiped since":
+        desk.kill(*range(4))
+        desk.wipe(*range(4))
+        desk.start(*range(4))
+    orders, lead_hours = ((), 24) if case == "undated" else (("--trust-clock",), 0)
+    facts = desk.facts(*orders, route=range(2) if case == "no quorum" else met, lead_hours=lead_hours)
+    assert facts["next_flight"]["due_at"] == due_at
 
 
 # A lost archive

@@ -218,12 +218,13 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
                 "clock": _clock_facts(flight, orders),
                 "folder": str(out),
             }
+        # A flight that never landed has said nothing of those that it retired.
+        named_or_heard = encounters.verified | (paused or orders).changes.retire | rosters.newly_retired
         outcome = flight.land()
         landed_s = link.now_s()
         facts = facts_of(flight, outcome, archive, survey, landed_s)
     add_visits(out, flight, setup, lambda mote: (*astuple(link.traffic[mote]), None))
     silent = {mote for mote, visit in flight.visits.items() if visit.state == "silent"}
-    named_or_heard = encounters.verified | (paused or orders).changes.retire
     return facts | {
         "received_bytes": sum(traffic.received_bytes for traffic in link.traffic.values()),
         "sent_bytes": sum(traffic.sent_bytes for traffic in link.traffic.values()),

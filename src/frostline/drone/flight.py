@@ -46,6 +46,7 @@ from frostline.mote.protocols import PROTOCOLS
 TRIES_PER_REQUEST = 16
 _OPENINGS = 3  # of one visit, if the drone is paused or the link is slow while it opens
 _ABSTAINING_QUORUM_MAX = 64  # a flight that must meet more outlasts a round, so abstaining would gain nothing
+_RECOVERY_FLIGHT_S = HOUR_S  # for so long it may go on meeting motes that a new archive has never met
 WAY_ON = (
     "fly with the survey's newest archive, or if that is lost, with --recover and the ids of all your motes"
 )
@@ -111,7 +112,8 @@ class PausedFlight(NamedTuple):
     rounds_before: tuple[int, ...] = ()
     told_ids: int = 0  # or 0, from an earlier release
     rounds_named_s: int = 0  # or 0, likewise
-    has_met_the_key: bool = False  # the one in use, at a mote that is not retired
+    has_met_the_key: bool = False  # unused. It keeps its place, so that an earlier record can be read
+    keyless: frozenset[int] = frozenset()  # as in a `BackupCheck`
 
 
 class FlightResult(NamedTuple):
@@ -243,6 +245,12 @@ class Flight:
     def _given_next_key(self) -> set[int]:
         return self.rosters.given_next_key & (self.answered - self._without_key) - self.rosters.retired
 
+    @property
+    def _keyless(self) -> set[int]:
+        """The motes that lack the key in use only since they were met too early."""
+        check = self._context.backup_check
+        return check.keyless & self._without_key if check and not self.rosters.doubts_its_retired else set()
+
     def retire(self, motes: Iterable[int]) -> None:
         """This also keeps whatever else the operator's orders have changed in the record."""
         self.rosters.retire(self._survey, motes, self._context.trusted_now_s())
@@ -293,11 +301,12 @@ class Flight:
                 yield self.visits[mote]
         check = self._context.backup_check
         if check and check.keyless and not self.rosters.doubts_its_retired:
-            check.has_a_witness |= is_last_sortie() and not encounters.is_cut_short()
+            # No earlier sortie is a witness, since the record may have been restored after it.
+            check.has_a_witness |= not self._paused and is_last_sortie() and not encounters.is_cut_short()
             if check.has_a_witness:
-                for mote in encounters.meet(sorted(check.keyless), partial(self._brief, set())):
+                of_this_sortie = sorted(check.keyless & check.ids.keys())
+                for mote in encounters.meet(of_this_sortie, partial(self._brief, set())):
                     yield self.visits[mote]
-            self.rosters.owed_key |= check.keyless
 
     def call_roll(self, meet: Meet = in_turn) -> Iterator[int]:
         """After flying over the whole basin to the end. Yields each mote that it goes back to."""
@@ -335,7 +344,6 @@ class Flight:
         self._finish_decoding()
         self._uphold()
         self._keep(self.rosters)
-        check = self._context.backup_check
         return PausedFlight(
             self.at_s,
             self.decoder.heard_so_far(),
@@ -351,7 +359,7 @@ class Flight:
             tuple(self._context.take_off.rounds_before),
             self._told_ids,
             self._context.take_off.named_s,
-            bool(check and check.has_a_witness),
+            keyless=frozenset(self._keyless),
         )
 
     def land(self) -> FlightResult:
@@ -380,7 +388,10 @@ class Flight:
                 self._note_first_cover(cover)
             archive.end_flight(cover, missing, self.decoder.window_start_s, tried_all)
             archive.note_rounds(self.decoder.open_rounds(cover), self.decoder.settled_rounds())
-        self.rosters.holds_keys_back = False
+        if is_upheld:
+            self._note_all_fetched()
+        self.rosters.owed_key |= self._keyless  # no sooner, since a later sortie may show a missed flight
+        self.rosters.holds_keys_back, self.rosters.newly_retired = False, set()
         self._keep(self.rosters)
         judged = archive.judged()
         ranks = {hour: one.missing_rank for hour, one in enumerate(judged) if one.missing_rank}
@@ -399,6 +410,18 @@ class Flight:
         check, heard = self._context.backup_check, self.decoder.heard.keys()
         met = heard & check.sound if check else heard  # an earlier sortie may have been before that flight
         return self.rosters.uphold(self._survey, met, check.ids if check else {}, self._link.now_s())
+
+    def _note_all_fetched(self) -> None:
+        """For a window after a recovery no flight can be sure of its own, and no haste would change that.
+
+        So the next is put off by the flight that ends the recovery, and by one that reaches back to it.
+        """
+        recovered_s = self.rosters.recovered_s(self._survey)
+        if self.decoder.window_start_s < recovered_s < inf:
+            heard = [mote for mote, end in self.decoder.heard.items() if end]
+            has_ended_it = self.at_s <= recovered_s and self._survey.is_quorum(heard)
+            if has_ended_it or self._archive.chain().backs_s[-1] <= recovered_s + _RECOVERY_FLIGHT_S:
+                self.rosters.was_sure_s = self.at_s
 
     def _note_first_cover(self, cover: Cover) -> None:
         """No flight can close the gap before a real survey's first, so that fails no later one."""
@@ -433,7 +456,7 @@ class Flight:
         self.twins.update(paused.twins)
         self._without_key |= paused.without_key
         if check := self._context.backup_check:
-            check.has_a_witness = paused.has_met_the_key
+            check.keyless |= paused.keyless
 
     def _date_once_trusted(self) -> None:
         if self.clock.is_trusted and not self._is_dated:

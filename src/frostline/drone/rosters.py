@@ -114,10 +114,12 @@ class Rosters:
     holds_keys_back: bool = False  # the doubt has ended, but no flight has landed since and warned of those
     owed_key: set[int] = field(default_factory=set)  # met too early for it, by a flight that found no doubt
     given_epochs: dict[int, int] = field(default_factory=dict)  # by mote: of the newest key that it was sent
-    was_sure_s: float = 0  # the last take-off that was sure of its window, before all covers were voided
+    newly_retired: set[int] = field(default_factory=set)  # by name, since a flight last landed
+    was_sure_s: float = 0  # the last take-off that left nothing to fetch, where the covers cannot show that
     given_next_key: set[int] = field(default_factory=set)  # until it is used, they take no neighbour's roster
     strange_version: int = 0  # the highest that a mote has shown, of rosters that it never made
     strange_epoch: int = 0  # likewise, of keys
+    too_high: set[bytes] = field(default_factory=set)  # the digests of such rosters that it cannot go above
     known_ids: int = 0  # the most that such a roster has shown the survey to have, or a recovery has known
     recovered_epoch: int = 0  # of the key that its last recovery made
     recovered_version: int = 0  # of its roster, above all that its flight met. Or 0, from an earlier release
@@ -295,6 +297,8 @@ class Rosters:
         if not has_made_roster and told.roster_version < _VERSION_MAX:
             self.strange_version = max(self.strange_version, told.roster_version)
         is_excused = has_made_roster or self._predates_recovery(told, is_recovery_flight)
+        if not has_made_roster and told.roster_version >= _VERSION_MAX:
+            self.too_high.add(told.roster_digest)  # it is excused already, or the record must now recover
         is_proof = is_strange_key or not is_excused
         # Only a roll call puts a key to use.
         is_proof |= told.epoch_in_use > self.key_epoch and told.epoch_in_use >= self.named_epoch
@@ -309,10 +313,11 @@ class Rosters:
         """Whether no later copy of this record can have made the mote's roster.
 
         While the recovery's key is not in use, such a roster spreads to motes that lack that key.
+        No version is too high for a later copy, since that may have leapt over a forged one.
         """
-        is_lower = not self.recovered_version <= told.roster_version < _VERSION_MAX  # or it is forged
+        is_earlier = told.roster_version < self.recovered_version or told.roster_digest in self.too_high
         is_key_in_use = self.key_epoch == self.recovered_epoch
-        return told.epoch < self.recovered_epoch and (is_recovery_flight or is_lower or is_key_in_use)
+        return told.epoch < self.recovered_epoch and (is_recovery_flight or is_earlier or is_key_in_use)
 
     def _has_told_of_ids(self, told: KeyReport) -> bool:
         """Whether the mote has them from a roster of this record's, which it can get without the key."""
@@ -406,6 +411,7 @@ class Rosters:
         _require_ids(survey, named, "retire")
         self._lose_witnesses(named - self.retired)
         self.retired |= named
+        self.newly_retired |= named
         self.speaking -= named
         self.unnamed -= named
         self._presume_silent(survey, named, now_s)
@@ -537,6 +543,10 @@ class Rosters:
         """Before this the mote vouches for nothing, whatever it has been told or has proved since."""
         is_in_doubt = any(one.was_overlooked and one.may_lack(mote) for one in self.open)
         return inf if is_in_doubt else self.doubted_s.get(mote, 0)
+
+    def recovered_s(self, survey: Survey) -> float:
+        """No mote vouches for anything before this, after a recovery. It is 0 if there was none."""
+        return min(map(self.doubted_until_s, range(survey.deployed))) if self.recovered_epoch else 0
 
     def note_losses(self, told: FreshnessReport) -> bool:
         """Return whether it is news."""

@@ -73,7 +73,7 @@ class BackupCheck:
     ) -> None:
         self.sound: set[int] = set()  # the motes that have shown this flight a roster of the record's own
         self.ids: dict[int, int] = {}  # by mote: how many it knows the survey to have
-        self.has_a_witness = False  # this flight has met a mote with the key in use, or will meet no more
+        self.has_a_witness = False  # this sortie has met a mote with the key in use, or is a whole flight
         self.keyless: set[int] = set()  # the motes that wait for the key only until then
         self._epochs: dict[int, int] = {}  # by mote: of its newest key
         self._survey = survey
@@ -291,6 +291,9 @@ class VisitClient:
         is_same_flash = rosters.lives.get(self.mote) == self.report.life
         # Setting the clock wipes out its vote, and starts the window after which a new flash must count.
         context.keep_news(rosters.note_life(self.mote, self.report.life, context.trusted_now_s()))
+        # If it missed the last visit, the drone met another device then, though the two may share a life.
+        if check and self._has_missed_a_visit((yield from self._last_visit_s())):
+            self._note_another_device()  # now, since the setting wipes out that sign too
         was_set = self.mote in rosters.set_s or self.mote in rosters.set_in_ram_s
         if context.tells_time and was_set and self.report.life and is_out(self.report.wall_s, *bracket_s):
             # Now, since the setting wipes out the signs, and the reply to it may never come.
@@ -307,8 +310,7 @@ class VisitClient:
         context.keep_news(rosters.note_losses(self.freshness))
         if self.was_told_time and self.report.life and self.report.has_health:
             rosters.note_setting(self.mote, self.report.wall_s, sync.earliest_s)
-        # If it missed the last visit, the drone met another device then, though the two may share a life.
-        if has_missed_a_visit := self._has_missed_a_visit(self.freshness):
+        if has_missed_a_visit := self._has_missed_a_visit(self.freshness.visited_s):
             context.replaced.add(self.mote)
         if self.was_told_time:
             self._note_setting(is_same_flash)
@@ -318,13 +320,19 @@ class VisitClient:
         if not is_strange:
             rosters.note_version(context.survey, self.mote, self.freshness.roster_version, now_s)
         if has_missed_a_visit:
-            context.keep_news(rosters.note_life(self.mote, self.report.life, now_s, is_another=True))
+            self._note_another_device()  # which saves this visit too, so that the other device has missed one
         # One that is yet to be dated was met by now, and no cover rests on a clock that stays in doubt.
         self._met_s = min(rosters.replaced_s.get(self.mote, 0), date_of(context.now_s()))
         self._own_horizon_s = inf if is_strange else rosters.horizon_s(self.mote, self.freshness)
 
-    def _has_missed_a_visit(self, told: FreshnessReport) -> bool:
-        return told.visited_s + _PROMPT_S < self._context.rosters.set_s.get(self.mote, 0)
+    def _has_missed_a_visit(self, visited_s: int) -> bool:
+        return visited_s + _PROMPT_S < self._context.rosters.set_s.get(self.mote, 0)
+
+    def _note_another_device(self) -> None:
+        context = self._context
+        context.replaced.add(self.mote)
+        now_s = context.trusted_now_s()
+        context.keep_news(context.rosters.note_life(self.mote, self.report.life, now_s, is_another=True))
 
     def _note_setting(self, is_same_flash: bool) -> None:
         """What becomes of the times of its readings, if it has lost the last setting or may lose this one."""
@@ -344,7 +352,8 @@ class VisitClient:
         self, told: FreshnessReport, is_same_flash: bool, next_salt: int | None = None
     ) -> None:
         context, rosters = self._context, self._context.rosters
-        was_set_in_ram, has_missed_a_visit = self.mote in rosters.set_in_ram_s, self._has_missed_a_visit(told)
+        was_set_in_ram = self.mote in rosters.set_in_ram_s
+        has_missed_a_visit = self._has_missed_a_visit(told.visited_s)
         if found := correction_of(told, *self._bracket_s, has_missed_a_visit or was_set_in_ram):
             context.keep_news(rosters.note_correction(self.mote, found))
         # A mote that knows of its loss marks its own readings.
