@@ -190,15 +190,17 @@ def test_nor_if_it_is_up_for_one_round_at_a_time(host: MoteHost, quorums: float)
     assert 10 < sent <= 20
 
 
-@known_bug("M21")
-def test_a_reading_goes_again_when_others_have_taken_the_place_of_its_holders(tmp_path, monkeypatch) -> None:
+@pytest.mark.parametrize(
+    "dead", [(1, 2), pytest.param((1,), marks=known_bug("M21"))], ids=["both", "in turn"]
+)
+def test_a_reading_goes_again_when_others_have_taken_the_place_of_its_holders(tmp_path, monkeypatch, dead):
     desk = started(tmp_path, monkeypatch, "--motes", 14, *SIX[2:], "--quorum", 3, motes=range(3))
     reading = desk.hosts[0].offer()
     desk.wait(3 * HOUR_S)
-    desk.kill(1, 2)
-    desk.start(3, 4, 5, 6)
+    desk.kill(*dead)
+    desk.start(*range(3, 3 + 2 * len(dead)))
     desk.wait(10 * HOUR_S)
-    desk.kill(0)
+    desk.kill(*{0, 1, 2} - {*dead})
     desk.fly("--trust-clock")
     with promised():
         assert reading in desk.export()[0]

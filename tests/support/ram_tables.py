@@ -38,7 +38,7 @@ from frostline.mote.round.census import HELD_BYTES_MAX
 from frostline.mote.round.collect import COLLECTED_MAX
 from frostline.mote.round.commit import Disseminating
 from frostline.mote.round.tree import CALLED_CHILDREN_MAX, CHILDREN_MAX
-from frostline.mote.source import SPREAD_SIZES_MAX
+from frostline.mote.spreading import SIZES_MAX
 from frostline.mote.storage.index import EXTRA_ROUNDS_AT_BOOT, READINGS_MAX, codeword_footprint
 from frostline.mote.storage.log import BLOCKS
 from frostline.mote.storage.log_entry import OVERHEAD_BYTES
@@ -108,9 +108,9 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
         # size and age of its last one.
         "open batches": Table(BATCHES_MAX, 16 + peers * (2 + 6 + 4), lambda mote: len(_open_batches(mote))),
         "bytes of others' readings": Table(COLLECTED_MAX * READING_BYTES, 8, _collected_bytes),
-        # Its age in seconds, as none is kept for longer than a window; its address; which of six it is
-        # (pending and unsent, sent or spread; passed; sealed; expired); and whether it is in this round,
-        # and could not be read. Its key is a digest of its record.
+        # Its age in seconds, as none is kept for longer than a window; its address; which of seven it is
+        # (pending and unsent, sent, spread or missed; passed; sealed; expired); and whether it is in this
+        # round, and could not be read. Its key is a digest of its record.
         "own readings": Table(READINGS_MAX, age_bits + 18 + 3 + 2, lambda mote: len(mote.store.readings)),
         # Name, moment, reach, footprint, the batches held and sealed, the outcome's block, if any, and
         # whether it is a copy.
@@ -267,7 +267,8 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "AntiEntropy._standbys": SmallTable(NEIGHBOURS_MAX, 20),
         "AntiEntropy._page": SmallTable(FRAME_BYTES // _SHORTEST_SUMMARY_ENTRY, 8 * _SHORTEST_SUMMARY_ENTRY),
         "AntiEntropy._halves": SmallTable(COPIES_PER_REQUEST, 32 + 1 + 8 * -(-shape.row_bytes // 2)),
-        "Source._spread": SmallTable(SPREAD_SIZES_MAX, 20 + 32),
+        "Spreading._claims": SmallTable(SIZES_MAX, 20 + 32),
+        "Spreading._holders": SmallTable(PEERS_MAX if is_addressed else NEIGHBOURS_MAX, 20),
         "RoundQueries._asked": SmallTable(
             query._SLEEPY.tries * query._ASKED_EACH_TIME if is_addressed else NEIGHBOURS_MAX, 20
         ),

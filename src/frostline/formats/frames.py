@@ -328,7 +328,8 @@ class Vote(NamedTuple):
     join_nonce: int = 0
     backed: int = 0
     witnesses: int = 0  # whose vote before this one was in the `previous` round (mote/repair/freshness.py)
-    non_voting: int = 0  # motes off the roster that have a codeword of every batch on flash
+    # Motes off the roster that have a codeword of every batch on flash, or members if the round cannot seal.
+    non_voting: int = 0
     accepted: int = 0  # readings that its motes have accepted since the `previous` round
     short: int = 0
     shortfalls: tuple[int, ...] = ()
@@ -366,7 +367,7 @@ class Decision(NamedTuple):
     starved: int = 0
     motes_per_row: int = 0  # as it was assigned
     is_fading: int = 0
-    absent: int = 0  # members that were not in the tree
+    absent: int = 0  # members that were not in the tree or, if it could not seal, lack a batch
     # The step that the sender's link layer took, zigzag coded, for a child that it cannot reach directly.
     time_step: int = 0
     serial: int = 0  # higher than that of any round before it, whatever the clocks say

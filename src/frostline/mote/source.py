@@ -11,6 +11,7 @@ from frostline.formats.records import FinalStateRecord, ReadingRecord, ReadingSt
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
 from frostline.mote.events import ReadingRefused, ReadingsExpired, Telemetry
 from frostline.mote.ports import ReadingEvent, Refused
+from frostline.mote.spreading import Spreading
 from frostline.mote.storage.flash import succeeds
 from frostline.mote.storage.index import READINGS_MAX, OwnReading, key_of
 from frostline.mote.storage.retention import CAPACITY_BYTES, READING_FOOTPRINT, Retention
@@ -29,7 +30,6 @@ _STILL_IN_TIME_S = HOUR_S / 3
 _EXPIRY_MARGIN_S = GAP_S + 60  # a jump too small to notice must not expire a reading early
 _UPLOAD_SHARE = 0.75  # of its pending readings, so that an upload leaves room for the usual ones
 _UPLOAD_S = HOUR_S // 12  # an hour's readings within this time are an upload
-SPREAD_SIZES_MAX = 16  # of rounds, in powers of two
 
 
 def pending_max(retention: Retention) -> int:
@@ -55,8 +55,7 @@ class Source:
         self._stalled_s = store.clock.monotonic_s
         self._backlog_before_s = -inf  # in monotonic time
         self._unanswered = store.unanswered()
-        self._spread: dict[int, tuple[int, Timestamp]] = {}  # by size: to so few motes, from then on
-        self._again_until = self._again_size = 0  # the newest reading and largest size that made any due
+        self._spreading = Spreading(config, store)
         self.age_min_s = 0.0  # younger readings stay out of the next round
         self.stamps = Stamps(store.clock, rng, store.is_first_boot, config.window_s)
         self._pending_max = pending_max(store.retention)
@@ -120,17 +119,22 @@ class Source:
             raise OSError("a pending reading cannot be read")
         return False
 
-    def choose(self, can_seal: bool, backlog_share: float) -> tuple[list[OwnReading], int]:
+    def choose(
+        self, can_seal: bool, backlog_share: float, is_alone: bool = False
+    ) -> tuple[list[OwnReading], int]:
         """The readings to put in a round, and how many are backlog.
 
         A reading is spread once whatever the prospects. It goes again only when the mesh can seal, and
         once it is old, only as the round has room, so that a backlog does not delay new readings.
         Nor does it go again while no decision reaches this mote, or the others would store it in each round.
+        One that is due to be spread again waits for a round in which this mote is not alone.
         """
         rounds, first, last = self._unanswered
         is_deaf = rounds >= _UNANSWERED_MIN and last - first >= _URGENT_S_MAX
         can_seal &= not is_deaf
         sent_before = last - (_COLLECTING_S if is_deaf else _URGENT_S_MIN)
+        if is_alone:
+            sent_before = max(sent_before, self._spreading.due_until + 1)
         chosen = []
         backlog = 0
         urgent_s = min(max(self._clock.monotonic_s - self._stalled_s, _URGENT_S_MIN), _URGENT_S_MAX)
@@ -161,31 +165,9 @@ class Source:
     def note_decision(self) -> None:
         self._unanswered = Unanswered()
 
-    def note_spread(self, readings: list[OwnReading], motes: int) -> None:
-        """A round of so many motes, which could not seal, has stored these.
-
-        Those that reached less than a quorum go again once a round has one, or twice as many motes, and the
-        others once it has a quorum more. Those that sealing rounds had no room for have yet to go at all.
-        Rounds are kept apart by size, in powers of two, so that a link which comes and goes sends none often.
-        """
-        quorum = self._config.quorum
-        size = motes.bit_length() if motes < quorum else quorum.bit_length() + (motes // quorum).bit_length()
-        size, again_from = min(size, SPREAD_SIZES_MAX - 1), inf
-        for smaller, (fewest, since) in list(self._spread.items()):
-            if smaller < size and motes >= (min(2 * fewest, quorum) if fewest < quorum else fewest + quorum):
-                again_from = min(again_from, since)
-                del self._spread[smaller]
-        for reading in self._store.pending.values():
-            if reading.was_spread and reading.created >= again_from:
-                self._again_until = max(self._again_until, reading.created)
-                self._again_size = max(self._again_size, size)
-            reading.was_sent = reading.was_spread = reading.was_spread and reading.created < again_from
-        for reading in readings:
-            reading.was_sent = reading.was_spread = True
-            # The round after the one that made it due may be small again, and must not renew its claim.
-            if size >= self._again_size or reading.created > self._again_until:
-                fewest, since = self._spread.get(size, (motes, reading.created))
-                self._spread[size] = min(fewest, motes), min(since, reading.created)
+    def note_spread(self, readings: list[OwnReading], motes: int, heard: Sequence[int] = ()) -> None:
+        """So many motes have stored these, in a round that could not seal."""
+        self._spreading.note_round(readings, motes, heard)
 
     def note_stall(self) -> None:
         """A round was too small to seal."""

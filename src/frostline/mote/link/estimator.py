@@ -56,7 +56,7 @@ class LinkEstimator:
 
     def __init__(self, sequence: int, missed: float = 0) -> None:
         self.frames = 1  # heard lately
-        self.silent_hours = 0  # that have ended since it was heard. Only people are told by this
+        self.silent_hours = 0  # that have ended since it was heard
         self.load = 0
         self.shared = -1  # neighbours that the two have in common, if it has listed its own
         self.has_bursts = False  # which measure it well

@@ -104,7 +104,7 @@ class Participant:
         """Whether it is a member that may have lost a later roster than the round's."""
         return self.role is Role.MEMBER and self._freshness.roster.is_in_doubt
 
-    def choose_readings(self) -> tuple[list[OwnReading], int]:
+    def choose_readings(self, is_alone: bool) -> tuple[list[OwnReading], int]:
         """Its own readings for this round, and the size of its backlog."""
         if not self.has_flash:  # it could not note their seal
             return [], 0
@@ -112,7 +112,8 @@ class Participant:
         # Where rounds lag, an abort means only that a branch was lost, and the oldest readings cannot wait.
         is_retry = last and last.outcome == Outcome.ABORTED and (last.is_fading or last.age_min_s)
         can_seal = last is None or last.outcome == Outcome.SEALED or bool(is_retry)
-        self._sent, backlog = self._source.choose(can_seal, last.backlog_share / FULL_SHARE if last else 0)
+        backlog_share = last.backlog_share / FULL_SHARE if last else 0
+        self._sent, backlog = self._source.choose(can_seal, backlog_share, is_alone)
         if last and last.age_min_s:
             self._sent = [one for one in self._sent if self.clock.age_s(one.created) >= last.age_min_s]
         self._held_back = max(len(self._store.pending) - len(self._sent), 0)
@@ -190,8 +191,12 @@ class Participant:
 
     def _vote_for_codewords(self) -> Vote:
         assert self._assignment
-        if not self._assignment.can_seal or self.role is Role.RELAY_ONLY or self._store.is_disowned:
+        if self.role is Role.RELAY_ONLY or self._store.is_disowned:
             return Vote()
+        if not self._assignment.can_seal:  # sources will not send their readings to these motes again
+            holds_all = self._stored == self._assignment.every_batch
+            is_durable = self._stored != 0 and succeeds(self._store.sync)
+            return Vote(non_voting=int(holds_all and is_durable and self.role is Role.MEMBER))
         self._follows_previous = self._store.last_vote == self._assignment.previous
         is_witness = self._freshness.note_vote(self._membership, self._assignment.previous)
         if not self._freshness.make_durable():
@@ -204,7 +209,7 @@ class Participant:
 
     # Committing
 
-    def take_decision(self, decision: Decision, passed: list[OwnReading]) -> None:
+    def take_decision(self, decision: Decision, passed: list[OwnReading], neighbours: list[int]) -> None:
         """Put the outcome on flash, and seal the own readings that `passed`."""
         assignment = self._assignment
         holds_all = decision.follows_votes and not decision.sealed & ~self._stored
@@ -218,14 +223,15 @@ class Participant:
                     reading.was_sent = True
             else:
                 members = self._freshness.roster.electorate(self.stripe).members
-                self._source.note_spread(passed, max(members - decision.absent, 1))
+                self._source.note_spread(passed, max(members - decision.absent, 1), neighbours)
             sealed = passed if decision.sealed else []
             accepted = self._newly_accepted(decision)
             succeeds(partial(self._store.set_outcome, self.name, decision.sealed, decision.serial, accepted))
             if not assignment.can_seal and self._last_voted_in(assignment.previous):
                 self._store.note_uncounted(decision.accepted)
             self._source.seal(sealed)
-            if decision.sealed:  # or after a blackout no holder could witness it
+            # Or after a blackout no holder could witness a seal, and an unsealed round would be pinned.
+            if decision.sealed or self._stored:
                 succeeds(self._store.sync)
             if decision.proves_continuity:
                 self._freshness.confirm_continuity(self.name.nonce, holds_all)

@@ -119,7 +119,8 @@ class Collecting(RoundPhase):
     def _own_report(self) -> SubtreeReport:
         participant = self._participant
         participant.take_role()
-        own, backlog = participant.choose_readings()
+        is_alone = self._tree.parent is None and not self._tree.living_children()
+        own, backlog = participant.choose_readings(is_alone)
         self.collector.close_batches(own, is_root=self._tree.parent is None)
         log_load = self._cost.log_load()
         return SubtreeReport(

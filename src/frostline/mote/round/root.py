@@ -153,7 +153,10 @@ class Root:
             self._explain(decision, self._obstacle(assignment, passed), min(count.backed, default=0), needed)
         else:
             self._explain(decision, self._shortage(), 0, 0)
-        return self._pacing.after_votes(decision, assignment, count.backed, took_s)
+        decision = self._pacing.after_votes(decision, assignment, count.backed, took_s)
+        if assignment.batches and not assignment.can_seal:  # sources go by the motes that have them all
+            return decision._replace(absent=max(self._rule.electorate.members - count.non_voting, 0))
+        return decision
 
     def _witnesses_needed(self) -> int:
         """A witness that no round came before is a first image, and a quorum of those may be copies."""

@@ -223,7 +223,7 @@ class Round:
         ended = Ended(self.tree, decision, passed.children)
         self._enter(trigger, ended)
         ended.tell_children(self._broadcast, self.ranges)
-        self.participant.take_decision(decision, passed.own)
+        self.participant.take_decision(decision, passed.own, self.tree.radio.neighbours.present())
         self._on_end(self, ended.decision)
 
     def _leave_link(self, decision: Decision) -> Decision:

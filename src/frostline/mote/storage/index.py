@@ -62,6 +62,7 @@ class OwnReading:
     state: ReadingState = ReadingState.PENDING
     was_sent: bool = False  # in some round; a reboot forgets this
     was_spread: bool = False  # by one that had room for it and could not seal; likewise
+    has_missed: bool = False  # that one was smaller than the round that had made it due; likewise
     has_passed: bool = False  # in a round that sealed, though the flash has yet to take that; likewise
 
 

@@ -687,6 +687,12 @@ class Store(LogIndex):
         """The same, if the copies of the window stay too."""
         return self._room_beside(self._of_the_window())
 
+    def has_room_to_spread_again(self) -> bool:
+        """Whether the window's unsealed rounds would all stay, if each were stored once more."""
+        unsealed = filter(self._may_hold_pending, self.rounds.values())
+        unsealed_bytes = sum(len(index.addresses) * index.footprint for index in unsealed)
+        return self.room_bytes() - 2 * unsealed_bytes > (1 - _CROWDED_ABOVE) * CAPACITY_BYTES
+
     def _room_beside(self, rounds: list[RoundIndex]) -> int:
         pinned_bytes = sum(index.pinned_bytes for index in rounds) + self.overflow.pinned_bytes
         return CAPACITY_BYTES - pinned_bytes - self._own_bytes()
