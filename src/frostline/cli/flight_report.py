@@ -131,7 +131,7 @@ def lines_of(
     yield from of_the_link
     if facts["health"]["motes"]:
         yield _health_line(facts["health"], geography)
-    yield from _format_lines(facts["other_formats"])
+    yield from format_lines(facts["other_formats"])
     if facts["roll_call"]:
         yield _roll_call_line(facts)
     if facts["roll_call"] and facts["newcomers"]:
@@ -216,7 +216,7 @@ def _health_line(health: Mapping[str, Any], geography: Geography) -> str:
     return "; ".join(parts)
 
 
-def _format_lines(other_formats: Mapping[int, int]) -> Iterator[str]:
+def format_lines(other_formats: Mapping[int, int]) -> Iterator[str]:
     for found in sorted(set(other_formats.values())):
         motes = some([mote for mote, its in other_formats.items() if its == found])
         if found > FORMAT:

@@ -13,6 +13,7 @@ from frostline.cli.drone_folder import keep_note, make_drone_folder
 from frostline.cli.flight_report import (
     add_visits,
     facts_of,
+    format_lines,
     lines_of,
     retired_lines,
     show_progress,
@@ -36,6 +37,7 @@ from frostline.device.coprocessor.line import line_opener
 from frostline.device.drone_radio import DroneRadio, DroneTraffic
 from frostline.device.radio import DRONE, RadioDown, open_radio
 from frostline.drone.archive import ARCHIVE, Archive, open_for_flight
+from frostline.drone.archive_file import kept_before_upgrades
 from frostline.drone.clock_check import ClockCheck
 from frostline.drone.encounters import Encounters
 from frostline.drone.flight import WAY_ON, Flight, FlightSetup, find_a_mote
@@ -118,6 +120,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         raise UserError("--start-over begins a flight, and only the first --sortie does; leave one out")
     out = folder_to_fly_with(survey_path.parent, survey, out)
     make_drone_folder(out)
+    kept_earlier = kept_before_upgrades(out / ARCHIVE)
     link, speed = _link_to(radio_spec, survey, clock)
     with (
         closing(link),
@@ -157,16 +160,24 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             lambda heard, unheard: link.verify(partial(probe_for, survey, link.now_s()), heard, unheard),
             radios_sleep=survey.link_layer != DIRECT,
         )
-        nothing = {"flight": None, "complete": False, "folder": str(out)}
-        if (rounds_before := find_a_mote(setup, link, encounters, motes)) is None:
+        other_formats: dict[int, int] = {}
+        nothing = {
+            "flight": None,
+            "complete": False,
+            "other_formats": other_formats,
+            "before_upgrade": min(map(str, kept_before_upgrades(out / ARCHIVE) - kept_earlier), default=None),
+            "folder": str(out),
+        }
+        if (rounds_before := find_a_mote(setup, link, encounters, motes, other_formats)) is None:
             if link.is_down:
                 raise RadioDown(link.trouble)
-            return nothing | _unvisited(setup, encounters, motes)
+            return nothing | _unvisited(setup, encounters, set(motes) - other_formats.keys())
         if paused:
             link.traffic.update(paused.traffic)
             encounters.answered |= paused.answered
             encounters.verified |= paused.flight.answered
         flight = Flight(setup._replace(rounds_before=rounds_before), link, archive, paused and paused.flight)
+        flight.other_formats.update(other_formats)
         keep_note(survey_path.parent, survey, out)
         take_off_s = flight.at_s  # which it loses if it lands undated
         flight.retire(orders.retire)
@@ -343,10 +354,19 @@ def _noting_signals() -> Iterator[Callable[[], float]]:
 
 def radio_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]:
     if facts["flight"] is None:
-        yield "HEARD NOBODY: no mote of this survey answered; check the radio, its channel, and --wait"
+        if facts["other_formats"]:
+            yield "NO VISIT: the motes that answered have another format; fly with their release, or upgrade"
+        else:
+            yield "HEARD NOBODY: no mote of this survey answered; check the radio, its channel, and --wait"
+        yield from format_lines(facts["other_formats"])
         yield from _unvisited_lines(facts, geography)
         yield from retired_lines(facts, geography)
         yield "the archive is as it was: the flight retired nobody, wrote nobody off and changed no key"
+        if kept := facts["before_upgrade"]:
+            yield (
+                f"but its file has been upgraded; to make the next flight with the earlier release, rename"
+                f" {kept} to {ARCHIVE} first"
+            )
         return
     if facts.get("paused"):
         yield from paused_lines(facts)

@@ -46,6 +46,7 @@ from frostline.formats.survey import Survey, mac
 from frostline.formats.version import NewerFormat
 
 _LOG = "-wal"
+_BEFORE_UPGRADE = "before-upgrade"
 _LOG_HEADER_BYTES = 32  # which change whenever SQLite begins the log anew
 _COPIES_MAX = 30
 _CHUNK_BYTES = 256 * PAGE_BYTES
@@ -79,6 +80,12 @@ def stamp_of(path: Path) -> tuple[tuple[int, int, int], ...]:
         with suppress(FileNotFoundError):
             stats.append(file.stat())
     return tuple((stat.st_ino, stat.st_size, stat.st_ctime_ns) for stat in stats)
+
+
+def kept_before_upgrades(path: Path) -> set[Path]:
+    """The archive as an earlier release left it, each time that a flight had to rewrite it."""
+    file = path.resolve()
+    return set(file.parent.glob(f"{file.name}.{_BEFORE_UPGRADE}-*"))
 
 
 @contextmanager
@@ -153,10 +160,25 @@ def _replace(path: Path, mended: Path, draft: Path) -> None:
                 os.link(path, kept)
             except OSError:  # as on FAT
                 path.replace(kept)
+        elif is_of_an_earlier_format(path):
+            _keep_before_upgrade(path)
         draft.replace(path)
     finally:
         draft.unlink(missing_ok=True)
     sync(path.parent)
+
+
+def _keep_before_upgrade(path: Path) -> None:
+    """The motes may be yet to be upgraded, and only the earlier release can fly over them."""
+    kept = _free_name(path, _BEFORE_UPGRADE)
+    try:
+        os.link(path, kept)
+    except OSError:  # as on FAT
+        try:
+            shutil.copyfile(path, kept)
+            sync(kept)
+        except OSError:  # which is no reason not to fly
+            kept.unlink(missing_ok=True)
 
 
 def _begin_draft(path: Path, draft: Path) -> None:

@@ -667,30 +667,41 @@ class Flight:
 
 
 def find_a_mote(
-    setup: FlightSetup, link: RadioLink, encounters: Encounters, motes: Sequence[int]
+    setup: FlightSetup,
+    link: RadioLink,
+    encounters: Encounters,
+    motes: Sequence[int],
+    other_formats: dict[int, int],
 ) -> tuple[int, ...] | None:
-    """Wait until a mote answers under its own key, and return the `rounds_before` that it names.
+    """Wait until a mote opens a visit, and return the `rounds_before` that it names.
 
-    Until then there is no flight to record. That a retired mote has replied to a probe must be recorded too.
+    Until then there is no flight to record, and motes that refuse go into `other_formats`. That a retired
+    mote has replied at all must be recorded too.
     """
     found: dict[int, tuple[int, ...] | None] = {}
 
     def opens(mote: int) -> bool:
-        found[mote] = ask_for_rounds(setup, link, mote)
-        return found[mote] is not None
+        rounds_before = ask_for_rounds(setup, link, mote, refusal := dict[int, int]())
+        other_formats.update(refusal)
+        found[mote] = None if refusal and mote not in setup.rosters.retired else rounds_before
+        return rounds_before is not None
 
     met = encounters.meet(motes, opens, partial(_is_an_id, setup.survey))
     rounds_before = next((found[mote] for mote in met if found.get(mote) is not None), None)
     return () if rounds_before is None and encounters.verified & setup.rosters.retired else rounds_before
 
 
-def ask_for_rounds(setup: FlightSetup, link: RadioLink, mote: int) -> tuple[int, ...] | None:
+def ask_for_rounds(
+    setup: FlightSetup, link: RadioLink, mote: int, other_formats: dict[int, int] | None = None
+) -> tuple[int, ...] | None:
     """The `rounds_before` by this mote's word, or None if it does not answer. A refusal is an answer too."""
     context = VisitContext(setup.survey, setup.rosters, link.now_s, 0, TRIES_PER_REQUEST, expect=setup.expect)
     client, ask = VisitClient(context, mote), partial(link.ask, mote)
     try:
         run_dialogue(client.open(), ask)
     except VisitFailed:
+        if other_formats is not None:
+            other_formats.update(context.other_formats)
         return () if context.other_formats else None
     with suppress(VisitFailed, Malformed):
         if mote not in setup.rosters.retired:
