@@ -967,6 +967,7 @@ def test_but_not_one_that_may_have_left_readings_behind(desk: Desk, monkeypatch,
         desk.kill(*range(4))
         desk.wipe(*range(4))
         desk.start(*range(4))
+        met = range(5)  # mote 5 may hold what they have lost
     orders, lead_hours = ((), 24) if case == "undated" else (("--trust-clock",), 0)
     facts = desk.facts(*orders, route=range(2) if case == "no quorum" else met, lead_hours=lead_hours)
     assert facts["next_flight"]["due_at"] == due_at

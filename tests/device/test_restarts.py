@@ -85,3 +85,25 @@ def test_a_blackout_just_after_a_seal_leaves_its_witnesses(tmp_path, monkeypatch
         for host in desk.hosts.values():
             booted = MoteHost(ImageFlash(synced[id(host.flash)]), host.clock_s, host.config)
             assert sum(bool(index.sealed) for index in booted.mote.store.rounds.values()) == source + 1
+
+
+@pytest.mark.parametrize("mote_5", ["is met", "is out of reach", "cannot read its flash"])
+def test_a_flight_that_takes_all_from_every_mote_puts_the_next_off(tmp_path, monkeypatch, mote_5) -> None:
+    """Otherwise that mote may hold what the others have lost, so haste can help."""
+
+    def fail(*_: object) -> bytes:
+        raise OSError("the flash cannot be read")
+
+    desk = started(tmp_path, monkeypatch, *SIX, "--window-hours", 6)
+    desk.seal(0)
+    due_at = desk.facts("--trust-clock")["next_flight"]["due_at"]
+    desk.until(2)
+    desk.kill(*ALL)
+    desk.start(*ALL)
+    if mote_5 == "cannot read its flash":
+        monkeypatch.setattr(desk.hosts[5].flash, "read", fail)
+    for hour in 3, 5, 7:
+        desk.until(hour)
+        facts = desk.facts("--trust-clock", route=range(5 if mote_5 == "is out of reach" else 6))
+        assert facts["next_flight"]["due_at"] == (hour + 6 if mote_5 == "is met" else due_at)
+        assert not facts["motes"]["current"] and desk.export()[1][0] == "unconfirmed"

@@ -246,6 +246,11 @@ class Flight:
         return self.rosters.given_next_key & (self.answered - self._without_key) - self.rosters.retired
 
     @property
+    def _heard_out(self) -> set[int]:
+        """The motes whose visits came to their end."""
+        return {mote for mote, end in self.decoder.heard.items() if end}
+
+    @property
     def _keyless(self) -> set[int]:
         """The motes that lack the key in use only since they were met too early."""
         check = self._context.backup_check
@@ -388,8 +393,8 @@ class Flight:
                 self._note_first_cover(cover)
             archive.end_flight(cover, missing, self.decoder.window_start_s, tried_all)
             archive.note_rounds(self.decoder.open_rounds(cover), self.decoder.settled_rounds())
-        if is_upheld:
-            self._note_all_fetched()
+        if is_upheld and (self._has_caught_up_with_a_recovery() or self._has_taken_all(cover)):
+            self.rosters.was_sure_s = self.at_s  # which puts the next flight off, and bears on no verdict
         self.rosters.owed_key |= self._keyless  # no sooner, since a later sortie may show a missed flight
         self.rosters.holds_keys_back, self.rosters.newly_retired = False, set()
         self._keep(self.rosters)
@@ -411,17 +416,20 @@ class Flight:
         met = heard & check.sound if check else heard  # an earlier sortie may have been before that flight
         return self.rosters.uphold(self._survey, met, check.ids if check else {}, self._link.now_s())
 
-    def _note_all_fetched(self) -> None:
-        """For a window after a recovery no flight can be sure of its own, and no haste would change that.
-
-        So the next is put off by the flight that ends the recovery, and by one that reaches back to it.
-        """
+    def _has_caught_up_with_a_recovery(self) -> bool:
+        """For a window after one, no flight can be sure of its own window, and no haste would change that."""
         recovered_s = self.rosters.recovered_s(self._survey)
-        if self.decoder.window_start_s < recovered_s < inf:
-            heard = [mote for mote, end in self.decoder.heard.items() if end]
-            has_ended_it = self.at_s <= recovered_s and self._survey.is_quorum(heard)
-            if has_ended_it or self._archive.chain().backs_s[-1] <= recovered_s + _RECOVERY_FLIGHT_S:
-                self.rosters.was_sure_s = self.at_s
+        if not self.decoder.window_start_s < recovered_s < inf:
+            return False
+        has_ended_it = self.at_s <= recovered_s and self._survey.is_quorum(self._heard_out)
+        return has_ended_it or self._archive.chain().backs_s[-1] <= recovered_s + _RECOVERY_FLIGHT_S
+
+    def _has_taken_all(self, cover: Cover) -> bool:
+        """Whatever the motes may have lost, as when all have restarted, no other flight could bring it."""
+        if not self._is_real or not self.decoder.window_start_s < cover.since_s < inf:
+            return False
+        unread = {mote for mote, row in self._archive.last_health().items() if row.vitals.flash_errors}
+        return self.rosters.in_service(self._survey) <= self._heard_out - unread - self.twins
 
     def _note_first_cover(self, cover: Cover) -> None:
         """No flight can close the gap before a real survey's first, so that fails no later one."""
