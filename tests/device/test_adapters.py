@@ -8,9 +8,11 @@ import struct
 import time
 from collections import deque
 from contextlib import closing
+from itertools import count
 from pathlib import Path
 from random import Random
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 
@@ -21,7 +23,7 @@ from frostline.device.first_image import first_image, owner_record, prepare_flas
 from frostline.device.flash import ERASED, ImageFlash, MtdFlash, open_flash
 from frostline.device.folder import MoteFolder
 from frostline.device.host import Host
-from frostline.device.radio import DRONE, open_radio, radio_opener
+from frostline.device.radio import DRONE, WpanRadio, open_radio, radio_opener
 from frostline.device.settings_file import MoteSettings
 from frostline.errors import UserError
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, FRAME_BYTES, Survey
@@ -157,6 +159,22 @@ def test_input_goes_before_a_timer_but_a_flood_cannot_stop_it(waiting: int | Non
         host.watch(near.fileno(), lambda: taken.append(near.recv(1, 0 if waiting else socket.MSG_PEEK)))
         host.run(_Overdue())
     assert len(taken) == (waiting or 1_000)
+
+
+@pytest.mark.parametrize("pan", [7, 8], ids=["ours", "another"])
+def test_a_flood_of_another_pans_frames_cannot_hold_the_kernels_radio(monkeypatch, pan: int) -> None:
+    """A stand-in for the C library has a frame waiting at every call."""
+
+    def recvfrom(_socket, _payload, _room, _flags, source, _source_bytes) -> int:
+        assert next(calls) <= 1_024
+        source.raw = struct.pack("HxxiHH6xxx", 36, 2, pan, 5)
+        return 3
+
+    calls = count(1)
+    monkeypatch.setattr("ctypes.CDLL", lambda *_, **__: Mock(recvfrom=recvfrom, **{"bind.return_value": 0}))
+    monkeypatch.setattr(socket, "socket", Mock())
+    monkeypatch.setattr(WpanRadio, "_pan_of_interface", lambda _: 7)
+    assert WpanRadio("wpan0", 0).receive() == ((5, bytes(3)) if pan == 7 else None)
 
 
 def test_a_chip_that_fails_without_a_word_is_found_out(

@@ -67,6 +67,20 @@ def test_a_setting_that_is_taken_back_stays_in_the_file_until_the_flash_has_it(
     assert not path.exists() and board.boot(path) == 0
 
 
+@pytest.mark.parametrize("takes_it", ["the flash", "the file"])
+def test_the_file_ends_no_doubt_that_came_later(board: Board, path: Path, takes_it: str) -> None:
+    board.store.clock.is_in_doubt = True
+    if takes_it == "the flash":
+        board.is_failing = False
+        board.store.save_setting()
+    else:
+        board.setting.note()
+    assert board.boot(path) == -18_000 and board.store.clock.is_in_doubt
+    board.is_failing, board.store.clock.is_in_doubt = False, False
+    board.set_clock(-18_000)  # a visit
+    assert board.boot(path) == -18_000 and not board.store.clock.is_in_doubt
+
+
 def test_no_flipped_bit_changes_the_setting(board: Board, path: Path) -> None:
     sound = path.read_bytes()
     for bit in range(8 * len(sound)):

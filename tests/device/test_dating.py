@@ -15,7 +15,7 @@ from typing import Any
 
 import pytest
 
-from frostline.device import daemon, sensor_server
+from frostline.device import clock_setting, daemon, sensor_server
 from frostline.device.clock import SurveyClock, uptime_s
 from frostline.device.coprocessor.drone import CoprocessorDrone
 from frostline.device.coprocessor.line import Line, line_opener
@@ -39,7 +39,6 @@ from frostline.testbed.flash import MemoryFlash, deployed
 from tests.device.test_adapters import CONFIG
 from tests.support.bench import PATIENCE_S, Bench, free_radio
 from tests.support.emulated_radios import HandHost, emulated_radios
-from tests.support.known import known_bug, promised
 from tests.support.sleeping_bench import SleepingBench
 from tests.support.small_mesh import fail
 
@@ -211,9 +210,9 @@ def test_a_boot_without_the_coprocessors_clock_misdates_nothing(
     assert settings.clock.now_s() - dated_s(reading) == pytest.approx(jump_s / 2, abs=jump_s / 2 + 60)
 
 
-@pytest.mark.parametrize("fails", [False, pytest.param(True, marks=known_bug("M23"))])
+@pytest.mark.parametrize("fails", ["nothing", "the flash", "the whole disk"])
 def test_a_doubt_outlasts_a_restart_by_which_the_systems_clock_is_right_again(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, fails: bool
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, fails: str
 ) -> None:
     """The co-processor still has the wrong time that the system gave it after its reset."""
 
@@ -233,16 +232,74 @@ def test_a_doubt_outlasts_a_restart_by_which_the_systems_clock_is_right_again(
                 mote = boot(open_line)._mote
                 mote.clock.is_in_doubt = False
                 mote.store.save_setting()
-            if fails:
+            if fails != "nothing":
                 patch.setattr(flash, "program", fail)
+            if fails == "the whole disk":
+                patch.setattr(clock_setting, "write_private", fail)
+                patch.setattr("frostline.device.coprocessor.port.jot", lambda *_: None)
             with firmware(pauses, 0) as open_line:
                 boot(open_line)
         with firmware(pauses, 0, -1_800) as open_line:
             booted = boot(open_line)
             reading = booted._mote.submit_reading(bytes(64), booted._clock.now_s())
     assert settings.clock.now_s() - dated_s(reading) > 1_000
-    with promised():
-        assert is_marked_in_doubt(reading)
+    assert is_marked_in_doubt(reading)
+
+
+@pytest.fixture
+def boot(tmp_path: Path) -> Iterator[Callable[..., daemon.Daemon]]:
+    """Boots a daemon on a co-processor. Its flash has a clock that the drone has set."""
+
+    def boot(open_line: Callable[[], Line], speed: float = 1) -> daemon.Daemon:
+        settings = MoteSettings("bench", "guided", start_s, speed, replace(CONFIG, link_layer=LINK_LAYER))
+        made = daemon.Daemon(settings, flash, open_line, listener, MoteFolder(tmp_path))
+        if not (clock := made._mote.clock).visits:
+            made._mote.freshness.synchronise(clock.sample(), round(clock.wall_s), round(clock.wall_s))
+        return made
+
+    start_s = int(time.time()) - 2 * HOUR_S
+    with (
+        closing(open_flash(tmp_path / "flash")) as flash,
+        sensor_server.listen_at(tmp_path / "s") as listener,
+    ):
+        yield boot
+
+
+@pytest.mark.parametrize(
+    ("speed", "leads_s"), [(1, (1_800, 1_800)), (1, (0, 1_800)), (1, (0, -1_800)), (900, (-1_800, -3_600))]
+)
+def test_a_restart_on_the_coprocessors_own_clock_raises_no_doubt(boot, monkeypatch, speed, leads_s) -> None:
+    """Though the system's was wrong all along, or has gone wrong meanwhile, or an emulator lags."""
+    pauses = Pauses(monkeypatch)
+    for lead_s in leads_s:
+        with firmware(pauses, 0, lead_s) as open_line:
+            assert not boot(open_line, speed)._mote.clock.is_in_doubt
+
+
+def test_the_doubt_of_a_hello_that_waited_outlasts_a_flash_that_takes_no_writes(boot, monkeypatch) -> None:
+    pauses = Pauses(monkeypatch)
+    with firmware(pauses, 0) as open_line:
+        flash = boot(open_line)._flash
+    with firmware(pauses, HOUR_S) as open_line, monkeypatch.context() as patch:
+        patch.setattr(flash, "program", fail)
+        boot(open_line)._clock._tell_mote()
+    with firmware(pauses, 0, -HOUR_S) as open_line:
+        assert boot(open_line)._mote.clock.is_in_doubt
+
+
+@pytest.mark.parametrize("step_s", [0, 180])
+def test_a_coprocessor_that_returns_ahead_ends_the_run_of_stamps(boot, monkeypatch, step_s: int) -> None:
+    """On a bench, where its clock is not held against the uptime."""
+    monkeypatch.setattr("frostline.device.coprocessor.port.uptime_s", lambda: 0.0)
+    made = boot(line_opener("socket:none"), 200)
+    port, mote = made._clock, made._mote
+    mote.submit_reading(bytes(64), port.now_s())
+    with firmware(Pauses(monkeypatch), 0, step_s) as port._open_line:
+        port._reconnect()
+        assert select.select([port._session.line], (), (), PATIENCE_S)[0]
+        port._receive()
+        port._tell_mote()
+    assert mote.source.stamps.run_at(mote.clock.sample())[1] == (0 if step_s else 1)
 
 
 def test_a_hello_that_waited_does_not_put_the_drones_behind(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -1,7 +1,7 @@
-"""The drone's correction of a mote's clock, kept in a file for as long as the flash will not take it.
+"""The drone's correction of a mote's clock, and any doubt of it, kept in a file while the flash fails.
 
 A write that failed may have landed all the same. So after one, the flash is believed again only once it has
-saved the correction anew, and until then the file follows every change.
+saved the setting anew, and until then the file follows every change.
 """
 
 import logging
@@ -11,7 +11,7 @@ from zlib import crc32
 
 from frostline.device.files import sync_folder, write_private
 from frostline.errors import UserError
-from frostline.formats.records import parse_setting
+from frostline.formats.records import pack_setting, parse_setting
 from frostline.mote.storage.flash import succeeds
 from frostline.mote.storage.store import Store
 
@@ -21,30 +21,32 @@ _log = logging.getLogger("frostline.mote")
 
 
 class ClockSetting:
-    """Make it as the mote boots, which puts a correction that was kept into effect."""
+    """Make it as the mote boots, which puts a setting that was kept into effect."""
 
     def __init__(self, path: Path, store: Store) -> None:
         self._path = path
         self._store = store
         self._is_flash_in_doubt = True
-        self._kept_s: int | None = None  # what the file says
+        self._kept: int | None = None  # what the file says
         try:
-            store.clock.correction_s = self._kept_s = _parse(path.read_bytes())
-            store.clock.is_in_doubt = False
+            self._kept = _parse(path.read_bytes())
+            store.clock.correction_s, store.clock.is_in_doubt = parse_setting(self._kept)
+            if store.state and store.state.setting == pack_setting(store.clock.correction_s, True):
+                store.clock.is_in_doubt = True  # which may have come after the file
         except FileNotFoundError:
             self._is_flash_in_doubt = False
         except (OSError, ValueError) as error:
             _log.warning("cannot use %s, so this mote's time may be wrong until a flight: %s", path, error)
             store.clock.is_in_doubt = True
-            self._kept_s = store.clock.correction_s  # or a new file would vouch for that
-        self._noted_s = store.clock.correction_s
+            self._kept = store.clock.setting  # so that the file is left as it is
+        self._noted = store.clock.setting
 
     def note(self) -> None:
-        """Call it before each reply to the drone. That is waiting, so a change is written once at most."""
+        """Call it at a doubt, and before each reply to the drone. That waits, so a change is written once."""
         store = self._store
-        if store.clock.correction_s != self._noted_s:
-            self._noted_s = store.clock.correction_s
-            if not store.state or parse_setting(store.state.setting)[0] != self._noted_s:
+        if store.clock.setting != self._noted:
+            self._noted = store.clock.setting
+            if not store.state or store.state.setting != self._noted:
                 self._is_flash_in_doubt = True
             self._write_file()
 
@@ -55,26 +57,28 @@ class ClockSetting:
         self._write_file()
 
     def _write_file(self) -> None:
-        if self._is_flash_in_doubt and self._kept_s != self._noted_s:
-            self._kept_s = None
+        if self._is_flash_in_doubt and self._kept != self._noted:
+            self._kept = None
             try:
-                write_private(self._path, _line(self._noted_s) * _COPIES)
-                self._kept_s = self._noted_s
+                write_private(self._path, _line(self._noted) * _COPIES)
+                self._kept = self._noted
             except (OSError, UserError) as error:
-                _log.warning("a restart would undo the drone's setting of the clock: %s", error)
+                _log.warning("a restart would undo the drone's setting of the clock, or a doubt: %s", error)
 
     def _remove_file(self) -> None:
-        self._kept_s = None
+        self._kept = None
         self._path.unlink(missing_ok=True)
         sync_folder(self._path.parent)
 
 
-def _line(correction_s: int) -> bytes:
-    return b"%d %08x\n" % (correction_s, crc32(b"%d" % correction_s))
+def _line(setting: int) -> bytes:
+    correction_s, is_in_doubt = parse_setting(setting)
+    word = b"%d%s" % (correction_s, b"?" * is_in_doubt)
+    return b"%s %08x\n" % (word, crc32(word))
 
 
 def _parse(text: bytes) -> int:
-    for digits, checksum in re.findall(rb"(-?\d+) ([0-9a-f]{8})", text):
-        if crc32(digits) == int(checksum, 16):
-            return int(digits)
+    for digits, doubt, checksum in re.findall(rb"(-?\d+)(\??) ([0-9a-f]{8})", text):
+        if crc32(digits + doubt) == int(checksum, 16):
+            return pack_setting(int(digits), bool(doubt))
     raise ValueError("it is damaged")

@@ -134,7 +134,7 @@ class Daemon:
         self._pace = Pace(settings.clock.speed, has_own_crystal=sleeps)
         self._standstill = None if sleeps else Standstill(settings.clock)
         if coprocessor:
-            coprocessor.attach(self._host, self._take_frame)
+            coprocessor.attach(self._host, self._take_frame, self._setting.note)
         self._radio = coprocessor or RadioPort(self._host, open_radio, self._take_frame)
         self._sensors = SensorServer(self._host, listener, self._answer_sensor, listening_s or uptime_s())
         self._tend()

@@ -9,7 +9,8 @@ that it is no earlier than that.
 
 The drone's correction is of the co-processor's clock, and a boot at which that is down or has been reset goes
 by the system's. So the lead of the one on the other is kept in a file. If it is large, nothing tells which
-clock was wrong, or whether it still is, and the time is in doubt.
+clock was wrong, or whether it still is, and the time is in doubt. It is too if a large lead has changed since
+it was kept, since a boot in between may have given the co-processor the system's time, and left no trace.
 """
 
 from collections.abc import Callable
@@ -65,6 +66,7 @@ class CoprocessorPort:
         self._frames_for_drone: list[bytes] = []
         self._has_had_timer = False  # in this turn
         self._may_be_behind = False  # its clock, and the mote has yet to be told
+        self._has_stepped = False  # likewise, from the time that was reckoned while it was down
         try:
             self._session = Session(open_line(), address)
             self._begin_turn(self._session.wait(self._clock_s))
@@ -73,19 +75,26 @@ class CoprocessorPort:
         is_the_systems = (
             offered_s - _LEAD_KEPT_WITHIN_S <= self._clock_s <= system_clock.now_s() + _LEAD_KEPT_WITHIN_S
         )
-        self._may_be_another = is_the_systems and abs(self._lead_s) > _LEAD_S_MAX  # than the drone corrected
+        # An emulator may lag by real seconds, and then its lead means nothing.
+        lag_s, lead_s = _LEAD_S_MAX * self._speed, self._clock_s - system_clock.now_s()
+        has_changed = abs(self._lead_s) > lag_s and abs(lead_s - self._lead_s) > lag_s
+        # It is a clock other than the one that the drone corrected.
+        self._may_be_another = has_changed or (is_the_systems and abs(self._lead_s) > _LEAD_S_MAX)
 
-    def attach(self, host: Host[Mote], take: Callable[[int, bytes], None]) -> None:
-        """`take` is given each frame from the drone."""
+    def attach(
+        self, host: Host[Mote], take: Callable[[int, bytes], None], note_doubt: Callable[[], object] = bool
+    ) -> None:
+        """`take` is given each frame from the drone. `note_doubt` is told when the clock is put in doubt."""
         self._host = host
         self._take = take
+        self._note_doubt = note_doubt
         self._credit = Credit(host.mote.radio.budget)
         if self._session:
             host.watch(self._session.line.fileno(), self._receive)
         # No flight has corrected a new mote, which has no file, and an emulator may lag by real seconds.
         have_differed = _LEAD_S_MAX * self._speed < abs(self._lead_s) < inf
         if self._may_be_another and (host.mote.clock.visits or have_differed):
-            host.mote.doubt_clock()
+            self._doubt_clock(host.mote)
         self._keep_lead()
         host.later(0, self._tell_mote)
         host.later(CHECK_EVERY_REAL_S, self._reconnect)
@@ -115,6 +124,10 @@ class CoprocessorPort:
             self._end_turn(session, session.report.serial, self._clock_s)
         self.now_s()
         return max(began_s, self._clock_s) if self.trouble else self._clock_s  # it may have waited in vain
+
+    def _doubt_clock(self, mote: Mote) -> None:
+        mote.doubt_clock()
+        self._note_doubt()
 
     def _keep_lead(self) -> None:
         assert self._host
@@ -150,6 +163,7 @@ class CoprocessorPort:
         is_new_clock = report.serial == 1
         if is_new_clock and self._session:
             self._may_be_behind |= self._session.may_have_set_it_behind(self.reckoned_s(), self._speed)
+            self._has_stepped |= self._clock_s > self.reckoned_s() + _LEAD_S_MAX
         self._known_s = self._clock_s if is_new_clock else max(self._clock_s, self.reckoned_s(_RATE_MIN))
         self._known_at_s = uptime_s()
         self._news = report
@@ -164,7 +178,10 @@ class CoprocessorPort:
         mote = self._host.mote
         if self._may_be_behind:
             self._may_be_behind = False
-            mote.doubt_clock()
+            self._doubt_clock(mote)
+        if self._has_stepped:
+            self._has_stepped = False
+            mote.source.stamps.end_run()
         if self._session and report.serial == 1:
             mote.radio.layer.allow_for_line(self._session.line.s_per_byte)
         if report.outcome:
