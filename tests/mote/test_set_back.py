@@ -14,7 +14,6 @@ from frostline.mote.time.clock import GAP_S, Clock
 from frostline.testbed.flash import MemoryFlash
 from tests.mote.test_losing_blocks import lose, open_blocks
 from tests.mote.test_noise import overwrite
-from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import MOTES, breaches, play_mesh
 from tests.support.stub_motes import Table
@@ -207,7 +206,7 @@ def test_blocks_of_another_history_expire_no_reading_early(
     assert [notice.state for notice in host.notices] == ["expired"]
 
 
-@pytest.mark.parametrize("is_damaged", [False, pytest.param(True, marks=known_bug("M15"))])
+@pytest.mark.parametrize("is_damaged", [False, True])
 def test_such_blocks_put_no_later_readings_expiry_off(host: MoteHost, is_damaged: bool) -> None:
     """The reading is taken after the boot that found them. One bit may then flip before a restart."""
     histories, young = [], host.flash.snapshot()
@@ -230,8 +229,7 @@ def test_such_blocks_put_no_later_readings_expiry_off(host: MoteHost, is_damaged
     host.wait_until(due_s)
     assert not host.notices
     host.wait(HOUR_S)
-    with promised():
-        assert [notice.state for notice in host.notices] == ["expired"]
+    assert [notice.state for notice in host.notices] == ["expired"]
 
 
 def test_damage_to_the_last_entry_of_a_block_is_not_taken_for_another_history(host: MoteHost) -> None:

@@ -130,8 +130,14 @@ class KeyRecord(NamedTuple):
     keys: bytes
 
 
+ANEW_S = 1 << 32  # a set-back that is longer than any reading's age
+
+
 class SetBackRecord(NamedTuple):
-    """The clock was set back at this timestamp. Readings that were then pending are so much younger."""
+    """The clock was set back at this timestamp. Readings that were then pending are so much younger.
+
+    What `seconds` has beyond `ANEW_S` names the broken links of the log for which they began anew.
+    """
 
     timestamp: int
     seconds: int

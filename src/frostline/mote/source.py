@@ -7,7 +7,7 @@ from random import Random
 
 from frostline.formats.frames import ACCEPTED_MAX
 from frostline.formats.reading import describe_reading, reading_id, sign_reading
-from frostline.formats.records import FinalStateRecord, ReadingRecord, ReadingState, SetBackRecord
+from frostline.formats.records import FinalStateRecord, ReadingRecord, ReadingState
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
 from frostline.mote.events import ReadingRefused, ReadingsExpired, Telemetry
 from frostline.mote.ports import ReadingEvent, Refused
@@ -64,7 +64,7 @@ class Source:
             if reading.state != ReadingState.PENDING:  # the power may have gone between that and its notice
                 self._notify(self._id_of(reading), reading.state)
         if store.may_have_two_histories:  # the time that has passed may be that of the other
-            self.note_set_back(store.clock.monotonic_s)
+            store.begin_ages_anew()
 
     def accept(self, payload: bytes, ago_s: float = 0.0) -> str:
         """Return the reading's id once it is durable, or raise `Refused`."""
@@ -207,11 +207,7 @@ class Source:
     def note_set_back(self, seconds: float) -> None:
         """Pending readings are so much younger, or a clock that gained that would expire them early."""
         if self._store.pending:
-            record = SetBackRecord(self._clock.timestamp(), round(seconds))
-            if succeeds(partial(self._store.write, record)):
-                succeeds(self._store.sync)  # not the write again, since a boot counts every copy
-            else:
-                self._store.make_younger(*record)
+            self._store.note_set_back(round(seconds))
 
     def expire(self) -> None:
         """Expire the readings that are a window old, and keep the others' ages safe from a crash."""

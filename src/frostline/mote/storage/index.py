@@ -13,6 +13,7 @@ from frostline.formats.batch import NAME_BYTES
 from frostline.formats.frames import SERIAL_MAX, RosterPart, RoundName
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.records import (
+    ANEW_S,
     KEY_BYTES,
     RECORDS,
     CodewordRecord,
@@ -91,6 +92,7 @@ class LogIndex:
         self._state_address = -1
         self._spare_state_address = -1  # of the newest that is in an earlier block
         self._gaps_discounted = 0
+        self._known_links = 0  # the broken ones for which pending readings last began their window anew
         self._has_gap_at_start = False
         self._has_former_state = False  # the last is of format 2
         self._has_known_damage = False  # in any state on flash
@@ -212,6 +214,8 @@ class LogIndex:
                         self._set_state(reading, ReadingState(state))
             case SetBackRecord(timestamp, seconds):
                 self.make_younger(timestamp, seconds)
+                if seconds > ANEW_S:
+                    self._known_links = seconds - ANEW_S
             case StateRecord():
                 if address // BLOCK_BYTES != self._state_address // BLOCK_BYTES:
                     self._spare_state_address = self._state_address

@@ -19,6 +19,7 @@ from frostline.errors import Malformed
 from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.frames import ACCEPTED_MAX, SERIAL_MAX, RosterPart, RoundName, in_groups
 from frostline.formats.records import (
+    ANEW_S,
     LOST_ROSTER,
     RECORDS,
     CodewordRecord,
@@ -29,6 +30,7 @@ from frostline.formats.records import (
     OutcomeRecord,
     ReadingRecord,
     ReadingState,
+    SetBackRecord,
     StateRecord,
     SyncRecord,
     to_signed,
@@ -122,7 +124,7 @@ class Store(LogIndex):
         self.last_vote = state.last_vote
         self.frames = state.frames
         self.doubted_until = self.keys.doubted_until  # no neighbour is offered the rounds up to then
-        self.may_have_two_histories = self.is_damaged and self._log.has_broken_link
+        self.may_have_two_histories = self.is_damaged and self._log.broken_links not in (0, self._known_links)
         self.found_damage = self.is_damaged  # since the mote last began a repair
         may_have_newer_state = not self.state or self._log.is_damaged_after(self._state_address)
         self.has_stale_state = self.is_damaged and may_have_newer_state
@@ -223,6 +225,18 @@ class Store(LogIndex):
         if sync:
             self.sync()
         self._enter(address, record)
+
+    def note_set_back(self, seconds: int) -> None:
+        """Pending readings become younger, also if the flash fails."""
+        record = SetBackRecord(self.clock.timestamp(), seconds)
+        if succeeds(partial(self.write, record)):
+            succeeds(self.sync)  # not the write again, since a boot counts every copy
+        else:
+            self.make_younger(*record)
+
+    def begin_ages_anew(self) -> None:
+        """Also with nothing pending, so that a later boot knows these broken links again."""
+        self.note_set_back(ANEW_S + self._log.broken_links)
 
     def save_state(self) -> None:
         """The state is durable when this returns."""
