@@ -10,4 +10,4 @@
 
 **The test.** `test_damage_to_the_last_entry_of_a_block_is_not_taken_for_another_history` in `tests/mote/test_set_back.py`.
 
-**What it cost.** Foreign blocks go unnoticed if the very entry before them is damaged too. A link that really is broken still begins the ages anew at each boot that finds further damage, since one checksum stands for all that is known. That is a part of [M15](../README.md#known-issues), and a case of `test_such_blocks_put_no_later_readings_expiry_off` is expected to fail.
+**What it cost.** Foreign blocks go unnoticed if the very entry before them is damaged too. A link that really is broken still began the ages anew at each boot that found further damage, which was [mended later](bug-m15-known-link-restarted-ages.md).

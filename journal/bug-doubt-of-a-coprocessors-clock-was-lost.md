@@ -12,5 +12,4 @@
 
 **What it cost.** If it was the host's clock that has since been put right, such a mote's right times are in doubt until a visit.
 
-**What stays open** is [M23](../README.md#known-issues), which an independent test of this fix found: if the host's clock is put right before that restart, the two clocks differ again, and no doubt is raised.
-A reading was 3,594 s out and `stamped`. No mend has been tried. `test_a_doubt_outlasts_a_restart_by_which_the_systems_clock_is_right_again` shows it.
+An independent test of this fix found one more case, [M23](bug-m23-doubt-lost-when-the-host-is-put-right.md).

@@ -25,3 +25,4 @@ If a line is cut while the emulator lags the survey's clock, that mote's clock r
 **What stays open.** On a bench with `--speed`, a request that does not say when it was made is dated by the end of a shorter pause. Nothing records when it was written, so the daemon could only refuse it.
 That was tried, with the limit in survey seconds. At `--speed 900` six idle daemons refused none of 600 readings, but each must look at its socket 90 times a second, and any pause or sync of 55 ms refuses one.
 That breaks the rule of [the recorded history](../checks/README.md#a-recorded-history) that a daemon accepts unless it was paused for long, so it was not kept.
+The kernel was asked too: with `SO_TIMESTAMP` a Unix datagram comes with its time, and the bytes of a stream come with none. To mark such a reading `in doubt` would need the same looks, and leave its time as wrong.

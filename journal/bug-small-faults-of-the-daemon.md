@@ -11,6 +11,6 @@
 | Five forged openings made `sensor status` fail until the next flight | Only a true opening ended that trouble | It ends after an hour too. A forgery cannot be told from another survey's drone | `test_false_openings_are_a_trouble_for_an_hour` |
 | After the ten years of a stamp, a flight with `--trust-clock` collected nothing, and one without called its window `complete` | Motes refuse such a time, and nothing said so | No mote agrees with such a clock, so the flight collects and dates nothing. `--trust-clock` is refused with that advice, and `sensor status` says so too | `test_a_flight_after_the_surveys_ten_years_collects_and_dates_nothing` |
 
-The kernel radio's `receive` has the same bound on frames for others as the UDP radio's. That has no test, since it needs a kernel's radio.
+The kernel radio's `receive` has the same bound on frames for others as the UDP radio's. `test_a_flood_of_another_pans_frames_cannot_hold_the_kernels_radio` in `tests/device/test_adapters.py` shows it, with a stand-in for the kernel.
 
 **What it cost.** A request whose parts come over ten seconds apart may be refused.
