@@ -199,6 +199,21 @@ def test_no_export_or_page_dates_an_undated_flight(tmp_path: Path, monkeypatch, 
     assert "clock was in doubt" in page and "last heard it at" not in page and "flight was at" not in page
 
 
+@pytest.mark.parametrize("is_first", [False, True])
+def test_nor_do_the_list_of_flights_and_the_metrics(tmp_path: Path, monkeypatch, is_first: bool) -> None:
+    desk = Desk(tmp_path, monkeypatch, is_met_at_once=False)
+    desk.provision()
+    desk.start(*ALL)
+    if not is_first:
+        desk.fly("--trust-clock")
+    desk.until(4)
+    assert not desk.facts(lead_hours=6)["is_dated"]
+    watched = Watched(tmp_path / "drone" / "archive.sqlite")
+    panels = watched.state()["panels"]
+    assert panels["rounds"].count("<td>no date") == 1 and "Archive at" not in panels["header"]
+    assert (watched.metric("last_flight_seconds") is None) == is_first
+
+
 def test_a_loss_before_the_first_cover_is_not_put_down_to_the_first_meeting(
     tmp_path: Path, monkeypatch
 ) -> None:

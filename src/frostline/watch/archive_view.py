@@ -55,7 +55,8 @@ class ArchiveView:
         self.depths_m = archive.depths_m()
         self.places = archive.places()
         self.flights = archive.flights()
-        self.is_dated = len(self.flights) - 1 not in archive.undated_flights()  # the last of them
+        self.undated = archive.undated_flights().keys()
+        self.is_dated = len(self.flights) - 1 not in self.undated  # the last of them
         self.gaps = archive.gaps()
         self.unwatched_hours = archive.unwatched_hours()
         self.judged = archive.judged()

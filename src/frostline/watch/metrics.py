@@ -86,7 +86,7 @@ def _of_the_mesh(mesh: MeshView) -> Iterator[Metric]:
 def _of_the_archive(archive: ArchiveView) -> Iterator[Metric]:
     yield _counts("visited_motes", "Motes, as the drone last found them.", "state", VISITS, archive.visits)
     yield CounterMetricFamily("frostline_flights", "Flights in the archive.", len(archive.flights))
-    if archive.flights:
+    if len(archive.flights) > len(archive.undated):
         yield _gauge("last_flight_seconds", "When the last dated flight began.", archive.hour * HOUR_S)
 
 
