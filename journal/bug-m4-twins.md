@@ -26,6 +26,11 @@ A branch whose ids cannot be got through is not counted. No table grew but by ni
   Only a roster that names each member's flash, and votes that prove it, could close this. Nothing would then seal before the first flight. A test that is expected to fail shows it.
 - Two other rules were weighed. If a device counted only once it had voted since its boot, every mote that reboots while cut off would be `behind` for good, against the promise of a window; and twins that take turns in the mesh would still pass.
   If a seal counted only devices that the drone had met, nothing would seal before a flight over most of the basin; and a copy made after that visit would still pass, since it has all that the original has. No secret on flash tells a copy from its original.
+- **No rule closes it.** Copy the folders of a quorum just after a flight, and run the copies out of the mesh's reach. The originals go on sealing, and the drone meets only the copies.
+  It and they hear just what they would if those motes had been carried off and restarted, with no copy made, and the promises then want them `current` a window after their next visit. The mesh hears just what it would with no copy, and must seal.
+  Neither side can act on what only the other hears, and all that an original could prove, its copy can.
+- A seal could take one more vote than it needs, and so outlast one unknown twin, but not two. With a quorum of three, promise 7 wants a seal while two are silent, which leaves no vote to spare.
+  Or each holder could keep the ids that a seal counted, and the drone could name a mote that was counted and lacks the round. But that restores no codeword, and it needs a holder in the flight, whose codeword already keeps the hour from `complete`.
 - A board's own serial number would tell a later copy from its original, but not two boards that were started from one first image: each would be the original. It would also disown a sound flash that was moved to a spare board.
 - So it is with twins that part before either is sure. None is told in its first hour, in a round whose tree took half an hour, or below a graft.
 - In one visit the drone takes the first reply to its opening, and draws nothing from a second with another challenge.

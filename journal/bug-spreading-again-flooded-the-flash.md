@@ -11,4 +11,4 @@ An independent test of that found the flood again with a link that is up for one
 
 **The test.** `test_a_link_that_comes_and_goes_spreads_no_reading_again_and_again` and the next, in `tests/mote/test_aged_store.py`.
 
-**What it cost.** 104 bytes of RAM. A round that has grown by a quorum but not into the next power of two gets no reading again, nor does one that is followed by a small round. Both join [M21](bug-m21-holders-are-replaced.md).
+**What it cost.** 104 bytes of RAM. A round that has grown by a quorum but not into the next power of two gets no reading again, which joins [M21](bug-m21-holders-are-replaced.md). Nor did one that was followed by a small round, until [a later mend](bug-a-missed-turn-was-the-last.md).
