@@ -58,7 +58,7 @@ class Spreading:
         spread = [reading for reading in pending if reading.was_spread]
         due_from, is_retry = self._claimed_from(motes), self._is_time_to_retry(spread, motes)
         if self._are_holders_replaced(spread, heard if motes > 1 else ()):
-            due_from = NEVER
+            due_from = -inf
         if due := [one for one in spread if one.created >= due_from or (is_retry and one.has_missed)]:
             is_anew = min(one.created for one in due) > self.due_until
             self._due_size = size if is_anew else max(self._due_size, size)
