@@ -520,3 +520,9 @@ def test_a_mean_is_over_time_however_often_a_logger_measured(path: Path) -> None
     watched = Watched(path, PROBE)
     means = [*watched.traces("means", compare="0,1").values(), watched.traces("envelope", mote=0)["mean"]]
     assert [one["x"] for one in means] == [pytest.approx([-3.14] * 3, abs=0.05)] * 3
+
+
+@pytest.mark.parametrize(("up_s", "listed"), [(81, 0), (15 * 60, 1)])
+def test_a_mote_that_has_only_just_booted_has_not_measured_its_links(path: Path, up_s: int, listed: int):
+    record_flight(path, SURVEY, 0, HEALTHY | {3: report(3, FULL, link_percent=24, up_s=up_s)})
+    assert Watched(path).metric("motes_to_replace", by="reason")["no good link"] == listed

@@ -179,3 +179,13 @@ def test_readings_of_cut_off_motes_that_have_waited_long_are_trouble(
     settings = {"motes": 12, "neighbours": 11, "readings_per_hour": 12, "quorum": 8, "holders": 3}
     play_mesh(tmp_path / "run", fault=[cut], hours=hours, **settings)
     assert ("1 mote had waited over 3 hours" in Watched(tmp_path / "run").words("header")) == is_late
+
+
+def test_what_a_runs_own_flights_may_have_brought_is_not_called_late(tmp_path: Path) -> None:
+    play_mesh(tmp_path, window_hours=2, hours=4, flight=[{"at": 1.9}, {"at": 3.5}])
+    header = Watched(tmp_path).words("header")
+    assert "not fetched in time" not in header and "Not looked at" in header
+    frostline("fly", tmp_path, "--flight", 0)
+    assert "Not looked at" in Watched(tmp_path).words("header")
+    frostline("fly", tmp_path, "--flight", 1)
+    assert "Not looked at" not in Watched(tmp_path).words("header")

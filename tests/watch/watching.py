@@ -85,7 +85,7 @@ def report(mote: int, battery: Battery, pending: int = 0, link_percent: int = 90
     return (
         battery,
         pending,
-        Vitals(*[0] * len(Vitals._fields))._replace(**vitals),
+        Vitals(*[0] * len(Vitals._fields))._replace(**{"up_s": HOUR_S} | vitals),
         Link(mote + 1, 90, link_percent),
     )
 

@@ -40,8 +40,13 @@ class FateCount(NamedTuple):
     readings: int
 
 
-def count_fates(history: History, home: Container[str] | None) -> list[FateCount]:
-    """A line for each fate that occurs. `home` has the ids that the drone returned, if they are known."""
+def count_fates(
+    history: History, home: Container[str] | None, unopened_at: float = -math.inf
+) -> list[FateCount]:
+    """A line for each fate that occurs. `home` has the ids that the drone returned, if they are known.
+
+    `unopened_at` is the hour of the last flight whose readings it lacks.
+    """
     record = history.record
     dead = {mote for fault in record.faults if fault.kind in DEATHS for mote in fault.motes}
     damaged = {mote for fault in record.faults if fault.kind in DATA_LOSSES for mote in fault.motes} - dead
@@ -67,7 +72,7 @@ def count_fates(history: History, home: Container[str] | None) -> list[FateCount
         if home is not None and row.reading in home:
             return Fate.HOME
         if row.sealed_at < math.inf:
-            if home is None:
+            if home is None or row.sealed_at <= unopened_at:
                 return Fate.UNOPENED
             if row.at < record.hours - record.survey.window_hours:
                 return Fate.TOO_OLD

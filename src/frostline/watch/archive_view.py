@@ -16,6 +16,8 @@ from frostline.report.pending import Cause, Waiting
 from frostline.watch.batteries import flat_at
 from frostline.watch.profiles import is_ahead, may_be_latest
 
+_MEASURING_S = 15 * 60  # after its boot, a mote's Hellos take about so long to tell a good link
+
 # An archive cannot tell who is dead, so its causes are fewer than a run's, and less sure.
 _SILENT = "Its source did not answer", "It may be dead. These were pending when it was last heard."
 _NO_LINK = "Its source has no good link", "Move the mote, or place another within its reach."
@@ -100,9 +102,8 @@ class ArchiveView:
             for mote, link in archive.links()
             if min(link.percent_in, link.percent_out) >= GOOD_LINK_PERCENT
         }
-        self.unlinked = {
-            mote for mote in self.reports.keys() - linked if self.motes[mote].state not in _UNHEARD
-        }
+        measured = {mote for mote, report in self.reports.items() if report.vitals.up_s >= _MEASURING_S}
+        self.unlinked = {mote for mote in measured - linked if self.motes[mote].state not in _UNHEARD}
 
     def fetch_times_s(self, archive: Archive, mote: int) -> dict[str, float]:
         """By reading of this mote: when it had come home at the latest."""

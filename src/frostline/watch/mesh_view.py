@@ -1,7 +1,7 @@
 """What the testbed knows of a run at its latest hour. No real survey knows as much between flights."""
 
 from collections import Counter
-from collections.abc import Container
+from collections.abc import Container, Sequence
 from typing import Literal
 
 import numpy as np
@@ -10,6 +10,7 @@ from frostline.audit.history import History
 from frostline.audit.necks import binding_necks, lasting_split
 from frostline.audit.promises.p7_liveness import SLOW_TIER
 from frostline.audit.record import DEATHS
+from frostline.formats.survey import HOUR_S
 from frostline.report.energy import Energy
 from frostline.report.fates import count_fates
 from frostline.report.pending import why_pending
@@ -24,9 +25,19 @@ Phase = Literal["running", "stopped", "finished", "unfinished"]  # the first two
 
 
 class MeshView:
-    """It is made of the report's parts. `archived` are the ids of the readings that the drone has."""
+    """It is made of the report's parts. `archived` are the ids of the readings that the drone has.
 
-    def __init__(self, follower: RunFollower, hours: float, phase: Phase, archived: Container[str]) -> None:
+    `flown_s` are the times of its archive's flights. A scenario's own are there only once `fly` replays them.
+    """
+
+    def __init__(
+        self,
+        follower: RunFollower,
+        hours: float,
+        phase: Phase,
+        archived: Container[str],
+        flown_s: Sequence[float],
+    ) -> None:
         self.phase = phase
         self.record = record = follower.record(hours)
         self.history = history = History(record)
@@ -56,7 +67,9 @@ class MeshView:
             and (rosters is None or mote in rosters.standing)
             and not history.may_have_lost(mote, since, record.hours)
         }
-        self.whereabouts = count_fates(history, archived)
+        own = [] if phase in ("running", "stopped") else [flight.at for flight in record.flights]
+        unopened = (at for at in own if not any(abs(at * HOUR_S - at_s) < 1 for at_s in flown_s))
+        self.whereabouts = count_fates(history, archived, max(unopened, default=-np.inf))
         necks = binding_necks(history) if self.fates["pending"] else []
         self.waiting = why_pending(history, necks, archived, last_reasons(follower.mote_events))
         self.late = {

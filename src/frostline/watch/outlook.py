@@ -18,6 +18,7 @@ class Outlook(NamedTuple):
     flown_hours: int  # up to the last flight
     on_the_motes: int | None  # readings that are not home, and not in doubt. Only the testbed knows
     unsealed: int  # of those
+    unopened: int  # sealed readings that a run's own flights may have brought, though no archive has them
     in_doubt: list[FateCount]  # or lost. Only the testbed knows these too
     silent: int  # motes, by an archive. Only their later readings are at risk: the drone took the rest
     unlinked: int  # likewise
@@ -34,6 +35,8 @@ class Outlook(NamedTuple):
 def outlook_of(view: View) -> Outlook:
     mesh, archive = view.mesh, view.archive
     fates = mesh.whereabouts if mesh else []
+    unopened = sum(line.readings for line in fates if line.fate == Fate.UNOPENED.name.lower())
+    in_the_basin = sum(line.readings for line in fates if line.whereabouts == "basin")
     standing = sound = 0
     at_most = inf  # before the first flight every mote may be there, and so may those that none has called
     if mesh:
@@ -50,8 +53,9 @@ def outlook_of(view: View) -> Outlook:
         newest_at=archive.newest_at if archive else None,
         complete_hours=sum(hour.verdict == "complete" for hour in view.hours),
         flown_hours=len(archive.hours) if archive else 0,
-        on_the_motes=sum(line.readings for line in fates if line.whereabouts == "basin") if mesh else None,
+        on_the_motes=in_the_basin - unopened if mesh else None,
         unsealed=sum(line.readings for line in fates if line.fate == Fate.PENDING.name.lower()),
+        unopened=unopened,
         in_doubt=[line for line in fates if line.whereabouts in ("doubt", "lost")],
         silent=0 if mesh else view.defects[Defect.SILENT],
         unlinked=len(archive.unlinked) if archive and not mesh else 0,

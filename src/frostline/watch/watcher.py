@@ -127,7 +127,8 @@ class Watcher:
         mesh = None
         if self._follower:
             self._follower.catch_up()
-            mesh = MeshView(self._follower, hour, phase, self._archived)
+            flown_s = [flight.at_s for flight in self._archive.flights] if self._archive else []
+            mesh = MeshView(self._follower, hour, phase, self._archived, flown_s)
         return View(hour, self._survey, mesh, self._archive, self._declared(), self._thresholds)
 
 
