@@ -188,6 +188,8 @@ class Trial:
                 (air.link if mote in wanted else air.unlink)(air.drone, mote)
             in_reach = wanted
             time.sleep(1)
+        for mote in in_reach:
+            air.unlink(air.drone, mote)
         self._say(f"the drone has exited {drone.returncode}:\n" + (WORK / "logs" / "drone.log").read_text())
         call("export", WORK / "drone" / "archive.sqlite", "--out", WORK / "export", exits=(0, 1))
         return drone.returncode
