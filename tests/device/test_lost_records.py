@@ -1364,3 +1364,47 @@ def test_a_roster_that_an_earlier_release_closed_opens_again_at_a_reinstatement(
     desk.apart = set()
     desk.fly("--trust-clock", "--roll-call")
     assert_goes_on(desk, 6)
+
+
+@pytest.mark.parametrize("is_heard_first", [False, True])
+@pytest.mark.parametrize("after", ["an upgrade", "a recovery"])
+def test_motes_that_were_not_presumed_silent_open_no_roster_by_coming_back(nine: Desk, after, is_heard_first):
+    nine.kill(7, 8)
+    nine.provision("--add", 1)
+    nine.start(9)
+    nine.fly("--trust-clock", "--retire", 8, "--roll-call")
+    if after == "an upgrade":
+        with open_archive(nine.folder / "drone" / "archive.sqlite", create=True) as archive:
+            archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+    else:
+        nine.fly("--trust-clock", "--recover", "0-6,9")
+    for _ in range(3):
+        nine.wait(2 * HOUR_S)
+        hour = nine.sealed[nine.seal(0)]
+        nine.fly("--trust-clock")
+    nine.frozen = {3, 4}
+    nine.fly("--trust-clock", "--retire", "3,4", "--roll-call")
+    assert record_of(nine).presumed_closed and nine.export()[1][hour] == "complete"
+    nine.frozen = set()
+    if is_heard_first:
+        assert "RETIRED BUT SPEAKING" in nine.fly("--trust-clock").stdout
+    nine.fly("--trust-clock", "--reinstate", "3,4", "--roll-call")
+    assert nine.export()[1][hour] == "complete"
+
+
+@known_bug("A28")
+def test_a_rollback_to_an_earlier_releases_briefing_shows_no_missed_flight(desk: Desk) -> None:
+    desk.kill(5)
+    desk.wait(HOUR_S)
+    desk.fly("--trust-clock", "--roll-call", "--wait", 300)
+    image = bytes(desk.hosts[1].flash.image)
+    desk.wait(HOUR_S)
+    desk.fly("--trust-clock")
+    desk.kill(1)
+    (desk.folder / "motes" / "1" / "flash").write_bytes(image)
+    desk.start(1)
+    with open_archive(desk.folder / "drone" / "archive.sqlite", create=True) as archive:
+        archive.keep_rosters(replace(archive.rosters(), in_the_air_s={}))  # as 0.2.0 left it
+    said = desk.fly("--trust-clock").stdout
+    with promised():
+        assert "MISSED FLIGHT" not in said

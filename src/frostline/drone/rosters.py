@@ -58,6 +58,7 @@ class OpenRoster:
     wanted: list[int]  # by stripe: how many more must move before the rest are no majority
     closed_s: int | None = None  # when it was last taken to be closed
     is_unknown: bool = False  # it stands for all that a lost record had. Any mote may be on them, or off
+    certain: set[int] = field(default_factory=set)  # of `moved`: those that were not merely presumed silent
 
     def may_lack(self, mote: int) -> bool:
         return self.is_unknown or mote not in self.roster
@@ -392,7 +393,7 @@ class Rosters:
             one.moved = {mote for mote in range(survey.motes) if mote in self.standing} | self.retired
             moved = Counter(map(survey.stripe_of, one.moved))
             one.wanted = [min(wanted - moved[stripe], 0) for stripe, wanted in enumerate(one.wanted)]
-            one.closed_s = 0
+            one.closed_s, one.certain = 0, one.moved - self.retired
             self.presumed_closed.append(one)
             for mote in sorted(self.speaking):
                 self.note_speaking(survey, mote)
@@ -423,10 +424,10 @@ class Rosters:
             self.retired |= set(range(survey.motes)) - self.named
 
     def note_speaking(self, survey: Survey, mote: int) -> None:
-        """A retired mote has answered under its own key. It may hold any roster that it was ever on."""
+        """A retired mote has answered under its own key. It may hold any roster it was not seen to leave."""
         self.speaking.add(mote)
         for one in *self.open, *self.presumed_closed:
-            if mote in one.moved:
+            if mote in one.moved and mote not in one.certain:
                 one.moved.remove(mote)
                 one.wanted[survey.stripe_of(mote)] += 1
         for one in [one for one in self.presumed_closed if max(one.wanted) > 0]:
@@ -471,6 +472,7 @@ class Rosters:
             may_move = mote in one.roster and mote not in one.moved and mote not in self.speaking
             if has_moved := may_move and one.roster.version < version:
                 one.moved.add(mote)
+                one.certain |= {mote} - self.retired
                 one.wanted[survey.stripe_of(mote)] -= 1
             if now_s is not None and max(one.wanted) <= 0 and (has_moved or one in self.open):
                 self._close(survey, one, now_s)
