@@ -5,7 +5,7 @@ PYTEST := $(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
 # The pages of the site, and the other files that they link to.
 PAGES := *.md benchmarks/README.md checks/*.md rivals/README.md docs journal examples LICENSE src/frostline/mote/events.py
 
-.PHONY: install setup compiled demo lint quick test test-long docs blackbox history devices torture torture-aimed weathers model watch-check fuzz peers ns3 scale clean
+.PHONY: install setup compiled demo lint quick test test-long docs blackbox history upgrade devices torture torture-aimed weathers model watch-check fuzz peers ns3 scale clean
 
 # All that a survey team uses, without the developers' tools, and without the minutes of compiling.
 install: .venv/program
@@ -114,6 +114,15 @@ blackbox: setup
 history: .venv/program
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history $(WITH)
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history --coprocessor --motes 6 --quorum 3 --speed 300 $(WITH)
+
+# Release 0.2.0, which is taken from the history.
+.venv/0.2.0: | .venv/ready
+	rm -rf build/0.2.0 && mkdir -p build/0.2.0
+	git archive --output build/0.2.0.tar 8ac6b16 && tar -xf build/0.2.0.tar -C build/0.2.0
+	$(PIP) --no-build-isolation --no-deps --target $@ build/0.2.0
+
+upgrade: .venv/0.2.0
+	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.upgrade .venv/0.2.0
 
 # It does not install qemu and the other tools. If any is missing, it says how. SPEED=15 suits a slow machine.
 devices: .venv/program

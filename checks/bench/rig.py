@@ -27,7 +27,7 @@ HOURLY = 60  # k, all of which is offered
 WINDOW = 4
 SPEED = 120
 _BLOCK_BYTES = 4096
-_WITH_A_WRONG_CLOCK = """
+WITH_A_WRONG_CLOCK = """
 import runpy, sys, time
 true_time, lead_s = time.time, float(sys.argv.pop(1))
 time.time = lambda: true_time() + lead_s
@@ -266,7 +266,7 @@ class Rig(ExitStack):
             "--wait",
             _DRONE_WAIT_S,
         )
-        wrongly = sys.executable, "-c", _WITH_A_WRONG_CLOCK, clock_off * 3600 / SPEED
+        wrongly = sys.executable, "-c", WITH_A_WRONG_CLOCK, clock_off * 3600 / SPEED
         command = list(map(str, (*(wrongly if clock_off else [PROGRAM]), *words, "--json", *options)))
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as drone:
             while upset and air.requests < due and drone.poll() is None:

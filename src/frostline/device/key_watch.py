@@ -12,8 +12,9 @@ _OPENING = bytes(1) + REQUESTS.pack(OpenRequest(0, b""))[:1]  # after an empty b
 _REJECTED_MIN = 5  # with nothing authentic between them; one or two may be strays
 _CALL_MATTERS_REAL_S = 3_600
 _OTHER_MESH_KEY = (
-    "wrong key: this mote hears others, but none that has its mesh key. Either it is of another survey than"
-    " they are, or it has missed a change of key. Its readings stay pending, and its own drone can fetch them"
+    "wrong key: this mote hears others, but none that has its mesh key. It is of another survey or runs"
+    " another release than they do, or it has missed a change of key. Its readings stay pending, and its own"
+    " drone can fetch them"
 )
 _OTHER_DRONE_KEY = "wrong key: a drone calls this mote with the file of another survey, and gets no answer"
 

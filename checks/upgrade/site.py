@@ -1,0 +1,139 @@
+"""Six daemons, their drone and their sensors. Each program may be of either release."""
+
+import json
+import random
+import shutil
+import subprocess
+import time
+import tomllib
+from contextlib import ExitStack, closing
+from dataclasses import asdict, dataclass
+
+from checks.bench.air import DRONE, Air
+from checks.devices.daemons import answers, wait_until
+from checks.program import read_table
+from frostline.device.sensor import Sensor
+
+MOTES = range(6)
+SPEED = 120  # an hour takes 30 s, and the window 24 minutes
+SETTINGS = "--motes", 6, "--readings-per-hour", 12, "--quorum", 3, "--holders", 3, "--speed", SPEED
+_SEALS_WITHIN_HOURS = 12  # far more than is promised, since a busy machine makes seals late
+_DRONE_WAIT_S = 10  # real, for motes that are down
+_COMMAND_WITHIN_S = 300  # real
+
+
+@dataclass
+class Reading:
+    """As its sensor knows it. Times are survey hours."""
+
+    id: str
+    mote: int
+    payload: str
+    offered_at: float
+    accepted_at: float
+    fate: str = "pending"  # the first that was final
+
+
+def run(program, *words, exits=(0,)):
+    """A program is the first words of a command."""
+    command = list(map(str, (*program, *words)))
+    done = subprocess.run(command, capture_output=True, text=True, timeout=_COMMAND_WITHIN_S)
+    if done.returncode not in exits or "Traceback" in done.stderr:
+        raise RuntimeError(f"frostline {words[0]} exited {done.returncode}: {done.stderr[-600:]}")
+    return done
+
+
+class Site(ExitStack):
+    """All of a survey's files are in `folder`, so a copy of that is a survey of its own."""
+
+    def __init__(self, folder, lead_s=0, is_linked=True):
+        """The programs' clocks are `lead_s` ahead. Motes that are not linked hear only the drone."""
+        super().__init__()
+        folder.mkdir(exist_ok=True)
+        self.folder = folder
+        self.lead_s = lead_s
+        self.survey = folder / "survey" / "survey.toml"
+        self.archive = folder / "drone" / "archive.sqlite"
+        self.running = {}
+        record = folder / "readings.json"
+        self.readings = [Reading(**one) for one in json.loads(record.read_text())] if record.exists() else []
+        links = {mote: [other for other in MOTES if other != mote and is_linked] for mote in MOTES}
+        self.air = self.enter_context(closing(Air(links, seed=1)))
+        self.callback(lambda: self.kill(list(self.running)))
+
+    @property
+    def hour(self):
+        start_s = tomllib.loads(self.survey.read_text())["start_unix_s"]
+        return (time.time() + self.lead_s - start_s) * SPEED / 3600
+
+    def copy(self, name, is_linked=False):
+        """Of a site whose daemons are down. Unless they are linked, its motes cannot repair each other."""
+        folder = self.folder.with_name(name)
+        shutil.copytree(self.folder, folder, ignore=shutil.ignore_patterns("*.sock", "*.log", "exports"))
+        return Site(folder, self.lead_s, is_linked)
+
+    # Daemons
+
+    def home(self, mote):
+        return self.folder / "motes" / str(mote)
+
+    def daemon(self, mote):
+        return "mote", self.home(mote), "--radio", self.air.radio(mote)
+
+    def start(self, program, motes):
+        for mote in motes:
+            with (self.folder / f"{mote}.log").open("w") as log:
+                command = list(map(str, (*program, *self.daemon(mote))))
+                self.running[mote] = subprocess.Popen(command, stdout=log, stderr=log)
+        wait_until(lambda: all(answers(self, mote) for mote in motes), "the daemons answer")
+
+    def kill(self, motes):
+        for mote in motes:
+            self.running[mote].kill()
+        for mote in motes:
+            self.running.pop(mote).wait()
+        (self.folder / "readings.json").write_text(json.dumps(list(map(asdict, self.readings)), indent=1))
+
+    def log(self, mote):
+        return (self.folder / f"{mote}.log").read_text()
+
+    # Sensors
+
+    def sensor(self, mote):
+        return Sensor(self.home(mote))
+
+    def offer(self, motes):
+        for mote in motes:
+            payload, at = random.Random(len(self.readings)).randbytes(64), self.hour
+            reading = self.sensor(mote).submit(payload)
+            self.readings.append(Reading(reading, mote, payload.hex(), at, self.hour))
+
+    def fate(self, reading):
+        return self.sensor(reading.mote).fate(reading.id)
+
+    def that_are(self, fate):
+        return [reading for reading in self.readings if reading.fate == fate]
+
+    def follow_fates(self, hours=_SEALS_WITHIN_HOURS):
+        """Until none is pending, or for so long."""
+        until = self.hour + hours
+        while True:
+            for reading in self.that_are("pending"):
+                reading.fate = self.fate(reading)
+            if not self.that_are("pending") or self.hour >= until:
+                return
+            time.sleep(0.2)
+
+    # The drone
+
+    def fly(self, program, *options, exits=(0, 1)):
+        """What it says."""
+        words = "--radio", self.air.radio(DRONE), "--out", self.archive.parent, "--wait", _DRONE_WAIT_S
+        done = run(program, "fly", self.survey, *words, *options, exits=exits)
+        return done.stdout + done.stderr
+
+    def export(self, program):
+        """The archive's readings, by id."""
+        shutil.rmtree(out := self.folder / "exports", ignore_errors=True)
+        run(program, "export", self.archive, "--out", out)
+        return {row["reading"]: row for row in read_table(out / "readings.csv")}
