@@ -10,7 +10,7 @@ In the kept files 6 readings are in the archive, 12 more are sealed and were not
 A *bare quorum* is either half of the motes, in a copy where they hear only the drone, flown into a copy of the archive. It must give every sealed reading and its own pending ones, with the right source, payload and time, and nothing else.
 
 ## What was measured
-`make upgrade` ran twice, on 83f4131c and on 61f0fdae, in about 9 minutes each. Neither run had a breach. Only the second had the lone mote's step.
+`make upgrade` ran on 83f4131c and on 61f0fdae, in about 9 minutes each, and its two surveys ran side by side on 0b25236c. No run had a breach. The first lacked the lone mote's step.
 
 | step | result |
 | --- | --- |
@@ -26,7 +26,7 @@ A *bare quorum* is either half of the motes, in a copy where they hear only the 
 Two bugs were also planted by hand in a mote's boot from a flash of format 2: one forgot a round, and one its own readings. Each failed `test_an_upgrade_loses_no_reading`.
 
 ## Two limits of the refusals
-- A flight that every mote refuses changes no reading, but it is recorded as an undated flight. This version's thereby upgrades the archive, which 0.2.0's drone then refuses. The way on is to upgrade the motes, as the check does.
+- A flight that every mote refuses changes no reading. But 0.2.0's drone records it as an undated flight, and this version's upgrades the archive's file and [keeps the old one beside it](../docs/drone.md#damage-and-backups).
 - A mote tells of a wrong key only from Hellos, which are sent mostly at a boot. In the first run, the first mote to be upgraded logged no error in the 1.25 hours that it was alone. The drone names every such mote.
 
 ## Not tried
