@@ -601,7 +601,7 @@ Every changed test, checker and rig was read again, also those that came and cha
 | rule or test | verdict |
 | --- | --- |
 | `unread_by`, `listening`, and blocks that revert | Each excuses only a part of what it did |
-| A mote whose flash fails reads need not answer | As before, but wider than it need be since [reads are tried again](bug-flaky-reads-silence-a-visit.md). The checker does not know the fault's chance, so only a test of one mote demands that answer |
+| A mote whose flash fails reads need not answer | As before, but wider than it need be since [reads are tried again](bug-flaky-reads-silence-a-visit.md). **Tightened** since: a mote that has not booted meanwhile must answer if at most one read in ten fails |
 | `LocalCluster.merge` says `stopped_early` | Sound. All its callers end a run of 1,000 hours early, and a hole is refused all the same. The test of a cut log merges without the word, as do `checks/seasons/hosts.py` and the examples |
 | `test_a_mote_whose_clock_stands_still_…` | The old rates have their old verdicts, and three are new |
 | `test_a_backup_that_has_missed_a_flight_changes_the_key_only_for_named_motes` | The option has a new name, and the demands are the same |

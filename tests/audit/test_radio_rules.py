@@ -166,8 +166,12 @@ def wakes_between(sampling: Sampling, since_s: float, until_s: float) -> int:
     return count
 
 
-@pytest.mark.parametrize("failures", [[], ["unwritable"]], ids=["sound", "unwritable"])
-def test_a_mote_that_sleeps_through_the_drones_call_is_caught(tmp_path: Path, failures: list[str]) -> None:
+@pytest.mark.parametrize(
+    "failures", [{}, {"unwritable": 1}, {"unreadable": 0.1}], ids=["sound", "unwritable", "flaky"]
+)
+def test_a_mote_that_sleeps_through_the_drones_call_is_caught(
+    tmp_path: Path, failures: dict[str, float]
+) -> None:
     class Deaf(Mote):
         def take_order(self) -> Order | None:
             order = super().take_order()
@@ -180,7 +184,8 @@ def test_a_mote_that_sleeps_through_the_drones_call_is_caught(tmp_path: Path, fa
 
     flights = [{"at": 0.3, "motes": [VICTIM, 8]}, {"at": 0.4, "motes": [8]}, {"at": 0.5}]
     faults = [
-        {"at": 0.1, "until": 0.45, "kind": kind, "chance": 1, "motes": [VICTIM, 8]} for kind in failures
+        {"at": 0.1, "until": 0.45, "kind": kind, "chance": chance, "motes": [VICTIM, 8]}
+        for kind, chance in failures.items()
     ]
     play_mesh(tmp_path, factory=Deaf, radio=RADIO, hours=0.5, flight=flights, fault=faults)
     lines = breaches_of(tmp_path, "R").splitlines()

@@ -1,7 +1,7 @@
 """On the radio that sleeps, a round that fails is tried again at a time that all its motes can reckon."""
 
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import pytest
 
@@ -25,10 +25,19 @@ def mesh_with(out: Path, hours: float, *faults: dict[str, Any], factory: Any = N
     return small_mesh(out, factory=factory, hours=hours, motes=MOTES, k=60, radio=radio, fault=list(faults))
 
 
-def crash_of_half(due: float, root: int) -> dict[str, Any]:
-    """In the round that is due then. Its root is spared."""
-    struck = [mote for mote in range(0, MOTES, 2) if mote != root]
-    return {"at": due + 20 * SECOND, "until": due + 56 * SECOND, "kind": "crash", "motes": struck}
+class Appointment(NamedTuple):
+    """The last round of an undisturbed run."""
+
+    due: float
+    root: int
+    joined: dict[int, float]  # by mote: the hour by which it had
+
+
+def crash_of_half(appointment: Appointment) -> dict[str, Any]:
+    """Once that round has all of those motes, so that they lose it. Its root is spared."""
+    struck = [mote for mote in range(0, MOTES, 2) if mote != appointment.root]
+    at = max(appointment.joined[mote] for mote in struck)
+    return {"at": at, "until": at + 36 * SECOND, "kind": "crash", "motes": struck}
 
 
 def events_of(out: Path, kind: type, after: float) -> list[tuple[float, int, Any]]:
@@ -36,12 +45,19 @@ def events_of(out: Path, kind: type, after: float) -> list[tuple[float, int, Any
 
 
 @pytest.fixture(scope="module")
-def appointment(tmp_path_factory: pytest.TempPathFactory) -> tuple[float, int]:
-    """The hour and the root of the last round of an undisturbed run."""
+def appointment(tmp_path_factory: pytest.TempPathFactory) -> Appointment:
     out = tmp_path_factory.mktemp("calm")
     mesh_with(out, 2).run()
-    hour, root, _ = events_of(out, RoundStarted, 0)[-1]
-    return hour, root
+    due, root, _ = events_of(out, RoundStarted, 0)[-1]
+    again = mesh_with(out / "again", due + 2)
+    cores: Any = again.mesh.cores
+    joined: dict[int, float] = {}
+    for seconds in range(1, 10 * 60):
+        again.run_until(at := due + seconds * SECOND)
+        joined = {mote: at for mote, core in cores.items() if core.election.running} | joined
+        if len(joined) == MOTES:
+            return Appointment(due, root, joined)
+    raise AssertionError("the round did not reach every mote")
 
 
 def test_a_wait_ends_at_the_next_retry_time_or_is_left_as_it_is() -> None:
@@ -54,11 +70,19 @@ def test_a_wait_ends_at_the_next_retry_time_or_is_left_as_it_is() -> None:
     assert without.round_up(77) == 77
 
 
-def test_motes_that_were_cut_off_or_rebooted_listen_when_the_root_tries_again(
-    tmp_path: Path, appointment: tuple[float, int]
+def test_a_round_that_loses_half_of_the_motes_as_it_grows_breaks_no_promise(
+    tmp_path: Path, appointment: Appointment
 ) -> None:
-    due, root = appointment
-    crash = crash_of_half(due, root)
+    due = appointment.due
+    early = {"at": due + 20 * SECOND, "until": due + 56 * SECOND}
+    mesh_with(tmp_path, due + 2, crash_of_half(appointment) | early).run()
+    assert not breaches(tmp_path)
+
+
+def test_motes_that_were_cut_off_or_rebooted_listen_when_the_root_tries_again(
+    tmp_path: Path, appointment: Appointment
+) -> None:
+    due, crash = appointment.due, crash_of_half(appointment)
     mesh_with(tmp_path / "first", due + 2, crash).run()
     assert not breaches(tmp_path / "first")
     retry, _, event = events_of(tmp_path / "first", RoundStarted, crash["at"])[0]
@@ -78,10 +102,9 @@ def test_motes_that_were_cut_off_or_rebooted_listen_when_the_root_tries_again(
 
 
 def test_a_retry_leaves_out_readings_that_came_after_the_failure(
-    tmp_path: Path, appointment: tuple[float, int]
+    tmp_path: Path, appointment: Appointment
 ) -> None:
-    due, root = appointment
-    crash = crash_of_half(due, root)
+    due, crash = appointment.due, crash_of_half(appointment)
     simulator = mesh_with(tmp_path, due + 2, crash)
     simulator.run()
     retry = next(event for _, _, event in events_of(tmp_path, RoundDecided, due) if event.sealed)
@@ -91,9 +114,9 @@ def test_a_retry_leaves_out_readings_that_came_after_the_failure(
 
 
 def test_a_mote_that_has_lost_a_round_since_its_island_decided_starts_none_to_merge(
-    tmp_path: Path, appointment: tuple[float, int]
+    tmp_path: Path, appointment: Appointment
 ) -> None:
-    due, _ = appointment
+    due = appointment.due
     simulator = mesh_with(tmp_path, due + 1)
     simulator.run_until(due + 0.2)
     cores: Any = simulator.mesh.cores
@@ -106,12 +129,14 @@ def test_a_mote_that_has_lost_a_round_since_its_island_decided_starts_none_to_me
     assert decided.running and not lost.running
 
 
+@pytest.mark.parametrize("has_joined", [False, True])
 def test_a_round_that_is_lost_by_a_reboot_counts_as_a_loss(
-    tmp_path: Path, appointment: tuple[float, int]
+    tmp_path: Path, appointment: Appointment, has_joined: bool
 ) -> None:
-    due, root = appointment
+    due, root, joined = appointment
     mote = (root + 1) % MOTES
-    crash = {"at": due + 20 * SECOND, "until": due + 0.2, "kind": "crash", "motes": [mote]}
+    at = joined[mote] if has_joined else (due + joined[mote]) / 2
+    crash = {"at": at, "until": due + 0.2, "kind": "crash", "motes": [mote]}
     simulator = mesh_with(tmp_path, due + 1, crash)
     simulator.run_until(due + 0.2 + SECOND)
     cores: Any = simulator.mesh.cores

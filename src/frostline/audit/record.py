@@ -63,6 +63,7 @@ class FaultRow(NamedTuple):
     blocks: int = 0  # that a corruption took whole
     bits: int = 0  # or that it flipped
     reverts: bool = False  # those blocks went back to hour `to`
+    chance: float = 1.0  # that a call to a failing flash fails
 
     @property
     def end(self) -> float:
@@ -126,9 +127,9 @@ class Record:
         chosen[list(motes)] = True
         return chosen
 
-    def unreadable_at(self, at: float) -> Mask:
+    def unreadable_at(self, at: float, chance_over: float = 0) -> Mask:
         """The motes whose flash then fails to give what it holds."""
-        failures = (fault for fault in self.faults if fault.kind == "unreadable")
+        failures = (one for one in self.faults if one.kind == "unreadable" and one.chance > chance_over)
         during = (fault for fault in failures if fault.at <= at <= fault.until + self.lag_hours)
         return self.mask([mote for fault in during for mote in fault.motes])
 
@@ -281,7 +282,8 @@ def _fault(row: dict[str, str]) -> FaultRow:
     if row["kind"] == "fade":
         fading = Fading(float(row["chance"]), 60 * float(row["minutes"]), int(row["seed"]))
     blocks, bits = (int(row.get(key) or 0) for key in ("blocks", "bits"))
-    damage = blocks, bits, bool(blocks and row.get("to"))
+    chance = float(row["chance"]) if row["kind"] in FLASH_FAILURES else 1.0
+    damage = blocks, bits, bool(blocks and row.get("to")), chance
     return FaultRow(row["kind"], float(row["at"]), _time(row["until"]), to, loss, [], fading, hours, *damage)
 
 

@@ -29,6 +29,7 @@ from frostline.testbed.faults import BROWN_OUT_S
 _ROUNDING_MJ = 1e-4
 _ROUNDING_S = 1e-6
 _STANDBY_PERIOD_S = DRONE_CALL_S + WAKE_S + SAMPLE_S  # the longest that can meet every call
+_RETRIED_CHANCE = 0.1  # a visit tries each read ten times, so such a flash fails one in 10¹⁰
 _NO_ROW = "a mote was up, and was not metered"
 
 
@@ -46,7 +47,7 @@ class RadioRules(Checker):
             return
         call = history.intervals(called_at, flight.at + self.record.lag_hours)
         was_up: Mask = history.listening[call].min(axis=0)
-        was_up &= ~self.record.unreadable_at(flight.at)  # a read that fails breaks its reply off
+        was_up &= ~self.record.unreadable_at(flight.at, _RETRIED_CHANCE)
         shut_out = history.keys.shut_out(flight.at)
         owed = [
             mote
