@@ -21,9 +21,10 @@ On daemons, the case of k = 28 now brought home 68 of 68. Each row below is one 
 | 28 | 40 h | a link is down for two hours in three | 0 of 36 | 36 |
 | 24 | 44 h | all survivors restart | 0 of 55 | 55 |
 | 28 | 30 h | one survivor restarts | 0 of 62 | 62 |
-| 28 | 30 h | all survivors restart | 0 of 62 | **47** |
+| 28 | 30 h | all survivors restart | 0 of 62 | **52** |
 
-**Why the rest is open.** A flash can still fill with what the tally does not count. A boot [spreads its pending readings again](bug-m21-holders-are-replaced.md), as in the last row, whose flash has only ten hours to spare.
+**Why the rest is open.** A flash can still fill with what the tally does not count. A boot forgets the count until the next round, and [spreads some pending readings again](bug-each-boot-spread-all-pending-readings-again.md).
+So it is in the last row, whose flash has only ten hours to spare. With one of three survivors restarted every hour, 45 of 45 came home at k = 20, and 53 of 55 at k = 24.
 The count leaves out sources that have died, and those that missed `previous`. A mote that missed it can use none, and no count exceeds 65,535.
 
 Such a mote must erase a protected round or an unsealed one. Only its clock says that the first is old, and a fast clock would then cost sealed readings. Among the unsealed ones it cannot choose:

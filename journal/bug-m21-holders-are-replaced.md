@@ -21,7 +21,7 @@ Both could be met only by sending on less evidence, and every copy takes flash f
 So that loses more than it saves, and with no death but the source's. [Sending on each growth of a round](bug-spreading-again-flooded-the-flash.md) lost all 30 of 30.
 A decision that named the round's motes would show a replacement, but takes up to 375 bytes at 3,000 motes and a new format, and would not make the room. It was not built.
 
-For the same reason a boot, which forgets what was spread, costs room ([M19](bug-m19-full-flash-drops-unsealed-rounds.md)). It sends all again, since its holders may have gone while it was down.
+For the same reason a boot, which forgets what was spread, [holds older readings back](bug-each-boot-spread-all-pending-readings-again.md) while the flash has little room.
 
 **The tests.** `test_a_reading_goes_again_when_others_have_taken_the_place_of_its_holders` in `tests/mote/test_aged_store.py`, and `test_a_reading_crosses_a_link_…` in `tests/mote/test_spreading.py`. The last case of each is expected to fail.
 The last two tests of the second file hold the copies to their bounds.

@@ -63,6 +63,17 @@ def test_a_shadowed_strip_with_a_neck_seals_in_time_while_clocks_jump(tmp_path: 
         assert not failures
 
 
+@known_bug("S5")
+def test_a_hundred_sleeping_motes_seal_in_time_while_links_flicker(tmp_path: Path) -> None:
+    radio = {"model": "cc2420", "neighbours": 6, "loss": 0.1}
+    flicker = {"at": 1, "kind": "fade", "until": 5, "chance": 0.4, "minutes": 1}
+    play_mesh(tmp_path, motes=100, k=70, seed=1, hours=5, radio=radio, fault=[flicker])
+    found = breaches(tmp_path)
+    assert found.keys() <= {"7"}
+    with promised():
+        assert not found
+
+
 class Stoppable(Mote):
     """Once `stopped_s` is set, its clock shows that for ever."""
 

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from itertools import cycle, islice
+from random import Random
 
 import pytest
 
@@ -13,7 +14,7 @@ from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
-from tests.support.seasons_on_a_desk import started
+from tests.support.seasons_on_a_desk import offer_steadily, started
 
 
 @pytest.fixture
@@ -115,6 +116,34 @@ def test_its_codewords_are_durable_by_the_vote_and_its_outcome_by_the_end(desk: 
         patch.setattr(Participant, "take_decision", look)
         desk.wait(2 * HOUR_S)
     assert len(seen) == len(desk.hosts)
+
+
+def test_sources_that_keep_restarting_do_not_crowd_out_a_dead_motes_readings(tmp_path, monkeypatch) -> None:
+    desk = started(tmp_path, monkeypatch, *SIX, "--motes", 14, "--readings-per-hour", 20, motes=range(7))
+    rng = Random(1)
+    readings = [desk.awake()[6].offer(rng.randbytes(64)) for _ in range(30)]
+    desk.until(4)
+    desk.kill(6)
+    for hour in range(4, 44):
+        readings += offer_steadily(desk, 18, range(hour, hour + 1), 0, rng)
+        desk.kill(hour % 6)
+        desk.start(hour % 6)
+    desk.wait(2 * HOUR_S)
+    desk.kill(0)
+    desk.fly("--trust-clock")
+    assert set(readings) <= set(desk.export()[0])
+
+
+@pytest.mark.parametrize(("rounds", "has_sealed", "sent"), [(5, False, 2), (20, False, 1), (20, True, 2)])
+def test_a_boot_holds_old_readings_back_only_in_a_stall_with_little_room(
+    host: MoteHost, rounds: int, has_sealed: bool, sent: int
+) -> None:
+    host.offer()
+    for tick in range(1, rounds + 1):
+        host.jump(2)
+        store_round(host.mote.store, tick, int(has_sealed and tick == rounds))
+    host.offer()
+    assert len(host.reboot().mote.source.choose(False, 0)[0]) == sent
 
 
 def rounds_of(host: MoteHost, sizes: list[int], heard: list[list[int]]) -> Counter[bytes]:

@@ -9,8 +9,9 @@ readings. So one round makes them *due*, and a later one carries them.
 - If the round that then carries them is smaller again, they have *missed* their turn. They get another after
   several grown rounds in a row, and twice as many each time.
 - They are due when the source hears none of the neighbours that stored them, once in a window at most.
+- A boot forgets all this, so they are all due.
 
-The last two rules wait while the source's flash, which stands for any mote's, has little room.
+The last three rules wait while the source's flash, which stands for any mote's, has little room.
 """
 
 from collections.abc import Sequence
@@ -24,6 +25,7 @@ from frostline.mote.time.clock import NEVER, Timestamp
 
 SIZES_MAX = 16  # of rounds, in powers of two
 _STEADY_ROUNDS = 3  # in a row, which a link that only blinks does not give
+_SPREAD_WITHIN_ROUNDS = 4  # one that it just misses, one that fails, one that makes it due, and the next
 
 
 class _Claim(NamedTuple):
@@ -37,7 +39,7 @@ class _Claim(NamedTuple):
 
 
 class Spreading:
-    """What a source remembers of the rounds that could not seal. A boot forgets it, and sends all again."""
+    """What a source remembers of the rounds that could not seal."""
 
     def __init__(self, config: MoteConfig, store: Store) -> None:
         self.due_until = NEVER  # the newest reading that has been made due
@@ -51,6 +53,15 @@ class Spreading:
         self._retried_until = NEVER  # the newest reading that has had another turn
         self._holders: Sequence[int] = ()  # the neighbours, when the oldest readings were spread
         self._replaced_s = -inf  # when they were last found gone, in monotonic time
+        if not store.has_room_to_spread_again():
+            self._put_off(store.stalled_rounds())
+
+    def _put_off(self, stalled: list[Timestamp]) -> None:
+        """At a boot. A reading from before several of those rounds has most likely been spread."""
+        for reading in self._store.pending.values():
+            if len(stalled) >= _SPREAD_WITHIN_ROUNDS and reading.created < stalled[_SPREAD_WITHIN_ROUNDS - 1]:
+                reading.was_sent = reading.was_spread = reading.has_missed = True
+                self._missed = _Claim(1, reading.created).including(self._missed)
 
     def note_round(self, carried: list[OwnReading], motes: int, heard: Sequence[int]) -> None:
         """So many motes have stored these readings. The source has lately `heard` those neighbours."""

@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
 from heapq import merge
+from itertools import takewhile
 from typing import NamedTuple
 from zlib import crc32
 
@@ -591,6 +592,13 @@ class Store(LogIndex):
                     break
                 found = found.including(index.created)
         return found
+
+    def stalled_rounds(self) -> list[Timestamp]:
+        """For a boot: those that could not seal, since the last that could. The newest is first."""
+        decided = [index for index in self.rounds.values() if not index.is_copy and index.sealed is not None]
+        decided.sort(key=lambda index: -index.created)
+        stalled = takewhile(lambda index: index.sealed == 0 and self._tally_of(index) is None, decided)
+        return [index.created for index in stalled]
 
     def note_uncounted(self, readings: int) -> None:
         """A round that could not seal found so many since the mote's last vote. The next counts them anew."""
