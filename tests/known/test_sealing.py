@@ -115,3 +115,13 @@ def test_a_survey_with_a_high_quorum_seals_with_half_of_its_motes_dead(tmp_path:
     assert found.keys() <= {"7"}
     with promised():
         assert not found
+
+
+@known_bug("S8")
+def test_a_survey_seals_before_the_next_flight_though_half_of_its_motes_were_wiped(tmp_path: Path) -> None:
+    half = {"at": 1, "kind": "wipe", "until": 1.1, "motes": list(range(30))}
+    play_mesh(tmp_path, motes=60, k=16, neighbours=20, hours=6, fault=[half])
+    found = breaches(tmp_path)
+    assert found.keys() <= {"7"}
+    with promised():
+        assert not found
