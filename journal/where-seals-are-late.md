@@ -42,3 +42,9 @@ Of the three seeds that were late before, 902027 is in time. 903011 and 904006 a
 | no graft for the root, and much faster churn | not run again | still open, under S5 |
 | small surveys | with 52 of 100 dead at k = 72, nothing sealed. With 36 of 48 left and 40 holders, nothing sealed either | the first is [S8](bug-s8-half-are-silent.md). The second is not owed, since promise 1 forbids a seal |
 | stripes | 3,000 motes at k = 1,200, always on, with 30% dead, which is nearly two thirds of a quorum: all 2,883 owed readings sealed within 3 hours | kept, in that one run |
+
+## The small cases that the tests play
+These are runs from just before release 0.3.0, on the cc2420. Both are expected to fail in `tests/known/test_sealing.py`.
+
+- **Bad weather.** With 100 motes, and each link dead 40% of the time in spells of a minute, 77% sealed within 90 minutes. With 64 motes all was in time.
+- **A partition.** With 24 motes on links that lose 40%, parted for 25 hours, 98.4% did. With no partition, or with one of 48 hours, the promise was kept, and so it now is in seed 61 of `--aimed --wear`, though nothing was mended for it.

@@ -74,6 +74,18 @@ def test_a_hundred_sleeping_motes_seal_in_time_while_links_flicker(tmp_path: Pat
         assert not found
 
 
+@known_bug("S5")
+def test_sleeping_motes_on_lossy_links_seal_in_time_after_a_long_partition(tmp_path: Path) -> None:
+    radio = {"model": "cc2420", "neighbours": 3, "loss": 0.4}
+    survey = {"motes": 24, "k": 56, "quorum": 10, "holders": 5, "window_hours": 24}
+    partition = {"at": 0.5, "kind": "partition", "until": 26, "motes": list(range(12))}
+    play_mesh(tmp_path, **survey, seed=1, hours=46, radio=radio, fault=[partition])
+    found = breaches(tmp_path)
+    assert found.keys() <= {"7"}
+    with promised():
+        assert not found
+
+
 class Stoppable(Mote):
     """Once `stopped_s` is set, its clock shows that for ever."""
 
