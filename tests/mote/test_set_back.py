@@ -1,6 +1,7 @@
 """Clocks that go wrong and come right again: to and fro, or set back and then creeping."""
 
 from pathlib import Path
+from random import Random
 
 import pytest
 
@@ -57,6 +58,22 @@ def test_nor_does_it_expire_a_reading_early(host: MoteHost, reboots: bool) -> No
     host.wait_until(WINDOW_S)
     assert not host.notices
     host.wait(4 * HOUR_S)
+    assert [notice.state for notice in host.notices] == ["expired"]
+
+
+def test_nor_if_the_flash_took_no_writes_meanwhile(host: MoteHost) -> None:
+    host.offer()
+    open_blocks(host.mote.store, 1)
+    host.flash.fail("write", 1, Random(1))
+    for _ in range(20):
+        host.wait(600)
+        to_and_fro(host, reboots=False)
+    host.flash.fail("write", 0, Random(1))
+    host.wait(HOUR_S)
+    host = host.reboot()
+    host.wait_until(WINDOW_S)
+    assert not host.notices
+    host.wait(HOUR_S)
     assert [notice.state for notice in host.notices] == ["expired"]
 
 
@@ -181,10 +198,10 @@ def test_a_wiped_basin_whose_clocks_make_up_a_set_back_is_not_complete(
     assert not breaches(tmp_path)
 
 
-@pytest.mark.parametrize("boots", [1, 2])
+@pytest.mark.parametrize(("boots", "fails_at_first"), [(1, False), (2, False), (1, True)])
 @pytest.mark.parametrize("first_foreign", [1, 2, 3])
 def test_blocks_of_another_history_expire_no_reading_early(
-    host: MoteHost, first_foreign: int, boots: int
+    host: MoteHost, first_foreign: int, boots: int, fails_at_first: bool
 ) -> None:
     """A backup from before a rollback is copied over the later blocks of the flash."""
     young = host.flash.snapshot()
@@ -198,6 +215,11 @@ def test_blocks_of_another_history_expire_no_reading_early(
     host.offer()
     due_s = host.clock_s + WINDOW_S
     host.flash.restore(host.flash.snapshot()[:first_foreign] + backup[first_foreign:])
+    if fails_at_first:
+        host.flash.fail("write", 1, Random(1))
+        host = host.reboot()
+        host.flash.fail("write", 0, Random(1))
+        host.wait(HOUR_S / 4)
     for _ in range(boots):
         host = host.reboot()
     host.wait_until(due_s)

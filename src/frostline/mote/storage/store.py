@@ -102,6 +102,7 @@ class Store(LogIndex):
         self.keeps_finalised = False  # while its host has nowhere else to keep their fates
         self.has_untold = True  # fates, which its host has yet to take. A boot tells them all again
         self._failures_tested = 0
+        self._owed_set_back: SetBackRecord | None = None  # which is in RAM alone
         self._log = FlashLog(self._flash)
         super().__init__(self._log, ROUNDS_MAX, retention.wanted_s, Overflow(self._read_overflow))
         self._block_sums = self._log.replayed_sums  # the boot has served as a scrub
@@ -234,6 +235,15 @@ class Store(LogIndex):
             succeeds(self.sync)  # not the write again, since a boot counts every copy
         else:
             self.make_younger(*record)
+            owed_s = self._owed_set_back.seconds if self._owed_set_back else 0
+            total_s = max(owed_s, seconds) if max(owed_s, seconds) >= ANEW_S else owed_s + seconds
+            self._owed_set_back = record._replace(seconds=total_s)
+
+    def _append_owed_set_back(self) -> None:
+        """Before any state, or a boot would age the readings by its time, and know its damage."""
+        if self._owed_set_back:
+            self._append(self._owed_set_back)
+            self._owed_set_back = None
 
     def begin_ages_anew(self) -> None:
         """Also with nothing pending, so that a later boot knows these broken links again."""
@@ -242,6 +252,7 @@ class Store(LogIndex):
     def save_state(self) -> None:
         """The state is durable when this returns."""
         self._make_room()  # first, since that may lose something
+        self._append_owed_set_back()
         self.write(self._state_now(), sync=True)
 
     def save_setting(self) -> None:
@@ -373,6 +384,7 @@ class Store(LogIndex):
             self.sync()
 
     def _append_state(self) -> None:
+        self._append_owed_set_back()
         state = self._state_now()
         self._enter(self._append(state), state)
 
