@@ -97,6 +97,10 @@ class MemoryFlash:
     def sync(self) -> None:
         self._may_fail("write")
         self._count_operation()
+        self.write_out()
+
+    def write_out(self) -> None:
+        """The unsynced writes land, as behind a write cache. It is no operation of the mote's."""
         self._safe.clear()
         self._unsynced.clear()
 

@@ -54,7 +54,7 @@ class FileFlash:
 
     def write_out(self) -> None:
         """Put the unsynced writes into the file, as a write cache may at any time."""
-        self._fresh_chip().sync()
+        self._fresh_chip().write_out()
         self._store()
         self._unsynced.clear()
         self._dirty.clear()
