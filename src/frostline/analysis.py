@@ -57,6 +57,7 @@ def load(
     whose readings are wanted; all by default. `depths` in metres, and `start`, the time of hour 0, are needed
     only if the survey does not declare them.
     """
+    motes = [motes] if isinstance(motes, str) else motes  # one name, and not its letters
     hour_0 = None if start is None else checked_start(start, "start")
     return SurveyData(archive_at(Path(path)), SurveyMetadata(hour_0, probe=probe_at(list(depths))), motes)
 

@@ -236,3 +236,38 @@ def test_a_tracks_points_are_no_motes(tmp_path: Path) -> None:
     assert len(load_layout(numbered(tmp_path, "gpx", [0, 1, 2], track)).positions_m) == 3
     with pytest.raises(UserError, match="no motes"):
         load_layout(numbered(tmp_path, "gpx", [], track))
+
+
+def features(path: Path, *rows: tuple[int, shapely.Geometry, dict[str, object]]) -> Path:
+    every = [
+        {"type": "Feature", "id": number, "properties": given, "geometry": shapely.geometry.mapping(shape)}
+        for number, shape, given in rows
+    ]
+    path.write_text(json.dumps({"type": "FeatureCollection", "features": every}))
+    return path
+
+
+def test_a_features_id_does_not_outweigh_its_name(tmp_path: Path) -> None:
+    named = [(shapely.Point(place), {"name": name}) for name, place in PLACES.items()]
+    rows = [(number, *one) for number, one in zip([2, 0, 1], named, strict=True)]
+    layout = load_layout(features(tmp_path / "new.geojson", *((n, *one) for n, one in enumerate(named))))
+    known = Places(layout.positions_m, layout.geography)
+    for kept in rows, rows[:2]:
+        path = features(tmp_path / "team.geojson", *kept)
+        assert add_layout(known, load_places(path, known, 3), path) == known
+
+
+def test_nor_does_it_name_many_points_or_fill_a_gap_among_a_teams_ids(tmp_path: Path) -> None:
+    path, points = tmp_path / "motes.geojson", list(map(shapely.Point, PLACES.values()))
+    assert len(load_layout(features(path, (1, shapely.MultiPoint(points), {}))).positions_m) == 3
+    rows = zip([1, 2, 3], points, [{"id": 101}, {"id": None}, {"id": 103}], strict=True)
+    assert load_layout(features(path, *rows)).geography.names == ("101", "", "103")
+
+
+def test_degrees_called_x_and_y_are_not_dropped_for_the_metres_beside_them(tmp_path: Path) -> None:
+    path, rows = tmp_path / "motes.csv", "10,46,0,0,0\n10,46.001,1,0,111.15\n"
+    path.write_text("X,Y,id,x,y\n" + rows)
+    with pytest.raises(UserError, match="longitude,latitude"):
+        load_layout(path)
+    path.write_text("longitude,latitude,id,x,y\n" + rows)
+    assert load_layout(path).geography.locate(0, 0) == pytest.approx((10, 46))

@@ -189,3 +189,22 @@ def test_what_a_runs_own_flights_may_have_brought_is_not_called_late(tmp_path: P
     assert "Not looked at" in Watched(tmp_path).words("header")
     frostline("fly", tmp_path, "--flight", 1)
     assert "Not looked at" not in Watched(tmp_path).words("header")
+
+
+def test_a_run_whose_flights_were_not_all_looked_at_is_not_called_free_of_trouble(tmp_path: Path) -> None:
+    play_mesh(tmp_path, hours=4, flight=[{"at": 1.9}, {"at": 3.5}])
+    frostline("fly", tmp_path, "--flight", 0)
+    assert "Not all was looked at" in Watched(tmp_path).words("header")
+    frostline("fly", tmp_path, "--flight", 1)
+    assert "No sign of trouble" in Watched(tmp_path).words("header")
+
+
+@pytest.mark.parametrize(("dies_at", "is_in_doubt"), [(2.9, True), (3.01, False)])
+def test_pending_readings_that_a_runs_own_flight_may_have_taken_are_not_called_lost(
+    tmp_path: Path, dies_at: float, is_in_doubt: bool
+) -> None:
+    faults = [{"kind": "partition", "at": 1, "until": 4, "motes": [0]}]
+    faults.append({"kind": "destroy", "at": dies_at, "motes": [0]})
+    settings = {"motes": 12, "neighbours": 11, "readings_per_hour": 24, "quorum": 5, "holders": 3}
+    play_mesh(tmp_path, fault=faults, hours=5, flight=[{"at": 3}], **settings)
+    assert ("Their mote died" in Watched(tmp_path).words("header")) == is_in_doubt

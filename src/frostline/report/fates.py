@@ -41,11 +41,11 @@ class FateCount(NamedTuple):
 
 
 def count_fates(
-    history: History, home: Container[str] | None, unopened_at: float = -math.inf
+    history: History, home: Container[str] | None, unopened: Sequence[float] = ()
 ) -> list[FateCount]:
     """A line for each fate that occurs. `home` has the ids that the drone returned, if they are known.
 
-    `unopened_at` is the hour of the last flight whose readings it lacks.
+    `unopened` are the hours of the flights whose readings it lacks.
     """
     record = history.record
     dead = {mote for fault in record.faults if fault.kind in DEATHS for mote in fault.motes}
@@ -66,19 +66,25 @@ def count_fates(
         lost = (mote for mote in damaged if history.may_have_lost(mote, sealed_at, record.hours))
         return len(damaged) <= spare or int(sound[list(lost)].sum()) <= spare
 
+    def was_on_its_mote(row: LedgerRow, at: float) -> bool:
+        is_gone = history.faults_of(row.mote, DEATHS, at) or history.may_have_lost(row.mote, row.at, at)
+        return row.at <= at < row.expired_at and not is_gone
+
     def fate_of(row: LedgerRow) -> Fate:
         if row.outcome != "accepted":
             return Fate.REFUSED if row.outcome == "refused" else Fate.UNANSWERED
         if home is not None and row.reading in home:
             return Fate.HOME
         if row.sealed_at < math.inf:
-            if home is None or row.sealed_at <= unopened_at:
+            if home is None or any(row.sealed_at <= at for at in unopened):
                 return Fate.UNOPENED
             if row.at < record.hours - record.survey.window_hours:
                 return Fate.TOO_OLD
             if record.survey.motes - len(dead) < record.survey.quorum:
                 return Fate.TOO_FEW
             return Fate.SEALED if has_a_sound_quorum(row.sealed_at) else Fate.UNSOUND
+        if any(was_on_its_mote(row, at) for at in unopened):  # a flight takes pending readings too
+            return Fate.UNOPENED
         if row.expired_at < math.inf:
             return Fate.EXPIRED
         is_orphaned = row.mote in dead or history.may_have_lost(row.mote, row.at, record.hours)

@@ -68,8 +68,8 @@ class MeshView:
             and not history.may_have_lost(mote, since, record.hours)
         }
         own = [] if phase in ("running", "stopped") else [flight.at for flight in record.flights]
-        unopened = (at for at in own if not any(abs(at * HOUR_S - at_s) < 1 for at_s in flown_s))
-        self.whereabouts = count_fates(history, archived, max(unopened, default=-np.inf))
+        unopened = [at for at in own if not any(abs(at * HOUR_S - at_s) < 1 for at_s in flown_s)]
+        self.whereabouts = count_fates(history, archived, unopened)
         necks = binding_necks(history) if self.fates["pending"] else []
         self.waiting = why_pending(history, necks, archived, last_reasons(follower.mote_events))
         self.late = {

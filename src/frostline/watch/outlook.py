@@ -18,7 +18,7 @@ class Outlook(NamedTuple):
     flown_hours: int  # up to the last flight
     on_the_motes: int | None  # readings that are not home, and not in doubt. Only the testbed knows
     unsealed: int  # of those
-    unopened: int  # sealed readings that a run's own flights may have brought, though no archive has them
+    unopened: int  # readings that a run's own flights may have brought, though no archive has them
     in_doubt: list[FateCount]  # or lost. Only the testbed knows these too
     silent: int  # motes, by an archive. Only their later readings are at risk: the drone took the rest
     unlinked: int  # likewise

@@ -24,9 +24,10 @@ def mote_id(value: str | int, motes: int, where: str) -> int:
 class Row:
     """One line of a file, whose cells are checked as they are taken."""
 
-    def __init__(self, cells: dict[str, str], where: str) -> None:
+    def __init__(self, cells: dict[str, str], where: str, is_ended: bool = True) -> None:
         self.cells = cells
         self.where = where
+        self.is_ended = is_ended  # by a line break
 
     def text(self, column: str) -> str:
         """Empty if there is no such column."""
@@ -62,7 +63,9 @@ def read_rows(
     path: Path, named_by: str, header: str, fits: Callable[[Sequence[str]], object]
 ) -> Iterator[Row]:
     """`header` is what to suggest if the file's own, in lower case, does not fit."""
-    lines = csv.reader(read_text(path, named_by).splitlines())
+    text = read_text(path, named_by)
+    unended = 0 if text.endswith("\n") else len(text.splitlines())
+    lines = csv.reader(text.splitlines())
     try:
         columns = [column.strip().lower() for column in next(lines, [])]
         if not fits(columns):
@@ -71,7 +74,7 @@ def read_rows(
             where = f"{path}: line {lines.line_num}: "
             if len(cells) != len(columns):
                 raise UserError(f"{where}{len(cells)} values; give one for each of {','.join(columns)}")
-            yield Row(dict(zip(columns, cells, strict=True)), where)
+            yield Row(dict(zip(columns, cells, strict=True)), where, lines.line_num != unended)
     except csv.Error as error:
         raise UserError(f"{path}: line {lines.line_num}: not CSV; mend this: {error}") from error
 

@@ -110,7 +110,9 @@ def _is_header_of_a_route(columns: Sequence[str]) -> bool:
 
 def _is_header(columns: Sequence[str]) -> bool:
     """A table from a GIS or a GPS has many columns besides. In one of metres, another is a misspelling."""
-    return bool(degree_keys(columns)) or _IN_METRES <= set(columns) <= _IN_METRES | {"name", "battery_j"}
+    is_each_once = len(set(columns)) == len(columns)  # ogr2ogr writes degrees as X,Y beside the fields x,y
+    is_in_metres = is_each_once and _IN_METRES <= set(columns) <= _IN_METRES | {"name", "battery_j"}
+    return bool(degree_keys(columns)) or is_in_metres
 
 
 def _rows_of_points(path: Path, named_by: str, is_counted: bool) -> list[Row]:
@@ -122,11 +124,15 @@ def _rows_of_points(path: Path, named_by: str, is_counted: bool) -> list[Row]:
     require_file(path, named_by)
     rows = []
     features = gdal.read_features(path, gdal.POINTS, "a layout", is_counted)
+    has_ids = any(_as_text(one.attributes.get(key)) for one in features for key in ("id", "mote"))
     for number, (shape, attributes) in enumerate(features, 1):
         cells = {key: _as_text(attributes.get(key)) for key in ("id", "name", "battery_j", "x", "y", "desc")}
         cells["id"] = cells["id"] or _as_text(attributes.get("mote"))  # as an export has it
-        cells["id"] = cells["id"] or _as_text(attributes.get(gdal.FEATURE_ID))
-        for longitude, latitude in shapely.get_coordinates(shape).tolist():
+        places = shapely.get_coordinates(shape).tolist()
+        # A GIS numbers its features as it likes, so that counts only for a point that has nothing else.
+        if not has_ids and not cells["name"].strip() and len(places) == 1:
+            cells["id"] = _as_text(attributes.get(gdal.FEATURE_ID))
+        for longitude, latitude in places:
             degrees = {"longitude": str(longitude), "latitude": str(latitude)}
             rows.append(Row(cells | degrees, f"{path}: point {number}: "))
     return rows
