@@ -9,6 +9,6 @@ One upgraded mote among older ones misread their summaries, which drove every ro
 
 **The fix.** The format is 5, for frames, visits, flash and the archive, and the purposes of the mesh's MACs name it. Motes of 4 and 5 ignore each other, and the drone names them.
 
-**The tests.** In `tests/formats/test_versions.py`: `test_a_frame_of_format_4_is_not_authentic`, and the cases for 4 of `test_motes_whose_reports_have_a_former_layout_…` and `test_a_former_archive_…`.
+**The tests.** In `tests/formats/test_versions.py`: `test_a_frame_of_a_former_format_is_not_authentic`, and the cases for 4 of `test_motes_whose_reports_have_a_former_layout_…` and `test_a_former_archive_…`.
 
 **What it cost.** Going on from 674ba182 is [an upgrade](../docs/formats.md#versions) like any other.

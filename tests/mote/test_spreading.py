@@ -9,6 +9,7 @@ import pytest
 from frostline.formats.survey import HOUR_S
 from frostline.mote.round.commit import Disseminating
 from frostline.mote.round.participant import Participant
+from frostline.mote.storage.store import Store
 from tests.mote.test_store import store_round
 from tests.support.bench import SIX
 from tests.support.desk import Desk
@@ -144,6 +145,27 @@ def test_a_boot_holds_old_readings_back_only_in_a_stall_with_little_room(
         store_round(host.mote.store, tick, int(has_sealed and tick == rounds))
     host.offer()
     assert len(host.reboot().mote.source.choose(False, 0)[0]) == sent
+
+
+def test_rounds_in_which_a_source_was_alone_do_not_pass_for_having_spread_its_readings(
+    tmp_path, monkeypatch
+) -> None:
+    monkeypatch.setattr(Store, "has_room_to_spread_again", lambda _: False)
+    desk = started(tmp_path, monkeypatch, *SIX, "--motes", 14, motes=range(7))
+    for mote in range(1, 7):
+        desk.kill(mote)
+    readings = []
+    for _ in range(8):
+        readings.append(desk.awake()[0].offer(bytes(64)))
+        desk.wait(HOUR_S)
+    for mote in range(1, 7):
+        desk.start(mote)
+    desk.kill(0)
+    desk.start(0)
+    desk.wait(8 * HOUR_S)
+    desk.kill(0)
+    desk.fly("--trust-clock")
+    assert set(readings) <= set(desk.export()[0])
 
 
 def rounds_of(host: MoteHost, sizes: list[int], heard: list[list[int]]) -> Counter[bytes]:

@@ -127,8 +127,11 @@ class Source:
         A reading is spread once whatever the prospects. It goes again only when the mesh can seal, and
         once it is old, only as the round has room, so that a backlog does not delay new readings.
         Nor does it go again while no decision reaches this mote, or the others would store it in each round.
-        One that is due to be spread again waits for a round in which this mote is not alone.
+        One that is due to be spread again waits for a round in which this mote is not alone. With little room
+        all do, or a boot would take such rounds for having spread them.
         """
+        if is_alone and not self._store.has_room_to_spread_again():
+            return [], len(self._store.pending)
         rounds, first, last = self._unanswered
         is_deaf = rounds >= _UNANSWERED_MIN and last - first >= _URGENT_S_MAX
         can_seal &= not is_deaf
