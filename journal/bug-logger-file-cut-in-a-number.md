@@ -10,4 +10,4 @@
 
 **Cost.** A whole file may be refused until it is given a line break. A logger whose decimals vary can still lose the last of them unseen, if no other value in the file has more.
 
-**Tests.** `tests/live/test_cut_logger_file.py`.
+**Tests.** `tests/exports/test_cut_logger_file.py`.

@@ -13,7 +13,7 @@ WHOLE = "time,0,1\n2026-08-01T06:00,-1.25,-12.50\n2026-08-01T07:00,-1.50,-12.75"
 @pytest.mark.parametrize("cut", range(1, len("-12.75") + 1))
 def test_a_last_number_that_may_be_cut_short_is_refused_until_its_line_is_ended(tmp_path: Path, cut: int):
     (path := tmp_path / "log.csv").write_text(WHOLE[:-cut])
-    with pytest.raises(UserError, match="line 3: .*line break"):
+    with pytest.raises(UserError, match=r"line 3: .*line break"):
         read_profiles(path)
     path.write_text(WHOLE[:-cut].rstrip("-") + "\n")
     assert len(read_profiles(path)[1]) == 2
