@@ -41,6 +41,11 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A24: motes that are added after a missed flight cost the earlier verdicts (partly open)](bug-a24-motes-added-after-a-missed-flight.md)
 - [A25: a mote stays `behind` past its deadline (open)](bug-a25-behind-past-the-deadline.md)
 - [A26: a restored archive can give the key to a mote whose retirement it lost (open)](bug-a26-key-for-a-mote-retired-unawares.md)
+- [A27: flights on time were overdue for a window after a recovery](bug-a27-overdue-for-a-window-after-a-recovery.md)
+- [A28: a rollback to a briefing by 0.2.0 looks like a missed flight (open)](bug-a28-rollback-looks-like-a-missed-flight.md)
+- [A pending reading whose second round was small never had a third](bug-a-missed-turn-was-the-last.md)
+- [A round that could not seal counted as having spread readings that reached nobody](bug-a-round-that-reached-nobody-counted-as-spread.md)
+- [A mote among those of another release blamed the survey or the key](bug-another-release-was-called-another-survey.md)
 - [An archive of 0.1.0 was "not a drone's archive"](bug-archive-of-the-first-release.md)
 - [A very large backlog was given no share at all](bug-backlog-share-rounds-to-nothing.md)
 - [A backup of a fast flight, or of an unfinished recovery, saw no missed flight](bug-backup-excuses-a-missed-flight.md)
@@ -50,11 +55,14 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A clock at 1970 made a series into one profile, dated hour 0](bug-boot-in-1970-collapses-profiles.md)
 - [A daemon that started without its co-processor's clock misdated readings](bug-boot-without-the-coprocessor.md)
 - [A borehole lost a name that equalled its mote's id](bug-borehole-lost-its-number.md)
+- [A brown-out just after a sync ended a run on processes](bug-brown-out-after-a-sync.md)
 - [A `LiveMesh` answered for the mesh that had been in its folder](bug-client-answered-for-the-last-mesh.md)
+- [`clock.txt` ended a doubt of the clock that came later](bug-clock-file-ended-a-later-doubt.md)
 - [`clock.txt` was deleted while the flash held an older setting](bug-clock-file-goes-too-soon.md)
 - [A clock that was set while the flash failed was unset by the next start](bug-clock-set-in-ram-only.md)
 - [A kill on a full flash made sealed readings `unknown`](bug-compaction-dropped-an-untold-fate.md)
 - [Compared means included time that the boreholes did not share](bug-compared-means-span-gaps.md)
+- [On a bench, a co-processor that returned ahead spoiled a correction](bug-coprocessor-returned-ahead.md)
 - [One corrected bit made a mote `behind` a window later](bug-corrected-bit-was-dated-late.md)
 - [A curve was drawn across gaps of three days](bug-curve-bridges-gaps.md)
 - [The export of a damaged archive replaced the last good one](bug-damaged-archive-replaces-the-export.md)
@@ -66,7 +74,10 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A recovery whose key was declined excused every strange roster](bug-declined-recovery-excuses-rosters.md)
 - [A boot on the host's clock could leave a wrong time unmarked](bug-doubt-of-a-coprocessors-clock-was-lost.md)
 - [A clock that was in doubt dated a missed flight](bug-doubted-clock-dates-a-missed-flight.md)
+- [A drone that was upgraded before its motes left no way to fly](bug-drone-upgraded-before-its-motes.md)
 - [A mote that died in every round made itself the root of the next](bug-dying-root-leads-every-round.md)
+- [Each boot spread all pending readings again, and the copies filled the flash](bug-each-boot-spread-all-pending-readings-again.md)
+- [Readings that expired in a round were reported as damage](bug-expired-readings-were-reported-as-damage.md)
 - [An export erased the only copy of health reports](bug-export-erased-health-reports.md)
 - [An export took the old origin with the new metres](bug-export-mixes-two-instants.md)
 - [An export replaced the only copy of sealed readings](bug-export-replaced-the-only-copy.md)
@@ -93,6 +104,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A restored archive gave the key to a mote that a missed flight had retired](bug-key-for-a-mote-retired-in-a-missed-flight.md)
 - [A restored archive gave the key to a retired mote that it met first](bug-key-for-a-retired-mote-met-first.md)
 - [A flight that died as it set a rolled-back mote left wrong times stamped](bug-killed-flight-after-rollback.md)
+- [A flight that died at the setting forgot that it had met another device](bug-killed-flight-forgets-another-device.md)
 - [A recovery that was killed before its clock was trusted excused later flights](bug-killed-recovery-excuses-later-flights.md)
 - [Known damage counted as new once a part of it had been erased](bug-known-damage-was-new-again.md)
 - [A late first flight lost readings, and `watch` saw no trouble](bug-late-first-flight-was-no-trouble.md)
@@ -100,11 +112,15 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A period was complete though its late profiles were lost in a gap](bug-late-profiles-in-a-gap.md)
 - [Every flight but the first deleted a team's own `next.csv`](bug-later-flight-deletes-next-csv.md)
 - [A later roll call took in motes that lacked the key](bug-later-roll-call-takes-in-keyless-motes.md)
+- [After a restore, a later sortie gave the key to a retired mote](bug-later-sortie-gives-the-key-to-a-retired-mote.md)
+- [A layout's own numbers were dropped, and boreholes came out at other motes' places](bug-layouts-lost-their-numbers.md)
 - [A live mesh whose log lacked a roll call was `OLD ARCHIVE` for good](bug-live-backup-was-old-for-good.md)
 - [A flight in the testbed wrote an edited layout over the archive's](bug-live-mesh-takes-any-layout.md)
 - [On processes in lock step, `corrupt` spared what was not synced](bug-lock-step-spared-unsynced-writes.md)
 - [A logger's file with no header still lost its first row if its times ended in Z](bug-logger-file-in-utc-lost-its-first-row.md)
 - [A logger's file with no header lost its first row](bug-logger-file-lost-its-first-row.md)
+- [A logger's file with no header lost a first row whose date was not ISO 8601](bug-loggers-first-row-in-another-notation.md)
+- [A boot took a source's lone rounds for having spread its readings](bug-lone-rounds-passed-for-spreading.md)
 - [A loss before the first cover was put down to the first meeting](bug-loss-before-the-first-cover.md)
 - [With its archive lost, the drone trusted a wrong clock](bug-lost-archive-trusts-a-wrong-clock.md)
 - [M1: a mote that had been down passed old rounds off as young](bug-m1-old-rounds-passed-for-young.md)
@@ -132,6 +148,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [M13: a mote whose flash took no writes fell mute as the drone approached](bug-m13-mute-on-approach.md)
 - [M14: a stalled line hung the daemon](bug-m14-stalled-line.md)
 - [M15: a full disk lost the fates beyond the last 960](bug-m15-fates-beyond-the-index.md)
+- [M15: a broken link that was known began the window anew at each further damage](bug-m15-known-link-restarted-ages.md)
 - [M15: each restart of the system made an expiry later](bug-m15-restarts-delay-an-expiry.md)
 - [M15: steps of the clock still expired readings early](bug-m15-steps-of-the-clock.md)
 - [M15: a reading's fate was told wrongly](bug-m15-wrong-fates.md)
@@ -139,7 +156,8 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [M17: a roll call kept twins that only relay, so nothing sealed](bug-m17-roll-call-keeps-twins.md)
 - [M18: after an upgrade, motes that flights had passed by doubted their roster](bug-m18-upgrade-doubts-unvisited-motes.md)
 - [M19: a full flash gives up the pending readings of other motes (partly open)](bug-m19-full-flash-drops-unsealed-rounds.md)
-- [M21: a pending reading is not spread again when others take its holders' place](bug-m21-holders-are-replaced.md)
+- [M21: a pending reading is not spread again when others take its holders' place (partly open)](bug-m21-holders-are-replaced.md)
+- [M23: a doubt of the clock was lost if the host's was put right before a restart](bug-m23-doubt-lost-when-the-host-is-put-right.md)
 - [Means followed the rate of logging](bug-means-followed-the-logging-rate.md)
 - [A change of key put motes on the roster that never got the key](bug-members-without-the-key.md)
 - [A mended archive lost its mode, and a full disk was said to leave it untouched](bug-mended-archive-loses-its-mode.md)
@@ -152,6 +170,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A missed flight went unnoticed while a recovery's key waited](bug-missed-flight-while-a-recovery-waits.md)
 - [A mistyped `--out` began a second archive](bug-mistyped-out-begins-an-archive.md)
 - [A backup that had missed a roll call was upheld by the motes that were never told of it](bug-most-motes-uphold-a-backup.md)
+- [Motes that were switched on beside full tables formed a mesh of their own](bug-motes-beside-full-tables-never-joined.md)
 - [`--speed nan` made an unusable survey, and some folders' names gave a traceback](bug-nan-and-odd-folder-names.md)
 - [A mote whose clock had jumped did not find the neighbours that missed its sweep](bug-neighbours-that-miss-a-sweep.md)
 - [After `OLD ARCHIVE`, the newest archive was refused as `--out`](bug-newest-archive-refused-after-an-old-one.md)
@@ -168,6 +187,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A program that had the archive open deleted what a sortie had saved](bug-open-sqlite-client-undoes-a-flight.md)
 - [After `--recover` the next flight was overdue since the first window](bug-overdue-after-a-recovery.md)
 - [Two exports into one folder published each other's files](bug-overlapping-exports-mix-flights.md)
+- [After a forged roster just below 32,768, the drone's own later ones passed for forged](bug-own-high-roster-passes-for-forged.md)
 - [A survey's own layout was refused](bug-own-layout-is-refused.md)
 - [After a recovery, an added mote made the only archive `OLD`](bug-own-roster-makes-the-archive-old.md)
 - [After days of uptime a step of the clock did not end a run](bug-pace-tolerance-grows.md)
@@ -195,8 +215,10 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A recovery stopped all sealing, once the roster had reached version 16](bug-recovery-stops-sealing.md)
 - [A backup that was refused in the air passed for a missed flight](bug-refused-backup-passes-for-a-missed-flight.md)
 - [A refused flight upgraded another survey's archive unchecked](bug-refused-flight-upgrades-unchecked.md)
+- [After an upgrade or a recovery, a mote that came back voided every hour since](bug-reinstatement-voids-the-season.md)
 - [Randomness that repeated between boots made a false seal](bug-repeated-randomness.md)
 - [A second `--retire` dropped the first](bug-repeated-retire.md)
+- [`report` called readings saved that the living motes could not give](bug-report-counted-on-motes-off-the-roster.md)
 - [After a restart of all motes the last round's readings were exported as pending](bug-restart-forgets-a-seal.md)
 - [A restored survey folder overlooked the motes that were added since](bug-restored-folder-overlooks-added-motes.md)
 - [A roll call put to use a key that a retired mote had](bug-retired-mote-holds-the-waiting-key.md)
@@ -247,6 +269,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [T9: waits that did not end, and commands that stopped a live mesh](bug-t9-waits-and-stopped-meshes.md)
 - [T10: a trial reading kept the alert for gaps on](bug-t10-a-trial-reading-kept-the-alert-on.md)
 - [T11: `check` found false breaches after a recovery on a live mesh](bug-t11-check-after-a-live-recovery.md)
+- [T12: `merge` passed a log that lacked its last few lines](bug-t12-merge-passed-a-log-without-its-last-lines.md)
 - [A table that was full of dead neighbours took no new one](bug-table-full-of-the-dead.md)
 - [A flight deleted a team's own mission](bug-teams-own-mission-is-deleted.md)
 - [A team's row went to an added mote](bug-teams-row-goes-to-the-added-mote.md)
@@ -255,10 +278,13 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [Two boreholes had one site_id](bug-two-boreholes-one-site-id.md)
 - [Two layouts had the number 3, and a flight between them marked the only archive old](bug-two-layouts-under-format-3.md)
 - [Two layouts had the number 4](bug-two-layouts-under-format-4.md)
+- [A vote had two meanings under format 5](bug-two-meanings-under-format-5.md)
 - [A source that never heard a decision filled every other flash](bug-unanswered-source-fills-the-flash.md)
 - [Exports and pages gave an undated flight a date](bug-undated-flight-is-dated.md)
 - [A recovery with its clock in doubt excused flights that were missed after it](bug-undated-recovery-excuses-later-flights.md)
 - [An unfinished query in another program made the archive forget flights](bug-unfinished-query-loses-flights.md)
+- [The codewords of a round that could not seal stayed in RAM](bug-unsealed-codewords-were-not-synced.md)
+- [A set-back that the flash would not take let readings expire early](bug-unwritten-set-back.md)
 - [`up` cut a live mesh's log at a zeroed sector](bug-up-cut-the-log-at-a-zeroed-sector.md)
 - [A roster that an earlier release had closed never opened again](bug-upgraded-archive-cannot-reinstate.md)
 - [After an upgrade, a run of hosts was "another run"](bug-upgraded-host-was-another-run.md)
@@ -270,9 +296,12 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [Readings that wipes had destroyed were called saved](bug-watch-calm-after-wipes.md)
 - [`watch` was calm when too few motes were left to hold a seal](bug-watch-calm-with-too-few-holders.md)
 - [`watch` counted on motes whose flash could not be read](bug-watch-counted-unreadable-motes.md)
+- [`watch` called readings late that a run's own flights had brought](bug-watch-ignored-a-runs-own-flights.md)
+- [`watch` listed sound motes to be replaced after the first flight](bug-watch-listed-motes-that-had-just-booted.md)
 - [`watch` missed long waits for a seal, and saw one that was not there](bug-watch-misjudged-waits.md)
 - [`watch` saw a wait of three hours in a survey ten minutes old](bug-watch-saw-a-wait-that-never-was.md)
 - [On a real survey `watch` never said that sealing had stopped](bug-watch-silent-on-stopped-sealing.md)
+- [`watch` still dated a flight whose clock was in doubt](bug-watch-still-dated-an-undated-flight.md)
 - [One visit to a dying board put all its readings in doubt](bug-whole-season-in-doubt.md)
 - [Retiring motes that a lost roll call had taken in gave a false `complete`](bug-written-off-motes-uphold-a-backup.md)
 - [A wrong flight expired a young reading after a boot at 1970, and right flights did not expire an old one](bug-wrong-flight-after-1970.md)

@@ -84,6 +84,13 @@ def test_a_mote_whose_best_neighbours_are_dead_asks_the_living_for_the_next_roun
     assert not breaches(tmp_path)
 
 
+def test_motes_that_are_switched_on_beside_tables_full_of_the_living_join_the_mesh(tmp_path: Path) -> None:
+    late = {"at": 0, "kind": "crash", "motes": list(range(28, 38)), "until": 3}
+    radio = {"model": "board", "neighbours": 37, "loss": 0}
+    play_mesh(tmp_path, motes=38, k=10, quorum=25, holders=5, hours=6, seed=2, radio=radio, fault=[late])
+    assert not breaches(tmp_path)
+
+
 def test_a_table_that_overhears_gives_half_of_its_places_to_new_neighbours_once_the_old_are_silent() -> None:
     neighbours = NeighbourTable(0)
     old, new = range(1, NEIGHBOURS_MAX + 1), range(100, 100 + NEIGHBOURS_MAX)

@@ -5,14 +5,16 @@ from collections.abc import Callable
 import pytest
 
 from frostline.formats.cc2420 import ON_S_PER_HOUR, TICKS_PER_S
-from frostline.formats.csl import MESSAGES_BYTES
+from frostline.formats.csl import MESSAGES_BYTES, Beacon, pack_beacon
 from frostline.formats.hint import LinkHint
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.mote.link.mac import Parcel
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX, NeighbourTable
 from frostline.mote.link.orders import ticks
+from frostline.mote.link.timed_orders import ANYONE, Heard
 from frostline.mote.link_layers.csl import snapshot
 from frostline.mote.link_layers.csl.agenda import Agenda, Step
+from frostline.mote.link_layers.csl.beacons import take_beacon
 from frostline.mote.link_layers.csl.jumps import Jumps
 from frostline.mote.link_layers.csl.link_clock import LinkClock
 from frostline.mote.link_layers.csl.on_time import OnTime
@@ -390,3 +392,21 @@ def test_a_peer_whose_link_a_hint_has_pushed_out_can_still_report() -> None:
         assert station.meet(mote, 1, 1, False)
         station.take_report(mote, 90)
     assert len(station.links.table) <= station.links.capacity
+
+
+@pytest.mark.parametrize(
+    ("is_search", "is_forged", "places"), [(True, False, 1), (False, False, 0), (True, True, 0)]
+)
+def test_only_searches_take_a_good_links_place_and_unmeasured_ones_share_it(
+    is_search: bool, is_forged: bool, places: int
+) -> None:
+    station = new_node().mac.station
+    known = list(range(1, 1 + station.links.capacity))
+    for mote in known:
+        station.meet(mote, mote, 0, False)
+        station.links[mote].note_beacons(30, 30)
+    key = b"another key" if is_forged else station.key
+    for stranger in range(30, 60):
+        frame = pack_beacon(key, stranger, Beacon(is_search, False, 0, 0, 0, False, ()))
+        assert bool(take_beacon(station, Heard(stranger, ANYONE, frame, SECOND))) == bool(places)
+    assert [mote for mote in station.peers.table if mote in known] == known[places:]

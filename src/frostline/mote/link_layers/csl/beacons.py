@@ -116,13 +116,16 @@ class SendBeacon(Step):
 
 
 def take_beacon(station: Station, heard: Heard) -> tuple[Peer, Beacon] | None:
+    """A mote that searches may have no other way into the mesh, so even a table of good links takes it."""
     beacon = open_beacon(station.key, heard.sender, heard.frame)
-    peer = (
-        station.meet(heard.sender, station.clock.during(heard.tick), beacon.stamp, beacon.is_unsteady)
-        if beacon
-        else None
-    )
-    if beacon is None or peer is None:
+    if beacon is None:
+        return None
+    time = station.clock.during(heard.tick)
+    peer = station.meet(heard.sender, time, beacon.stamp, beacon.is_unsteady)
+    if peer is None and beacon.is_search:
+        station.peers.make_room_for(heard.sender)
+        peer = station.meet(heard.sender, time, beacon.stamp, beacon.is_unsteady)
+    if peer is None:
         return None
     if beacon.links or beacon.lists_all:
         station.links.take_early_report(

@@ -73,10 +73,10 @@ class Peers:
         self.note_heard(peer, time)
         return peer
 
-    def make_room_for(self, caller: int) -> None:
-        """The radio has acknowledged its call, so it must be heard out. The longest silent gives way."""
+    def make_room_for(self, sender: int) -> None:
+        """It searches, or the radio has acknowledged its call. The longest silent gives way."""
         links = self.links.table
-        if caller not in links and len(links) >= PEERS_MAX:
+        if sender not in links and len(links) >= PEERS_MAX:
             del links[min(links, key=lambda mote: self.table[mote].heard_at if mote in self.table else -inf)]
 
     def _take_stamp(self, peer: Peer, time: float, offset: float, expects_jump: bool) -> bool:
