@@ -33,10 +33,10 @@ class Appointment(NamedTuple):
     joined: dict[int, float]  # by mote: the hour by which it had
 
 
-def crash_of_half(appointment: Appointment) -> dict[str, Any]:
-    """Once that round has all of those motes, so that they lose it. Its root is spared."""
+def crash_of_half(appointment: Appointment, have_joined: bool) -> dict[str, Any]:
+    """Once that round has all of those motes, or 20 s after its start. Its root is spared."""
     struck = [mote for mote in range(0, MOTES, 2) if mote != appointment.root]
-    at = max(appointment.joined[mote] for mote in struck)
+    at = max(appointment.joined[mote] for mote in struck) if have_joined else appointment.due + 20 * SECOND
     return {"at": at, "until": at + 36 * SECOND, "kind": "crash", "motes": struck}
 
 
@@ -70,19 +70,11 @@ def test_a_wait_ends_at_the_next_retry_time_or_is_left_as_it_is() -> None:
     assert without.round_up(77) == 77
 
 
-def test_a_round_that_loses_half_of_the_motes_as_it_grows_breaks_no_promise(
-    tmp_path: Path, appointment: Appointment
-) -> None:
-    due = appointment.due
-    early = {"at": due + 20 * SECOND, "until": due + 56 * SECOND}
-    mesh_with(tmp_path, due + 2, crash_of_half(appointment) | early).run()
-    assert not breaches(tmp_path)
-
-
+@pytest.mark.parametrize("have_joined", [False, True])
 def test_motes_that_were_cut_off_or_rebooted_listen_when_the_root_tries_again(
-    tmp_path: Path, appointment: Appointment
+    tmp_path: Path, appointment: Appointment, have_joined: bool
 ) -> None:
-    due, crash = appointment.due, crash_of_half(appointment)
+    due, crash = appointment.due, crash_of_half(appointment, have_joined)
     mesh_with(tmp_path / "first", due + 2, crash).run()
     assert not breaches(tmp_path / "first")
     retry, _, event = events_of(tmp_path / "first", RoundStarted, crash["at"])[0]
@@ -101,10 +93,11 @@ def test_motes_that_were_cut_off_or_rebooted_listen_when_the_root_tries_again(
     assert all(core.election._quiet_until_s > core.clock.monotonic_s for core in rebooted)
 
 
+@pytest.mark.parametrize("have_joined", [False, True])
 def test_a_retry_leaves_out_readings_that_came_after_the_failure(
-    tmp_path: Path, appointment: Appointment
+    tmp_path: Path, appointment: Appointment, have_joined: bool
 ) -> None:
-    due, crash = appointment.due, crash_of_half(appointment)
+    due, crash = appointment.due, crash_of_half(appointment, have_joined)
     simulator = mesh_with(tmp_path, due + 2, crash)
     simulator.run()
     retry = next(event for _, _, event in events_of(tmp_path, RoundDecided, due) if event.sealed)
@@ -129,13 +122,14 @@ def test_a_mote_that_has_lost_a_round_since_its_island_decided_starts_none_to_me
     assert decided.running and not lost.running
 
 
-@pytest.mark.parametrize("has_joined", [False, True])
+@pytest.mark.parametrize("when", ["after 20 s", "before it joins", "once it has joined"])
 def test_a_round_that_is_lost_by_a_reboot_counts_as_a_loss(
-    tmp_path: Path, appointment: Appointment, has_joined: bool
+    tmp_path: Path, appointment: Appointment, when: str
 ) -> None:
     due, root, joined = appointment
     mote = (root + 1) % MOTES
-    at = joined[mote] if has_joined else (due + joined[mote]) / 2
+    early = {"after 20 s": due + 20 * SECOND, "before it joins": (due + joined[mote]) / 2}
+    at = early.get(when, joined[mote])
     crash = {"at": at, "until": due + 0.2, "kind": "crash", "motes": [mote]}
     simulator = mesh_with(tmp_path, due + 1, crash)
     simulator.run_until(due + 0.2 + SECOND)
