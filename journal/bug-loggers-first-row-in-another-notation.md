@@ -6,7 +6,7 @@
 
 **Cause.** Only a date in ISO 8601 told a row from a header. Any later row in another notation is refused, so it took a file whose first row differs.
 
-**Fix.** A first cell with three digits or more is a date, unless it says `time` or `date` and does not begin as ISO 8601 does. A first row with no date at all still cannot be told from a header.
+**Fix.** A first cell with three digits or more is a date, unless it says `time` or `date` and does not begin as a date does. An independent test showed that `01/08/2026 0:00 Local Time` and `1-Aug` still passed for headings, so such beginnings count too, with the months' English names. A first row with no date at all still cannot be told from a header.
 
 **Cost.** A heading such as `UTC+01:00` is refused, with the form of a right one.
 

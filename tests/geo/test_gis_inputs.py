@@ -225,6 +225,13 @@ def test_a_points_number_is_its_motes_id_or_name(tmp_path: Path, suffix: str, nu
     assert add_layout(known, load_places(path, known, 3), path) == known
 
 
+@pytest.mark.parametrize("numbers", [[0, 1, 2, 1], [0, 1, 1, 2], [0, 1, 1]])
+def test_a_waypoint_that_is_given_twice_is_no_further_mote(tmp_path: Path, numbers: list[int]) -> None:
+    with pytest.raises(UserError, match="2 motes are called '1'"):
+        load_layout(numbered(tmp_path, "gpx", numbers))
+    assert len(load_layout(numbered(tmp_path, "gpx", sorted(set(numbers)))).positions_m) == len(numbers) - 1
+
+
 def test_no_features_id_is_made_up(tmp_path: Path) -> None:
     assert load_layout(numbered(tmp_path, "geojson", [7, None, 5])).geography.names == ("7", "", "5")
     with pytest.raises(UserError, match="1"):

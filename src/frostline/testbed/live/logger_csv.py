@@ -16,7 +16,11 @@ from frostline.formats.dates import parse_time
 from frostline.formats.probe import ProbeLayout, name_depths, probe_at
 from frostline.testbed.scenario.csv_inputs import Row, read_rows
 
-_DATE = re.compile("[0-9]{4}-(W[0-9]{2}|[0-9]{2}-[0-9]{2})|[0-9]{8}[T _][0-9]")
+_MONTH = "(JAN|FEB|MAR|APR|MAY|JUN|JUL|AUG|SEP|OCT|NOV|DEC)"
+_DATE = re.compile(  # how one begins, whatever words follow
+    "[0-9]{4}-W[0-9]{2}|[0-9]{8}[T _][0-9]|[0-9]{1,4}[-/.][0-9]"
+    f"|[0-9]+[-/. ]*{_MONTH}|{_MONTH}[A-Z]*[-/. ]+[0-9]"
+)
 _DATE_DIGITS_MIN = 3  # as in "Aug 1 26"
 _HEADER = "`time` and then depths in metres, each deeper than the last, such as time,0,0.2,0.5"
 

@@ -42,6 +42,8 @@ def load_layout(path: Path, named_by: str = "") -> Layout:
     ids = {row.text("id") for row in rows}
     has_own_ids = degree_keys(rows[0].cells) or not any(one.lstrip("+-").isdecimal() for one in ids)
     if has_own_ids and ids != set(map(str, range(len(rows)))):
+        planned = [row.text("name") for row in rows if _planned_id(row) is not None]
+        require_distinct(planned, path, ", or take out a waypoint that is a copy")
         rows = _in_a_plans_order(rows)
         names = ["" if _planned_id(row) == mote else _own_name(row) for mote, row in enumerate(rows)]
         return _layout_of(rows, names, path)
