@@ -41,7 +41,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A24: motes that are added after a missed flight cost the earlier verdicts (partly open)](bug-a24-motes-added-after-a-missed-flight.md)
 - [A25: a mote stays `behind` past its deadline (open)](bug-a25-behind-past-the-deadline.md)
 - [A26: a restored archive can give the key to a mote whose retirement it lost (open)](bug-a26-key-for-a-mote-retired-unawares.md)
-- [A27: flights on time were overdue for a window after a recovery](bug-a27-overdue-for-a-window-after-a-recovery.md)
+- [A27: flights on time are overdue for a window after a recovery (open)](bug-a27-overdue-for-a-window-after-a-recovery.md)
 - [A28: a rollback to a briefing by 0.2.0 looks like a missed flight (open)](bug-a28-rollback-looks-like-a-missed-flight.md)
 - [A pending reading whose second round was small never had a third](bug-a-missed-turn-was-the-last.md)
 - [A round that could not seal counted as having spread readings that reached nobody](bug-a-round-that-reached-nobody-counted-as-spread.md)

@@ -1,15 +1,18 @@
-# A27: flights on time were overdue for a window after a recovery
+# A27: flights on time are overdue for a window after a recovery (open)
 
-**Found by** an independent test of the drone, on real daemons, after [the first mend](bug-overdue-after-a-recovery.md).
+**Found by** an independent test of the drone, on real daemons, after [the first mend](bug-overdue-after-a-recovery.md). One of the operator's tools saw the same after all motes had restarted, as at an upgrade.
 
-**How it showed.** With flights every 1.5 hours and a window of 4, `fly` said `OVERDUE` once after a `--recover`, and three times if the archive had been lost.
+**How it shows.** With flights every 1.5 hours and a window of 4, `fly` said `OVERDUE` once after a `--recover`, and three times if the archive had been lost. Nothing is lost by that.
 
-**Cause.** Only a flight that was sure of its whole window put the next one off. For a window after a recovery none can be, since no mote vouches for the time before.
+**Cause.** Only a flight that was sure of its whole window puts the next one off. For a window after a recovery or a restart of all none can be, since no mote vouches for the time before.
 
-**Mend.** Meanwhile two kinds of flight put the next one off too. One is the flight that sees the lost rosters close, if it has heard a quorum. By then all but half a quorum of motes have been met since the recovery, or retired. The other is a flight whose covers reach back to within an hour of that closing. It bears on the deadline only, and on no verdict.
+**Two mends were tried, and both are undone.** Each let a flight with no current quorum put the next one off, and so narrowed promise D24.
 
-**The same after an upgrade.** An independent test of the operator's tools saw it for a window after all motes had restarted. So a flight over real motes also puts the next off if it has taken all from every mote in service, and none has had flash errors. A quorum would not do: the motes cannot tell a restart from a rollback, and one that was not met may hold what they lost. The deadline then stands, and so it does on a live mesh, whose flights do not ask for all (`test_a_flight_that_takes_all_from_every_mote_puts_the_next_off`, in `tests/device/test_restarts.py`).
+| the flight that put the next off | why it is undone |
+| --- | --- |
+| saw the lost rosters close and heard a quorum, or reached back to within an hour of that closing | A quorum that is not current may hold nothing. In an independent test of the drone, such a flight put the deadline off by a window, and an operator who flew when told lost 207 of 1,855 sealed readings |
+| took all from every mote in service, none with flash errors | No loss was shown. But it too went by who had answered, and not by what they could vouch for, and motes that are retired or not yet in service may hold readings |
 
-**Tests.** `test_nor_does_the_recovery_of_a_lost_archive`, `test_each_flight_after_a_recovery_puts_the_next_off_by_a_window` and `test_but_not_one_that_may_have_left_readings_behind`, in `tests/device/test_lost_records.py`.
+A false `OVERDUE` costs a flight, and a late deadline costs readings.
 
-**Cost.** None is known. Until the recovery has met enough motes, `fly` may still say `OVERDUE`, and says how many it wants.
+**Tests.** `test_nor_one_that_ends_a_recovery_over_motes_that_hold_nothing`, in `tests/device/test_lost_records.py`, fails with the first mend. These are expected to fail: `test_nor_does_the_recovery_of_a_lost_archive` and `test_each_flight_after_a_recovery_puts_the_next_off_by_a_window` there, and one case of `test_a_flight_that_takes_all_from_every_mote_puts_the_next_off` in `tests/device/test_restarts.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** None is known.
 
-**What was left** was [A27](bug-a27-overdue-for-a-window-after-a-recovery.md).
+**What is left** is [A27](bug-a27-overdue-for-a-window-after-a-recovery.md).

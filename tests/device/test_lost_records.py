@@ -937,24 +937,30 @@ def test_a_recovery_does_not_make_the_next_flight_overdue(desk: Desk) -> None:
         assert desk.facts("--trust-clock", *orders)["next_flight"]["due_at"] == due_at
 
 
+@known_bug("A27")
 def test_nor_does_the_recovery_of_a_lost_archive(desk: Desk) -> None:
     for _ in range(2):
         desk.wait(2 * HOUR_S)
         assert "OVERDUE" not in desk.fly("--trust-clock").stdout
     lose(desk)
-    assert "OVERDUE" not in desk.fly("--trust-clock", "--recover", "0-5").stdout
+    said = desk.fly("--trust-clock", "--recover", "0-5").stdout
     desk.wait(HOUR_S)
-    said = desk.fly("--trust-clock").stdout
-    assert "OVERDUE" not in said and desk.export()[1][0] == "unconfirmed"
+    said += desk.fly("--trust-clock").stdout
+    assert desk.export()[1][0] == "unconfirmed"
+    with promised():
+        assert "OVERDUE" not in said
 
 
+@known_bug("A27")
 @pytest.mark.parametrize("mishap", [lose, back_up])
 def test_each_flight_after_a_recovery_puts_the_next_off_by_a_window(desk: Desk, monkeypatch, mishap) -> None:
     meet_at_once(monkeypatch, False)
     mishap(desk)
     for orders in ("--recover", "0-5"), (), (), ():
         desk.wait((WINDOW_HOURS - 1) * HOUR_S)
-        assert desk.facts("--trust-clock", *orders)["next_flight"]["hours_left"] > WINDOW_HOURS - 0.2
+        hours_left = desk.facts("--trust-clock", *orders)["next_flight"]["hours_left"]
+        with promised():
+            assert hours_left > WINDOW_HOURS - 0.2
 
 
 @pytest.mark.parametrize("case", ["no quorum", "too few for the recovery", "wiped since", "undated"])
@@ -971,6 +977,20 @@ def test_but_not_one_that_may_have_left_readings_behind(desk: Desk, monkeypatch,
     orders, lead_hours = ((), 24) if case == "undated" else (("--trust-clock",), 0)
     facts = desk.facts(*orders, route=range(2) if case == "no quorum" else met, lead_hours=lead_hours)
     assert facts["next_flight"]["due_at"] == due_at
+
+
+@pytest.mark.parametrize("mishap", [lose, back_up])
+def test_nor_one_that_ends_a_recovery_over_motes_that_hold_nothing(seven: Desk, monkeypatch, mishap) -> None:
+    meet_at_once(monkeypatch, False)
+    mishap(seven)
+    seven.apart = {4, 5, 6}
+    for orders in ("--recover", "0-6"), ():  # the second tells them of the roll call
+        seven.fly("--trust-clock", *orders, route=range(4))
+    hour = seven.sealed[reading := seven.seal(0)]
+    seven.until(hour + WINDOW_HOURS - 1)
+    due_at = seven.facts("--trust-clock", route=range(4, 7))["next_flight"]["due_at"]
+    assert reading not in seven.export()[0]
+    assert due_at < hour + 1 + WINDOW_HOURS
 
 
 # A lost archive

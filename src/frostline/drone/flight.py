@@ -46,7 +46,6 @@ from frostline.mote.protocols import PROTOCOLS
 TRIES_PER_REQUEST = 16
 _OPENINGS = 3  # of one visit, if the drone is paused or the link is slow while it opens
 _ABSTAINING_QUORUM_MAX = 64  # a flight that must meet more outlasts a round, so abstaining would gain nothing
-_RECOVERY_FLIGHT_S = HOUR_S  # for so long it may go on meeting motes that a new archive has never met
 WAY_ON = (
     "fly with the survey's newest archive, or if that is lost, with --recover and the ids of all your motes"
 )
@@ -246,11 +245,6 @@ class Flight:
         return self.rosters.given_next_key & (self.answered - self._without_key) - self.rosters.retired
 
     @property
-    def _heard_out(self) -> set[int]:
-        """The motes whose visits came to their end."""
-        return {mote for mote, end in self.decoder.heard.items() if end}
-
-    @property
     def _keyless(self) -> set[int]:
         """The motes that lack the key in use only since they were met too early."""
         check = self._context.backup_check
@@ -393,8 +387,6 @@ class Flight:
                 self._note_first_cover(cover)
             archive.end_flight(cover, missing, self.decoder.window_start_s, tried_all)
             archive.note_rounds(self.decoder.open_rounds(cover), self.decoder.settled_rounds())
-        if is_upheld and (self._has_caught_up_with_a_recovery() or self._has_taken_all(cover)):
-            self.rosters.was_sure_s = self.at_s  # which puts the next flight off, and bears on no verdict
         self.rosters.owed_key |= self._keyless  # no sooner, since a later sortie may show a missed flight
         self.rosters.holds_keys_back, self.rosters.newly_retired = False, set()
         self._keep(self.rosters)
@@ -415,21 +407,6 @@ class Flight:
         check, heard = self._context.backup_check, self.decoder.heard.keys()
         met = heard & check.sound if check else heard  # an earlier sortie may have been before that flight
         return self.rosters.uphold(self._survey, met, check.ids if check else {}, self._link.now_s())
-
-    def _has_caught_up_with_a_recovery(self) -> bool:
-        """For a window after one, no flight can be sure of its own window, and no haste would change that."""
-        recovered_s = self.rosters.recovered_s(self._survey)
-        if not self.decoder.window_start_s < recovered_s < inf:
-            return False
-        has_ended_it = self.at_s <= recovered_s and self._survey.is_quorum(self._heard_out)
-        return has_ended_it or self._archive.chain().backs_s[-1] <= recovered_s + _RECOVERY_FLIGHT_S
-
-    def _has_taken_all(self, cover: Cover) -> bool:
-        """Whatever the motes may have lost, as when all have restarted, no other flight could bring it."""
-        if not self._is_real or not self.decoder.window_start_s < cover.since_s < inf:
-            return False
-        unread = {mote for mote, row in self._archive.last_health().items() if row.vitals.flash_errors}
-        return self.rosters.in_service(self._survey) <= self._heard_out - unread - self.twins
 
     def _note_first_cover(self, cover: Cover) -> None:
         """No flight can close the gap before a real survey's first, so that fails no later one."""

@@ -546,10 +546,6 @@ class Rosters:
         is_in_doubt = any(one.was_overlooked and one.may_lack(mote) for one in self.open)
         return inf if is_in_doubt else self.doubted_s.get(mote, 0)
 
-    def recovered_s(self, survey: Survey) -> float:
-        """No mote vouches for anything before this, after a recovery. It is 0 if there was none."""
-        return min(map(self.doubted_until_s, range(survey.deployed))) if self.recovered_epoch else 0
-
     def note_losses(self, told: FreshnessReport) -> bool:
         """Return whether it is news."""
         is_first = self.unwatched_s is None and bool(self.lives) and not self.has_met_a_loss
