@@ -307,3 +307,9 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A wrong flight expired a young reading after a boot at 1970, and right flights did not expire an old one](bug-wrong-flight-after-1970.md)
 - [One flight with a wrong clock expired pending readings at once](bug-wrong-flight-expires-pending.md)
 - [Rounds that a wrong flight had dated stayed unprotected after a right one](bug-wrong-flight-outlived-its-correction.md)
+- [A plan's waypoint that was given twice became a further mote](bug-copied-waypoint-became-a-mote.md)
+- [A GeoJSON's feature ids outweighed its names](bug-feature-ids-outweighed-names.md)
+- [A layout with both `X,Y` and `x,y` lost its degrees](bug-layout-with-two-xs-lost-its-degrees.md)
+- [`load` read one name letter by letter](bug-load-read-a-name-by-its-letters.md)
+- [A logger's file that was cut within its last number gave the short value](bug-logger-file-cut-in-a-number.md)
+- [`watch` still judged flights that it had not opened](bug-watch-judged-flights-it-had-not-opened.md)

@@ -6,8 +6,8 @@
 
 **Cause.** The last line had all its cells, and nothing asked whether it had ended.
 
-**Fix.** With no last line break, a file is taken only if its last value has decimals, and as many as any other.
+**Fix.** A file with no last line break is refused. At first it was taken if its last value had as many decimals as any other, but a logger whose decimals vary could then still lose the last of them.
 
-**Cost.** A whole file may be refused until it is given a line break. A logger whose decimals vary can still lose the last of them unseen, if no other value in the file has more.
+**Cost.** A whole file that lacks its last line break is refused until it is given one.
 
 **Tests.** `tests/exports/test_cut_logger_file.py`.

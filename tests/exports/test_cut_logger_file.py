@@ -19,6 +19,8 @@ def test_a_last_number_that_may_be_cut_short_is_refused_until_its_line_is_ended(
     assert len(read_profiles(path)[1]) == 2
 
 
-def test_one_with_all_its_decimals_needs_no_line_break(tmp_path: Path) -> None:
-    (path := tmp_path / "log.csv").write_text(WHOLE)
-    assert len(read_profiles(path)[1]) == 2
+def test_so_is_one_that_has_as_many_decimals_as_any_other(tmp_path: Path) -> None:
+    """A logger that writes no trailing zeros had -12.75 there."""
+    (path := tmp_path / "log.csv").write_text("time,0,1\n2026-08-01T06:00,-1.5,-12.7")
+    with pytest.raises(UserError, match=r"line 2: .*line break"):
+        read_profiles(path)

@@ -49,20 +49,12 @@ def read_logged(path: Path, depths_m: Sequence[float]) -> tuple[ProbeLayout, lis
             f"{path} has a column for {others[0]:g} m, and the survey's depths are"
             f" {name_depths(probe.depths_m)}; mend the header, or leave that column out"
         )
-    _refuse_a_cut_number(rows)
-    return probe, [_logged(probe, logged, row) for row in rows]
-
-
-def _refuse_a_cut_number(rows: Sequence[Row]) -> None:
-    """-12.75 would be sealed as -1. Without a line break, only its decimals show that a number is whole."""
-    if rows[-1].is_ended:
-        return
-    decimals = [len(row.text(column).partition(".")[2]) for row in rows for column in list(row.cells)[1:]]
-    if decimals[-1] < max(1, *decimals):
+    if not rows[-1].is_ended:  # -12.75 might be sealed as -1
         raise UserError(
             f"{rows[-1].where}the file may be cut within its last value; copy it again or take that line out,"
             " or if the line is whole, end it with a line break"
         )
+    return probe, [_logged(probe, logged, row) for row in rows]
 
 
 def _probe_of(columns: Sequence[str]) -> ProbeLayout | None:
