@@ -10,4 +10,4 @@
 
 **Tests.** `tests/device/test_drone_upgraded_first.py`.
 
-**Cost.** The old file's room, until it is deleted. On a disk with neither hard links nor room for a copy it is not kept.
+**Cost.** The old file's room, until it is deleted. On a disk with neither hard links nor room for a copy it is not kept. [A test of this mend](bug-kept-archive-lacked-its-log.md) found more.

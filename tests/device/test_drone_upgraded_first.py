@@ -1,13 +1,17 @@
 """A drone that was upgraded before its motes must leave the earlier release a way to fly."""
 
+import errno
 import gzip
+import shutil
 import sqlite3
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 
 import pytest
 
 from frostline.drone.archive_file import fingerprint_of
+from frostline.drone.archive_tables import ARCHIVE_FORMAT
+from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
 from tests.drone.flights import EARLIER
 from tests.support.bench import SIX
@@ -18,6 +22,17 @@ from tests.support.seasons_on_a_desk import started
 def leave_in_format_2(desk: Desk, patch: pytest.MonkeyPatch, motes: range) -> None:
     for view in (desk.hosts[mote].mote._visit_server._view for mote in motes):
         patch.setattr(view, "report", lambda told=view.report: told()._replace(format=2))
+
+
+def leave_an_earlier_archive(desk: Desk) -> Path:
+    path = desk.folder / "drone" / "archive.sqlite"
+    path.parent.mkdir()
+    path.write_bytes(gzip.decompress((EARLIER / "0.2.0.sqlite.gz").read_bytes()))
+    with closing(sqlite3.connect(path)) as connection, connection:  # which makes it this survey's
+        connection.execute("UPDATE survey SET fingerprint = ?", (fingerprint_of(read_survey(desk.survey)),))
+        for table in "readings", "rosters", "motes":
+            connection.execute(f"DELETE FROM {table}")
+    return path
 
 
 def test_a_flight_that_every_mote_refuses_is_not_filed(tmp_path: Path, monkeypatch) -> None:
@@ -48,17 +63,71 @@ def test_the_archive_from_before_its_upgrade_is_kept_and_named(tmp_path: Path, m
 
     desk = started(tmp_path, monkeypatch, *SIX, motes=range(6 * (case == "refused")))
     leave_in_format_2(desk, monkeypatch, range(len(desk.hosts)))
-    path = tmp_path / "drone" / "archive.sqlite"
-    path.parent.mkdir()
-    path.write_bytes(gzip.decompress((EARLIER / "0.2.0.sqlite.gz").read_bytes()))
-    with closing(sqlite3.connect(path)) as connection, connection:  # which makes it this survey's
-        connection.execute("UPDATE survey SET fingerprint = ?", (fingerprint_of(read_survey(desk.survey)),))
-        for table in "readings", "rosters", "motes":
-            connection.execute(f"DELETE FROM {table}")
+    path = leave_an_earlier_archive(desk)
     before, kept = path.read_bytes(), path.with_name("archive.sqlite.before-upgrade-1")
     if not has_links:
         monkeypatch.setattr("os.link", refuse)
     assert str(kept) in desk.fly().stdout and kept.read_bytes() == before
-    assert "before-upgrade" not in desk.fly().stdout
+    assert str(kept) in desk.fly().stdout
     kept.replace(path)
     assert path.read_bytes() == before and str(kept) in desk.fly().stdout
+
+
+def leave_a_log(path: Path, statement: str) -> None:
+    """As a flight does that is killed."""
+    log = path.with_name(path.name + "-wal")
+    with closing(sqlite3.connect(path, isolation_level=None)) as connection:
+        connection.executescript(statement)
+        left = {file: file.read_bytes() for file in (path, log)}
+    for file, raw in left.items():
+        file.write_bytes(raw)
+
+
+def rows_of(path: Path) -> list[str]:
+    with closing(sqlite3.connect(path)) as connection:
+        return list(connection.iterdump())
+
+
+def test_the_kept_archive_has_what_a_killed_flight_left_in_the_log(tmp_path: Path, monkeypatch) -> None:
+    desk = started(tmp_path, monkeypatch, *SIX, motes=range(0))
+    path = leave_an_earlier_archive(desk)
+    leave_a_log(path, "UPDATE survey SET name = 'only in the log'")
+    path.chmod(0o640)
+    rows = rows_of(shutil.copytree(path.parent, tmp_path / "copy") / path.name)
+    said, kept = desk.fly().stdout, path.with_name("archive.sqlite.before-upgrade-1")
+    assert "only in the log" in str(rows) and rows_of(kept) == rows and kept.stat().st_mode & 0o777 == 0o640
+    assert f"move archive.sqlite to another folder, and then rename {kept} to" in " ".join(said.split())
+    path.rename(tmp_path / "upgraded.sqlite")
+    kept.rename(path)
+    assert rows_of(path) == rows
+
+
+@pytest.mark.parametrize("mishap", ["the disk is full", "killed", "the log is of a later format"])
+def test_nothing_is_kept_or_advised_that_is_not_whole(tmp_path: Path, monkeypatch, mishap: str) -> None:
+    def copy(source: Path, target: Path) -> None:
+        if "before-upgrade" not in target.name:
+            copy_whole(source, target)
+            return
+        target.write_bytes(source.read_bytes()[:8192])
+        raise OSError(errno.ENOSPC, mishap) if mishap == "the disk is full" else UserError(mishap)
+
+    desk = started(tmp_path, monkeypatch, *SIX, motes=range(0))
+    path, copy_whole = leave_an_earlier_archive(desk), shutil.copyfile
+    if mishap == "the log is of a later format":
+        leave_a_log(path, f"PRAGMA user_version = {ARCHIVE_FORMAT}")
+    else:
+        leave_a_log(path, "UPDATE survey SET name = 'only in the log'")
+        monkeypatch.setattr("shutil.copyfile", copy)
+    with pytest.raises(UserError, match=mishap) if mishap == "killed" else nullcontext():
+        said = desk.fly().stdout
+        assert "HEARD NOBODY" in said and "rename" not in said and "no whole copy" in " ".join(said.split())
+    assert not list(path.parent.glob("*before-upgrade*"))
+
+
+def test_no_way_back_is_advised_once_this_release_has_flown(tmp_path: Path, monkeypatch) -> None:
+    desk = started(tmp_path, monkeypatch, *SIX)
+    kept = leave_an_earlier_archive(desk).with_name("archive.sqlite.before-upgrade-1")
+    desk.fly("--trust-clock")
+    leave_in_format_2(desk, monkeypatch, range(6))
+    said = desk.fly().stdout
+    assert kept.exists() and "NO VISIT" in said and "upgraded" not in said

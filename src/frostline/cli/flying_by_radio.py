@@ -37,7 +37,7 @@ from frostline.device.coprocessor.line import line_opener
 from frostline.device.drone_radio import DroneRadio, DroneTraffic
 from frostline.device.radio import DRONE, RadioDown, open_radio
 from frostline.drone.archive import ARCHIVE, Archive, open_for_flight
-from frostline.drone.archive_file import kept_before_upgrades
+from frostline.drone.archive_file import awaits_upgrade, kept_before_upgrade
 from frostline.drone.clock_check import ClockCheck
 from frostline.drone.encounters import Encounters
 from frostline.drone.flight import WAY_ON, Flight, FlightSetup, find_a_mote
@@ -120,7 +120,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         raise UserError("--start-over begins a flight, and only the first --sortie does; leave one out")
     out = folder_to_fly_with(survey_path.parent, survey, out)
     make_drone_folder(out)
-    kept_earlier = kept_before_upgrades(out / ARCHIVE)
+    is_upgraded = awaits_upgrade(out / ARCHIVE)
     link, speed = _link_to(radio_spec, survey, clock)
     with (
         closing(link),
@@ -161,11 +161,13 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             radios_sleep=survey.link_layer != DIRECT,
         )
         other_formats: dict[int, int] = {}
+        old_file = kept_before_upgrade(archive.path, [cover.at_s for cover in archive.chain().covers])
         nothing = {
             "flight": None,
             "complete": False,
             "other_formats": other_formats,
-            "before_upgrade": min(map(str, kept_before_upgrades(out / ARCHIVE) - kept_earlier), default=None),
+            "upgraded": is_upgraded,
+            "before_upgrade": old_file and str(old_file),
             "folder": str(out),
         }
         if (rounds_before := find_a_mote(setup, link, encounters, motes, other_formats)) is None:
@@ -364,8 +366,13 @@ def radio_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]
         yield "the archive is as it was: the flight retired nobody, wrote nobody off and changed no key"
         if kept := facts["before_upgrade"]:
             yield (
-                f"but its file has been upgraded; to make the next flight with the earlier release, rename"
-                f" {kept} to {ARCHIVE} first"
+                f"but its file has been upgraded; to make the next flight with the earlier release, move"
+                f" {ARCHIVE} to another folder, and then rename {kept} to {ARCHIVE}; keep both"
+            )
+        elif facts["upgraded"]:
+            yield (
+                "but its file has been upgraded, and no whole copy of the old one could be kept; the earlier"
+                " release cannot fly with it, so upgrade the motes"
             )
         return
     if facts.get("paused"):

@@ -12,7 +12,7 @@ import os
 import secrets
 import shutil
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from itertools import count
 from pathlib import Path
@@ -25,6 +25,7 @@ from frostline.drone.archive_mending import (
     head_of,
     is_of_an_earlier_format,
     open_as_it_is,
+    passes_as_an_earlier_format,
     passes_sqlites_check,
     salvage,
     upgrade,
@@ -82,10 +83,20 @@ def stamp_of(path: Path) -> tuple[tuple[int, int, int], ...]:
     return tuple((stat.st_ino, stat.st_size, stat.st_ctime_ns) for stat in stats)
 
 
-def kept_before_upgrades(path: Path) -> set[Path]:
-    """The archive as an earlier release left it, each time that a flight had to rewrite it."""
+def awaits_upgrade(path: Path) -> bool:
+    with suppress(OSError):
+        return is_of_an_earlier_format(path)
+    return False
+
+
+def kept_before_upgrade(path: Path, flights_s: Collection[float]) -> Path | None:
+    """The archive as an earlier release left it, unless that lacks a flight of one of these times."""
     file = path.resolve()
-    return set(file.parent.glob(f"{file.name}.{_BEFORE_UPGRADE}-*"))
+    for kept in sorted(file.parent.glob(f"{file.name}.{_BEFORE_UPGRADE}-*"), key=_changed_ns, reverse=True):
+        with suppress(*UNREADABLE), closing(open_as_it_is(kept)) as connection:
+            if {at_s for (at_s,) in connection.execute("SELECT at_s FROM flights")}.issuperset(flights_s):
+                return kept
+    return None
 
 
 @contextmanager
@@ -144,12 +155,12 @@ def _make_sound(path: Path, survey: Survey | None) -> None:
                 _refuse_another_surveys(path, sound, survey)
             _require_closed(path)
             if sound not in images.own:
-                _replace(path, sound, draft)
+                _replace(path, images, sound, draft)
     _set_aside(path, _LOG, "-journal")  # if a kill leaves it, the next flight judges it again
     sync(path.parent)
 
 
-def _replace(path: Path, mended: Path, draft: Path) -> None:
+def _replace(path: Path, images: _Images, mended: Path, draft: Path) -> None:
     try:
         _begin_draft(path, draft)
         shutil.copyfile(mended, draft)
@@ -161,24 +172,34 @@ def _replace(path: Path, mended: Path, draft: Path) -> None:
             except OSError:  # as on FAT
                 path.replace(kept)
         elif is_of_an_earlier_format(path):
-            _keep_before_upgrade(path)
+            _keep_before_upgrade(path, images)
         draft.replace(path)
     finally:
         draft.unlink(missing_ok=True)
     sync(path.parent)
 
 
-def _keep_before_upgrade(path: Path) -> None:
-    """The motes may be yet to be upgraded, and only the earlier release can fly over them."""
-    kept = _free_name(path, _BEFORE_UPGRADE)
+def _keep_before_upgrade(path: Path, images: _Images) -> None:
+    """The motes may be yet to be upgraded, and only the earlier release can fly over them.
+
+    It is kept as that release would have read it, with its log, or not at all.
+    """
+    image = (images.stray or images.own)[0]
+    if not passes_as_an_earlier_format(image):
+        return
+    kept, draft = _free_name(path, _BEFORE_UPGRADE), _beside(path, f".{_BEFORE_UPGRADE}.part")
+    if not images.stray:
+        with suppress(OSError):  # as on FAT
+            os.link(path, kept)
+            return
     try:
-        os.link(path, kept)
-    except OSError:  # as on FAT
-        try:
-            shutil.copyfile(path, kept)
-            sync(kept)
-        except OSError:  # which is no reason not to fly
-            kept.unlink(missing_ok=True)
+        with suppress(OSError):  # which is no reason not to fly
+            _begin_draft(path, draft)
+            shutil.copyfile(image, draft)
+            sync(draft)
+            draft.replace(kept)
+    finally:
+        draft.unlink(missing_ok=True)
 
 
 def _begin_draft(path: Path, draft: Path) -> None:
@@ -394,6 +415,10 @@ def _beside(path: Path, suffix: str) -> Path:
 
 def _size_of(path: Path) -> int:
     return path.stat().st_size if path.exists() else 0
+
+
+def _changed_ns(path: Path) -> int:
+    return path.lstat().st_mtime_ns
 
 
 def _header_of(image: Path) -> bytes:

@@ -117,7 +117,7 @@ def is_of_an_earlier_format(path: Path) -> bool:
 def upgrade(images: Sequence[Path], new: sqlite3.Connection, survey: Survey | None) -> None:
     """Nothing ties an earlier format's log to its file. So the verdicts are those of the first image that
     SQLite finds whole, and the others only add readings and codewords. `survey` checks the readings."""
-    whole = [image for image in images if _passes_as_an_earlier_format(image)]
+    whole = [image for image in images if passes_as_an_earlier_format(image)]
     damaged: set[Part] = set() if whole else {_EVERY_HOUR}
     for place, image in enumerate(dict.fromkeys([*whole, *images])):
         with closing(open_as_it_is(image)) as old:
@@ -195,7 +195,7 @@ def _fill_the_holes(new: sqlite3.Connection) -> int:
     return flights
 
 
-def _passes_as_an_earlier_format(image: Path) -> bool:
+def passes_as_an_earlier_format(image: Path) -> bool:
     with closing(open_as_it_is(image)) as old:
         return is_of_an_earlier_format(image) and passes_sqlites_check(old)
 
