@@ -313,3 +313,5 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [`load` read one name letter by letter](bug-load-read-a-name-by-its-letters.md)
 - [A logger's file that was cut within its last number gave the short value](bug-logger-file-cut-in-a-number.md)
 - [`watch` still judged flights that it had not opened](bug-watch-judged-flights-it-had-not-opened.md)
+- [Full tables forgot the only link between two groups](bug-full-tables-forgot-a-bridge.md)
+- [The archive that was kept from before an upgrade lacked its log](bug-kept-archive-lacked-its-log.md)

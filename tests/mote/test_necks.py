@@ -1,6 +1,6 @@
 """Lobes with only a poor way between them: after a partition they must meet, and pass their backlog."""
 
-from itertools import product
+from itertools import permutations, product
 from pathlib import Path
 
 import pytest
@@ -61,3 +61,20 @@ def test_a_backlog_of_hundreds_of_times_the_spare_room_gets_that_room_on_average
     root = root_of(config, 1_200, report, Decision(Outcome.SEALED, passed=2**7 - 1))
     shares = [decide(root, 1_200).backlog_share / FULL_SHARE for _ in range(1_000)]
     assert 0.8 < sum(shares) / len(shares) * report.backlog / room < 1.2
+
+
+def test_full_tables_keep_the_only_link_between_two_groups_while_it_is_down(tmp_path: Path) -> None:
+    """Motes 48 and 49 are switched on meanwhile, one beside each of its ends."""
+    west, east = [*range(24), 48], [*range(24, 48), 49]
+    pairs = [*permutations(west, 2), *permutations(east, 2), (0, 24), (24, 0)]
+    places = [(mote, mote + 200 * (mote in east), 0) for mote in range(50)]
+    write_rows(tmp_path / "motes.csv", "id,x,y", places)
+    write_rows(tmp_path / "links.csv", "src,dst,delivery", [(*pair, 0.95) for pair in pairs])
+    faults = [
+        {"at": 0, "kind": "crash", "motes": [48, 49], "until": 3.5},
+        {"at": 2, "kind": "partition", "motes": west, "until": 4.5},
+    ]
+    basin, radio = {"layout": str(tmp_path / "motes.csv")}, {"links": str(tmp_path / "links.csv")}
+    season = {"hours": 11, "k": 10, "quorum": 20, "holders": 5, "fault": faults}
+    play_mesh(tmp_path / "run", basin=basin, radio=radio | {"model": "board"}, **season)
+    assert not breaches(tmp_path / "run")

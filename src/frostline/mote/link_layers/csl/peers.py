@@ -77,7 +77,13 @@ class Peers:
         """It searches, or the radio has acknowledged its call. The longest silent gives way."""
         links = self.links.table
         if sender not in links and len(links) >= PEERS_MAX:
-            del links[min(links, key=lambda mote: self.table[mote].heard_at if mote in self.table else -inf)]
+            del links[min(links, key=self._claim)]
+
+    def _claim(self, mote: int) -> tuple[bool, float]:
+        """A bridge goes last, however silent: if both its ends forget it, nothing finds it again."""
+        if mote not in self.table:
+            return False, -inf
+        return self.links.is_bridge(mote) and self.is_kept(mote), self.table[mote].heard_at
 
     def _take_stamp(self, peer: Peer, time: float, offset: float, expects_jump: bool) -> bool:
         """A stamp that does not fit may be a replay, so a link that works waits for a second one."""

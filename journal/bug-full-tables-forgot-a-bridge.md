@@ -1,0 +1,13 @@
+# Full tables forgot the only link between two groups
+
+**Who found it.** An independent test of [the fix that lets a search into a full table](bug-motes-beside-full-tables-never-joined.md), which caused it.
+
+**How it showed.** Two groups of 24 motes had one link between them. It was down for 2.5 hours, and meanwhile a mote was switched on beside each end. The link was not used again, and on 50 processes 20 of 90 readings sealed.
+
+**The cause.** The longest silent neighbour gave way, and that was the other end of the link. Neither end then had a lost peer to call. A call made room in the same way before that fix.
+
+**The fix.** A sound link with at most one neighbour in common gives way last. In the simulator, on four seeds, 81 to 90 of the 90 then sealed, and the rest were pending at the end.
+
+**The test.** `test_full_tables_keep_the_only_link_…` in `tests/mote/test_necks.py`.
+
+**What it cost.** Such a neighbour that is dead keeps its place longer.
