@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -213,8 +214,18 @@ def numbered(folder: Path, suffix: str, numbers: list[int | None], track: str = 
     return path
 
 
-@pytest.mark.parametrize("suffix", ["gpx", "geojson"])
-@pytest.mark.parametrize("numbers", [[0, 1, 2], [2, 0, 1], [0, 2, 3], [3, 0, 2], [101, 103, 102]])
+WHOLE, WITH_GAPS = [[0, 1, 2], [2, 0, 1]], [[0, 2, 3], [3, 0, 2], [101, 103, 102]]
+
+
+@pytest.mark.parametrize("numbers", WITH_GAPS)
+def test_a_plans_waypoints_are_not_numbered_afresh(tmp_path: Path, numbers: list[int]) -> None:
+    with pytest.raises(UserError, match=f"it has mote {max(numbers)} but no mote"):
+        load_layout(numbered(tmp_path, "gpx", numbers))
+
+
+@pytest.mark.parametrize(
+    ("suffix", "numbers"), [*product(["gpx"], WHOLE), *product(["geojson"], WHOLE + WITH_GAPS)]
+)
 def test_a_points_number_is_its_motes_id_or_name(tmp_path: Path, suffix: str, numbers: list[int]) -> None:
     positions_m, _, geography = load_layout(numbered(tmp_path, suffix, numbers))
     for mote, place_m in enumerate(positions_m):
@@ -227,7 +238,7 @@ def test_a_points_number_is_its_motes_id_or_name(tmp_path: Path, suffix: str, nu
 
 @pytest.mark.parametrize("numbers", [[0, 1, 2, 1], [0, 1, 1, 2], [0, 1, 1]])
 def test_a_waypoint_that_is_given_twice_is_no_further_mote(tmp_path: Path, numbers: list[int]) -> None:
-    with pytest.raises(UserError, match="2 motes are called '1'"):
+    with pytest.raises(UserError, match="mote 1 is given twice"):
         load_layout(numbered(tmp_path, "gpx", numbers))
     assert len(load_layout(numbered(tmp_path, "gpx", sorted(set(numbers)))).positions_m) == len(numbers) - 1
 

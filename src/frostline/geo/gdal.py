@@ -6,7 +6,7 @@ The two libraries take 140 MB, which a mote's device has no use for, so they are
 import json
 import warnings
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from importlib.util import find_spec
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -19,9 +19,10 @@ from frostline.errors import UserError, how_to_install
 INSTALL = how_to_install("gis")
 POINTS = "Point", "MultiPoint"
 POLYGONS = "Polygon", "MultiPolygon"
-FEATURE_ID = "feature id"  # among the attributes: the number that a GeoJSON has beside the properties
+FEATURE_ID = "feature id"  # among the attributes: the `id` that a GeoJSON has beside the properties
 
 _WGS_84 = "OGC:CRS84"  # longitude first
+_GEOJSON_DRIVERS = "GeoJSON", "GeoJSONSeq", "JSONFG"
 _DECIMALS = 9  # of a degree, so 0.1 mm. It removes the noise of a projection there and back
 _GEOPACKAGE_VERSION = "1.2"  # older releases of GDAL, and so of QGIS, warn of a newer one
 
@@ -87,34 +88,46 @@ def read_features(path: Path, kinds: Sequence[str], what: str, is_counted: bool 
     return next(iter(layers.values()), [])
 
 
-def _read_rows(path: Path, layer: str) -> tuple[dict[str, Any], list[tuple[Any, ...]]]:
+def _read_rows(
+    path: Path, layer: str, needs_ids: bool = False
+) -> tuple[dict[str, Any], list[tuple[Any, ...]]]:
     """What the layer says of itself, and each shape with its attributes. A shape may be None or empty."""
     import pyogrio
 
-    facts, ids, packed, columns = pyogrio.raw.read(path.resolve(), layer, force_2d=True, return_fids=True)
-    # GDAL does not count a table's key among its fields, though a GIS shows it as one.
     info = pyogrio.read_info(path.resolve(), layer)
-    if (key := info["fid_column"]) and key not in facts["fields"]:
+    source: tuple[Path | bytes, str | int] = path.resolve(), layer
+    key = info["fid_column"]
+    if needs_ids and info["driver"] in _GEOJSON_DRIVERS:
+        source, key = (_with_ids_set_aside(path), 0), None
+    facts, ids, packed, columns = pyogrio.raw.read(*source, force_2d=True, return_fids=True)
+    # GDAL does not count a table's key among its fields, though a GIS shows it as one.
+    if key and key not in facts["fields"]:
         facts["fields"], columns = [*facts["fields"], key], [*columns, ids]
-    if info["driver"] == "GeoJSON" and (own := _feature_ids(path, len(ids))):
-        facts["fields"], columns = [*facts["fields"], FEATURE_ID], [*columns, np.array(own, dtype=object)]
     rows = zip(shapely.from_wkb(packed), *(column.tolist() for column in columns), strict=True)
     return facts, list(rows)
 
 
-def _feature_ids(path: Path, count: int) -> list[Any]:
-    """Empty if they only count the rows. GDAL would make up those that are missing or given twice."""
-    with suppress(OSError, ValueError, LookupError, TypeError, AttributeError):  # it takes more than JSON
-        ids = [one.get("id") for one in json.loads(path.read_text("utf-8-sig", "replace"))["features"]]
-        if len(ids) == count and ids != list(range(count)):
-            return ids
-    return []
+def _with_ids_set_aside(path: Path) -> bytes:
+    """A GeoJSON in which each feature's id is its property `FEATURE_ID`, and GDAL sees only a count.
+
+    GDAL would sort the features by their ids, make up missing ones, and pass text off as the field `id`.
+    """
+    try:
+        document = json.loads(path.read_text("utf-8-sig", "surrogateescape"))
+        for count, feature in enumerate(document.get("features", [])):
+            own = {} if feature.get("id") is None else {FEATURE_ID: str(feature["id"])}
+            feature.update(id=count, properties={**(feature.get("properties") or {}), **own})
+    except (OSError, ValueError, TypeError, AttributeError) as error:
+        raise UserError(
+            f"{path}: not plain GeoJSON; unpack it, or convert it, as in: ogr2ogr plain.gpkg {path}"
+        ) from error
+    return json.dumps(document, ensure_ascii=False).encode("utf-8", "surrogateescape")
 
 
 def _read_layer(path: Path, layer: str, kinds: Sequence[str], is_counted: bool) -> list[Feature]:
     import pyproj
 
-    facts, rows = _read_rows(path, layer)
+    facts, rows = _read_rows(path, layer, needs_ids=kinds == POINTS)
     keys = [key.lower() for key in facts["fields"]]
     wanted = [row for row in rows if not kinds_of(row[0]).isdisjoint(kinds)]
     if not wanted:

@@ -1,6 +1,15 @@
-"""A layout: where each mote stands, from a CSV of metres or of degrees, or from a GIS's layer of points."""
+"""A layout: where each mote stands, from a CSV of metres or of degrees, or from a GIS's layer of points.
+
+Which row is which mote is told by the first of these that it has:
+1. The mote's id, stated as such. Every file that Frostline writes has it (`_stated_mote`).
+2. A column `id` that counts from 0. Any other is a team's own, and so a name.
+3. In a survey that exists, its name. In a new one, the order of the rows, unless the file hints at another.
+
+The id that a GIS gives a feature is no more than the `id` of a point that has nothing else.
+"""
 
 import math
+import re
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -12,7 +21,7 @@ from frostline.formats.origin import Origin
 from frostline.geo.degrees import degree_keys, look_like_degrees, origin_of, origin_relating
 from frostline.geo.geography import UNKNOWN, Geography, Point
 from frostline.geo.places import Places, checked_names, require_distinct
-from frostline.testbed.scenario.csv_inputs import Row, read_rows
+from frostline.testbed.scenario.csv_inputs import Row, mote_id, read_rows
 from frostline.testbed.scenario.schema import require_file
 
 DEFAULT_BATTERY_J = 20_000.0
@@ -21,6 +30,9 @@ MOTES_FILE = "motes.csv"  # in the folder of a run, a plan or a survey
 _GIS_SUFFIXES = ".geojson", ".json", ".gpkg", ".shp", ".zip", ".gpx", ".kml", ".fgb"
 _IN_METRES = {"id", "x", "y"}
 _WRITTEN = ["id", "x", "y", "battery_j"]  # the first columns of `write_layout`
+_PLANNED = ["id", "name", "battery_j", "x", "y"]  # the fields of the motes in a plan's GeoPackage
+_PLANNED_WAYPOINT = re.compile(r"mote (\d+)( \(.*\))?", re.DOTALL)  # its `desc`
+_FEATURE_ID = "feature id"
 _HEADERS = "id,x,y in metres, or name,longitude,latitude; either may have battery_j too"
 
 
@@ -40,14 +52,14 @@ def load_layout(path: Path, named_by: str = "") -> Layout:
     rows = _rows_of(path, named_by, is_counted=True)
     _refuse_degrees_as_metres(rows, path)
     ids = {row.text("id") for row in rows}
-    has_own_ids = degree_keys(rows[0].cells) or not any(one.lstrip("+-").isdecimal() for one in ids)
-    if has_own_ids and ids != set(map(str, range(len(rows)))):
-        planned = [row.text("name") for row in rows if _planned_id(row) is not None]
-        require_distinct(planned, path, ", or take out a waypoint that is a copy")
-        rows = _in_a_plans_order(rows)
-        names = ["" if _planned_id(row) == mote else _own_name(row) for mote, row in enumerate(rows)]
-        return _layout_of(rows, names, path)
-    return _numbered_layout(rows, path)
+    may_be_a_teams = degree_keys(rows[0].cells) or not any(one.lstrip("+-").isdecimal() for one in ids)
+    if any(_stated_mote(row) is not None for row in rows):
+        rows = _in_stated_order(rows, path)
+    elif ids == set(map(str, range(len(rows)))) or not may_be_a_teams:
+        return _numbered_layout(rows, path)
+    else:
+        _refuse_a_second_order(rows, path)
+    return _layout_of(rows, list(map(_own_name, rows)), path)
 
 
 def layout_of_run(run: Path) -> Layout:
@@ -61,16 +73,16 @@ def load_places(path: Path, known: Places, motes: int, named_by: str = "") -> Pl
     Each row is for the mote with its id or, in a team's own file, for the one that is `known` by its name.
     """
     rows = _rows_of(path, named_by)
-    if not _is_as_written(rows):  # a survey that was made with these metres must still be flown over
+    if not _is_as_written(rows[0]):  # a survey that was made with these metres must still be flown over
         _refuse_degrees_as_metres(rows, path)
     named, motes = _motes_by_name(known), max(motes, len(rows))
-    if _has_motes_ids(rows, named, motes, path):
+    if all(_stated_mote(row) is None for row in rows) and _has_motes_ids(rows, named, motes, path):
         by_mote = _by_id(rows, motes)
         names = {mote: row.text("name") for mote, row in by_mote.items()}
-        checked_names([names.get(mote, "") for mote in range(motes)], path)
     else:
-        by_mote = _by_name(rows, named, path)
-        names = {}
+        by_mote = _by_statement_or_name(rows, named, motes)
+        names = {mote: _own_name(row) for mote, row in by_mote.items() if _stated_mote(row) is not None}
+    require_distinct(list(names.values()), path)
     positions_m, origin = places_in(list(by_mote.values()), path)
     placed, every = dict(zip(by_mote, positions_m, strict=True)), range(max(by_mote) + 1)
     geography = Geography(origin, tuple(names.get(mote, "") for mote in every))
@@ -126,14 +138,18 @@ def _rows_of_points(path: Path, named_by: str, is_counted: bool) -> list[Row]:
     require_file(path, named_by)
     rows = []
     features = gdal.read_features(path, gdal.POINTS, "a layout", is_counted)
+    feature_ids = [_as_text(one.attributes.get(gdal.FEATURE_ID)) for one in features]
+    only_count_rows = feature_ids == list(map(str, range(len(features))))
     has_ids = any(_as_text(one.attributes.get(key)) for one in features for key in ("id", "mote"))
-    for number, (shape, attributes) in enumerate(features, 1):
-        cells = {key: _as_text(attributes.get(key)) for key in ("id", "name", "battery_j", "x", "y", "desc")}
-        cells["id"] = cells["id"] or _as_text(attributes.get("mote"))  # as an export has it
+    for number, ((shape, attributes), feature_id) in enumerate(zip(features, feature_ids, strict=True), 1):
+        cells = {key: _as_text(attributes.get(key)) for key in [*_PLANNED, "mote", "desc"]}
+        cells[_FEATURE_ID] = "" if only_count_rows else feature_id
+        cells["id"] = cells["id"] or cells["mote"]
+        if list(attributes)[: len(_PLANNED)] == _PLANNED:
+            cells["mote"] = cells["mote"] or cells["id"]
         places = shapely.get_coordinates(shape).tolist()
-        # A GIS numbers its features as it likes, so that counts only for a point that has nothing else.
         if not has_ids and not cells["name"].strip() and len(places) == 1:
-            cells["id"] = _as_text(attributes.get(gdal.FEATURE_ID))
+            cells["id"] = cells[_FEATURE_ID]
         for longitude, latitude in places:
             degrees = {"longitude": str(longitude), "latitude": str(latitude)}
             rows.append(Row(cells | degrees, f"{path}: point {number}: "))
@@ -174,8 +190,8 @@ def _layout_of(rows: list[Row], names: list[str], path: Path) -> Layout:
     return Layout(positions_m, batteries_j, Geography(origin, checked))
 
 
-def _is_as_written(rows: list[Row]) -> bool:
-    return list(rows[0].cells)[: len(_WRITTEN)] == _WRITTEN
+def _is_as_written(row: Row) -> bool:
+    return list(row.cells)[: len(_WRITTEN)] == _WRITTEN
 
 
 def _refuse_degrees_as_metres(rows: list[Row], path: Path) -> None:
@@ -188,8 +204,6 @@ def _refuse_degrees_as_metres(rows: list[Row], path: Path) -> None:
 
 def _has_motes_ids(rows: list[Row], named: Mapping[str, int], motes: int, path: Path) -> bool:
     """A team's own numbers usually start at 1 or higher, and a file of metres has never had such."""
-    if _is_as_written(rows):
-        return True
     ids = [row.text("id") for row in rows]
     if not all(one.isdecimal() for one in ids):
         return False
@@ -228,32 +242,68 @@ def _motes_by_name(known: Places) -> dict[str, int]:
     return unnamed | {name: mote for mote, name in enumerate(known.geography.names) if name}
 
 
-def _by_name(rows: list[Row], motes: Mapping[str, int], path: Path) -> dict[int, Row]:
-    require_distinct(list(map(_own_name, rows)), path)
+def _by_statement_or_name(rows: list[Row], named: Mapping[str, int], motes: int) -> dict[int, Row]:
+    by_mote: dict[int, Row] = {}
     for row in rows:
-        if (name := _own_name(row)) not in motes:
+        stated, name = _stated_mote(row), _own_name(row)
+        if stated is None and name not in named:
             raise UserError(
                 f"{row.where}the archive knows no mote as {name!r:.40}, and the order of rows does not tell"
                 f" which it is; use the survey's own {MOTES_FILE}, or a column `id` of the motes' ids from 0"
             )
-    return {motes[_own_name(row)]: row for row in rows}
+        mote = named[name] if stated is None else mote_id(stated, motes, row.where)
+        if by_mote.setdefault(mote, row) is not row:
+            raise UserError(f"{row.where}mote {mote} is given twice; keep one")
+    return {mote: by_mote[mote] for mote in sorted(by_mote)}
 
 
-def _planned_id(row: Row) -> int | None:
-    """A GPX file must name every waypoint, so in a plan's a mote without a name has its id."""
-    name = row.text("name")
-    return int(name) if row.text("desc") == f"mote {name}" and name.isdecimal() else None
-
-
-def _in_a_plans_order(rows: list[Row]) -> list[Row]:
-    """If they are such waypoints, which a GPS may have sorted, and none is missing."""
-    by_id = {_planned_id(row): row for row in rows}
-    ids = range(len(rows))
-    return [by_id[mote] for mote in ids] if by_id.keys() == set(ids) else rows
+def _stated_mote(row: Row) -> int | None:
+    """As an export's layer, a plan's GeoPackage and waypoints, and a `motes.csv` in degrees state it."""
+    if waypoint := _PLANNED_WAYPOINT.fullmatch(row.text("desc")):
+        stated = waypoint[1]
+    else:
+        stated = row.text("id" if _is_as_written(row) and degree_keys(row.cells) else "mote")
+    return int(stated) if stated.isdecimal() else None
 
 
 def _own_name(row: Row) -> str:
-    return row.text("name") or row.text("id")
+    name, own_id = row.text("name"), row.text("id")
+    if _stated_mote(row) is None:
+        return name or own_id
+    if row.text("desc") == f"mote {name}":  # a GPX file must name every waypoint, so it has its id
+        return ""
+    return name or ("" if own_id.isdecimal() else own_id)
+
+
+def _in_stated_order(rows: list[Row], path: Path) -> list[Row]:
+    """A row that states no id, such as one that was added to a plan, needs the others to be in order."""
+    stated = list(map(_stated_mote, rows))
+    if all(mote in (None, count) for count, mote in enumerate(stated)):
+        return rows
+    by_mote: dict[int, Row] = {}
+    for mote, row in zip(stated, rows, strict=True):
+        if mote is None:
+            raise UserError(f"{row.where}it does not say which mote it is; give it an id as the others have")
+        if by_mote.setdefault(mote, row) is not row:
+            raise UserError(f"{row.where}mote {mote} is given twice; keep one")
+    if lacking := set(range(len(rows))) - by_mote.keys():
+        raise UserError(
+            f"{path}: it has mote {max(by_mote)} but no mote {min(lacking)}, and ids count from 0 with no"
+            " gap; add that mote, or give its id to the last. A team's own numbers belong in `name`"
+        )
+    return [by_mote[mote] for mote in range(len(rows))]
+
+
+def _refuse_a_second_order(rows: list[Row], path: Path) -> None:
+    """Numbers that are just the motes' ids may be meant as those, or be left over from another order."""
+    in_order = list(range(len(rows)))
+    for key in "id", "name", _FEATURE_ID:
+        numbers = [int(row.text(key)) for row in rows if row.text(key).isdecimal()]
+        if numbers != in_order and sorted(numbers) == in_order:
+            raise UserError(
+                f"{path}: its {key}s count from 0 in another order than its rows, so either could number"
+                " the motes; add a field `mote` with each one's id"
+            )
 
 
 def places_in(rows: Sequence[Row], path: Path) -> tuple[list[Point], Origin | None]:
