@@ -6,7 +6,7 @@
 
 **The cause.** The longest silent neighbour gave way, and that was the other end of the link. Neither end then had a lost peer to call. A call made room in the same way before that fix.
 
-**The fix.** A sound link with at most one neighbour in common gives way last. In the simulator, on four seeds, 81 to 90 of the 90 then sealed, and the rest were pending at the end.
+**The fix.** A sound link with at most one neighbour in common gives way last. In the simulator, on four seeds, 81 to 90 of the 90 then sealed, and on processes 87.
 
 **The test.** `test_full_tables_keep_the_only_link_…` in `tests/mote/test_necks.py`.
 
