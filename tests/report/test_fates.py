@@ -50,6 +50,22 @@ def test_a_reading_gets_its_fate(fate: Fate, changes: dict[str, object], home: s
     assert (line.fate, line.readings) == (fate.name.lower(), 1)
 
 
+@pytest.mark.parametrize(
+    ("changes", "if_flown_before", "if_flown_after"),
+    [
+        ({"ledger": [OLD._replace(sealed_at=20)], "hours": 99}, Fate.TOO_OLD, Fate.UNOPENED),
+        ({"ledger": [OLD._replace(expired_at=9)]}, Fate.EXPIRED, Fate.EXPIRED_UNOPENED),
+        ({"faults": fault("destroy", range(1))}, Fate.ORPHANED, Fate.ORPHANED),
+    ],
+)
+def test_what_an_unopened_flight_may_have_brought_is_neither_late_nor_lost(
+    changes: dict[str, object], if_flown_before: Fate, if_flown_after: Fate
+) -> None:
+    history = History(replace(STRIP, **changes))
+    for at, fate in (OLD.at - 1, if_flown_before), (10, if_flown_after):
+        assert [line.fate for line in count_fates(history, (), [at])] == [fate.name.lower()]
+
+
 def test_the_headline_adds_up_and_claims_nothing_that_was_not_looked_at() -> None:
     new = SEALED._replace(reading="new")
     ledger = [SEALED, new, new._replace(sealed_at=math.inf), new._replace(outcome="refused")]

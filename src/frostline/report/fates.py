@@ -19,13 +19,14 @@ class Fate(Enum):
 
     HOME = "home", "Came home", "The drone has them, each verified, whether or not they had sealed."
     SEALED = "basin", "Sealed, and waiting for a flight", "They are saved across the basin."
-    UNOPENED = "basin", "Sealed", "Which of them the flights brought was not looked at."
+    UNOPENED = "basin", "Not looked at", "Which of them the flights brought was not looked at."
     PENDING = "basin", "Not sealed yet", "Each is on its own mote, which goes on trying to seal it."
     TOO_OLD = "doubt", "Sealed, but not fetched in time", "The motes may still hold them. Fly soon."
     TOO_FEW = "doubt", "Sealed, but too few motes are left", "Fewer than a quorum live, so they may be lost."
     UNSOUND = "doubt", "Sealed, but too many motes lack data", "Fewer than a quorum are sure to give them."
     ORPHANED = "doubt", "Their mote died or lost data", "They had not sealed, so they may be lost."
     UNANSWERED = "doubt", "Offered, with no reply", "The mote went down just then, and may have kept them."
+    EXPIRED_UNOPENED = "doubt", "Expired, unless a flight took them", "What it brought was not looked at."
     EXPIRED = "lost", "Never sealed", "They waited for a whole window, and their motes gave them up."
     REFUSED = "lost", "Never stored", "The mote was down, dead or full, and did not take them."
 
@@ -75,18 +76,19 @@ def count_fates(
             return Fate.REFUSED if row.outcome == "refused" else Fate.UNANSWERED
         if home is not None and row.reading in home:
             return Fate.HOME
+        may_be_home = any(row.at <= at for at in unopened)  # a flight takes all that it finds, sealed or not
         if row.sealed_at < math.inf:
-            if home is None or any(row.sealed_at <= at for at in unopened):
+            if home is None or may_be_home:
                 return Fate.UNOPENED
             if row.at < record.hours - record.survey.window_hours:
                 return Fate.TOO_OLD
             if record.survey.motes - len(dead) < record.survey.quorum:
                 return Fate.TOO_FEW
             return Fate.SEALED if has_a_sound_quorum(row.sealed_at) else Fate.UNSOUND
-        if any(was_on_its_mote(row, at) for at in unopened):  # a flight takes pending readings too
+        if any(was_on_its_mote(row, at) for at in unopened):
             return Fate.UNOPENED
         if row.expired_at < math.inf:
-            return Fate.EXPIRED
+            return Fate.EXPIRED_UNOPENED if may_be_home else Fate.EXPIRED
         is_orphaned = row.mote in dead or history.may_have_lost(row.mote, row.at, record.hours)
         return Fate.ORPHANED if is_orphaned else Fate.PENDING
 

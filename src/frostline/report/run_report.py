@@ -63,7 +63,8 @@ class RunReport:
         in_answers = recovered if len(self.flights) == len(record.flights) else None
         home, self.next_flight = self._brought_home(in_answers)
         self.is_home_known = home is not None
-        self.fates = count_fates(history, home)
+        unopened = [] if self.is_home_known else [flight.at for flight in record.flights]
+        self.fates = count_fates(history, home, unopened)
         self.waiting = why_pending(history, self._necks, home or (), last_reasons(read_mote_events(run)))
         self.gaps = list(gaps_of(record))
         self.obstacles = [*filter(None, [lasting_split(history)]), *_name_necks(self._necks)]
