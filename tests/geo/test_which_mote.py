@@ -74,7 +74,7 @@ def export(folder: Path, names: Sequence[str], order: Sequence[int]) -> Path:
 
 
 def export_as_a_table(folder: Path, names: Sequence[str], order: Sequence[int]) -> Path:
-    rows = [(row, mote, names[mote], *place(mote)) for row, mote in enumerate(order)]
+    rows = [(row, float(mote), names[mote], *place(mote)) for row, mote in enumerate(order)]
     write_rows(folder / "export.csv", "id,mote,name,longitude,latitude", rows)
     return folder / "export.csv"
 
@@ -137,7 +137,7 @@ def test_nor_are_sorted_waypoints_that_have_all_lost_theirs(tmp_path: Path) -> N
         load_layout(path)
 
 
-@pytest.mark.parametrize("kind", [int, str])
+@pytest.mark.parametrize("kind", [int, str, float])
 @pytest.mark.parametrize("note", ["", LONG_NOTE], ids=["short", "long"])
 class TestFeatureIds:
     def test_each_stays_with_its_point(self, tmp_path: Path, kind: type, note: str) -> None:

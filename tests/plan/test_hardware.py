@@ -129,6 +129,22 @@ def test_every_mote_comes_back_with_its_name_and_place(made, name: str) -> None:
     np.testing.assert_allclose([geography.locate(*one) for one in positions_m], expected, rtol=0, atol=3e-7)
 
 
+@pytest.mark.parametrize(("name", "layer"), [("plan.gpkg", "motes"), ("motes.gpx", "waypoints")])
+def test_a_plans_motes_keep_their_ids_when_sorted_or_thinned(made, tmp_path, name: str, layer: str) -> None:
+    def copy(path: Path, features: list[gdal.Feature]) -> Path:
+        gdal.write_layer(path, layer, features)
+        return path
+
+    keys = ("id", "name", "battery_j", "x", "y", "desc")
+    motes = [
+        gdal.Feature(shape, {key: fields[key] for key in keys if key in fields})
+        for shape, fields in gdal.read_features(made[0] / name, gdal.POINTS, "a layout")
+    ]
+    assert load_layout(copy(tmp_path / f"sorted-{name}", motes[::-1])) == load_layout(made[0] / name)
+    with pytest.raises(UserError, match="no mote 0"):
+        load_layout(copy(tmp_path / f"thinned-{name}", motes[1:]))
+
+
 @pytest.mark.skipif(not shutil.which("ogrinfo"), reason="GDAL's ogrinfo is not installed")
 @pytest.mark.parametrize(
     ("name", "layer", "count"),

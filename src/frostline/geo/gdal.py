@@ -115,7 +115,7 @@ def _with_ids_set_aside(path: Path) -> bytes:
     try:
         document = json.loads(path.read_text("utf-8-sig", "surrogateescape"))
         for count, feature in enumerate(document.get("features", [])):
-            own = {} if feature.get("id") is None else {FEATURE_ID: str(feature["id"])}
+            own = {} if feature.get("id") is None else {FEATURE_ID: str(feature["id"]).removesuffix(".0")}
             feature.update(id=count, properties={**(feature.get("properties") or {}), **own})
     except (OSError, ValueError, TypeError, AttributeError) as error:
         raise UserError(

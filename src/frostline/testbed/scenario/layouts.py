@@ -260,10 +260,13 @@ def _by_statement_or_name(rows: list[Row], named: Mapping[str, int], motes: int)
 def _stated_mote(row: Row) -> int | None:
     """As an export's layer, a plan's GeoPackage and waypoints, and a `motes.csv` in degrees state it."""
     if waypoint := _PLANNED_WAYPOINT.fullmatch(row.text("desc")):
-        stated = waypoint[1]
-    else:
-        stated = row.text("id" if _is_as_written(row) and degree_keys(row.cells) else "mote")
-    return int(stated) if stated.isdecimal() else None
+        return int(waypoint[1])
+    return _whole_number(row, "id" if _is_as_written(row) and degree_keys(row.cells) else "mote")
+
+
+def _whole_number(row: Row, column: str) -> int | None:
+    digits = row.text(column).removesuffix(".0")  # as pandas writes a column that has had an empty cell
+    return int(digits) if digits.isdecimal() else None
 
 
 def _own_name(row: Row) -> str:
@@ -272,7 +275,7 @@ def _own_name(row: Row) -> str:
         return name or own_id
     if row.text("desc") == f"mote {name}":  # a GPX file must name every waypoint, so it has its id
         return ""
-    return name or ("" if own_id.isdecimal() else own_id)
+    return name or (own_id if _whole_number(row, "id") is None else "")
 
 
 def _in_stated_order(rows: list[Row], path: Path) -> list[Row]:
@@ -298,8 +301,8 @@ def _refuse_a_second_order(rows: list[Row], path: Path) -> None:
     """Numbers that are just the motes' ids may be meant as those, or be left over from another order."""
     in_order = list(range(len(rows)))
     for key in "id", "name", _FEATURE_ID:
-        numbers = [int(row.text(key)) for row in rows if row.text(key).isdecimal()]
-        if numbers != in_order and sorted(numbers) == in_order:
+        numbers = [_whole_number(row, key) for row in rows]
+        if numbers != in_order and set(numbers) == set(in_order):
             raise UserError(
                 f"{path}: its {key}s count from 0 in another order than its rows, so either could number"
                 " the motes; add a field `mote` with each one's id"
