@@ -11,7 +11,7 @@
 | the flight that put the next off | why it is undone |
 | --- | --- |
 | saw the lost rosters close and heard a quorum, or reached back to within an hour of that closing | A quorum that is not current may hold nothing. In an independent test of the drone, such a flight put the deadline off by a window, and an operator who flew when told lost 207 of 1,855 sealed readings |
-| took all from every mote in service, none with flash errors | No loss was shown. But it too went by who had answered, and not by what they could vouch for, and motes that are retired or not yet in service may hold readings |
+| took all from every mote in service, none with flash errors | It too went by who had answered, and not by what they could vouch for. Retired motes may hold sealed readings, and on a desk the deadline then stayed past their window though the motes were reinstated |
 
 A false `OVERDUE` costs a flight, and a late deadline costs readings.
 

@@ -1386,6 +1386,30 @@ def test_a_roster_that_an_earlier_release_closed_opens_again_at_a_reinstatement(
     assert_goes_on(desk, 6)
 
 
+@pytest.mark.parametrize("case", ["upgraded", "was sure", "neither"])
+def test_flights_that_a_reinstatement_voids_put_the_next_off_no_more(tmp_path, monkeypatch, case) -> None:
+    desk = deploy(tmp_path, monkeypatch, 5, holders=2)
+    desk.provision("--add", 1)
+    desk.start(5)
+    desk.apart = desk.frozen = {0, 1, 2}
+    desk.fly("--trust-clock", "--roll-call", "--retire", "0-2")
+    path = tmp_path / "drone" / "archive.sqlite"
+    if case == "upgraded":
+        with open_archive(path, create=True) as archive:
+            archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+    desk.frozen = set()
+    hour = desk.sealed[reading := desk.seal(0)]
+    for _ in range(3):
+        desk.wait(2 * HOUR_S)
+        facts = desk.facts("--trust-clock", route=[3, 4, 5])
+    assert facts["next_flight"]["due_at"] > hour + 1 + WINDOW_HOURS
+    if case == "was sure":  # as an `OLD ARCHIVE` leaves it
+        with open_archive(path, create=True) as archive:
+            archive.keep_rosters(replace(archive.rosters(), was_sure_s=desk.now_s))
+    facts = desk.facts("--trust-clock", "--reinstate", "0-2", route=[3, 4, 5])
+    assert reading not in desk.export()[0] and facts["next_flight"]["due_at"] < hour + 1 + WINDOW_HOURS
+
+
 @pytest.mark.parametrize("is_heard_first", [False, True])
 @pytest.mark.parametrize("after", ["an upgrade", "a recovery"])
 def test_motes_that_were_not_presumed_silent_open_no_roster_by_coming_back(nine: Desk, after, is_heard_first):

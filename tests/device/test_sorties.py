@@ -207,6 +207,41 @@ def test_a_mote_that_answered_a_sortie_which_was_killed_is_not_written_off(
     assert last["motes"] == {"current": current, "behind": 9 - current, "silent": 0}
 
 
+@pytest.mark.parametrize("is_flown_again", [False, True])
+@pytest.mark.parametrize("case", ["missed the key", "wiped", "has the key", "gets the next key"])
+def test_but_one_that_it_left_without_the_key_is(desk: Desk, case: str, is_flown_again: bool) -> None:
+    """It would be a member that is cut off."""
+    others = [*THIRDS[0], *THIRDS[2]]
+    desk.fly("--new-key", route=others if case == "missed the key" else None)
+    desk.fly(route=others)
+    if case == "wiped":
+        wipe(desk, THIRDS[1])
+    desk.wait(60)
+    desk.fly("--sortie", "first", "--new-key" if "next" in case else "--roll-call", route=THIRDS[0])
+    fly_and_lose_power(desk, "--sortie", "next", route=THIRDS[1])
+    if is_flown_again:
+        desk.fly("--sortie", "next", route=THIRDS[1])
+    last = desk.facts("--sortie", "last", route=THIRDS[2])
+    is_keyless = case in ("missed the key", "wiped")
+    assert last["roll_call"]["stands"] and last["roster"]["motes"] == (6 if is_keyless else 9)
+    assert last["owed_key"] == (list(THIRDS[1]) if is_keyless and is_flown_again else [])
+
+
+def test_so_is_one_that_is_wiped_between_two_sorties_which_meet_it(desk: Desk) -> None:
+    desk.fly("--new-key")
+    desk.fly("--sortie", "first", "--roll-call", route=[*THIRDS[0], *THIRDS[1]])
+    wipe(desk, THIRDS[1])
+    desk.fly("--sortie", "next", route=THIRDS[1])
+    last = desk.facts("--sortie", "last", route=THIRDS[2])
+    assert last["roster"]["motes"] == 6 and last["owed_key"] == list(THIRDS[1])
+
+
+def wipe(desk: Desk, motes: Sequence[int]) -> None:
+    desk.kill(*motes)
+    desk.wipe(*motes)
+    desk.start(*motes)
+
+
 @pytest.mark.parametrize("options", [("--sortie", "first"), ()])
 def test_a_flight_is_not_abandoned_by_mistake(desk: Desk, options: tuple[str, ...]) -> None:
     """The last command was repeated, or `--sortie` forgotten. That would write off the first third."""

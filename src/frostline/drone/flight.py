@@ -434,6 +434,8 @@ class Flight:
             if mote not in self.answered:
                 self.answered.add(mote)
                 self.visits[mote] = VisitSummary(mote, "behind")
+                if self.rosters.may_lack_newest_key(mote, paused.at_s):
+                    self._without_key.add(mote)
         self.without_time |= paused.without_time
         self.other_formats.update(paused.other_formats)
         self._context.newer_rosters.update(paused.newer_rosters)
@@ -485,7 +487,8 @@ class Flight:
                 self._archive.note_mote(visit.mote, visit.state, None)
 
     def _keep(self, rosters: Rosters) -> None:
-        if rosters.reopened_s == 0:  # which says nothing of when the motes will erase what
+        # That the record is old says nothing of when the motes will erase what.
+        if rosters.reopened_s == 0 and (rosters.is_old or rosters.is_recovering):
             rosters.was_sure_s = unfetched_since_s(self._survey, self._archive.chain())
         if rosters.reopened_s is not None:
             with self._archive.saving():
@@ -500,8 +503,7 @@ class Flight:
         def synchronise(client: VisitClient) -> Dialogue[None]:
             yield from client.synchronise()
             briefed.add(mote)
-            if client.has_newest_key:
-                self._without_key.discard(mote)
+            self._note_key(client)
             if client.was_told_time:
                 self.without_time.discard(mote)
 
@@ -568,6 +570,13 @@ class Flight:
                 self._archive.place_motes([None] * self._survey.motes)
         self._note_speaking([mote])
 
+    def _note_key(self, client: VisitClient) -> None:
+        """It may have been wiped since an earlier visit of this flight."""
+        if client.has_newest_key:
+            self._without_key.discard(client.mote)
+        else:
+            self._without_key.add(client.mote)
+
     def _note_speaking(self, motes: Collection[int]) -> None:
         for mote in sorted(self.rosters.retired.intersection(motes) - self.rosters.speaking):
             self.rosters.note_speaking(self._survey, mote)
@@ -586,8 +595,7 @@ class Flight:
         visit = self.visits[client.mote]
         visit.state = "behind"  # until the visit's end shows better
         index = yield from self._index_cache.read_index(client)
-        if client.has_newest_key:
-            self._without_key.discard(client.mote)
+        self._note_key(client)
         if client.was_told_time:
             self.without_time.discard(client.mote)
         else:

@@ -174,6 +174,12 @@ class Rosters:
             self.given_epochs[mote] = epoch
         return is_news
 
+    def may_lack_newest_key(self, mote: int, since_s: float) -> bool:
+        """After a visit of which only this record is left. A flash that is new since then may have had to
+        wait for the key in use, whatever the one before it was sent."""
+        is_new = self.key_epoch > 0 and self.replaced_s.get(mote, 0) >= since_s
+        return is_new or self.given_epochs.get(mote, 0) < self.newest_key_epoch
+
     def given_key_in_use(self, motes: Iterable[int]) -> set[int]:
         """Those of them that this record knows to have been sent it. No flight sends the deployment's."""
         return {mote for mote in motes if self.given_epochs.get(mote, 0) >= self.key_epoch > 0}
@@ -265,7 +271,7 @@ class Rosters:
             return not self._may_have_sealed_without(survey, motes)
         if self._may_have_sealed_without(survey, self.upholders):
             self.doubted_s |= dict.fromkeys(range(survey.motes), date_of(now_s))
-            self.reopened_s = min(self.missed_s, LAST_S if self.reopened_s is None else self.reopened_s)
+            self._void_since(self.missed_s)
         self.upholders, self.upheld_s = None, max(self.upheld_s, date_of(now_s))
         self.shown_ids, self.holds_keys_back = {}, True
         return True
@@ -434,7 +440,13 @@ class Rosters:
             self.presumed_closed.remove(one)
             self.open.append(one)
             if one.closed_s is not None and self._outsiders(one, survey.deployed):
-                self.reopened_s = min(one.closed_s, LAST_S if self.reopened_s is None else self.reopened_s)
+                self._void_since(one.closed_s)
+
+    def _void_since(self, since_s: int) -> None:
+        """The flights since then may have left sealed readings behind, so they put the next one off no more."""
+        self.reopened_s = min(since_s, LAST_S if self.reopened_s is None else self.reopened_s)
+        if self.was_sure_s + 1 >= since_s:
+            self.was_sure_s = 0
 
     def reinstate(self, survey: Survey, motes: Iterable[int]) -> None:
         """Take a retirement back. The mote rejoins at the next roll call that it answers."""
