@@ -6,7 +6,7 @@
 
 **Cause.** An earlier record does not keep the rosters that closed only on the operator's word.
 
-**Mend.** The first flight with such a record gives it one that stands for them all, as a recovery does, but closed. It opens once over half a quorum are reinstated, speaking or written off.
+**Mend.** The first flight with such a record gives it one that stands for them all, as a recovery does, but closed. It opens once over half a quorum are reinstated, speaking or written off. [A later mend](bug-upgrade-takes-unseen-members-to-have-moved.md) counts more strictly.
 
 **Test.** `test_a_roster_that_an_earlier_release_closed_opens_again_at_a_reinstatement`, in `tests/device/test_lost_records.py`.
 

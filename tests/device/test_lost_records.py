@@ -1386,6 +1386,31 @@ def test_a_roster_that_an_earlier_release_closed_opens_again_at_a_reinstatement(
     assert_goes_on(desk, 6)
 
 
+@pytest.mark.parametrize("were_seen_to_leave", [False, True])
+def test_so_it_does_with_members_that_never_got_the_next(tmp_path, monkeypatch, were_seen_to_leave) -> None:
+    """Motes 3 and 4 answer the roll call. With mote 2 they are most of the first roster."""
+    desk = deploy(tmp_path, monkeypatch, 5, holders=2)
+    desk.provision("--add", 1)
+    desk.start(5)
+    desk.apart, desk.frozen = {2, 3, 4}, {2}
+    with monkeypatch.context() as patch:
+        for mote in () if were_seen_to_leave else (3, 4):
+            patch.setattr(desk.hosts[mote].mote._visit_server._view, "take_roster_part", lambda _: None)
+        desk.fly("--trust-clock", "--roll-call", "--retire", 2)
+        desk.fly("--trust-clock")
+    with open_archive(tmp_path / "drone" / "archive.sqlite", create=True) as archive:
+        archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+    desk.fly("--trust-clock", "--reinstate", 2, route=[0, 1, 5])
+    desk.frozen = set()
+    desk.wait(HOUR_S)
+    desk.seal(0 if were_seen_to_leave else 3)
+    desk.fly("--trust-clock", route=[0, 1, 5])
+    assert ("complete" in desk.verdicts()) == were_seen_to_leave
+    desk.apart = set()
+    desk.fly("--trust-clock", "--roll-call")
+    assert_goes_on(desk, 6)
+
+
 @pytest.mark.parametrize("case", ["upgraded", "was sure", "neither"])
 def test_flights_that_a_reinstatement_voids_put_the_next_off_no_more(tmp_path, monkeypatch, case) -> None:
     desk = deploy(tmp_path, monkeypatch, 5, holders=2)

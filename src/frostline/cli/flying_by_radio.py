@@ -138,7 +138,9 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         link.take_off(lambda: since_signal_s() > _LANDS_WITHIN_REAL_S, orders.wait_s)
         paused = _flight_that_goes_on(archive, survey, link.now_s(), orders)
         orders = orders.after(paused) if paused else orders
-        rosters.upgrade(survey)
+        rosters.upgrade(
+            survey, {row.mote: row.health.roster_version for row in archive.motes() if row.health}
+        )
         rosters.date_recovery(0)  # its flight was killed, so nothing shows which visits came before it
         if orders.named is None:  # or else the names are given anew
             rosters.retire_the_unnamed(survey)

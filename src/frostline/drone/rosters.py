@@ -389,17 +389,22 @@ class Rosters:
         self.unnamed, self.holds_keys_back = set(), False
         return members
 
-    def upgrade(self, survey: Survey) -> None:
-        """An earlier release kept no digests, nor the rosters that it closed on the word of `--retire`."""
+    def upgrade(self, survey: Survey, versions: Mapping[int, int]) -> None:
+        """An earlier release kept no digests, nor the rosters that it closed on the word of `--retire`.
+
+        `versions` is by mote: of the roster that it last showed. Any other may still hold one of those.
+        """
         if 0 in self.digests or self.recovered_epoch or not self.standing.version:
             return
         self.digests[0] = digest_of(parts_of(Roster.everyone(survey.deployed)))
         if self.retired and self.off_until_s.keys() - self.retired:  # or else all who count were on them
             one = _unknown_rosters(survey, self.standing.version)
-            one.moved = {mote for mote in range(survey.motes) if mote in self.standing} | self.retired
+            one.certain = {
+                mote for mote in versions if versions[mote] == self.standing.version
+            } - self.retired
+            one.closed_s, one.moved = 0, one.certain | self.retired
             moved = Counter(map(survey.stripe_of, one.moved))
-            one.wanted = [min(wanted - moved[stripe], 0) for stripe, wanted in enumerate(one.wanted)]
-            one.closed_s, one.certain = 0, one.moved - self.retired
+            one.wanted = [wanted - moved[stripe] for stripe, wanted in enumerate(one.wanted)]
             self.presumed_closed.append(one)
             for mote in sorted(self.speaking):
                 self.note_speaking(survey, mote)
@@ -433,17 +438,18 @@ class Rosters:
         """A retired mote has answered under its own key. It may hold any roster it was not seen to leave."""
         self.speaking.add(mote)
         for one in *self.open, *self.presumed_closed:
-            if mote in one.moved and mote not in one.certain:
-                one.moved.remove(mote)
-                one.wanted[survey.stripe_of(mote)] += 1
-        for one in [one for one in self.presumed_closed if max(one.wanted) > 0]:
-            self.presumed_closed.remove(one)
-            self.open.append(one)
-            if one.closed_s is not None and self._outsiders(one, survey.deployed):
-                self._void_since(one.closed_s)
+            if mote not in one.moved or mote in one.certain:
+                continue
+            one.moved.remove(mote)
+            one.wanted[survey.stripe_of(mote)] += 1
+            if one in self.presumed_closed and max(one.wanted) > 0:
+                self.presumed_closed.remove(one)
+                self.open.append(one)
+                if one.closed_s is not None and self._outsiders(one, survey.deployed):
+                    self._void_since(one.closed_s)
 
     def _void_since(self, since_s: int) -> None:
-        """The flights since then may have left sealed readings behind, so they put the next one off no more."""
+        """The flights since then may have left sealed readings behind, so they put no other off."""
         self.reopened_s = min(since_s, LAST_S if self.reopened_s is None else self.reopened_s)
         if self.was_sure_s + 1 >= since_s:
             self.was_sure_s = 0
