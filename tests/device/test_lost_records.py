@@ -1184,6 +1184,29 @@ def test_a_recovery_does_not_presume_silent_a_named_id_that_an_earlier_one_did_n
     assert not desk.facts("--trust-clock", "--retire", "6-8")["awaits_recovery"]
 
 
+def test_nor_one_that_a_lost_flight_had_reinstated(tmp_path: Path, monkeypatch) -> None:
+    desk = deploy(tmp_path, monkeypatch, 5, holders=2)
+    desk.frozen = {3, 4}
+    desk.fly("--trust-clock", "--retire", "3,4", "--roll-call")
+    back_up(desk)
+    desk.fly("--trust-clock", "--reinstate", "3,4")
+    desk.frozen = set()
+    assert desk.facts("--trust-clock", "--roll-call")["roster"]["motes"] == 5
+    desk.provision("--add", 1)
+    desk.start(5)
+    restore(desk)
+    desk.apart = {2, 3, 4}
+    for orders in ("--recover", "0-5"), ():
+        desk.fly("--trust-clock", *orders, route=[0, 1, 5])
+    desk.wait(HOUR_S)
+    desk.seal(2)
+    said = desk.fly("--trust-clock", route=[0, 1, 5]).stdout
+    assert "complete" not in desk.verdicts() and "motes 3, 4 are retired" in " ".join(said.split())
+    desk.apart = set()
+    desk.fly("--trust-clock", "--reinstate", "3,4", "--roll-call")
+    assert_goes_on(desk, 6)
+
+
 def test_a_second_recovery_takes_in_the_named_motes_that_stopped_the_first(desk: Desk) -> None:
     old_file = desk.survey.read_bytes()
     desk.provision("--add", 2)

@@ -347,6 +347,7 @@ class Rosters:
         However sound the record looks, since only the operator may know that a newer one was lost.
         """
         members = self._name(survey, named)
+        self.speaking |= set(named) - members  # a lost flight may have reinstated them
         version = max(self.standing.version, self.strange_version) + _LEAP
         self.open, self.reopened_s = [_unknown_rosters(survey, version)], 0
         self.presumed_closed, self.outdated_by, self.is_lost = [], set(), False

@@ -1,0 +1,13 @@
+# A recovery presumed silent the motes that it had just named
+
+**Found by** an independent test of the operator's tools, on real daemons.
+
+**How it showed.** A backup had two motes as retired, which a lost flight had reinstated. `--recover` named them, but closed the lost rosters on their silence. They sealed with a third mote, cut off, and the hour was `complete` without the reading.
+
+**Cause.** A named mote that was retired lost the presumption of silence only if it was an added one that no roll call had heard.
+
+**Mend.** At a recovery every such mote loses it. It stays retired and gets no key, since it may have been named by mistake. While the recovery waits, `fly` names those motes.
+
+**Test.** `test_nor_one_that_a_lost_flight_had_reinstated`, in `tests/device/test_lost_records.py`.
+
+**Cost.** An operator who names dead, retired motes may have to `--retire` them again before the recovery ends.
