@@ -39,7 +39,7 @@ BROKEN = {
     "reading not in hex": (TRAFFIC, "at,mote,payload\n0.5,1," + "zz" * 64),
     "short row": (TRAFFIC, "at,mote,payload\n0.5,1"),
     "delivery above 1": (LINKS, "src,dst,delivery\n0,1,1.5"),
-    "repeated id": (LAYOUT, "id,x,y\n0,0,0\n0,1,1"),
+    "repeated id": (LAYOUT, "id,x,y\n0,0,0\n0,1,1\n"),
     "outline that is no GeoJSON": (TINY.replace("= 150", '= 150\noutline = "given.csv"'), "[1]"),
 }
 

@@ -8,7 +8,7 @@ from functools import cached_property
 from math import prod
 from os import PathLike
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, get_args
+from typing import TYPE_CHECKING, Any, NamedTuple, get_args
 
 import numpy as np
 
@@ -64,6 +64,13 @@ def load(
 
 class SurveyWarning(UserWarning):
     """The tables lack something that their reader might count on."""
+
+
+class _Measurements(NamedTuple):
+    """The profiles of the motes that were loaded."""
+
+    found: list[Measurement]  # by mote and then time
+    lacking: list[int]  # the motes with a profile that was left out, as undated or as clashing
 
 
 class SurveyData:
@@ -160,6 +167,9 @@ class SurveyData:
         complete = complete.to_numpy(bool).reshape(shape[:2])
         if every and len(steps):
             complete = complete & self._lacks_nothing(pd.DatetimeIndex(steps, tz="UTC"), every)
+            complete[np.isin(motes, self._measurements.lacking)] = (
+                False  # any period may be the one without it
+            )
         in_doubt = profiles["time_in_doubt"].groupby(keys).any().reindex(cells, fill_value=False)
         places = self.motes.loc[motes]
         return xarray.Dataset(
@@ -197,7 +207,7 @@ class SurveyData:
             return ((times - hour_0) / pd.Timedelta(hours=1)).to_numpy()
 
         begins, ends = hours_of(starts), hours_of(starts + pd.tseries.frequencies.to_offset(every))
-        stamps = self._times(one.reading.at_s for one in self._measurements)
+        stamps = self._times(one.reading.at_s for one in self._measurements.found)
         lags = pd.Series((stamps - profiles.index) / pd.Timedelta(hours=1))
         early = lags.groupby(profiles["mote"].to_numpy()).min().clip(upper=0).to_numpy()
         last_gap = max(np.flatnonzero(is_gap), default=-np.inf)
@@ -210,22 +220,23 @@ class SurveyData:
         return self._metadata.probe
 
     @cached_property
-    def _measurements(self) -> list[Measurement]:
-        """By mote and then time."""
+    def _measurements(self) -> _Measurements:
         left_out: LeftOut = Counter()
-        found = [
-            one
-            for readings in self._readings.values()
-            for one in measurements_of(readings, self._metadata, self._probe, left_out)
-        ]
+        found, lacking = [], []
+        for mote, readings in self._readings.items():
+            its_own: LeftOut = Counter()
+            found += measurements_of(readings, self._metadata, self._probe, its_own)
+            left_out += its_own
+            if its_own["clashing"] or its_own["undated"]:
+                lacking.append(mote)
         for words in name_left_out(left_out["other_payloads"], left_out["clashing"], left_out["undated"]):
             warnings.warn(f"only in `readings`: {words}", SurveyWarning, stacklevel=6)
-        return found
+        return _Measurements(found, lacking)
 
     @cached_property
     def _profiles(self) -> tuple[pd.DataFrame, Any, tuple[float, ...]]:
         """A row for each measurement; the °C of each by depth; and the depths."""
-        depths_m, found = self._probe.depths_m, self._measurements
+        depths_m, found = self._probe.depths_m, self._measurements.found
         times = pd.DatetimeIndex([one.time for one in found], dtype=_TIME)
         values_c = np.array([one.temperatures_c for one in found], float).reshape(-1, len(depths_m))
         table = self._table_of([one.reading for one in found], times)

@@ -137,7 +137,7 @@ def test_a_real_mote_takes_a_loggers_file_at_the_surveys_depths(tmp_path: Path) 
     ]
 
 
-@pytest.mark.parametrize(("failure", "status"), [(NotAccepted, 1), (NoReply, 3)])
+@pytest.mark.parametrize(("failure", "status"), [(NotAccepted, 1), (NoReply, 3), (KeyboardInterrupt, 3)])
 def test_a_file_that_is_broken_off_says_where_to_go_on(tmp_path: Path, monkeypatch, failure, status) -> None:
     (tmp_path / "logger.csv").write_text("time,0\n2026-08-01T06:00,1\n2026-08-01T07:00,2\n")
 

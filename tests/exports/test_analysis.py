@@ -126,6 +126,13 @@ def test_a_gap_may_hide_rows_of_a_loggers_old_file(tmp_path: Path, survey: Surve
     assert data.to_xarray("1D").complete.values.tolist() == [[since == 0]]
 
 
+@pytest.mark.filterwarnings("ignore:only in `readings`")
+@pytest.mark.parametrize(("at", "own_time"), [(0, None), (0.6, after(0.25))], ids=["undated", "clashing"])
+def test_no_period_is_complete_that_may_lack_a_profile_that_was_left_out(tmp_path, at, own_time) -> None:
+    data = load(flown(tmp_path, readings=[*READINGS, (at, 0, PROBE.pack([9, 9, 9], own_time))]))
+    assert data.to_xarray("1h").complete.values.tolist() == [[False] * 3, [False, True, False]]
+
+
 def test_a_mote_without_a_name_is_not_given_that_of_another(tmp_path: Path) -> None:
     geography = Geography(None, ("mote-1",))
     record_flight(tmp_path / "archive.sqlite", SURVEY, 3, {}, readings=READINGS, geography=geography)

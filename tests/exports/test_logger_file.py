@@ -74,3 +74,28 @@ def test_the_usual_forms_of_a_time_are_read(tmp_path: Path, time: str) -> None:
     write_rows(tmp_path / "logger.csv", "time,0", [(time, 1)])
     ids = LoggerFile(tmp_path / "logger.csv", [0]).submit(lambda payload: str(PROBE.unpack(payload).time))
     assert ids == ["2026-08-01 06:30:00+00:00"]
+
+
+@pytest.mark.parametrize(
+    "heading",
+    ["Date Time GMT-08:00", "Zeit (UTC+1)", "time_AKST", "local time", "time (-0030)", "time Europe/Oslo"],
+)
+def test_times_are_not_taken_for_utc_against_their_heading(tmp_path: Path, heading: str) -> None:
+    write_rows(path := tmp_path / "logger.csv", f"{heading},0", [("2026-08-01T06:30", 1)])
+    with pytest.raises(UserError, match=r"line 2: this time would count as UTC, .* give each time its own"):
+        LoggerFile(path, [0])
+    write_rows(path, f"{heading},0", [("2026-08-01T06:30-08:00", 1)])
+    assert LoggerFile(path, [0]).submit(lambda one: f"{PROBE.unpack(one).time:%H}") == ["14"]
+
+
+@pytest.mark.parametrize("heading", ["TIMESTAMP", "time_utc", "Date Time GMT+00:00", "Zeit (UTC)", "t", ""])
+def test_other_headings_leave_them_in_utc(tmp_path: Path, heading: str) -> None:
+    write_rows(path := tmp_path / "logger.csv", f"{heading},0", [("2026-08-01T06:30", 1)])
+    assert LoggerFile(path, [0]).submit(lambda one: f"{PROBE.unpack(one).time:%H}") == ["06"]
+
+
+@pytest.mark.parametrize("day", ["Sat Aug 1", "Sa 1.8.", "day 1"])
+def test_a_first_row_with_any_digit_in_its_day_is_no_header(tmp_path: Path, day: str) -> None:
+    write_rows(path := tmp_path / "logger.csv", f"{day},0", [("2026-08-02", 1)])
+    with pytest.raises(UserError, match="make it `time` and then depths"):
+        LoggerFile(path, [0])

@@ -39,7 +39,7 @@ def written(path: Path, shapes: list[shapely.Geometry], system: str, layer: str 
 
 
 def table(folder: Path, text: str) -> Path:
-    (folder / "site.csv").write_text(text)
+    (folder / "site.csv").write_text(text.removesuffix("\n") + "\n")
     return folder / "site.csv"
 
 

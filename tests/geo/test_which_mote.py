@@ -82,7 +82,7 @@ def export_as_a_table(folder: Path, names: Sequence[str], order: Sequence[int]) 
 def surveys_own(folder: Path, names: Sequence[str], order: Sequence[int]) -> Path:
     write_layout(path := folder / "motes.csv", true_layout(folder, names))
     header, *lines = path.read_text().splitlines()
-    path.write_text("\n".join([header, *(lines[mote] for mote in order)]))
+    path.write_text("\n".join([header, *(lines[mote] for mote in order), ""]))
     return path
 
 
@@ -135,6 +135,23 @@ def test_nor_are_sorted_waypoints_that_have_all_lost_theirs(tmp_path: Path) -> N
     path.write_text(re.sub("<desc>.*</desc>", "", path.read_text()))
     with pytest.raises(UserError, match="its names count from 0 in another order"):
         load_layout(path)
+
+
+@pytest.mark.parametrize("cut", ["name,lon,lat\nA,10,46.8\nB,10,46", "id,x,y\n0,0,0\n1,0,12"])
+def test_a_table_that_may_be_cut_within_its_last_place_is_refused(tmp_path: Path, cut: str) -> None:
+    (path := tmp_path / "site.csv").write_text(cut)
+    with pytest.raises(UserError, match=r"line 3: .*end it with a line break"):
+        load_layout(path)
+
+
+@pytest.mark.parametrize("third", ['"', "dry"])
+def test_ditto_marks_swallow_no_borehole(tmp_path: Path, third: str) -> None:
+    text = 'name,lon,lat,notes\nA,10,46,"wet,\nand deep"\n\nB,10,46.001,{}\nC,10,46.002,{}\nD,10,46.003,\n'
+    (path := tmp_path / "site.csv").write_text(text.format('"', third))
+    with pytest.raises(UserError, match='line 5: a " makes the next rows part of one cell'):
+        load_layout(path)
+    path.write_text(text.format("wet", "dry"))
+    assert load_layout(path).geography.names == tuple("ABCD")
 
 
 @pytest.mark.parametrize("kind", [int, str, float])

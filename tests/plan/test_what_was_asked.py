@@ -32,7 +32,7 @@ EARTH = Geod(ellps="WGS84")
 
 
 def table(folder: Path, header: str, rows: list[tuple[float, ...]]) -> Path:
-    (folder / "motes.csv").write_text("\n".join([header, *(",".join(map(str, row)) for row in rows)]))
+    (folder / "motes.csv").write_text("\n".join([header, *(",".join(map(str, row)) for row in rows), ""]))
     return folder / "motes.csv"
 
 

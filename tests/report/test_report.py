@@ -162,7 +162,7 @@ def test_a_line_breaks_at_a_gap_and_axes_end_on_a_tick() -> None:
 
 def test_a_neck_and_a_split_are_named(tmp_path: Path) -> None:
     layout = [f"{mote},{20 * (mote // 2)},{20 * (mote % 2)}" for mote in range(120)]
-    (tmp_path / "strip.csv").write_text("\n".join(["id,x,y", *layout]))
+    (tmp_path / "strip.csv").write_text("\n".join(["id,x,y", *layout, ""]))
     split = {"at": 1.75, "kind": "partition", "motes": list(range(50)), "until": 9}
     run = simulate(tmp_path, hours=2, basin={"layout": str(tmp_path / "strip.csv")}, fault=[split], flight=[])
     with (run / "ledger.csv").open("a") as ledger:

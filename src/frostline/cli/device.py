@@ -369,6 +369,9 @@ def _asking(more: Callable[[], str] = str) -> Iterator[None]:
     except (NotAccepted, NoReply) as error:
         click.echo(f"frostline: {error}{more()}", err=True)
         sys.exit(NO_REPLY if isinstance(error, NoReply) else NOT_SEALED)
+    except KeyboardInterrupt:
+        click.echo(f"frostline: interrupted before the mote's reply{more()}", err=True)
+        sys.exit(NO_REPLY)
 
 
 @sensor.command()

@@ -240,6 +240,8 @@ def _submit_profiles(mesh: LiveMesh, mote: int, path: Path, timeout_s: float | N
         ids = file.submit(lambda payload: mesh.submit(mote, payload, limit_s(timeout_s)).id)
     except (NotAccepted, MeshIsDown) as error:
         raise click.ClickException(f"{error}; {file.describe_taken()}") from error
+    except KeyboardInterrupt as error:
+        raise click.ClickException(f"interrupted; {file.describe_taken()}") from error
     states = file.wait(lambda one, left_s: mesh.wait(one, left_s).state, timeout_s)
     print_result({"readings": list(map(mesh.reading, ids))}, [file.describe(mote, states)], as_json)
     if timeout_s is not None and set(states) != {"sealed"}:

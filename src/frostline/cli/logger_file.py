@@ -40,7 +40,8 @@ class LoggerFile:
             return [wait_for_one(reading, give_up_s - time.monotonic()) for reading in self._ids]
 
     def describe_taken(self) -> str:
-        taken = len(self._taken)
+        if (taken := len(self._taken)) == len(self._rows):
+            return "it had taken every row, so offer none again"
         due = self._rows[self._by_time[taken]].time
         which = "first" if self._by_time == sorted(self._by_time) else "earliest"
         as_written = f", which the file has as {due.isoformat()}" if due.utcoffset() else ""

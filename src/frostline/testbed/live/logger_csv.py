@@ -21,7 +21,11 @@ _DATE = re.compile(  # how one begins, whatever words follow
     "[0-9]{4}-W[0-9]{2}|[0-9]{8}[T _][0-9]|[0-9]{1,4}[-/.][0-9]"
     f"|[0-9]+[-/. ]*{_MONTH}|{_MONTH}[A-Z]*[-/. ]+[0-9]"
 )
-_DATE_DIGITS_MIN = 3  # as in "Aug 1 26"
+_ZONE = re.compile("(UTC|GMT) ?[-+][0-9:]+")
+_OTHER_ZONE = re.compile(  # than UTC, in a heading
+    "(UTC|GMT|[ (_]) ?[-+\N{MINUS SIGN}] ?[0:]*[1-9]|LOCAL"
+    "|(?<![A-Z])([A-Z]{1,3}[SD]T|[CE]ET|MES?Z|(AMERICA|ANTARCTICA|ARCTIC|ASIA|ATLANTIC|EUROPE)/.*)(?![A-Z])"
+)
 _HEADER = "`time` and then depths in metres, each deeper than the last, such as time,0,0.2,0.5"
 
 
@@ -49,11 +53,7 @@ def read_logged(path: Path, depths_m: Sequence[float]) -> tuple[ProbeLayout, lis
             f"{path} has a column for {others[0]:g} m, and the survey's depths are"
             f" {name_depths(probe.depths_m)}; mend the header, or leave that column out"
         )
-    if not rows[-1].is_ended:  # -12.75 might be sealed as -1
-        raise UserError(
-            f"{rows[-1].where}the file may be cut within its last value; copy it again or take that line out,"
-            " or if the line is whole, end it with a line break"
-        )
+    rows[-1].require_whole()
     return probe, [_logged(probe, logged, row) for row in rows]
 
 
@@ -69,7 +69,7 @@ def _probe_of(columns: Sequence[str]) -> ProbeLayout | None:
 
 def _may_be_a_date(cell: str) -> bool:
     """In any notation, since a row that is taken for the header is lost without a word."""
-    is_heading = sum(map(str.isdigit, cell)) < _DATE_DIGITS_MIN or "TIME" in cell or "DATE" in cell
+    is_heading = not any(map(str.isdigit, _ZONE.sub("", cell))) or "TIME" in cell or "DATE" in cell
     return not is_heading or bool(_DATE.match(cell))
 
 
@@ -83,6 +83,11 @@ def _logged(probe: ProbeLayout, logged: ProbeLayout, row: Row) -> LoggedRow:
         time = parse_time(row.text(time_column))
     except ValueError as error:
         raise UserError(f"{row.where}the first column is no time; write it as 2026-08-01T14:00") from error
+    if not time.tzinfo and _OTHER_ZONE.search(time_column.upper()):
+        raise UserError(
+            f"{row.where}this time would count as UTC, but its heading {time_column!r:.40} names a zone; give"
+            " each time its own, as in 2026-08-01T14:00-08:00, or if they are UTC, call the column `time`"
+        )
     time = time.replace(tzinfo=time.tzinfo or UTC)
     try:
         return LoggedRow(time, probe.pack(temperatures_c, time))

@@ -27,7 +27,15 @@ class Row:
     def __init__(self, cells: dict[str, str], where: str, is_ended: bool = True) -> None:
         self.cells = cells
         self.where = where
-        self.is_ended = is_ended  # by a line break
+        self._is_ended = is_ended  # by a line break
+
+    def require_whole(self) -> None:
+        """-12.75 might else be taken for -1."""
+        if not self._is_ended:
+            raise UserError(
+                f"{self.where}the file may be cut within its last value; copy it again or take that line out,"
+                " or if the line is whole, end it with a line break"
+            )
 
     def text(self, column: str) -> str:
         """Empty if there is no such column."""
@@ -64,17 +72,28 @@ def read_rows(
 ) -> Iterator[Row]:
     """`header` is what to suggest if the file's own, in lower case, does not fit."""
     text = read_text(path, named_by)
-    unended = 0 if text.endswith("\n") else len(text.splitlines())
-    lines = csv.reader(text.splitlines())
+    written = text.splitlines()
+    unended = 0 if text.endswith("\n") else len(written)
+    lines = csv.reader(written)
     try:
         columns = [column.strip().lower() for column in next(lines, [])]
         if not fits(columns):
             raise UserError(f"{path}: the header is {','.join(columns)!r:.60}; make it {header}")
-        for cells in filter(None, lines):
-            where = f"{path}: line {lines.line_num}: "
+        last = lines.line_num
+        for cells in lines:
+            first, last = last + 1, lines.line_num
+            # A note in quotes may have several lines, but two ditto marks would swallow the rows between.
+            if any(line.count(",") >= len(columns) - 1 for line in written[first:last]):
+                raise UserError(
+                    f'{path}: line {first}: a " makes the next rows part of one cell; take it out, or put'
+                    " that cell on one line"
+                )
+            if not cells:
+                continue
+            where = f"{path}: line {last}: "
             if len(cells) != len(columns):
                 raise UserError(f"{where}{len(cells)} values; give one for each of {','.join(columns)}")
-            yield Row(dict(zip(columns, cells, strict=True)), where, lines.line_num != unended)
+            yield Row(dict(zip(columns, cells, strict=True)), where, last != unended)
     except csv.Error as error:
         raise UserError(f"{path}: line {lines.line_num}: not CSV; mend this: {error}") from error
 

@@ -169,6 +169,7 @@ def _rows_of(path: Path, named_by: str, is_counted: bool = False) -> list[Row]:
         rows = list(read_rows(path, named_by, _HEADERS, _is_header))
     if not rows:
         raise UserError(f"{path}: no motes; add a line or a point for each")
+    rows[-1].require_whole()
     return rows
 
 

@@ -1,0 +1,13 @@
+# A layout's CSV lost a row, or the end of a number
+
+**Found by** an independent test of the clients, as a lead. Tests showed both.
+
+**How it showed.** A file that was cut within its last latitude put a mote 90 km off. Two ditto marks (") in a column of notes dropped a borehole. Neither was noticed.
+
+**Cause.** Only a logger's file had to end with a line break. And to a reader of CSV, all between two quotes is one cell.
+
+**Fix.** A layout must end with a line break too. Any CSV is refused if a cell runs on into a line with as many commas as a row.
+
+**Cost.** A layout that was typed with no last line break is refused until it has one, also a survey's `motes.csv` before a flight.
+
+**Tests.** `test_a_table_that_may_be_cut_within_its_last_place_is_refused` and `test_ditto_marks_swallow_no_borehole`.
