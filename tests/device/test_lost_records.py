@@ -1184,6 +1184,29 @@ def test_a_recovery_does_not_presume_silent_a_named_id_that_an_earlier_one_did_n
     assert not desk.facts("--trust-clock", "--retire", "6-8")["awaits_recovery"]
 
 
+def test_nor_one_that_a_lost_flight_had_reinstated(tmp_path: Path, monkeypatch) -> None:
+    desk = deploy(tmp_path, monkeypatch, 5, holders=2)
+    desk.frozen = {3, 4}
+    desk.fly("--trust-clock", "--retire", "3,4", "--roll-call")
+    back_up(desk)
+    desk.fly("--trust-clock", "--reinstate", "3,4")
+    desk.frozen = set()
+    assert desk.facts("--trust-clock", "--roll-call")["roster"]["motes"] == 5
+    desk.provision("--add", 1)
+    desk.start(5)
+    restore(desk)
+    desk.apart = {2, 3, 4}
+    for orders in ("--recover", "0-5"), ():
+        desk.fly("--trust-clock", *orders, route=[0, 1, 5])
+    desk.wait(HOUR_S)
+    desk.seal(2)
+    said = desk.fly("--trust-clock", route=[0, 1, 5]).stdout
+    assert "complete" not in desk.verdicts() and "motes 3, 4 are retired" in " ".join(said.split())
+    desk.apart = set()
+    desk.fly("--trust-clock", "--reinstate", "3,4", "--roll-call")
+    assert_goes_on(desk, 6)
+
+
 def test_a_second_recovery_takes_in_the_named_motes_that_stopped_the_first(desk: Desk) -> None:
     old_file = desk.survey.read_bytes()
     desk.provision("--add", 2)
@@ -1384,6 +1407,55 @@ def test_a_roster_that_an_earlier_release_closed_opens_again_at_a_reinstatement(
     desk.apart = set()
     desk.fly("--trust-clock", "--roll-call")
     assert_goes_on(desk, 6)
+
+
+@pytest.mark.parametrize("were_seen_to_leave", [False, True])
+def test_so_it_does_with_members_that_never_got_the_next(tmp_path, monkeypatch, were_seen_to_leave) -> None:
+    """Motes 3 and 4 answer the roll call. With mote 2 they are most of the first roster."""
+    desk = deploy(tmp_path, monkeypatch, 5, holders=2)
+    desk.provision("--add", 1)
+    desk.start(5)
+    desk.apart, desk.frozen = {2, 3, 4}, {2}
+    with monkeypatch.context() as patch:
+        for mote in () if were_seen_to_leave else (3, 4):
+            patch.setattr(desk.hosts[mote].mote._visit_server._view, "take_roster_part", lambda _: None)
+        desk.fly("--trust-clock", "--roll-call", "--retire", 2)
+        desk.fly("--trust-clock")
+    with open_archive(tmp_path / "drone" / "archive.sqlite", create=True) as archive:
+        archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+    desk.fly("--trust-clock", "--reinstate", 2, route=[0, 1, 5])
+    desk.frozen = set()
+    desk.wait(HOUR_S)
+    desk.seal(0 if were_seen_to_leave else 3)
+    desk.fly("--trust-clock", route=[0, 1, 5])
+    assert ("complete" in desk.verdicts()) == were_seen_to_leave
+    desk.apart = set()
+    desk.fly("--trust-clock", "--roll-call")
+    assert_goes_on(desk, 6)
+
+
+@pytest.mark.parametrize("case", ["upgraded", "was sure", "neither"])
+def test_flights_that_a_reinstatement_voids_put_the_next_off_no_more(tmp_path, monkeypatch, case) -> None:
+    desk = deploy(tmp_path, monkeypatch, 5, holders=2)
+    desk.provision("--add", 1)
+    desk.start(5)
+    desk.apart = desk.frozen = {0, 1, 2}
+    desk.fly("--trust-clock", "--roll-call", "--retire", "0-2")
+    path = tmp_path / "drone" / "archive.sqlite"
+    if case == "upgraded":
+        with open_archive(path, create=True) as archive:
+            archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+    desk.frozen = set()
+    hour = desk.sealed[reading := desk.seal(0)]
+    for _ in range(3):
+        desk.wait(2 * HOUR_S)
+        facts = desk.facts("--trust-clock", route=[3, 4, 5])
+    assert facts["next_flight"]["due_at"] > hour + 1 + WINDOW_HOURS
+    if case == "was sure":  # as an `OLD ARCHIVE` leaves it
+        with open_archive(path, create=True) as archive:
+            archive.keep_rosters(replace(archive.rosters(), was_sure_s=desk.now_s))
+    facts = desk.facts("--trust-clock", "--reinstate", "0-2", route=[3, 4, 5])
+    assert reading not in desk.export()[0] and facts["next_flight"]["due_at"] < hour + 1 + WINDOW_HOURS
 
 
 @pytest.mark.parametrize("is_heard_first", [False, True])

@@ -174,6 +174,12 @@ class Rosters:
             self.given_epochs[mote] = epoch
         return is_news
 
+    def may_lack_newest_key(self, mote: int, since_s: float) -> bool:
+        """After a visit of which only this record is left. A flash that is new since then may have had to
+        wait for the key in use, whatever the one before it was sent."""
+        is_new = self.key_epoch > 0 and self.replaced_s.get(mote, 0) >= since_s
+        return is_new or self.given_epochs.get(mote, 0) < self.newest_key_epoch
+
     def given_key_in_use(self, motes: Iterable[int]) -> set[int]:
         """Those of them that this record knows to have been sent it. No flight sends the deployment's."""
         return {mote for mote in motes if self.given_epochs.get(mote, 0) >= self.key_epoch > 0}
@@ -265,7 +271,7 @@ class Rosters:
             return not self._may_have_sealed_without(survey, motes)
         if self._may_have_sealed_without(survey, self.upholders):
             self.doubted_s |= dict.fromkeys(range(survey.motes), date_of(now_s))
-            self.reopened_s = min(self.missed_s, LAST_S if self.reopened_s is None else self.reopened_s)
+            self._void_since(self.missed_s)
         self.upholders, self.upheld_s = None, max(self.upheld_s, date_of(now_s))
         self.shown_ids, self.holds_keys_back = {}, True
         return True
@@ -341,6 +347,7 @@ class Rosters:
         However sound the record looks, since only the operator may know that a newer one was lost.
         """
         members = self._name(survey, named)
+        self.speaking |= set(named) - members  # a lost flight may have reinstated them
         version = max(self.standing.version, self.strange_version) + _LEAP
         self.open, self.reopened_s = [_unknown_rosters(survey, version)], 0
         self.presumed_closed, self.outdated_by, self.is_lost = [], set(), False
@@ -383,17 +390,22 @@ class Rosters:
         self.unnamed, self.holds_keys_back = set(), False
         return members
 
-    def upgrade(self, survey: Survey) -> None:
-        """An earlier release kept no digests, nor the rosters that it closed on the word of `--retire`."""
+    def upgrade(self, survey: Survey, versions: Mapping[int, int]) -> None:
+        """An earlier release kept no digests, nor the rosters that it closed on the word of `--retire`.
+
+        `versions` is by mote: of the roster that it last showed. Any other may still hold one of those.
+        """
         if 0 in self.digests or self.recovered_epoch or not self.standing.version:
             return
         self.digests[0] = digest_of(parts_of(Roster.everyone(survey.deployed)))
         if self.retired and self.off_until_s.keys() - self.retired:  # or else all who count were on them
             one = _unknown_rosters(survey, self.standing.version)
-            one.moved = {mote for mote in range(survey.motes) if mote in self.standing} | self.retired
+            one.certain = {
+                mote for mote in versions if versions[mote] == self.standing.version
+            } - self.retired
+            one.closed_s, one.moved = 0, one.certain | self.retired
             moved = Counter(map(survey.stripe_of, one.moved))
-            one.wanted = [min(wanted - moved[stripe], 0) for stripe, wanted in enumerate(one.wanted)]
-            one.closed_s, one.certain = 0, one.moved - self.retired
+            one.wanted = [wanted - moved[stripe] for stripe, wanted in enumerate(one.wanted)]
             self.presumed_closed.append(one)
             for mote in sorted(self.speaking):
                 self.note_speaking(survey, mote)
@@ -427,14 +439,21 @@ class Rosters:
         """A retired mote has answered under its own key. It may hold any roster it was not seen to leave."""
         self.speaking.add(mote)
         for one in *self.open, *self.presumed_closed:
-            if mote in one.moved and mote not in one.certain:
-                one.moved.remove(mote)
-                one.wanted[survey.stripe_of(mote)] += 1
-        for one in [one for one in self.presumed_closed if max(one.wanted) > 0]:
-            self.presumed_closed.remove(one)
-            self.open.append(one)
-            if one.closed_s is not None and self._outsiders(one, survey.deployed):
-                self.reopened_s = min(one.closed_s, LAST_S if self.reopened_s is None else self.reopened_s)
+            if mote not in one.moved or mote in one.certain:
+                continue
+            one.moved.remove(mote)
+            one.wanted[survey.stripe_of(mote)] += 1
+            if one in self.presumed_closed and max(one.wanted) > 0:
+                self.presumed_closed.remove(one)
+                self.open.append(one)
+                if one.closed_s is not None and self._outsiders(one, survey.deployed):
+                    self._void_since(one.closed_s)
+
+    def _void_since(self, since_s: int) -> None:
+        """The flights since then may have left sealed readings behind, so they put no other off."""
+        self.reopened_s = min(since_s, LAST_S if self.reopened_s is None else self.reopened_s)
+        if self.was_sure_s + 1 >= since_s:
+            self.was_sure_s = 0
 
     def reinstate(self, survey: Survey, motes: Iterable[int]) -> None:
         """Take a retirement back. The mote rejoins at the next roll call that it answers."""
