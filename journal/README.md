@@ -315,3 +315,13 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [`watch` still judged flights that it had not opened](bug-watch-judged-flights-it-had-not-opened.md)
 - [Full tables forgot the only link between two groups](bug-full-tables-forgot-a-bridge.md)
 - [The archive that was kept from before an upgrade lacked its log](bug-kept-archive-lacked-its-log.md)
+- [Ctrl-C in `submit --csv` did not say which rows were taken](bug-ctrl-c-in-a-loggers-file.md)
+- [After a killed sortie, a roll call took in motes that lacked the key](bug-killed-sortie-takes-in-motes-without-the-key.md)
+- [A layout's CSV lost a row, or the end of a number](bug-layouts-table-cut-or-swallowed.md)
+- [A logger's heading was passed over, or was no heading](bug-loggers-heading-misread.md)
+- [A period was `complete` though a profile of it was left out](bug-period-complete-without-a-profile.md)
+- [A recovery presumed silent the motes that it had just named](bug-recovery-presumes-named-motes-silent.md)
+- [`watch` and `report --quick` called readings lost that a flight had brought](bug-unopened-flights-and-expired-readings.md)
+- [An upgrade took members to have left a roster, though no flight had seen that](bug-upgrade-takes-unseen-members-to-have-moved.md)
+- [Flights that a reinstatement had voided still put the next one off](bug-voided-flights-put-the-next-off.md)
+- [Three more layouts put boreholes under other names or places](bug-which-point-is-which-mote.md)

@@ -63,15 +63,18 @@ def test_a_backlog_of_hundreds_of_times_the_spare_room_gets_that_room_on_average
     assert 0.8 < sum(shares) / len(shares) * report.backlog / room < 1.2
 
 
-def test_full_tables_keep_the_only_link_between_two_groups_while_it_is_down(tmp_path: Path) -> None:
-    """Motes 48 and 49 are switched on meanwhile, one beside each of its ends."""
-    west, east = [*range(24), 48], [*range(24, 48), 49]
-    pairs = [*permutations(west, 2), *permutations(east, 2), (0, 24), (24, 0)]
+@pytest.mark.parametrize("width", [1, 3])
+def test_full_tables_keep_the_only_links_between_two_groups_while_they_are_down(tmp_path: Path, width: int):
+    """Motes are switched on meanwhile, one for each link in the west, and one in the east."""
+    late = list(range(49 - width, 50))
+    west, east = [*range(25 - width), *late[:-1]], [*range(25 - width, 49 - width), 49]
+    pairs = [*permutations(west, 2), *permutations(east, 2)]
+    pairs += [*product([0], east[:width]), *product(east[:width], [0])]
     places = [(mote, mote + 200 * (mote in east), 0) for mote in range(50)]
     write_rows(tmp_path / "motes.csv", "id,x,y", places)
     write_rows(tmp_path / "links.csv", "src,dst,delivery", [(*pair, 0.95) for pair in pairs])
     faults = [
-        {"at": 0, "kind": "crash", "motes": [48, 49], "until": 3.5},
+        {"at": 0, "kind": "crash", "motes": late, "until": 3.5},
         {"at": 2, "kind": "partition", "motes": west, "until": 4.5},
     ]
     basin, radio = {"layout": str(tmp_path / "motes.csv")}, {"links": str(tmp_path / "links.csv")}

@@ -226,13 +226,10 @@ class NeighbourTable:
         ]
         return worth if len(worth) >= _CALLED_MIN else self.best(_CALLED_MIN)
 
-    def is_bridge(self, mote: int) -> bool:
-        """Few of this mote's neighbours can reach it."""
-        return 0 <= self[mote].shared <= _BRIDGE_SHARED
-
     def doubtful_bridges(self) -> list[int]:
-        """Those that it hears well but shuns after a few frames."""
-        unsure = [mote for mote in self.table if self.is_bridge(mote) and self[mote].sent < _SURE_FRAMES]
+        """Those that it hears well but shuns after a few frames, and that few of its neighbours can reach."""
+        bridges = [mote for mote, link in self.table.items() if 0 <= link.shared <= _BRIDGE_SHARED]
+        unsure = [mote for mote in bridges if self[mote].sent < _SURE_FRAMES]
         return [mote for mote in unsure if self[mote].prr_in >= _WORTH_KEEPING and not self.is_good(mote)]
 
     def best(self, count: int) -> list[int]:

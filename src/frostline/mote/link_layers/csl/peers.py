@@ -77,13 +77,15 @@ class Peers:
         """It searches, or the radio has acknowledged its call. The longest silent gives way."""
         links = self.links.table
         if sender not in links and len(links) >= PEERS_MAX:
-            del links[min(links, key=self._claim)]
+            spared = self._across_a_neck()
+            rest = [mote for mote in links if mote not in spared]
+            del links[min(rest, key=lambda mote: self.table[mote].heard_at if mote in self.table else -inf)]
 
-    def _claim(self, mote: int) -> tuple[bool, float]:
-        """A bridge goes last, however silent: if both its ends forget it, nothing finds it again."""
-        if mote not in self.table:
-            return False, -inf
-        return self.links.is_bridge(mote) and self.is_kept(mote), self.table[mote].heard_at
+    def _across_a_neck(self) -> list[int]:
+        """They share under half the usual neighbours. If both ends forget such a link, nothing finds it."""
+        shared = {mote: link.shared for mote, link in self.links.table.items() if link.shared >= 0}
+        usual = sorted(shared.values())[len(shared) // 2] if shared else 0
+        return [mote for mote in shared if 2 * shared[mote] < usual and self.is_kept(mote)]
 
     def _take_stamp(self, peer: Peer, time: float, offset: float, expects_jump: bool) -> bool:
         """A stamp that does not fit may be a replay, so a link that works waits for a second one."""
