@@ -168,6 +168,29 @@ def test_rounds_in_which_a_source_was_alone_do_not_pass_for_having_spread_its_re
     assert set(readings) <= set(desk.export()[0])
 
 
+@pytest.mark.parametrize(
+    "hours_apart", [2, pytest.param(0, marks=known_bug("M21"))], ids=["while cut off", "as they rejoin"]
+)
+def test_what_two_motes_took_while_cut_off_is_spread_though_its_source_restarts_with_little_room(
+    tmp_path, monkeypatch, hours_apart: int
+) -> None:
+    monkeypatch.setattr(Store, "has_room_to_spread_again", lambda _: False)
+    desk = started(tmp_path, monkeypatch, *SIX, "--motes", 14, motes=range(7))
+    desk.until(2)
+    readings = []
+    for _ in range(8):
+        readings.append(desk.awake()[0].offer())
+        part(desk, 1, 0, 1)
+    desk.kill(0)
+    desk.start(0)
+    part(desk, hours_apart, 0, 1)
+    part(desk, 8)
+    desk.kill(0, 1)
+    desk.fly("--trust-clock")
+    with promised():
+        assert set(readings) <= set(desk.export()[0])
+
+
 def rounds_of(host: MoteHost, sizes: list[int], heard: list[list[int]]) -> Counter[bytes]:
     """How often each reading is sent, of one that is taken before each round."""
     source, sent = host.mote.source, Counter[bytes]()

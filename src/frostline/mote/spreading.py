@@ -11,7 +11,8 @@ readings. So one round makes them *due*, and a later one carries them.
 - They are due when the source hears none of the neighbours that stored them, once in a window at most.
 - A boot forgets all this, so they are all due.
 
-The last three rules wait while the source's flash, which stands for any mote's, has little room.
+The last three rules wait while the source's flash, which stands for any mote's, has little room. What a
+boot so puts off is taken to have reached as many motes as the next round has, and the first rule holds for it.
 """
 
 from collections.abc import Sequence
@@ -53,6 +54,7 @@ class Spreading:
         self._retried_until = NEVER  # the newest reading that has had another turn
         self._holders: Sequence[int] = ()  # the neighbours, when the oldest readings were spread
         self._replaced_s = -inf  # when they were last found gone, in monotonic time
+        self._put_off_since: Timestamp | None = None  # until the first round after the boot
         if not store.has_room_to_spread_again():
             self._put_off(store.stalled_rounds())
 
@@ -62,10 +64,13 @@ class Spreading:
             if len(stalled) >= _SPREAD_WITHIN_ROUNDS and reading.created < stalled[_SPREAD_WITHIN_ROUNDS - 1]:
                 reading.was_sent = reading.was_spread = reading.has_missed = True
                 self._missed = _Claim(1, reading.created).including(self._missed)
+                self._put_off_since = self._missed.since
 
     def note_round(self, carried: list[OwnReading], motes: int, heard: Sequence[int]) -> None:
         """So many motes have stored these readings. The source has lately `heard` those neighbours."""
         size, pending = self._size_of(motes), self._store.pending.values()
+        if self._put_off_since is not None:
+            self._claims[size], self._put_off_since = _Claim(motes, self._put_off_since), None
         spread = [reading for reading in pending if reading.was_spread]
         due_from, is_retry = self._claimed_from(motes), self._is_time_to_retry(spread, motes)
         if self._are_holders_replaced(spread, heard if motes > 1 else ()):
