@@ -77,6 +77,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A drone that was upgraded before its motes left no way to fly](bug-drone-upgraded-before-its-motes.md)
 - [A mote that died in every round made itself the root of the next](bug-dying-root-leads-every-round.md)
 - [Each boot spread all pending readings again, and the copies filled the flash](bug-each-boot-spread-all-pending-readings-again.md)
+- [A restart kept readings from a mesh that had grown again](bug-a-restart-forgot-how-few-had-a-reading.md)
 - [Readings that expired in a round were reported as damage](bug-expired-readings-were-reported-as-damage.md)
 - [An export erased the only copy of health reports](bug-export-erased-health-reports.md)
 - [An export took the old origin with the new metres](bug-export-mixes-two-instants.md)
@@ -235,6 +236,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [S6: added motes stayed in doubt while an old roster is open](bug-s6-added-motes-stay-in-doubt.md)
 - [S7: a mote whose only clock stops holds its round up (open)](bug-s7-stopped-clock-holds-a-round.md)
 - [S8: with a high quorum, sealing stops when half of the motes are silent](bug-s8-half-are-silent.md)
+- [S9: a long window leaves a backlog no room to seal (open)](bug-s9-no-room-for-a-backlog.md)
 - [A second `--recover` left retired the added motes that it named](bug-second-recovery-leaves-motes-retired.md)
 - [A second slow clock erased the correction of the first](bug-second-slow-clock.md)
 - [Outages of single sensors took away every borehole's means](bug-sensor-gaps-erase-all-means.md)

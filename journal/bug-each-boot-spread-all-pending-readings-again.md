@@ -6,7 +6,7 @@
 
 **The cause.** What a source has spread is known only in RAM.
 
-**The fix.** A boot still sends all again if its flash could take every unsealed round once more. If not, it holds back the readings that are older than the last four rounds of the stall. They go again once there is room, or once rounds seal.
+**The fix.** A boot still sends all again if its flash could take every unsealed round once more. If not, it holds back the readings that are older than the last four rounds of the stall. They go again once there is room, once rounds seal, or [once rounds have grown](bug-a-restart-forgot-how-few-had-a-reading.md).
 
 On daemons all 30 now came home, and 766 readings were sent 3,240 times.
 

@@ -11,8 +11,8 @@ readings. So one round makes them *due*, and a later one carries them.
 - They are due when the source hears none of the neighbours that stored them, once in a window at most.
 - A boot forgets all this, so they are all due.
 
-The last three rules wait while the source's flash, which stands for any mote's, has little room. What a
-boot so puts off is taken to have reached as many motes as the next round has, and the first rule holds for it.
+The last three rules wait while the source's flash, which stands for any mote's, has little room. The first
+never waits, and takes what a boot has put off to have reached as many motes as the next round has.
 """
 
 from collections.abc import Sequence
