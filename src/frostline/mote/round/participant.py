@@ -104,7 +104,7 @@ class Participant:
         """Whether it is a member that may have lost a later roster than the round's."""
         return self.role is Role.MEMBER and self._freshness.roster.is_in_doubt
 
-    def choose_readings(self, is_alone: bool) -> tuple[list[OwnReading], int]:
+    def choose_readings(self, is_alone: bool = False) -> tuple[list[OwnReading], int]:
         """Its own readings for this round, and the size of its backlog."""
         if not self.has_flash:  # it could not note their seal
             return [], 0
