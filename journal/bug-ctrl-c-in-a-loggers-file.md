@@ -8,4 +8,4 @@
 
 **Fix.** Ctrl-C gives the same advice. `frostline sensor` then exits 3, as whenever the mote may have acted.
 
-**Test.** `test_a_file_that_is_broken_off_says_where_to_go_on`.
+**Tests.** `test_a_file_that_is_broken_off_says_where_to_go_on` and `test_so_does_one_for_a_live_mesh`.

@@ -9,5 +9,6 @@
 **Fix.** A layout must end with a line break too. Any CSV is refused if a cell runs on into a line with as many commas as a row.
 
 **Cost.** A layout that was typed with no last line break is refused until it has one, also a survey's `motes.csv` before a flight.
+That at first refused a scenario's `id,x,y` too, which 0.2.0 had run, as an independent test of this fix found. It is taken again, so a cut in its last number goes unnoticed. `survey new --layout` and `plan` still refuse such a table.
 
-**Tests.** `test_a_table_that_may_be_cut_within_its_last_place_is_refused` and `test_ditto_marks_swallow_no_borehole`.
+**Tests.** `test_a_table_that_may_be_cut_within_its_last_place_is_refused`, `test_but_a_scenarios_table_of_metres_needs_no_last_line_break` and `test_ditto_marks_swallow_no_borehole`.

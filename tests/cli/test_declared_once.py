@@ -3,6 +3,7 @@
 import re
 from datetime import UTC, datetime
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -12,6 +13,7 @@ from frostline.errors import UserError
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey_file import pack_survey, read_survey
 from frostline.formats.version import FORMAT
+from frostline.testbed import live
 from frostline.testbed.scenario.layouts import load_layout
 from frostline.testbed.scenario.resolve import load_scenario
 from tests.support.bench import SIX, Bench
@@ -150,4 +152,20 @@ def test_a_file_that_is_broken_off_says_where_to_go_on(tmp_path: Path, monkeypat
     monkeypatch.setattr(Sensor, "submit", take_only_the_first)
     done = frostline("sensor", "submit", tmp_path, "--csv", tmp_path / "logger.csv")
     assert done.exit_code == status
+    assert "the first 1 of 2 rows, so offer it the rest later, from 2026-08-01 07:00:00 UTC" in done.stderr
+
+
+@pytest.mark.parametrize("failure", [live.NotAccepted(0, "no"), KeyboardInterrupt()], ids=["no", "Ctrl-C"])
+def test_so_does_one_for_a_live_mesh(tmp_path: Path, monkeypatch, failure) -> None:
+    (tmp_path / "logger.csv").write_text("time,0\n2026-08-01T06:00,1\n2026-08-01T07:00,2\n")
+
+    def take_only_the_first(_: live.LiveMesh, _mote: int, payload: bytes, _limit_s: float) -> SimpleNamespace:
+        if ProbeLayout([0]).unpack(payload).time != START:
+            raise failure
+        return SimpleNamespace(id="id")
+
+    monkeypatch.setattr(live.LiveMesh, "survey", lambda _: SimpleNamespace(depths_m=[0]))
+    monkeypatch.setattr(live.LiveMesh, "submit", take_only_the_first)
+    done = frostline("submit", tmp_path, 0, "--csv", tmp_path / "logger.csv")
+    assert done.exit_code == 1
     assert "the first 1 of 2 rows, so offer it the rest later, from 2026-08-01 07:00:00 UTC" in done.stderr

@@ -13,6 +13,7 @@ from frostline.errors import UserError
 from frostline.geo import gdal
 from frostline.geo.places import Places, add_layout
 from frostline.testbed.scenario.layouts import Layout, load_layout, load_places, write_layout
+from frostline.testbed.scenario.resolve import load_scenario
 
 MOTES = range(6)
 SORTED = [2, 0, 1, 5, 4, 3]
@@ -120,6 +121,20 @@ def test_with_a_mote_missing_or_doubled_it_makes_no_new_survey(tmp_path, write: 
             load_layout(write(tmp_path, names, [0, 1, 1, 2]))
 
 
+@pytest.mark.parametrize("ids", [[1, 2, 3, 4, 5, 6], [101, 102, 103, 104, 105, 106], [6, 1, 2, 3, 4, None]])
+def test_a_teams_numbers_are_names_beside_a_field_mote_too(tmp_path: Path, ids: list[int | None]) -> None:
+    names = tuple(str(one or "") for one in ids)
+    write_rows(table := tmp_path / "site.csv", "id,mote,lon,lat", [(names[n], n, *place(n)) for n in SORTED])
+    for path in table, layer(tmp_path, [(n, None, {"id": ids[n], "mote": n}) for n in SORTED]):
+        layout = load_layout(path)
+        assert (standing_at(layout), layout.geography.names) == (list(MOTES), names)
+
+
+def test_a_feature_id_that_is_text_keeps_its_last_zero(tmp_path: Path) -> None:
+    names = "1.0", "1.1", "2.0"
+    assert load_layout(layer(tmp_path, [(n, names[n], {}) for n in range(3)])).geography.names == names
+
+
 def test_a_sorted_waypoint_that_has_lost_its_id_is_not_given_one(tmp_path: Path) -> None:
     path = waypoints(tmp_path, NAMES["words"], SORTED)
     whole = load_layout(path)
@@ -142,6 +157,18 @@ def test_a_table_that_may_be_cut_within_its_last_place_is_refused(tmp_path: Path
     (path := tmp_path / "site.csv").write_text(cut)
     with pytest.raises(UserError, match=r"line 3: .*end it with a line break"):
         load_layout(path)
+
+
+def test_but_a_scenarios_table_of_metres_needs_no_last_line_break(tmp_path: Path) -> None:
+    (path := tmp_path / "s.toml").write_text(
+        'name = "a"\nseed = 1\nhours = 3\nreadings_per_hour = 1\nquorum = 2\nholders = 2\n'
+        '[basin]\nlayout = "site.csv"\n[radio]\nneighbours = 2\nloss = 0.1\n'
+    )
+    (tmp_path / "site.csv").write_text("id,x,y\n0,0,0\n1,0,20\n2,20,0\n3,20,20")
+    assert load_scenario(path).basin.positions_m[3] == (20, 20)
+    (tmp_path / "site.csv").write_text("lon,lat\n10,46\n10,46.001\n10.001,46\n10.001,46.0")
+    with pytest.raises(UserError, match="end it with a line break"):
+        load_scenario(path)
 
 
 @pytest.mark.parametrize("third", ['"', "dry"])

@@ -115,7 +115,9 @@ def _with_ids_set_aside(path: Path) -> bytes:
     try:
         document = json.loads(path.read_text("utf-8-sig", "surrogateescape"))
         for count, feature in enumerate(document.get("features", [])):
-            own = {} if feature.get("id") is None else {FEATURE_ID: str(feature["id"]).removesuffix(".0")}
+            given = feature.get("id")
+            text = f"{given:.15g}" if isinstance(given, float) else str(given)
+            own = {} if given is None else {FEATURE_ID: text}
             feature.update(id=count, properties={**(feature.get("properties") or {}), **own})
     except (OSError, ValueError, TypeError, AttributeError) as error:
         raise UserError(

@@ -44,12 +44,12 @@ class Layout(NamedTuple):
     geography: Geography = UNKNOWN
 
 
-def load_layout(path: Path, named_by: str = "") -> Layout:
+def load_layout(path: Path, named_by: str = "", is_a_scenarios: bool = False) -> Layout:
     """Of a new survey.
 
     A team's own ids, such as HEF-1 or 101, are names, and the motes are then numbered in the file's order.
     """
-    rows = _rows_of(path, named_by, is_counted=True)
+    rows = _rows_of(path, named_by, is_counted=True, is_a_scenarios=is_a_scenarios)
     _refuse_degrees_as_metres(rows, path)
     ids = {row.text("id") for row in rows}
     may_be_a_teams = degree_keys(rows[0].cells) or not any(one.lstrip("+-").isdecimal() for one in ids)
@@ -59,7 +59,7 @@ def load_layout(path: Path, named_by: str = "") -> Layout:
         return _numbered_layout(rows, path)
     else:
         _refuse_a_second_order(rows, path)
-    return _layout_of(rows, list(map(_own_name, rows)), path)
+    return _layout_of(rows, _names_in(rows), path)
 
 
 def layout_of_run(run: Path) -> Layout:
@@ -144,7 +144,8 @@ def _rows_of_points(path: Path, named_by: str, is_counted: bool) -> list[Row]:
     for number, ((shape, attributes), feature_id) in enumerate(zip(features, feature_ids, strict=True), 1):
         cells = {key: _as_text(attributes.get(key)) for key in [*_PLANNED, "mote", "desc"]}
         cells[_FEATURE_ID] = "" if only_count_rows else feature_id
-        cells["id"] = cells["id"] or cells["mote"]
+        if not cells["mote"].isdecimal():  # so it is a team's own
+            cells["id"] = cells["id"] or cells["mote"]
         if list(attributes)[: len(_PLANNED)] == _PLANNED:
             cells["mote"] = cells["mote"] or cells["id"]
         places = shapely.get_coordinates(shape).tolist()
@@ -162,14 +163,15 @@ def _as_text(value: object) -> str:
     return "" if value is None else str(value)
 
 
-def _rows_of(path: Path, named_by: str, is_counted: bool = False) -> list[Row]:
+def _rows_of(path: Path, named_by: str, is_counted: bool = False, is_a_scenarios: bool = False) -> list[Row]:
     if path.suffix.lower() in _GIS_SUFFIXES:
         rows = _rows_of_points(path, named_by, is_counted)
     else:
         rows = list(read_rows(path, named_by, _HEADERS, _is_header))
     if not rows:
         raise UserError(f"{path}: no motes; add a line or a point for each")
-    rows[-1].require_whole()
+    if degree_keys(rows[0].cells) or not is_a_scenarios:  # whose `id,x,y` has never needed a last line break
+        rows[-1].require_whole()
     return rows
 
 
@@ -277,6 +279,15 @@ def _own_name(row: Row) -> str:
     if row.text("desc") == f"mote {name}":  # a GPX file must name every waypoint, so it has its id
         return ""
     return name or (own_id if _whole_number(row, "id") is None else "")
+
+
+def _names_in(rows: list[Row]) -> list[str]:
+    """Both are by mote. Beside a stated id, numbers in `id` are names too, unless they count from 0."""
+    numbers = [_whole_number(row, "id") for row in rows]
+    are_the_motes = all(number in (None, mote) for mote, number in enumerate(numbers))
+    if are_the_motes or set(numbers) == set(range(len(rows))):
+        return list(map(_own_name, rows))
+    return [_own_name(row) or row.text("id") for row in rows]
 
 
 def _in_stated_order(rows: list[Row], path: Path) -> list[Row]:

@@ -130,7 +130,8 @@ def _basin(basin: BasinTable, radio: RadioTable, seed: int, path: Path) -> Basin
         if radio.neighbours:
             points, range_m = placement.join_up(points, ground, radio.neighbours, rng)
     else:
-        layout_m, batteries_j, geography = load_layout(*file_of("basin", "layout", str(basin.layout)))
+        layout_file = file_of("basin", "layout", str(basin.layout))
+        layout_m, batteries_j, geography = load_layout(*layout_file, is_a_scenarios=True)
         points = np.array(layout_m)
         range_m = placement.range_for(points, radio.neighbours or 0)
     if radio.links:
