@@ -77,6 +77,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A drone that was upgraded before its motes left no way to fly](bug-drone-upgraded-before-its-motes.md)
 - [A mote that died in every round made itself the root of the next](bug-dying-root-leads-every-round.md)
 - [Each boot spread all pending readings again, and the copies filled the flash](bug-each-boot-spread-all-pending-readings-again.md)
+- [A restart kept readings from a mesh that had grown again](bug-a-restart-forgot-how-few-had-a-reading.md)
 - [Readings that expired in a round were reported as damage](bug-expired-readings-were-reported-as-damage.md)
 - [An export erased the only copy of health reports](bug-export-erased-health-reports.md)
 - [An export took the old origin with the new metres](bug-export-mixes-two-instants.md)
@@ -235,6 +236,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [S6: added motes stayed in doubt while an old roster is open](bug-s6-added-motes-stay-in-doubt.md)
 - [S7: a mote whose only clock stops holds its round up (open)](bug-s7-stopped-clock-holds-a-round.md)
 - [S8: with a high quorum, sealing stops when half of the motes are silent](bug-s8-half-are-silent.md)
+- [S9: a long window leaves a backlog no room to seal (open)](bug-s9-no-room-for-a-backlog.md)
 - [A second `--recover` left retired the added motes that it named](bug-second-recovery-leaves-motes-retired.md)
 - [A second slow clock erased the correction of the first](bug-second-slow-clock.md)
 - [Outages of single sensors took away every borehole's means](bug-sensor-gaps-erase-all-means.md)
@@ -315,3 +317,13 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [`watch` still judged flights that it had not opened](bug-watch-judged-flights-it-had-not-opened.md)
 - [Full tables forgot the only link between two groups](bug-full-tables-forgot-a-bridge.md)
 - [The archive that was kept from before an upgrade lacked its log](bug-kept-archive-lacked-its-log.md)
+- [Ctrl-C in `submit --csv` did not say which rows were taken](bug-ctrl-c-in-a-loggers-file.md)
+- [After a killed sortie, a roll call took in motes that lacked the key](bug-killed-sortie-takes-in-motes-without-the-key.md)
+- [A layout's CSV lost a row, or the end of a number](bug-layouts-table-cut-or-swallowed.md)
+- [A logger's heading was passed over, or was no heading](bug-loggers-heading-misread.md)
+- [A period was `complete` though a profile of it was left out](bug-period-complete-without-a-profile.md)
+- [A recovery presumed silent the motes that it had just named](bug-recovery-presumes-named-motes-silent.md)
+- [`watch` and `report --quick` called readings lost that a flight had brought](bug-unopened-flights-and-expired-readings.md)
+- [An upgrade took members to have left a roster, though no flight had seen that](bug-upgrade-takes-unseen-members-to-have-moved.md)
+- [Flights that a reinstatement had voided still put the next one off](bug-voided-flights-put-the-next-off.md)
+- [Three more layouts put boreholes under other names or places](bug-which-point-is-which-mote.md)
