@@ -327,3 +327,4 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [An upgrade took members to have left a roster, though no flight had seen that](bug-upgrade-takes-unseen-members-to-have-moved.md)
 - [Flights that a reinstatement had voided still put the next one off](bug-voided-flights-put-the-next-off.md)
 - [Three more layouts put boreholes under other names or places](bug-which-point-is-which-mote.md)
+- [Groups that were parted when all booted did not find each other](bug-groups-parted-at-the-start-never-met.md)

@@ -1,5 +1,6 @@
 """Lobes with only a poor way between them: after a partition they must meet, and pass their backlog."""
 
+from collections.abc import Container
 from itertools import permutations, product
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from frostline.formats.frames import FULL_SHARE, Decision, Outcome, SubtreeRepor
 from frostline.formats.survey import Survey
 from frostline.mote.disseminate.guided import Guided
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from tests.support.known import known_bug, promised
 from tests.support.mote_host import blank
 from tests.support.roots import decide, root_of
 from tests.support.small_mesh import breaches, play_mesh
@@ -63,6 +65,17 @@ def test_a_backlog_of_hundreds_of_times_the_spare_room_gets_that_room_on_average
     assert 0.8 < sum(shares) / len(shares) * report.backlog / room < 1.2
 
 
+def breaches_in_two_groups(folder: Path, east: Container[int], pairs: list, faults: list, hours: int) -> dict:
+    """With radios that sleep. Neither group can seal alone."""
+    places = [(mote, mote + 200 * (mote in east), 0) for mote in range(max(map(max, pairs)) + 1)]
+    write_rows(folder / "motes.csv", "id,x,y", places)
+    write_rows(folder / "links.csv", "src,dst,delivery", [(*pair, 0.95) for pair in pairs])
+    basin, radio = {"layout": str(folder / "motes.csv")}, {"links": str(folder / "links.csv")}
+    season = {"hours": hours, "k": 10, "quorum": 20, "holders": 5, "fault": faults}
+    play_mesh(folder / "run", basin=basin, radio=radio | {"model": "board"}, **season)
+    return breaches(folder / "run")
+
+
 @pytest.mark.parametrize("width", [1, 3])
 def test_full_tables_keep_the_only_links_between_two_groups_while_they_are_down(tmp_path: Path, width: int):
     """Motes are switched on meanwhile, one for each link in the west, and one in the east."""
@@ -70,14 +83,20 @@ def test_full_tables_keep_the_only_links_between_two_groups_while_they_are_down(
     west, east = [*range(25 - width), *late[:-1]], [*range(25 - width, 49 - width), 49]
     pairs = [*permutations(west, 2), *permutations(east, 2)]
     pairs += [*product([0], east[:width]), *product(east[:width], [0])]
-    places = [(mote, mote + 200 * (mote in east), 0) for mote in range(50)]
-    write_rows(tmp_path / "motes.csv", "id,x,y", places)
-    write_rows(tmp_path / "links.csv", "src,dst,delivery", [(*pair, 0.95) for pair in pairs])
     faults = [
         {"at": 0, "kind": "crash", "motes": late, "until": 3.5},
         {"at": 2, "kind": "partition", "motes": west, "until": 4.5},
     ]
-    basin, radio = {"layout": str(tmp_path / "motes.csv")}, {"links": str(tmp_path / "links.csv")}
-    season = {"hours": 11, "k": 10, "quorum": 20, "holders": 5, "fault": faults}
-    play_mesh(tmp_path / "run", basin=basin, radio=radio | {"model": "board"}, **season)
-    assert not breaches(tmp_path / "run")
+    assert not breaches_in_two_groups(tmp_path, east, pairs, faults, hours=11)
+
+
+@pytest.mark.parametrize("in_time", [False, pytest.param(True, marks=known_bug("S5"))])
+def test_groups_that_were_parted_when_all_booted_find_each_other(tmp_path: Path, in_time: bool) -> None:
+    west, east = range(26), range(26, 52)
+    neck = list(zip(west[:5], east, strict=False))
+    pairs = [*permutations(west, 2), *permutations(east, 2), *neck, *(pair[::-1] for pair in neck)]
+    fault = {"at": 0, "kind": "partition", "motes": list(west), "until": 0.5}
+    found = breaches_in_two_groups(tmp_path, east, pairs, [fault], hours=7)
+    assert set(found) <= {"7"} and "backlog" not in str(found) and "never sealed" not in str(found)
+    with promised():
+        assert not (in_time and found)
