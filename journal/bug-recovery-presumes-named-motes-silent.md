@@ -10,4 +10,6 @@
 
 **Test.** `test_nor_one_that_a_lost_flight_had_reinstated`, in `tests/device/test_lost_records.py`.
 
+**What a test of this mend found.** `--new-key-for` did the same, on real daemons. It is to cost no verdict, so it now refuses such motes, and the operator reinstates them or leaves them out (`test_a_new_key_for_motes_that_the_archive_has_as_retired_is_refused`).
+
 **Cost.** An operator who names dead, retired motes may have to `--retire` them again before the recovery ends.

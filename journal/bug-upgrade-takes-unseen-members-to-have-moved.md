@@ -10,4 +10,8 @@
 
 **Test.** `test_so_it_does_with_members_that_never_got_the_next`, in `tests/device/test_lost_records.py`.
 
-**Cost.** If 0.2.0's last flight changed the roster, no mote has shown the new one. To reinstate or hear a mote that 0.2.0 had retired then turns every earlier hour `unconfirmed`, and no mote counts until all but half a quorum have been met or retired, and for a window after. One more flight before the upgrade avoids that.
+**What a test of this mend found.** No such roster was kept if all motes had been on every closed one, so a mote that was added after the upgrade gave the same false `complete`. One is now kept then too. It lacks only later motes, so only they cease to count if it opens (`test_and_it_bears_only_on_a_mote_that_is_added_after_the_upgrade`).
+
+It also found that one `--reinstate` voided the whole archive if 0.2.0's last flight had changed the roster, or if a spare had never been switched on. Visits since the upgrade now count, and ids that no roll call has heard do not (`test_but_visits_since_the_upgrade_show_that_members_have_left_it`). For the time before those visits that rests on the retired having been silent.
+
+**Cost.** One optional field in the record. A mote that 0.2.0 had retired may come back while over half a quorum, itself included, have not been seen with the newest roster. Every earlier hour then turns `unconfirmed`, and no mote counts until enough have been met or retired, and for a window after.

@@ -1207,6 +1207,15 @@ def test_nor_one_that_a_lost_flight_had_reinstated(tmp_path: Path, monkeypatch) 
     assert_goes_on(desk, 6)
 
 
+def test_a_new_key_for_motes_that_the_archive_has_as_retired_is_refused(desk: Desk) -> None:
+    desk.frozen = {4, 5}
+    desk.fly("--trust-clock", "--retire", "4,5", "--roll-call")
+    with pytest.raises(UserError, match="motes 4, 5 as retired"):
+        desk.fly("--trust-clock", "--new-key-for", "0-5")
+    desk.frozen = set()
+    assert desk.facts("--trust-clock", "--new-key-for", "0-5", "--reinstate", "4,5")["roster"]["motes"] == 6
+
+
 def test_a_second_recovery_takes_in_the_named_motes_that_stopped_the_first(desk: Desk) -> None:
     old_file = desk.survey.read_bytes()
     desk.provision("--add", 2)
@@ -1432,6 +1441,47 @@ def test_so_it_does_with_members_that_never_got_the_next(tmp_path, monkeypatch, 
     desk.apart = set()
     desk.fly("--trust-clock", "--roll-call")
     assert_goes_on(desk, 6)
+
+
+@pytest.mark.parametrize("is_added", [False, True])
+def test_and_it_bears_only_on_a_mote_that_is_added_after_the_upgrade(tmp_path, monkeypatch, is_added) -> None:
+    desk = deploy(tmp_path, monkeypatch, 5, holders=2)
+    desk.apart, desk.frozen = {2, 3, 4}, {3, 4}
+    with monkeypatch.context() as patch:
+        patch.setattr(desk.hosts[2].mote._visit_server._view, "take_roster_part", lambda _: None)
+        desk.fly("--trust-clock", "--roll-call", "--retire", "3,4")
+    with open_archive(tmp_path / "drone" / "archive.sqlite", create=True) as archive:
+        archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+    desk.wait(HOUR_S)
+    desk.frozen = {2, 3, 4}
+    desk.fly("--trust-clock")
+    if is_added:
+        desk.provision("--add", 1)
+        desk.start(5)
+        desk.fly("--trust-clock", "--roll-call")
+    desk.fly("--trust-clock", "--reinstate", "3,4")
+    desk.frozen = set()
+    desk.wait(HOUR_S)
+    desk.seal(3)
+    desk.fly("--trust-clock", route=[0, 1, 5] if is_added else range(5))
+    assert ("complete" in desk.verdicts()) != is_added
+    desk.apart = set()
+    desk.fly("--trust-clock", "--roll-call")
+    assert_goes_on(desk, 5 + is_added)
+
+
+@pytest.mark.parametrize("spares", [0, 1])
+def test_but_visits_since_the_upgrade_show_that_members_have_left_it(desk: Desk, spares: int) -> None:
+    desk.kill(2)
+    desk.provision("--add", 1 + spares)
+    desk.start(6)
+    desk.fly("--trust-clock", "--retire", 2, "--roll-call")
+    with open_archive(desk.folder / "drone" / "archive.sqlite", create=True) as archive:
+        archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+    for orders in (), (), ("--reinstate", 2):
+        desk.wait(2 * HOUR_S)
+        desk.fly("--trust-clock", *orders)
+    assert desk.verdicts() == {"complete"}
 
 
 @pytest.mark.parametrize("case", ["upgraded", "was sure", "neither"])

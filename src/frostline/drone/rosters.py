@@ -59,6 +59,7 @@ class OpenRoster:
     closed_s: int | None = None  # when it was last taken to be closed
     is_unknown: bool = False  # it stands for all that a lost record had. Any mote may be on them, or off
     certain: set[int] = field(default_factory=set)  # of `moved`: those that were not merely presumed silent
+    is_from_upgrade: bool = False  # it stands for those that an earlier release closed, at no known time
 
     def may_lack(self, mote: int) -> bool:
         return self.is_unknown or mote not in self.roster
@@ -364,6 +365,11 @@ class Rosters:
 
     def change_key_for(self, survey: Survey, named: Collection[int]) -> None:
         """Where only the list of the retired is in doubt, a key is enough."""
+        if retired := (self.retired - self.unnamed - self.newly_retired).intersection(named):
+            raise UserError(  # a missed flight may have reinstated them
+                f"this archive has motes {', '.join(map(str, sorted(retired)))} as retired; --reinstate those"
+                " that are yours, and leave the others out of --new-key-for"
+            )
         self._name(survey, named)
         self._presume_silent(survey, self.retired, None)
 
@@ -398,17 +404,19 @@ class Rosters:
         if 0 in self.digests or self.recovered_epoch or not self.standing.version:
             return
         self.digests[0] = digest_of(parts_of(Roster.everyone(survey.deployed)))
-        if self.retired and self.off_until_s.keys() - self.retired:  # or else all who count were on them
-            one = _unknown_rosters(survey, self.standing.version)
-            one.certain = {
-                mote for mote in versions if versions[mote] == self.standing.version
-            } - self.retired
-            one.closed_s, one.moved = 0, one.certain | self.retired
-            moved = Counter(map(survey.stripe_of, one.moved))
-            one.wanted = [wanted - moved[stripe] for stripe, wanted in enumerate(one.wanted)]
-            self.presumed_closed.append(one)
-            for mote in sorted(self.speaking):
-                self.note_speaking(survey, mote)
+        if not self.retired:
+            return
+        members = self.in_service(survey) | self.retired
+        one = _any_roster_of(survey, Roster.of(self.standing.version - 1, members, survey.deployed))
+        one.is_unknown = bool(self.off_until_s.keys() - self.retired)  # or else it lacks only later motes
+        one.is_from_upgrade = True
+        seen = {mote for mote in versions if versions[mote] == self.standing.version and mote in one.roster}
+        one.closed_s, one.certain, one.moved = 0, seen - self.retired, seen | self.retired
+        moved = Counter(map(survey.stripe_of, one.moved))
+        one.wanted = [wanted - moved[stripe] for stripe, wanted in enumerate(one.wanted)]
+        self.presumed_closed.append(one)
+        for mote in sorted(self.speaking):
+            self.note_speaking(survey, mote)
 
     def may_be_overlooked(self, mote: int) -> bool:
         """Whether its id is new since a recovery. It may be on a lost roster, even if it is shut out."""
@@ -486,14 +494,17 @@ class Rosters:
     def note_version(self, survey: Survey, mote: int, version: int, now_s: float | None) -> None:
         """The mote has said that this version is on its flash. No roster closes until the time is known."""
         # Those met just after a presumed closing may make it certain. It then dates from the last of them.
-        lately = [one for one in self.presumed_closed if (now_s or inf) <= (one.closed_s or 0) + _LATELY_S]
-        for one in *self.open, *lately:
+        for one in *self.open, *self.presumed_closed:
+            is_open = one in self.open
+            if not (is_open or one.is_from_upgrade or (now_s or inf) <= (one.closed_s or 0) + _LATELY_S):
+                continue
             may_move = mote in one.roster and mote not in one.moved and mote not in self.speaking
             if has_moved := may_move and one.roster.version < version:
                 one.moved.add(mote)
                 one.certain |= {mote} - self.retired
                 one.wanted[survey.stripe_of(mote)] -= 1
-            if now_s is not None and max(one.wanted) <= 0 and (has_moved or one in self.open):
+            closes_anew = has_moved and not one.is_from_upgrade
+            if now_s is not None and max(one.wanted) <= 0 and (is_open or closes_anew):
                 self._close(survey, one, now_s)
 
     def note_life(self, mote: int, life: int, now_s: float | None, is_another: bool = False) -> bool:
@@ -615,6 +626,7 @@ class Rosters:
                 for mote in self._outsiders(closed, survey.deployed):
                     times_s[mote] = max(times_s.get(mote, 0), date_of(now_s))
         (self.open if is_open else self.presumed_closed).remove(closed)
+        closed.is_from_upgrade = False
         if self._may_reopen(survey, closed):
             closed.closed_s = date_of(now_s) if is_open else closed.closed_s
             self.presumed_closed.append(closed)
@@ -623,9 +635,13 @@ class Rosters:
 def _unknown_rosters(survey: Survey, version: int) -> OpenRoster:
     """It stands for any before that version."""
     everyone = replace(Roster.everyone(survey.motes), version=version - 1)
-    sizes = stripe_sizes(survey.mesh_key, survey.stripes, everyone.members)
-    # Every roster has a quorum, so half of one is a majority of none.
-    return OpenRoster(everyone, set(), [size - survey.stripe_quorum // 2 for size in sizes], is_unknown=True)
+    return replace(_any_roster_of(survey, everyone), is_unknown=True)
+
+
+def _any_roster_of(survey: Survey, motes: Roster) -> OpenRoster:
+    """Every roster has a quorum, so half of one is a majority of none."""
+    sizes = stripe_sizes(survey.mesh_key, survey.stripes, motes.members)
+    return OpenRoster(motes, set(), [size - survey.stripe_quorum // 2 for size in sizes])
 
 
 def _require_ids(survey: Survey, motes: Iterable[int], purpose: str) -> None:
