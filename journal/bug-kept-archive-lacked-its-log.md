@@ -6,7 +6,7 @@
 
 **Cause.** Only the file was kept, and the killed flight's readings were in SQLite's log. The advice then overwrote the upgraded archive, which had them.
 
-**Mend.** What is kept is the file with its log laid over it, if SQLite finds that whole, and it gets its name only once it is written. The advice is to move the upgraded archive away first, and to keep both. Every flight that visits nobody gives it, until the archive has a flight that the kept file lacks. If nothing could be kept, the flight that upgraded says so in its place.
+**Mend.** What is kept is the file with its log laid over it, if SQLite finds that whole, and it gets its name only once it is written. The advice is to move the upgraded archive away first, and to keep both. Every flight that visits nobody gives it, until the archive has a flight that the kept file lacks. If nothing could be kept, the flight that upgraded says so in its place. A test of this mend found that nothing was kept if the killed flight was the first, so that all was in the log. That is kept too now.
 
 **Tests.** `tests/device/test_drone_upgraded_first.py`.
 

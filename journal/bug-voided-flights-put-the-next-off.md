@@ -6,7 +6,7 @@
 
 **Cause.** The record [keeps the last take-off that was sure](bug-overdue-after-a-recovery.md) when it proves old. It did so whenever all covers were voided, for whatever reason, and no later voiding took that back.
 
-**Mend.** It is kept only for an old archive or a recovery. It is forgotten when a roster opens again, or a missed flight voids covers, from a time before it.
+**Mend.** It is kept only for an old archive or a recovery. It is forgotten when a roster opens again, or a missed flight voids covers, from a time before it. A test of this mend found that a `--recover` in the same flight took it anew. The record now notes why its covers are to be voided.
 
 **Test.** `test_flights_that_a_reinstatement_voids_put_the_next_off_no_more`, in `tests/device/test_lost_records.py`.
 

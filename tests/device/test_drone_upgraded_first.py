@@ -18,6 +18,8 @@ from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.seasons_on_a_desk import started
 
+HEADER = "user_version", "application_id"
+
 
 def leave_in_format_2(desk: Desk, patch: pytest.MonkeyPatch, motes: range) -> None:
     for view in (desk.hosts[mote].mote._visit_server._view for mote in motes):
@@ -100,6 +102,19 @@ def test_the_kept_archive_has_what_a_killed_flight_left_in_the_log(tmp_path: Pat
     path.rename(tmp_path / "upgraded.sqlite")
     kept.rename(path)
     assert rows_of(path) == rows
+
+
+def test_so_it_has_if_that_was_the_first_flight(tmp_path: Path, monkeypatch) -> None:
+    desk = started(tmp_path, monkeypatch, *SIX, motes=range(0))
+    path = leave_an_earlier_archive(desk)
+    rows = rows_of(path)
+    with closing(sqlite3.connect(path)) as connection:
+        (version,), (owner,) = (connection.execute(f"PRAGMA {one}").fetchone() for one in HEADER)
+    path.unlink()
+    header = f"PRAGMA {HEADER[0]} = {version}; PRAGMA {HEADER[1]} = {owner};"
+    leave_a_log(path, f"PRAGMA journal_mode = WAL; {header} {' '.join(rows)}")
+    kept = path.with_name("archive.sqlite.before-upgrade-1")
+    assert str(kept) in desk.fly().stdout and rows_of(kept) == rows
 
 
 @pytest.mark.parametrize("mishap", ["the disk is full", "killed", "the log is of a later format"])

@@ -1207,6 +1207,31 @@ def test_nor_one_that_a_lost_flight_had_reinstated(tmp_path: Path, monkeypatch) 
     assert_goes_on(desk, 6)
 
 
+@pytest.mark.parametrize("way_on", ["--reinstate", "--retire"])
+def test_nor_does_an_archive_that_has_missed_that_flight(tmp_path: Path, monkeypatch, way_on: str) -> None:
+    desk = deploy(tmp_path, monkeypatch, 5, holders=2)
+    desk.provision("--add", 1)
+    desk.start(5)
+    desk.apart = desk.frozen = {2, 3, 4}
+    for orders in ("--retire", "2-4", "--roll-call"), ():
+        desk.fly("--trust-clock", *orders)
+    back_up(desk)
+    miss_a_flight(desk, "--trust-clock", "--reinstate", "2-4")
+    for _ in range(2):
+        said = desk.fly("--trust-clock").stdout
+        desk.wait(HOUR_S)
+    desk.frozen = set()
+    desk.seal(2)
+    desk.fly("--trust-clock", route=[0, 1, 5])
+    assert "complete" not in desk.verdicts() and "motes 2, 3, 4 are retired" in " ".join(said.split())
+    desk.apart = set()
+    if way_on == "--retire":
+        desk.fly("--trust-clock")  # for their reading
+        desk.kill(2, 3, 4)
+    desk.fly("--trust-clock", way_on, "2-4", "--roll-call")
+    assert_goes_on(desk, 3 if way_on == "--retire" else 6)
+
+
 def test_a_new_key_for_motes_that_the_archive_has_as_retired_is_refused(desk: Desk) -> None:
     desk.frozen = {4, 5}
     desk.fly("--trust-clock", "--retire", "4,5", "--roll-call")
@@ -1484,7 +1509,7 @@ def test_but_visits_since_the_upgrade_show_that_members_have_left_it(desk: Desk,
     assert desk.verdicts() == {"complete"}
 
 
-@pytest.mark.parametrize("case", ["upgraded", "was sure", "neither"])
+@pytest.mark.parametrize("case", ["upgraded", "was sure", "neither", "recovered", "only named"])
 def test_flights_that_a_reinstatement_voids_put_the_next_off_no_more(tmp_path, monkeypatch, case) -> None:
     desk = deploy(tmp_path, monkeypatch, 5, holders=2)
     desk.provision("--add", 1)
@@ -1504,7 +1529,9 @@ def test_flights_that_a_reinstatement_voids_put_the_next_off_no_more(tmp_path, m
     if case == "was sure":  # as an `OLD ARCHIVE` leaves it
         with open_archive(path, create=True) as archive:
             archive.keep_rosters(replace(archive.rosters(), was_sure_s=desk.now_s))
-    facts = desk.facts("--trust-clock", "--reinstate", "0-2", route=[3, 4, 5])
+    orders = ["--reinstate", "0-2"] * (case != "only named")
+    orders += ["--recover", "0-5"] * (case in ("recovered", "only named"))
+    facts = desk.facts("--trust-clock", *orders, route=[3, 4, 5])
     assert reading not in desk.export()[0] and facts["next_flight"]["due_at"] < hour + 1 + WINDOW_HOURS
 
 

@@ -254,7 +254,11 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         "with_declined_key": sorted(flight.with_declined_key),
         "in_service": {"motes": len(rosters.in_service(survey)), "most": most_suited(survey)},
         "awaits_recovery": sum(max(0, *one.wanted) for one in rosters.open if one.is_unknown),
-        "retired_but_awaited": sorted(rosters.speaking),
+        "retired_but_awaited": sorted(
+            mote
+            for mote in rosters.speaking
+            if any(mote in one.roster and mote not in one.moved for one in rosters.open)
+        ),
         "spared": sorted(spared),
         **outage,
         "clock": _clock_facts(flight, orders),
@@ -485,11 +489,11 @@ def _upkeep_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[st
             f"recovery: no mote counts until {wanted:,} more have been met with the new roster, or retired;"
             " fly over them, and --retire those that are gone"
         )
-        if awaited := facts["retired_but_awaited"]:
-            yield (
-                f"motes {some_motes(awaited, geography)} are retired, but were named or heard since, so they"
-                " count as neither; --reinstate them, or --retire them again"
-            )
+    if awaited := [mote for mote in facts["retired_but_awaited"] if mote not in facts["retired_but_heard"]]:
+        yield (
+            f"motes {some_motes(awaited, geography)} are retired, but may speak, and keep an old roster open;"
+            " --reinstate them, or --retire them again if they are gone"
+        )
     if in_service["motes"] > in_service["most"]:
         yield (
             f"{in_service['motes']:,} motes are in service, and this survey's batches suit"

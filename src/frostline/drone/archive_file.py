@@ -171,7 +171,7 @@ def _replace(path: Path, images: _Images, mended: Path, draft: Path) -> None:
                 os.link(path, kept)
             except OSError:  # as on FAT
                 path.replace(kept)
-        elif is_of_an_earlier_format(path):
+        else:
             _keep_before_upgrade(path, images)
         draft.replace(path)
     finally:

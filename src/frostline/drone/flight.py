@@ -487,13 +487,12 @@ class Flight:
                 self._archive.note_mote(visit.mote, visit.state, None)
 
     def _keep(self, rosters: Rosters) -> None:
-        # That the record is old says nothing of when the motes will erase what.
-        if rosters.reopened_s == 0 and (rosters.is_old or rosters.is_recovering):
+        if rosters.keeps_deadline:
             rosters.was_sure_s = unfetched_since_s(self._survey, self._archive.chain())
         if rosters.reopened_s is not None:
             with self._archive.saving():
                 self._archive.void_covers(rosters.reopened_s)
-            rosters.reopened_s = None
+            rosters.reopened_s, rosters.keeps_deadline = None, False
         self._archive.keep_rosters(rosters)
         self._keep_copy(rosters)
 

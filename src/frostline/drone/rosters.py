@@ -103,6 +103,7 @@ class Rosters:
     speaking: set[int] = field(default_factory=set)  # they were heard since the operator last named them
     presumed_closed: list[OpenRoster] = field(default_factory=list)  # only while the others stay silent
     reopened_s: int | None = None  # covers since then are void. Whoever has them voids them, and clears this
+    keeps_deadline: bool = False  # then it first saves `was_sure_s` from them, and clears this too
     doubted_s: dict[int, int] = field(default_factory=dict)  # by mote: it vouches for nothing before this
     # Of a record that proved old, or was lost:
     is_lost: bool = False
@@ -251,7 +252,7 @@ class Rosters:
         """Nothing dates the fork, so any flight may have counted motes that a roster had left out."""
         if is_news := not motes <= self.outdated_by:
             self.outdated_by |= motes
-            self.reopened_s = 0
+            self._void_all()
         return is_news
 
     def yet_to_uphold(self, survey: Survey) -> set[int]:
@@ -273,6 +274,11 @@ class Rosters:
         if self._may_have_sealed_without(survey, self.upholders):
             self.doubted_s |= dict.fromkeys(range(survey.motes), date_of(now_s))
             self._void_since(self.missed_s)
+            # That flight may also have reinstated those on whose silence a roster had closed.
+            at_risk = [one for one in self.presumed_closed if self._may_reopen(survey, one)]
+            presumed = {mote for one in at_risk for mote in one.moved - one.certain}
+            for mote in sorted(presumed & self.retired - self.newly_retired):
+                self.note_speaking(survey, mote)
         self.upholders, self.upheld_s = None, max(self.upheld_s, date_of(now_s))
         self.shown_ids, self.holds_keys_back = {}, True
         return True
@@ -348,9 +354,11 @@ class Rosters:
         However sound the record looks, since only the operator may know that a newer one was lost.
         """
         members = self._name(survey, named)
-        self.speaking |= set(named) - members  # a lost flight may have reinstated them
+        for mote in sorted(set(named) - members):  # a lost flight may have reinstated it
+            self.note_speaking(survey, mote)
+        self._void_all()
         version = max(self.standing.version, self.strange_version) + _LEAP
-        self.open, self.reopened_s = [_unknown_rosters(survey, version)], 0
+        self.open = [_unknown_rosters(survey, version)]
         self.presumed_closed, self.outdated_by, self.is_lost = [], set(), False
         self.upholders, self.recovered_version = None, version
         self.recovered_epoch, self.upheld_s = self.next_key_epoch, LAST_S  # `bring_back_to` dates it
@@ -460,8 +468,14 @@ class Rosters:
     def _void_since(self, since_s: int) -> None:
         """The flights since then may have left sealed readings behind, so they put no other off."""
         self.reopened_s = min(since_s, LAST_S if self.reopened_s is None else self.reopened_s)
+        self.keeps_deadline = False
         if self.was_sure_s + 1 >= since_s:
             self.was_sure_s = 0
+
+    def _void_all(self) -> None:
+        """That the record is old says nothing of when the motes will erase what."""
+        self.keeps_deadline |= self.reopened_s is None
+        self.reopened_s = 0
 
     def reinstate(self, survey: Survey, motes: Iterable[int]) -> None:
         """Take a retirement back. The mote rejoins at the next roll call that it answers."""
