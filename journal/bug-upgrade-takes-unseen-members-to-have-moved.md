@@ -14,4 +14,6 @@
 
 It also found that one `--reinstate` voided the whole archive if 0.2.0's last flight had changed the roster, or if a spare had never been switched on. Visits since the upgrade now count, and ids that no roll call has heard do not (`test_but_visits_since_the_upgrade_show_that_members_have_left_it`). For the time before those visits that rests on the retired having been silent.
 
+Last, dead motes that had only been written off kept that roster open, so added motes stopped counting, and `fly` said nothing. If 0.2.0 replaced only the first roster, that one is now kept as it was, and most of its members close it. Otherwise `fly` says how many are to be met or retired (`test_dead_motes_keep_it_open_only_if_it_is_not_known_and_that_is_said`).
+
 **Cost.** One optional field in the record. A mote that 0.2.0 had retired may come back while over half a quorum, itself included, have not been seen with the newest roster. Every earlier hour then turns `unconfirmed`, and no mote counts until enough have been met or retired, and for a window after.

@@ -1509,6 +1509,24 @@ def test_but_visits_since_the_upgrade_show_that_members_have_left_it(desk: Desk,
     assert desk.verdicts() == {"complete"}
 
 
+@pytest.mark.parametrize("version", [1, 2])
+def test_dead_motes_keep_it_open_only_if_it_is_not_known_and_that_is_said(seven: Desk, version: int) -> None:
+    for dead in ([6], [4, 5]) if version == 2 else ([4, 5, 6],):
+        seven.kill(*dead)
+        seven.fly("--trust-clock", "--retire", 6, "--roll-call")
+    with open_archive(seven.folder / "drone" / "archive.sqlite", create=True) as archive:
+        archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+    seven.fly("--trust-clock")
+    seven.provision("--add", 3)
+    seven.start(7, 8, 9)
+    for orders in ("--roll-call",), (), ("--reinstate", 6):
+        said = seven.fly("--trust-clock", *orders).stdout
+    assert ("an old roster is open again" in said) == (version == 2)
+    if version == 2:
+        assert "open again" not in seven.fly("--trust-clock", "--retire", "4,5").stdout
+    assert_goes_on(seven, 7)
+
+
 @pytest.mark.parametrize("case", ["upgraded", "was sure", "neither", "recovered", "only named"])
 def test_flights_that_a_reinstatement_voids_put_the_next_off_no_more(tmp_path, monkeypatch, case) -> None:
     desk = deploy(tmp_path, monkeypatch, 5, holders=2)

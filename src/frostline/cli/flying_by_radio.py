@@ -254,6 +254,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         "with_declined_key": sorted(flight.with_declined_key),
         "in_service": {"motes": len(rosters.in_service(survey)), "most": most_suited(survey)},
         "awaits_recovery": sum(max(0, *one.wanted) for one in rosters.open if one.is_unknown),
+        "awaits_old_roster": rosters.wanted_to_close_again(survey),
         "retired_but_awaited": sorted(
             mote
             for mote in rosters.speaking
@@ -488,6 +489,11 @@ def _upkeep_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[st
         yield (
             f"recovery: no mote counts until {wanted:,} more have been met with the new roster, or retired;"
             " fly over them, and --retire those that are gone"
+        )
+    if wanted := facts["awaits_old_roster"]:
+        yield (
+            f"an old roster is open again: motes that it lacks do not count until {wanted:,} more have been"
+            " met with the new one, or retired; fly over them, and --retire those that are gone"
         )
     if awaited := [mote for mote in facts["retired_but_awaited"] if mote not in facts["retired_but_heard"]]:
         yield (

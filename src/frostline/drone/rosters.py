@@ -412,19 +412,29 @@ class Rosters:
         if 0 in self.digests or self.recovered_epoch or not self.standing.version:
             return
         self.digests[0] = digest_of(parts_of(Roster.everyone(survey.deployed)))
-        if not self.retired:
+        if not self.retired or len(self.open) == self.standing.version:  # or it closed none
             return
-        members = self.in_service(survey) | self.retired
-        one = _any_roster_of(survey, Roster.of(self.standing.version - 1, members, survey.deployed))
-        one.is_unknown = bool(self.off_until_s.keys() - self.retired)  # or else it lacks only later motes
+        if self.standing.version == 1:
+            one = _replaced(survey, Roster.everyone(survey.deployed))
+        else:
+            members = self.in_service(survey) | self.retired
+            one = _any_roster_of(survey, Roster.of(self.standing.version - 1, members, survey.deployed))
+            one.is_unknown = bool(self.off_until_s.keys() - self.retired)  # or else it lacks only later motes
         one.is_from_upgrade = True
-        seen = {mote for mote in versions if versions[mote] == self.standing.version and mote in one.roster}
-        one.closed_s, one.certain, one.moved = 0, seen - self.retired, seen | self.retired
+        seen = {mote for mote in versions if versions[mote] == self.standing.version}
+        one.moved = {mote for mote in seen | self.retired if mote in one.roster}
+        one.closed_s, one.certain = 0, one.moved - self.retired
         moved = Counter(map(survey.stripe_of, one.moved))
         one.wanted = [wanted - moved[stripe] for stripe, wanted in enumerate(one.wanted)]
         self.presumed_closed.append(one)
         for mote in sorted(self.speaking):
             self.note_speaking(survey, mote)
+
+    def wanted_to_close_again(self, survey: Survey) -> int:
+        """How many more motes must move, before those count that a roster which has opened again lacks."""
+        again = [one for one in self.open if one.closed_s is not None and not one.is_unknown]
+        lacking = [one for one in again if any(map(one.may_lack, self.in_service(survey)))]
+        return max((sum(max(count, 0) for count in one.wanted) for one in lacking), default=0)
 
     def may_be_overlooked(self, mote: int) -> bool:
         """Whether its id is new since a recovery. It may be on a lost roster, even if it is shut out."""
@@ -614,8 +624,7 @@ class Rosters:
 
     def _move_to(self, survey: Survey, roster: Roster, now_s: float | None) -> None:
         old = self.standing
-        sizes = stripe_sizes(survey.mesh_key, survey.stripes, old.members)
-        self.open.append(OpenRoster(old, set(), [size - size // 2 for size in sizes]))
+        self.open.append(_replaced(survey, old))
         self.digests[old.version] = digest_of(parts_of(old))
         self.standing = roster
         self._presume_silent(survey, self.retired, now_s)
@@ -644,6 +653,11 @@ class Rosters:
         if self._may_reopen(survey, closed):
             closed.closed_s = date_of(now_s) if is_open else closed.closed_s
             self.presumed_closed.append(closed)
+
+
+def _replaced(survey: Survey, roster: Roster) -> OpenRoster:
+    sizes = stripe_sizes(survey.mesh_key, survey.stripes, roster.members)
+    return OpenRoster(roster, set(), [size - size // 2 for size in sizes])
 
 
 def _unknown_rosters(survey: Survey, version: int) -> OpenRoster:
