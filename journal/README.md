@@ -328,3 +328,5 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [Flights that a reinstatement had voided still put the next one off](bug-voided-flights-put-the-next-off.md)
 - [Three more layouts put boreholes under other names or places](bug-which-point-is-which-mote.md)
 - [Groups that were parted when all booted did not find each other](bug-groups-parted-at-the-start-never-met.md)
+- [A lone round after a boot sent all pending readings again](bug-a-lone-first-round-sent-all-again.md)
+- [A team's numbers were lost beside a field `mote`](bug-teams-numbers-lost-beside-a-field-mote.md)

@@ -191,6 +191,22 @@ def test_what_two_motes_took_while_cut_off_is_spread_though_its_source_restarts_
         assert set(readings) <= set(desk.export()[0])
 
 
+@pytest.mark.parametrize("first", [1, pytest.param(2, marks=known_bug("M19"))])
+def test_a_small_first_round_after_a_boot_does_not_send_all_again_where_there_is_no_room(
+    host: MoteHost, first: int
+) -> None:
+    host.offer()
+    [old] = host.mote.store.pending
+    for tick in range(1, 21):
+        host.jump(2)
+        store_round(host.mote.store, tick, 0)
+    booted = host.reboot()
+    booted.mote.source.note_spread([], first, [])
+    sent = rounds_of(booted, [6] * 4, [[1]])
+    with promised():
+        assert old not in sent
+
+
 def rounds_of(host: MoteHost, sizes: list[int], heard: list[list[int]]) -> Counter[bytes]:
     """How often each reading is sent, of one that is taken before each round."""
     source, sent = host.mote.source, Counter[bytes]()

@@ -12,7 +12,7 @@ readings. So one round makes them *due*, and a later one carries them.
 - A boot forgets all this, so they are all due.
 
 The last three rules wait while the source's flash, which stands for any mote's, has little room. The first
-never waits, and takes what a boot has put off to have reached as many motes as the next round has.
+never waits, and takes what a boot has put off to have reached as many motes as its next shared round.
 """
 
 from collections.abc import Sequence
@@ -54,7 +54,7 @@ class Spreading:
         self._retried_until = NEVER  # the newest reading that has had another turn
         self._holders: Sequence[int] = ()  # the neighbours, when the oldest readings were spread
         self._replaced_s = -inf  # when they were last found gone, in monotonic time
-        self._put_off_since: Timestamp | None = None  # until the first round after the boot
+        self._put_off_since: Timestamp | None = None  # until the first shared round after the boot
         if not store.has_room_to_spread_again():
             self._put_off(store.stalled_rounds())
 
@@ -69,7 +69,7 @@ class Spreading:
     def note_round(self, carried: list[OwnReading], motes: int, heard: Sequence[int]) -> None:
         """So many motes have stored these readings. The source has lately `heard` those neighbours."""
         size, pending = self._size_of(motes), self._store.pending.values()
-        if self._put_off_since is not None:
+        if self._put_off_since is not None and motes > 1:
             self._claims[size], self._put_off_since = _Claim(motes, self._put_off_since), None
         spread = [reading for reading in pending if reading.was_spread]
         due_from, is_retry = self._claimed_from(motes), self._is_time_to_retry(spread, motes)
