@@ -13,3 +13,5 @@
 **The test.** `test_groups_that_were_parted_when_all_booted_find_each_other` in `tests/mote/test_necks.py`. Its second case is expected to fail.
 
 **What it cost.** While a survey has never sealed, its motes sweep from hour 3 on, ever more seldom, at 400 mJ a time.
+An independent test had 60 motes, of which 35% were dead from the start, and a roll call at hour 3.6. On processes hour 3 cost a mote about 1,400 mJ where it had cost 130, and the backlog sealed later, though within its deadline.
+The sweeps had come every 15 minutes. They now back off from the boot (`test_a_mote_that_has_seen_no_seal_since_all_booted_…` in `tests/mote/csl/test_parts.py`), and in the simulator that hour costs about 910 mJ. The backlog is still slower: 17 of 56 and 39 of 54 sealed within 66 minutes, where all had.

@@ -46,7 +46,7 @@ class Search:
         """If nothing has sealed, a part of the mesh may have missed the series at the boot."""
         if now > self._first_seal_due:
             self._first_seal_due = inf
-            self.boot_alone(now)
+            self.boot_alone(self.connected_at)  # from which its sweeps back off
 
     def boot_alone(self, now: float) -> None:
         self._is_new = True
