@@ -151,6 +151,8 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [M15: a full disk lost the fates beyond the last 960](bug-m15-fates-beyond-the-index.md)
 - [M15: a broken link that was known began the window anew at each further damage](bug-m15-known-link-restarted-ages.md)
 - [M15: each restart of the system made an expiry later](bug-m15-restarts-delay-an-expiry.md)
+- [M15: a power cut just before a set-back is written](bug-m15-set-back-cut-off.md)
+- [M15: the `lead.txt` of a wiped flash aged readings at each restart](bug-m15-stale-lead.md)
 - [M15: steps of the clock still expired readings early](bug-m15-steps-of-the-clock.md)
 - [M15: a reading's fate was told wrongly](bug-m15-wrong-fates.md)
 - [M16: a flash full of rounds that nothing showed to be old refused readings](bug-m16-upgrade-stops-sealing.md)

@@ -1,8 +1,9 @@
 """What a sensor is told of its reading is true, whatever the clock, the flash and the disk have done."""
 
+import os
 import resource
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -328,3 +329,33 @@ def test_a_mote_whose_clock_stands_still_is_to_the_mesh_as_a_dead_one(board: Boa
     board.rate = 1
     board.pause(60)
     assert takes_part() == (True, True)
+
+
+@pytest.mark.parametrize("disk", ["sound", "failed", pytest.param("mended", marks=known_bug("M15"))])
+def test_the_lead_of_a_wiped_flash_expires_no_reading_early(
+    board: Board, monkeypatch: pytest.MonkeyPatch, disk: str
+) -> None:
+    def sparing_the_lead(call: Callable[..., object]) -> Callable[..., object]:
+        def spare(path: Path, *arguments: object, **options: object) -> object:
+            if is_failing and path == board.folder.clock_lead:
+                raise OSError("Read-only file system")
+            return call(path, *arguments, **options)
+
+        return spare
+
+    board.wait(6 * HOUR_S)
+    board.offer()
+    board.wait(600)
+    is_failing = disk != "sound"
+    monkeypatch.setattr(os, "open", sparing_the_lead(os.open))
+    monkeypatch.setattr(Path, "unlink", sparing_the_lead(Path.unlink))
+    board.restart(b"\xff" * board.folder.flash.stat().st_size)
+    reading, ends_s = board.offer(), board.up_s + CONFIG.window_s
+    is_failing = disk == "failed"
+    for _ in range(10):
+        board.restart()
+    board.wait(ends_s - board.up_s - 60)
+    with promised():
+        assert board.fate(reading) == "pending"
+    board.wait(HOUR_S)
+    assert board.fate(reading) == "expired"

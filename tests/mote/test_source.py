@@ -6,12 +6,16 @@ from collections.abc import Collection
 import pytest
 
 from frostline.formats.reading import reading_id
-from frostline.formats.records import ReadingState
+from frostline.formats.records import RECORDS, IdsRecord, ReadingState, SetBackRecord
 from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.mote.events import FlashFailed, ReadingRefused, ReadingsExpired
+from frostline.mote.link.budget import TxBudget
 from frostline.mote.ports import ReadingEvent, Refused
+from frostline.mote.storage.log import FlashLog
+from frostline.mote.storage.retention import SPARE_BLOCKS
 from frostline.mote.time.clock import HEARTBEAT_S
 from frostline.testbed.flash import MemoryFlash, deployed
+from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import FailingFlash, fail
 
@@ -162,3 +166,46 @@ def test_a_set_back_counts_once_however_often_its_sync_fails(monkeypatch: pytest
         host.mote.source.note_set_back(600)
     host.mote.store.sync()
     assert [one.created for one in host.reboot().mote.store.pending.values()] == [created + 600]
+
+
+@pytest.mark.parametrize(
+    "saver",
+    ["none", *(pytest.param(saver, marks=known_bug("M15")) for saver in ("compaction", "budget", "boot"))],
+)
+def test_a_power_cut_just_before_a_set_back_is_written_expires_no_reading_early(
+    host: MoteHost, monkeypatch: pytest.MonkeyPatch, saver: str
+) -> None:
+    """`saver` is what saves a state first, after which a boot no longer sees that the clock went back."""
+
+    class PowerCut(Exception):
+        pass
+
+    def append_or_cut(log: FlashLog, raw: bytes) -> int:
+        if RECORDS.is_kind(raw, SetBackRecord):
+            raise PowerCut
+        return append(log, raw)
+
+    reading, ends_s, step_s, append = host.offer(), host.clock_s + WINDOW_S, 11 * 60, FlashLog.append
+    host.wait(HOUR_S)
+    host.call("handle_timer")
+    host.mote.store.save_state()
+    host = host.reboot(step_s)  # its clock steps, which passes for an outage
+    host.jump(60)
+    store = host.mote.store
+    store.save_state()
+    if saver == "compaction":
+        while store._log.free_blocks >= SPARE_BLOCKS:
+            store.write(IdsRecord(store.ids))
+        store.lost_until = store.clock.timestamp()  # as after an eviction
+    with monkeypatch.context() as patch, pytest.raises(PowerCut):
+        patch.setattr(FlashLog, "append", append_or_cut)
+        if saver != "budget":
+            patch.setattr(TxBudget, "note_set_back", lambda *_: None)  # as if it had sent nothing
+        host.clock_s -= step_s
+        host.reboot() if saver == "boot" else host.call("handle_timer")
+    host = host.reboot()
+    host.wait_until(ends_s)
+    with promised():
+        assert not host.notices
+    host.wait(HOUR_S / 2)
+    assert host.notices == [ReadingEvent(reading, "expired")]

@@ -25,6 +25,8 @@ class Gain:
         self._mote = mote
         self._speed = speed
         kept = jotted(path)
+        if kept and not jot(path, *kept):
+            kept = []  # it may be of a flash since wiped, and would count again at each boot
         self._kept_s: float = kept[0] if kept else -inf  # the lead
         self._kept_at_s: float = kept[1] if kept else 0  # and the uptime at which it was written
         ran_until_s = self._kept_s + self._kept_at_s  # in monotonic time
