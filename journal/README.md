@@ -43,6 +43,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [A26: a restored archive can give the key to a mote whose retirement it lost (open)](bug-a26-key-for-a-mote-retired-unawares.md)
 - [A27: flights on time are overdue for a window after a recovery (open)](bug-a27-overdue-for-a-window-after-a-recovery.md)
 - [A28: a rollback to a briefing by 0.2.0 looks like a missed flight (open)](bug-a28-rollback-looks-like-a-missed-flight.md)
+- [A29: a roll call takes in a twin that only a killed sortie met (open)](bug-a29-twin-met-by-a-killed-sortie.md)
 - [A pending reading whose second round was small never had a third](bug-a-missed-turn-was-the-last.md)
 - [A round that could not seal counted as having spread readings that reached nobody](bug-a-round-that-reached-nobody-counted-as-spread.md)
 - [A mote among those of another release blamed the survey or the key](bug-another-release-was-called-another-survey.md)
@@ -181,6 +182,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [Noise on flash could pass for one flipped bit, and the mote stayed `current`](bug-noise-passes-for-a-flipped-bit.md)
 - [With boreholes called 1 to n, a sheet's ids were ignored](bug-numbered-names-outweigh-ids.md)
 - [An archive that had proved old kept a false `complete_until_flight`](bug-old-archive-keeps-false-covers.md)
+- [Flights of an archive that then proved old still put the next one off](bug-old-archive-kept-a-late-deadline.md)
 - [Old damage made a blank bad block stop a mote](bug-old-damage-and-a-bad-block.md)
 - [An earlier program started on a flash that had records of format 4](bug-old-mote-starts-on-upgraded-flash.md)
 - [An older program opened the archive, and erased its corrections of times](bug-older-drone-opened-the-archive.md)

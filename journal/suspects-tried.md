@@ -7,6 +7,7 @@ All were played on a desk (`tests/support/desk.py`), with six motes unless a tes
 
 - **`complete` leaves out what sealed between sorties.** It does, and may: the promise is of what sealed before the flight, which begins with its first sortie. Later hours are `unconfirmed` until the next flight. A roll call is refused while a numbered sortie is missing (`tests/device/test_sorties.py`).
 - **A slow clock that was confirmed** misdates readings until the next good flight, by ten hours in the trial. That a confirmed clock is right is [assumed](../docs/promises.md) for a reading's time, `fly` said `CLOCKS OVERRULED`, and no verdict was wrong. The early expiry was real, and [is mended](bug-wrong-flight-expires-pending.md).
+- **A closing on the word of `--retire`, made certain within the hour, hides a seal from between.** Of six motes, two retired ones and a third sealed under the old roster in an hour that began after the closing. The third's visit made it certain, and the two were reinstated. That hour was `unconfirmed` then and at two later flights, also if that visit broke off and the reading never came home (`test_a_closing_that_is_made_certain_hides_no_seal_from_before`). The motes that the roster lacked count only from the later time.
 - **Each flight at its deadline leaves a gap.** Four flights 46 hours apart, with a window of 46 and a flash that holds less than two, left none.
 - **A mote that misses the first round, or a first round that fails.** With two motes switched on late, and with all switched on and off at the desk, only the hours up to the first flight were `unconfirmed`, only that flight exited 1, and all were `current` a window after it. That is what [every real survey](../docs/freshness.md#the-first-boot) gets.
 - **`behind` past the deadline** after a wipe and a later freeze, or after 338 hours with no flight and a freeze: all were `current` a window after the next visit. A mote whose clock no flight sets has no deadline yet. Two other cases are [A25](bug-a25-behind-past-the-deadline.md).

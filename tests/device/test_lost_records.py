@@ -9,7 +9,9 @@ from pathlib import Path
 import pytest
 
 from frostline.drone.archive import open_archive
+from frostline.drone.index_cache import IndexCache
 from frostline.drone.rosters import Rosters
+from frostline.drone.visit_client import VisitClient, VisitFailed
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
@@ -1595,3 +1597,77 @@ def test_a_rollback_to_an_earlier_releases_briefing_shows_no_missed_flight(desk:
     said = desk.fly("--trust-clock").stdout
     with promised():
         assert "MISSED FLIGHT" not in said
+
+
+def test_a_roster_that_closes_after_a_lost_reinstatement_does_not_count_on_silence(tmp_path, monkeypatch):
+    desk = deploy(tmp_path, monkeypatch, 5, holders=2)
+    desk.apart = desk.frozen = {2, 3, 4}
+    desk.fly("--trust-clock", "--retire", "2-4")
+    back_up(desk)
+    miss_a_flight(desk, "--trust-clock", "--reinstate", "2-4")
+    desk.fly("--trust-clock")
+    desk.provision("--add", 1)
+    desk.start(5)
+    for orders in ("--roll-call",), ():
+        said = desk.fly("--trust-clock", *orders).stdout
+        desk.wait(HOUR_S)
+    desk.frozen = set()
+    desk.seal(2)
+    desk.fly("--trust-clock", route=[0, 1, 5])
+    assert "complete" not in desk.verdicts() and "motes 2, 3, 4 are retired" in " ".join(said.split())
+    desk.apart = set()
+    desk.fly("--trust-clock", "--reinstate", "2-4", "--roll-call")
+    assert_goes_on(desk, 6)
+
+
+@pytest.mark.parametrize("has_flown_on", [False, True])
+def test_flights_of_an_archive_that_then_proves_old_put_the_next_off_no_more(nine: Desk, has_flown_on: bool):
+    """The backup meets only motes that the lost roll call wrote off."""
+    nine.wait(HOUR_S)
+    due_at = nine.facts("--trust-clock")["next_flight"]["due_at"]
+    back_up(nine)
+    nine.apart = nine.frozen = {6, 7, 8}
+    miss_a_flight(nine, "--trust-clock", "--roll-call")
+    nine.frozen = set()
+    nine.seal(0)
+    for _ in range(2 * has_flown_on):
+        nine.wait(2 * HOUR_S)
+        assert nine.facts("--trust-clock", route=[6, 7, 8])["next_flight"]["due_at"] > due_at + 2
+    facts = nine.facts("--trust-clock", route=[0])
+    assert facts["has_old_record"] and facts["next_flight"]["due_at"] == due_at
+    facts = nine.facts("--trust-clock", "--recover", "0-8", route=[6, 7, 8])
+    assert facts["next_flight"]["due_at"] == due_at
+
+
+@pytest.mark.parametrize("breaks_off", [False, True])
+def test_a_closing_that_is_made_certain_hides_no_seal_from_before(tmp_path, monkeypatch, breaks_off: bool):
+    """Motes 0 to 2 seal under the first roster after it has closed on the silence of 1 and 2."""
+
+    def read_index(cache: IndexCache, client: VisitClient):
+        index = yield from read(cache, client)
+        if breaks_off and client.mote == 0:
+            raise VisitFailed
+        return index
+
+    desk, read = deploy(tmp_path, monkeypatch, 5, holders=2), IndexCache.read_index
+    desk.provision("--add", 1)
+    desk.start(5)
+    desk.fly("--trust-clock")
+    desk.until(4.95)
+    desk.apart = desk.frozen = {0, 1, 2}
+    desk.fly("--trust-clock", "--roll-call", "--retire", "1,2")
+    desk.frozen = set()
+    desk.until(5.01)
+    reading = desk.seal(1)
+    assert desk.now_s < 5.9 * HOUR_S and record_of(desk).presumed_closed
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(IndexCache, "read_index", read_index)
+        desk.fly("--trust-clock", route=[3, 4, 5, 0])
+    assert not record_of(desk).presumed_closed
+    desk.fly("--trust-clock", "--reinstate", "1,2", route=[3, 4, 5])
+    assert (reading in desk.export()[0]) != breaks_off
+    for _ in range(2):
+        desk.wait(2 * HOUR_S)
+        desk.fly("--trust-clock", route=[3, 4, 5])
+        hours = desk.export()[1]
+    assert hours[5] == "unconfirmed" and hours[7] == "complete"

@@ -14,6 +14,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.round.election import RootElection
 from tests.drone.overflight import Killed
 from tests.support.desk import Desk
+from tests.support.known import known_bug, promised
 
 THIRDS = [0, 1, 2], [3, 4, 5], [6, 7, 8]
 
@@ -205,6 +206,21 @@ def test_a_mote_that_answered_a_sortie_which_was_killed_is_not_written_off(
     last = desk.facts("--sortie", "last", route=THIRDS[2])
     assert last["roll_call"]["stands"] and last["roster"]["motes"] == 9
     assert last["motes"] == {"current": current, "behind": 9 - current, "silent": 0}
+
+
+@pytest.mark.parametrize("is_flown_again", [pytest.param(False, marks=known_bug("A29")), True])
+def test_but_a_twin_is(desk: Desk, is_flown_again: bool) -> None:
+    """It only relays, so it would be a silent member."""
+    desk.awake()[4].mote.store.disown()
+    desk.fly("--sortie", "first", "--roll-call", route=THIRDS[0])
+    fly_and_lose_power(desk, "--sortie", "next", route=THIRDS[1])
+    if is_flown_again:
+        desk.fly("--sortie", "next", route=THIRDS[1])
+    last = desk.facts("--sortie", "last", route=THIRDS[2])
+    assert last["roll_call"]["stands"]
+    assert desk.facts("--roll-call")["roster"]["motes"] == 8
+    with promised():
+        assert last["roster"]["motes"] == 8 and last["twins"] == [4]
 
 
 @pytest.mark.parametrize("is_flown_again", [False, True])

@@ -54,9 +54,9 @@ from frostline.mote.time.clock import LAST_S
 from frostline.testbed.scenario.layouts import MOTES_FILE, load_places
 
 _NAME_THE_MOTES = (
-    "the archive has missed a flight, which may have retired motes. Repeat any such --retire; to change the"
-    " key, fly with the newest archive, or with --new-key-for and the ids of all your motes (with"
-    " --recover instead, if motes are yet to be met or a newer archive is lost)"
+    "the archive has missed a flight, which may have retired motes. Repeat any such --retire, and any"
+    " --reinstate; to change the key, fly with the newest archive, or with --new-key-for and the ids of all"
+    " your motes (with --recover instead, if motes are yet to be met or a newer archive is lost)"
 )
 _LANDING_SIGNALS = signal.SIGINT, signal.SIGTERM
 _LANDS_WITHIN_REAL_S = 2.0  # of a signal. The visit under way may come to its end meanwhile

@@ -489,6 +489,9 @@ class Flight:
     def _keep(self, rosters: Rosters) -> None:
         if rosters.keeps_deadline:
             rosters.was_sure_s = unfetched_since_s(self._survey, self._archive.chain())
+            if rosters.outdated_by:  # motes that it has not met may have sealed under a lost roster
+                met_s = (rosters.set_s.get(mote, 0) for mote in rosters.in_service(self._survey))
+                rosters.was_sure_s = min([rosters.was_sure_s, *met_s])
         if rosters.reopened_s is not None:
             with self._archive.saving():
                 self._archive.void_covers(rosters.reopened_s)

@@ -274,9 +274,10 @@ class Rosters:
         if self._may_have_sealed_without(survey, self.upholders):
             self.doubted_s |= dict.fromkeys(range(survey.motes), date_of(now_s))
             self._void_since(self.missed_s)
-            # That flight may also have reinstated those on whose silence a roster had closed.
+            # That flight may also have reinstated those on whose silence a roster had closed, or will close.
             at_risk = [one for one in self.presumed_closed if self._may_reopen(survey, one)]
-            presumed = {mote for one in at_risk for mote in one.moved - one.certain}
+            presumed = {mote for one in (*at_risk, *self.open) for mote in one.moved - one.certain}
+            presumed |= {mote for mote in self.retired if mote in self.standing}
             for mote in sorted(presumed & self.retired - self.newly_retired):
                 self.note_speaking(survey, mote)
         self.upholders, self.upheld_s = None, max(self.upheld_s, date_of(now_s))
