@@ -332,3 +332,4 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [Groups that were parted when all booted did not find each other](bug-groups-parted-at-the-start-never-met.md)
 - [A lone round after a boot sent all pending readings again](bug-a-lone-first-round-sent-all-again.md)
 - [A team's numbers were lost beside a field `mote`](bug-teams-numbers-lost-beside-a-field-mote.md)
+- [An upgrade took an added mote that was retired to have been on every roster](bug-upgrade-overlooked-a-retired-added-mote.md)

@@ -15,4 +15,6 @@
 
 A false `OVERDUE` costs a flight, and a late deadline costs readings.
 
+**After a restore too.** An independent test of the drone, on real daemons, found that [a roster which opens after a missed flight](bug-recovery-presumes-named-motes-silent.md) makes `fly` say `OVERDUE` since the first window, for about a window. That is a cost of that mend, and is left: a lost `--reinstate` [would have voided](bug-voided-flights-put-the-next-off.md) the same flights, and the archive cannot tell that there was none. `test_a_roster_that_a_missed_flight_opens_does_not_make_the_next_overdue` is expected to fail.
+
 **Tests.** `test_nor_one_that_ends_a_recovery_over_motes_that_hold_nothing`, in `tests/device/test_lost_records.py`, fails with the first mend. These are expected to fail: `test_nor_does_the_recovery_of_a_lost_archive` and `test_each_flight_after_a_recovery_puts_the_next_off_by_a_window` there, and one case of `test_a_flight_that_takes_all_from_every_mote_puts_the_next_off` in `tests/device/test_restarts.py`.

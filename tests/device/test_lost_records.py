@@ -1671,3 +1671,43 @@ def test_a_closing_that_is_made_certain_hides_no_seal_from_before(tmp_path, monk
         desk.fly("--trust-clock", route=[3, 4, 5])
         hours = desk.export()[1]
     assert hours[5] == "unconfirmed" and hours[7] == "complete"
+
+
+def test_an_added_mote_that_is_retired_at_an_upgrade_was_on_no_earlier_roster(tmp_path: Path, monkeypatch):
+    desk = deploy(tmp_path, monkeypatch, 6, holders=2)
+    desk.kill(5)
+    desk.fly("--trust-clock", "--retire", 5, "--roll-call")
+    desk.provision("--add", 1)
+    desk.start(6)
+    desk.apart = desk.frozen = {2, 3, 4}
+    for orders in ("--retire", "2-4", "--roll-call"), ():
+        desk.fly("--trust-clock", *orders)
+    desk.fly("--trust-clock", "--retire", 6, route=[0, 1])
+    with open_archive(tmp_path / "drone" / "archive.sqlite", create=True) as archive:
+        archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+    desk.fly("--trust-clock", "--reinstate", "2-4,6")
+    desk.wait(HOUR_S)
+    desk.frozen = set()
+    desk.seal(2)
+    desk.fly("--trust-clock", route=[0, 1, 6])
+    assert "complete" not in desk.verdicts()
+    desk.apart = set()
+    desk.fly("--trust-clock", "--roll-call")
+    assert_goes_on(desk, 6)
+
+
+@known_bug("A27")
+def test_a_roster_that_a_missed_flight_opens_does_not_make_the_next_overdue(tmp_path: Path, monkeypatch):
+    desk = deploy(tmp_path, monkeypatch, 5, holders=2)
+    desk.provision("--add", 1)
+    desk.start(5)
+    desk.kill(2, 3, 4)
+    for orders in ("--retire", "2-4", "--roll-call"), (), (), (), ():
+        desk.wait(HOUR_S)
+        said = desk.fly("--trust-clock", *orders).stdout
+    assert "OVERDUE" not in said
+    back_up(desk)
+    miss_a_flight(desk, "--trust-clock")
+    said = desk.fly("--trust-clock").stdout
+    with promised():
+        assert "OVERDUE" not in said

@@ -420,7 +420,8 @@ class Rosters:
         else:
             members = self.in_service(survey) | self.retired
             one = _any_roster_of(survey, Roster.of(self.standing.version - 1, members, survey.deployed))
-            one.is_unknown = bool(self.off_until_s.keys() - self.retired)  # or else it lacks only later motes
+            gone = {mote for mote in self.retired if mote not in self.standing}
+            one.is_unknown = bool(self.off_until_s.keys() - gone)  # or else it lacks only later motes
         one.is_from_upgrade = True
         seen = {mote for mote in versions if versions[mote] == self.standing.version}
         one.moved = {mote for mote in seen | self.retired if mote in one.roster}
