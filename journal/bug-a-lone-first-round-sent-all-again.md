@@ -13,4 +13,5 @@
 **What is left.** A first round of two motes still does it, as when a mesh near its k powers up one mote at a time ([M19](bug-m19-full-flash-drops-unsealed-rounds.md)). On a desk, three such starts cost 46 of a dead mote's readings, as they did when every boot sent all again.
 The test's second case is expected to fail. After a boot that round looks just like one in a partition, where the readings must go again.
 
-**What it cost.** Nothing was measured.
+**What it cost.** A new case of [M21](bug-m21-holders-are-replaced.md), which an independent test found. Two motes are cut off, one dies, and the other restarts alone, rejoins and dies. On daemons 24 and 25 of its 44 pending readings were lost, where none had been.
+The fix stays, since its bug took only restarts, short outages and one death. No further mend was tried. `test_a_source_that_restarts_after_its_only_partner_…` is expected to fail.

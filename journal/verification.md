@@ -3,6 +3,18 @@
 Edits to tests and checkers were reviewed afterwards, apart from the work that made them
 ([replaced-tests.md](replaced-tests.md), and [below](#changes-made-after-a-test-failed)). Runs that failed are listed too. The newest come first.
 
+## Release 0.3.0
+None of these is of the release's last commit.
+
+| check | commit | result |
+| --- | --- | --- |
+| 3,000 mote processes on 100 hosts of one machine, 52 hours; 40 hosts destroyed at hour 48.5 | 85eb0ae9 | every promise kept: 37,760 sealed, 52 hours `complete`, largest blind set 818 of 920. The machine was overloaded, so only 11 readings were held to 90 minutes |
+| the busiest 1% on the board, rough ground, 50 hours, seeds 1 to 3 | 85eb0ae9 | 127.9, 138.6 and 120.4 mJ. **Seed 1 sealed only 98.94% in time,** where it had 99.99%; the cause was not traced |
+| recorded histories of daemons on both radios, 7 runs | 96fb6ecc | 7,412 readings and 139 flights, with no sealed reading lost, no wrong value and no false `complete` |
+| the fuzzers of frames and flash, a million cases each | ebff9b18 | clean. The other five did not finish |
+
+Not repeated for the release: the black-box suite, the emulated devices, `make upgrade`, and 300 seeds of each torture.
+
 ## The energy of csl
 Each is of 3,000 motes with no fault, on seeds 1 to 3. [The results](../docs/results.md#on-the-radios-that-sleep) have each run.
 

@@ -207,6 +207,25 @@ def test_a_small_first_round_after_a_boot_does_not_send_all_again_where_there_is
         assert old not in sent
 
 
+@known_bug("M21")
+def test_a_source_that_restarts_after_its_only_partner_has_died_spreads_what_the_two_held(
+    tmp_path, monkeypatch
+) -> None:
+    monkeypatch.setattr(Store, "has_room_to_spread_again", lambda _: False)
+    desk = started(tmp_path, monkeypatch, *SIX, "--motes", 14, motes=range(7))
+    desk.until(2)
+    readings = []
+    for _ in range(8):
+        readings.append(desk.awake()[0].offer())
+        part(desk, 1, 0, 1)
+    desk.kill(0, 1)
+    desk.start(0)
+    part(desk, 3, 0)
+    part(desk, 8)
+    with promised():
+        assert comes_home_without(desk, readings[0], 0)
+
+
 def rounds_of(host: MoteHost, sizes: list[int], heard: list[list[int]]) -> Counter[bytes]:
     """How often each reading is sent, of one that is taken before each round."""
     source, sent = host.mote.source, Counter[bytes]()
