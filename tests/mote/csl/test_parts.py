@@ -296,13 +296,6 @@ def test_a_mote_that_boots_alone_sweeps_at_once_then_ever_more_seldom_but_never_
     assert 0 < next_days < first_day / 2
 
 
-def test_a_mote_that_has_seen_no_seal_since_all_booted_sweeps_no_more_often_than_if_it_always_had() -> None:
-    search = Search(peers_of(1, 2))
-    search.boot_with_all(0)
-    search.check_the_start(3 * HOUR + MINUTE)
-    assert searched(search, 1, is_connected=False, since=3 * HOUR + MINUTE)[0] == 2
-
-
 # The snapshot
 
 

@@ -56,7 +56,7 @@ class Discovery:
     def boot(self, is_with_all: bool) -> None:
         """With no record of its neighbours. If all boot together, all sample densely, and none need sweep."""
         if is_with_all:
-            self.search.boot_with_all(self._station.clock.now)
+            self.search.note_connected(self._station.clock.now, lacks_motes=False)
         else:
             self.search.boot_alone(self._station.clock.now)
         self._send_series(is_search=True)
@@ -69,7 +69,6 @@ class Discovery:
         now = station.clock.now
         if self._is_sending():
             return
-        self.search.check_the_start(now)
         if not self.search.wants_sweep(now):
             self._sweep_at = inf
             if (window := self.search.take_partial(now)) and not station.budget.is_half_spent:

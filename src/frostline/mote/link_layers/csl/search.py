@@ -16,7 +16,6 @@ _LOST_FAILURES: Final = 2  # one is often bad luck
 _SWEEP_AGAIN: Final = ticks(15 * 60)  # at least,
 _SWEEP_AGAIN_SHARE: Final = 0.25  # and so much of the time for which the mote has been astray
 _CONNECTED_FOR: Final = ticks(80 * 60)  # after the protocol last said so, by when it is overdue to again
-_FIRST_SEAL_WITHIN: Final = ticks(3 * 3_600)  # of a boot with all
 _SILENT: Final = ticks(60 * 60)  # before a neighbour is looked for anywhere but where it should be
 _PARTIAL_EVERY: Final = ticks(20 * 60)
 # Of the time. The many who are connected can afford more than an island, and find it as well.
@@ -36,17 +35,6 @@ class Search:
         self._lacks_motes = False  # the mesh did then
         self._swept_at = -inf
         self._partial_at = -inf
-        self._first_seal_due = inf
-
-    def boot_with_all(self, now: float) -> None:
-        self.connected_at = now
-        self._first_seal_due = now + _FIRST_SEAL_WITHIN
-
-    def check_the_start(self, now: float) -> None:
-        """If nothing has sealed, a part of the mesh may have missed the series at the boot."""
-        if now > self._first_seal_due:
-            self._first_seal_due = inf
-            self.boot_alone(self.connected_at)  # from which its sweeps back off
 
     def boot_alone(self, now: float) -> None:
         self._is_new = True
@@ -59,7 +47,6 @@ class Search:
 
     def note_connected(self, now: float, lacks_motes: bool) -> None:
         self._lacks_motes = lacks_motes
-        self._first_seal_due = inf
         self.connected_at = now
         if now > self._doubted_at + _SWEEP_AGAIN and not self.wants_sweep(now):
             self._is_new = False
