@@ -1,7 +1,7 @@
 """The live page as a person meets it, served by the real command."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from datetime import UTC, datetime
 from pathlib import Path
@@ -73,6 +73,12 @@ class LivePage(Page):
         hand.w3c_actions.pointer_action.move_to_location(round(x_px), round(y_px)).click()
         hand.perform()
         self.shows("#mote-panel h3", f"^Mote {mote} ")
+
+    def waits_for_an_answer(self, since_ms: float) -> None:
+        """One with news, by the page's clock."""
+        script = """return performance.getEntriesByType("resource")
+            .some(one => one.responseEnd > arguments[0] && one.responseStatus === 200)"""
+        wait_until(lambda: self.driver.execute_script(script, since_ms), "the server has answered")
 
     def unfold(self) -> None:
         self.driver.find_element(By.CSS_SELECTOR, "#workings summary").click()
@@ -256,3 +262,93 @@ def test_charts_are_in_utc_in_a_browser_in_alaska_and_an_address_keeps_ids(tmp_p
             ticks = filter(None, page.texts(f"#{figure}-figure .xtick"))
             assert next(ticks).startswith("06:00")
         assert driver.current_url == f"{address}#mote=0&compare=1"
+
+
+NAME = '<i>"A&B"</i>'
+
+
+@contextmanager
+def three_boreholes(folder: Path) -> Iterator[tuple[LivePage, Callable[..., None]]]:
+    """With a call that records a later flight, to which the motes that it is given are silent."""
+    survey = Survey("basin", 6, 10, "guided", bytes(32), start_unix_s=1_785_564_000, depths_m=PROBE.depths_m)
+    readings = [(hour, mote, PROBE.pack([mote, hour, -1])) for mote in range(3) for hour in range(1, 5)]
+    places_m = [(mote, mote % 2) for mote in range(6)]
+
+    def fly(hour: int, *silent: int) -> None:
+        reports = {
+            mote: report(mote, Battery(), up_s=hour * 3_600) for mote in range(6) if mote not in silent
+        }
+        told = {"readings": readings, "places_m": places_m, "geography": Geography(None, ("HEF-1", NAME))}
+        record_flight(folder / "archive.sqlite", survey, hour, reports, **told)
+
+    fly(5, 5)
+    with serving(folder) as (address, _), visiting(address, DESK_PX) as page:
+        page.shows("#hours-figure .xtitle", "^UTC$")
+        yield page, fly
+
+
+def test_an_update_keeps_the_focus_and_the_click_that_it_interrupts(tmp_path: Path) -> None:
+    with three_boreholes(tmp_path) as (page, fly):
+        link = page.driver.find_element(By.CSS_SELECTOR, "#risks [data-goto=replace]")
+        link.send_keys(Keys.SHIFT)
+        fly(6, 3, 4, 5)
+        page.shows("#risks", "3 motes to replace")
+        assert page.driver.switch_to.active_element == link
+
+        mote_5 = page.driver.find_element(By.CSS_SELECTOR, "#replace-panel [data-mote='5']")
+        ActionChains(page.driver).click_and_hold(mote_5).perform()
+        pressed_ms = page.driver.execute_script("return performance.now()")
+        fly(7, 0, 1, 2, 3, 4, 5)  # which puts another mote in that row
+        page.waits_for_an_answer(pressed_ms)
+        ActionChains(page.driver).release().perform()
+        page.shows("#mote-panel h3", "^Mote 5 ")
+        page.shows("#risks", "6 motes to replace")
+
+        battery = page.driver.find_element(By.CSS_SELECTOR, "[data-layer=Battery]")
+        battery.send_keys(Keys.ENTER)
+        page.shows("#layers [aria-pressed=true]", "Battery")
+        assert page.driver.switch_to.active_element == battery
+
+
+def test_the_keyboard_reads_every_chart_and_names_stay_text(tmp_path: Path) -> None:
+    with three_boreholes(tmp_path) as (page, _):
+
+        def read(figure: str, *keys: str) -> str:
+            page[f"{figure}-figure"].send_keys(*keys)
+            return "".join(page.texts(".readout"))
+
+        right, down = Keys.ARROW_RIGHT, Keys.ARROW_DOWN
+        label = re.escape(f"mote 1 ({NAME})")
+        assert re.fullmatch(rf"{label}, .*, pulled \(2 of 5\)", read("map", right, right))
+        page.shows("#map-figure .hovertext .line", f"^{label}$")
+        read("map", Keys.ENTER)
+        page.shows("#mote-panel h3", re.escape(f"Mote 1 ({NAME})"))
+        page.driver.find_element(By.NAME, "compare").send_keys("2", Keys.ENTER)
+        page.shows("#means-figure .xtitle", "mean")
+
+        assert read("temperatures", Keys.END, down) == "0.5 m, 2026-08-01 10:00:00 UTC, °C: 4 (4 of 4)"
+        span = "return document.getElementById('temperatures-figure')._fullLayout.xaxis._m"
+        before = page.driver.execute_script(span)
+        read("temperatures", "+")
+        assert page.driver.execute_script(span) == pytest.approx(2 * before, rel=0.01)
+        assert read("envelope", right, right, down) == "most, °C: 4, depth, m: 0.5 (2 of 3)"
+        assert read("comparison", right) == f"1 ({NAME}), 2026-08-01 07:00:00 UTC, °C at 0 m: 1 (1 of 4)"
+        assert read("means", right, down) == "2, mean °C: 2, depth, m: 0 (1 of 3)"
+        assert re.search(r"\(hour 1\): complete.*, 3 in the archive", read("hours", right, right))
+
+
+def test_the_key_of_a_comparison_drops_no_borehole_and_back_undoes_each_choice(tmp_path: Path) -> None:
+    with three_boreholes(tmp_path) as (page, _):
+        page.driver.find_element(By.NAME, "compare").send_keys("1, 2", Keys.ENTER)
+        page.shows("#compare-panel .key", "^2$")
+        keys = page.texts("#compare-panel .key")
+        page.driver.find_element(By.CSS_SELECTOR, "#compare-panel [data-mote='2']").click()
+        page.shows("#mote-panel h3", "^Mote 2 ")
+        assert page.texts("#compare-panel .key") == keys == ["0 (HEF-1)", f"1 ({NAME})", "2"]
+
+        page.driver.back()
+        page.shows("#mote-panel h3", "^Mote 0 ")
+        page.driver.back()
+        page.shows("#compare-panel", "Compare all 3")
+        page.driver.forward()
+        page.shows("#compare-panel .key", "^2$")

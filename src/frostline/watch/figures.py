@@ -68,7 +68,7 @@ def hours_figure(view: View) -> Figure:
         "x": edges,
         "y": [0, 1],
         "z": [[verdicts.index(hour.verdict) for hour in view.hours]],
-        "text": [
+        "hovertext": [
             [
                 f"{view.calendar.when(hour.hour, 'd')}: {hour.verdict}<br>{hour.archived:,} in the archive"
                 for hour in view.hours
@@ -204,9 +204,8 @@ def comparison_figures(
     shared = shared_means([series for _, series, _ in shown], depths_m)
     lines, means = [], []
     for (label, series, colour), measured in zip(shown, shared, strict=True):
-        # plotly.js takes some tags in a name for HTML.
         style = {
-            "name": escape(label),
+            "name": as_text(label),
             "line": {"color": colour, "width": 1.5},
             "marker": {"size": _MARKER_PX},
         }
@@ -222,6 +221,11 @@ def comparison_figures(
     }
     by_depth = _BY_DEPTH | {"xaxis": {"title": {"text": "mean °C"}}, "showlegend": False}
     return figure_of(lines, by_time), figure_of(means, by_depth) if means else None
+
+
+def as_text(words: str) -> str:
+    """plotly.js takes some tags in a label for HTML, and would show an escaped quotation mark as its code."""
+    return escape(words, quote=False)
 
 
 def _curve_of(values: Sequence[float | None]) -> Figure:

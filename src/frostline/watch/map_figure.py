@@ -1,12 +1,11 @@
 """The map and its layers, as the JSON that plotly.js draws."""
 
 from collections.abc import Callable, Mapping, Sequence
-from html import escape
 
 from frostline.report.basin_map import Style
 from frostline.report.charts import GREY, ORANGE, PALE, PURPLE, RED
 from frostline.report.run_map import STATES, VISITS
-from frostline.watch.figures import FROZEN_TO_THAWED, GROUND, INK, Figure, figure_of
+from frostline.watch.figures import FROZEN_TO_THAWED, GROUND, INK, Figure, as_text, figure_of
 from frostline.watch.motes import Defect, MoteFigures
 from frostline.watch.view import View
 
@@ -71,7 +70,7 @@ def map_figure(view: View, layer: str, depth: int, selected: int | None) -> Figu
                 "size": 14,
                 "line": {"width": 2 * (symbol != "star")},
             }
-            traces.append(_points(view, label, chosen, marker) | {"meta": None})
+            traces.append(_points(view, label, chosen, marker, [label] * len(chosen)) | {"meta": None})
     axis = {"zeroline": False, "gridcolor": "#fff", "ticksuffix": " m", "exponentformat": "none"}
     layout = {"xaxis": axis, "yaxis": axis | {"scaleanchor": "x"}, "plot_bgcolor": GROUND}
     # The legend is the page's own. plotly.js would resize the map whenever its own gained a row.
@@ -88,7 +87,7 @@ def _classes(
 
 def _styled(view: View, style: Style, motes: list[MoteFigures]) -> Figure:
     marker = {"color": style.colour, "symbol": _SYMBOLS[style.shape]}
-    trace = _points(view, f"{style.label} {len(motes):,}", motes, marker, style.label)
+    trace = _points(view, f"{style.label} {len(motes):,}", motes, marker, [style.label] * len(motes))
     return trace | {"meta": _SMALL if style.shape == "speck" else 1}
 
 
@@ -119,11 +118,12 @@ def _scale(
             "color": [values[one.mote] for one in known],
             "colorbar": _COLOUR_BAR | {"ticksuffix": unit},
         }
-        traces.append(_points(view, f"{name} {len(known):,}", known, coloured, f"%{{marker.color}}{unit}"))
+        says = [f"{values[one.mote]:g}{unit}" for one in known]
+        traces.append(_points(view, f"{name} {len(known):,}", known, coloured, says))
     return traces
 
 
-def _points(view: View, name: str, motes: list[MoteFigures], marker: Figure, says: str = "") -> Figure:
+def _points(view: View, name: str, motes: list[MoteFigures], marker: Figure, says: list[str]) -> Figure:
     places_m = [place_m for mote in motes if (place_m := view.places_m[mote.mote])]
     return {
         "type": "scatter",
@@ -132,12 +132,11 @@ def _points(view: View, name: str, motes: list[MoteFigures], marker: Figure, say
         "x": [round(x, 1) for x, _ in places_m],
         "y": [round(y, 1) for _, y in places_m],
         "customdata": [mote.mote for mote in motes],
-        # plotly.js takes some tags in a label for HTML.
-        "text": [
-            f"<b>mote {escape(view.geography.label(mote.mote))}</b><br>{view.where(mote.mote)}"
-            for mote in motes
+        "hovertext": [
+            f"<b>mote {as_text(view.geography.label(mote.mote))}</b><br>{view.where(mote.mote)}<br>{words}"
+            for mote, words in zip(motes, says, strict=True)
         ],
-        "hovertemplate": f"%{{text}}<br>{says or name}<extra></extra>",
+        "hoverinfo": "text",
         "marker": marker,
         "meta": 1,
     }

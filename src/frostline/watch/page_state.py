@@ -1,6 +1,6 @@
 """All that the page shows of a view: the HTML of its panels and the JSON of its figures."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from typing import Any
 
 import jinja2
@@ -32,7 +32,7 @@ def page_state(
     others = {
         name: view.find_mote(name) for name in map(str.strip, chosen.get("compare", "").split(",")) if name
     }
-    compared = _compared(mote, others.values())
+    compared = _compared(mote, list(others.values()))
     boreholes = {
         view.geography.label(one): series if one == mote else series_of(watcher.readings_of(view, one))
         for one in compared
@@ -77,7 +77,8 @@ def page_state(
     }
 
 
-def _compared(selected: int | None, others: Iterable[int | None]) -> list[int]:
-    """The selected mote and the others, if there are any."""
-    motes = dict.fromkeys(mote for mote in (selected, *others) if mote is not None)
+def _compared(selected: int | None, others: list[int | None]) -> list[int]:
+    """The selected mote and the others, if there are any. To select one of them changes no colour."""
+    named = others if selected in others else [selected, *others]
+    motes = dict.fromkeys(mote for mote in named if mote is not None)
     return list(motes)[: len(figures.BOREHOLE_COLOURS)] if len(motes) > 1 else []

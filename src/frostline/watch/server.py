@@ -34,7 +34,7 @@ _HEADERS = {
 }
 _SCRIPTS = {
     "plotly.js": files("plotly") / "package_data" / "plotly.min.js",
-    "watch.js": files(__package__) / "templates" / "watch.js",
+    **{name: files(__package__) / "templates" / name for name in ("watch.js", "patch.js", "keys.js")},
 }
 _UNAVAILABLE = 503
 

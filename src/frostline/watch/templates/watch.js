@@ -1,5 +1,8 @@
 // Asks the server for the state of the survey, again and again, and shows it. All the working out is the server's.
 
+import { readByKeys } from "./keys.js";
+import { patch } from "./patch.js";
+
 const PAUSE_MS = 1000;
 const PAUSE_FACTOR = 3; // times as long as an update took, so that a large survey leaves most of a core free
 const PATIENCE_MS = 60000;
@@ -7,8 +10,8 @@ const ZOOM_MAX = 256;
 
 const element = id => document.getElementById(id);
 const map = element("map-figure");
-const chosen = new URLSearchParams(location.hash.slice(1)); // the layer, its depth, the mote and others to compare
 const shown = new Map(); // by element: what it was last given, so that nothing is drawn again for nothing
+let chosen; // the layer, its depth, the mote and others to compare
 let seen = "";
 let asked = 0;
 let timer;
@@ -16,9 +19,8 @@ let zoom = 1;
 let moves = 0; // of the map by this script. Until the next, plotly.js keeps it where the reader has dragged it
 let mapFigure;
 let selected;
-// The section to scroll to, once it has been drawn and so has its place. An address that names a mote opens on it.
-let destination = chosen.get("compare") ? "comparison" : chosen.get("mote") ? "readings" : null;
-if (destination) history.scrollRestoration = "manual";
+let destination; // the section to go to, once it has been drawn and so has its place
+let release; // while a pointer is down, a promise of its click. No update may move what is under it
 
 function isNew(target, content) {
   const differs = shown.get(target) !== content;
@@ -27,7 +29,7 @@ function isNew(target, content) {
 }
 
 function fill(target, html) {
-  if (isNew(target, html)) target.innerHTML = html;
+  if (isNew(target, html)) patch(target, html);
 }
 
 // plotly.js shows a number on an axis of dates in the browser's own zone, and a text with no zone as it is written.
@@ -42,7 +44,7 @@ function inUtc({ data, layout }) {
 }
 
 async function draw(target, figure, uirevision, dragmode = false) {
-  target.hidden = !figure;
+  target.parentElement.hidden = !figure;
   if (figure && isNew(target, JSON.stringify(figure))) {
     const config = { displayModeBar: false, responsive: true, showTips: false, doubleClick: dragmode === "zoom" && "autosize" };
     const { data, layout } = inUtc(figure);
@@ -69,14 +71,14 @@ async function drawMap(ranges) {
   const isFirst = !map.on;
   // Until it is zoomed, a finger on the map scrolls the page.
   await draw(map, figure, moves, zoom > 1 && "pan");
-  if (isFirst) map.on("plotly_click", event => choose("mote", event.points[0].customdata));
+  if (isFirst) map.on("plotly_click", event => choose({ mote: event.points[0].customdata }));
 }
 
 function zoomBy(factor) {
   const before = zoom;
   zoom = Math.min(Math.max(zoom * factor, 1), ZOOM_MAX);
   const narrowed = ({ range: [low, high] }) => [-1, 1].map(side => (low + high + (side * (high - low) * before) / zoom) / 2);
-  drawMap([map.layout.xaxis, map.layout.yaxis].map(narrowed));
+  return drawMap([map.layout.xaxis, map.layout.yaxis].map(narrowed));
 }
 
 // The ranges that bring a place into the middle of the map, if it is out of sight.
@@ -87,7 +89,22 @@ function rangesAround(place) {
   return ranges.map(([low, high], axis) => [-1, 1].map(side => place[axis] + (side * (high - low)) / 2));
 }
 
+// Narrows or widens a chart's time by this factor, and puts a point in its middle.
+function centre(chart, time, factor) {
+  const { range, r2l, l2r } = chart._fullLayout.xaxis;
+  const [low, high, middle] = [...range, time].map(one => r2l(one));
+  if (factor === 1 && low <= middle && middle <= high) return;
+  return Plotly.relayout(chart, { "xaxis.range": [-1, 1].map(side => l2r(middle + (side * (high - low)) / factor / 2)) });
+}
+
+function goTo(name) {
+  element(name).focus({ preventScroll: true });
+  element(name).scrollIntoView();
+}
+
 async function show(state) {
+  const section = destination;
+  destination = null;
   document.title = `${state.name} · Frostline watch`;
   // A name such as 7 becomes another mote's id once that is added, so an address keeps only ids.
   for (const [key, ids] of Object.entries(state.ids)) if (chosen.get(key) && chosen.get(key) !== ids) remember(key, ids);
@@ -105,8 +122,7 @@ async function show(state) {
   await draw(element("envelope-figure"), state.figures.envelope, `mote ${state.mote}`);
   await draw(element("comparison-figure"), state.figures.comparison, `${chosen}`, hasMouse && "zoom");
   await draw(element("means-figure"), state.figures.means, `${chosen}`);
-  if (destination) element(destination).scrollIntoView();
-  destination = null;
+  if (section) goTo(section);
 }
 
 async function update() {
@@ -118,6 +134,7 @@ async function update() {
     const response = await fetch(`state?${chosen}&seen=${seen}`, { signal: AbortSignal.timeout(PATIENCE_MS) });
     if (!response.ok) throw new Error(await response.text());
     const state = response.status === 204 ? null : await response.json();
+    while (release) await release;
     if (state && number === asked) {
       await show(state);
       if (number === asked) seen = state.version;
@@ -133,11 +150,23 @@ async function update() {
 
 function remember(key, value) {
   chosen.set(key, value);
-  history.replaceState(null, "", `#${chosen}`);
+  history.replaceState(history.state, "", `#${chosen}`);
 }
 
-function choose(key, value) {
-  remember(key, value);
+// Each choice is a step for Back to undo.
+function choose(choices) {
+  const before = `${chosen}`;
+  for (const [key, value] of Object.entries(choices)) chosen.set(key, value);
+  if (`${chosen}` !== before) history.pushState("seen", "", `#${chosen}`);
+  refresh();
+}
+
+// An address that is new and names a mote opens on it. Back and Forward return to where the reader was.
+function followTheAddress() {
+  chosen = new URLSearchParams(location.hash.slice(1));
+  destination = history.state ? null : chosen.get("compare") ? "comparison" : chosen.get("mote") ? "readings" : null;
+  history.replaceState("seen", "");
+  for (const form of document.forms) form.reset();
   refresh();
 }
 
@@ -146,23 +175,42 @@ function refresh() {
   update();
 }
 
-document.addEventListener("click", ({ target: { dataset } }) => {
-  if (dataset.layer) choose("layer", dataset.layer);
-  if (dataset.depth) choose("depth", dataset.depth);
-  if (dataset.zoom) zoomBy(Number(dataset.zoom));
-  if (dataset.mote) {
-    destination = "readings";
-    choose("mote", dataset.mote);
-  }
-  if (dataset.compare !== undefined) choose("compare", dataset.compare);
-  if (dataset.goto) element(dataset.goto).scrollIntoView();
+document.addEventListener("pointerdown", ({ button }) => {
+  if (button || release) return;
+  release = new Promise(resolve => {
+    const pressed = new AbortController();
+    const end = () => {
+      pressed.abort();
+      setTimeout(() => resolve((release = null))); // after the click
+    };
+    for (const name of ["pointerup", "pointercancel", "contextmenu", "blur"]) addEventListener(name, end, { signal: pressed.signal });
+  });
+}, { capture: true });
+document.addEventListener("click", ({ target }) => {
+  const { zoom: factor, goto, ...choices } = target.closest("button")?.dataset ?? {};
+  if (factor) zoomBy(Number(factor));
+  if (goto) goTo(goto);
+  if (choices.mote) destination = "readings";
+  if (Object.keys(choices).length) choose(choices);
 });
 document.addEventListener("submit", event => {
   event.preventDefault();
   const { name, value } = event.target.querySelector("input");
-  choose(name, value.trim());
+  choose({ [name]: value.trim() });
 });
 element("workings").addEventListener("toggle", refresh);
-// An address that is typed or pasted differs only after its #, which loads no page by itself.
-addEventListener("hashchange", () => location.reload());
-update();
+addEventListener("popstate", followTheAddress);
+
+readByKeys(map, {
+  move: ({ x, y }, point) => drawMap(rangesAround([x[point], y[point]])),
+  zoom: zoomBy,
+  pick: ({ customdata }, point) => choose({ mote: customdata[point] }),
+});
+for (const chart of ["temperatures", "comparison"].map(name => element(`${name}-figure`))) {
+  readByKeys(chart, {
+    move: ({ x }, point) => centre(chart, x[point], 1),
+    zoom: (factor, { x }, point) => centre(chart, x[point], factor),
+  });
+}
+for (const name of ["envelope", "means", "hours", "rounds"]) readByKeys(element(`${name}-figure`));
+followTheAddress();
