@@ -5,7 +5,7 @@ PYTEST := $(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
 # The pages of the site, and the other files that they link to.
 PAGES := *.md benchmarks/README.md checks/*.md rivals/README.md docs journal examples LICENSE src/frostline/mote/events.py
 
-.PHONY: install setup compiled demo lint quick test test-long docs blackbox history upgrade devices torture torture-aimed weathers model watch-check fuzz peers ns3 scale clean
+.PHONY: install setup compiled micropython demo lint quick test test-long docs blackbox history upgrade devices torture torture-aimed weathers model watch-check fuzz peers ns3 scale clean
 
 # All that a survey team uses, without the developers' tools, and without the minutes of compiling.
 install: .venv/program
@@ -38,6 +38,14 @@ ifneq ($(FROSTLINE_PLAIN),1)
 			&& mv .venv/compiling .venv/compiled \
 			|| echo "It did not compile, so simulations will be slower."; }
 endif
+
+# For the long tests that run the mote's source as a board would. They are skipped without it.
+micropython: .venv/micropython/bin/micropython
+
+.venv/micropython/bin/micropython: | .venv/program
+	@command -v micromamba >/dev/null || { echo "micromamba is missing, so MicroPython cannot be installed." \
+		"Put micromamba on the PATH, or the Unix port of MicroPython 1.29 as micropython."; exit 1; }
+	micromamba create --quiet --yes --prefix $(CURDIR)/.venv/micropython --channel conda-forge micropython=1.29
 
 demo: .venv/program
 	$(BIN)/frostline demo

@@ -6,13 +6,11 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from frostline.formats.malformed import Malformed as Malformed
+
 
 class UserError(Exception):
     """Something that a person can mend. The message is one line and says how."""
-
-
-class Malformed(Exception):
-    """Bytes from the radio, flash or a file that are not what they claim to be."""
 
 
 def how_to_install(extra: str) -> str:

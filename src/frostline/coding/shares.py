@@ -6,9 +6,7 @@ from the page's name and the mote's id under the mesh key, so none is stored or 
 batch of the page. They are elements of GF(256) whatever the outer code's field, and none is zero.
 """
 
-from hashlib import blake2s
-
-from frostline.coding.basis import combine
+from frostline.coding.primitives import blake2s, combine
 
 
 class Coding:

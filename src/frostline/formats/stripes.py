@@ -5,8 +5,9 @@ motes relay for all stripes. To the seal, a stripe is a survey of its own with a
 """
 
 from functools import lru_cache
-from hashlib import blake2s
 from math import exp, lgamma, log
+
+from frostline.coding.primitives import blake2s
 
 READINGS_PER_STRIPE = 800  # an hour; half as many again still fit
 STRIPE_MOTES_MIN = 650  # at deployment, so that a seal's spread takes only about a third of a stripe
@@ -53,7 +54,7 @@ def most_in_a_quarter(in_service: int, stripes: int) -> int:
 def stripe_sizes(mesh_key: bytes, stripes: int, members: bytes) -> tuple[int, ...]:
     """How many of a roster's members are in each stripe."""
     if stripes == 1:
-        return (int.from_bytes(members).bit_count(),)
+        return (sum(bin(byte).count("1") for byte in members),)
     sizes = [0] * stripes
     for mote in range(8 * len(members)):
         sizes[stripe_of(mesh_key, stripes, mote)] += members[mote >> 3] >> (mote & 7) & 1

@@ -1,11 +1,28 @@
-"""The survey's constants and keys: what the drone carries, and the part of it in each mote's ROM."""
+"""The survey's settings and keys: what the drone carries, and the part of it in each mote's ROM."""
 
 from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass
 from functools import lru_cache
-from hashlib import blake2s
 
+from frostline.formats.limits import (
+    BLOCK_BYTES,
+    DEFAULT_HOLDERS,
+    DEFAULT_WINDOW_HOURS,
+    DIRECT,
+    FLASH_BYTES,
+    FRAME_BYTES,
+    FRAMES_PER_HOUR,
+    HOUR_S,
+    MESH_KEY_BYTES,
+    MOTES_MAX,
+    PAYLOAD_BYTES,
+    SOURCES_MAX,
+    WINDOW_S,
+    ids_max,
+    mac,
+    quorum_of,
+)
 from frostline.formats.stripes import (
     most_in_a_quarter,
     stripe_in_service,
@@ -14,35 +31,11 @@ from frostline.formats.stripes import (
     stripes_for,
 )
 
-PAYLOAD_BYTES = 64
-FRAME_BYTES = 116
-FLASH_BYTES = 262_144
-BLOCK_BYTES = 4_096
-FRAMES_PER_HOUR = 1_500
-HOUR_S = 3_600
-DEFAULT_WINDOW_HOURS = 48
-WINDOW_S = DEFAULT_WINDOW_HOURS * HOUR_S
-DIRECT = "direct"  # the link layer of a radio that is always listening, such as the ideal one
-DEFAULT_HOLDERS = 40  # the fewest other motes behind a seal (promise 1)
-MOTES_MAX = 1 << 20  # a mote's id has 20 bits
-SOURCES_MAX = MOTES_MAX // 2  # in a reading, the first of them is a flag (reading.py)
-MESH_KEY_BYTES = 32
-_ADDED_MAX = 30_000  # in a survey's life. Each id is a bit of the roster, whose index must fit a mote's RAM
-
-
-def ids_max(deployed: int) -> int:
-    """How many motes a survey can have in its life. An id is never given twice."""
-    return min(deployed + _ADDED_MAX, SOURCES_MAX)
-
-
-def quorum_of(readings_per_hour: int) -> int:
-    """The default quorum, ⌈1.15 k⌉, in integers so that no rounding can make it one too many."""
-    return -(-115 * readings_per_hour // 100)
-
-
-def mac(key: bytes, purpose: bytes, message: bytes, size: int) -> bytes:
-    """A message authentication code. `purpose` (8 bytes at most) keeps one use from serving another."""
-    return blake2s(message, key=key, person=purpose, digest_size=size).digest()
+__all__ = [
+    "BLOCK_BYTES", "DEFAULT_HOLDERS", "DEFAULT_WINDOW_HOURS", "DIRECT", "FLASH_BYTES", "FRAMES_PER_HOUR",
+    "FRAME_BYTES", "HOUR_S", "MESH_KEY_BYTES", "MOTES_MAX", "PAYLOAD_BYTES", "SOURCES_MAX", "WINDOW_S",
+    "MoteConfig", "Survey", "ids_max", "mac", "quorum_of",
+]  # fmt: skip
 
 
 @lru_cache(maxsize=1 << 15)  # a decode needs a source's key for every reading

@@ -1,0 +1,68 @@
+"""python -m micro --help"""
+
+import runpy
+import sys
+from contextlib import redirect_stdout, suppress
+from io import StringIO
+from pathlib import Path
+
+import click
+
+from frostline.testbed.bytecodes import Bytecodes
+from micro import interpreter, sources
+
+_script = click.argument("script", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+
+
+@click.group()
+def main() -> None:
+    """Hold the mote's source to MicroPython."""
+
+
+@main.command()
+def size() -> None:
+    """The total of bytecode, and what keeps each waiting file from a board."""
+    sizes = {}
+    for name in sources.needed():
+        with suppress(SyntaxError):
+            sizes[name] = len(sources.bytecode(sources.PACKAGE / name))
+        for fault in sources.faults(name):
+            click.echo(f"{name}: {fault}")
+    for label, names in [
+        ("needed", sources.needed()),
+        ("compile", [*sizes]),
+        ("rewritten", sources.rewritten()),
+        ("import", sources.importable()),
+    ]:
+        total_kb = sum(sizes.get(name, 0) for name in names) / 1_000
+        click.echo(f"{label:>10}: {len(names):3} files" + f", {total_kb:.1f} KB" * (label != "needed"))
+
+
+@main.command()
+@_script
+@click.option("--heap-kb", default=interpreter.HEAP_KB, show_default=True)
+@click.option("--least-heap", is_flag=True, help="Also search for the least heap in which it runs.")
+def compare(script: Path, heap_kb: int, least_heap: bool) -> None:
+    """Run SCRIPT under both Pythons, and fail unless they print the same."""
+    try:
+        if difference := interpreter.first_difference(script, heap_kb=heap_kb):
+            raise click.ClickException(difference)
+    except interpreter.Failed as error:
+        raise click.ClickException(str(error)) from error
+    click.echo(f"The same, in a heap of {heap_kb} KB.")
+    if least_heap:
+        click.echo(f"It runs in {interpreter.least_heap_kb(script, most_kb=heap_kb)} KB.")
+
+
+@main.command()
+@_script
+def count(script: Path) -> None:
+    """Count the mote's bytecodes that SCRIPT carries out, by function. Imports are among them."""
+    sys.path.insert(0, str(script.parent))
+    with redirect_stdout(StringIO()), Bytecodes() as counted:
+        runpy.run_path(str(script), run_name="__main__")
+    for function, bytecodes in [*counted.by_function().most_common(20), ("in all", counted.total)]:
+        click.echo(f"{bytecodes:12,} {function}")
+
+
+main()

@@ -1,0 +1,78 @@
+"""Runs a script under MicroPython, with the mote's files compiled as a board would have them."""
+
+import os
+import shutil
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from micro.sources import HERE, LIBRARY, PACKAGE, bytecode, needed
+
+HEAP_KB = 600  # of the 64-bit build, with the code in it: about what fits an nRF52840 (docs/small-board.md)
+MISSING = "MicroPython is missing: `make micropython` installs it from conda-forge, with micromamba"
+
+
+class Failed(Exception):
+    """The script raised, or ran out of heap. The message is its traceback."""
+
+
+def program() -> str | None:
+    return shutil.which("micropython", path=f"{HERE.parent}/.venv/micropython/bin:{os.environ['PATH']}")
+
+
+def under_micropython(script: Path, *arguments: str | Path, heap_kb: int = HEAP_KB) -> str:
+    """What the script prints. It may import the other files of its folder."""
+    if not (micropython := program()):
+        raise Failed(MISSING)
+    with TemporaryDirectory() as folder:
+        _build(Path(folder))
+        command = [micropython, "-X", f"heapsize={heap_kb}K", script, *arguments]
+        return _output_of(command, {"MICROPYPATH": f":{folder}"})
+
+
+def under_cpython(script: Path, *arguments: str | Path) -> str:
+    return _output_of([sys.executable, script, *arguments], dict(os.environ))
+
+
+def first_difference(script: Path, *arguments: str | Path, heap_kb: int = HEAP_KB) -> str | None:
+    """The first line that the two Pythons print differently, if there is one."""
+    expected = under_cpython(script, *arguments).splitlines()
+    found = under_micropython(script, *arguments, heap_kb=heap_kb).splitlines()
+    if not expected:
+        return "the script prints nothing to compare"
+    for number, (one, other) in enumerate(zip([*expected, None], [*found, None], strict=False), start=1):
+        if one != other:
+            return f"line {number}\n      CPython: {one}\n  MicroPython: {other}"
+    return None
+
+
+def least_heap_kb(script: Path, *arguments: str | Path, most_kb: int = 4_096) -> int:
+    """To 8 KB. A heap is cut up differently at each size, so one a little larger may still fail."""
+    fails, runs = 0, most_kb
+    under_micropython(script, *arguments, heap_kb=runs)
+    while runs - fails > 8:
+        middle = (fails + runs) // 2
+        try:
+            under_micropython(script, *arguments, heap_kb=middle)
+            runs = middle
+        except Failed:
+            fails = middle
+    return runs
+
+
+def _build(folder: Path) -> None:
+    sources = {Path("frostline", name): PACKAGE / name for name in ["__init__.py", *needed()]}
+    sources |= {path.relative_to(LIBRARY): path for path in LIBRARY.rglob("*.py")}
+    for name, path in sources.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        with suppress(SyntaxError):  # a waiting file, which a script then cannot import
+            (folder / name).with_suffix(".mpy").write_bytes(bytecode(path))
+
+
+def _output_of(command: list[str | Path], environment: dict[str, str]) -> str:
+    done = subprocess.run(command, env=environment, capture_output=True, text=True)
+    if done.returncode:
+        raise Failed(done.stderr or done.stdout[-2_000:] or f"it ended with status {done.returncode}")
+    return done.stdout

@@ -1,0 +1,16 @@
+"""The twin of frostline/coding/primitives.py for MicroPython. A real board would have these in C."""
+
+from binascii import crc32
+
+from mersenne_twister import Random
+from plain_blake2s import Blake2s as blake2s  # noqa: N813
+from plain_rows import absorb, combine
+
+__all__ = ["Random", "absorb", "blake2s", "combine", "compare_digest", "crc32"]
+
+
+def compare_digest(left: bytes, right: bytes) -> bool:
+    difference = len(left) ^ len(right)
+    for one, other in zip(left, right):  # noqa: B905
+        difference |= one ^ other
+    return not difference

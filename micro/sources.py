@@ -1,0 +1,114 @@
+"""Which files a mote needs, and what keeps one from a board. None of this needs MicroPython itself."""
+
+import ast
+import subprocess
+import sys
+from collections.abc import Iterator
+from functools import cache
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+HERE = Path(__file__).parent
+LIBRARY = HERE / "lib"
+PACKAGE = HERE.parent / "src" / "frostline"
+REPLACED = "coding/primitives.py"  # by its twin in the library
+_MPY_CROSS = Path(sys.executable).with_name("mpy-cross")
+_BUILT_IN = {"array", "heapq", "math", "struct"}
+
+
+def listed(name: str) -> list[str]:
+    return [line for line in (HERE / name).read_text().splitlines() if line and not line.startswith("#")]
+
+
+def needed() -> list[str]:
+    """As paths within the package."""
+    paths = [path for part in ("coding", "formats", "mote") for path in (PACKAGE / part).rglob("*.py")]
+    names = {str(path.relative_to(PACKAGE)) for path in paths}
+    return sorted(names - {REPLACED, *listed("host_only.txt")})
+
+
+def rewritten() -> list[str]:
+    return sorted({*needed()} - {*listed("waiting.txt")})
+
+
+def importable() -> list[str]:
+    """The rewritten files that import no waiting one, however indirectly."""
+    ready = {REPLACED, *rewritten()}
+    while blocked := {name for name in ready - {REPLACED} if not own_imports(name) <= ready}:
+        ready -= blocked
+    return sorted(ready - {REPLACED})
+
+
+def module_of(name: str) -> str:
+    return "frostline." + name.removesuffix(".py").removesuffix("/__init__").replace("/", ".")
+
+
+@cache
+def bytecode(path: Path) -> bytes:
+    """The file as `mpy-cross` compiles it. Raises `SyntaxError` if it will not."""
+    with TemporaryDirectory() as folder:
+        output = Path(folder) / "out.mpy"
+        done = subprocess.run(
+            [_MPY_CROSS, "-s", path.name, "-o", output, path], capture_output=True, text=True
+        )
+        if done.returncode:
+            raise SyntaxError(" ".join(line.strip() for line in done.stderr.splitlines()[1:]))
+        return output.read_bytes()
+
+
+def faults(name: str) -> list[str]:
+    """What is wrong with this file itself, whatever the mote's files that it imports."""
+    found = [
+        f"a board has no {module}.{member}".removesuffix(".")
+        for module, member in _imports(PACKAGE / name)
+        if not _is_on_a_board(module, member)
+    ]
+    try:
+        bytecode(PACKAGE / name)
+    except SyntaxError as error:
+        found.append(f"mpy-cross refuses it: {error}")
+    return found
+
+
+def own_imports(name: str) -> set[str]:
+    imports = _imports(PACKAGE / name)
+    return {_file_of(module, member) for module, member in imports if module.startswith("frostline.")}
+
+
+def _file_of(module: str, member: str) -> str:
+    stem = module.removeprefix("frostline.").replace(".", "/")
+    names = f"{stem}/{member}.py", f"{stem}/__init__.py"
+    return next((name for name in names if (PACKAGE / name).exists()), f"{stem}.py")
+
+
+def _is_on_a_board(module: str, member: str) -> bool:
+    if module.startswith("frostline."):
+        return _file_of(module, member) in {REPLACED, *_needed_once()}
+    if module in _BUILT_IN:
+        return (module, member) != ("struct", "Struct")
+    stem = LIBRARY / module.replace(".", "/")
+    path = stem / "__init__.py" if stem.is_dir() else stem.with_suffix(".py")
+    return path.exists() and member in _names_in(path)
+
+
+_needed_once = cache(needed)
+
+
+def _names_in(path: Path) -> set[str]:
+    code = compile(path.read_text(), path, "exec")
+    return {*code.co_names}
+
+
+@cache
+def _imports(path: Path) -> list[tuple[str, str]]:
+    return list(_imports_under(ast.parse(path.read_text())))
+
+
+def _imports_under(node: ast.AST) -> Iterator[tuple[str, str]]:
+    if isinstance(node, ast.Import):
+        yield from ((alias.name, "") for alias in node.names)
+    elif isinstance(node, ast.ImportFrom):
+        yield from ((node.module or "", alias.name) for alias in node.names)
+    elif not (isinstance(node, ast.If) and ast.unparse(node.test) == "TYPE_CHECKING"):
+        for child in ast.iter_child_nodes(node):
+            yield from _imports_under(child)

@@ -1,0 +1,17 @@
+"""All that a mote takes from native code: a keyed hash, a CRC, rows of the field, and random numbers.
+
+A board replaces this one module, and must give the same bytes. micro/lib has its twin for MicroPython, which
+is also the list of what may be used: of `Random`, for one, only a few methods.
+"""
+
+from hashlib import blake2s
+from hmac import compare_digest
+from random import Random
+from zlib import crc32
+
+try:
+    from frostline.coding.native import absorb, combine
+except ImportError:  # it was not built
+    from frostline.coding.reference import absorb, combine
+
+__all__ = ["Random", "absorb", "blake2s", "combine", "compare_digest", "crc32"]

@@ -1,0 +1,33 @@
+"""What is the same in every survey: sizes, budgets, defaults, and the MAC."""
+
+from frostline.coding.primitives import blake2s
+
+PAYLOAD_BYTES = 64
+FRAME_BYTES = 116
+FLASH_BYTES = 262_144
+BLOCK_BYTES = 4_096
+FRAMES_PER_HOUR = 1_500
+HOUR_S = 3_600
+DEFAULT_WINDOW_HOURS = 48
+WINDOW_S = DEFAULT_WINDOW_HOURS * HOUR_S
+DIRECT = "direct"  # the link layer of a radio that is always listening, such as the ideal one
+DEFAULT_HOLDERS = 40  # the fewest other motes behind a seal (promise 1)
+MOTES_MAX = 1 << 20  # a mote's id has 20 bits
+SOURCES_MAX = MOTES_MAX // 2  # in a reading, the first of them is a flag (reading.py)
+MESH_KEY_BYTES = 32
+_ADDED_MAX = 30_000  # in a survey's life. Each id is a bit of the roster, whose index must fit a mote's RAM
+
+
+def ids_max(deployed: int) -> int:
+    """How many motes a survey can have in its life. An id is never given twice."""
+    return min(deployed + _ADDED_MAX, SOURCES_MAX)
+
+
+def quorum_of(readings_per_hour: int) -> int:
+    """The default quorum, ⌈1.15 k⌉, in integers so that no rounding can make it one too many."""
+    return -(-115 * readings_per_hour // 100)
+
+
+def mac(key: bytes, purpose: bytes, message: bytes, size: int) -> bytes:
+    """A message authentication code. `purpose` (8 bytes at most) keeps one use from serving another."""
+    return blake2s(message, key=key, person=purpose, digest_size=size).digest()
