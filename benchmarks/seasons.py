@@ -21,8 +21,8 @@ from frostline.audit.torture.terrain import grey_pair
 from frostline.audit.torture.traffic import draw_traffic
 from frostline.cli.main import main
 from frostline.csv_files import write_rows
+from frostline.inputs.layouts import DEFAULT_BATTERY_J
 from frostline.testbed.random_streams import stream
-from frostline.testbed.scenario.layouts import DEFAULT_BATTERY_J
 from frostline.testbed.scenario.placement import range_for
 from frostline.testbed.scenario.resolve import load_scenario
 from frostline.testbed.scenario.schema import write_scenario

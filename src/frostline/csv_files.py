@@ -1,4 +1,4 @@
-"""The CSV files that the program writes, and reads back. Those that people write go through `csv_inputs`."""
+"""The CSV files that the program writes, and reads back. Those that people write go through `inputs`."""
 
 import csv
 from collections.abc import Callable, Iterable, Sequence

@@ -26,7 +26,7 @@ from frostline.formats.origin import Origin
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.reading import TICK_S, reading_id, sign_reading, tick_of
 from frostline.geo.geography import Geography
-from frostline.testbed.scenario.outlines import load_outline
+from frostline.inputs.outlines import load_outline
 from tests.drone.synthetic import SURVEY
 from tests.support.small_mesh import contents
 
@@ -123,7 +123,8 @@ def test_what_no_series_can_hold_is_counted_and_stays_in_the_readings(export):
     counts = json.loads(export(*DECLARED, "--json"))
     keys = ("readings", "boreholes", "profiles", "other_payloads", "clashing")
     assert [counts[key] for key in keys] == [34, 2, 31, 1, 1]
-    assert Path("out/boreholes/mote-0.csv").read_text() == series
+    marked = series.replace("\ntimestamp,", "\n# times_in_conflict=2024-02-28T22:00:07Z\ntimestamp,")
+    assert Path("out/boreholes/mote-0.csv").read_text() == marked
     assert len(rows("readings.csv")) == 34
 
 

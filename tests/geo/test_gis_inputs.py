@@ -15,9 +15,9 @@ import shapely
 from frostline.errors import UserError
 from frostline.geo import gdal
 from frostline.geo.places import Places, add_layout
+from frostline.inputs.layouts import load_layout, load_places, write_layout
+from frostline.inputs.outlines import load_outline
 from frostline.plan.proposal import Options, read_proposal
-from frostline.testbed.scenario.layouts import load_layout, load_places, write_layout
-from frostline.testbed.scenario.outlines import load_outline
 
 OUTLINE = Path(__file__).parents[2] / "scenarios" / "long-tongue.geojson"
 GROUND = shapely.from_geojson(OUTLINE.read_text())

@@ -12,7 +12,7 @@ from frostline.csv_files import write_rows
 from frostline.errors import UserError
 from frostline.geo import gdal
 from frostline.geo.places import Places, add_layout
-from frostline.testbed.scenario.layouts import Layout, load_layout, load_places, write_layout
+from frostline.inputs.layouts import Layout, load_layout, load_places, write_layout
 from frostline.testbed.scenario.resolve import load_scenario
 
 MOTES = range(6)
@@ -152,14 +152,7 @@ def test_nor_are_sorted_waypoints_that_have_all_lost_theirs(tmp_path: Path) -> N
         load_layout(path)
 
 
-@pytest.mark.parametrize("cut", ["name,lon,lat\nA,10,46.8\nB,10,46", "id,x,y\n0,0,0\n1,0,12"])
-def test_a_table_that_may_be_cut_within_its_last_place_is_refused(tmp_path: Path, cut: str) -> None:
-    (path := tmp_path / "site.csv").write_text(cut)
-    with pytest.raises(UserError, match=r"line 3: .*end it with a line break"):
-        load_layout(path)
-
-
-def test_but_a_scenarios_table_of_metres_needs_no_last_line_break(tmp_path: Path) -> None:
+def test_a_scenarios_table_needs_no_last_line_break(tmp_path: Path, caplog) -> None:
     (path := tmp_path / "s.toml").write_text(
         'name = "a"\nseed = 1\nhours = 3\nreadings_per_hour = 1\nquorum = 2\nholders = 2\n'
         '[basin]\nlayout = "site.csv"\n[radio]\nneighbours = 2\nloss = 0.1\n'
@@ -167,8 +160,8 @@ def test_but_a_scenarios_table_of_metres_needs_no_last_line_break(tmp_path: Path
     (tmp_path / "site.csv").write_text("id,x,y\n0,0,0\n1,0,20\n2,20,0\n3,20,20")
     assert load_scenario(path).basin.positions_m[3] == (20, 20)
     (tmp_path / "site.csv").write_text("lon,lat\n10,46\n10,46.001\n10.001,46\n10.001,46.0")
-    with pytest.raises(UserError, match="end it with a line break"):
-        load_scenario(path)
+    assert len(load_scenario(path).basin.positions_m) == 4
+    assert "may be cut. Its last `lat` is taken as '46.0'" in caplog.text
 
 
 @pytest.mark.parametrize("third", ['"', "dry"])

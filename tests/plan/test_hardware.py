@@ -17,11 +17,11 @@ from frostline.drone.routes import met_along, sweep
 from frostline.errors import UserError
 from frostline.formats.survey import Survey
 from frostline.geo import gdal
+from frostline.inputs.layouts import load_layout, load_route
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.plan.landslides import can_seal
 from frostline.plan.proposal import Options, read_proposal
 from frostline.plan.radio import Radio
-from frostline.testbed.scenario.layouts import load_layout, load_route
 from frostline.testbed.scenario.resolve import load_scenario
 from tests.support.commands import frostline, told_in_json
 

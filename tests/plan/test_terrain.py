@@ -16,11 +16,11 @@ from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.geo import terrain as terrain_module
 from frostline.geo.terrain import load_terrain
+from frostline.inputs.outlines import load_outline
 from frostline.plan.diffraction import knife_edge_db, terrain_loss_db
 from frostline.plan.flights import Drone, Flights
 from frostline.plan.proposal import Options, read_proposal
 from frostline.plan.radio import Radio, shortened_by
-from frostline.testbed.scenario.outlines import load_outline
 from tests.plan.made_up_terrain import heights_in, ridge, write_model
 from tests.report.browser import PHONE_PX, opened
 from tests.support.commands import frostline, told_in_json

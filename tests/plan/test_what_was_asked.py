@@ -16,14 +16,14 @@ from frostline.drone.missions import VISIT_S
 from frostline.drone.next_flight import HoldingTime
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
+from frostline.inputs import layouts
+from frostline.inputs.layouts import load_layout, load_route
+from frostline.inputs.outlines import is_outline, load_outline
 from frostline.plan.calm_run import CalmRun, play
 from frostline.plan.flights import Drone, Flights
 from frostline.plan.landslides import landslides
 from frostline.plan.proposal import Options, read_proposal
 from frostline.plan.survey_plan import SurveyPlan
-from frostline.testbed.scenario import layouts
-from frostline.testbed.scenario.layouts import load_layout, load_route
-from frostline.testbed.scenario.outlines import is_outline, load_outline
 from tests.support.commands import frostline, told_in_json
 
 CIRQUE = Path(__file__).parents[2] / "scenarios" / "cirque.geojson"

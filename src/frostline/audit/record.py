@@ -17,12 +17,12 @@ from frostline.formats.board import Board
 from frostline.formats.survey import DIRECT, HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.geo.geography import UNKNOWN, Geography
+from frostline.inputs.layouts import layout_of_run
+from frostline.inputs.links import read_links
 from frostline.record.events import BoardRow, OnTimeRow, RadioRow
 from frostline.record.run_folder import COVERED, NEW_KEY, flights_by_recovery, refresh_views, require_whole
 from frostline.testbed.fading import Fading
 from frostline.testbed.faults import KINDS, Fault, FlashFailure
-from frostline.testbed.scenario.csv_inputs import read_links
-from frostline.testbed.scenario.layouts import layout_of_run
 from frostline.testbed.scenario.resolved import ResolvedScenario, by_pair
 
 # Kinds of fault, by what they do. A battery that runs out is in the record as a fault of the kind "drained".

@@ -38,7 +38,7 @@ from frostline.formats.probe import name_depths
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, DIRECT, Survey
 
 if TYPE_CHECKING:
-    from frostline.testbed.scenario.layouts import Layout
+    from frostline.inputs.layouts import Layout
 
 NOT_SEALED = 1
 IN_TROUBLE = 1
@@ -122,8 +122,8 @@ def new(
     """
     from frostline.device.coprocessor.port import LINK_LAYER
     from frostline.device.provision import new_master_key
+    from frostline.inputs.layouts import load_layout
     from frostline.mote.protocols import DEFAULT_PROTOCOL
-    from frostline.testbed.scenario.layouts import load_layout
 
     link_layer = LINK_LAYER if radio == "coprocessor" else DIRECT
     if scenario:
@@ -155,8 +155,8 @@ def _new_as_planned(
     folder: Path, path: Path, depths: tuple[float, ...] | None, speed: float, link_layer: str
 ) -> None:
     from frostline.device.provision import new_master_key
+    from frostline.inputs.layouts import Layout
     from frostline.mote.protocols import DEFAULT_PROTOCOL
-    from frostline.testbed.scenario.layouts import Layout
     from frostline.testbed.scenario.resolve import load_scenario
 
     context = click.get_current_context()
@@ -183,9 +183,9 @@ def _create(
     folder: Path, made: Survey, places: "Layout | None", quorum: int | None, holders: int | None
 ) -> None:
     from frostline.device.provision import SURVEY_FILE, create_survey
+    from frostline.inputs.layouts import MOTES_FILE, write_layout
     from frostline.mote.settings import shaped_to_grow
     from frostline.plan.sizing import describe_settings, settled
-    from frostline.testbed.scenario.layouts import MOTES_FILE, write_layout
 
     made = shaped_to_grow(settled(replace(made, shape=None), quorum, holders))
     if places and (folder / MOTES_FILE).exists() and not (folder / SURVEY_FILE).exists():

@@ -213,13 +213,13 @@ def _fly_in_the_testbed(
     trust_layout: bool,
 ) -> dict[str, Any]:
     from frostline.cli.flying import fly_and_file, plan_route
+    from frostline.inputs.layouts import MOTES_FILE
+    from frostline.inputs.tables import mote_id
     from frostline.testbed.drone_link import DroneLink
     from frostline.testbed.live import LiveMesh
     from frostline.testbed.live.folder import is_live
     from frostline.testbed.random_streams import stream
     from frostline.testbed.replayed_motes import ReplayedMotes
-    from frostline.testbed.scenario.csv_inputs import mote_id
-    from frostline.testbed.scenario.layouts import MOTES_FILE
 
     if run.is_file():
         raise UserError(f"{run} is no run's folder; to fly over real motes, give --radio too")
@@ -382,7 +382,7 @@ def _origin_of(path: Path, known: Origin | None, places_m: list[Point]) -> Origi
     """Any outline has a corner to count metres from, so only motes outside it show that it is wrong."""
     import shapely
 
-    from frostline.testbed.scenario.outlines import load_outline
+    from frostline.inputs.outlines import load_outline
 
     outline = load_outline(path, "--outline: ")
     origin = known or outline.origin
@@ -397,7 +397,7 @@ def _places(known: Places, path: Path | None, is_trusted: bool) -> Places:
     if not path:
         refuse_options({"trust_layout"}, "without --places")
         return known
-    from frostline.testbed.scenario.layouts import load_places
+    from frostline.inputs.layouts import load_places
 
     return add_layout(known, load_places(path, known, len(known.positions_m), "--places: "), path, is_trusted)
 
@@ -415,8 +415,9 @@ def _summary(exported: Exported, out: Path, calendar: Calendar) -> Iterator[str]
     if exported.boreholes:
         motes = "mote" if exported.boreholes == 1 else "motes"
         yield f"{out / 'boreholes'}: {exported.profiles:,} profiles from {exported.boreholes:,} {motes}"
-    for words in name_left_out(exported.other_payloads, exported.clashing, exported.undated):
+    for words in name_left_out(exported.other_payloads, 0, exported.undated):
         yield f"only in readings.csv: {words}"
+    yield from (f"{words}; see flags.csv" for words in exported.flagged)
     if exported.times_in_doubt:
         yield f"{name_times_in_doubt(exported.times_in_doubt)}; `dating` in readings.csv marks them"
     if exported.removed:

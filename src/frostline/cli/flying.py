@@ -20,8 +20,8 @@ from frostline.drone.routes import lawnmower, length_of, met_along
 from frostline.errors import UserError
 from frostline.geo.geography import Geography, Point
 from frostline.geo.places import Places, add_layout
+from frostline.inputs.layouts import load_route
 from frostline.testbed.drone_link import DroneLink
-from frostline.testbed.scenario.layouts import load_route
 
 
 class FlightRoute(NamedTuple):

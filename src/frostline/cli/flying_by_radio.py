@@ -49,9 +49,9 @@ from frostline.formats.survey import DIRECT, HOUR_S, Survey, ids_max
 from frostline.formats.survey_file import read_survey
 from frostline.geo.geography import Geography
 from frostline.geo.places import Places, add_layout
+from frostline.inputs.layouts import MOTES_FILE, load_places
 from frostline.mote.settings import most_suited
 from frostline.mote.time.clock import LAST_S
-from frostline.testbed.scenario.layouts import MOTES_FILE, load_places
 
 _NAME_THE_MOTES = (
     "the archive has missed a flight, which may have retired motes. Repeat any such --retire, and any"

@@ -8,7 +8,7 @@ covers the depths, so that another instrument's bytes are never read as temperat
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from itertools import pairwise
 from typing import NamedTuple
 from zlib import crc32
@@ -22,7 +22,11 @@ _VALUE_BYTES = 3
 DEPTHS_MAX = (PAYLOAD_BYTES - _CHECK_BYTES - _TIME_BYTES) // _VALUE_BYTES
 _STEPS_PER_DEGREE = 10_000  # finer than any thermistor, so that a logger's decimals come back as they were
 _MISSING = -(1 << 23)
-_DEGREES_MAX = 800  # either side of zero; three bytes hold a little more
+DEGREES_MAX = 800  # either side of zero; three bytes hold a little more
+# No ground is so cold or so warm. Sensors' error codes lie beyond it: 85, -99.99, -127, -327.68, -9999.
+MEASURED_C_MAX = 75
+_LEAD_MAX = timedelta(days=2)  # of a sensor's time. Zones are up to 26 hours apart, and clocks drift
+_AGE_MAX = timedelta(days=20 * 365)  # a logger's clock that has lost its battery begins in 2000, or earlier
 _DEPTH_M_MAX = 10_000
 _DEPTH_DECIMALS = 4
 
@@ -32,6 +36,20 @@ class Profile(NamedTuple):
 
     temperatures_c: tuple[float | None, ...]  # by depth; None where the sensor gave none
     time: datetime | None  # by the sensor's own clock, to the second
+
+    @property
+    def measured_c(self) -> tuple[float | None, ...]:
+        """With None for an error code too. A payload keeps what the sensor gave, and all else shows this."""
+        return tuple(None if one is None or is_error_code(one) else one for one in self.temperatures_c)
+
+
+def is_error_code(temperature_c: float) -> bool:
+    return abs(temperature_c) > MEASURED_C_MAX
+
+
+def is_possible(own_time: datetime, taken: datetime) -> bool:
+    """Whether a sensor's time can be right, of a profile that reached its mote then."""
+    return -_AGE_MAX <= own_time - taken <= _LEAD_MAX
 
 
 @dataclass(frozen=True, slots=True)
@@ -91,8 +109,8 @@ def name_depths(depths_m: Sequence[float]) -> str:
 def _steps(temperature_c: float | None) -> int:
     if temperature_c is None or math.isnan(temperature_c):
         return _MISSING
-    if abs(temperature_c) > _DEGREES_MAX:
-        raise ValueError(f"{temperature_c} °C is beyond ±{_DEGREES_MAX}; give None for a missing value")
+    if abs(temperature_c) > DEGREES_MAX:
+        raise ValueError(f"{temperature_c} °C is beyond ±{DEGREES_MAX}; give None for a missing value")
     return round(temperature_c * _STEPS_PER_DEGREE)
 
 

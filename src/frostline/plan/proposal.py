@@ -13,6 +13,9 @@ from frostline.formats.origin import Origin
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, MOTES_MAX
 from frostline.geo.geography import Geography
 from frostline.geo.terrain import Terrain, bounds_around, load_terrain
+from frostline.inputs.layouts import DEFAULT_BATTERY_J, load_layout
+from frostline.inputs.links import read_links
+from frostline.inputs.outlines import is_outline, load_outline
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.settings import check_settings
@@ -23,9 +26,6 @@ from frostline.plan.load_model import LinkGraph
 from frostline.plan.radio import Radio, gain_needed_db, range_of
 from frostline.plan.site import Site
 from frostline.plan.sizing import describe_settings, settled, survivors_of
-from frostline.testbed.scenario.csv_inputs import read_links
-from frostline.testbed.scenario.layouts import DEFAULT_BATTERY_J, load_layout
-from frostline.testbed.scenario.outlines import is_outline, load_outline
 from frostline.testbed.scenario.resolve import load_scenario
 from frostline.testbed.scenario.resolved import Basin, GradeName, ResolvedScenario
 from frostline.testbed.scenario.schema import read_scenario

@@ -13,13 +13,13 @@ from frostline.audit.record import DEATHS, Mask, Record
 from frostline.csv_files import parse_as, read_table
 from frostline.formats.cc2420 import LISTEN_MW, ON_S_PER_HOUR
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
+from frostline.inputs.layouts import layout_of_run
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.record.events import KindRow
 from frostline.report.basin_map import Layer, Ramp, Style
 from frostline.report.charts import BLUE, GREY, ORANGE, SHARE, Axis, Chart, Curve, Limit, hours_axis
 from frostline.report.page import span, unit_for
 from frostline.report.standing_cost import SLEEP_UA, StandingCost
-from frostline.testbed.scenario.layouts import layout_of_run
 
 Amounts = NDArray[np.float64]
 

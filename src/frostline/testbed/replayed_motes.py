@@ -25,12 +25,12 @@ from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import FreshnessReport, IndexEntry, KeyGrant, KeyReport, OpenReply, TimeSync
+from frostline.inputs.layouts import layout_of_run
 from frostline.mote.time.clock import LAST_S
 from frostline.mote.visit import VisitServer
 from frostline.record.run_folder import ROSTERS, require_whole
 from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.random_streams import stream
-from frostline.testbed.scenario.layouts import layout_of_run
 
 
 def fly_again(run: Path, number: int, archive_path: Path) -> FlightResult:

@@ -8,6 +8,7 @@ from frostline.drone.dump import Drone
 from frostline.errors import writing
 from frostline.formats.survey import DIRECT, HOUR_S, Survey
 from frostline.formats.survey_file import write_survey
+from frostline.inputs.layouts import MOTES_FILE, Layout, write_layout
 from frostline.record.events import Flown, Started
 from frostline.record.ledger import Offer
 from frostline.record.run_folder import RunFolder
@@ -15,7 +16,6 @@ from frostline.testbed import faults
 from frostline.testbed.backend import Backend
 from frostline.testbed.event_queue import Priority
 from frostline.testbed.runner import Runner
-from frostline.testbed.scenario.layouts import MOTES_FILE, Layout, write_layout
 from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario
 
 _PROGRESS_S = 60.0

@@ -7,6 +7,8 @@ import numpy as np
 
 from frostline.audit.record import FaultRow, FlightRow, LedgerRow, Record, fault_row, read_flights
 from frostline.formats.survey import HOUR_S, Survey
+from frostline.inputs.layouts import layout_of_run
+from frostline.inputs.links import read_links
 from frostline.mote.events import MoteEvent
 from frostline.record.events import Drained, FaultBegan, HourClosed, RunEvent
 from frostline.record.log import EVENTS, LogReader, whole_lines
@@ -14,8 +16,6 @@ from frostline.record.mote_events import MOTE_EVENTS, parse_mote_events
 from frostline.record.run_folder import require_whole
 from frostline.record.state import RunState
 from frostline.testbed.faults import Fault
-from frostline.testbed.scenario.csv_inputs import read_links
-from frostline.testbed.scenario.layouts import layout_of_run
 from frostline.testbed.scenario.resolved import by_pair
 
 

@@ -20,8 +20,8 @@ from frostline.audit.torture.wear import with_wear
 from frostline.csv_files import write_rows
 from frostline.formats.board import Board
 from frostline.formats.survey import DIRECT, quorum_of
+from frostline.inputs.layouts import DEFAULT_BATTERY_J
 from frostline.testbed.random_streams import stream
-from frostline.testbed.scenario.layouts import DEFAULT_BATTERY_J
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.resolved import GradeName
 

@@ -2,12 +2,14 @@
 
 A mote is a borehole. Its series has one profile for each time, in order, as both `tsp` and CF demand. The
 time is the sensor's own if the payload has one, since a mote's stamp is coarser and its clock may be wrong.
+Profiles of one time merge by depth. What is no plain measurement has a `Flag`, with the value as given.
 """
 
 import re
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
-from datetime import datetime
+from datetime import UTC, datetime
+from itertools import islice
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -16,20 +18,41 @@ from frostline.drone.archive import Archive, MoteRow
 from frostline.drone.decode import Recovered
 from frostline.drone.exports.metadata import SurveyMetadata, iso
 from frostline.errors import Malformed, UserError
-from frostline.formats.probe import ProbeLayout
+from frostline.formats.probe import MEASURED_C_MAX, ProbeLayout, Profile, is_error_code, is_possible
 from frostline.formats.reading import is_clamped
 
 Series = dict[datetime, tuple[float | None, ...]]
 LeftOut = Counter[Literal["other_payloads", "clashing", "undated"]]
 
 
+_NAMED_MAX = 5
+_FLAG_WORDS = {
+    "conflict": ("CONFLICT", "a depth has several values, and the series has the first"),
+    "error_code": ("ERROR CODE", f"a value is beyond ±{MEASURED_C_MAX} °C, and is missing from the series"),
+    "impossible_time": ("IMPOSSIBLE TIME", "it does not fit its mote's clock, and is marked as in doubt"),
+}
+
+
+class Flag(NamedTuple):
+    """A value as its sensor gave it, or a whole profile, that is no plain measurement."""
+
+    mote: int
+    time: datetime
+    depth_m: float | None
+    value_c: float | None
+    flag: Literal["conflict", "error_code", "impossible_time"]
+    reading: str
+
+
 class Measurement(NamedTuple):
-    """One profile, and the reading that brought it."""
+    """All that a mote has for one time, and the first reading that brought any."""
 
     time: datetime
     temperatures_c: tuple[float | None, ...]
     reading: Recovered
-    is_in_doubt: bool  # its time, which is then its mote's
+    is_in_doubt: bool  # its time
+    flags: tuple[Flag, ...] = ()
+    merged: tuple[Recovered, ...] = ()  # further readings, which gave other depths
 
 
 class Borehole(NamedTuple):
@@ -40,6 +63,7 @@ class Borehole(NamedTuple):
     depths_m: tuple[float, ...]
     series: Series
     in_doubt: Sequence[datetime] = ()  # those of its times that may be wrong by any amount
+    flags: Sequence[Flag] = ()
 
 
 def read_boreholes(
@@ -59,7 +83,8 @@ def read_boreholes(
                 else None
             )
             in_doubt = [one.time for one in found if one.is_in_doubt]
-            yield mote, Borehole(site_id, place, metadata.probe.depths_m, series, in_doubt)
+            flags = [flag for one in found for flag in one.flags]
+            yield mote, Borehole(site_id, place, metadata.probe.depths_m, series, in_doubt, flags)
 
 
 def _site_ids(names: Sequence[str]) -> list[str]:
@@ -80,36 +105,93 @@ def measurements_of(
     readings: Iterable[Recovered], metadata: SurveyMetadata, probe: ProbeLayout, left_out: LeftOut
 ) -> list[Measurement]:
     """Of one mote: one for each time, in order."""
-    by_time: dict[datetime, Measurement] = {}
-    for reading in sorted(readings, key=lambda one: one.is_in_doubt):  # so that those yield in a clash
+    by_time: dict[datetime, list[tuple[Recovered, Profile]]] = {}
+    for reading in sorted(readings, key=lambda one: one.is_in_doubt):  # so that those yield in a conflict
         try:
-            temperatures_c, own_time = probe.unpack(reading.payload)
+            profile = probe.unpack(reading.payload)
         except Malformed:
             left_out["other_payloads"] += 1
             continue
-        if not own_time and is_clamped(reading.at_s):
+        if not profile.time and is_clamped(reading.at_s):
             left_out["undated"] += 1
             continue
-        time = own_time or metadata.time_of(reading.at_s)
+        time = profile.time or metadata.time_of(reading.at_s)
         if time is None:
             raise UserError(
                 f"reading {reading.reading} has no time of its own; give --start, the time of hour 0"
                 " (`start` in Python)"
             )
-        # A sensor that got no reply offers its profile again, and that is no clash.
-        first = by_time.setdefault(
-            time, Measurement(time, temperatures_c, reading, reading.is_in_doubt and not own_time)
-        )
-        if first.temperatures_c != temperatures_c:
-            left_out["clashing"] += 1
-    return [by_time[time] for time in sorted(by_time)]
+        by_time.setdefault(time, []).append((reading, profile))
+    found = [_merged(time, by_time[time], metadata, probe) for time in sorted(by_time)]
+    if clashing := sum(any(flag.flag == "conflict" for flag in one.flags) for one in found):
+        left_out["clashing"] += clashing
+    return found
+
+
+def merge_by_depth(profiles: Iterable[Sequence[float | None]]) -> tuple[float | None, ...]:
+    """The first value of each depth."""
+    return tuple(next((one for one in its if one is not None), None) for its in zip(*profiles, strict=True))
+
+
+def _merged(
+    time: datetime, given: list[tuple[Recovered, Profile]], metadata: SurveyMetadata, probe: ProbeLayout
+) -> Measurement:
+    """A sensor that got no reply offers its profile again, and that is no conflict."""
+    (first, profile), mote = given[0], given[0][0].mote
+    temperatures_c, flags, givers = profile.measured_c, [], {first: profile}
+    if len(given) > 1 or temperatures_c != profile.temperatures_c:
+        temperatures_c = merge_by_depth(its.measured_c for _, its in given)
+        for column, depth_m in enumerate(probe.depths_m):
+            by_value: dict[float, tuple[Recovered, Profile]] = {}
+            for reading, its in given:
+                if (value_c := its.temperatures_c[column]) is not None:
+                    by_value.setdefault(value_c, (reading, its))
+            rivals = sum(not is_error_code(value_c) for value_c in by_value)
+            for value_c, (reading, its) in by_value.items():
+                if is_error_code(value_c):
+                    flags.append(Flag(mote, time, depth_m, value_c, "error_code", reading.reading))
+                elif rivals > 1:
+                    flags.append(Flag(mote, time, depth_m, value_c, "conflict", reading.reading))
+                if value_c == temperatures_c[column]:
+                    givers[reading] = its
+    impossible = [one for one, its in givers.items() if its.time and not _is_possible(time, one, metadata)]
+    flags += [Flag(mote, time, None, None, "impossible_time", one.reading) for one in impossible]
+    is_in_doubt = bool(impossible) or any(one.is_in_doubt and not its.time for one, its in givers.items())
+    return Measurement(time, temperatures_c, first, is_in_doubt, tuple(flags), tuple(givers)[1:])
+
+
+def _is_possible(own_time: datetime, reading: Recovered, metadata: SurveyMetadata) -> bool:
+    """Where its mote's clock cannot say when it was taken, that was no later than now."""
+    is_stamp_sound = not reading.is_in_doubt and not is_clamped(reading.at_s)
+    taken = metadata.time_of(reading.at_s)
+    if not taken or not is_stamp_sound:
+        taken = max(filter(None, (taken, datetime.now(UTC))))
+    return is_possible(own_time, taken)
+
+
+def name_flags(flags: Iterable[Flag]) -> Iterator[str]:
+    """A line for each kind, which names the first few by mote and time."""
+    places: dict[str, dict[tuple[int, datetime], None]] = {kind: {} for kind in _FLAG_WORDS}
+    for flag in flags:
+        places[flag.flag][flag.mote, flag.time] = None
+    for kind, (title, meaning) in _FLAG_WORDS.items():
+        if count := len(places[kind]):
+            named = ", ".join(
+                f"mote {mote} at {iso(time)}" for mote, time in islice(places[kind], _NAMED_MAX)
+            )
+            more = f" and {count - _NAMED_MAX:,} more" if count > _NAMED_MAX else ""
+            yield f"{title}: {named}{more}: {meaning}"
+
+
+def write_flags(flags: Iterable[Flag], path: Path) -> None:
+    write_rows(path, ",".join(Flag._fields), ((mote, iso(time), *rest) for mote, time, *rest in flags))
 
 
 def name_left_out(other_payloads: int, clashing: int, undated: int) -> Iterator[str]:
     if other_payloads:
         yield f"{other_payloads:,} payloads not packed for these depths"
     if clashing:
-        yield f"{clashing:,} profiles with the mote and time of an earlier one"
+        yield f"{clashing:,} profiles that conflict with an earlier one of their mote and time"
     if undated:
         yield f"{undated:,} profiles with no time of their own, from a mote whose clock was not in the survey"
 
@@ -126,6 +208,8 @@ def write_tsp(borehole: Borehole, path: Path) -> None:
         facts |= {"longitude": f"{longitude:.7f}", "latitude": f"{latitude:.7f}"}
     if borehole.in_doubt:
         facts["times_in_doubt"] = " ".join(f"{iso(time)}" for time in borehole.in_doubt)
+    if conflicts := dict.fromkeys(flag.time for flag in borehole.flags if flag.flag == "conflict"):
+        facts["times_in_conflict"] = " ".join(f"{iso(time)}" for time in conflicts)
     rows = ((iso(time), *temperatures_c) for time, temperatures_c in borehole.series.items())
     preamble = "".join(f"# {key}={value}\n" for key, value in facts.items())
     write_rows(path, preamble + ",".join(["timestamp", *map(str, borehole.depths_m)]), rows)

@@ -9,7 +9,15 @@ from typing import NamedTuple
 from frostline.atomic_write import atomic_writes, begins_as, require_replaceable, sole_writer
 from frostline.csv_files import rows_of
 from frostline.drone.archive import Archive
-from frostline.drone.exports.boreholes import Borehole, LeftOut, read_boreholes, write_tsp
+from frostline.drone.exports.boreholes import (
+    Borehole,
+    Flag,
+    LeftOut,
+    name_flags,
+    read_boreholes,
+    write_flags,
+    write_tsp,
+)
 from frostline.drone.exports.geojson import write_motes
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.exports.tables import write_health, write_hours, write_links, write_readings
@@ -24,6 +32,7 @@ _OPENINGS = {
     "motes.geojson": rb'{"type": "FeatureCollection", (.*{"mote": .*"heard_at": |.*"features": \[])',
     "health.csv": rb"mote,flight,at,time,",
     "links.csv": rb"mote,neighbour,percent_in,percent_out\b",
+    "flags.csv": rb"mote,time,depth_m,value_c,flag,",
     ".csv": rb"# indexing_variable=depth\n# site_id=",
     ".nc": rb"CDF.*frostline export",
 }
@@ -39,12 +48,13 @@ class Exported(NamedTuple):
     boreholes: int
     profiles: int
     other_payloads: int  # not packed for the probe, so in readings.csv alone
-    clashing: int  # likewise, because another profile of their mote has the same time
-    undated: int  # likewise, because neither their sensor nor their mote's clock gave a time
+    clashing: int  # times at which a mote has several values for one depth
+    undated: int  # in readings.csv alone, as neither their sensor nor their mote's clock gave a time
     times_in_doubt: int
     motes_with_health: int
     damage: list[str]
     removed: list[str]  # files of an earlier export that this one has no successor to
+    flagged: list[str]  # in words; flags.csv has each
 
 
 def write_exports(
@@ -61,6 +71,7 @@ def write_exports(
         writers["nc"] = write_netcdf
     left_out: LeftOut = Counter()
     profiles = []
+    flags: list[Flag] = []
     written: set[Path] = set()
     with sole_writer(folder), archive.snapshot(), atomic_writes() as draft_of:
 
@@ -77,6 +88,7 @@ def write_exports(
         for mote, borehole in read_boreholes(archive, motes, metadata, left_out):
             say(f"writing boreholes: mote {mote:,} of {len(motes):,}")
             profiles.append(len(borehole.series))
+            flags += borehole.flags
             for suffix, write in writers.items():
                 write(borehole, draft(folder / "boreholes" / f"mote-{mote}.{suffix}"))
         # The survey's own depths must not keep other payloads from being exported.
@@ -88,6 +100,8 @@ def write_exports(
             raise UserError(
                 f"no payload in {archive.path} was packed for these --depths; give the sensors' own"
             )
+        if flags:
+            write_flags(flags, draft(folder / "flags.csv"))
         write_readings(archive, metadata, draft(folder / "readings.csv"))
         write_hours(archive, metadata, draft(folder / "hours.csv"))
         write_motes(archive, motes, metadata, draft(folder / "motes.geojson"))
@@ -108,6 +122,7 @@ def write_exports(
             motes_with_health=reporting,
             damage=archive.damage(),
             removed=_remove_stale(folder, written),
+            flagged=list(name_flags(flags)),
         )
 
 
@@ -122,7 +137,7 @@ def _remove_stale(folder: Path, written: Collection[Path]) -> list[str]:
     )
     stale = [
         path
-        for path in (folder / "health.csv", folder / "links.csv", *sorted(boreholes))
+        for path in (folder / "health.csv", folder / "links.csv", folder / "flags.csv", *sorted(boreholes))
         if path not in written and begins_as(path, _opening_of(path))
     ]
     for path in stale:

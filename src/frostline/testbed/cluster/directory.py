@@ -8,8 +8,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from frostline.errors import UserError
+from frostline.inputs.text import read_text
 from frostline.testbed.process.wire import LOOPBACK, Address
-from frostline.testbed.scenario.schema import read_text
 
 # An MPI rank comes first, because mpirun inside a Slurm job inherits the batch step's SLURM_PROCID of 0.
 INDEX_VARIABLES = ("OMPI_COMM_WORLD_RANK", "PMIX_RANK", "PMI_RANK", "SLURM_PROCID", "JOB_COMPLETION_INDEX")

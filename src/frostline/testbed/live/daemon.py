@@ -13,14 +13,14 @@ from pathlib import Path
 from frostline.errors import UserError
 from frostline.formats.survey import DIRECT
 from frostline.formats.survey_file import read_survey
+from frostline.inputs.layouts import layout_of_run
+from frostline.inputs.links import read_links
 from frostline.logs import start_logging
 from frostline.record.run_folder import RunFolder
 from frostline.testbed.live.folder import read_checkpoint, save_checkpoint
 from frostline.testbed.live.session import LiveSession
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.time_scale import TimeScale
-from frostline.testbed.scenario.csv_inputs import read_links
-from frostline.testbed.scenario.layouts import layout_of_run
 from frostline.testbed.scenario.resolved import Basin
 
 

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from frostline.errors import UserError
 from frostline.formats.dates import parse_time
 from frostline.formats.probe import ProbeLayout, name_depths, probe_at
-from frostline.testbed.scenario.csv_inputs import Row, read_rows
+from frostline.inputs.tables import Row, read_rows
 
 _MONTH = "(JAN|FEB|MAR|APR|MAY|JUN|JUL|AUG|SEP|OCT|NOV|DEC)"
 _DATE = re.compile(  # how one begins, whatever words follow
@@ -53,7 +53,8 @@ def read_logged(path: Path, depths_m: Sequence[float]) -> tuple[ProbeLayout, lis
             f"{path} has a column for {others[0]:g} m, and the survey's depths are"
             f" {name_depths(probe.depths_m)}; mend the header, or leave that column out"
         )
-    rows[-1].require_whole()
+    if not path.read_bytes().endswith((b"\n", b"\r")):
+        raise UserError(f"{rows[-1].where}the file may be cut; if it is whole, end it with a line break")
     return probe, [_logged(probe, logged, row) for row in rows]
 
 

@@ -21,6 +21,7 @@ from frostline.drone.rosters import Rosters
 from frostline.errors import UserError, writing
 from frostline.formats.roster import Roster
 from frostline.formats.survey import DIRECT, HOUR_S, PAYLOAD_BYTES, Survey
+from frostline.inputs.tables import mote_id
 from frostline.mote.mote import Mote
 from frostline.record.events import FaultBegan, Flown, HourClosed, RostersKept, RunEvent, SnapshotTaken
 from frostline.record.log import EVENTS, read_events
@@ -48,7 +49,6 @@ from frostline.testbed.process.lock_step import LockStepBackend
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.time_scale import TimeScale
 from frostline.testbed.runner import Runner
-from frostline.testbed.scenario import csv_inputs
 from frostline.testbed.scenario.resolve import lone_fault
 from frostline.testbed.scenario.resolved import Basin, ResolvedScenario
 
@@ -219,7 +219,7 @@ class LiveSession:
         assert isinstance(command.request, control.Submit)
         mote, payload = command.request.mote, command.request.payload
         try:
-            csv_inputs.mote_id(mote, self._survey.deployed, "")
+            mote_id(mote, self._survey.deployed, "")
             if len(payload) != PAYLOAD_BYTES:
                 raise UserError(f"the payload has {len(payload)} bytes; a reading holds {PAYLOAD_BYTES}")
         except UserError as error:

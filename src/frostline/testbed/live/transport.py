@@ -13,8 +13,8 @@ from frostline.drone.flight import FlightSetup
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
+from frostline.inputs.layouts import layout_of_run
 from frostline.testbed.live import control
-from frostline.testbed.scenario.layouts import layout_of_run
 
 
 class LiveTransport:

@@ -17,13 +17,15 @@ from frostline.formats.dates import checked_start
 from frostline.formats.probe import probe_at
 from frostline.formats.survey import HOUR_S, ids_max
 from frostline.geo.geography import UNKNOWN, Geography
+from frostline.inputs.layouts import DEFAULT_BATTERY_J, load_layout
+from frostline.inputs.links import read_links
+from frostline.inputs.outlines import load_outline
+from frostline.inputs.tables import mote_id
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.settings import check_settings
 from frostline.testbed.faults import KINDS, Fault, Wipe, refuse_vast_skew
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario import csv_inputs, placement
-from frostline.testbed.scenario.layouts import DEFAULT_BATTERY_J, load_layout
-from frostline.testbed.scenario.outlines import load_outline
 from frostline.testbed.scenario.reference import reference_basin
 from frostline.testbed.scenario.resolved import Basin, FlightPlan, ResolvedScenario
 from frostline.testbed.scenario.schema import (
@@ -131,11 +133,11 @@ def _basin(basin: BasinTable, radio: RadioTable, seed: int, path: Path) -> Basin
             points, range_m = placement.join_up(points, ground, radio.neighbours, rng)
     else:
         layout_file = file_of("basin", "layout", str(basin.layout))
-        layout_m, batteries_j, geography = load_layout(*layout_file, is_a_scenarios=True)
+        layout_m, batteries_j, geography = load_layout(*layout_file)
         points = np.array(layout_m)
         range_m = placement.range_for(points, radio.neighbours or 0)
     if radio.links:
-        links = csv_inputs.read_links(*file_of("radio", "links", radio.links), len(points))
+        links = read_links(*file_of("radio", "links", radio.links), len(points))
     elif radio.shadowing:
         links = shadowed_links(points, radio.shadowing, rng)
     else:
@@ -174,7 +176,7 @@ class _Selector:
         return sorted(set(chosen))
 
     def named(self, motes: list[int], where: str) -> tuple[int, ...]:
-        return tuple(sorted({csv_inputs.mote_id(mote, len(self._positions_m), where) for mote in motes}))
+        return tuple(sorted({mote_id(mote, len(self._positions_m), where) for mote in motes}))
 
     def standing(self, motes: list[int], at: float) -> list[int]:
         placed = self._placed_by(at)

@@ -17,6 +17,7 @@ from msgspec import Meta, Struct
 from frostline.errors import UserError
 from frostline.formats.board import Board
 from frostline.formats.survey import DEFAULT_HOLDERS, DEFAULT_WINDOW_HOURS, DIRECT
+from frostline.inputs.text import read_text
 from frostline.mote.link_layers.table import LINK_LAYERS
 from frostline.testbed.faults import KEYS, KINDS
 from frostline.testbed.scenario.resolved import GradeName
@@ -149,22 +150,6 @@ class Scenario(Struct):
 
 
 _Table = TypeVar("_Table", bound=Struct)
-
-
-def read_text(path: Path, named_by: str = "") -> str:
-    """A file that a person wrote. `named_by` is the file and key that pointed to it."""
-    try:
-        return path.read_text(encoding="utf-8-sig")
-    except OSError as error:
-        raise UserError(f"{named_by}{path}: {error.strerror}; mend the path") from error
-    except ValueError as error:
-        raise UserError(f"{named_by}{path}: not UTF-8 text; save it as such") from error
-
-
-def require_file(path: Path, named_by: str = "") -> None:
-    """For one that another library is to open, which would take a URL too."""
-    if not path.is_file():
-        raise UserError(f"{named_by}{path}: there is no such file; mend the path")
 
 
 def read_scenario(path: Path) -> Scenario:

@@ -11,9 +11,9 @@ from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.geo import gdal
 from frostline.geo.degrees import degree_keys, origin_of
-from frostline.testbed.scenario.csv_inputs import read_rows
-from frostline.testbed.scenario.layouts import degrees_in
-from frostline.testbed.scenario.schema import require_file
+from frostline.inputs.layouts import degrees_in, degrees_of_table
+from frostline.inputs.tables import read_rows
+from frostline.inputs.text import require_file
 
 _CORNERS_MIN = 3
 
@@ -69,7 +69,7 @@ def is_outline(path: Path, is_to_be_filled: bool) -> bool:
     """
     require_file(path)
     if path.suffix.lower() == ".csv":
-        corners = degrees_in(list(read_rows(path, "", "", lambda _: True)))
+        corners = degrees_of_table(path)
         return len(corners) >= _CORNERS_MIN and (is_to_be_filled or corners[0] == corners[-1])
     shapes = _plain_geojson(path)
     kinds = set().union(*map(gdal.kinds_of, shapes)) if shapes else gdal.kinds_in(path)

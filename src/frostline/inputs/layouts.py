@@ -21,8 +21,8 @@ from frostline.formats.origin import Origin
 from frostline.geo.degrees import degree_keys, look_like_degrees, origin_of, origin_relating
 from frostline.geo.geography import UNKNOWN, Geography, Point
 from frostline.geo.places import Places, checked_names, require_distinct
-from frostline.testbed.scenario.csv_inputs import Row, mote_id, read_rows
-from frostline.testbed.scenario.schema import require_file
+from frostline.inputs.tables import Row, mote_id, read_rows
+from frostline.inputs.text import require_file
 
 DEFAULT_BATTERY_J = 20_000.0
 MOTES_FILE = "motes.csv"  # in the folder of a run, a plan or a survey
@@ -44,12 +44,12 @@ class Layout(NamedTuple):
     geography: Geography = UNKNOWN
 
 
-def load_layout(path: Path, named_by: str = "", is_a_scenarios: bool = False) -> Layout:
+def load_layout(path: Path, named_by: str = "") -> Layout:
     """Of a new survey.
 
     A team's own ids, such as HEF-1 or 101, are names, and the motes are then numbered in the file's order.
     """
-    rows = _rows_of(path, named_by, is_counted=True, is_a_scenarios=is_a_scenarios)
+    rows = _rows_of(path, named_by, is_counted=True)
     _refuse_degrees_as_metres(rows, path)
     ids = {row.text("id") for row in rows}
     may_be_a_teams = degree_keys(rows[0].cells) or not any(one.lstrip("+-").isdecimal() for one in ids)
@@ -163,15 +163,13 @@ def _as_text(value: object) -> str:
     return "" if value is None else str(value)
 
 
-def _rows_of(path: Path, named_by: str, is_counted: bool = False, is_a_scenarios: bool = False) -> list[Row]:
+def _rows_of(path: Path, named_by: str, is_counted: bool = False) -> list[Row]:
     if path.suffix.lower() in _GIS_SUFFIXES:
         rows = _rows_of_points(path, named_by, is_counted)
     else:
         rows = list(read_rows(path, named_by, _HEADERS, _is_header))
     if not rows:
         raise UserError(f"{path}: no motes; add a line or a point for each")
-    if degree_keys(rows[0].cells) or not is_a_scenarios:  # whose `id,x,y` has never needed a last line break
-        rows[-1].require_whole()
     return rows
 
 
@@ -319,6 +317,11 @@ def _refuse_a_second_order(rows: list[Row], path: Path) -> None:
                 f"{path}: its {key}s count from 0 in another order than its rows, so either could number"
                 " the motes; add a field `mote` with each one's id"
             )
+
+
+def degrees_of_table(path: Path) -> list[Point]:
+    """Nothing, if it is a layout in metres."""
+    return degrees_in(list(read_rows(path, "", _HEADERS, _is_header)))
 
 
 def places_in(rows: Sequence[Row], path: Path) -> tuple[list[Point], Origin | None]:

@@ -1,0 +1,1 @@
+"""The files that people bring: layouts, outlines, links and loggers' files. An error names the cause."""

@@ -1,0 +1,41 @@
+"""A file that a person wrote, as text. `named_by` is the option, or the file and key, that pointed to it."""
+
+import io
+from pathlib import Path
+
+from frostline.errors import UserError
+
+_MEGABYTES_MAX = 128
+_LINE_LENGTH_MAX = 100_000
+
+
+def read_text(path: Path, named_by: str = "", errors: str = "strict") -> str:
+    """Its lines end in "\\n", whichever system saved it."""
+    try:
+        with path.open("rb") as file:
+            raw = file.read((_MEGABYTES_MAX << 20) + 1)
+    except OSError as error:
+        raise UserError(f"{named_by}{path}: {error.strerror}; mend the path") from error
+    if len(raw) > _MEGABYTES_MAX << 20:
+        raise UserError(f"{named_by}{path}: over {_MEGABYTES_MAX} MB, which is the limit; give a part")
+    try:
+        return io.TextIOWrapper(io.BytesIO(raw), "utf-8-sig", errors).read()
+    except ValueError as error:
+        raise UserError(f"{named_by}{path}: not UTF-8 text; save it as such") from error
+
+
+def read_lines(path: Path, named_by: str, lines_max: int, errors: str = "strict") -> list[str]:
+    """Without their line breaks. So the last is empty, unless the file ends within a line."""
+    text = read_text(path, named_by, errors)
+    if text.count("\n") > lines_max:
+        raise UserError(f"{named_by}{path}: over {lines_max:,} lines, which is the limit; give a part")
+    lines = text.split("\n")
+    if max(map(len, lines)) > _LINE_LENGTH_MAX:
+        raise UserError(f"{named_by}{path}: not CSV, for a line has over {_LINE_LENGTH_MAX:,} characters")
+    return lines
+
+
+def require_file(path: Path, named_by: str = "") -> None:
+    """For one that another library is to open, which would take a URL too."""
+    if not path.is_file():
+        raise UserError(f"{named_by}{path}: there is no such file; mend the path")
