@@ -8,7 +8,7 @@ import pytest
 from frostline.coding.gf256 import PRODUCTS
 from frostline.coding.shares import Coding, sums_of, weights_of
 from frostline.errors import Malformed
-from frostline.formats.share import pack_share, parse_share
+from frostline.formats.share import pack_share, pack_shares, parse_share
 
 USUAL = Coding(37, 1, 18, 2)
 KEY, PAGE = bytes(range(32)), b"\0\1\2page"
@@ -45,6 +45,17 @@ def test_a_share_gives_back_all_that_it_was_given(coding):
         share = parse_share(pack_share(coding, row, age, [*parts, b""]))
         assert (share.coding, share.row, share.max_age_hours, share.parts()) == (coding, row, age, parts)
         assert share.held == sum(1 << number for number, width in enumerate(widths) if width)
+
+
+@pytest.mark.parametrize(("coding", "width"), [(USUAL, 6), (Coding(64, 2, 2, 4, 64, 300), 54)])
+def test_a_long_page_goes_in_full_pieces_that_fit_a_record(coding, width):
+    parts = parts_of(coding, [width] * 7 + [0, 1] + [width] * 33)
+    pieces = pack_shares(coding, 3, 9, parts, 242)
+    assert max(map(len, pieces)) <= 242
+    assert min(map(len, pieces[:-1])) > 242 - coding.sums * width - 3
+    held = [(number, part) for raw in pieces for number, part in enumerate(parse_share(raw).parts()) if part]
+    assert held == [(number, part) for number, part in enumerate(parts) if part]
+    assert pack_shares(coding, 3, 9, [b"", b""], 242) == []
 
 
 def test_damaged_bytes_are_a_share_or_are_refused():

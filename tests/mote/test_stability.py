@@ -29,7 +29,7 @@ from frostline.formats.frames import (
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
 from frostline.mote.disseminate.base import Branch, Peers
-from frostline.mote.disseminate.guided import Guided, _layout
+from frostline.mote.disseminate.guided import Guided
 from frostline.mote.events import DeferReason
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -71,7 +71,7 @@ def test_the_rank_to_send_rises_by_steps_as_motes_fall_silent() -> None:
     for missing in range(0, 614, 17):
         assignment = root_without(missing, Decision(Outcome.SEALED, passed=1)).assignment()
         assert assignment.can_seal
-        rows_each.append(_layout(assignment.indexed, assignment.motes_per_row, shape)[1])
+        rows_each.append(Guided.rows_each(assignment.indexed, shape, assignment.motes_per_row))
     assert rows_each[0] == 1 < rows_each[-1] < shape.generation_size
     assert max(after - before for before, after in pairwise(rows_each)) <= 4
 

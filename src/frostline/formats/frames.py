@@ -282,7 +282,9 @@ class Assignment(NamedTuple):
     previous: int  # the nonce of the last round that could seal
     indexed: int  # how many indices there are
     batches: int
-    motes_per_row: int  # of the outer code (mote/disseminate/guided.py); 0 asks every mote to reach full rank
+    # Of the outer code (mote/disseminate/guided.py), where 0 asks every mote to reach full rank. With thin
+    # shares it is a `Plan.number` (mote/thin_bound.py), whose low bits say how thick a share is.
+    motes_per_row: int
     slot_steps: int  # between the launches of batches, so that few are in any mote's RAM at once
     max_age_hours: int
     is_fading: int = 0  # links come and go, so silence should be waited out

@@ -21,6 +21,8 @@ SLICES_MAX = 32
 SUMS_MAX = 4
 BATCHES_MAX = 127  # in a page
 WIDTH_MAX = 255
+HEAD_BYTES_MAX = 8  # before the widths
+WIDTH_BYTES_MAX = 2  # for each batch
 _AGE_FOLLOWS = 3
 _WIDTH_FOLLOWS = 15
 _RUN_MAX = 8
@@ -72,6 +74,28 @@ def pack_share(coding: Coding, row: int, max_age_hours: int, parts: list[bytes])
         for number, width in enumerate(widths):
             raw.extend(parts[number][place * width : (place + 1) * width])
     return bytes(raw)
+
+
+def pack_shares(
+    coding: Coding, row: int, max_age_hours: int, parts: list[bytes], most_bytes: int
+) -> list[bytes]:
+    """The same in pieces of at most this size, each a share of some of the batches. There may be none."""
+    shares = []
+    waiting = [number for number, part in enumerate(parts) if part]
+    while waiting:
+        count = total = 0
+        while count < len(waiting) and total + len(parts[waiting[count]]) < most_bytes:
+            count, total = count + 1, total + len(parts[waiting[count]])
+        while True:
+            if not count:
+                raise ValueError("a batch's part does not fit")
+            taken = [b""] * waiting[0] + parts[waiting[0] : waiting[count - 1] + 1]
+            if len(raw := pack_share(coding, row, max_age_hours, taken)) <= most_bytes:
+                break
+            count -= 1
+        shares.append(raw)
+        waiting = waiting[count:]
+    return shares
 
 
 def parse_share(raw: bytes) -> Share:

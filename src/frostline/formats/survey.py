@@ -66,6 +66,7 @@ class MoteConfig:
     link_layer: str = DIRECT
     # Of a batch: its symbols, the bytes in one, and those in a coefficient. Without it, a mote works it out.
     shape: tuple[int, int, int] | None = None
+    flash_bytes: int = FLASH_BYTES
 
     @property
     def is_added(self) -> bool:
@@ -114,6 +115,7 @@ class Survey:
     depths_m: tuple[float, ...] = ()  # of a probe's sensors, if the payloads are its profiles (probe.py)
     testbed_start_unix_s: int | None = None  # the date given to hour 0 in the testbed. No clock follows it
     shape: tuple[int, int, int] | None = None  # of a batch, if not the one that suits the number deployed
+    flash_bytes: int = FLASH_BYTES  # of each mote
 
     @property
     def hour_0_unix_s(self) -> int | None:
@@ -177,4 +179,5 @@ class Survey:
             has_default_quorum=self.quorum == quorum_of(self.readings_per_hour),
             link_layer=self.link_layer,
             shape=self.shape,
+            flash_bytes=self.flash_bytes,
         )

@@ -14,6 +14,7 @@ from frostline.formats.probe import probe_at
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import (
     DIRECT,
+    FLASH_BYTES,
     PAYLOAD_BYTES,
     SOURCES_MAX,
     Survey,
@@ -98,6 +99,7 @@ def _constants(survey: Survey) -> dict[str, object]:
         "quorum": survey.quorum,
         "holders": survey.holders,
         **({"shape": list(survey.shape)} if survey.shape else {}),
+        **({} if survey.flash_bytes == FLASH_BYTES else {"flash_bytes": survey.flash_bytes}),
         **(striped if survey.stripes > 1 else {}),
         **({} if survey.start_unix_s is None else {"start_unix_s": survey.start_unix_s}),
         **({} if survey.clock_speed == 1 else {"clock_speed": float(survey.clock_speed)}),

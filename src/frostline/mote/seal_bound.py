@@ -12,9 +12,10 @@ Elsewhere a seal takes a few spare holders.
 from functools import lru_cache
 from math import lgamma, log
 
+from frostline.coding.outer import rows_in
 from frostline.formats.survey import DEFAULT_HOLDERS, quorum_of
 
-_RISK = -32 * log(2)  # the chance, for one batch, that a larger blind set exists at all
+LOG_RISK = -32 * log(2)  # the chance, for one batch, that a larger blind set exists at all
 _FIELD = log(256)
 _WIDEST_DENSE = 20  # over GF(256)
 _HOLDERS_PER_SPARE = 4  # that over a fifth of 50 or more have one coefficient zero is far rarer than the risk
@@ -30,8 +31,10 @@ def is_dense(generation_size: int, degree: int) -> bool:
 
 
 def spare_holders(holders: int, generation_size: int, degree: int) -> int:
-    if is_dense(generation_size, degree):
-        return 0
+    return 0 if is_dense(generation_size, degree) else spare_for_zeros(holders)
+
+
+def spare_for_zeros(holders: int) -> int:
     return -(-max(holders, DEFAULT_HOLDERS) // _HOLDERS_PER_SPARE)
 
 
@@ -49,7 +52,7 @@ def most_by_chance(
     )
 
     def is_ruled_out(caught: int) -> bool:
-        return caught > motes or log_hyperplanes + log_choose(motes, caught) - caught * log_odds < _RISK
+        return caught > motes or log_hyperplanes + log_choose(motes, caught) - caught * log_odds < LOG_RISK
 
     # Past its mean the chance only falls. The answer is often close to `least`, so the steps start small.
     low = max(least, motes >> 8 * degree)
@@ -97,6 +100,18 @@ def blind_with_rows(motes: int, generation_size: int, group: int, rows_each: int
         by_design = groups * group
         most = by_design + most_by_chance(others, hyperplanes, generation_size, degree, most - by_design)
     return most
+
+
+def row_layout(motes: int, motes_per_row: int, generation_size: int, degree: int) -> tuple[int, int]:
+    """How many motes in a row are due the same rows, and how many rows each of them is due.
+
+    The field has only so many rows. If `motes_per_row` would need more, then each mote is due several, so
+    that no more are blind by design. So the cost rises by steps to that of full rank, and does not jump.
+    """
+    group = max(-(-motes // rows_in(degree)), 1)
+    if motes_per_row >= group:
+        return motes_per_row, 1
+    return group, generation_size - (generation_size - 1) * motes_per_row // group
 
 
 def most_silent(quorum: int) -> int:

@@ -118,6 +118,11 @@ class Disseminator(ABC):
         """How many codewords of a batch a single leaf is due."""
         return 1
 
+    @staticmethod
+    def spare_holders(holders: int, motes: int, shape: BatchShape, motes_per_row: int) -> int:
+        """How many more a seal takes, since what some of them store may have no weight on a reading."""
+        return shape.spare_holders(holders)
+
     @abstractmethod
     def _row(self, body: bytes) -> bytes | None:
         """The codeword in a frame, with its coefficients spelt out."""

@@ -26,6 +26,7 @@ from frostline.mote.seal_bound import (
     blind_at_full_rank,
     blind_with_rows,
     most_silent,
+    row_layout,
     usual_slack,
     widest_batch,
 )
@@ -56,18 +57,16 @@ class Guided(Disseminator):
     def blind_max(motes: int, shape: BatchShape, motes_per_row: int) -> int:
         if motes_per_row == FULL_RANK:
             return blind_at_full_rank(motes, shape.generation_size, shape.degree)
-        group, rows_each = _layout(motes, motes_per_row, shape)
+        group, rows_each = row_layout(motes, motes_per_row, shape.generation_size, shape.degree)
         return blind_with_rows(motes, shape.generation_size, group, rows_each, shape.degree)
 
     @staticmethod
     def rows_for(motes: int, config: MoteConfig) -> int:
-        generation_size = Guided.shape(config).generation_size
-        rows = 1 + 5 * motes * generation_size // (4 * config.quorum)  # with a few motes silent
-        return min(generation_size, rows)
+        return rows_in_subtree(motes, config.quorum, Guided.shape(config).generation_size)
 
     @staticmethod
     def rows_each(motes: int, shape: BatchShape, motes_per_row: int) -> int:
-        return _layout(motes, motes_per_row, shape)[1]
+        return row_layout(motes, motes_per_row, shape.generation_size, shape.degree)[1]
 
     def __init__(
         self,
@@ -80,7 +79,9 @@ class Guided(Disseminator):
     ) -> None:
         super().__init__(shape, rng, radio, timers, assignment, peers)
         indexed = assignment.indexed
-        self._group, self._rows_each = _layout(indexed, assignment.motes_per_row, shape)
+        self._group, self._rows_each = row_layout(
+            indexed, assignment.motes_per_row, shape.generation_size, shape.degree
+        )
         self._rows_in_use = -(-indexed // self._group)
         self._code = self._rows_in_use, shape.generation_size, shape.degree
         self._seed = rng.randrange(256)
@@ -183,16 +184,9 @@ class Guided(Disseminator):
             batch.basis = narrow
 
 
-def _layout(motes: int, motes_per_row: int, shape: BatchShape) -> tuple[int, int]:
-    """How many motes in a row are due the same rows, and how many rows each of them is due.
-
-    The field has only so many rows. If `motes_per_row` would need more, then each mote is due several, so
-    that no more are blind by design. So the cost rises by steps to that of full rank, and does not jump.
-    """
-    group = max(-(-motes // outer.rows_in(shape.degree)), 1)
-    if motes_per_row >= group:
-        return motes_per_row, 1
-    return group, shape.generation_size - (shape.generation_size - 1) * motes_per_row // group
+def rows_in_subtree(motes: int, quorum: int, generation_size: int) -> int:
+    """About how many rows so many motes are due, with a few silent."""
+    return min(generation_size, 1 + 5 * motes * generation_size // (4 * quorum))
 
 
 @lru_cache(maxsize=16)  # simulated neighbours share a process, and so the work
@@ -239,15 +233,7 @@ def _shape(deployed: int, quorum: int, readings_per_hour: int, window_s: int, is
     the default quorum takes it for that reason only if its window needs it, so that its format stays.
     """
     allowed = quorum - 1 - usual_slack(quorum)
-    plain, larger = (
-        _best_shape(
-            deployed,
-            widest_batch(deployed, quorum, readings_per_hour, _GENERATION_SIZE_MAX, degree),
-            allowed,
-            degree,
-        )
-        for degree in (1, 2)
-    )
+    plain, larger = (best_shape(deployed, quorum, readings_per_hour, degree) for degree in (1, 2))
     few = quorum // 6
     served = outer.rows_in(1) * Guided.motes_per_row(deployed - few, plain, allowed - few)
     goes_round = deployed <= outer.rows_in(1) or served >= deployed - few
@@ -263,8 +249,10 @@ def has_room_for_silent(deployed: int, quorum: int, shape: BatchShape) -> bool:
     return silent + Guided.blind_max(max(deployed - silent, 0), shape, FULL_RANK) < quorum
 
 
-def _best_shape(deployed: int, widest: int, allowed: int, degree: int) -> BatchShape:
+def best_shape(deployed: int, quorum: int, readings_per_hour: int, degree: int) -> BatchShape:
     """Flow falls as generation size times motes per row grows, and a smaller generation may give more."""
+    widest = widest_batch(deployed, quorum, readings_per_hour, _GENERATION_SIZE_MAX, degree)
+    allowed = quorum - 1 - usual_slack(quorum)
     symbol_bytes = (CODED_BYTES - degree - _NAME_BYTES) // degree * degree
     shapes = [
         BatchShape(generation_size, symbol_bytes, degree)

@@ -30,9 +30,8 @@ class SealRule(NamedTuple):
     shape: BatchShape
     strategy: type[Disseminator]
 
-    @property
-    def spare_holders(self) -> int:
-        return self.shape.spare_holders(self.holders)
+    def spare_holders(self, indexed: int, motes_per_row: int) -> int:
+        return self.strategy.spare_holders(self.holders, indexed, self.shape, motes_per_row)
 
     def blind_max(self, indexed: int, motes_per_row: int) -> int:
         return self.strategy.blind_max(indexed, self.shape, motes_per_row)
@@ -66,6 +65,11 @@ class Root:
         self._absent = max(rule.electorate.members - pacing.report.members, 0)
         self._telemetry = telemetry
 
+    @property
+    def _blind_allowed(self) -> int:
+        rule, report = self._rule, self._report
+        return rule.quorum - 1 - (rule.electorate.members - report.members + report.uncounted)
+
     def assignment(self) -> Assignment | None:
         """Return None to abort the round, since one relay that dies meanwhile can hide half the basin.
 
@@ -74,19 +78,21 @@ class Root:
         rule = self._rule
         report = self._report
         indexed = max(report.indexed, 1)
-        blind_allowed = rule.quorum - 1 - (rule.electorate.members - report.members + report.uncounted)
+        blind_allowed = self._blind_allowed
         motes_per_row = self._motes_per_row(indexed, blind_allowed)
-        can_seal = self._has_enough_members() and rule.blind_max(indexed, motes_per_row) <= blind_allowed
+        has_enough = self._has_enough_members(rule.spare_holders(indexed, motes_per_row))
+        can_seal = has_enough and rule.blind_max(indexed, motes_per_row) <= blind_allowed
         is_suddenly_costly = 2 * motes_per_row < self._last.motes_per_row
         if self._last.outcome == Outcome.SEALED and (is_suddenly_costly or not can_seal):
             return None
         if not can_seal:
-            motes_per_row = rule.strategy.motes_per_row(indexed, rule.shape, min(rule.quorum, indexed // 2))
+            motes_per_row = self._motes_per_row_unsealed(indexed)
+        room = self._flash_batches(indexed, motes_per_row)
         return Assignment(
             can_seal=can_seal,
             previous=self._previous,
             indexed=indexed,
-            batches=min(report.batches, self._pacing.batch_budget, self._pacing.flash_batches, BATCHES_MAX),
+            batches=min(report.batches, self._pacing.batch_budget, room, BATCHES_MAX),
             motes_per_row=motes_per_row,
             slot_steps=self._pacing.slot_steps(),
             max_age_hours=report.max_age_hours,
@@ -94,12 +100,26 @@ class Root:
             twin=report.twin,
         )
 
-    def _has_enough_members(self) -> bool:
+    def _flash_batches(self, indexed: int, motes_per_row: int) -> int:
+        return self._pacing.flash_batches
+
+    def _motes_per_row_unsealed(self, indexed: int) -> int:
+        rule = self._rule
+        return rule.strategy.motes_per_row(indexed, rule.shape, min(rule.quorum, indexed // 2))
+
+    def _cheapest(self, indexed: int, blind_allowed: int) -> int:
+        """Or else the strongest."""
+        return self._rule.strategy.motes_per_row(indexed, self._rule.shape, blind_allowed)
+
+    def _with_room(self, indexed: int, blind_allowed: int, usual: int) -> int | None:
+        """For a round in trouble, which would otherwise take `usual`. None if that costs too much."""
+        return self._cheapest(indexed, blind_allowed)
+
+    def _has_enough_members(self, spare: int) -> bool:
         members, in_service = self._rule.electorate
         if members < self._rule.quorum:  # no quorum exists, so the bound would let the whole roster be blind
             return False
         non_voting = self._report.indexed - self._report.members
-        spare = self._rule.spare_holders
         holders = fewest_holders(
             in_service, members, self._rule.holders, spare, non_voting, self._report.in_doubt
         )
@@ -114,14 +134,16 @@ class Root:
         is_in_trouble = has_failed or are_dying or self._report.is_fading
         extra = int(rule.quorum * _SLACK_IN_TROUBLE) if is_in_trouble else 0
         blind_allowed -= usual_slack(rule.quorum)
-        usual = rule.strategy.motes_per_row(indexed, rule.shape, blind_allowed)
+        usual = self._cheapest(indexed, blind_allowed)
         usual_rows = rule.strategy.rows_each(indexed, rule.shape, usual)
-        while True:
-            motes_per_row = rule.strategy.motes_per_row(indexed, rule.shape, blind_allowed - extra)
-            adds_rows = rule.strategy.rows_each(indexed, rule.shape, motes_per_row) > usual_rows
-            if 2 * motes_per_row >= usual and (self._pacing.affords_more_rows or not adds_rows):
-                return motes_per_row
+        while extra:
+            motes_per_row = self._with_room(indexed, blind_allowed - extra, usual)
+            if motes_per_row is not None and 2 * motes_per_row >= usual:
+                adds_rows = rule.strategy.rows_each(indexed, rule.shape, motes_per_row) > usual_rows
+                if self._pacing.affords_more_rows or not adds_rows:
+                    return motes_per_row
             extra //= 2
+        return usual
 
     def abort(self) -> Decision:
         absent = max(1 - self._report.members / max(self._rule.electorate.members, 1), 0)
@@ -145,7 +167,7 @@ class Root:
             accepted=count.accepted,
         )
         if assignment.can_seal:
-            spare = self._rule.spare_holders
+            spare = self._rule.spare_holders(assignment.indexed, assignment.motes_per_row)
             needed = self._rule.votes_needed(assignment, spare, count.non_voting, self._report.in_doubt)
             needed += self._report.uncounted
             passed = sum(1 << number for number, votes in enumerate(count.backed) if votes >= needed)

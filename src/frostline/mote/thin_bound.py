@@ -1,0 +1,185 @@
+"""The arithmetic of a seal on thin shares (coding/shares.py), and the choice of a page's coding.
+
+A set of motes is *blind* to a batch if all their sums lie in one hyperplane. docs/seal.md has the argument,
+and seal_bound.py the inequality that the bound goes into.
+"""
+
+from math import log
+
+from frostline.coding.shares import Coding
+from frostline.formats.share import SLICES_MAX, SUMS_MAX
+from frostline.mote.batch_shape import BatchShape
+from frostline.mote.seal_bound import LOG_RISK, log_choose, row_layout, spare_for_zeros, usual_slack
+
+PART_BYTES_MAX = 216  # of one batch on one mote, so that it fits a record
+_SLICES_CHOSEN_MAX = 18  # the drone's work grows as their square (journal/thin-shares.md)
+_LOG_FIELD = log(256)
+_LOG_WEIGHTS = log(255)  # since none is zero
+_THICKNESSES = SLICES_MAX * SUMS_MAX
+
+
+class Plan:
+    """How a page of a batch's `shape` is laid over so many motes, all of which follows from one number.
+
+    A larger number sends less rank. Its high part is `motes_per_row`, as `row_layout` takes it.
+    """
+
+    def __init__(self, motes: int, shape: BatchShape, number: int) -> None:
+        size, degree = shape.generation_size, shape.degree
+        self.motes = motes
+        self.number = number
+        self.motes_per_row = number // _THICKNESSES
+        self.group, rows_each = row_layout(motes, self.motes_per_row, size, degree)  # motes due one row
+        slices = degree * (1 + number // SUMS_MAX % (SLICES_MAX // degree))
+        rows = max(-(-motes // self.group), rows_each)
+        self.coding = Coding(size, degree, slices, 1 + number % SUMS_MAX, rows_each, rows)
+        self.batch_bytes = self.coding.sums * self.coding.width_of(shape.symbol_bytes)  # of a full one
+
+    def row_of(self, index: int) -> int:
+        return index // self.group
+
+    def keeps_within(self, blind_allowed: int) -> bool:
+        return keeps_within(self.motes, self.group, self.coding, blind_allowed)
+
+    def blind_max(self) -> int:
+        return blind_max(self.motes, self.group, self.coding)
+
+
+def keeps_within(motes: int, group: int, coding: Coding, blind_allowed: int) -> bool:
+    """Whether no more than so many can be blind, where each `group` of motes is due the same rows."""
+    if blind_allowed >= motes:
+        return True
+    size, rows = coding.generation_size, coding.rows or -(-motes // group)
+    is_certain = coding.slices * coding.rows_each == 1  # a share is then a multiple of its row's symbol
+    most = min(size - 1, rows)
+    for step in range(most + 1):
+        held = step - 1 if step else most  # the two ends first, as the likeliest to fail
+        runs = held if held == rows else max(held - coding.rows_each + 1, 0)
+        others, caught = motes - runs * group, blind_allowed + 1 - runs * group
+        if caught <= 0:
+            return False
+        hyperplanes = log_choose(rows, held) + coding.slices * (size - held) * _LOG_FIELD - _LOG_WEIGHTS
+        chance = hyperplanes + log_choose(others, caught) - caught * coding.sums * _LOG_WEIGHTS
+        if not is_certain and chance + log(size) >= LOG_RISK:
+            return False
+    return True
+
+
+def blind_max(motes: int, group: int, coding: Coding) -> int:
+    """A bound on the largest blind set. The search ends only at a number that it has proved."""
+    low, high = -1, motes
+    while high - low > 1:
+        middle = (low + high) // 2
+        if keeps_within(motes, group, coding, middle):
+            high = middle
+        else:
+            low = middle
+    return high
+
+
+def spare_holders(holders: int, coding: Coding) -> int:
+    """With one row of GF(256) each, every sum has weight on every slice. Otherwise two terms may cancel."""
+    return 0 if coding.rows_each == coding.degree == 1 else spare_for_zeros(holders)
+
+
+def choose(motes: int, blind_allowed: int, shape: BatchShape, quorum: int, most_bytes: int) -> Plan | None:
+    """The plan that keeps blind sets so small with the least flash, and then with the least rank to send.
+
+    A full batch may cost a mote `most_bytes` at most. Unless that forbids it, shares are also thick enough
+    for two fifths of a quorum to decode, if they are picked at random.
+    """
+    thicknesses = [one for one in _thicknesses(shape) if one[0] <= most_bytes]
+    best: Plan | None = None
+    for cost, slices, sums in thicknesses:
+        if best and cost > best.batch_bytes:
+            break
+        is_thick_enough = 5 * shape.generation_size * slices <= 2 * quorum * sums
+        if is_thick_enough or cost >= min(thicknesses[-1][0], shape.symbol_bytes):
+            plan = _widest(motes, blind_allowed, shape, slices, sums)
+            if plan and (best is None or plan.motes_per_row > best.motes_per_row):
+                best = plan
+    return best
+
+
+def choose_with_slack(
+    motes: int, absent: int, shape: BatchShape, quorum: int, most_bytes: int
+) -> Plan | None:
+    """One that still seals if `usual_slack` more motes fail before they vote, or as many as can."""
+    allowed = quorum - 1 - absent
+    low, high = allowed - usual_slack(quorum), allowed
+    if best := choose(motes, low, shape, quorum, most_bytes):
+        return best
+    best = choose(motes, high, shape, quorum, most_bytes)
+    while best and high - low > 1:
+        middle = (low + high) // 2
+        if stronger := choose(motes, middle, shape, quorum, most_bytes):
+            best, high = stronger, middle
+        else:
+            low = middle
+    return best
+
+
+def batch_bytes(motes: int, absent: int, shape: BatchShape, quorum: int) -> int:
+    """What a full batch costs a mote that has ample flash, if so many of `motes` are absent.
+
+    If nothing can then seal, it is the cost of a page that is only stored.
+    """
+    present = max(motes - absent, 1)
+    plan = choose_with_slack(present, absent, shape, quorum, PART_BYTES_MAX)
+    if plan is None and absent:
+        plan = choose_unsealed(present, motes, shape, quorum, shape.symbol_bytes)
+    return (plan or thinnest(present, shape)).batch_bytes
+
+
+def choose_unsealed(motes: int, roster: int, shape: BatchShape, quorum: int, most_bytes: int) -> Plan:
+    """For a page that cannot seal. Any quorum of its holders decodes it, and any half of them if it can.
+
+    It is as thin as a sealed one in fair weather. But a small part of the roster has as small a part of the
+    readings, so it may spend more on each batch.
+    """
+    usual = min(most_bytes, batch_bytes(max(roster, motes), 0, shape, quorum)) * max(roster // motes, 1)
+    return (
+        choose(motes, min(quorum - 1 - usual_slack(quorum), motes // 2), shape, quorum, usual)
+        or choose(motes, min(quorum, motes) - 1, shape, quorum, usual)
+        or (choose(motes, quorum - 1, shape, quorum, PART_BYTES_MAX) if motes >= quorum else None)
+        or thinnest(motes, shape)
+    )
+
+
+def thinnest(motes: int, shape: BatchShape) -> Plan:
+    """The least flash and the least rank, for when no plan will do."""
+    _, slices, sums = _thicknesses(shape)[0]
+    return Plan(motes, shape, _number(motes, slices, sums, shape.degree))
+
+
+def _number(motes_per_row: int, slices: int, sums: int, degree: int) -> int:
+    return motes_per_row * _THICKNESSES + (slices // degree - 1) * SUMS_MAX + sums - 1
+
+
+def _thicknesses(shape: BatchShape) -> list[tuple[int, int, int]]:
+    """The bytes of a full batch, the slices and the sums, in order. More slices of one width are no use."""
+    found = []
+    last_width = 0
+    for slices in range(shape.degree, _SLICES_CHOSEN_MAX + 1, shape.degree):
+        width = -(-shape.symbol_bytes // slices)
+        if width != last_width:
+            found += [(sums * width, slices, sums) for sums in range(1, SUMS_MAX + 1)]
+        last_width = width
+    return sorted([one for one in found if one[0] <= PART_BYTES_MAX])
+
+
+def _widest(motes: int, blind_allowed: int, shape: BatchShape, slices: int, sums: int) -> Plan | None:
+    """The most motes to a row. Full rank is the strongest, unless a row each leaves nothing to chance."""
+
+    def sound(motes_per_row: int) -> Plan | None:
+        plan = Plan(motes, shape, _number(motes_per_row, slices, sums, shape.degree))
+        return plan if plan.keeps_within(blind_allowed) else None
+
+    best = sound(motes) if shape.generation_size == 1 else sound(1) or sound(0)
+    size = shape.generation_size
+    high = min(blind_allowed // (size - 1), motes) + 1 if size > 1 else 0  # a lone symbol is every row
+    while best and high - best.motes_per_row > 1:
+        middle = (best.motes_per_row + high) // 2
+        wider = sound(middle)
+        best, high = (wider, high) if wider else (best, middle)
+    return best
