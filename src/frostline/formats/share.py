@@ -14,7 +14,7 @@ So a usual page has five or six bytes besides its data, and a page of one batch 
 """
 
 from frostline.coding.shares import Coding
-from frostline.errors import Malformed
+from frostline.formats.malformed import Malformed
 
 GENERATION_SIZE_MAX = 64
 SLICES_MAX = 32

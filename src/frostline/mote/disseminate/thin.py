@@ -5,10 +5,10 @@ What else it overheard is left out, since the drone could not know its weights.
 """
 
 from functools import lru_cache
-from random import Random
 
 from frostline.coding import outer
 from frostline.coding.basis import Basis
+from frostline.coding.primitives import Random
 from frostline.coding.shares import sums_of, weights_of
 from frostline.formats.frames import Assignment, RoundName
 from frostline.formats.share import pack_shares
