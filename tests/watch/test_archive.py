@@ -18,13 +18,12 @@ from frostline.drone.decode import Recovered
 from frostline.drone.rosters import Rosters
 from frostline.formats.health import Battery
 from frostline.formats.origin import Origin
-from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import pack_survey
 from frostline.geo.geography import Geography
 from tests.support.commands import frostline, told_in_json
-from tests.watch.watching import PROBE, Watched, record_flight, report
+from tests.watch.watching import PROBE, SURVEY, Watched, real_survey, record_flight, report
 
-SURVEY = Survey("basin", 6, 10, "guided", bytes(32), holders=2)
 PLACES_M = [(100.0 * mote, 0.0) for mote in range(6)]
 GEOGRAPHY = Geography(Origin.at(10.75, 46.8), ("HEF-1", "<script>"))
 FULL = Battery(3_600, 100)
@@ -197,6 +196,9 @@ def test_the_page_opens_on_what_came_home_what_is_at_risk_and_when_to_fly(path: 
     record_flight(path, survey, 11, {mote: HEALTHY[mote] for mote in range(5)})
     assert "at risk The readings of 1 mote 1 mote did not answer" in watched.words("header")
     record_flight(path, survey, 12, {mote: HEALTHY[mote] for mote in range(3)})
+    assert "at risk Sealing may have stopped" in watched.words("header")
+    with open_archive(path, create=True) as archive:
+        archive.keep_rosters(Rosters.at_deployment(3))
     assert "at risk No mote to spare" in watched.words("header")
     record_flight(path, survey, 13, {mote: HEALTHY[mote] for mote in range(2)})
     assert "at risk Too few motes Only 2 motes answered" in watched.words("header")
@@ -277,15 +279,6 @@ def test_a_mote_that_is_off_the_roster_is_not_counted_as_spare(path: Path, tmp_p
     with open_archive(path, create=True) as archive:
         archive.keep_rosters(Rosters.at_deployment(4))
     assert "the loss of 1 of the 4 motes" in Watched(tmp_path).words("header")
-
-
-def real_survey(folder: Path, hours_ago: int, holders: int = SURVEY.holders) -> Survey:
-    start_unix_s = round(time.time()) - hours_ago * HOUR_S
-    survey = replace(
-        SURVEY, chosen_quorum=3, holders=holders, start_unix_s=start_unix_s, depths_m=PROBE.depths_m
-    )
-    (folder / "survey.toml").write_bytes(pack_survey(survey))
-    return survey
 
 
 @pytest.mark.parametrize(

@@ -52,7 +52,7 @@ def test_the_page_and_the_metrics_agree_with_the_ledger(run: Path) -> None:
     assert f"come home {len(archived)} readings" in header and f"died or lost data: {lost} reading" in header
     assert set(watched.traces("map")[f"dead {SLID}"]["customdata"]) == dead
 
-    by_hour = Counter(int(float(row["at"])) for row in accepted)
+    by_hour = Counter(int(float(row["at"])) for row in rows_of(run / "ledger.csv"))  # the refused too
     stacks = [trace["y"] for trace in watched.traces("hours").values() if "stackgroup" in trace]
     assert [sum(stack[hour] for stack in stacks) for hour in range(4)] == [by_hour[hour] for hour in range(4)]
 

@@ -3,8 +3,10 @@
 import html
 import re
 import subprocess
+import time
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +20,7 @@ from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.formats.health import Battery, Link, Vitals
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.survey_file import pack_survey
 from frostline.geo.geography import UNKNOWN, Geography, Point
 from frostline.watch.motes import Thresholds
 from frostline.watch.server import application
@@ -25,6 +28,7 @@ from frostline.watch.watcher import Watcher
 from tests.support.commands import PROGRAM
 
 PROBE = ProbeLayout([0, 0.5, 2])
+SURVEY = Survey("basin", 6, 10, "guided", bytes(32), holders=2)
 DEPTHS = "--depths", "0,0.5,2"
 Series = tuple[str, frozenset[tuple[str, str]]]
 
@@ -78,6 +82,15 @@ def serving(*arguments: object) -> Iterator[tuple[str, subprocess.Popen[str]]]:
             yield re.findall(r"http://\S+", process.stdout.readline())[0], process
         finally:
             process.kill()
+
+
+def real_survey(folder: Path, hours_ago: int, holders: int = SURVEY.holders) -> Survey:
+    start_unix_s = round(time.time()) - hours_ago * HOUR_S
+    survey = replace(
+        SURVEY, chosen_quorum=3, holders=holders, start_unix_s=start_unix_s, depths_m=PROBE.depths_m
+    )
+    (folder / "survey.toml").write_bytes(pack_survey(survey))
+    return survey
 
 
 def report(mote: int, battery: Battery, pending: int = 0, link_percent: int = 90, **vitals: int) -> Any:

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Container, Sequence
+from collections.abc import Container, Iterable, Sequence
 from enum import Enum
 from functools import cache
 from typing import Literal, NamedTuple, get_args
@@ -30,6 +30,10 @@ class Fate(Enum):
     EXPIRED = "lost", "Never sealed", "They waited for a whole window, and their motes gave them up."
     REFUSED = "lost", "Never stored", "The mote was down, dead or full, and did not take them."
 
+    def __init__(self, whereabouts: Whereabouts, label: str, remark: str) -> None:
+        self.whereabouts = whereabouts
+        self.label = label
+
 
 class FateCount(NamedTuple):
     """The readings that have one fate."""
@@ -44,7 +48,17 @@ class FateCount(NamedTuple):
 def count_fates(
     history: History, home: Container[str] | None, unopened: Sequence[float] = ()
 ) -> list[FateCount]:
-    """A line for each fate that occurs. `home` has the ids that the drone returned, if they are known.
+    return tally(fates_of(history, home, unopened))
+
+
+def tally(fates: Iterable[Fate]) -> list[FateCount]:
+    """A line for each fate that occurs."""
+    counts = Counter(fates)
+    return [FateCount(fate.name.lower(), *fate.value, counts[fate]) for fate in Fate if counts[fate]]
+
+
+def fates_of(history: History, home: Container[str] | None, unopened: Sequence[float]) -> list[Fate]:
+    """By row of the ledger. `home` has the ids that the drone returned, if they are known.
 
     `unopened` are the hours of the flights whose readings it lacks.
     """
@@ -92,8 +106,7 @@ def count_fates(
         is_orphaned = row.mote in dead or history.may_have_lost(row.mote, row.at, record.hours)
         return Fate.ORPHANED if is_orphaned else Fate.PENDING
 
-    counts = Counter(map(fate_of, record.ledger))
-    return [FateCount(fate.name.lower(), *fate.value, counts[fate]) for fate in Fate if counts[fate]]
+    return list(map(fate_of, record.ledger))
 
 
 def headline(lines: Sequence[FateCount]) -> str:

@@ -73,6 +73,19 @@ def why_pending(
     ]
 
 
+def stoppage_of(history: History) -> Cause | None:
+    """What keeps the whole mesh from sealing as the run ends, whether or not any reading waits yet."""
+    survey = history.record.survey
+    is_stalled = 6 * history.silent[-1] > SLOW_TIER.silent_sixths * survey.quorum
+    roster = int(history.roster[-1].sum())
+    joined = int(history.joined[-1].sum())
+    can_write_off = history.makes_a_roster(history.up[-1], history.roster[-1])
+    least_joined = fewest_holders(survey.motes, min(roster, joined), survey.holders)
+    if joined < least_joined or (is_stalled and not can_write_off):
+        return Cause.TOO_FEW
+    return Cause.SILENT if is_stalled else None
+
+
 def _count_reasons(rows: list[LedgerRow], stated: Mapping[int, StatedReason]) -> dict[str, int]:
     texts = (reason.text for row in rows if (reason := stated.get(row.mote)) and reason.at >= row.at)
     return dict(Counter(texts).most_common())
@@ -89,12 +102,7 @@ class _Judge:
         self._is_split = lasting_split(history) is not None
         self._offered = Counter(int(row.at) for row in history.record.ledger)
         self._silent_sixths = 6 * np.array(history.silent) / self._survey.quorum
-        self._is_stalled = self._silent_sixths[-1] > SLOW_TIER.silent_sixths
-        roster = int(history.roster[-1].sum())
-        joined = int(history.joined[-1].sum())
-        can_write_off = history.makes_a_roster(history.up[-1], history.roster[-1])
-        least_joined = fewest_holders(self._survey.motes, min(roster, joined), self._survey.holders)
-        self._are_too_few = joined < least_joined or (self._is_stalled and not can_write_off)
+        self._stoppage = stoppage_of(history)
 
     def cause_of(self, row: LedgerRow) -> Cause:
         history = self._history
@@ -107,8 +115,8 @@ class _Judge:
             Cause.DOWN: not history.up[-1, row.mote],
             Cause.SPLIT: self._is_split and history.joined[:, row.mote].any(),
             Cause.CUT_OFF: not history.joined[-1, row.mote],
-            Cause.TOO_FEW: self._are_too_few,
-            Cause.SILENT: self._is_stalled,
+            Cause.TOO_FEW: self._stoppage is Cause.TOO_FEW,
+            Cause.SILENT: self._stoppage is Cause.SILENT,
             Cause.YOUNG: self._end - row.at <= tier.hours,
             Cause.NECK: row.at - 1 < self._last_neck_hour,
             Cause.BACKLOG: was_cut_off or most_silent_sixths > SLOW_TIER.silent_sixths,

@@ -22,6 +22,11 @@ class Readings:
         self.at = np.array([row.at for row in rows])
         self.sealed_at = np.array([row.sealed_at for row in rows])
         self.settled_at = np.array([min(row.sealed_at, row.expired_at) for row in rows])
+        self.first_missed_at = np.full(record.survey.motes, math.inf)  # by mote: a refusal, or an expiry
+        for row in record.ledger:
+            if row.sealed_at == math.inf:
+                at = row.expired_at if row.outcome == "accepted" else row.at
+                self.first_missed_at[row.mote] = min(at, self.first_missed_at[row.mote])
 
     def pending(self, hour: float) -> Mask:
         return (self.at <= hour) & (hour < self.settled_at)

@@ -43,6 +43,7 @@ _DEAD = Style("dead", "#4a5563", "cross")
 STATES = (
     Style("nothing to seal", PALE, "speck"),
     Style("all sealed", BLUE),
+    Style("some never sealed", "#8c564b", "diamond"),
     Style("pending", "#f0a63a"),
     Style("pending 90+ min", RED, "diamond"),
     Style("cut off", PURPLE, "ring"),
@@ -172,6 +173,7 @@ def states_at(history: History, readings: Readings, hour: float) -> NDArray[np.i
         [
             np.ones_like(history.up[interval]),
             readings.by_mote(readings.sealed_at <= hour) > 0,
+            readings.first_missed_at <= hour,
             readings.by_mote(pending) > 0,
             readings.by_mote(pending & (readings.at < hour - FAST_TIER.hours)) > 0,
             ~history.joined[interval],

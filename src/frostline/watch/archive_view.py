@@ -130,7 +130,7 @@ class ArchiveView:
 
     def waiting(self, survey: Survey | None) -> list[Waiting]:
         """By the motes' own counts when they were last heard. The largest first."""
-        of_the_mesh = self._stoppage(survey) if survey else None
+        of_the_mesh = self.stoppage(survey) if survey else None
         sources = defaultdict(list)
         for row in self.motes:
             if row.health and row.health.pending:
@@ -148,8 +148,10 @@ class ArchiveView:
         ]
         return sorted(lines, key=lambda line: -line.readings)
 
-    def _stoppage(self, survey: Survey) -> tuple[str, str] | None:
+    def stoppage(self, survey: Survey) -> tuple[str, str] | None:
         """Motes that no flight has called may well be there."""
+        if not self.flights:
+            return None
         in_service = max(len(self.motes), survey.motes) - self.visits["retired"]
         if in_service - self.visits["silent"] < fewest_holders(in_service, 0, survey.holders):
             return _TOO_FEW

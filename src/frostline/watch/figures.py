@@ -4,20 +4,28 @@ from collections.abc import Iterable, Mapping, Sequence
 from html import escape
 from typing import Any
 
+from frostline.formats.dates import minute_of
 from frostline.report.charts import BLUE, GREY, ORANGE, PALE, PURPLE, RED, TEAL
 from frostline.watch.means import means_of, shared_means
-from frostline.watch.profiles import Series, ShownReading
-from frostline.watch.view import NOT_FETCHED, View
+from frostline.watch.profiles import Series, ShownReading, series_of
+from frostline.watch.view import NOT_FETCHED, Hour, View
 
 Figure = dict[str, Any]
 
 VERDICT_COLOURS = {"complete": TEAL, "unconfirmed": ORANGE, "undecodable": RED, NOT_FETCHED: "#dfe5ec"}
+_STACKS = {  # each with its colour, and its field of an `Hour`
+    "in the archive": (TEAL, "archived"),
+    "sealed, not fetched": (BLUE, "sealed_only"),
+    "unsealed, not fetched": (ORANGE, "unsealed_only"),
+    "lost or in doubt": (RED, "missing"),
+}
 _OUTCOME_COLOURS = {"sealed": BLUE, "partly sealed": PURPLE, "not sealed": ORANGE, "nothing to seal": PALE}
 _ROUNDS_CHARTED_MAX = 200
 _HOURS_CHARTED_MIN = 12  # or the first hour would fill the chart with one block
 _MEAN_DECIMALS = 4  # as many as a payload has
 _MARKERS_MAX = 300  # on a line; more would hide it
 _MARKER_PX = 4
+_RING_PX = 7
 FROZEN_TO_THAWED = [[0, BLUE], [0.5, "#f7f7f7"], [1, RED]]  # to be centred on 0 °C
 GROUND = "#f0eee9"
 INK = "#1c2733"
@@ -47,12 +55,8 @@ def hours_figure(view: View) -> Figure:
     """Steps and a strip, not bars, so that a year of hours is still a few shapes."""
     edges = [_on_axis(view, hour) for hour in range(len(view.hours) + 1)]
     traces: list[Figure] = []
-    for name, colour, counts in (
-        ("in the archive", TEAL, [hour.archived for hour in view.hours]),
-        ("sealed, not fetched", BLUE, [hour.sealed_only for hour in view.hours]),
-        ("unsealed, not fetched", ORANGE, [hour.unsealed_only for hour in view.hours]),
-    ):
-        if any(counts):
+    for name, (colour, field) in _STACKS.items():
+        if any(counts := [getattr(hour, field) for hour in view.hours]):
             line = {"shape": "hv", "width": 0}
             steps = {
                 "x": edges,
@@ -68,12 +72,7 @@ def hours_figure(view: View) -> Figure:
         "x": edges,
         "y": [0, 1],
         "z": [[verdicts.index(hour.verdict) for hour in view.hours]],
-        "hovertext": [
-            [
-                f"{view.calendar.when(hour.hour, 'd')}: {hour.verdict}<br>{hour.archived:,} in the archive"
-                for hour in view.hours
-            ]
-        ],
+        "hovertext": [[_words_of(view, hour) for hour in view.hours]],
         "hoverinfo": "text",
         "zmin": 0,
         "zmax": len(verdicts) - 1,
@@ -91,6 +90,11 @@ def hours_figure(view: View) -> Figure:
         "yaxis2": {"domain": [0, 0.14], "tickvals": [0.5], "ticktext": ["verdict"], "ticks": ""},
     }
     return figure_of([*traces, strip], layout)
+
+
+def _words_of(view: View, hour: Hour) -> str:
+    counts = (f"{count:,} {name}" for name, (_, field) in _STACKS.items() if (count := getattr(hour, field)))
+    return "<br>".join([f"{view.calendar.when(hour.hour, 'd')}: {hour.verdict}", *counts])
 
 
 def rounds_figure(view: View) -> Figure | None:
@@ -117,28 +121,75 @@ def rounds_figure(view: View) -> Figure | None:
     return figure_of(traces, layout)
 
 
-def temperature_figure(series: Series, depths_m: Sequence[float]) -> Figure | None:
-    """A line for each depth, above the same values as colours by depth and time."""
-    if not series.times:
-        return None
-    rows = series.by_depth()
-    lines = [
-        {
-            "name": f"{depth_m:g} m",
-            "x": series.times,
-            **_curve_of(row),
-            "line": {
-                "color": f"hsl({30 + 230 * number / max(len(rows) - 1, 1):.0f}, 65%, 40%)",
-                "width": 1.5,
-            },
-        }
-        for number, (depth_m, row) in enumerate(zip(depths_m, rows, strict=True))
+def temperature_figure(readings: Sequence[ShownReading], depths_m: Sequence[float]) -> Figure | None:
+    """A line for each depth, above the same values as colours by depth and time.
+
+    Only what is home is drawn so. What is on the motes has rings, and the rest have crosses and no value.
+    """
+    home, away = series_of(readings), series_of(readings, "basin")
+    traces = [*_lines(home, depths_m, ""), *_section(home, depths_m)]
+    for line in _lines(away, depths_m, ", not home yet"):
+        rings = {"symbol": "circle-open", "size": _RING_PX}
+        traces.append(line | {"mode": "markers", "marker": rings | {"color": line["line"]["color"]}})
+    held = {time for one in (home, away) for time, profile in zip(*one[1:], strict=True) if profile}
+    missing = [
+        one
+        for one in readings
+        if one.profile and not one.is_undated and one.on_axis(home.is_dated) not in held
     ]
+    if not (traces or missing):
+        return None
+    layout = {
+        "xaxis": _time_axis(home.is_dated) | {"anchor": "y2" if home.times else "y"},
+        "yaxis": {"title": {"text": "°C"}, "domain": [0.54 if home.times else 0, 0.93 if missing else 1]},
+        "plot_bgcolor": GROUND,
+        "showlegend": False,  # the page has it, since on a phone this one would cover the lines
+    }
+    if home.times:
+        layout["yaxis2"] = {"title": {"text": "depth, m"}, "domain": [0, 0.46], "autorange": "reversed"}
+    if missing:
+        traces.append(_crosses(missing, home.is_dated))
+        layout["yaxis3"] = {"domain": [0.95, 1], "tickvals": [0], "ticktext": ["missing"], "zeroline": False}
+    return figure_of(traces, layout)
+
+
+def depth_colours(depths_m: Sequence[float]) -> dict[float, str]:
+    step = 230 / max(len(depths_m) - 1, 1)
+    return {depth_m: f"hsl({30 + step * number:.0f}, 65%, 40%)" for number, depth_m in enumerate(depths_m)}
+
+
+def _lines(series: Series, depths_m: Sequence[float], remark: str) -> list[Figure]:
+    return [
+        {"name": f"{depth_m:g} m{remark}", "x": series.times, "line": {"color": colour, "width": 1.5}}
+        | _curve_of(row)
+        for (depth_m, colour), row in zip(depth_colours(depths_m).items(), series.by_depth(), strict=False)
+    ]
+
+
+def _crosses(missing: Sequence[ShownReading], is_dated: bool) -> Figure:
+    times = (
+        f"{minute_of(one.time)} UTC" if is_dated and one.time else f"hour {one.at:.2f}" for one in missing
+    )
+    return {
+        "name": "lost or in doubt",
+        "x": [one.on_axis(is_dated) for one in missing],
+        "y": [0] * len(missing),
+        "yaxis": "y3",
+        "mode": "markers",
+        "marker": {"symbol": "x-thin-open", "color": RED, "size": _RING_PX, "line": {"width": 1.5}},
+        "hovertext": [f"{time}<br>{one.fate.label}" for time, one in zip(times, missing, strict=True)],
+        "hoverinfo": "text",
+    }
+
+
+def _section(series: Series, depths_m: Sequence[float]) -> list[Figure]:
+    if not series.times:
+        return []
     section = {
         "type": "heatmap",
         "x": series.times,
         "y": list(depths_m),
-        "z": rows,
+        "z": series.by_depth(),
         "yaxis": "y2",
         "colorscale": FROZEN_TO_THAWED,
         "zmid": 0,
@@ -154,14 +205,7 @@ def temperature_figure(series: Series, depths_m: Sequence[float]) -> Figure | No
         "connectgaps": False,
         "hoverinfo": "skip",
     }
-    layout = {
-        "xaxis": _time_axis(series.is_dated) | {"anchor": "y2"},
-        "yaxis": {"title": {"text": "°C"}, "domain": [0.54, 1]},
-        "yaxis2": {"title": {"text": "depth, m"}, "domain": [0, 0.46], "autorange": "reversed"},
-        "plot_bgcolor": GROUND,
-        "showlegend": False,  # the page has it, since on a phone this one would cover the lines
-    }
-    return figure_of([*lines, section, isotherm], layout)
+    return [section, isotherm]
 
 
 def envelope_figure(series: Series, latest: ShownReading | None, depths_m: Sequence[float]) -> Figure | None:

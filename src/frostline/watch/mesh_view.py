@@ -12,8 +12,8 @@ from frostline.audit.promises.p7_liveness import SLOW_TIER
 from frostline.audit.record import DEATHS
 from frostline.formats.survey import HOUR_S
 from frostline.report.energy import Energy
-from frostline.report.fates import count_fates
-from frostline.report.pending import why_pending
+from frostline.report.fates import Fate, fates_of, tally
+from frostline.report.pending import Cause, stoppage_of, why_pending
 from frostline.report.readings import Readings
 from frostline.report.reasons import last_reasons
 from frostline.report.run_map import STATES, states_at
@@ -42,12 +42,12 @@ class MeshView:
         self.record = record = follower.record(hours)
         self.history = history = History(record)
         self.readings = Readings(record)
-        self.ledger = list(follower.state.ledger)
-        self.fates = Counter(entry.state for entry in self.ledger)
+        self.fates = Counter(entry.state for entry in follower.state.ledger)
         self.states = [STATES[index].label for index in states_at(history, self.readings, record.hours)]
         self.motes_up = 0 if phase == "stopped" else int(history.up[-1].sum())
         self.rounds = rounds_of(follower.mote_events, history)
         self.split = lasting_split(history)
+        self.stoppage = Cause.SPLIT if self.split else stoppage_of(history)
         self.life_hours = Energy(record).life_hours
         self.retired = set(np.flatnonzero(history.rosters.retired(record.hours)).tolist())
         if follower.state.rosters:  # a live mesh retires motes between flights too
@@ -69,7 +69,8 @@ class MeshView:
         }
         own = [] if phase in ("running", "stopped") else [flight.at for flight in record.flights]
         unopened = [at for at in own if not any(abs(at * HOUR_S - at_s) < 1 for at_s in flown_s)]
-        self.whereabouts = count_fates(history, archived, unopened)
+        self.ledger = list(zip(follower.state.ledger, fates_of(history, archived, unopened), strict=True))
+        self.whereabouts = tally(fate for _, fate in self.ledger)
         necks = binding_necks(history) if self.fates["pending"] else []
         self.waiting = why_pending(history, necks, archived, last_reasons(follower.mote_events))
         self.late = {
@@ -80,8 +81,11 @@ class MeshView:
             if not history.may_have_lost(row.mote, row.at, record.hours)
         }
         self.pending_by_mote = self.readings.by_mote(self.readings.pending(record.hours)).tolist()
-        unfetched = [
-            row for row in record.ledger if row.outcome == "accepted" and row.reading not in archived
-        ]
-        self.sealed_only = Counter(int(row.at) for row in unfetched if row.sealed_at < np.inf)  # by hour
-        self.unsealed_only = Counter(int(row.at) for row in unfetched) - self.sealed_only
+        self.sealed_only = Counter[int]()  # by hour, as are the next two
+        self.unsealed_only = Counter[int]()
+        self.missing = Counter[int]()  # lost or in doubt
+        for entry, fate in self.ledger:
+            if fate is not Fate.HOME:
+                waiting = self.sealed_only if entry.state == "sealed" else self.unsealed_only
+                counts = waiting if fate.whereabouts == "basin" else self.missing
+                counts[int(entry.offer.at_s / HOUR_S)] += 1

@@ -9,6 +9,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from frostline.formats.survey import HOUR_S
+from frostline.report.fates import Whereabouts
 from frostline.report.pending import Cause
 from frostline.report.run_map import STATES, VISITS
 from frostline.watch.archive_view import CAUSES, ArchiveView
@@ -51,12 +52,14 @@ def _of_any(view: View) -> Iterator[Metric]:
     yield _gauge("gap_epochs", meaning, view.gap_hours)
     meaning = "Of those, the unconfirmed hours in the window of a real survey's first flight."
     yield _gauge("unwatched_epochs", meaning, view.unwatched_hours)
-    if due := view.next_flight:
-        meaning = "Time left until the next flight must take off; negative once it is overdue."
-        yield _gauge("next_flight_due_seconds", meaning, due.hours_left * HOUR_S)
+    if view.hours_to_fly is not None:
+        meaning = "Time left until the next flight must take off: 0 if nothing seals, negative once overdue."
+        yield _gauge("next_flight_due_seconds", meaning, view.hours_to_fly * HOUR_S)
     yield _gauge("archived_readings", "Readings in the drone's archive.", view.archived)
     if not (view.mesh or (view.archive and view.archive.flights)):
         return
+    if view.survey:
+        yield _gauge("sealing_stopped", "1 while the whole mesh may be unable to seal.", bool(view.stoppage))
     causes = [cause.value[0] for cause in Cause] if view.mesh else CAUSES
     pending = {line.cause: line.readings for line in view.waiting}
     yield _counts("pending_readings", "Readings that await a seal.", "cause", causes, pending)
@@ -72,6 +75,8 @@ def _of_the_mesh(mesh: MeshView) -> Iterator[Metric]:
     yield _gauge("silent_motes", "Motes of the roster outside the largest part.", mesh.history.silent[-1])
     yield _gauge("quorum_motes", "How many motes decode everything.", mesh.record.survey.quorum)
     yield _counts("readings", "Readings that sensors have offered.", "state", FATES, mesh.fates)
+    places = Counter(fate.whereabouts for _, fate in mesh.ledger)
+    yield _counts("offered_readings", "The same, by where they are.", "where", get_args(Whereabouts), places)
     oldest_hours = max((line.oldest_hours for line in mesh.waiting), default=0)
     yield _gauge("oldest_pending_seconds", "The age of the oldest pending reading.", oldest_hours * HOUR_S)
     outcomes = Counter(one.outcome for one in mesh.rounds)
@@ -106,7 +111,7 @@ def _of_each_mote(view: View) -> Iterator[Metric]:
 def _of_each_probe(view: View, depths_m: Sequence[float]) -> Iterator[Metric]:
     temperatures = GaugeMetricFamily(
         "frostline_ground_temperature_celsius",
-        "The temperatures in a mote's latest profile, however old that is.",
+        "The temperatures in a mote's latest profile in the archive, however old that is.",
         labels=[*_MOTE_LABELS, "depth_m"],
     )
     ages = GaugeMetricFamily(

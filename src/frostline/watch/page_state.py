@@ -5,6 +5,7 @@ from typing import Any
 
 import jinja2
 
+from frostline.report.fates import tally
 from frostline.watch import figures
 from frostline.watch.map_figure import layers_of, map_figure
 from frostline.watch.outlook import outlook_of
@@ -26,17 +27,15 @@ def page_state(
     depth = next((depth for depth in range(len(depths_m)) if str(depth) == chosen.get("depth")), 0)
     mote = view.find_mote(chosen.get("mote", ""))
     readings = [] if mote is None else watcher.readings_of(view, mote)
-    series = series_of(readings)
+    home = [one for one in readings if one.is_home]
     the_map = map_figure(view, layer, depth, mote)
-    temperatures = figures.temperature_figure(series, depths_m)
+    temperatures = figures.temperature_figure(readings, depths_m)
     others = {
         name: view.find_mote(name) for name in map(str.strip, chosen.get("compare", "").split(",")) if name
     }
     compared = _compared(mote, list(others.values()))
-    boreholes = {
-        view.geography.label(one): series if one == mote else series_of(watcher.readings_of(view, one))
-        for one in compared
-    }
+    of_each = {one: readings if one == mote else watcher.readings_of(view, one) for one in compared}
+    boreholes = {view.geography.label(one): series_of(its_own) for one, its_own in of_each.items()}
     by_time, by_depth = figures.comparison_figures(boreholes, depths_m, depth)
     addressed = {"mote": [mote], "compare": list(others.values())}
     context = {
@@ -46,7 +45,9 @@ def page_state(
         "unknown": [name for name, one in others.items() if one is None],
         "plotted": len(by_time["data"]) if by_time else 0,
         "has_means": by_depth is not None,
-        "curves": [trace for trace in temperatures["data"] if "line" in trace] if temperatures else [],
+        "not_compared": sum(not one.is_home for its_own in of_each.values() for one in its_own),
+        "curves": figures.depth_colours(depths_m) if temperatures else {},
+        "fates": tally(one.fate for one in readings),
         "traces": the_map["data"] if the_map else [],
         "view": view,
         "layer": layer,
@@ -70,7 +71,9 @@ def page_state(
             "hours": figures.hours_figure(view),
             "rounds": figures.rounds_figure(view),
             "temperatures": temperatures,
-            "envelope": figures.envelope_figure(series, latest_of(readings) if readings else None, depths_m),
+            "envelope": figures.envelope_figure(
+                series_of(readings), latest_of(home) if home else None, depths_m
+            ),
             "comparison": by_time,
             "means": by_depth,
         },

@@ -14,6 +14,7 @@ from frostline.formats.probe import Profile, own_time_s
 from frostline.formats.reading import is_clamped
 from frostline.formats.survey import HOUR_S
 from frostline.record.ledger import LedgerEntry
+from frostline.report.fates import Fate, Whereabouts
 
 _BREAK_STEPS = 1.75  # of the usual step: less than one missed profile, and more than a sensor's jitter
 _INTERVAL_STEPS = 4  # so many long steps in a row are a new interval, and fewer are missed profiles
@@ -22,18 +23,26 @@ _DRIFT_MAX_S = HOUR_S  # of a stamp past the flight that fetched it
 
 
 class ShownReading(NamedTuple):
-    """One that is not `archived` is as the testbed's sensor offered it."""
+    """One that is not home is as the testbed's sensor offered it."""
 
     mote: int
     at: float
     state: str
-    is_archived: bool
+    fate: Fate
     payload: bytes
     profile: Profile | None  # if the payload was packed for the declared depths
     time: datetime | None  # the sensor's own, or else the mote's stamp if hour 0 is known
     is_postdated: bool  # its time is well after its mote or the drone took it, so some clock is wrong
     is_ahead: bool = False  # its mote's stamp is, of the flight that fetched it
     is_in_doubt: bool = False  # the mote's time
+
+    @property
+    def is_home(self) -> bool:
+        return self.fate is Fate.HOME
+
+    def on_axis(self, is_dated: bool) -> float:
+        """As the times of a `Series`."""
+        return 1_000 * self.time.timestamp() if is_dated and self.time else self.at
 
     @property
     def is_undated(self) -> bool:
@@ -54,24 +63,25 @@ class ShownReading(NamedTuple):
 
 def shown_readings(
     archived: Iterable[Recovered],
-    offered: Iterable[LedgerEntry],
+    offered: Iterable[tuple[LedgerEntry, Fate]],
     metadata: SurveyMetadata,
     fetched_s: Mapping[str, float],
 ) -> list[ShownReading]:
     """Each once, in order. The archive's payload outweighs the ledger's, whose state is the newer."""
     shown = {
         one.reading: _show(
-            one.mote, one.at_s, one.state, True, one.payload, metadata, fetched_s[one.reading]
+            one.mote, one.at_s, one.state, Fate.HOME, one.payload, metadata, fetched_s[one.reading]
         )._replace(is_in_doubt=one.is_in_doubt)
         for one in archived
     }
-    for entry in offered:
+    away = []
+    for entry, fate in offered:
         if entry.reading in shown:
             shown[entry.reading] = shown[entry.reading]._replace(state=entry.state)
-        elif entry.outcome == "accepted":
+        elif fate is not Fate.HOME:
             at_s, mote, payload = entry.offer
-            shown[entry.reading] = _show(mote, at_s, entry.state, False, payload, metadata, inf)
-    return _in_order(list(shown.values()))
+            away.append(_show(mote, at_s, entry.state, fate, payload, metadata, inf))
+    return _in_order([*shown.values(), *away])
 
 
 def latest_of(readings: Sequence[ShownReading]) -> ShownReading:
@@ -138,7 +148,7 @@ def _show(
     mote: int,
     at_s: float,
     state: str,
-    is_archived: bool,
+    fate: Fate,
     payload: bytes,
     metadata: SurveyMetadata,
     fetched_s: float,
@@ -147,7 +157,7 @@ def _show(
     time = (profile and profile.time) or metadata.time_of(at_s)
     is_postdated = bool(profile) and _is_postdated(payload, at_s, metadata, fetched_s)
     ahead = is_ahead(at_s, fetched_s)
-    return ShownReading(mote, at_s / HOUR_S, state, is_archived, payload, profile, time, is_postdated, ahead)
+    return ShownReading(mote, at_s / HOUR_S, state, fate, payload, profile, time, is_postdated, ahead)
 
 
 class Series(NamedTuple):
@@ -163,14 +173,16 @@ class Series(NamedTuple):
         return [[profile[depth] if profile else None for profile in self.profiles] for depth in range(depths)]
 
 
-def series_of(readings: Sequence[ShownReading]) -> Series:
-    """Of two profiles at one time the first stays, as in an export."""
+def series_of(readings: Sequence[ShownReading], where: Whereabouts = "home") -> Series:
+    """Those that are elsewhere leave holes. Of two profiles at one time the first stays, as in an export."""
     measured = [(one, one.profile) for one in readings if one.profile and not one.is_undated]
     is_dated = all(one.time for one, _ in measured)
     by_time: dict[float, Sequence[float | None] | None] = {}
     for one, profile in measured:
-        time = 1_000 * one.time.timestamp() if is_dated and one.time else one.at
-        by_time.setdefault(time, profile.temperatures_c)
+        if one.fate.whereabouts == where:
+            by_time.setdefault(one.on_axis(is_dated), profile.temperatures_c)
+    if by_time:
+        by_time = {one.on_axis(is_dated): None for one, _ in measured} | by_time
     pairs = list(pairwise(sorted(by_time)))
     steps = [later - earlier for earlier, later in pairs]
     for number, (earlier, later) in enumerate(pairs):

@@ -15,14 +15,13 @@ from frostline.drone.verdicts import Verdict
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.geo.geography import UNKNOWN, Point
 from frostline.report.gaps import gaps_of_flights
-from frostline.report.pending import Cause, Waiting
+from frostline.report.pending import Waiting
 from frostline.watch.archive_view import ArchiveView
 from frostline.watch.mesh_view import MeshView
 from frostline.watch.motes import Defect, MoteFigures, Thresholds, mote_figures
 from frostline.watch.profiles import ShownReading, latest_of, shown_readings
 
 NOT_FETCHED: Literal["not fetched"] = "not fetched"  # later than the archive's last take-off
-_STOPPAGES = {cause.value[0] for cause in (Cause.SILENT, Cause.TOO_FEW)}  # they hold up the whole mesh
 
 
 class Hour(NamedTuple):
@@ -31,8 +30,9 @@ class Hour(NamedTuple):
     hour: int
     verdict: Verdict | Literal["not fetched"]
     archived: int
-    sealed_only: int  # in the mesh, and not in the archive. Only the testbed knows this and the next
+    sealed_only: int  # in the mesh, and not in the archive. Only the testbed knows this and the rest
     unsealed_only: int
+    missing: int  # lost or in doubt
 
 
 class HourSpan(NamedTuple):
@@ -86,24 +86,24 @@ class View:
             by_id = (mote for mote in range(len(self.motes)) if str(mote) == text)
             return next(by_id, self.mote_named(text))
         last = self.last_readings
-        return min(last, key=lambda mote: (last[mote].profile is None, mote), default=None)
+        offered = (entry.offer.mote for entry, _ in (self.mesh.ledger if self.mesh else ()))
+        return min(last or offered, key=lambda mote: (mote not in self.boreholes, mote), default=None)
 
     def mote_named(self, name: str) -> int | None:
         return next((mote for mote in range(len(self.motes)) if self.geography.name_of(mote) == name), None)
 
     @cached_property
-    def boreholes(self) -> list[int]:
-        """The motes that have any temperatures."""
-        return sorted(mote for mote, reading in self.last_readings.items() if reading.profile)
+    def boreholes(self) -> set[int]:
+        """The motes that have any temperatures in the archive."""
+        return {mote for mote, reading in self.last_readings.items() if reading.profile}
 
     @cached_property
     def last_readings(self) -> dict[int, ShownReading]:
-        """By mote, for those that have any: the profile that was measured last, or else the last reading."""
+        """By mote, of those that are home: the profile that was measured last, or else the last reading."""
         archived = self.archive.last_readings if self.archive else []
         fetched_s = self.archive.fetched_s if self.archive else {}
         by_mote = defaultdict(list)
-        offered = self.mesh.ledger if self.mesh else ()
-        for one in shown_readings(archived, offered, self.metadata, fetched_s):
+        for one in shown_readings(archived, (), self.metadata, fetched_s):
             by_mote[one.mote].append(one)
         return {mote: latest_of(readings) for mote, readings in by_mote.items()}
 
@@ -157,21 +157,31 @@ class View:
             return self.mesh.waiting
         return self.archive.waiting(self.survey) if self.archive else []
 
+    @cached_property
+    def stoppage(self) -> tuple[str, str] | None:
+        """What holds up the whole mesh, and its cure. No reading need be waiting yet."""
+        if self.mesh:
+            return self.mesh.stoppage.value if self.mesh.stoppage else None
+        return self.archive.stoppage(self.survey) if self.archive and self.survey else None
+
     @property
-    def stoppage(self) -> Waiting | None:
-        return next((line for line in self.waiting if line.cause in _STOPPAGES), None)
+    def hours_to_fly(self) -> float | None:
+        """None are left while nothing seals, since a new reading is then safe only once it is fetched."""
+        if self.next_flight is None:
+            return None
+        return min(self.next_flight.hours_left, 0) if self.stoppage else self.next_flight.hours_left
 
     @cached_property
     def hours(self) -> list[Hour]:
         """Every hour since the survey began. Only the archive can call one complete (promise 4)."""
         judged = {one.hour: one for one in self.archive.hours} if self.archive else {}
         later = Counter({one.hour: one.readings for one in self.archive.later_hours} if self.archive else {})
-        sealed = self.mesh.sealed_only if self.mesh else Counter[int]()
-        unsealed = self.mesh.unsealed_only if self.mesh else Counter[int]()
+        mesh = self.mesh
+        away = (mesh.sealed_only, mesh.unsealed_only, mesh.missing) if mesh else [Counter[int]()] * 3
         return [
-            Hour(hour, judged[hour].verdict, judged[hour].readings, sealed[hour], unsealed[hour])
+            Hour(hour, judged[hour].verdict, judged[hour].readings, *(counts[hour] for counts in away))
             if hour in judged
-            else Hour(hour, NOT_FETCHED, later[hour], sealed[hour], unsealed[hour])
+            else Hour(hour, NOT_FETCHED, later[hour], *(counts[hour] for counts in away))
             for hour in range(max(ceil(self.hour), len(judged) + len(later), 1))
         ]
 

@@ -68,7 +68,7 @@ class Watcher:
             return self._view
 
     def readings_of(self, view: View, mote: int) -> list[ShownReading]:
-        offered = [entry for entry in view.mesh.ledger if entry.offer.mote == mote] if view.mesh else []
+        offered = [pair for pair in view.mesh.ledger if pair[0].offer.mote == mote] if view.mesh else []
         if view.archive is None:
             return shown_readings([], offered, view.metadata, {})
         with open_archive(archive_at(self._sources.archive)) as archive:
