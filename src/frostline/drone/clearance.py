@@ -16,13 +16,22 @@ _STEP_M = 1.0  # between the places at which a leg is held against the ground
 _HIDDEN_M = 1.0  # a crest may rise so far between two of them, if its sides are no steeper than 63°
 
 
+def _places_along(path_m: Sequence[Point]) -> tuple[Floats, list[int]]:
+    """Each step of the way, and which of those are the path's own points."""
+    legs = [np.linspace(*leg, ceil(dist(*leg) / _STEP_M) + 1) for leg in pairwise(path_m) if dist(*leg)]
+    corners = np.cumsum([0, *(len(leg) - 1 for leg in legs)]).tolist()
+    return np.concatenate([[path_m[0]], *(leg[1:] for leg in legs)]), corners
+
+
+def is_ground_known(path_m: Sequence[Point], terrain: Terrain) -> bool:
+    return not np.isnan(terrain.known_heights_m(_places_along(path_m)[0])).any()
+
+
 def follow_ground(path_m: Sequence[Point], terrain: Terrain, height_m: float) -> Floats:
     """Rows of x, y and altitude: the path's own points, and as many between them as the ground calls for."""
-    legs = [np.linspace(*leg, ceil(dist(*leg) / _STEP_M) + 1) for leg in pairwise(path_m) if dist(*leg)]
-    places_m = np.concatenate([[path_m[0]], *(leg[1:] for leg in legs)])
+    places_m, corners = _places_along(path_m)
     lowest_m = maximum_filter1d(terrain.heights_m(places_m), 3) + height_m + _HIDDEN_M
     tolerance_m = (SLACK_M - _HIDDEN_M) / 2
-    corners = np.cumsum([0, *(len(leg) - 1 for leg in legs)]).tolist()
     kept = set(corners)
     # Douglas and Peucker's simplification, with the error measured straight up.
     spans = list(pairwise(corners))

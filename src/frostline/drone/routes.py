@@ -1,6 +1,6 @@
 """Where the drone flies, and so the order in which it meets motes. Places are metres east and north."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from itertools import pairwise
 from math import ceil, cos, dist, radians, sin
 
@@ -25,11 +25,17 @@ def lawnmower(positions_m: Sequence[Point], reach_m: float) -> list[Point]:
     ]
 
 
-def sweep(positions_m: Sequence[Point], reach_m: float, home_m: Point | None = None) -> list[Point]:
+def sweep(
+    positions_m: Sequence[Point],
+    reach_m: float,
+    home_m: Point | None = None,
+    can_be_flown: Callable[[Sequence[Point]], bool] = lambda _round_trip: True,
+) -> list[Point]:
     """A path that brings every mote within reach. Unlike a lawnmower's, it keeps to where they are.
 
     Its lanes have one of a dozen headings, and it begins at the outermost or at the nearest to home. Of all
-    those it makes the shortest round trip from home, which is by default the first mote.
+    those it makes the shortest round trip from home, which is by default the first mote. One that
+    `can_be_flown` comes before any other.
     """
     positions = np.array(positions_m)
     home_m = home_m or positions_m[0]
@@ -38,7 +44,8 @@ def sweep(positions_m: Sequence[Point], reach_m: float, home_m: Point | None = N
         turn = np.array([[cos(heading), -sin(heading)], [sin(heading), cos(heading)]])
         lanes = _lanes(positions @ turn, reach_m)
         paths += [_join(lanes, start) @ turn.T for start in (lanes[0][0], np.array(home_m) @ turn)]
-    shortest = min(paths, key=lambda path: round(length_of([home_m, *path, home_m])))
+    paths.sort(key=lambda path: round(length_of([home_m, *path, home_m])))
+    shortest = next((path for path in paths if can_be_flown([home_m, *path, home_m])), paths[0])
     return [(x, y) for x, y in shortest.round(2).tolist()]
 
 

@@ -8,21 +8,26 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import shapely
 from numpy.typing import ArrayLike, NDArray
 from scipy.interpolate import RectBivariateSpline
 from scipy.ndimage import map_coordinates
 
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
-from frostline.geo.geography import Geography
+from frostline.geo.false_ground import LOWEST_M, Cells, false_cells, highest_m, why_not_terrain
+from frostline.geo.geography import Geography, Point
 
 Floats = NDArray[np.float64]
 Bounds = tuple[float, float, float, float]  # west, south, east and north, in the site's metres
 
 _KNOTS = 17  # along each side of the bounds. Between them a spline follows any projection to a millimetre
 _CELLS_MAX = 100_000_000  # which take 400 MB
-_METRES = "", "m", "metre", "metres", "meter", "meters"
-_HEIGHTS_M = -500, 9_000  # of all land. Anything else is a void that the file does not declare
+_SAMPLED_CELLS = 256  # along each side of the whole file
+_METRES = "m", "metre", "metres", "meter", "meters"
+_USUAL_VOIDS = -32_768, -32_767, -9_999, 32_767, 65_535  # which a scale and an offset may turn into heights
+_COLOURS = "red", "green", "blue", "palette"
+_IMAGE_BANDS_MIN = 3
 
 
 @dataclass(frozen=True, eq=False)
@@ -33,8 +38,9 @@ class Terrain:
     origin: Origin
     bounds_m: Bounds
     cell_m: float  # the shorter side
-    cells_m: NDArray[np.float32]  # nan in a void
+    cells_m: Cells  # nan in a void
     row_and_column: Callable[[Floats, Floats], list[Floats]]
+    flaws_m: Floats  # the x and y of each cell of a pit, a spike or a void that the file does not declare
 
     def known_heights_m(self, places_m: ArrayLike) -> Floats:
         """Bilinear between the cells' centres, and nan where the model has none. The last axis is x and y."""
@@ -49,12 +55,21 @@ class Terrain:
         """A height that is not known is refused, since a guess could fly the drone into the ground."""
         heights_m = self.known_heights_m(places_m)
         if (voids := np.isnan(heights_m)).any():
-            place = Geography(self.origin).place_text(*np.asarray(places_m)[voids][0])
-            raise UserError(
-                f"{self.path} has no height at {place}; give a model that reaches beyond the site and its"
-                " take-offs, and fill its voids, as with gdal_fillnodata"
-            )
+            raise self._no_height(np.asarray(places_m)[voids][0])
         return heights_m
+
+    def require_sound(self, ground: shapely.Geometry) -> None:
+        """A model with a false height anywhere on the site is not trusted, wherever the drone would fly."""
+        if (is_on_it := shapely.contains_xy(ground, self.flaws_m)).any():
+            raise self._no_height(self.flaws_m[is_on_it][0])
+
+    def _no_height(self, place_m: Point) -> UserError:
+        return UserError(
+            f"{self.path} has no height at {Geography(self.origin).place_text(*place_m)}, or one that cannot"
+            " be the ground's: a void, a pit, a spike, or feet. Give a model in metres that reaches beyond"
+            " the site and its take-offs. Mark false cells as nodata, and fill its voids, as with"
+            " gdal_fillnodata"
+        )
 
 
 def load_terrain(path: Path, origin: Origin, bounds_m: Bounds) -> Terrain:
@@ -80,8 +95,7 @@ def _read(path: Path, model: Any, origin: Origin, bounds_m: Bounds) -> Terrain:
             f"{path}: it does not say where on the Earth it is; name its system,"
             f" as in: gdal_translate -a_srs EPSG:32632 {path} placed.tif"
         )
-    if (unit := model.units[0] or "").lower() not in _METRES:
-        raise UserError(f"{path}: its heights are in {unit}; give them in metres")
+    is_in_metres = _says_metres(path, model)
     west, south, east, north = bounds_m
     xs_m, ys_m = np.linspace(west, east, _KNOTS), np.linspace(south, north, _KNOTS)
     degrees = np.array([origin.locate(x_m, y_m) for x_m in xs_m for y_m in ys_m])
@@ -102,18 +116,60 @@ def _read(path: Path, model: Any, origin: Origin, bounds_m: Bounds) -> Terrain:
             f"{path} is too fine for so large a site; make it coarser, as with gdalwarp -r max -tr"
         )
     window = tuple((int(low), int(high)) for low, high in zip(first, stop, strict=True))
-    raw = model.read(1, window=window, masked=True, out_dtype=np.float32)
-    cells_m = raw.filled(np.nan) * np.float32(model.scales[0]) + np.float32(model.offsets[0])
-    cells_m[(cells_m < _HEIGHTS_M[0]) | (cells_m > _HEIGHTS_M[1])] = np.nan
     splines = [RectBivariateSpline(xs_m, ys_m, axis - low) for axis, low in zip(cells, first, strict=True)]
     cells_per_m = [
         (cells[:, -1, 0] - cells[:, 0, 0]) / (east - west),
         (cells[:, 0, -1] - cells[:, 0, 0]) / (north - south),
     ]
     cell_m = 1 / float(np.linalg.norm(cells_per_m, 2))
+    raw, cells_m = _values(model, window=window)
+    is_undeclared = np.isnan(raw) & (model.read_masks(1, window=window) > 0)
+    if not is_in_metres:
+        _, whole_m = _values(model, out_shape=tuple(min(side, _SAMPLED_CELLS) for side in model.shape))
+        if doubt := why_not_terrain(cells_m, whole_m, cell_m):
+            raise _in_doubt(path, doubt)
+    is_impossible = (cells_m < LOWEST_M) | (cells_m > highest_m(origin.longitude, origin.latitude))
+    cells_m[is_impossible] = np.nan
+    false = false_cells(cells_m, ((raw == 0) | (cells_m <= 0)) & ~np.isnan(cells_m), cell_m)
+    cells_m[false.enclosed | false.open] = np.nan
+    # Over one site, a plane fits the projection well enough to tell what lies on it.
+    knots = np.column_stack([*(cells.reshape(2, -1) - first[:, None]), np.ones(_KNOTS**2)])
+    to_metres = np.linalg.lstsq(knots, [(x_m, y_m) for x_m in xs_m for y_m in ys_m])[0]
+    flaws_m = np.argwhere(false.enclosed | is_impossible | is_undeclared) @ to_metres[:2] + to_metres[2]
     return Terrain(
-        path, origin, bounds_m, cell_m, cells_m, lambda x_m, y_m: [one.ev(x_m, y_m) for one in splines]
+        path, origin, bounds_m, cell_m, cells_m, lambda x, y: [one.ev(x, y) for one in splines], flaws_m
     )
+
+
+def _says_metres(path: Path, model: Any) -> bool:
+    """Few files name their unit. One that does not is refused if anything else that it says is amiss."""
+    if (unit := model.units[0] or "") and unit.lower() not in _METRES:
+        raise UserError(f"{path}: its heights are in {unit}; give them in metres")
+    if model.colorinterp[0].name in _COLOURS or model.dtypes[0].startswith("complex"):
+        raise UserError(f"{path}: not an elevation model, but an image; give a GeoTIFF of heights")
+    if unit:
+        return True
+    if model.count >= _IMAGE_BANDS_MIN:
+        raise _in_doubt(path, f"it has {model.count} bands, as an image has")
+    if model.dtypes[0].endswith("int8") and (model.scales[0], model.offsets[0]) == (1, 0):
+        raise _in_doubt(path, "its cells are single bytes, as in a hillshade, a mask or an image")
+    if model.crs.is_projected and model.crs.linear_units_factor[1] != 1:
+        raise _in_doubt(path, f"its map is in {model.crs.linear_units}, so its heights may be too")
+    return False
+
+
+def _in_doubt(path: Path, why: str) -> UserError:
+    return UserError(
+        f"{path} may be no elevation model in metres: {why}. Give one, or if these are heights in metres,"
+        f" say so, as in: rio edit-info --bidx 1 --units metre {path}"
+    )
+
+
+def _values(model: Any, **part: Any) -> tuple[Cells, Cells]:
+    """As they are stored, and in metres."""
+    raw = model.read(1, masked=True, out_dtype=np.float32, **part).filled(np.nan)
+    raw[np.isin(raw, _USUAL_VOIDS) | np.isinf(raw)] = np.nan
+    return raw, raw * np.float32(model.scales[0]) + np.float32(model.offsets[0])
 
 
 def bounds_around(places_m: ArrayLike, margin_m: float) -> Bounds:

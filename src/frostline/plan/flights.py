@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from scipy.spatial import KDTree
 
 from frostline.audit.record import Points
+from frostline.drone.clearance import is_ground_known
 from frostline.drone.missions import HEIGHT_M, SPEED_M_S, VISIT_S, Mission
 from frostline.drone.routes import length_of, longest_passes_m, met_along, stretch, sweep
 from frostline.errors import UserError
@@ -123,7 +124,7 @@ class Flights:
         lane_m, home_m = self._reach_m, self.take_offs_m[0]
         for _ in range(1 + _NARROWINGS):
             lane_m *= _LANE_SHARE
-            path_m = sweep(positions_m, lane_m, home_m)
+            path_m = self._sweep(range(len(positions_m)), lane_m)
             if self._reached([self._mission(path_m, drone.speed_m_s)]) == len(positions_m):
                 break
         wanted = math.ceil(survey.quorum / _ANSWERING_SHARE)
@@ -153,6 +154,9 @@ class Flights:
         notes = [f"Sorties take off and land at {places}."]
         if not self._drone.take_offs_m:
             notes[0] += " That is the most central mote; --take-off names where you will stand."
+        if self._terrain:
+            altitudes = "; ".join(f"{one:,.0f} m" for one in self._terrain.heights_m(self.take_offs_m))
+            notes.append(f"The model puts the ground there at {altitudes}; check that on a map or a GPS.")
         if self._drone.endurance_s == math.inf:
             notes.append("No endurance was given, so each flight is one sortie; --endurance-min splits them.")
         if any(len(flight.sorties) > 1 for flight in self.all):
@@ -179,7 +183,7 @@ class Flights:
 
         Radios that sleep must be called first, and a mote may come into reach just after a call has begun.
         """
-        path_m = sweep([self._positions_m[mote] for mote in motes], lane_m, self.take_offs_m[0])
+        path_m = self._sweep(motes, lane_m)
         visit_s = VISIT_S * _held_bytes(survey) / _held_bytes(_USUAL)
         in_reach_m = _IN_REACH_SHARE * self._reach_m
         met_m = np.sort(list(met_along(path_m, self._positions_m, self._reach_m).values()))
@@ -205,6 +209,15 @@ class Flights:
                 in_reach_m = min(passes_m[passes_m > 0].tolist(), default=in_reach_m)
         wait_s = max(self._longest_lull_s(sortie, dead) for sortie in sorties)
         return PlannedFlight(name, purpose, sorties, self._reached(sorties), 60 * (int(wait_s // 60) + 1))
+
+    def _sweep(self, motes: Sequence[int], lane_m: float) -> list[Point]:
+        """Lanes may stray beyond the site, as over the sea under a cliff, where the model has no height."""
+        return sweep(
+            [self._positions_m[mote] for mote in motes],
+            lane_m,
+            self.take_offs_m[0],
+            lambda path_m: not self._terrain or is_ground_known(path_m, self._terrain),
+        )
 
     def _mission(self, path_m: list[Point], speed_m_s: float) -> Mission:
         """From whichever take-off is nearest to its two ends."""

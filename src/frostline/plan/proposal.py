@@ -143,6 +143,8 @@ def read_proposal(
         proposal = _of_outline(path, options, origin)
     else:
         proposal = _of_layout(path, options, origin)
+    if proposal.terrain:
+        proposal.terrain.require_sound(proposal.site.ground)
     basin = proposal.site.basin
     if options.battery_j:
         basin = replace(basin, batteries_j=[options.battery_j] * len(basin))
