@@ -4,9 +4,10 @@ import json
 from pathlib import Path
 
 import pytest
-from pymavlink import mavwp
+from pymavlink import mavutil, mavwp
 
 from frostline.csv_files import rows_of, write_rows
+from frostline.drone.mission_path import path_of
 from frostline.errors import UserError
 from tests.support.bench import SIX
 from tests.support.commands import frostline, told_in_json
@@ -44,10 +45,12 @@ def test_a_flight_that_falls_short_leaves_a_mission_that_mends_it(tmp_path: Path
     mission.load(str(drone / "next.waypoints"))
     listed = [(float(row["latitude"]), float(row["longitude"])) for row in rows_of(drone / "next.csv")]
     assert [(one.x, one.y) for one in mission.wpoints[3:-2]] == listed
+    assert mission.wpoints[-1].command == mavutil.mavlink.MAV_CMD_NAV_RETURN_TO_LAUNCH
+    assert path_of(drone / "next.plan") == path_of(drone / "next.waypoints")
 
     mended = told_in_json("fly", run, "--route", drone / "next.waypoints", "--reach", 10)
     assert mended["new_readings"] and "undecodable" not in {hour["verdict"] for hour in mended["hours"]}
-    assert not (drone / "next.waypoints").exists()
+    assert not list(drone.glob("next.*"))
     assert_exported(run, tmp_path / "out", MOTES)
 
 

@@ -36,7 +36,7 @@ def test_each_sortie_fits_and_together_they_meet_every_mote(tongue: Proposal, tm
         write_mission(path := tmp_path / f"{name}.waypoints", sortie, origin)
         mission = mavwp.MAVWPLoader()
         mission.load(str(path))
-        _, take_off, speed, *waypoints, land = mission.wpoints
+        _, take_off, speed, *waypoints, land, _ = mission.wpoints
         assert (take_off.y, take_off.x) == (land.y, land.x) == origin.locate(*take_off_m)
         flown = [take_off, *waypoints, land]
         length_m = Geod(ellps="WGS84").line_length([one.y for one in flown], [one.x for one in flown])

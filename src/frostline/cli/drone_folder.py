@@ -7,7 +7,7 @@ import click
 
 from frostline.atomic_write import require_replaceable
 from frostline.cli.flight_report import VISITS_CSV
-from frostline.cli.next_route import NEXT_CSV, NEXT_DIGESTS, NEXT_MISSION, require_own_next_route
+from frostline.cli.next_route import NEXT_CSV, NEXT_DIGESTS, NEXT_MISSIONS, require_own_next_route
 from frostline.drone.archive import ARCHIVE, open_archive
 from frostline.drone.whereabouts import NOTE, note_folder
 from frostline.errors import UserError, writing
@@ -29,7 +29,7 @@ def delete_drone_folder(folder: Path, survey: Survey | None) -> None:
             if not survey or not archive.is_of(survey):
                 raise UserError(f"{archive.path} belongs to another survey; move it, or choose another --out")
         of_sqlite = (ARCHIVE + suffix for suffix in ("-wal", "-shm", "-journal", ""))
-        for name in NEXT_CSV, NEXT_MISSION, NEXT_DIGESTS, VISITS_CSV, *of_sqlite:
+        for name in NEXT_CSV, *NEXT_MISSIONS, NEXT_DIGESTS, VISITS_CSV, *of_sqlite:
             (folder / name).unlink(missing_ok=True)
         with suppress(OSError):  # it has other files too
             folder.rmdir()

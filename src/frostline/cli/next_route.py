@@ -11,15 +11,16 @@ from frostline.atomic_write import atomic_writes, in_the_way, sync
 from frostline.cli.flight_report import some
 from frostline.csv_files import write_rows
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
-from frostline.drone.missions import SUFFIX, VISIT_S, Mission, write_mission
+from frostline.drone.mission_files import PLAN, TEXT
+from frostline.drone.missions import VISIT_S, Mission, mission_text
 from frostline.drone.routes import where_next
 from frostline.errors import UserError, writing
 from frostline.formats.origin import Origin
 from frostline.geo.geography import Geography, Point
 
 NEXT_CSV = "next.csv"
-NEXT_MISSION = f"next{SUFFIX}"
-NEXT_DIGESTS = ".next-digests"  # of those two as a flight wrote them, since a team's own look the same
+NEXT_MISSIONS = f"next{TEXT}", f"next{PLAN}"
+NEXT_DIGESTS = ".next-digests"  # of those as a flight wrote them, since a team's own look the same
 _SPARE_WAYPOINTS = 3
 _HOLD_S = 3 * VISIT_S  # over each waypoint, so that a visit that breaks off can be begun afresh
 
@@ -31,7 +32,7 @@ def require_own_next_route(folder: Path) -> None:
 
 def _foreign_files(folder: Path) -> list[Path]:
     known = (folder / NEXT_DIGESTS).read_bytes() if (folder / NEXT_DIGESTS).exists() else b""
-    paths = filter(Path.is_file, (folder / NEXT_CSV, folder / NEXT_MISSION))
+    paths = filter(Path.is_file, (folder / name for name in (NEXT_CSV, *NEXT_MISSIONS)))
     return [path for path in paths if _digest_of(path) not in known]
 
 
@@ -49,7 +50,7 @@ def write_next_route(
     places = outcome.motes_wanted and outcome.motes_wanted + _SPARE_WAYPOINTS
     waypoints = where_next(placed, heard, untried, places) if untried and places else []
     foreign = _foreign_files(folder)  # which were saved there during the flight
-    for name in NEXT_CSV, NEXT_MISSION, NEXT_DIGESTS:
+    for name in NEXT_CSV, *NEXT_MISSIONS, NEXT_DIGESTS:
         if folder / name not in foreign:
             (folder / name).unlink(missing_ok=True)
     figures = None
@@ -71,8 +72,9 @@ def _write_route(folder: Path, waypoints: Sequence[Point], origin: Origin | None
         if origin:
             rows = [(*place_m, *origin.locate(*place_m)) for place_m in waypoints]
             write_rows(drafts[0], "x,y,longitude,latitude", rows)
-            drafts.append(draft(folder / NEXT_MISSION))
-            write_mission(drafts[1], mission, origin)
+            for name in NEXT_MISSIONS:
+                drafts.append(draft(folder / name))
+                drafts[-1].write_text(mission_text(Path(name).suffix, mission, origin))
         else:
             write_rows(drafts[0], "x,y", waypoints)
         (folder / NEXT_DIGESTS).write_bytes(b"\n".join(map(_digest_of, drafts)))
@@ -88,5 +90,10 @@ def advice_of(facts: Mapping[str, Any], geography: Geography, how: str = "") -> 
     words = [geography.place_text(*place_m) for place_m in waypoints]
     if not facts["next_mission"]:
         return f"fly over {some(words)}{how}"
-    mission = f"{Path(facts['folder']) / NEXT_MISSION}, {Mission(waypoints, hold_s=_HOLD_S).describe()}"
-    return f"fly over {some([f'({place})' for place in words])}{how}\nas a mission: {mission}"
+    text, plan = NEXT_MISSIONS
+    flown = Mission(waypoints, hold_s=_HOLD_S).describe()
+    return (
+        f"fly over {some([f'({place})' for place in words])}{how}\n"
+        f"as a mission from the first of them: {Path(facts['folder']) / text}, {flown}"
+        f" ({plan} for QGroundControl)"
+    )

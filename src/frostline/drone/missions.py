@@ -1,8 +1,8 @@
-"""A route as a mission for the drone's autopilot, in MAVLink's plain-text format (`QGC WPL 110`).
+"""A route as a mission for the drone's autopilot: take off, fly it, and return to launch.
 
-QGroundControl and Mission Planner both load it. A glacier may rise by a kilometre along one route. With an
-elevation model, each waypoint has an altitude above the take-off, which needs neither terrain data nor a
-vertical datum. Without one, heights are above the terrain, and the autopilot must know where that is.
+A glacier may rise by a kilometre along one route. With an elevation model, each waypoint has an altitude
+above the take-off, which needs neither terrain data nor a vertical datum. Without one, heights are above the
+terrain, and the ground station or the autopilot must know where that is.
 """
 
 from collections.abc import Sequence
@@ -16,31 +16,27 @@ import numpy as np
 from numpy.typing import NDArray
 
 from frostline.atomic_write import atomic_writes
+from frostline.drone.mission_files import PLAN, Command, Frame, Item, as_plan, as_text
 from frostline.drone.routes import length_of
-from frostline.errors import UserError, writing
+from frostline.errors import writing
 from frostline.formats.origin import Origin
 from frostline.geo.geography import Point
 
 if TYPE_CHECKING:
     from frostline.geo.terrain import Terrain
 
-SUFFIX = ".waypoints"
 HEIGHT_M = 30.0  # clear of seracs and masts, and low enough for a short-range radio
 SPEED_M_S = 10.0  # a multirotor's usual cruise
 VISIT_S = 3.0  # for each mote along a path, with 48 hours of 800 readings to fetch (docs/drone.md)
 
 _CLIMB_M_S, _DESCENT_M_S = 2.5, 1.5  # ArduCopter's defaults
-_HEADER = "QGC WPL 110"
-_ABOVE_SEA, _ABOVE_HOME, _ABOVE_TERRAIN = 0, 3, 10  # MAV_FRAME
-_WAYPOINT, _LAND, _TAKE_OFF, _CHANGE_SPEED = 16, 21, 22, 178  # MAV_CMD
 _GROUND_SPEED = 1  # the kind of speed that is changed
 _SAME_THROTTLE = -1
-_COMMAND, _LATITUDE, _LONGITUDE = 3, 8, 9  # columns
 
 
 @dataclass(frozen=True)
 class Mission:
-    """It takes off at the path's start, and flies straight back from its end to land there."""
+    """It takes off at the path's start, and flies straight back from its end before it returns to launch."""
 
     path_m: Sequence[Point]
     height_m: float = HEIGHT_M  # with a terrain: the least above the ground, anywhere on a leg
@@ -102,43 +98,25 @@ class Mission:
 
 
 def write_mission(path: Path, mission: Mission, origin: Origin) -> None:
+    """In the format that its suffix names."""
+    with writing(path), atomic_writes() as draft:
+        draft(path).write_text(mission_text(path.suffix, mission, origin))
+
+
+def mission_text(suffix: str, mission: Mission, origin: Origin) -> str:
     places = [
         (*origin.locate(x_m, y_m)[::-1], round(altitude_m - mission.ground_m, 2))
         for x_m, y_m, altitude_m in mission.waypoints_m.tolist()
     ]
-    *home, height_m = places[0]
-    frame = _ABOVE_HOME if mission.terrain else _ABOVE_TERRAIN
+    frame = Frame.ABOVE_HOME if mission.terrain else Frame.ABOVE_TERRAIN
+    take_off = Item(Command.NAV_TAKEOFF, Frame.ABOVE_HOME, (0, 0, 0, 0), *places[0])
+    home = take_off._replace(
+        command=Command.NAV_WAYPOINT, frame=Frame.ABOVE_SEA, altitude_m=round(mission.ground_m, 2)
+    )
     items = [
-        (
-            _ABOVE_SEA,
-            _WAYPOINT,
-            0,
-            0,
-            0,
-            0,
-            *home,
-            0,
-        ),  # the autopilot puts its own home here when it is armed
-        (_ABOVE_HOME, _TAKE_OFF, 0, 0, 0, 0, *home, height_m),
-        (_ABOVE_HOME, _CHANGE_SPEED, _GROUND_SPEED, mission.speed_m_s, _SAME_THROTTLE, 0, 0, 0, 0),
-        *((frame, _WAYPOINT, mission.hold_s, 0, 0, 0, *place) for place in places),
-        (_ABOVE_HOME, _LAND, 0, 0, 0, 0, *home, 0),
+        take_off,
+        Item(Command.DO_CHANGE_SPEED, Frame.MISSION, (_GROUND_SPEED, mission.speed_m_s, _SAME_THROTTLE, 0)),
+        *(Item(Command.NAV_WAYPOINT, frame, (mission.hold_s, 0, 0, 0), *place) for place in places),
+        Item(Command.NAV_RETURN_TO_LAUNCH, Frame.MISSION),
     ]
-    # Before an item come its number and whether it is the current one, and after it that the next follows.
-    lines = ["\t".join(map(str, (number, int(not number), *item, 1))) for number, item in enumerate(items)]
-    with writing(path), atomic_writes() as draft:
-        draft(path).write_text("\n".join([_HEADER, *lines, ""]))
-
-
-def read_waypoints(path: Path) -> list[Point]:
-    """The longitude and latitude of each waypoint of a mission, but for its home."""
-    try:
-        header, _, *lines = path.read_text().strip().splitlines()
-        rows = [line.split() for line in lines if line.strip()]
-        if header.strip() != _HEADER:
-            raise ValueError(header)
-        return [
-            (float(row[_LONGITUDE]), float(row[_LATITUDE])) for row in rows if int(row[_COMMAND]) == _WAYPOINT
-        ]
-    except (OSError, ValueError, IndexError) as error:
-        raise UserError(f"{path}: not a mission; give a file that begins with {_HEADER}") from error
+    return as_plan(home, items, mission.speed_m_s) if suffix == PLAN else as_text(home, items)

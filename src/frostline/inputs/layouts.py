@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from frostline.csv_files import write_rows
-from frostline.drone import missions
+from frostline.drone import mission_files, mission_path
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.geo.degrees import degree_keys, look_like_degrees, origin_of, origin_relating
@@ -33,6 +33,7 @@ _WRITTEN = ["id", "x", "y", "battery_j"]  # the first columns of `write_layout`
 _PLANNED = ["id", "name", "battery_j", "x", "y"]  # the fields of the motes in a plan's GeoPackage
 _PLANNED_WAYPOINT = re.compile(r"mote (\d+)( \(.*\))?", re.DOTALL)  # its `desc`
 _FEATURE_ID = "feature id"
+_ROUTE_MAX_M = 200_000  # from the origin. No site is so large, and no flat map
 _HEADERS = "id,x,y in metres, or name,longitude,latitude; either may have battery_j too"
 
 
@@ -101,8 +102,8 @@ def write_layout(path: Path, layout: Layout) -> None:
 
 def load_route(path: Path, origin: Origin | None) -> list[Point]:
     """The waypoints of a mission or of a CSV, in the metres of the survey that has this origin."""
-    if path.suffix == missions.SUFFIX:
-        rows, places = [], missions.read_waypoints(path)
+    if mission_files.is_mission(path):
+        rows, places = [], mission_path.path_of(path)
     else:
         rows = list(read_rows(path, "--route ", "x,y or longitude,latitude", _is_header_of_a_route))
         places = degrees_in(rows)
@@ -115,6 +116,12 @@ def load_route(path: Path, origin: Origin | None) -> list[Point]:
         raise UserError(
             f"{path} is in degrees, and this survey has no place on the Earth; give x,y in metres"
         )
+    for longitude, latitude in places:
+        if (away_m := math.hypot(*origin.metres(longitude, latitude))) > _ROUTE_MAX_M:
+            raise UserError(
+                f"{path}: longitude {longitude:g} and latitude {latitude:g} is {away_m / 1_000:,.0f} km"
+                " from the survey; mend that place, whose two numbers may be exchanged"
+            )
     return [origin.metres(*place) for place in places]
 
 

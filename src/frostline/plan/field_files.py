@@ -6,7 +6,8 @@ from pathlib import Path
 import numpy as np
 import shapely
 
-from frostline.drone.missions import SUFFIX, write_mission
+from frostline.drone.mission_files import PLAN, TEXT
+from frostline.drone.missions import write_mission
 from frostline.formats.origin import Origin
 from frostline.geo import gdal
 from frostline.geo.gdal import Feature
@@ -22,9 +23,9 @@ def write_field_files(plan: SurveyPlan, flights: Flights) -> list[Path]:
     if not origin:
         return []
     sorties = {name: one for flight in flights.all for name, one in flight.named_sorties.items()}
-    missions = [plan.out / f"{name}{SUFFIX}" for name in sorties]
-    for path, sortie in zip(missions, sorties.values(), strict=True):
-        write_mission(path, sortie, origin)
+    missions = [plan.out / f"{name}{suffix}" for name in sorties for suffix in (TEXT, PLAN)]
+    for path in missions:
+        write_mission(path, sorties[path.stem], origin)
     if not gdal.is_installed():
         return missions
     motes = _motes(plan)
