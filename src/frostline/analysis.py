@@ -16,9 +16,11 @@ from frostline.drone.archive import Archive, open_archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.decode import HourSummary, Recovered
 from frostline.drone.exports.boreholes import (
+    Flag,
     LeftOut,
     Measurement,
     measurements_of,
+    name_flags,
     name_left_out,
     name_times_in_doubt,
 )
@@ -39,6 +41,7 @@ if TYPE_CHECKING:
     import xarray
 
 _VERDICTS = pd.CategoricalDtype(get_args(Verdict))
+_FLAGS = pd.CategoricalDtype(["", *get_args(Flag.__annotations__["flag"])])
 _TIME = "datetime64[s, UTC]"
 _OF_A_MOTE = ["name", "longitude", "latitude", "x", "y"]
 _CELLS_MAX = 1 << 27  # of a dataset, so 1 GB. Motes that measure at different times multiply its size
@@ -70,14 +73,15 @@ class _Measurements(NamedTuple):
     """The profiles of the motes that were loaded."""
 
     found: list[Measurement]  # by mote and then time
-    lacking: list[int]  # the motes with a profile that was left out, as undated or as clashing
+    lacking: list[int]  # the motes with a profile that is in conflict, or may be of any time
 
 
 class SurveyData:
     """What an archive held at one instant. Each table is a `pandas.DataFrame`, and times are in UTC.
 
     `temperatures` has a row for each value, `readings` for each payload, `hours` for each survey hour and
-    `motes` for each mote. `borehole` gives one mote's temperatures by time and depth, and `to_xarray` all.
+    `motes` for each mote. `flags` has what is no plain measurement. `borehole` gives one mote's temperatures
+    by time and depth, and `to_xarray` all.
     """
 
     def __init__(self, path: Path, given: SurveyMetadata, motes: Iterable[int | str] | None = None) -> None:
@@ -128,7 +132,20 @@ class SurveyData:
         table = profiles.iloc[np.repeat(np.arange(len(profiles)), len(depths_m))].copy()
         table.insert(2, "depth_m", np.tile(depths_m, len(profiles)))
         table.insert(3, "temperature_c", values_c.ravel())
+        flags = np.full(values_c.shape, "", object)
+        for row, one in enumerate(self._measurements.found):
+            for flag in one.flags:
+                flags[row, slice(None) if flag.depth_m is None else depths_m.index(flag.depth_m)] = flag.flag
+        table["flag"] = pd.Categorical(flags.ravel(), dtype=_FLAGS)
         return table.sort_index(kind="stable")
+
+    @cached_property
+    def flags(self) -> pd.DataFrame:
+        """Error codes, the rival values of each conflict, and impossible times, as the sensors gave them."""
+        flags = [flag for one in self._measurements.found for flag in one.flags]
+        types = {"mote": int, "time": _TIME, "depth_m": float, "value_c": float, "flag": _FLAGS}
+        table = pd.DataFrame(flags, columns=Flag._fields).astype(types)
+        return table.set_index("time").sort_index(kind="stable")
 
     def borehole(self, mote: int | str) -> pd.DataFrame:
         """The °C of the mote with this id or name: a row for each time, and a column for each depth."""
@@ -225,12 +242,15 @@ class SurveyData:
         found, lacking = [], []
         for mote, readings in self._readings.items():
             its_own: LeftOut = Counter()
-            found += measurements_of(readings, self._metadata, self._probe, its_own)
+            series = measurements_of(readings, self._metadata, self._probe, its_own)
+            found += series
             left_out += its_own
-            if its_own["clashing"] or its_own["undated"]:
+            if its_own["clashing"] or its_own["undated"] or any(one.is_in_doubt for one in series):
                 lacking.append(mote)
         for words in name_left_out(left_out["other_payloads"], left_out["clashing"], left_out["undated"]):
             warnings.warn(f"only in `readings`: {words}", SurveyWarning, stacklevel=6)
+        for line in name_flags(flag for one in found for flag in one.flags):
+            warnings.warn(f"{line}; see `flags`", SurveyWarning, stacklevel=6)
         return _Measurements(found, lacking)
 
     @cached_property
@@ -239,9 +259,19 @@ class SurveyData:
         depths_m, found = self._probe.depths_m, self._measurements.found
         times = pd.DatetimeIndex([one.time for one in found], dtype=_TIME)
         values_c = np.array([one.temperatures_c for one in found], float).reshape(-1, len(depths_m))
-        table = self._table_of([one.reading for one in found], times)
+        table = self._table_of(list(map(self._least_sure, found)), times)
         table["time_in_doubt"] = np.array([one.is_in_doubt for one in found], bool)
         return table, values_c, depths_m
+
+    def _least_sure(self, measurement: Measurement) -> Recovered:
+        """A profile that was merged is sealed, or of a complete hour, only if all its readings are."""
+        if not measurement.merged:
+            return measurement.reading
+        readings = measurement.reading, *measurement.merged
+        least = min(
+            readings, key=lambda one: self.hours["verdict"].get(int(one.at_s // HOUR_S)) == "complete"
+        )
+        return least._replace(state="sealed" if all(one.state == "sealed" for one in readings) else "pending")
 
     def _table_of(self, readings: list[Recovered], times: pd.DatetimeIndex) -> pd.DataFrame:
         motes = self.motes.loc[[one.mote for one in readings]]

@@ -67,7 +67,7 @@ def test_values_come_with_their_dates_verdicts_and_places(tmp_path: Path) -> Non
     assert table[table.depth_m == 0.5].loc[after(1.5)].to_dict() == {
         "mote": 1, "name": "mote-1", "depth_m": 0.5, "temperature_c": -2, "state": "sealed", "hour": 1,
         "verdict": "complete", "longitude": longitude, "latitude": latitude, "x": 300, "y": 400,
-        "time_in_doubt": False,
+        "time_in_doubt": False, "flag": "",
     }  # fmt: skip
     assert list(data.readings.payload.items()) == [(after(at), raw) for at, _, raw in sorted(READINGS)]
     assert list(data.hours.time) == list(map(after, range(4))) and list(data.hours.readings) == [1, 1, 2, 0]
@@ -126,7 +126,7 @@ def test_a_gap_may_hide_rows_of_a_loggers_old_file(tmp_path: Path, survey: Surve
     assert data.to_xarray("1D").complete.values.tolist() == [[since == 0]]
 
 
-@pytest.mark.filterwarnings("ignore:only in `readings`")
+@pytest.mark.filterwarnings("ignore:only in `readings`", "ignore:CONFLICT")
 @pytest.mark.parametrize(("at", "own_time"), [(0, None), (0.6, after(0.25))], ids=["undated", "clashing"])
 def test_no_period_is_complete_that_may_lack_a_profile_that_was_left_out(tmp_path, at, own_time) -> None:
     data = load(flown(tmp_path, readings=[*READINGS, (at, 0, PROBE.pack([9, 9, 9], own_time))]))
@@ -144,7 +144,9 @@ def test_repeats_count_once_and_what_no_series_can_hold_is_named(tmp_path: Path)
     data = load(flown(tmp_path, readings=READINGS + others))
     with pytest.warns(SurveyWarning) as said:
         assert list(data.borehole(0)[0]) == [4, 6, 8]
-    assert [str(one.message).split()[3:5] for one in said] == [["1", "payloads"], ["1", "profiles"]]
+    *left_out, conflict = (str(one.message) for one in said)
+    assert [words.split()[3:5] for words in left_out] == [["1", "payloads"], ["1", "profiles"]]
+    assert conflict.startswith("CONFLICT: mote 0 at 2026-08-01T06:15")
     assert len(data.readings) == 7
 
 

@@ -264,8 +264,9 @@ def test_every_profile_is_on_a_line_or_has_a_marker_when_a_logger_changes_its_in
     path: Path, figure
 ) -> None:
     hours = [*range(1, 401), *range(406, 526, 6), 600, *range(700, 720)]
-    record_flight(path, SURVEY, 720, HEALTHY, readings=[(hour, 0, PROBE.pack([hour] * 3)) for hour in hours])
+    record_flight(path, SURVEY, 720, HEALTHY, readings=[(at, 0, PROBE.pack([at / 16] * 3)) for at in hours])
     curve = Watched(path, PROBE).state(mote=0, compare=1)["figures"][figure]["data"][0]
+    curve["y"] = [one and 16 * one for one in curve["y"]]
     lines = [list(line) for is_gap, line in groupby(curve["y"], lambda one: one is None) if not is_gap]
     assert lines == [hours[:420], [600], hours[-20:]]
     assert "markers" in curve["mode"]
@@ -290,9 +291,9 @@ def test_a_mote_that_is_off_the_roster_is_not_counted_as_spare(path: Path, tmp_p
     ],
 )
 def test_no_line_bridges_the_gaps_of_a_logger_that_works_in_fits(path: Path, hours: list[int]) -> None:
-    record_flight(path, SURVEY, 400, HEALTHY, readings=[(hour, 0, PROBE.pack([hour] * 3)) for hour in hours])
+    record_flight(path, SURVEY, 400, HEALTHY, readings=[(at, 0, PROBE.pack([at / 16] * 3)) for at in hours])
     curve = Watched(path, PROBE).traces("temperatures", mote=0)["0 m"]["y"]
-    joined = [pair for pair in pairwise(curve) if None not in pair]
+    joined = [(16 * pair[0], 16 * pair[1]) for pair in pairwise(curve) if None not in pair]
     assert joined == [(earlier, later) for earlier, later in pairwise(hours) if later == earlier + 1]
 
 
@@ -330,13 +331,17 @@ def test_compared_means_are_of_the_same_instants(path: Path, fails_at: int, unti
         {hour: one for hour, one in profiles.items() if not 10 < hour < 40},
         {hour + 0.5: [hour + 0.5] * 3 for hour in profiles if hour < 50 or hour % 5 == 0},
     ]
-    readings = [(at, mote, PROBE.pack(one)) for mote, of in enumerate(loggers) for at, one in of.items()]
+    readings = [
+        (at, mote, PROBE.pack([value and value - 50 for value in one]))
+        for mote, of in enumerate(loggers)
+        for at, one in of.items()
+    ]
     record_flight(path, SURVEY, 101, HEALTHY, readings=readings)
     first, *others = (one["x"] for one in Watched(path, PROBE).traces("means", compare="0,1,2").values())
     shared = [at for at in loggers[2] if at < 10 or 40 < at < until]
     hours_each = [1 if at < 50 else 3 if at == 50.5 else 5 for at in shared]
     assert first == pytest.approx(
-        [fmean(shared, hours_each)] * sensors, abs=1e-4
+        [fmean(shared, hours_each) - 50] * sensors, abs=1e-4
     )  # none if it lacks over 30%
     assert others == [[first[0]] * 3] * 2
 

@@ -5,6 +5,7 @@ from typing import Any
 
 import jinja2
 
+from frostline.drone.exports.boreholes import name_flags
 from frostline.report.fates import tally
 from frostline.watch import figures
 from frostline.watch.map_figure import layers_of, map_figure
@@ -47,6 +48,7 @@ def page_state(
         "has_means": by_depth is not None,
         "not_compared": sum(not one.is_home for its_own in of_each.values() for one in its_own),
         "curves": figures.depth_colours(depths_m) if temperatures else {},
+        "flags": list(name_flags(flag for one in readings for flag in one.flags)),
         "fates": tally(one.fate for one in readings),
         "traces": the_map["data"] if the_map else [],
         "view": view,

@@ -1,5 +1,6 @@
 """One mote's readings, and the temperatures in them if the payload is declared."""
 
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
@@ -8,6 +9,7 @@ from math import inf
 from typing import NamedTuple
 
 from frostline.drone.decode import Recovered
+from frostline.drone.exports.boreholes import Flag, measurements_of, merge_by_depth
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.errors import Malformed
 from frostline.formats.probe import Profile, own_time_s
@@ -30,11 +32,12 @@ class ShownReading(NamedTuple):
     state: str
     fate: Fate
     payload: bytes
-    profile: Profile | None  # if the payload was packed for the declared depths
+    profile: Profile | None  # if the payload was packed for the declared depths. It has no error code
     time: datetime | None  # the sensor's own, or else the mote's stamp if hour 0 is known
     is_postdated: bool  # its time is well after its mote or the drone took it, so some clock is wrong
     is_ahead: bool = False  # its mote's stamp is, of the flight that fetched it
     is_in_doubt: bool = False  # the mote's time
+    flags: Sequence[Flag] = ()
 
     @property
     def is_home(self) -> bool:
@@ -46,7 +49,9 @@ class ShownReading(NamedTuple):
 
     @property
     def is_undated(self) -> bool:
-        """Neither the sensor nor the mote's clock gave a time, so it is in no series."""
+        """Neither the sensor nor the mote's clock gave a time that can be right, so it is in no series."""
+        if any(one.flag == "impossible_time" for one in self.flags):
+            return True
         return not (self.profile and self.profile.time) and (self.is_in_doubt or is_clamped(self.at * HOUR_S))
 
     @property
@@ -66,6 +71,7 @@ def shown_readings(
     offered: Iterable[tuple[LedgerEntry, Fate]],
     metadata: SurveyMetadata,
     fetched_s: Mapping[str, float],
+    flags: Iterable[Flag] = (),
 ) -> list[ShownReading]:
     """Each once, in order. The archive's payload outweighs the ledger's, whose state is the newer."""
     shown = {
@@ -74,6 +80,8 @@ def shown_readings(
         )._replace(is_in_doubt=one.is_in_doubt)
         for one in archived
     }
+    for flag in flags:
+        shown[flag.reading] = shown[flag.reading]._replace(flags=[*shown[flag.reading].flags, flag])
     away = []
     for entry, fate in offered:
         if entry.reading in shown:
@@ -82,6 +90,22 @@ def shown_readings(
             at_s, mote, payload = entry.offer
             away.append(_show(mote, at_s, entry.state, fate, payload, metadata, inf))
     return _in_order([*shown.values(), *away])
+
+
+def flags_of(archived: Iterable[Recovered], metadata: SurveyMetadata) -> list[Flag]:
+    """Of one mote, as in an export. In a survey without dates, only a sensor can give a time."""
+    if metadata.probe is None:
+        return []
+    if metadata.start is None:
+        archived = (one for one in archived if own_time_s(one.payload))
+    found = measurements_of(archived, metadata, metadata.probe, Counter())
+    return [flag for one in found for flag in one.flags]
+
+
+def _merged(readings: Iterable[ShownReading]) -> tuple[float | None, ...]:
+    """Of one time, as in an export."""
+    in_turn = sorted(readings, key=lambda one: (one.is_in_doubt, one.at))
+    return merge_by_depth(one.profile.temperatures_c for one in in_turn if one.profile)
 
 
 def latest_of(readings: Sequence[ShownReading]) -> ShownReading:
@@ -93,7 +117,10 @@ def latest_of(readings: Sequence[ShownReading]) -> ShownReading:
         return readings[-1]
     measured = _in_order([one for one in measured if not one.is_postdated] or measured)
     last = measured[-1]
-    return next(one for one in measured if one.time == last.time) if last.time else last
+    if not (last.time and last.profile):
+        return last
+    its_own = [one for one in measured if one.time == last.time]
+    return its_own[0]._replace(profile=last.profile._replace(temperatures_c=_merged(its_own)))
 
 
 def may_be_latest(
@@ -115,7 +142,9 @@ def may_be_latest(
         )
         for latest_first in every, plausible:
             kept.update(islice((one for one in latest_first if _profile_in(one.payload, metadata)), 1))
-    return [one for one in readings if one in kept]
+    times_s = {own_time_s(one.payload) for one in kept} - {0}  # other loggers' depths of the same time
+    stamps_s = {one.at_s for one in kept if not own_time_s(one.payload)}
+    return [one for one in readings if own_time_s(one.payload) in times_s or one.at_s in stamps_s]
 
 
 def _in_order(readings: list[ShownReading]) -> list[ShownReading]:
@@ -140,7 +169,9 @@ def _is_postdated(payload: bytes, at_s: float, metadata: SurveyMetadata, fetched
 
 def _profile_in(payload: bytes, metadata: SurveyMetadata) -> Profile | None:
     with suppress(Malformed):
-        return metadata.probe.unpack(payload) if metadata.probe else None
+        if metadata.probe:
+            profile = metadata.probe.unpack(payload)
+            return profile._replace(temperatures_c=profile.measured_c)
     return None
 
 
@@ -174,15 +205,17 @@ class Series(NamedTuple):
 
 
 def series_of(readings: Sequence[ShownReading], where: Whereabouts = "home") -> Series:
-    """Those that are elsewhere leave holes. Of two profiles at one time the first stays, as in an export."""
-    measured = [(one, one.profile) for one in readings if one.profile and not one.is_undated]
-    is_dated = all(one.time for one, _ in measured)
-    by_time: dict[float, Sequence[float | None] | None] = {}
-    for one, profile in measured:
+    """Those that are elsewhere leave holes. Profiles of one time merge by depth."""
+    measured = [one for one in readings if one.profile and not one.is_undated]
+    is_dated = all(one.time for one in measured)
+    chosen = defaultdict(list)
+    for one in measured:
         if one.fate.whereabouts == where:
-            by_time.setdefault(one.on_axis(is_dated), profile.temperatures_c)
-    if by_time:
-        by_time = {one.on_axis(is_dated): None for one, _ in measured} | by_time
+            chosen[one.on_axis(is_dated)].append(one)
+    by_time: dict[float, Sequence[float | None] | None] = {}
+    if chosen:
+        by_time |= dict.fromkeys(one.on_axis(is_dated) for one in measured)
+        by_time |= {time: _merged(its_own) for time, its_own in chosen.items()}
     pairs = list(pairwise(sorted(by_time)))
     steps = [later - earlier for earlier, later in pairs]
     for number, (earlier, later) in enumerate(pairs):

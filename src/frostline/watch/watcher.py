@@ -22,7 +22,7 @@ from frostline.watch.archive_view import ArchiveView
 from frostline.watch.follower import RunFollower
 from frostline.watch.mesh_view import MeshView, Phase
 from frostline.watch.motes import Thresholds
-from frostline.watch.profiles import ShownReading, shown_readings
+from frostline.watch.profiles import ShownReading, flags_of, shown_readings
 from frostline.watch.view import View
 
 _CLOCK_DECIMALS = 2  # of an hour, so that a real survey's view lasts 36 s
@@ -71,9 +71,10 @@ class Watcher:
         offered = [pair for pair in view.mesh.ledger if pair[0].offer.mote == mote] if view.mesh else []
         if view.archive is None:
             return shown_readings([], offered, view.metadata, {})
-        with open_archive(archive_at(self._sources.archive)) as archive:
+        with open_archive(archive_at(self._sources.archive)) as archive, archive.snapshot():
             fetched_s = view.archive.fetch_times_s(archive, mote)
-            return shown_readings(archive.readings_of(mote), offered, view.metadata, fetched_s)
+            archived = list(archive.readings_of(mote))
+        return shown_readings(archived, offered, view.metadata, fetched_s, flags_of(archived, view.metadata))
 
     def _declared(self) -> SurveyMetadata:
         survey = self._survey
