@@ -65,9 +65,13 @@ class Basis:
             raise ValueError(f"{len(vectors)} bytes are not whole vectors of {size}")
         return rank_deficit(self._rows, self._pivots, size, vectors) if self.rank < size else 0
 
+    def free_columns(self) -> list[int]:
+        """Those without a pivot."""
+        return [column for column in range(self.generation_size) if column not in self._pivots]
+
     def null_vector(self, weights: bytes) -> bytes:
         """A vector orthogonal to the span's coefficients, and uniformly random if the weights are."""
-        free = [column for column in range(self.generation_size) if column not in self._pivots]
+        free = self.free_columns()
         if not self.rank or not free:
             return weights if free else bytes(self.generation_size)
         columns = b"".join([self._rows[column :: self._length] for column in free])

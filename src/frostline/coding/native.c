@@ -53,25 +53,31 @@ sum_lanes(const uint8_t *total, const uint8_t *weights, size_t count, const uint
 
 /* The last lanes overlap those before them, so they are summed first and stored last. */
 __attribute__((target("avx2"))) static void
-add_by_shuffles(uint8_t *total, const uint8_t *weights, size_t count, const uint8_t *rows, size_t length) {
+add_by_shuffles(uint8_t *total, const uint8_t *weights, size_t count, const uint8_t *rows, size_t length,
+                size_t stride) {
     size_t last = length - LANES;
-    __m256i tail = sum_lanes(total + last, weights, count, rows + last, length);
+    __m256i tail = sum_lanes(total + last, weights, count, rows + last, stride);
     for (size_t at = 0; at < last; at += LANES)
-        STORE(total + at, sum_lanes(total + at, weights, count, rows + at, length));
+        STORE(total + at, sum_lanes(total + at, weights, count, rows + at, stride));
     STORE(total + last, tail);
 }
 #endif
 
-/* Add each of `count` rows, times its weight, to `total`. */
-static void add_rows(uint8_t *total, const uint8_t *weights, size_t count, const uint8_t *rows, size_t length) {
+/* Add each of `count` rows, which begin `stride` apart, times its weight, to `total`. */
+static void add_parts(uint8_t *total, const uint8_t *weights, size_t count, const uint8_t *rows, size_t length,
+                      size_t stride) {
 #ifdef MAY_SHUFFLE
     if (can_shuffle && length >= LANES) {
-        add_by_shuffles(total, weights, count, rows, length);
+        add_by_shuffles(total, weights, count, rows, length, stride);
         return;
     }
 #endif
-    for (size_t place = 0; place < count; place++, rows += length)
+    for (size_t place = 0; place < count; place++, rows += stride)
         for (size_t at = 0; at < length; at++) total[at] ^= products[weights[place]][rows[at]];
+}
+
+static void add_rows(uint8_t *total, const uint8_t *weights, size_t count, const uint8_t *rows, size_t length) {
+    add_parts(total, weights, count, rows, length, length);
 }
 
 typedef struct {
@@ -245,7 +251,60 @@ static PyObject *inconsistent_rows(PyObject *Py_UNUSED(module), PyObject *args) 
     return places;
 }
 
+/* Reduce `row`, which lies just after the `rank` rows of an echelon, and take it into that if it adds rank.
+ * Columns before `done` all have pivots, so no row has anything there but its own leading one. */
+static int extend(uint8_t *rows, size_t *pivots, uint8_t *weights, size_t rank, size_t done, size_t width,
+                  size_t length) {
+    uint8_t *row = rows + rank * length;
+    for (size_t place = 0; place < rank; place++) weights[place] = row[pivots[place]];
+    memset(row, 0, done);
+    add_parts(row + done, weights, rank, rows + done, length - done, length);
+    size_t pivot = done;
+    while (pivot < width && !row[pivot]) pivot++;
+    if (pivot == width) return 0;
+    const uint8_t *scale = products[inverses[row[pivot]]];
+    for (size_t at = pivot; at < length; at++) row[at] = scale[row[at]];
+    for (uint8_t *earlier = rows + pivot; earlier < row; earlier += length) {
+        uint8_t weight = *earlier;
+        if (weight) add_rows(earlier, &weight, 1, row + pivot, length - pivot);
+    }
+    pivots[rank] = pivot;
+    return 1;
+}
+
+static PyObject *eliminate_rows(const uint8_t *given, size_t count, size_t width, size_t length) {
+    size_t most = count < width ? count : width, rank = 0, done = 0;
+    size_t *pivots = PyMem_Calloc(1, most * (sizeof *pivots + 1 + length) + width + 1);
+    if (!pivots) return PyErr_NoMemory();
+    uint8_t *weights = (uint8_t *)(pivots + most), *rows = weights + most, *has_pivot = rows + most * length;
+    PyObject *sources = PyDict_New();
+    for (size_t place = 0; sources && place < count && rank < width; place++) {
+        memcpy(rows + rank * length, given + place * length, length);
+        if (!extend(rows, pivots, weights, rank, done, width, length)) continue;
+        PyObject *pivot = PyLong_FromSize_t(pivots[rank]), *source = PyLong_FromSize_t(place);
+        if (!pivot || !source || PyDict_SetItem(sources, pivot, source)) Py_CLEAR(sources);
+        Py_XDECREF(pivot);
+        Py_XDECREF(source);
+        for (has_pivot[pivots[rank++]] = 1; has_pivot[done];) done++;
+    }
+    PyObject *result = sources ? Py_BuildValue("y#N", rows, (Py_ssize_t)(rank * length), sources) : NULL;
+    PyMem_Free(pivots);
+    return result;
+}
+
+static PyObject *eliminate(PyObject *Py_UNUSED(module), PyObject *args) {
+    Py_buffer rows;
+    Py_ssize_t width, length;
+    if (!PyArg_ParseTuple(args, "y*nn", &rows, &width, &length)) return NULL;
+    PyObject *result = width >= 0 && width <= length && length > 0 && rows.len % length == 0
+                           ? eliminate_rows(rows.buf, rows.len / length, width, length)
+                           : refuse("these are not whole rows of this width");
+    PyBuffer_Release(&rows);
+    return result;
+}
+
 static PyMethodDef kernels[] = {
+    {"eliminate", eliminate, METH_VARARGS, NULL},
     {"combine", combine, METH_VARARGS, NULL},
     {"absorb", absorb, METH_VARARGS, NULL},
     {"rank_deficit", rank_deficit, METH_VARARGS, NULL},

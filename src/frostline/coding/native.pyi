@@ -1,3 +1,3 @@
-from frostline.coding.reference import absorb, combine, inconsistent_rows, rank_deficit, solve
+from frostline.coding.reference import absorb, combine, eliminate, inconsistent_rows, rank_deficit, solve
 
-__all__ = ["absorb", "combine", "inconsistent_rows", "rank_deficit", "solve"]
+__all__ = ["absorb", "combine", "eliminate", "inconsistent_rows", "rank_deficit", "solve"]

@@ -70,6 +70,30 @@ def inconsistent_rows(rows: bytes | bytearray, size: int, content: bytes, /) -> 
     return [place for place, row in enumerate(codewords) if combine(row[:size], content) != row[size:]]
 
 
+def eliminate(rows: bytes | bytearray, size: int, length: int, /) -> tuple[bytes, dict[int, int]]:
+    """The reduced form of rows with any number of coefficients, taken in order until they reach full rank.
+
+    Its rows are in the order in which they were found. For each, the table has its pivot, and the place of
+    the given row that added that rank.
+    """
+    if not 0 <= size <= length or length < 1 or len(rows) % length:
+        raise ValueError("these are not whole rows of this width")
+    echelon = b""
+    sources: dict[int, int] = {}
+    for place in range(len(rows) // length):
+        if len(sources) == size:
+            break
+        row = bytes(rows[place * length : (place + 1) * length])
+        if sources:
+            row = _add(row, combine(bytes(row[pivot] for pivot in sources), echelon))
+        if (pivot := length - len(row.lstrip(b"\0"))) < size:
+            row = row.translate(PRODUCTS[inverse(row[pivot])])
+            multiples = [row.translate(PRODUCTS[factor]) for factor in echelon[pivot::length]]
+            echelon = _add(echelon, b"".join(multiples)) + row
+            sources[pivot] = place
+    return echelon, sources
+
+
 def _codewords(rows: bytes | bytearray, size: int, length: int) -> Iterator[bytes]:
     if not 1 <= size <= min(length, GENERATION_SIZE_MAX) or len(rows) % length:
         raise ValueError("these are not whole codewords of this generation size")

@@ -27,6 +27,9 @@ class Coding:
         """The slices in a batch, and so the independent sums that decode it."""
         return self.generation_size * self.slices
 
+    def has_row(self, row: int) -> bool:
+        return 0 <= row < (self.rows or (1 << 8 * self.degree) - 1)
+
     def rows_of(self, row: int) -> list[int]:
         """The rows that are due to a mote whose first is this."""
         return [(row + step) % self.rows for step in range(self.rows_each)] if self.rows else [row]

@@ -118,7 +118,7 @@ def _is_sound(coding: Coding, row: int) -> bool:
         and coding.slices % coding.degree == 0
         and 0 < coding.sums <= SUMS_MAX
         and (coding.rows_each == 1 or coding.rows_each <= coding.rows <= rows_max)
-        and 0 <= row < (coding.rows or rows_max)
+        and coding.has_row(row)
     )
 
 

@@ -1,0 +1,55 @@
+"""Pages of thin shares made at a desk, with no mesh: readings, their batches, and each mote's share."""
+
+import random
+
+from frostline.coding.share_system import Encoder
+from frostline.coding.shares import weights_of
+from frostline.formats.batch import BatchName, pack_batch
+from frostline.formats.limits import HOUR_S, PAYLOAD_BYTES
+from frostline.formats.reading import SALTS, sign_reading, tick_of
+from frostline.formats.share import pack_share
+from frostline.formats.survey import Survey
+from frostline.mote import thin_bound
+from frostline.mote.disseminate.thin import Thin
+
+
+class Page:
+    """So many readings of the hour before `hour`. Motes have their rows in the order of their ids."""
+
+    def __init__(self, survey: Survey, readings: int, rng: random.Random, hour: float = 1, absent: int = 0):
+        self.survey = survey
+        self.shape = shape = Thin.shape(survey.config_of(0))
+        self.motes = survey.deployed - absent
+        self.plan = thin_bound.choose_with_slack(
+            self.motes, absent, shape, survey.quorum, thin_bound.PART_BYTES_MAX
+        )
+        self.name = tick_of(hour * HOUR_S).to_bytes(3) + rng.randbytes(4)
+        self.readings = [self._reading(rng, hour) for _ in range(readings)]
+        self.batches = [self.readings[at : at + shape.readings] for at in range(0, readings, shape.readings)]
+        self._encoders = [self.encoder_of(number, batch) for number, batch in enumerate(self.batches)]
+
+    def _reading(self, rng: random.Random, hour: float) -> bytes:
+        source, at_s = rng.randrange(self.motes), (hour - rng.random()) * HOUR_S
+        payload = rng.randbytes(PAYLOAD_BYTES)
+        return sign_reading(self.survey.key_of(source), source, rng.randrange(SALTS), at_s, payload)
+
+    def encoder_of(self, number: int, readings: list[bytes]) -> Encoder:
+        coding, count = self.plan.coding, self.shape.coefficient_bytes
+        name = BatchName.unpack(self.name + bytes((number, 1)))
+        content = pack_batch(self.survey.mesh_key, name, readings, count)
+        length = len(content) // count
+        padded = coding.width_of(length * coding.degree) * coding.slices // coding.degree
+        symbols = (content[at : at + length].ljust(padded, b"\0") for at in range(0, len(content), length))
+        return Encoder(coding, b"".join(symbols))
+
+    def parts(self, mote: int, encoders: list[Encoder] | None = None) -> list[bytes]:
+        row, weights = (
+            self.plan.row_of(mote),
+            weights_of(self.survey.mesh_key, self.name, mote, self.plan.coding),
+        )
+        return [
+            b"".join([encoder.sum_of(row, one) for one in weights]) for encoder in encoders or self._encoders
+        ]
+
+    def share(self, mote: int, parts: list[bytes] | None = None) -> bytes:
+        return pack_share(self.plan.coding, self.plan.row_of(mote), 1, parts or self.parts(mote))
