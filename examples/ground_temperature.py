@@ -11,8 +11,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+from frostline.inputs.loggers.profiles import read_profiles
 from frostline.testbed.live import LiveMesh
-from frostline.testbed.live.logger_csv import read_profiles
 
 MOTES_A_BOREHOLE = 6
 HOURS_BETWEEN_FLIGHTS = 36  # within the 48 that the mesh keeps

@@ -7,7 +7,7 @@ from pathlib import Path
 import click
 import pytest
 
-from frostline.cli import device, live, main
+from frostline.cli import live, main, sensor
 from frostline.cli.run_claim import claimed
 from frostline.errors import UserError
 from tests.support.commands import frostline, told_in_json
@@ -81,7 +81,7 @@ def test_export_takes_the_run_or_the_drones_folder(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("payload", ["-3.2", "-.5", "-3.2 C at the hut"])
 def test_a_payload_may_be_a_negative_number(payload: str) -> None:
-    for command, before in (live.submit, ["run", "7"]), (device.submit, ["motes/7"]):
+    for command, before in (live.submit, ["run", "7"]), (sensor.submit, ["motes/7"]):
         for words in [*before, payload, "--timeout", "5"], ["--timeout", "5", *before, "--", payload]:
             parsed = command.make_context("submit", words).params
             assert (parsed["payload"], parsed["timeout"]) == (payload, 5)

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from frostline.errors import UserError
-from frostline.testbed.live.logger_csv import read_profiles
+from frostline.inputs.loggers.profiles import read_profiles
 
 WHOLE = "time,0,1\n2026-08-01T06:00,-1.25,-12.50\n2026-08-01T07:00,-1.50,-12.75"
 

@@ -76,18 +76,6 @@ def test_the_usual_forms_of_a_time_are_read(tmp_path: Path, time: str) -> None:
     assert ids == ["2026-08-01 06:30:00+00:00"]
 
 
-@pytest.mark.parametrize(
-    "heading",
-    ["Date Time GMT-08:00", "Zeit (UTC+1)", "time_AKST", "local time", "time (-0030)", "time Europe/Oslo"],
-)
-def test_times_are_not_taken_for_utc_against_their_heading(tmp_path: Path, heading: str) -> None:
-    write_rows(path := tmp_path / "logger.csv", f"{heading},0", [("2026-08-01T06:30", 1)])
-    with pytest.raises(UserError, match=r"line 2: this time would count as UTC, .* give each time its own"):
-        LoggerFile(path, [0])
-    write_rows(path, f"{heading},0", [("2026-08-01T06:30-08:00", 1)])
-    assert LoggerFile(path, [0]).submit(lambda one: f"{PROBE.unpack(one).time:%H}") == ["14"]
-
-
 @pytest.mark.parametrize("heading", ["TIMESTAMP", "time_utc", "Date Time GMT+00:00", "Zeit (UTC)", "t", ""])
 def test_other_headings_leave_them_in_utc(tmp_path: Path, heading: str) -> None:
     write_rows(path := tmp_path / "logger.csv", f"{heading},0", [("2026-08-01T06:30", 1)])

@@ -163,7 +163,7 @@ def test_a_live_meshs_report_takes_what_came_home_from_the_archive(tmp_path: Pat
         ("Zeit (UTC+1),0\n", "no temperatures"),
         ("time,0\n2026-08-01,1\nMonday,2\n", "line 3: the first column is no time"),
         ("time,0\n2026-08-01,1\n2026-08-02,warm\n", "line 3: `0` is 'warm'"),
-        ("time,0\n2026-08-01,-9999\n", "line 2: -9999.0 °C is beyond"),
+        ("time,0\n2026-08-01,1\n2026-02-30,1\n", "line 3: the first column is no time"),
     ],
 )
 def test_no_row_of_a_bad_loggers_file_is_submitted(

@@ -1,12 +1,9 @@
-"""The commands of a survey on real devices: making it, provisioning motes, running one, and feeding it."""
+"""The commands of a survey on real devices: making it, provisioning motes, and running one."""
 
 import logging
-import os
 import signal
 import sys
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -15,34 +12,19 @@ import click
 
 from frostline.cli.options import (
     Number,
-    TakesNegativeNumbers,
-    all_of,
     caution_about,
-    csv_option,
     depths_option,
     given_or_shipped,
     ids_option,
-    json_option,
-    limit_s,
-    patience_s,
-    print_result,
     refuse_options,
-    timeout_option,
-    wait_option,
 )
 from frostline.device.radio import RADIO_HELP
-from frostline.device.sensor import NoReply, NotAccepted, Sensor
 from frostline.errors import UserError
-from frostline.formats.dates import Calendar
 from frostline.formats.probe import name_depths
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, DIRECT, Survey
 
 if TYPE_CHECKING:
     from frostline.inputs.layouts import Layout
-
-NOT_SEALED = 1
-IN_TROUBLE = 1
-NO_REPLY = 3
 
 _POSITIVE = click.IntRange(min=1)
 
@@ -282,133 +264,3 @@ def mote(folder: Path, radio: str, flash: Path | None, socket: Path | None, batt
     for number in signal.SIGTERM, signal.SIGINT:
         signal.signal(number, lambda *_: sys.exit())
     run_daemon(folder, radio, flash, socket, battery)
-
-
-@click.group()
-def sensor() -> None:
-    """Give readings to the mote on this device, and learn their fate.
-
-    MOTE is the daemon's socket, or its folder if the socket is in there.
-
-    For example: frostline sensor submit /run/frostline/sensor.sock "frost at 0.4 m"
-    """
-
-
-_mote_argument = click.argument("client", metavar="MOTE", type=Sensor)
-_waiting_options = all_of(wait_option, timeout_option, json_option)
-
-
-def _wait(client: Sensor, reading: str, timeout: float | None, as_json: bool) -> None:
-    with _asking(lambda: f"; ask again for the fate of {reading}"):
-        state = client.wait(reading, limit_s(timeout))
-    _print_fate(reading, state, as_json)
-    if state != "sealed":
-        sys.exit(NOT_SEALED)
-
-
-def _print_fate(reading: str, state: str, as_json: bool) -> None:
-    print_result({"reading": reading, "state": state}, [f"{reading} {state}"], as_json)
-
-
-@sensor.command(cls=TakesNegativeNumbers)
-@_mote_argument
-@click.argument("payload")
-@click.option("--hex", "in_hex", is_flag=True, help="PAYLOAD is hex digits, not text.")
-@csv_option
-@_waiting_options
-def submit(
-    client: Sensor, payload: str, in_hex: bool, is_csv: bool, wait: bool, timeout: float | None, as_json: bool
-) -> None:
-    """Submit a reading, and print its id once it is on the mote's flash.
-
-    Zeros fill PAYLOAD up to 64 bytes. Exits 1 if it was not accepted, and 3 if the mote did not say.
-
-    \b
-    Examples:
-      frostline sensor submit motes/2 "frost at 0.4 m" --wait
-      frostline sensor submit motes/2 --csv scenarios/borehole.csv
-    """
-    if is_csv and in_hex:
-        raise UserError("a logger's file is not hex; leave --hex out")
-    if is_csv:
-        _submit_profiles(client, given_or_shipped(payload), patience_s(wait, timeout), as_json)
-        return
-    try:
-        raw = bytes.fromhex(payload) if in_hex else os.fsencode(payload)
-    except ValueError as error:
-        raise UserError("the payload is not hex; give two digits a byte, or leave --hex out") from error
-    with _asking():
-        reading = client.submit(raw, limit_s(timeout))
-    _print_fate(reading, "pending", as_json)  # at once, so that the id outlives a wait that is cut short
-    if wait or timeout is not None:
-        _wait(client, reading, timeout, as_json)
-
-
-def _submit_profiles(client: Sensor, path: Path, timeout_s: float | None, as_json: bool) -> None:
-    from frostline.cli.logger_file import LoggerFile
-
-    with _asking():
-        found = client.status(limit_s(timeout_s))
-    file = LoggerFile(path, found.get("depths_m", ()))  # a daemon of 0.2.0 tells none
-    with _asking(lambda: f"; {file.describe_taken()}"):
-        ids = file.submit(lambda payload: client.submit(payload, limit_s(timeout_s)))
-    # The rows are on flash. So if nobody waits, a daemon that stops now must not make this fail.
-    with _asking(lambda: "; it had taken every row, so offer none again"):
-        states = ["pending"] * len(ids) if timeout_s is None else file.wait(client.wait, timeout_s)
-    readings = [{"reading": reading, "state": state} for reading, state in zip(ids, states, strict=True)]
-    print_result({"readings": readings}, [file.describe(found["mote"], states)], as_json)
-    if timeout_s is not None and set(states) != {"sealed"}:
-        sys.exit(NOT_SEALED)
-
-
-@contextmanager
-def _asking(more: Callable[[], str] = str) -> Iterator[None]:
-    """The exit status tells a sensor's script whether the mote may have acted on the request."""
-    try:
-        yield
-    except (NotAccepted, NoReply) as error:
-        click.echo(f"frostline: {error}{more()}", err=True)
-        sys.exit(NO_REPLY if isinstance(error, NoReply) else NOT_SEALED)
-    except KeyboardInterrupt:
-        click.echo(f"frostline: interrupted before the mote's reply{more()}", err=True)
-        sys.exit(NO_REPLY)
-
-
-@sensor.command()
-@_mote_argument
-@click.argument("reading", metavar="ID")
-@_waiting_options
-def fate(client: Sensor, reading: str, wait: bool, timeout: float | None, as_json: bool) -> None:
-    """Say whether a reading is pending, sealed, expired, or unknown to this mote.
-
-    For example: frostline sensor fate motes/2 2-000012-1f1c09a4e --timeout 60
-    """
-    if wait or timeout is not None:
-        _wait(client, reading, timeout, as_json)
-    else:
-        with _asking():
-            state = client.fate(reading)
-        _print_fate(reading, state, as_json)
-
-
-@sensor.command()
-@_mote_argument
-@json_option
-def status(client: Sensor, as_json: bool) -> None:
-    """Show the mote's time, neighbours, readings and troubles. Exits 1 if it has any trouble.
-
-    For example: frostline sensor status motes/2
-    """
-    with _asking():
-        found = client.status()
-    now = Calendar.from_unix(found.get("start_unix_s")).when(found["hour"])
-    lines = [
-        "mote {mote} of {survey} at {now}, with {neighbours} neighbours".format(now=now, **found),
-        "readings: {pending:,} pending, {sealed:,} sealed, {expired:,} expired".format_map(found),
-        "flash: room for {room_bytes:,} more bytes".format_map(found),
-        *(f"trouble: {trouble}" for trouble in found["troubles"]),
-        *(f"in doubt: {doubt}" for doubt in found.get("doubts", ())),
-    ]
-    print_result(found, lines, as_json)
-    if found["troubles"]:
-        sys.exit(IN_TROUBLE)

@@ -9,10 +9,10 @@ from typing import TYPE_CHECKING, Any, get_args
 import click
 from msgspec.structs import asdict
 
+from frostline.cli.logger_options import check_csv_options, csv_options, logger_file
 from frostline.cli.options import (
     TakesNegativeNumbers,
     caution_about,
-    csv_option,
     depths_option,
     given_or_shipped,
     ids_option,
@@ -30,6 +30,7 @@ from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
 from frostline.testbed import faults
 from frostline.testbed.live import Injected, LiveMesh, MeshIsDown, NotAccepted, Status
+from frostline.testbed.live.client import UnknownReading
 
 if TYPE_CHECKING:
     from frostline.drone.next_flight import NextFlight
@@ -191,7 +192,7 @@ def _next_flight(run: Path, given: Path | None, hour: float) -> "NextFlight":
 @click.argument("mote", type=int)
 @click.argument("payload")
 @click.option("--hex", "in_hex", is_flag=True, help="PAYLOAD is hex digits, not text.")
-@csv_option
+@csv_options
 @wait_option
 @timeout_option
 @json_option
@@ -204,6 +205,7 @@ def submit(
     wait: bool,
     timeout: float | None,
     as_json: bool,
+    **of_csv: Any,
 ) -> None:
     """Give a reading to a mote of a live mesh, and print its id.
 
@@ -214,10 +216,9 @@ def submit(
       frostline submit runs/live 7 "frost at 0.4 m" --wait
       frostline submit runs/live 7 --csv scenarios/borehole.csv --wait
     """
-    if is_csv and in_hex:
-        raise UserError("a logger's file is not hex; leave --hex out")
+    check_csv_options(is_csv, in_hex, of_csv)
     if is_csv:
-        _submit_profiles(mesh, mote, given_or_shipped(payload), patience_s(wait, timeout), as_json)
+        _submit_profiles(mesh, mote, payload, patience_s(wait, timeout), as_json, of_csv)
         return
     try:
         raw = bytes.fromhex(payload) if in_hex else os.fsencode(payload)
@@ -232,19 +233,32 @@ def submit(
     follow_reading(mesh, reading.id, wait, timeout, as_json)
 
 
-def _submit_profiles(mesh: LiveMesh, mote: int, path: Path, timeout_s: float | None, as_json: bool) -> None:
-    from frostline.cli.logger_file import LoggerFile
+def _submit_profiles(
+    mesh: LiveMesh, mote: int, path: str, timeout_s: float | None, as_json: bool, of_csv: dict[str, Any]
+) -> None:
+    from frostline.cli.logger_file import Source
 
-    file = LoggerFile(path, mesh.survey().depths_m)
+    def wait(reading_id: str, left_s: float) -> str:
+        try:
+            found = mesh.wait(reading_id, left_s)
+        except UnknownReading:  # of an earlier mesh in this folder
+            return "unknown"
+        return "unknown" if found.state == "pending" and found.source_wiped else found.state
+
+    file = logger_file(path, mesh.survey().depths_m, (str(mesh.run.resolve()), mote), of_csv)
+    failures = NotAccepted, MeshIsDown
+    source = Source(mote, lambda payload, left_s: mesh.submit(mote, payload, left_s).id, wait, failures)
     try:
-        ids = file.submit(lambda payload: mesh.submit(mote, payload, limit_s(timeout_s)).id)
-    except (NotAccepted, MeshIsDown) as error:
+        if of_csv["follow"]:
+            file.follow(source, as_json)
+        states = file.upload(source, timeout_s)
+    except failures as error:
         raise click.ClickException(f"{error}; {file.describe_taken()}") from error
     except KeyboardInterrupt as error:
         raise click.ClickException(f"interrupted; {file.describe_taken()}") from error
-    states = file.wait(lambda one, left_s: mesh.wait(one, left_s).state, timeout_s)
-    print_result({"readings": list(map(mesh.reading, ids))}, [file.describe(mote, states)], as_json)
-    if timeout_s is not None and set(states) != {"sealed"}:
+    readings = list(map(mesh.reading, file.ids)) if as_json else []
+    print_result({"readings": readings}, [file.describe(mote, states)], as_json)
+    if file.is_cut or (timeout_s is not None and set(states) != {"sealed"}):
         sys.exit(NOT_SEALED)
 
 

@@ -1,13 +1,35 @@
-"""`--csv`: a logger's file as a reading for each row, for a live mesh's mote or a real one."""
+"""`--csv`: a logger's file as a reading for each new row, for a live mesh's mote or a real one."""
 
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from datetime import UTC
 from pathlib import Path
+from typing import NamedTuple, NoReturn
 
+import click
+
+from frostline.cli.options import limit_s, print_result
 from frostline.cli.progress import status_line
-from frostline.testbed.live.logger_csv import read_logged
+from frostline.errors import UserError
+from frostline.inputs.loggers.profiles import UNTOLD, LoggedRow, Told, read_logged
+from frostline.inputs.loggers.taken import Taken
+
+_LOOK_EVERY_S = 0.5  # at a file that is followed, or a mote that is down
+_OFFER_EVERY_S = 30.0  # at least, while a mote has no room
+_TELL_EVERY_S = 60.0  # of a wait, where no terminal shows the progress
+_DRAW_EVERY_ROWS = 50
+_FAULTS_NAMED = 5
+
+
+class Source(NamedTuple):
+    """The mote that takes the rows. Each call's number is a timeout."""
+
+    mote: int
+    submit: Callable[[bytes, float], str]
+    wait: Callable[[str, float], str]  # for a reading's fate
+    failures: tuple[type[Exception], ...]  # of those two, which may pass
 
 
 class LoggerFile:
@@ -16,40 +38,168 @@ class LoggerFile:
     Rows are offered from the earliest on, whatever their order, so that one time tells which are left.
     """
 
-    def __init__(self, path: Path, depths_m: Sequence[float]) -> None:
-        self._path = path
-        _, self._rows = read_logged(path, depths_m)
-        self._by_time = sorted(range(len(self._rows)), key=lambda row: self._rows[row].time)
-        self._taken: dict[int, str] = {}  # each reading's id, by its row
+    def __init__(
+        self,
+        path: Path,
+        depths_m: Sequence[float],
+        told: Told = UNTOLD,
+        taken: Taken | None = None,
+        skip_bad_rows: bool = False,
+        follow: bool = False,
+    ) -> None:
+        self._path, self._depths_m, self._told, self._follows = path, depths_m, told, follow
+        self._taken = taken or Taken()
+        self._said: set[str] = set()
+        self._new = 0
+        self._has_waited = False
+        self._told_s = -_TELL_EVERY_S
+        self._version = self._version_now()
+        self._logged = read_logged(path, depths_m, told)
+        if (faults := self._logged.faults) and not skip_bad_rows:
+            others = f" (and {len(faults) - 1:,} more)" if len(faults) > 1 else ""
+            rest = ". --skip-bad-rows takes the other rows" if self._logged.rows else ""
+            raise UserError(f"{faults[0]}{others}{rest}")
+        if not follow:
+            self._logged.require_rows(path)
+        self._tell_of_the_file()
 
     @property
-    def _ids(self) -> list[str]:
-        return [self._taken[row] for row in sorted(self._taken)]
+    def is_cut(self) -> bool:
+        return bool(self._logged.cut)
+
+    @property
+    def ids(self) -> list[str]:
+        """Of the rows that have been taken, in the file's order."""
+        return [reading for reading, _ in self._known()]
 
     def submit(self, submit_one: Callable[[bytes], str]) -> list[str]:
         """Returns each row's id. If a row is not accepted, `describe_taken` says how far it got."""
-        for row in self._by_time:
-            self._taken[row] = submit_one(self._rows[row].payload)
-        return self._ids
+        for row in self._due():
+            if not self._taken.get(row.payload):  # a file may have a row twice
+                self._taken.add(row.payload, submit_one(row.payload))
+                self._new += 1
+        return self.ids
 
-    def wait(self, wait_for_one: Callable[[str, float], str], timeout_s: float | None) -> list[str]:
-        """Each reading's state. With no `timeout_s` it does not wait, but still asks."""
-        give_up_s = time.monotonic() + (timeout_s or 0)
+    def upload(self, source: Source, timeout_s: float | None) -> list[str]:
+        """Waits for room, and with a `timeout_s` for the seals too. Returns each row's state."""
+        give_up_s = time.monotonic() + limit_s(timeout_s)
+        self._taken.check((row.payload for row in self._logged.rows), lambda one: source.wait(one, 0))
+        self._offer(source, give_up_s)
+        if timeout_s is None:  # the rows are on flash, so a daemon that stops now must not make this fail
+            states = dict(self._known())
+            with suppress(*source.failures):
+                for reading in states if self._has_waited else ():
+                    states[reading] = source.wait(reading, 0)
+            return [states[reading] for reading in self.ids]
         with status_line() as say:
             say("waiting for the readings to seal")
-            return [wait_for_one(reading, give_up_s - time.monotonic()) for reading in self._ids]
+            return [
+                state if state == "sealed" else source.wait(reading, give_up_s - time.monotonic())
+                for reading, state in self._known()
+            ]
+
+    def follow(self, source: Source, as_json: bool) -> NoReturn:
+        """It is read whole whenever it has changed, so a file that is replaced or rewritten loses nothing."""
+        self.upload(source, None)
+        while True:
+            if self._new:
+                line = f"mote {source.mote} took {self._new:,} more of the rows of {self._path.name}"
+                print_result({"new": self._new}, [line], as_json)
+                self._new = 0
+            time.sleep(_LOOK_EVERY_S)
+            if self._version != (version := self._version_now()):
+                self._version = version
+                try:
+                    self._logged = read_logged(self._path, self._depths_m, self._told)
+                except UserError as error:
+                    self._tell(f"{error}. It is still followed")
+                    continue
+                self._tell_of_the_file()
+                self._offer(source, limit_s(None))
 
     def describe_taken(self) -> str:
-        if (taken := len(self._taken)) == len(self._rows):
-            return "it had taken every row, so offer none again"
-        due = self._rows[self._by_time[taken]].time
-        which = "first" if self._by_time == sorted(self._by_time) else "earliest"
-        as_written = f", which the file has as {due.isoformat()}" if due.utcoffset() else ""
+        if not (due := self._due()):
+            return "it had taken every row"
+        rows, first = self._logged.rows, due[0].time
+        taken = len(rows) - len(due)
+        is_in_order = all(self._taken.get(row.payload) for row in rows[:taken])
+        as_written = f", which the file has as {first.isoformat()}" if first.utcoffset() else ""
         return (
-            f"it took the {which} {taken:,} of {len(self._rows):,} rows,"
-            f" so offer it the rest later, from {due.astimezone(UTC):%Y-%m-%d %H:%M:%S} UTC on{as_written}"
+            f"it took {'the first ' if is_in_order else ''}{taken:,} of {len(rows):,} rows, so offer it the"
+            f" rest later, from {first.astimezone(UTC):%Y-%m-%d %H:%M:%S} UTC on{as_written}, by running this"
+            " again"
         )
 
     def describe(self, mote: int, states: Sequence[str]) -> str:
         counts = ", ".join(f"{count:,} {state}" for state, count in Counter(states).items())
-        return f"mote {mote} took every row of {self._path.name}: {counts}"
+        which = "every sound row" if self._logged.faults or self.is_cut else "every row"
+        new = f" ({self._new:,} new)" if self._new < len(states) else ""
+        return f"mote {mote} took {which} of {self._path.name}{new}: {counts}"
+
+    def _known(self) -> list[tuple[str, str]]:
+        return [known for row in self._logged.rows if (known := self._taken.get(row.payload))]
+
+    def _due(self) -> list[LoggedRow]:
+        due = (row for row in self._logged.rows if not self._taken.get(row.payload))
+        return sorted(due, key=lambda row: row.time.timestamp())
+
+    def _offer(self, source: Source, give_up_s: float) -> None:
+        before, due = self._new, len(self._due())
+        pending = deque(reading for reading, state in self._known() if state == "pending")
+
+        def submit_one(payload: bytes) -> str:
+            progress = f"mote {source.mote} has taken {self._new - before:,} of {due:,} new rows"
+            if (self._new - before) % _DRAW_EVERY_ROWS == 0:
+                say(progress)
+            while True:
+                try:
+                    pending.append(reading := source.submit(payload, give_up_s - time.monotonic()))
+                except source.failures as error:
+                    is_full = "no room" in str(error)
+                    if time.monotonic() >= give_up_s or not (is_full or self._follows):
+                        raise
+                    say(f"{progress}, and waits")
+                    self._tell_of_a_wait(f"{progress}, and waits: {error}")
+                    time.sleep(_LOOK_EVERY_S)
+                    if is_full:
+                        _await_room(source, pending, min(_OFFER_EVERY_S, give_up_s - time.monotonic()))
+                else:
+                    return reading
+
+        with status_line() as say:
+            self.submit(submit_one)
+        self._tell(self._taken.trouble)
+
+    def _version_now(self) -> object:
+        try:
+            status = self._path.stat()
+        except OSError:
+            return None
+        return status.st_ino, status.st_size, status.st_mtime_ns
+
+    def _tell_of_the_file(self) -> None:
+        faults = [f"{fault}. That row is left out" for fault in self._logged.faults]
+        unsaid = [fault for fault in faults if fault not in self._said]
+        for words in *self._logged.notes, *unsaid[:_FAULTS_NAMED], "" if self._follows else self._logged.cut:
+            self._tell(words)
+        if len(unsaid) > _FAULTS_NAMED:
+            self._tell(f"{self._path}: {len(faults):,} rows are left out in all")
+        self._said.update(faults)
+
+    def _tell(self, words: str) -> None:
+        if words and words not in self._said:
+            self._said.add(words)
+            click.echo(f"frostline: {words}", err=True)
+
+    def _tell_of_a_wait(self, words: str) -> None:
+        if not self._has_waited or time.monotonic() > self._told_s + _TELL_EVERY_S:
+            self._has_waited, self._told_s = True, time.monotonic()
+            click.echo(f"frostline: {words}", err=True)
+
+
+def _await_room(source: Source, pending: deque[str], within_s: float) -> None:
+    """A seal makes room, and to ask for one costs no refusal. `pending` loses those that are so no more."""
+    with suppress(*source.failures):
+        while pending and source.wait(pending[0], within_s) != "pending":
+            pending.popleft()
+            within_s = 0

@@ -100,13 +100,6 @@ start_option = click.option(
     callback=lambda _context, _option, text: None if text is None else checked_start(text, "--start"),
     help="When hour 0 was, if the survey does not say: in ISO 8601, and UTC if no zone is given.",
 )
-csv_option = click.option(
-    "--csv",
-    "is_csv",
-    is_flag=True,
-    help="PAYLOAD is a logger's file, with a header such as time,0,0.2,0.5 for depths in metres, and °C"
-    " below. Each row becomes a reading.",
-)
 scheduler_option = click.option(
     "--scheduler", metavar="ADDRESS", help="Run on this Dask cluster, as in tcp://HOST:8786, and not here."
 )

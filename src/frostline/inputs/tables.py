@@ -133,7 +133,7 @@ def read_rows(
         if line == len(lines) and cells[-1]:
             _tell_once(
                 f"{where}it has no line break, so the file may be cut. Its last `{columns[-1]}` is taken as"
-                f" {cells[-1]!r:.40}; if that is whole, end the line, and if not, copy the file again"
+                f" {cells[-1][-40:]!r}; if that is whole, end the line, and if not, copy the file again"
             )
         yield Row(dict(zip(columns, cells, strict=False)), where, grouping)
 

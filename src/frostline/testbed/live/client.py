@@ -60,6 +60,10 @@ class NotAccepted(Exception):
         self.refused = bool(refusal)
 
 
+class UnknownReading(UserError):
+    """No mote of the mesh accepted it."""
+
+
 class MeshIsDown(UserError):
     """No daemon runs the mesh."""
 
@@ -234,7 +238,9 @@ class LiveMesh:
         with self._state() as state:
             found, faults = state.ledger.find(reading_id), state.faults_begun
         if found is None:
-            raise UserError(f"no mote of {self.run} accepted {reading_id!r}; give an id that `submit` gave")
+            raise UnknownReading(
+                f"no mote of {self.run} accepted {reading_id!r}; give an id that `submit` gave"
+            )
         at_s, mote, _ = found.offer
         settled_s = found.expired_at_s if found.sealed_at_s is None else found.sealed_at_s
         settled_at = None if settled_s is None else settled_s / HOUR_S

@@ -1,0 +1,89 @@
+"""What a heading says: whether its column holds temperatures, at which depth, and in which unit."""
+
+import re
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from frostline.inputs.tables import number_in
+
+# Converted to °C, these would pass for measurements.
+_CODES = {"F": {-99, -99.9, -99.99, -99.999, -100, 99.99, 99.999}, "K": {327.67, 327.68}}
+_METRES = {"m": 1, "cm": 0.01, "mm": 0.001, "ft": 0.3048, "feet": 0.3048, "in": 0.0254, "inch": 0.0254}
+_LENGTH = r"(cm|mm|m|ft|feet|inch|in)(?:es)?(?![a-z])"
+_DEPTH = re.compile(rf"(?P<number>(?:(?<![a-z_])-)?\d*[.,]?\d+(?:e[-+]\d+)?)[ _(\[]*(?:{_LENGTH})?")
+_LENGTH_ALONE = re.compile(r"(?<![a-z\d])(?<!\d )(cm|centimet|mm|millimet|ft|feet|inch)(?:res?|ers?|es)?\b")
+_DEPTH_WORDS = re.compile(r"(soil|ground|temp(eratures?)?|t|s|g|depth|d|z|at|avg|mean|smp)*")
+_UNIT = re.compile(
+    r"(?:[°º˚*\ufffd] ?|(?<![a-z])(?:deg(?:rees?)?[ _.]?|o(?-i:(?=[CF]))))([cfk])(?![a-z])"
+    r"|(?:deg(?:rees?)?[ _]?)?(cel[sc]ius|fahrenheit|kelvin)|([℃℉])|[(\[]([cfk])[)\]]"
+    r"|(?<=[_ ])(?-i:([CFK]))(?=$|_| [(\[])",
+    re.IGNORECASE,
+)
+_UNIT_IN_A_TITLE = re.compile(r"(?i:\bunits?\b\W*|\bin )([CFK])\b")
+_NO_TEMPERATURE = re.compile(
+    r"^(#|no\.?|nr\.?|record|index|id|line|unnamed: 0|notes?|comments?|remarks?|site|station|borehole)"
+    r"( \(.*)?$"
+    r"|^#?hk-|^bat|volt|^ptemp|^panel|coupler|host conn|^st(opp|art)ed|end of file|^button|^(good|bad) batt"
+    r"|^rh\b|lux\b|^intensity|^(pres|cond)\b"
+)
+
+
+class Column(NamedTuple):
+    """One that may hold temperatures. Its depth and unit are None if its heading does not say."""
+
+    place: int
+    heading: str
+    depth_m: float | None
+    unit: str | None
+
+
+def column_headed(place: int, heading: str, below: str, metres: float) -> Column | None:
+    """None for a counter, a battery or the like. `below` is from any rows of units, and a bare number is so
+    many `metres`."""
+    if _NO_TEMPERATURE.search(heading.lower()):
+        return None
+    words = f"{heading} {below}".strip()
+    label = re.search(r"LBL: ([^,)]*(?:,\d+[^,)]*)?)", heading)  # HOBO's
+    depth_m = depth_in(label[1] if label else _UNIT.sub(" ", words), metres)
+    return Column(place, heading, depth_m, next(iter(units_in(words)), None))
+
+
+def depth_in(heading: str, metres: float = 1) -> float | None:
+    """A number is a depth if it stands alone or has a unit. In T2 or #2 it may count the sensors."""
+    text = heading.strip().lower().replace("\N{MINUS SIGN}", "-")
+    if not (found := _DEPTH.search(text)) or (number := number_in(found["number"])) is None:
+        return None
+    rest = text[: found.start()] + text[found.end() :]
+    if not found[2]:
+        return None if rest.strip(" ()[]") else number * metres
+    return number * _METRES[found[2]] if _DEPTH_WORDS.fullmatch(re.sub(r"[\W_]", "", rest)) else None
+
+
+def metres_of_a_bare_depth(texts: Iterable[str]) -> float:
+    """By a title or heading such as `Date/Depth (cm)`."""
+    for text in map(str.lower, texts):
+        if re.search("depth|tiefe|profondeur", text) and (found := _LENGTH_ALONE.search(text)):
+            return _METRES[{"centimet": "cm", "millimet": "mm"}.get(found[1], found[1])]
+    return 1
+
+
+def units_in(text: str) -> list[str]:
+    named = ("".join(groups) for groups in _UNIT.findall(text))
+    return [{"℃": "C", "℉": "F"}.get(name, name[0].upper()) for name in named]
+
+
+def units_in_a_title(text: str) -> list[str]:
+    """A lone letter there may be a site's."""
+    return units_in(f"{text}.") + _UNIT_IN_A_TITLE.findall(text)
+
+
+def without_units(text: str) -> str:
+    return _UNIT.sub(" ", text)
+
+
+def celsius(value: float, unit: str) -> float | None:
+    if unit == "C":
+        return value
+    if value in _CODES[unit]:
+        return None
+    return (value - 32) / 1.8 if unit == "F" else value - 273.15

@@ -1,0 +1,117 @@
+"""A logger's file as a table: its titles, its header with any rows of units, and its rows."""
+
+import re
+from collections.abc import Iterator
+from itertools import chain, islice, takewhile
+from pathlib import Path
+from typing import NamedTuple
+
+from frostline.errors import UserError
+from frostline.inputs.loggers.columns import depth_in
+from frostline.inputs.loggers.times import begins_as_a_date
+from frostline.inputs.tables import TITLE_ROWS_MAX, Record, number_in, records_of, separator_of
+from frostline.inputs.text import read_lines
+
+HEADER = "`time` and then depths in metres, each deeper than the last, such as time,0,0.2,0.5"
+
+_LINES_MAX = 600_000  # a survey's ten years, at a row every ten minutes
+_OF_TIME = re.compile("time|date|zeit|datum|heure|fecha|дата|время", re.IGNORECASE)
+_REMARK = re.compile(r"<.*>|\(.*\)|Delta Time.*|#(?!\d).*")  # as GeoPrecision's put between their rows
+_CLOCK = re.compile(r"\d\d?:\d\d")
+
+
+class Table(NamedTuple):
+    """`rows` may be read once. `unended` is the number of a last line with no line break, or 0."""
+
+    titles: list[str]
+    headings: list[str]
+    below: list[list[str]]  # the rows of units, each as wide as the header
+    time_columns: range  # the date and the time of day may be apart
+    rows: Iterator[Record]
+    unended: int
+
+
+def read_table(path: Path) -> Table:
+    """Bytes that are not UTF-8 can only be in a title or a degree sign, or else spoil a number aloud."""
+    lines = read_lines(path, "", _LINES_MAX, errors="replace")
+    if lines[0].count("\0") > 1:
+        raise UserError(f"{path}: not UTF-8 text; save or export it as such")
+    lines = [line.strip("\0") for line in lines]  # as a power cut leaves them on a card
+    if lines[0].startswith("RBR"):
+        lines = _with_commas(lines)
+    records = records_of(lines, separator_of(lines), path)
+    head = list(islice(records, TITLE_ROWS_MAX))
+    at, time = _header_in(head, path)
+    headings = head[at].cells[: max(place for place, cell in enumerate(head[at].cells) if cell) + 1]
+    for line, cells in head[:at]:
+        if len(cells) >= len(headings) and begins_as_a_date(cells[time]) and number_in(cells[-1]) is not None:
+            raise UserError(f"{path}: line {line} is a row above the header; put the header first")
+    after = [one for one in head[at + 1 :] if not _is_remark(one.cells)]
+    below = [one.cells for one in takewhile(lambda one: _is_words(one.cells), after)]
+    first = after[len(below)].cells if len(after) > len(below) else []
+    is_apart = bool(_CLOCK.match("".join(first[time + 1 : time + 2])))
+    return Table(
+        [", ".join(filter(None, one.cells)) for one in head[:at]],
+        headings,
+        [(cells + [""] * len(headings))[: len(headings)] for cells in below],
+        range(time, time + 1 + is_apart),
+        _rows(chain(after[len(below) :], records), [*(one.cells for one in head[: at + 1]), *below], path),
+        len(lines) if lines[-1] else 0,
+    )
+
+
+def _header_in(head: list[Record], path: Path) -> tuple[int, int]:
+    """The last row that may be one before the first date, and its column of times."""
+    named: tuple[int, int] | None = None
+    unnamed: tuple[int, int] | None = None
+    for at, (_, cells) in enumerate(head):
+        if (found := named or unnamed) and begins_as_a_date("".join(cells[found[1] : found[1] + 1])):
+            break
+        if (time := _time_heading_in(cells)) is not None:
+            named = at, time
+        elif not re.search(r"\d", cells[0]) and {depth_in(one) is None for one in cells[1:] if one} == {
+            False
+        }:
+            unnamed = at, 0
+    if not (found := named or unnamed):
+        widest = max((one.cells for one in head), key=len, default=[])
+        raise UserError(f"{path}: the header is {','.join(widest)!r:.60}; make it {HEADER}")
+    return found
+
+
+def _time_heading_in(cells: list[str]) -> int | None:
+    if sum(map(bool, cells)) < 2 or any(map(begins_as_a_date, cells)) or _is_remark(cells):
+        return None
+    return next((place for place, cell in enumerate(cells) if _OF_TIME.search(cell)), None)
+
+
+def _rows(records: Iterator[Record], above: list[list[str]], path: Path) -> Iterator[Record]:
+    """Downloads that were joined repeat their header. Under another one, columns may mean something else."""
+    for record in records:
+        cells = record.cells
+        if cells[0][:1].isdecimal() or not (cells in above or _is_remark(cells)):
+            if not cells[0][:1].isdecimal() and _time_heading_in(cells) is not None:
+                raise UserError(f"{path}: line {record.line} is another header; give each part as a file")
+            yield record
+
+
+def _is_remark(cells: list[str]) -> bool:
+    return not any(cells[1:]) and bool(_REMARK.fullmatch(cells[0]))
+
+
+def _is_words(cells: list[str]) -> bool:
+    return not any(number_in(cell) is not None or re.search(r"\d\d", cell) for cell in cells)
+
+
+def _with_commas(lines: list[str]) -> list[str]:
+    """RBR's columns are set apart by spaces, and its times have no heading."""
+    first = next((at for at, line in enumerate(lines) if begins_as_a_date(line.strip())), 0)
+    if not first or ";" in lines[first] or "," in lines[first]:
+        return lines
+    header = max(at for at in range(first) if lines[at].strip())
+    kinds = lines[header].split()[2 - len(lines[first].split()) :]
+    return [
+        *(line.replace('"', "") for line in lines[:header]),
+        ",".join(["date", "time", *(f"{kind} {number}" for number, kind in enumerate(kinds, 1))]),
+        *(",".join(line.split()) for line in lines[header + 1 :]),
+    ]

@@ -1,0 +1,139 @@
+"""A column of times: the order of its day, month and year, and the hours that summer time changes."""
+
+import re
+from collections.abc import Collection, Sequence
+from contextlib import suppress
+from datetime import datetime, timedelta, tzinfo
+from itertools import pairwise
+from typing import NamedTuple
+
+from frostline.formats.dates import parse_time
+from frostline.inputs.loggers.zones import zone_named
+
+_ORDERS = "ymd", "dmy", "mdy"
+
+_DAY = r"(\d{1,4}|[A-Za-z]{3,9})[-/. ]+(\d{1,2}|[A-Za-z]{3,9})[-/., ]+(\d{1,4})"
+_BEGINS_AS_A_DATE = re.compile(
+    rf"(?=\d|[A-Za-z]{{3,9}}[-/. ]+\d+[-/., ]+\d\d){_DAY}|\d{{8}}(T|$)|\d{{4}}-?W\d"
+)
+_WRITTEN = re.compile(
+    rf"(?P<day>{_DAY})(?:[T ,_]+(?P<hour>\d\d?):(?P<minute>[0-5]\d)(?::(?P<second>[0-5]\d)(?:[.,]\d+)?)?"
+    r" ?(?:(?P<half>[AaPp])\.?[Mm]\.?(?![A-Za-z]))? ?(?P<zone>[-+−A-Za-z].*)?)?"
+)
+
+
+class Written(NamedTuple):
+    """A time as its cell has it."""
+
+    time: datetime  # with no zone, unless the cell has one that is understood
+    zone_word: str = ""  # such as AKDT
+
+
+class AmbiguousDates(Exception):
+    """Several orders fit every date of a file."""
+
+
+def begins_as_a_date(cell: str) -> bool:
+    return bool(_BEGINS_AS_A_DATE.match(cell))
+
+
+def read_times(cells: Sequence[str], order: str | None) -> list[Written | None]:
+    """None for a cell that is no time. All of a file's dates have one order, so any of them may show it."""
+    times: list[Written | None] = []
+    others: dict[int, re.Match[str]] = {}
+    for row, cell in enumerate(cells):
+        try:
+            times.append(Written(parse_time(cell)))
+        except ValueError:
+            times.append(None)
+            if found := _WRITTEN.fullmatch(cell):
+                others[row] = found
+    days = _days_of(dict.fromkeys(found["day"] for found in others.values()), order)
+    for row, found in others.items():
+        if day := days.get(found["day"]):
+            times[row] = _time_on(day, found)
+    return times
+
+
+def _days_of(written: Collection[str], order: str | None) -> dict[str, datetime]:
+    ways = {
+        way: {text: day for text in written if (day := _day_in(text, way, is_told=bool(order)))}
+        for way in ([order] if order else _ORDERS)
+    }
+    best = max(ways.values(), key=len)
+    rivals = {way: days for way, days in ways.items() if len(days) == len(best)}
+    for text in best:
+        if len({days.get(text) for days in rivals.values()}) > 1:
+            meanings = (f"{way} for {days[text]:%-d %B %Y}" for way, days in rivals.items() if text in days)
+            raise AmbiguousDates(f"{text} has several meanings, so give --dates {' or '.join(meanings)}")
+    return best
+
+
+def _day_in(text: str, order: str, is_told: bool) -> datetime | None:
+    parts = re.split("[-/., ]+", text)
+    if len(parts[0]) == 4 and parts[0].isdecimal():
+        order = "ymd"
+    elif order == "mdy" and not is_told and re.fullmatch(r"\d+\.\d+\.\d+", text):  # nobody's custom
+        return None
+    year, month, day = (parts[order.index(part)] for part in "ymd")
+    form = f"{'%Y' if len(year) == 4 else '%y'} {'%m' if month.isdecimal() else '%b'} %d"
+    with suppress(ValueError):
+        return datetime.strptime(f"{year} {month[:3]} {day}", form)
+    return None
+
+
+def _time_on(day: datetime, found: re.Match[str]) -> Written | None:
+    hour, minute, second = (int(found[part] or 0) for part in ("hour", "minute", "second"))
+    if found["half"]:
+        if not 1 <= hour <= 12:
+            return None
+        hour = hour % 12 + 12 * (found["half"] in "Pp")
+    if (hour, minute, second) > (24, 0, 0) or day.year == datetime.max.year:
+        return None
+    time = day + timedelta(hours=hour, minutes=minute, seconds=second)
+    if not found["zone"]:
+        return Written(time)
+    zone = zone_named(found["zone"])
+    if zone and zone.utcoffset(None) is not None:
+        return Written(time.replace(tzinfo=zone))
+    return Written(time, found["zone"]) if found["zone"].isalpha() else None
+
+
+def in_zone(times: Sequence[Written], zone: tzinfo) -> list[datetime | str]:
+    """Each time with its zone, or else why it has none. The order of the rows tells a repeated hour."""
+    placed = [_in_zone(written, zone) for written in times]
+    repeated: dict[object, list[int]] = {}
+    for row, written in enumerate(times):
+        if placed[row] is None:
+            repeated.setdefault((written.time.year, written.time.month), []).append(row)
+    if repeated:
+        steps = {b > a for a, b in pairwise(one for one in placed if isinstance(one, datetime)) if a != b}
+        for rows in repeated.values() if len(steps) <= 1 else ():
+            rows = rows[::-1] if steps == {False} else rows
+            back = [at for at in range(1, len(rows)) if times[rows[at]].time <= times[rows[at - 1]].time]
+            for at, row in enumerate(rows if len(back) == 1 else ()):
+                placed[row] = times[row].time.replace(tzinfo=zone, fold=at >= back[0])
+    return [
+        one or f"{written.time} came twice in {zone}, and the rows do not show which this is; add its offset"
+        for one, written in zip(placed, times, strict=True)
+    ]
+
+
+def _in_zone(written: Written, zone: tzinfo) -> datetime | str | None:
+    """None in an hour that came twice."""
+    time, word = written
+    if time.tzinfo:
+        return time
+    first, second = time.replace(tzinfo=zone), time.replace(tzinfo=zone, fold=1)
+    if word:
+        return next(
+            (one for one in (first, second) if one.tzname() == word.upper()),
+            f"the zone {word!r:.20} is not understood; give --zone with its place, such as America/Anchorage",
+        )
+    before, after = first.utcoffset() or timedelta(), second.utcoffset() or timedelta()
+    if before < after:
+        return (
+            f"{zone} skipped {time} for summer time; if the logger keeps one offset all year,"
+            " give that as --zone, such as UTC+1"
+        )
+    return first if before == after else None

@@ -1,0 +1,115 @@
+"""The time zone that an option, a heading or a title names.
+
+An offset and a name of the tz database are understood. Abbreviations are not, since CST has three meanings
+and CET is often written for summer time too. A heading may hold only words that are known to name no zone.
+"""
+
+import re
+from collections.abc import Iterable
+from datetime import UTC, timedelta, timezone, tzinfo
+from functools import cache
+from typing import NamedTuple
+from zoneinfo import ZoneInfo, available_timezones
+
+ZONE_EXAMPLES = "UTC, UTC-9 or America/Anchorage"
+
+_AREAS = "africa|america|antarctica|arctic|asia|atlantic|australia|canada|chile|etc|europe|indian|pacific|us"
+_ZONE = re.compile(
+    rf"(?<![a-z])(?P<name>(?:{_AREAS})/[a-z0-9_/+-]+)"
+    r"|(?:(?<![a-z])(?:utc|gmt) ?|(?<![a-z0-9])(?=.\d\d:?\d\d))"
+    r"(?P<sign>[-+−–]) ?(?P<hours>0?\d|1[0-4])(?::?(?P<minutes>[0-5]\d))?(?![\d:]|[.,]\d)"
+    r"|(?<![a-z])(?:utc|gmt|z)(?![a-z])",
+    re.IGNORECASE,
+)
+_PLAIN_WORDS = re.compile(
+    r"(date|time|stamp|zeit|datum|stempel|uhr|zone)+s?|t|ts|tz|dt|day|hour|heure|fecha|hora|dato|tid|дата|время"
+    r"|depths?|tiefe|[cm]?m|ft|in|all|are|as|at|of|and|given|iso|logger|logged|recorded|measure(d|ment)"
+    r"|sampled?|obs(erved|ervation)?|y+|m+|d+|h+|s+|ddthh|am|pm"
+)
+_BESIDE_A_ZONE = "local", "offset"
+_CLOCK = re.compile(r"\d:\d\d|\d[-/.]\d+[-/.]\d")
+_OF_A_ZONE = re.compile(
+    r"(?<![A-Za-z])(?!MA[AG]S?T|GS?T\b)([A-Z]{1,4}T|MES?Z|MS[KD]|МСК)(?![A-Za-z])"
+    r"|(?i:(?<![a-z])(time.?zone|zeitzone|fuseau|tz|local|daylight|standard time|summer time)(?![a-z]))|时区"
+)
+_OF_TIMES = re.compile(
+    r"(?<![a-z])(times?(?!.?(series|step|interval))|timestamps?|clock|heure|hora|tid|время)(?![a-z])"
+    r"|zeit(?!reihe)|时间",
+    re.IGNORECASE,
+)
+
+
+class Stated(NamedTuple):
+    """What a file says of its zone."""
+
+    zone: tzinfo | None = None
+    unclear: str = ""  # words that may name one, and are not understood
+
+
+def zone_named(text: str) -> tzinfo | None:
+    found = _ZONE.fullmatch(text.strip())
+    return _zone_of(found) if found else None
+
+
+def stated_in(heading: str, titles: Iterable[str]) -> Stated:
+    """The heading of the times is the last word, if it names a zone."""
+    zones, rest = _zones_in(heading)
+    if len(zones) > 1 or not _is_plain(rest, bool(zones)):
+        return Stated(unclear=heading)
+    if zones:
+        return Stated(zones.pop())
+    for title in titles:
+        its = _zones_in_a_title(title)
+        if its is None or len(zones := zones | its) > 1:
+            return Stated(unclear=title)
+    return Stated(zones.pop() if zones else None)
+
+
+def _zones_in_a_title(title: str) -> set[tzinfo] | None:
+    """None if it is unclear. The UTC of a date in a title, as of the download, is not said of the rows."""
+    named, rest = _zones_in(title)
+    if _CLOCK.search(rest):
+        return None if named - {UTC} or _OF_A_ZONE.search(rest) else set()
+    if named == {UTC} and "offset" in rest.lower():  # from UTC, and its size is in another cell
+        return None
+    for phrase in re.split("[,;]", title):
+        zones, rest = _zones_in(phrase)
+        is_of_times = zones or _OF_A_ZONE.search(rest) or _OF_TIMES.search(rest)
+        if is_of_times and not (named and _is_plain(rest, True)):
+            return None
+    return named
+
+
+def _zones_in(text: str) -> tuple[set[tzinfo], str]:
+    """And the rest of the text."""
+    zones = set()
+
+    def take(found: re.Match[str]) -> str:
+        if not (zone := _zone_of(found)):
+            return found[0]
+        zones.add(zone)
+        return " "
+
+    return zones, _ZONE.sub(take, text)
+
+
+def _is_plain(text: str, is_beside_a_zone: bool) -> bool:
+    if re.search(r"[-+−–] ?\d", text) or (is_beside_a_zone and re.search(r"\d", text)):
+        return False
+    words = re.findall(r"[^\W\d_]+", text.lower())
+    return all(_PLAIN_WORDS.fullmatch(one) or (is_beside_a_zone and one in _BESIDE_A_ZONE) for one in words)
+
+
+def _zone_of(found: re.Match[str]) -> tzinfo | None:
+    if found["name"]:
+        name = _names().get(found["name"].lower())
+        return ZoneInfo(name) if name else None
+    if not found["sign"]:
+        return UTC
+    offset = timedelta(hours=int(found["hours"]), minutes=int(found["minutes"] or 0))
+    return timezone(offset if found["sign"] == "+" else -offset)
+
+
+@cache
+def _names() -> dict[str, str]:
+    return {name.lower(): name for name in available_timezones()}
