@@ -1,6 +1,5 @@
 """Plays one mote's trace again, alone and on a full flash, then has the drone visit it, and reboots it."""
 
-import sys
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -23,6 +22,7 @@ from frostline.mote.link.orders import Result
 from frostline.mote.mote import Mote
 from frostline.mote.protocols import with_shape
 from frostline.mote.storage.store import deploy
+from frostline.testbed.bytecodes import caches
 
 _LAPS_FILLED = 1.5  # of the log, so that it has wrapped and compaction is at work
 # A new mote can date nothing from before its window. These seconds are room for the older rounds' dates.
@@ -153,18 +153,8 @@ def requests_of_a_visit(trace: Trace, sent: Sent) -> list[bytes]:
     return requests
 
 
-def _caches() -> Iterator[tuple[object, str, Any]]:
-    for name, module in list(sys.modules.items()):
-        if name.startswith("frostline."):
-            yield from ((module, key, value) for key, value in vars(module).items() if _is_cache(value))
-
-
-def _is_cache(value: object) -> bool:
-    return hasattr(type(value), "cache_clear")  # a proxy, as Flask has, may raise if it is asked itself
-
-
 def empty_caches() -> None:
-    for _, _, cache in _caches():
+    for _, _, cache in caches():
         cache.cache_clear()
 
 
@@ -172,6 +162,6 @@ def empty_caches() -> None:
 def without_caches() -> Iterator[None]:
     """The `lru_cache`s are sized for a simulator, whose motes share them. A board would have none."""
     with ExitStack() as stack:
-        for module, key, cache in list(_caches()):
+        for module, key, cache in list(caches()):
             stack.enter_context(patch.object(module, key, cache.__wrapped__))
         yield

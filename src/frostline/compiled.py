@@ -42,5 +42,11 @@ def restart_compiled() -> None:
     os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
 
+def environment_of_the_source() -> dict[str, str]:
+    """For another process, which is to run the source even if this one is on the compiled build."""
+    folders = [one for one in os.environ.get("PYTHONPATH", "").split(os.pathsep) if one != str(_BUILD.parent)]
+    return {**os.environ, "PYTHONPATH": os.pathsep.join(folders), "FROSTLINE_PLAIN": "1"}
+
+
 if __name__ == "__main__":
     sys.exit(not is_up_to_date())

@@ -129,6 +129,11 @@ verbose_option = click.option(
     is_flag=True,
     help="Hold the motes' flash to promises 1 and 2 meanwhile. Exits 1 on a breach.",
 )
+@click.option(
+    "--processor",
+    is_flag=True,
+    help="Count the bytecodes of the busiest motes and of some others, by playing the run a second time.",
+)
 @verbose_option
 @json_option
 def sim(
@@ -141,6 +146,7 @@ def sim(
     link_layer: str | None,
     pcap: Path | None,
     monitor: bool,
+    processor: bool,
     as_json: bool,
 ) -> None:
     """Run SCENARIO in the simulator. The same seed gives the same bytes.
@@ -150,9 +156,12 @@ def sim(
     from frostline.audit.monitor.checker import Monitor
     from frostline.testbed.pcap import capture, tap_for
     from frostline.testbed.scenario.resolve import load_scenario
+    from frostline.testbed.sim.processor_meter import meter_processors, require_countable
     from frostline.testbed.sim.simulator import Simulator
 
     resolved = load_scenario(scenario).on_radio(radio, link_layer)
+    if processor:
+        require_countable(resolved, hours)
     caution_about(resolved.survey(protocol, b""))
     with (
         claimed(out, overwrite),
@@ -162,6 +171,9 @@ def sim(
         simulator = Simulator(resolved, out, protocol, tap=tap_for(sniff))
         checker = Monitor.attached_to(simulator) if monitor else None
         simulator.run(hours, show_hour)
+    if processor:
+        with progress_bar(f"{resolved.name}, again for its processors", simulator.hour) as show_hour:
+            meter_processors(resolved, protocol, out, show_hour)
     print_summary(out, as_json)
     if checker:
         print_findings([checker.finding()], as_json)

@@ -5,6 +5,7 @@ from typing import Annotated, Final
 from msgspec import Meta, Struct
 
 _Milliseconds = Annotated[float, Meta(ge=0, le=10_000, description="milliseconds, from 0 to 10,000")]
+_Microseconds = Annotated[float, Meta(ge=0, le=1_000, description="microseconds, from 0 to 1,000")]
 _Decibels = Annotated[float, Meta(ge=0, le=30, description="decibels, from 0 to 30")]
 _Chance = Annotated[float, Meta(ge=0, le=0.5, description="a chance from 0 to 0.5")]
 _Celsius = Annotated[float, Meta(ge=-60, le=60, description="degrees Celsius, from -60 to 60")]
@@ -17,6 +18,9 @@ class Board(Struct, frozen=True):
     reply_ms: _Milliseconds = 2.0  # from a result until the radio has the next order
     write_ms: _Milliseconds = 1.0  # more, for each write to flash
     erase_ms: _Milliseconds = 45.0
+    # More, for each bytecode of the mote's. 3.5 is the estimate for an nRF52840. It is off because every mote
+    # must then be counted, which is slow. Set it to try a change to a reply's path (journal/processor.md).
+    bytecode_us: _Microseconds = 0.0
     burst_ms: _Milliseconds = 100.0  # the mean life of a link's draw. With 0 each frame has its own
     channel_db: _Decibels = 2.0  # the standard deviation of a link's gain on a channel other than the drone's
     noise: _Chance = 0.001  # that a sample senses something that is not there

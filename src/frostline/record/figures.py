@@ -1,15 +1,15 @@
 """A run's headline figures, worked out from its folder alone, whichever runner wrote it."""
 
 import math
-from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from functools import partial
 from pathlib import Path
 from statistics import fmean
 
 from frostline.csv_files import parse_as, read_table, rows_of
 from frostline.record.events import RadioRow
+from frostline.record.processor import means_by_mote, method_of, processors_of
 
 
 @dataclass(frozen=True, slots=True)
@@ -27,6 +27,11 @@ class Figures:
     most_flash_bytes: int
     mean_mj: float
     busiest_mj: float  # average each mote over its hours, then take the mean of the highest 1%
+    # Those two are the radio's. These add the processor, on a radio that sleeps.
+    mean_total_mj: float = math.nan
+    busiest_total_mj: float = math.nan  # of the 1% that spend the most on both
+    busiest_radio_part_mj: float = math.nan
+    counted_motes: int = 0  # whose bytecodes were counted, and not estimated
 
     def for_json(self) -> dict[str, float | None]:
         return {name: None if math.isnan(figure) else figure for name, figure in asdict(self).items()}
@@ -41,12 +46,18 @@ class Figures:
             lines.append(f"seal time: median {median:.1f} min, p99 {p99:.1f} min")
         if math.isnan(self.mean_mj):
             return [*lines, "radio: no whole hour was metered"]
-        return [
-            *lines,
+        lines += [
             f"flash: at most {self.most_flash_bytes:,} bytes",
             f"frames: {self.frames_per_mote_hour:.1f} a mote-hour, at most {self.peak_frames:,} in 60 min",
             f"energy: mean {self.mean_mj:.1f} mJ a mote-hour, busiest 1% {self.busiest_mj:.1f} mJ",
         ]
+        if not math.isnan(self.mean_total_mj):
+            lines.append(
+                f"with the processor, {method_of(self.counted_motes)}: mean {self.mean_total_mj:.1f} mJ,"
+                f" busiest 1% {self.busiest_total_mj:.1f} mJ,"
+                f" of which the radio {self.busiest_radio_part_mj:.1f}"
+            )
+        return lines
 
 
 def figures_of(run: Path) -> Figures:
@@ -55,11 +66,8 @@ def figures_of(run: Path) -> Figures:
         60 * (float(row["sealed_at"]) - float(row["at"])) for row in ledger if row["sealed_at"]
     )
     radio = read_table(run / "radio.csv", partial(parse_as, RadioRow))
-    energies_mj = defaultdict(list)
-    for metered in radio:
-        energies_mj[metered.mote].append(metered.energy_mj)
-    means_mj = sorted(map(fmean, energies_mj.values()), reverse=True)
-    return Figures(
+    radio_mj = means_by_mote(radio, [row.energy_mj for row in radio])
+    figures = Figures(
         offered=len(ledger),
         accepted=sum(row["outcome"] == "accepted" for row in ledger),
         sealed=len(waits_minutes),
@@ -70,8 +78,23 @@ def figures_of(run: Path) -> Figures:
         peak_frames=max((row.peak_frames for row in radio), default=0),
         most_flash_bytes=max((row.flash_bytes for row in radio), default=0),
         mean_mj=_mean([row.energy_mj for row in radio]),
-        busiest_mj=_mean(means_mj[: math.ceil(len(means_mj) / 100)]),
+        busiest_mj=_mean([radio_mj[mote] for mote in _busiest(radio_mj)]),
     )
+    if not (processors := processors_of(run, radio)):
+        return figures
+    totals_mj = [row.energy_mj + mj for row, mj in zip(radio, processors.energies_mj, strict=True)]
+    total_mj = means_by_mote(radio, totals_mj)
+    return replace(
+        figures,
+        mean_total_mj=_mean(totals_mj),
+        busiest_total_mj=_mean([total_mj[mote] for mote in _busiest(total_mj)]),
+        busiest_radio_part_mj=_mean([radio_mj[mote] for mote in _busiest(total_mj)]),
+        counted_motes=processors.counted_motes,
+    )
+
+
+def _busiest(means_mj: dict[int, float]) -> list[int]:
+    return sorted(means_mj, key=lambda mote: -means_mj[mote])[: math.ceil(len(means_mj) / 100)]
 
 
 def _mean(values: Sequence[float]) -> float:

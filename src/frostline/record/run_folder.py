@@ -37,6 +37,7 @@ from frostline.record.events import (
 from frostline.record.ledger import Ledger
 from frostline.record.log import EVENTS, LIVE, EventLog, read_events, require_no_hole, whole_lines
 from frostline.record.mote_events import MOTE_EVENTS
+from frostline.record.processor import PROCESSOR_FILE
 from frostline.record.state import RunState
 
 ROSTERS = "rosters.json"  # in a flight's folder
@@ -51,8 +52,9 @@ _GROWING_VIEWS = {
     "flights.csv": "flight,at,roll_call,retire,cut_short,briefs",
 }
 _OTHER_FILES = "survey.toml", "motes.csv", "links.csv", "faults.csv", "ledger.csv", "run.json", "flights"
+_LATER_FILES = "hosts.csv", "report.html", PROCESSOR_FILE
 # The log is last, so that a folder whose deletion was cut short is still known for a run's.
-RUN_FILES = *_OTHER_FILES, *_GROWING_VIEWS, "flash", "hosts.csv", "report.html", MOTE_EVENTS, EVENTS
+RUN_FILES = *_OTHER_FILES, *_GROWING_VIEWS, "flash", *_LATER_FILES, MOTE_EVENTS, EVENTS
 _DECIMALS = 9  # of an hour, so 4 µs: events keep their order, and 20.4 comes back as 20.4
 
 

@@ -56,8 +56,10 @@ class BoardAir(Air):
 
     def use_flash(self, mote: int, writes: int, erases: int) -> None:
         """The processor hands on no order until these are done."""
+        self.keep_busy(mote, writes * self._write_s + erases * self._erase_s)
+
+    def keep_busy(self, mote: int, busy_s: float) -> None:
         processor = self.processors[mote]
-        busy_s = writes * self._write_s + erases * self._erase_s
         processor.free_s = max(processor.free_s, self._queue.now_s) + busy_s
 
     def carry_out(self, mote: int, order: Order) -> None:

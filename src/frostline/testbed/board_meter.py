@@ -51,6 +51,9 @@ class BoardMeter:
     def used_flash(self, writes: int, erases: int) -> None:
         self._earliest_order_s += writes * self._write_s + erases * self._erase_s
 
+    def computed(self, seconds: float) -> None:
+        self._earliest_order_s += seconds
+
     def took_order(self, now_s: float, allows_ack: bool) -> None:
         """An order allows one acknowledgement at most. Any frame before it has ended, or was cut short."""
         self._early_orders += now_s < self._earliest_order_s - _ROUNDING_S

@@ -5,34 +5,60 @@ Only the mote's own files count. What a board has in native code does not, nor d
 
 import sys
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from types import CodeType, FrameType
 from typing import Any
 
+from frostline.errors import UserError
+from frostline.mote.link.orders import ticks
+
 _PACKAGE = Path(__file__).parents[1]
-_COUNTED = (*(f"{_PACKAGE / part}/" for part in ("mote", "formats", "coding", "rivals")), "<string>")
+_PARTS = "mote", "formats", "coding", "rivals"
+# A named tuple's and a dataclass's own methods have no file.
+_COUNTED = (*(f"{_PACKAGE / part}/" for part in _PARTS), "<string>")
 _NATIVE_ON_A_BOARD = str(_PACKAGE / "coding" / "reference.py")
 
 
+def caches() -> Iterator[tuple[object, str, Any]]:
+    """Each `lru_cache` of the mote's files, with a module that holds it and its name there."""
+    modules = tuple(f"frostline.{part}." for part in _PARTS)
+    for name, module in list(sys.modules.items()):
+        if name.startswith(modules):
+            yield from (
+                (module, key, one) for key, one in vars(module).items() if hasattr(one, "cache_clear")
+            )
+
+
 class Bytecodes:
-    """Counts within `with`, and may be entered again and again. Compiled modules have nothing to count."""
+    """Counts within `with`, and may be entered again and again.
+
+    Meanwhile the caches are off, as on a board: they are for a simulator, whose motes share them.
+    """
 
     def __init__(self) -> None:
+        if not hasattr(ticks, "__code__"):
+            raise UserError("the compiled build has no bytecodes to count; set FROSTLINE_PLAIN=1")
+        self._total = [0]
         self._counts: dict[CodeType, list[int]] = {}
         self._tracers: dict[CodeType, Callable[..., Any] | None] = {}
+        self._caches = list(caches())
 
     def __enter__(self) -> "Bytecodes":
+        for module, key, cache in self._caches:
+            setattr(module, key, cache.__wrapped__)
         self._tracer_before = sys.gettrace()
         sys.settrace(self._enter_frame)
         return self
 
     def __exit__(self, *_: object) -> None:
         sys.settrace(self._tracer_before)
+        for module, key, cache in self._caches:
+            setattr(module, key, cache)
 
     @property
     def total(self) -> int:
-        return sum(count for (count,) in self._counts.values())
+        return self._total[0]
 
     def by_function(self) -> Counter[str]:
         counts: Counter[str] = Counter()
@@ -50,10 +76,12 @@ class Bytecodes:
         return self._tracers[code]
 
     def _tracer_of(self, code: CodeType) -> Callable[..., Any]:
-        count = self._counts[code] = [0]
+        total, count = self._total, self._counts.setdefault(code, [0])
 
         def tracer(_: FrameType, event: str, __: object) -> None:
-            count[0] += event == "opcode"
+            if event == "opcode":
+                total[0] += 1
+                count[0] += 1
 
         return tracer
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from frostline.csv_files import write_rows
 from frostline.drone.dump import Drone
-from frostline.errors import writing
+from frostline.errors import UserError, writing
 from frostline.formats.survey import DIRECT, HOUR_S, Survey
 from frostline.formats.survey_file import write_survey
 from frostline.inputs.layouts import MOTES_FILE, Layout, write_layout
@@ -60,6 +60,8 @@ def new_run_folder(
     path: Path, scenario: ResolvedScenario, survey: Survey, runner: str, durable: bool = False
 ) -> RunFolder:
     """Claim the folder, and write what is known before the start. `runner` is a word for run.json."""
+    if scenario.board and scenario.board.bytecode_us and runner != "sim":
+        raise UserError("only `frostline sim` can count bytecodes; use that, or leave bytecode_us out")
     radio = survey.link_layer, scenario.board
     started = Started(0.0, scenario.name, scenario.seed, survey.protocol, runner, faults.COLUMNS, *radio)
     folder = RunFolder.create(path, started, durable)

@@ -18,6 +18,7 @@ from frostline.testbed.on_time_meter import OnTimeMeter
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.resolved import ResolvedScenario
 from frostline.testbed.sim.mesh import Mesh
+from frostline.testbed.sim.slow_motes import SlowMotes
 from frostline.testbed.timed_air import TimedAir
 
 _ROUNDING_S = 1e-6  # a crystal's time is turned into true time only to within this
@@ -36,7 +37,9 @@ class SleepingMesh(Mesh):
         mote_factory: MoteFactory,
         tap: Tap | None,
     ) -> None:
-        super().__init__(scenario, survey, queue, meter, folder, mote_factory, tap)
+        bytecode_us = scenario.board.bytecode_us if scenario.board else 0.0
+        self._slow_motes = SlowMotes(mote_factory, bytecode_us) if bytecode_us else None
+        super().__init__(scenario, survey, queue, meter, folder, self._slow_motes or mote_factory, tap)
         rng = stream(scenario.seed, "crystals")
         links, board = scenario.basin.links, scenario.board
         crystals = [BoardCrystal(rng, board) if board else Crystal(rng) for _ in links]
@@ -99,6 +102,10 @@ class SleepingMesh(Mesh):
             if self._board_meters:
                 self._board_meters[mote].used_flash(flash.writes, flash.erases)
             flash.writes = flash.erases = 0
+        if self._slow_motes:
+            busy_s = self._slow_motes.take_busy_s(mote)
+            self.air.keep_busy(mote, busy_s)
+            self._board_meters[mote].computed(busy_s)
         if order := cast(SleepingMote, core).take_order():
             self.air.carry_out(mote, order)
 

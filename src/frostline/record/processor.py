@@ -1,0 +1,71 @@
+"""What the motes' processors spent, in a run on a radio that sleeps (docs/small-board.md).
+
+`frostline sim --processor` counts a sample of motes exactly, and leaves processor.csv. Every other mote's
+bytecodes are estimated from what its radio did.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from functools import partial
+from pathlib import Path
+from statistics import fmean
+from typing import NamedTuple
+
+from frostline.csv_files import parse_as, read_table
+from frostline.formats.survey_file import read_survey
+from frostline.mote.link_layers.table import DEFAULT_SLEEPING
+from frostline.record.events import RadioRow
+
+PROCESSOR_FILE = "processor.csv"
+MJ_PER_BYTECODE = 35e-6  # an estimate for MicroPython on an nRF52840
+# Fitted to exact counts of the default mote on the board. `python -m benchmarks.processor` fits them anew.
+HOURLY_BYTECODES = 130_000
+SENT_FRAME_BYTECODES = 1_200
+HEARD_FRAME_BYTECODES = 6_500
+
+
+class ProcessorRow(NamedTuple):
+    """One mote's processor in one hour."""
+
+    hour: int
+    mote: int
+    bytecodes: int
+    visit_bytecodes: int  # for the drone, which are not among the others
+    is_busy: int  # it was counted for being among the busiest, and so says little of the rest
+
+
+def estimated_bytecodes(row: RadioRow) -> int:
+    return HOURLY_BYTECODES + SENT_FRAME_BYTECODES * row.tx_frames + HEARD_FRAME_BYTECODES * row.rx_frames
+
+
+class Processors(NamedTuple):
+    energies_mj: list[float]  # one for each row of the radio's
+    counted_motes: int
+
+
+def processors_of(run: Path, radio: Sequence[RadioRow]) -> Processors | None:
+    """None on the ideal radio, and for a rival link layer that was not counted, as the fit is not for it."""
+    path = run / PROCESSOR_FILE
+    rows = read_table(path, partial(parse_as, ProcessorRow)) if path.exists() else []
+    survey = run / "survey.toml"
+    if not (rows or (survey.exists() and read_survey(survey).link_layer == DEFAULT_SLEEPING)):
+        return None
+    exact = {(row.hour, row.mote): row.bytecodes for row in rows}
+    others = {(row.hour, row.mote) for row in rows if not row.is_busy}
+    estimate = sum(estimated_bytecodes(row) for row in radio if (row.hour, row.mote) in others)
+    scale = sum(exact[cell] for cell in others) / estimate if estimate else 1.0
+    bytecodes = [exact.get((row.hour, row.mote), scale * estimated_bytecodes(row)) for row in radio]
+    return Processors([MJ_PER_BYTECODE * count for count in bytecodes], len({row.mote for row in rows}))
+
+
+def method_of(counted_motes: int) -> str:
+    """A phrase to go with any figure."""
+    return f"counted on {counted_motes:,} motes" if counted_motes else "estimated from the frames"
+
+
+def means_by_mote(radio: Sequence[RadioRow], amounts: Sequence[float]) -> dict[int, float]:
+    """Of one amount for each row, over the hours in which the mote was up."""
+    hourly = defaultdict(list)
+    for row, amount in zip(radio, amounts, strict=True):
+        hourly[row.mote].append(amount)
+    return {mote: fmean(own) for mote, own in hourly.items()}

@@ -1,0 +1,73 @@
+"""Counts the bytecodes of traces, in processes that run the source, since compiled code has none."""
+
+import os
+import pickle
+import subprocess
+import sys
+from collections import Counter
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import Any, BinaryIO, NamedTuple
+
+from frostline.compiled import environment_of_the_source
+from frostline.formats.survey import MoteConfig
+from frostline.mote.link.timed_orders import Outcome
+from frostline.mote.ports import MoteFactory
+from frostline.testbed.bytecodes import Bytecodes
+from frostline.testbed.traces.replayer import Replayer
+
+
+class Count(NamedTuple):
+    """Of one mote."""
+
+    running: Counter[int]  # by the hour, with its boots
+    visits: Counter[int]
+    replies: list[int]  # of each call in which the radio brought a frame
+    by_function: Counter[str]
+
+
+class _Counter(Replayer):
+    def __init__(self, factory: MoteFactory, file: BinaryIO) -> None:
+        super().__init__(factory, MoteConfig, file)
+        self.bytecodes = Bytecodes()
+        self.count = Count(Counter(), Counter(), [], Counter())
+
+    def enter(self, method: str, call: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
+        before = self.bytecodes.total
+        try:
+            with self.bytecodes:
+                return call(*arguments)
+        finally:
+            bytecodes = self.bytecodes.total - before
+            hourly = self.count.visits if method == "handle_request" else self.count.running
+            hourly[self.hours] += bytecodes
+            if arguments and isinstance(arguments[0], Outcome) and arguments[0].heard:
+                self.count.replies.append(bytecodes)
+
+
+def count_here(factory: MoteFactory, trace: Path) -> Count:
+    with trace.open("rb") as file:
+        counter = _Counter(factory, file)
+        counter.play()
+    counter.count.by_function.update(counter.bytecodes.by_function())
+    return counter.count
+
+
+def count_all(factory: MoteFactory, traces: Sequence[Path], jobs: int | None = None) -> list[Count]:
+    """The factory must be one that can be pickled, such as a class."""
+    with ThreadPoolExecutor(jobs or os.cpu_count()) as pool:
+        return list(pool.map(partial(_count_apart, factory), traces))
+
+
+def _count_apart(factory: MoteFactory, trace: Path) -> Count:
+    command = [sys.executable, "-m", __name__]
+    given = pickle.dumps((factory, trace))
+    return Count(
+        *pickle.loads(subprocess.check_output(command, input=given, env=environment_of_the_source()))
+    )
+
+
+if __name__ == "__main__":
+    pickle.dump(tuple(count_here(*pickle.load(sys.stdin.buffer))), sys.stdout.buffer)
