@@ -142,7 +142,11 @@ def test_a_typed_file_gives_the_same_as_a_clean_one(tmp_path: Path, old: str, ne
         ("time,0 [K]", 268.15, None, -5),
         ("time,0\n,K", 268.15, None, -5),
         ("time,0", 268.15, "K", -5),
-        ("Site F\ntime,0", 23, None, 23),
+        ("time,0\n# values in F", 23, None, -5),
+        *(
+            (f"{site}\ntime,0", 23, None, 23)
+            for site in ("Site F", "BH_F_2", "Hole (F)", "Drilled in F block")
+        ),
         ("time,0", -99.99, "F", None),
         ("time,0", 185, "F", None),
         ("time,0", 327.67, "K", None),
@@ -200,6 +204,14 @@ def test_one_that_is_not_understood_is_never_taken_for_utc(tmp_path: Path, above
     assert read(tmp_path, f"{above},0\n2026-07-04T14:00-08:00,1\n", Told(), [0]) == [("2026-07-04 22:00", 1)]
 
 
+@pytest.mark.parametrize("rows", [1, 300])
+def test_a_remark_below_the_rows_counts_as_a_title(tmp_path: Path, rows: int) -> None:
+    text = "time,0\n" + "2026-07-04T14:00,1\n" * rows
+    assert read(tmp_path, text + "# all times in UTC+3\n", Told(), [0])[0] == ("2026-07-04 11:00", 1)
+    with pytest.raises(UserError, match="may name a time zone"):
+        read(tmp_path, text + "(Alaska time)\n", Told(), [0])
+
+
 def test_a_zone_that_the_file_contradicts_is_refused(tmp_path: Path) -> None:
     assert at_two(tmp_path, "time GMT-08:00", "UTC-8") == "22:00"
     with pytest.raises(UserError, match="its times are in UTC-08:00, so leave out --zone"):
@@ -239,6 +251,7 @@ def test_any_row_may_show_the_order_of_a_date(tmp_path: Path) -> None:
     with pytest.raises(UserError, match="give --dates dmy for 8 January 2026 or mdy for 1 August 2026"):
         read(tmp_path, text, Told(), [0])
     assert read(tmp_path, text, Told(dates="dmy"), [0]) == [("2026-01-08 00:30", 1)]
+    assert read(tmp_path, "time,0\n8 Jan 2026,1\n", Told(dates="mdy"), [0]) == [("2026-01-08 00:00", 1)]
     assert read(tmp_path, text + "08/13/2026 24:00,2\n", Told(), [0]) == [
         ("2026-08-01 00:30", 1),
         ("2026-08-14 00:00", 2),
@@ -275,6 +288,8 @@ def test_what_could_be_misread_is_refused_with_its_cause(tmp_path: Path, text, c
 def test_columns_are_given_their_depths_or_left_out(tmp_path: Path) -> None:
     text = "time,Air,T1,T2\n2026-01-01T00:00Z,-20,1,2\n"
     assert read(tmp_path, text, Told(depths=[None, 1.5, 0])) == [("2026-01-01 00:00", 2, None, 1)]
+    notes = read_logged(tmp_path / "logger.csv", PROBE.depths_m, Told(depths=[None, 1.5, 0])).notes
+    assert notes[0].endswith("it is read with `T1` as °C at 1.5 m, `T2` as °C at 0 m")
     with pytest.raises(UserError, match="--depths has 2 entries for its 3 columns, `Air`, `T1`, `T2`"):
         read(tmp_path, text, Told(depths=[1.5, 0]))
 

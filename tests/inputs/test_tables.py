@@ -54,17 +54,24 @@ def test_the_table_tells_a_decimal_comma_from_thousands(tmp_path: Path, text: st
     [
         ('id,x,y\n0,"1,250",0\n1,900,70\n', "line 2: `x` is '1,250', which may be 1.25 or 1250"),
         ("id;x;y\n0;1.250;0\n1;900;70,5\n", "line 2: `x` is '1.250', which may be 1.25 or 1250"),
+        ("id;x;y\n0;1.250,5;0\n", "make it a number of metres, with no separator of thousands"),
+        ("id,x,y,batery\n0,0,0,5\n", "the header is 'id,x,y,batery'"),
         ("id,x,y\nA,0,0\nB,900,70\nTotal,900,70\n", "line 4: 'Total' looks like a row of totals"),
         ("A,10,46\nname,lon,lat\nz,10,46.001\n", "line 1 is a row above the header"),
         ("Our site\nname,east,north\nA,0,0\n", "the header is 'name,east,north'; make it id,x,y"),
         ("id,x,y\n" + "0,0,0\n" * 200_000, "over 200,000 lines, which is the limit"),
         ("id,x,y\n" + "," * 200_000, "a line has over 100,000 characters"),
     ],
-    ids=["comma", "point", "totals", "sorted", "header", "rows", "columns"],
+    ids=["comma", "point", "thousands", "misspelt", "totals", "sorted", "header", "rows", "columns"],
 )
 def test_what_could_be_misread_is_refused_with_its_cause(tmp_path: Path, text: str, cause: str) -> None:
     with pytest.raises(UserError, match=cause):
         load_layout(saved(tmp_path, text))
+
+
+def test_metres_may_have_columns_of_notes_and_ids_with_a_point(tmp_path: Path) -> None:
+    layout = load_layout(saved(tmp_path, "id,x,y,remarks,elevation\n1.0,90,0,wet,706\n0.0,0,50,,702\n"))
+    assert (layout.positions_m, layout.geography.names) == ([(0, 50), (90, 0)], ())
 
 
 def test_a_file_without_an_end_is_refused() -> None:

@@ -11,6 +11,7 @@ The id that a GIS gives a feature is no more than the `id` of a point that has n
 import math
 import re
 from collections.abc import Mapping, Sequence
+from difflib import get_close_matches
 from pathlib import Path
 from typing import NamedTuple
 
@@ -29,6 +30,7 @@ MOTES_FILE = "motes.csv"  # in the folder of a run, a plan or a survey
 
 _GIS_SUFFIXES = ".geojson", ".json", ".gpkg", ".shp", ".zip", ".gpx", ".kml", ".fgb"
 _IN_METRES = {"id", "x", "y"}
+_MISSPELT_FROM = "name", "battery_j", "batt", "longitude", "latitude"
 _WRITTEN = ["id", "x", "y", "battery_j"]  # the first columns of `write_layout`
 _PLANNED = ["id", "name", "battery_j", "x", "y"]  # the fields of the motes in a plan's GeoPackage
 _PLANNED_WAYPOINT = re.compile(r"mote (\d+)( \(.*\))?", re.DOTALL)  # its `desc`
@@ -130,9 +132,12 @@ def _is_header_of_a_route(columns: Sequence[str]) -> bool:
 
 
 def _is_header(columns: Sequence[str]) -> bool:
-    """A table from a GIS or a GPS has many columns besides. In one of metres, another is a misspelling."""
+    """A table from a GIS or a GPS has many columns besides. In one of metres, none may be a misspelling."""
     is_each_once = len(set(columns)) == len(columns)  # ogr2ogr writes degrees as X,Y beside the fields x,y
-    is_in_metres = is_each_once and _IN_METRES <= set(columns) <= _IN_METRES | {"name", "battery_j"}
+    is_misspelt = any(
+        get_close_matches(one, _MISSPELT_FROM, cutoff=0.7) for one in set(columns) - {"name", "battery_j"}
+    )
+    is_in_metres = is_each_once and set(columns) >= _IN_METRES and not is_misspelt
     return bool(degree_keys(columns)) or is_in_metres
 
 
@@ -177,6 +182,9 @@ def _rows_of(path: Path, named_by: str, is_counted: bool = False) -> list[Row]:
         rows = list(read_rows(path, named_by, _HEADERS, _is_header))
     if not rows:
         raise UserError(f"{path}: no motes; add a line or a point for each")
+    if all(re.fullmatch(r"\d+[.,]0", row.text("id")) for row in rows):  # as pandas writes whole numbers
+        for row in rows:
+            row.cells["id"] = row.text("id")[:-2]
     return rows
 
 

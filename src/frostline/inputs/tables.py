@@ -21,6 +21,7 @@ _LINES_MAX = 200_000
 _SAMPLE_LINES = 40
 _SAMPLE_LENGTH = 20_000
 _GROUPED = re.compile(r"[-+]?[1-9]\d{0,2}([.,])\d{3}")  # its mark may set off thousands
+_IN_GROUPS = re.compile(r"[-+]?\d{1,3}((?:[\s'’]\d{3})+([.,]\d+)?|(?:[.,]\d{3})+[.,]\d+)")
 _WITH_A_COMMA = re.compile(r"[-+]?\d+,\d+")
 _TOTALS = "total", "totals", "sum", "mean", "average"
 
@@ -102,7 +103,8 @@ class Row:
     def number(self, column: str, mend: str, fits: Callable[[float], bool] = math.isfinite) -> float:
         number = number_in(cell := self.cells[column])
         if number is None or not fits(number):
-            raise UserError(f"{self.where}`{column}` is {cell!r:.20}; make it {mend}")
+            grouped = ", with no separator of thousands" if _IN_GROUPS.fullmatch(cell) else ""
+            raise UserError(f"{self.where}`{column}` is {cell!r:.20}; make it {mend}{grouped}")
         if self._grouping in cell and _GROUPED.fullmatch(cell) and fits(1_000 * number):
             raise UserError(
                 f"{self.where}`{column}` is {cell!r}, which may be {number:g} or {1_000 * number:g};"

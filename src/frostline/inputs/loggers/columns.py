@@ -13,13 +13,14 @@ _LENGTH = r"(cm|mm|m|ft|feet|inch|in)(?:es)?(?![a-z])"
 _DEPTH = re.compile(rf"(?P<number>(?:(?<![a-z_])-)?\d*[.,]?\d+(?:e[-+]\d+)?)[ _(\[]*(?:{_LENGTH})?")
 _LENGTH_ALONE = re.compile(r"(?<![a-z\d])(?<!\d )(cm|centimet|mm|millimet|ft|feet|inch)(?:res?|ers?|es)?\b")
 _DEPTH_WORDS = re.compile(r"(soil|ground|temp(eratures?)?|t|s|g|depth|d|z|at|avg|mean|smp)*")
-_UNIT = re.compile(
-    r"(?:[°º˚*\ufffd] ?|(?<![a-z])(?:deg(?:rees?)?[ _.]?|o(?-i:(?=[CF]))))([cfk])(?![a-z])"
-    r"|(?:deg(?:rees?)?[ _]?)?(cel[sc]ius|fahrenheit|kelvin)|([℃℉])|[(\[]([cfk])[)\]]"
-    r"|(?<=[_ ])(?-i:([CFK]))(?=$|_| [(\[])",
-    re.IGNORECASE,
+_DEGREES = (
+    r"(?:[°º˚\ufffd] ?|(?<![a-z])(?:deg(?:rees?)?[ _.]?|o(?-i:(?=[CF]))))([cfk])(?![a-z])"
+    r"|(?:deg(?:rees?)?[ _]?)?(cel[sc]ius|fahrenheit|kelvin)|([℃℉])"
 )
-_UNIT_IN_A_TITLE = re.compile(r"(?i:\bunits?\b\W*|\bin )([CFK])\b")
+_UNIT = re.compile(rf"{_DEGREES}|[(\[*]([cfk])\b[)\]]?|(?<=[_ ])(?-i:([CFK]))(?=$|_| [(\[])", re.IGNORECASE)
+_UNIT_IN_A_TITLE = re.compile(  # where a lone letter may be a site's
+    rf"{_DEGREES}|(?<![a-z])(?:units?|temp(?:erature)?s?|values)\W+(?:(?:are|in)\W+)*([cfk])\b", re.IGNORECASE
+)
 _NO_TEMPERATURE = re.compile(
     r"^(#|no\.?|nr\.?|record|index|id|line|unnamed: 0|notes?|comments?|remarks?|site|station|borehole)"
     r"( \(.*)?$"
@@ -67,14 +68,9 @@ def metres_of_a_bare_depth(texts: Iterable[str]) -> float:
     return 1
 
 
-def units_in(text: str) -> list[str]:
-    named = ("".join(groups) for groups in _UNIT.findall(text))
+def units_in(text: str, is_a_title: bool = False) -> list[str]:
+    named = ("".join(groups) for groups in (_UNIT_IN_A_TITLE if is_a_title else _UNIT).findall(text))
     return [{"℃": "C", "℉": "F"}.get(name, name[0].upper()) for name in named]
-
-
-def units_in_a_title(text: str) -> list[str]:
-    """A lone letter there may be a site's."""
-    return units_in(f"{text}.") + _UNIT_IN_A_TITLE.findall(text)
 
 
 def without_units(text: str) -> str:

@@ -20,6 +20,7 @@ _MISSING = re.compile(
     r"|[-–—?*.]+|[-+]?(nan|inf(inity)?)|n\.?/?a\.?|null|none|nil|missing|no ?data|#[a-z/0]+[!?]?|\(?err.*",
     re.IGNORECASE,
 )
+_UNIT_NAMES: dict[str | None, str] = {"C": "°C", "F": "°F", "K": "kelvin"}
 _KELVIN = 200, 340  # of any ground
 
 
@@ -88,13 +89,19 @@ class _Reader:
         self._cut = ""
         table = read_table(path)
         found = self._columns_of(table)
-        columns = self._with_units(self._with_depths(found, depths_m), table)
+        columns = self._with_depths(found, depths_m)
         lines = list(self._lines_of(table, columns))
+        columns = self._with_units(columns, table)
         self._refuse_kelvin(lines, columns)
         timed = self._timed(lines, table, _is_plain(table, found))
         if self._needs:
             raise UserError(f"{path}: {'. Also, '.join(self._needs)}")
         probe = self._probe_for(columns, depths_m)
+        if any(one.unit != "C" or number_in(one.heading) != one.depth_m for one in columns):
+            read_as = (
+                f"`{one.heading:.60}` as {_UNIT_NAMES[one.unit]} at {one.depth_m:g} m" for one in columns
+            )
+            self._notes.append(f"it is read with {', '.join(read_as)}")
         rows = list(self._packed(timed, columns, probe))
         faults = [f"{path}: line {line}: {self._faults[line]}" for line in sorted(self._faults)]
         self.logged = Logged(probe, rows, faults, self._cut, [f"{path}: {note}" for note in self._notes])
@@ -144,8 +151,8 @@ class _Reader:
 
     def _with_units(self, columns: list[Column], table: Table) -> list[Column]:
         told = self._told.unit
-        titles = [_heading_of_times(table), *table.titles]
-        titled = {unit for title in titles for unit in headed.units_in_a_title(title)}
+        titled = {unit for title in table.titles for unit in headed.units_in(title, is_a_title=True)}
+        titled.update(headed.units_in(_heading_of_times(table)))
         if told and (other := next((one for one in columns if one.unit not in (None, told)), None)):
             self._needs.append(f"{other.heading!r:.50} is in {other.unit}, so leave out --unit {told}")
         # A column without a unit may be in that of the others.
@@ -208,8 +215,9 @@ class _Reader:
             if time:
                 read.append((time, line))
             else:
+                cause = ", which may be a spreadsheet's count of days" if number_in(line.time) else ""
                 self._faults[line.number] = (
-                    f"{which} is no time, but {line.time!r:.40}; write it as 2026-08-01T14:00"
+                    f"{which} is no time, but {line.time!r:.40}{cause}; write it as 2026-08-01T14:00"
                 )
         has_none = any(not time.time.tzinfo and not time.zone_word for time, _ in read)
         zone = self._zone_of(table, is_plain) if has_none else self._told.zone or UTC

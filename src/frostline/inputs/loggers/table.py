@@ -23,7 +23,7 @@ _CLOCK = re.compile(r"\d\d?:\d\d")
 class Table(NamedTuple):
     """`rows` may be read once. `unended` is the number of a last line with no line break, or 0."""
 
-    titles: list[str]
+    titles: list[str]  # and the remarks among the rows, once those are read
     headings: list[str]
     below: list[list[str]]  # the rows of units, each as wide as the header
     time_columns: range  # the date and the time of day may be apart
@@ -50,12 +50,15 @@ def read_table(path: Path) -> Table:
     below = [one.cells for one in takewhile(lambda one: _is_words(one.cells), after)]
     first = after[len(below)].cells if len(after) > len(below) else []
     is_apart = bool(_CLOCK.match("".join(first[time + 1 : time + 2])))
+    titles = [", ".join(filter(None, one.cells)) for one in head[:at]]
+    titles += [one.cells[0] for one in head[at + 1 :] if _is_remark(one.cells)]
+    above = [*(one.cells for one in head[: at + 1]), *below]
     return Table(
-        [", ".join(filter(None, one.cells)) for one in head[:at]],
+        titles,
         headings,
         [(cells + [""] * len(headings))[: len(headings)] for cells in below],
         range(time, time + 1 + is_apart),
-        _rows(chain(after[len(below) :], records), [*(one.cells for one in head[: at + 1]), *below], path),
+        _rows(chain(after[len(below) :], records), above, titles, path),
         len(lines) if lines[-1] else 0,
     )
 
@@ -85,12 +88,17 @@ def _time_heading_in(cells: list[str]) -> int | None:
     return next((place for place, cell in enumerate(cells) if _OF_TIME.search(cell)), None)
 
 
-def _rows(records: Iterator[Record], above: list[list[str]], path: Path) -> Iterator[Record]:
+def _rows(
+    records: Iterator[Record], above: list[list[str]], remarks: list[str], path: Path
+) -> Iterator[Record]:
     """Downloads that were joined repeat their header. Under another one, columns may mean something else."""
     for record in records:
-        cells = record.cells
-        if cells[0][:1].isdecimal() or not (cells in above or _is_remark(cells)):
-            if not cells[0][:1].isdecimal() and _time_heading_in(cells) is not None:
+        if (cells := record.cells)[0][:1].isdecimal():
+            yield record
+        elif _is_remark(cells):
+            remarks.append(cells[0])
+        elif cells not in above:
+            if _time_heading_in(cells) is not None:
                 raise UserError(f"{path}: line {record.line} is another header; give each part as a file")
             yield record
 

@@ -73,6 +73,8 @@ def _day_in(text: str, order: str, is_told: bool) -> datetime | None:
     parts = re.split("[-/., ]+", text)
     if len(parts[0]) == 4 and parts[0].isdecimal():
         order = "ymd"
+    elif len(parts[2]) == 4 and any(part.isalpha() for part in parts):
+        order = "mdy" if parts[0].isalpha() else "dmy"
     elif order == "mdy" and not is_told and re.fullmatch(r"\d+\.\d+\.\d+", text):  # nobody's custom
         return None
     year, month, day = (parts[order.index(part)] for part in "ymd")
