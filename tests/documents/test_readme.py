@@ -59,7 +59,8 @@ def test_the_try_works_as_it_is_written(tmp_path: Path) -> None:
             kill(LiveMesh(tmp_path / "runs/live"))
 
     assert all((tmp_path / path).exists() for path in re.findall(r"`(runs/\S+)`", text))
-    assert re.findall(r"needs \d+ motes", said) == re.findall(r"needs \d+ motes", text) != []
+    covering = r"(\d+) (?:motes )?(?:to be covered|would cover)"
+    assert re.findall(covering, said) == re.findall(covering, text) != []
     logged = profiles_in(ROOT / "scenarios/borehole.csv")
     assert f"{len(logged)} hourly profiles" in text
     assert f"{len(logged)} sealed" in said

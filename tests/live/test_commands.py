@@ -1,5 +1,6 @@
 """A live mesh's commands, as a person or a script meets them."""
 
+import re
 import stat
 import time
 from collections.abc import Iterator
@@ -137,6 +138,11 @@ def test_a_live_meshs_report_takes_what_came_home_from_the_archive(tmp_path: Pat
         mesh.down()
     assert flown["new_readings"] == 1
     assert told_in_json("report", mesh.run, "--jobs", 1)["readings"] == {"home": 1, "pending": 3}
+    page = (mesh.run / "report.html").read_text()
+    assert re.findall(r'data-head="(pulled|could answer|answered)">(\d+)', page) == [
+        ("pulled", "1"),
+        ("could answer", str(len(rows(tmp_path, "motes.csv")))),
+    ]
 
 
 @pytest.mark.parametrize(

@@ -79,6 +79,15 @@ def test_an_outline_gets_the_motes_that_it_needs() -> None:
         assert site.graph.largest_part().all() and site.covered > 0.9
 
 
+def test_it_does_not_say_that_fewer_motes_than_it_tried_are_what_is_needed() -> None:
+    proposal = read_proposal(OUTLINE, Options(300, 20, 400))
+    said = proposal.describe_motes_needed()
+    assert said.startswith(
+        f"Only these 300 motes were held against the budgets. {proposal.motes_needed} would"
+    )
+    assert "needs" not in said and said.endswith("but may fail them.")
+
+
 def test_it_needs_more_motes_if_the_loss_would_leave_no_quorum() -> None:
     proposal = read_proposal(OUTLINE, Options(motes=333, readings_per_hour=400, range_m=300, quorum=460))
     assert len(proposal.site.basin) == 333

@@ -36,7 +36,7 @@ if TYPE_CHECKING:
 
 OVER_BUDGET = 1
 
-
+_QUICK_MOTES_MAX = 3_000
 _COUNT = click.IntRange(1, MOTES_MAX)
 _POSITIVE = Number(0, 1e9, min_open=True)
 
@@ -158,14 +158,21 @@ def plan(
     out = out or next(path for number in count(1) if not (path := Path(f"runs/plan-{number}")).exists())
     options = Options(**given)
     read = partial(read_proposal, site, radio=radio, link_layer=link_layer, origin=origin)
-    proposal = read(options)
+    with status_line(is_logged=not as_json) as say:
+        proposal = read(options, say=say)
     places_m = [_place("--landslide", text, proposal.site) for text in landslides]
     take_offs_m = [_place("--take-off", text, proposal.site) for text in take_offs]
     if sleep_ua and proposal.scenario.link_layer == DIRECT:
         raise UserError("--sleep-ua is given, but the ideal radio never sleeps; leave it out")
-    flights = Flights(proposal, Drone(height_m, speed_m_s, take_offs_m, 60 * (endurance_min or math.inf)))
+    if (motes := len(proposal.site.basin)) > _QUICK_MOTES_MAX:
+        click.echo(
+            f"frostline: simulating {motes:,} motes may take hours; a part of the site is quicker", err=True
+        )
+    drone = Drone(height_m, speed_m_s, take_offs_m, 60 * (endurance_min or math.inf))
     jobs = jobs or cores()
-    with status_line() as say:
+    with status_line(is_logged=not as_json) as say:
+        say("laying out the routes")
+        flights = Flights(proposal, drone)
         made = SurveyPlan(proposal, out, hours, jobs, say, sleep_ua or SLEEP_UA, places_m)
         remedies = find_remedies(made, options, read, tries, jobs, say)
     files = write_outputs(made, flights, remedies)

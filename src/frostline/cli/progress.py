@@ -1,8 +1,11 @@
-"""Progress on long work. It goes to the standard error, and off a terminal it shows nothing."""
+"""Progress on long work. It goes to the standard error, and off a terminal it mostly shows nothing."""
 
 import sys
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+
+_LOGGED_EVERY_S = 20
 
 
 @contextmanager
@@ -24,8 +27,19 @@ def progress_bar(name: str, hours: float) -> Iterator[Callable[[float], None]]:
 
 
 @contextmanager
-def status_line() -> Iterator[Callable[[str], None]]:
-    """Yields a function that takes what is being done now."""
+def status_line(is_logged: bool = False) -> Iterator[Callable[[str], None]]:
+    """Yields a function that takes what is being done now. Work that may take hours `is_logged` too."""
+    if is_logged and not sys.stderr.isatty():
+        due_s = time.monotonic() + _LOGGED_EVERY_S
+
+        def log(doing: str) -> None:
+            nonlocal due_s
+            if time.monotonic() >= due_s:
+                due_s = time.monotonic() + _LOGGED_EVERY_S
+                print(f"frostline: {doing}", file=sys.stderr, flush=True)
+
+        yield log
+        return
     if not sys.stderr.isatty():
         yield lambda _doing: None  # without loading rich, for which `decode` has no time
         return

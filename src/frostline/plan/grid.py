@@ -1,6 +1,7 @@
 """Motes inside an outline: a triangular grid, and how many motes that takes."""
 
 import math
+from collections.abc import Callable
 
 import numpy as np
 import shapely
@@ -9,14 +10,13 @@ from scipy.sparse.csgraph import breadth_first_order
 from scipy.spatial import KDTree
 
 from frostline.audit.record import Points
-from frostline.device.radio import DRONE
 from frostline.formats.survey import Survey
 from frostline.plan.load_model import LinkGraph
 from frostline.plan.radio import Radio
 from frostline.plan.sizing import fewest_motes
 from frostline.testbed.scenario.placement import graph_of, largest_part
 
-IDS_MAX = DRONE  # 802.15.4's short addresses allow no more motes in a survey
+PLANNED_MAX = 30_000  # motes. No larger survey has been simulated, and a plan of so many takes hours
 
 # Of the range. It gives a mote 8.5 others within range on average, the density of the measured seasons.
 _SPACING_SHARE = 0.65
@@ -48,24 +48,33 @@ def spread(ground: shapely.Geometry, motes: int) -> Points:
     return points
 
 
-def motes_needed(ground: shapely.Geometry, radio: Radio, survey: Survey | None, seed: int) -> int | None:
+def motes_needed(
+    ground: shapely.Geometry,
+    radio: Radio,
+    survey: Survey | None,
+    seed: int,
+    say: Callable[[str], None] = lambda _: None,
+) -> int | None:
     """To cover the ground in one piece with this radio, and to be enough for a seal after the promised loss.
 
     Without a survey, only the first. Where the terrain takes links away, more motes make up for them.
-    None if no number will do, as for ground in distant pieces.
+    None if no number will do, as for ground in distant pieces. One above `PLANNED_MAX` is only the least.
     """
     motes: int = math.ceil(ground.area / (_ROW_SHARE * (_SPACING_SHARE * radio.range_m) ** 2))
-    if motes > IDS_MAX:
+    if motes > PLANNED_MAX:
         return motes
     motes = fewest_motes(survey, at_least=motes) if survey else max(motes, 2)
     samples = _grid(ground, _spacing_for(ground, _SAMPLES))
     neighbours = 0.0
     if radio.terrain:
-        if not (motes := motes_needed(ground, level := radio._replace(terrain=None), survey, seed) or 0):
+        if not (motes := motes_needed(ground, level := radio._replace(terrain=None), survey, seed, say) or 0):
             return None
         on_the_level = LinkGraph(level.links(spread(ground, motes), seed)).good.nnz / motes
         neighbours = min(_NEIGHBOURS_KEPT * on_the_level, _NEIGHBOURS)
     for _ in range(_GROWTH_STEPS):
+        if motes > PLANNED_MAX:
+            return motes
+        say(f"trying {motes:,} motes on the outline")
         points = spread(ground, motes)
         if np.mean(KDTree(points).query(samples)[0] <= radio.sure_range_m) >= _COVERED_MIN:
             graph = LinkGraph(radio.links(points, seed))

@@ -1,5 +1,6 @@
 """What is to be planned, from a scenario or from an outline or layout with the command's options."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple
@@ -7,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike
 
+from frostline.device.radio import DRONE
 from frostline.errors import UserError
 from frostline.formats.cc2420 import POWER_DBM
 from frostline.formats.origin import Origin
@@ -20,7 +22,7 @@ from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.settings import check_settings
 from frostline.plan.diffraction import ANTENNA_M
-from frostline.plan.grid import IDS_MAX, motes_needed, spread
+from frostline.plan.grid import PLANNED_MAX, motes_needed, spread
 from frostline.plan.landslides import BURIED_PERCENT
 from frostline.plan.load_model import LinkGraph
 from frostline.plan.radio import Radio, gain_needed_db, range_of
@@ -87,12 +89,17 @@ class Proposal:
     def describe_motes_needed(self) -> str | None:
         if self.motes_needed is None:
             return None
-        keeps_a_quorum = survivors_of(self.motes_needed) >= self.scenario.quorum  # a fitted one is left out
-        return (
-            f"The outline needs {self.motes_needed:,} motes, to be covered in one piece with this radio"
-            f"{' on this terrain' if self.terrain else ''}"
-            f"{' and to keep a quorum after losing 40%' if keeps_a_quorum else ''}."
-        )
+        motes, least = len(self.site.basin), self.motes_needed
+        keeps_a_quorum = survivors_of(least) >= self.scenario.quorum  # a fitted one is left out
+        does = f"cover the outline in one piece with this radio{' on this terrain' if self.terrain else ''}"
+        if keeps_a_quorum:
+            does += ", and keep a quorum after losing 40%"
+        if least < motes:
+            return (
+                f"Only these {motes:,} motes were held against the budgets. {least:,} would {does},"
+                " but may fail them."
+            )
+        return f"It takes {'at least ' if least > PLANNED_MAX else ''}{least:,} motes to {does}."
 
     def describe_settings(self) -> list[str]:
         survey = self.scenario.survey(DEFAULT_PROTOCOL, b"")
@@ -133,14 +140,17 @@ def read_proposal(
     radio: str | None = None,
     link_layer: str | None = None,
     origin: Origin | None = None,
+    say: Callable[[str], None] = lambda _: None,
 ) -> Proposal:
     """It is on the cc2420 radio, unless the command or the scenario names another."""
     if not options.terrain:
         _refuse(options, ("antenna_m",), "it counts only with --terrain")
+    _require_few_enough(options.motes or 0, "--motes asks for")
+    say(f"reading {path}")
     if path.suffix == ".toml":
         proposal = _of_scenario(path, options, origin)
     elif is_outline(path, options.motes is not None):
-        proposal = _of_outline(path, options, origin)
+        proposal = _of_outline(path, options, origin, say)
     else:
         proposal = _of_layout(path, options, origin)
     if proposal.terrain:
@@ -168,7 +178,7 @@ def _of_scenario(path: Path, options: Options, origin: Origin | None) -> Proposa
     return Proposal(scenario, Site.of(basin, ground), options, terrain, is_scenario=True)
 
 
-def _of_outline(path: Path, options: Options, origin: Origin | None) -> Proposal:
+def _of_outline(path: Path, options: Options, origin: Origin | None, say: Callable[[str], None]) -> Proposal:
     _refuse(options, ("links",), "links need a layout, not an outline")
     ground, its_origin = load_outline(path)
     geography = _placed(Geography(its_origin), origin, path)
@@ -178,7 +188,7 @@ def _of_outline(path: Path, options: Options, origin: Origin | None) -> Proposal
     # Settings that were fitted to the number of motes cannot call for more.
     is_fitted = scenario != _scenario(path, options, None)
     needed = motes_needed(
-        ground, radio, None if is_fitted else scenario.survey(DEFAULT_PROTOCOL, b""), scenario.seed
+        ground, radio, None if is_fitted else scenario.survey(DEFAULT_PROTOCOL, b""), scenario.seed, say
     )
     motes = options.motes or needed
     if motes is None and terrain:
@@ -192,8 +202,7 @@ def _of_outline(path: Path, options: Options, origin: Origin | None) -> Proposal
             " plan each piece by itself, or give --motes to fill the largest"
         )
     need = f"{path} needs {needed:,} motes at a range of {radio.range_m:,.0f} m" if needed else str(path)
-    if motes > IDS_MAX:
-        raise UserError(f"{need}, and a survey has {IDS_MAX:,} at most; take a part, or a longer range")
+    _require_few_enough(motes, f"at a range of {radio.range_m:,.0f} m, {path} needs at least")
     points = spread(ground, motes)
     links = radio.links(points, scenario.seed)
     if not LinkGraph(links).good.nnz:
@@ -209,6 +218,7 @@ def _of_outline(path: Path, options: Options, origin: Origin | None) -> Proposal
 def _of_layout(path: Path, options: Options, origin: Origin | None) -> Proposal:
     _refuse(options, ("motes",), "the layout settles that")
     positions_m, batteries_j, geography = load_layout(path)
+    _require_few_enough(len(positions_m), f"{path} has")
     geography = _placed(geography, origin, path)
     scenario = _scenario(path, options, len(positions_m))
     terrain = _terrain(options, geography, positions_m)
@@ -222,6 +232,14 @@ def _of_layout(path: Path, options: Options, origin: Origin | None) -> Proposal:
     basin = Basin(positions_m, batteries_j, links, geography)
     site = Site.of(basin, None, radio.sure_range_m if radio else None)
     return Proposal(scenario, site, options, terrain, radio)
+
+
+def _require_few_enough(motes: int, what: str) -> None:
+    if motes > PLANNED_MAX:
+        raise UserError(
+            f"{what} {motes:,} motes, but a survey has {DRONE:,} at most, and a plan takes {PLANNED_MAX:,};"
+            " take a part, or more range"
+        )
 
 
 def _placed(geography: Geography, origin: Origin | None, path: Path) -> Geography:

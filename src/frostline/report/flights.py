@@ -3,7 +3,8 @@
 Rank is summed over the batches that hold the sealed readings of the window, so all of those decode at 100%.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -12,7 +13,10 @@ from numpy.typing import NDArray
 from frostline.audit.evidence import BatchMatrix, FlightEvidence
 from frostline.audit.record import FlightRow, Motes
 from frostline.audit.subsets import corners_of, distances_m
+from frostline.csv_files import rows_of
 from frostline.report.charts import BLUE, ORANGE, SHARE, TEAL, Axis, Chart, Curve, Limit
+
+_ROUNDING_HOURS = 1e-5  # of the times in two files
 
 
 class FlightSummary(NamedTuple):
@@ -65,6 +69,24 @@ def summarise_flight(evidence: FlightEvidence) -> FlightSummary:
         x_limit=Limit("quorum", quorum),
     )
     return FlightSummary(evidence.flight, len(evidence.owed), returned, needed, chart)
+
+
+def motes_pulled(visits: Path, flights: Sequence[FlightRow]) -> dict[int, int]:
+    """By flight, from the drone's own list. A live mesh's record has every mote that could have answered.
+
+    The record dates a flight between its take-off and the next one's.
+    """
+    pulled: dict[float, set[str]] = {}
+    for row in rows_of(visits) if visits.exists() else ():
+        motes = pulled.setdefault(float(row["at"]), set())
+        if row["state"] != "silent":
+            motes.add(row["mote"])
+    counts = {}
+    for before, flight in zip([None, *flights], flights, strict=False):
+        since = before.at if before else -1
+        if take_offs := [at for at in pulled if since <= at <= flight.at + _ROUNDING_HOURS]:
+            counts[flight.number] = len(pulled[max(take_offs)])
+    return counts
 
 
 def _owed_batches(evidence: FlightEvidence) -> list[BatchMatrix]:

@@ -33,6 +33,7 @@ from frostline.report.charts import (
 from frostline.report.energy import Energy, energy_ramp
 from frostline.report.page import counted
 from frostline.report.readings import Readings
+from frostline.testbed.live.folder import is_live
 from frostline.testbed.scenario.placement import range_for
 
 _HOURS_SHOWN_MAX = 200  # a longer run is shown every so many hours
@@ -135,7 +136,8 @@ def run_map(history: History, readings: Readings, energy: Energy, necks: Sequenc
     if energy.lives():
         layers.append(energy.life_layer(len(hours)))
     if record.flights:
-        note = "Who answered the latest flight up to this hour. A mote that is behind is no part of a quorum."
+        who = "could have answered" if is_live(record.path) else "answered"
+        note = f"Who {who} the latest flight up to this hour. A mote that is behind is no part of a quorum."
         layers.append(Layer("Drone", note, _PULLS, [_pulls(history, hour) for hour in hours], each))
     if (archive := archive_at(record.path)).exists():
         layers.append(_archive_layer(archive, record.survey.motes, len(hours)))

@@ -19,7 +19,7 @@ from frostline.record.figures import figures_of
 from frostline.record.mote_events import read_mote_events
 from frostline.report.energy import Energy
 from frostline.report.fates import count_fates, headline
-from frostline.report.flights import FlightSummary, summarise_flight
+from frostline.report.flights import FlightSummary, motes_pulled, summarise_flight
 from frostline.report.gaps import chain_of, gaps_of
 from frostline.report.page import write_page
 from frostline.report.pending import why_pending
@@ -66,6 +66,8 @@ class RunReport:
         unopened = [] if self.is_home_known else [flight.at for flight in record.flights]
         self.fates = count_fates(history, home, unopened)
         self.waiting = why_pending(history, self._necks, home or (), last_reasons(read_mote_events(run)))
+        visits = archive_at(run).with_name("visits.csv")
+        self.pulled = motes_pulled(visits, record.flights) if is_live(run) else None
         self.gaps = list(gaps_of(record))
         self.obstacles = [*filter(None, [lasting_split(history)]), *_name_necks(self._necks)]
 

@@ -40,6 +40,8 @@ from frostline.testbed.scenario.schema import (
 )
 from frostline.testbed.scenario.shadowing import shadowed_basin, shadowed_links
 
+_MOTES_MAX = 100_000  # a round of more would outlast its own time limits (journal/scale.md)
+
 
 def load_scenario(path: Path) -> ResolvedScenario:
     return _resolve(read_scenario(path), path)
@@ -115,6 +117,8 @@ def _basin(basin: BasinTable, radio: RadioTable, seed: int, path: Path) -> Basin
     range_m = 0.0
     rng = np.random.default_rng(stream(seed, "layout").getrandbits(128))
     if basin.motes:
+        if basin.motes > _MOTES_MAX:
+            raise UserError(f"{path}: basin: `motes` is {basin.motes:,}; make it {_MOTES_MAX:,} or less")
         batteries_j = [DEFAULT_BATTERY_J] * basin.motes
         ground = placement.square(basin.motes)
         geography = UNKNOWN

@@ -1,0 +1,193 @@
+"""The ground of a site, from a GIS's polygons: which of them are ground, which are holes, and in metres."""
+
+import json
+import math
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import shapely
+
+from frostline.errors import UserError
+from frostline.formats.origin import Origin
+from frostline.geo import gdal
+from frostline.geo.degrees import origin_of
+from frostline.geo.gdal import Feature
+
+# The values of GLIMS's field `line_type`. Its holes are polygons of their own, which lie on the glacier's.
+_GLACIER = "glac_bound"
+_GLIMS_HOLES = {"intrnl_rock", "pro_lake", "supra_lake"}
+_GLIMS_OTHERS = {"debris_cov", "basin_bound", "snow_line", "snowline", "centerline"}
+# In any field, of a polygon that lies within another.
+_HOLES = {
+    *_GLIMS_HOLES,
+    "hole",
+    "inner",
+    "exclude",
+    "nunatak",
+    "rock",
+    "bare_rock",
+    "outcrop",
+    "lake",
+    "water",
+}
+_SAME_GLACIER_SHARE = 0.5  # of the smaller of two outlines, which the other covers
+
+_CORNERS_MAX = 20_000  # more only slow the plan, and swell its page
+_TOLERANCES_M = 0.1, 0.3, 1, 3, 10  # by which an outline that has more may be simplified
+_DEGREE_M = Origin.of_box(0, 0, 0).north_degree_m  # no degree is longer
+_RING_MIN = 4  # corners, with the first again at the end
+
+
+class Outline(NamedTuple):
+    """`ground` is in metres east and north of `origin`, the south-west corner of its bounding box."""
+
+    ground: shapely.Geometry
+    origin: Origin
+
+
+def read_outline(path: Path) -> Outline:
+    features = _plain_geojson(path) or gdal.read_features(path, gdal.POLYGONS, "an outline")
+    return outline_of(features, path)
+
+
+def kinds_in(path: Path) -> set[str]:
+    """Of all the shapes in the file."""
+    features = _plain_geojson(path)
+    return set().union(*(gdal.kinds_of(one.shape) for one in features)) if features else gdal.kinds_in(path)
+
+
+def outline_of(features: Sequence[Feature], path: Path) -> Outline:
+    """Their shapes are in degrees."""
+    features = [one for one in _simplified(features, path) if gdal.polygons_in(one.shape)]
+    grounds, holes = _grounds_and_holes([one._replace(shape=_valid(one.shape)) for one in features], path)
+    polygons = [polygon for one in grounds for polygon in gdal.polygons_in(_less(one, holes))]
+    if not polygons:
+        raise UserError(f"{path}: holds no polygon with an area; give the site's outline as a polygon")
+    origin = origin_of(shapely.get_coordinates(polygons).tolist(), path)
+    parts = shapely.transform(polygons, lambda places: np.array([origin.metres(*one) for one in places]))
+    return Outline(parts[0] if len(parts) == 1 else shapely.union_all(shapely.make_valid(parts)), origin)
+
+
+def _plain_geojson(path: Path) -> list[Feature] | None:
+    """One that names no coordinate system is in degrees, and can be read without the extra `gis`."""
+    with path.open("rb") as file:
+        if b"{" not in file.read(100):
+            return None
+    try:
+        document = json.loads(path.read_bytes())
+        features = document.get("features", [document])
+        for number, one in enumerate(features, 1):
+            _require_numbers(
+                (one.get("geometry") or one).get("coordinates", []), f"{path}: feature {number}: "
+            )
+        if "crs" in document:
+            return None
+        return [
+            Feature(
+                shapely.from_geojson(json.dumps(one.get("geometry", one))),
+                {key.lower(): value for key, value in (one.get("properties") or {}).items()},
+            )
+            for one in features
+        ]
+    except (ValueError, TypeError, AttributeError, shapely.errors.ShapelyError):
+        return None
+
+
+def _require_numbers(coordinates: object, where: str) -> None:
+    """GDAL would pass the feature over, and the others would be taken for the whole site."""
+    if isinstance(coordinates, list):
+        for one in coordinates:
+            _require_numbers(one, where)
+    elif not isinstance(coordinates, int | float) or not math.isfinite(coordinates):
+        raise UserError(f"{where}a coordinate is {json.dumps(coordinates):.20}; make it a number")
+
+
+def _simplified(features: Sequence[Feature], path: Path) -> Sequence[Feature]:
+    """Ring by ring, since any work on a whole polygon that crosses itself may take hours."""
+
+    def simpler(polygon: shapely.Polygon, tolerance_m: float) -> shapely.Polygon:
+        lines = (shapely.linestrings(shapely.get_coordinates(ring)) for ring in shapely.get_rings(polygon))
+        shell, *holes = (
+            shapely.get_coordinates(one.simplify(tolerance_m / _DEGREE_M, preserve_topology=False))
+            for one in lines
+        )
+        kept = [one for one in holes if len(one) >= _RING_MIN]
+        return shapely.Polygon(shell, kept) if len(shell) >= _RING_MIN else shapely.Polygon()
+
+    def corners_in(some: Sequence[Feature]) -> int:
+        return sum(shapely.count_coordinates(gdal.polygons_in(one.shape)) for one in some)
+
+    if (corners := corners_in(features)) <= _CORNERS_MAX:
+        return features
+    for tolerance_m in _TOLERANCES_M:
+        parts = ([simpler(part, tolerance_m) for part in gdal.polygons_in(one.shape)] for one in features)
+        shapes = map(shapely.MultiPolygon, parts)
+        features = [one._replace(shape=shape) for one, shape in zip(features, shapes, strict=True)]
+        if corners_in(features) <= _CORNERS_MAX:
+            return features
+    raise UserError(
+        f"{path}: it has {corners:,} corners, and needs over {_CORNERS_MAX:,} to stay within"
+        f" {_TOLERANCES_M[-1]} m of them; give the outline of one site, and smooth it"
+    )
+
+
+def _valid(shape: shapely.Geometry) -> shapely.Geometry:
+    """The two lobes of a polygon that crosses itself would count against each other.
+
+    A part within another part of the same shape is a hole whose ring runs the wrong way round.
+    """
+    parts = [one for part in gdal.polygons_in(shape) for one in gdal.polygons_in(shapely.make_valid(part))]
+    if isinstance(shape, shapely.MultiPolygon) and len(parts) > 1:
+        _, within = shapely.STRtree(parts).query(parts, "contains_properly")
+        is_hole = np.bincount(within, minlength=len(parts)) % 2 == 1
+        holes = [part for part, its in zip(parts, is_hole, strict=True) if its]
+        kept = (_less(part, holes) for part, its in zip(parts, is_hole, strict=True) if not its)
+        parts = [one for part in kept for one in gdal.polygons_in(part)]
+    return parts[0] if len(parts) == 1 else shapely.GeometryCollection(parts)
+
+
+def _less(ground: shapely.Geometry, holes: Sequence[shapely.Geometry]) -> shapely.Geometry:
+    """Ground that lies wholly within a hole is an island in it."""
+    cuts = [one for one in holes if one.intersects(ground) and not one.contains(ground)]
+    return shapely.union_all([ground]).difference(shapely.union_all(cuts)) if cuts else ground
+
+
+def _grounds_and_holes(
+    features: Sequence[Feature], path: Path
+) -> tuple[list[shapely.Geometry], list[shapely.Geometry]]:
+    kinds = [_word(one.attributes.get("line_type")) for one in features]
+    if _GLACIER not in kinds:
+        grounds = [one.shape for one in features if _HOLES.isdisjoint(map(_word, one.attributes.values()))]
+        named = [one.shape for one in features if not _HOLES.isdisjoint(map(_word, one.attributes.values()))]
+        whole = shapely.union_all(grounds if named else [])
+        holes = [one for one in named if whole.covers(one)]
+        return [one.shape for one in features if not any(one.shape is hole for hole in holes)], holes
+    if unknown := set(kinds) - {_GLACIER, "", *_GLIMS_HOLES, *_GLIMS_OTHERS}:
+        raise UserError(
+            f"{path}: a polygon's line_type is {min(unknown)!r:.40}, which may be ground or a hole; make it"
+            f" {_GLACIER} or intrnl_rock, or take it out"
+        )
+    glaciers = [one for one, kind in zip(features, kinds, strict=True) if kind in (_GLACIER, "")]
+    _require_one_date(glaciers, path)
+    holes = [one.shape for one, kind in zip(features, kinds, strict=True) if kind in _GLIMS_HOLES]
+    return [one.shape for one in glaciers], holes
+
+
+def _word(value: object) -> str:
+    return value.strip().lower() if isinstance(value, str) else ""
+
+
+def _require_one_date(glaciers: Sequence[Feature], path: Path) -> None:
+    """GLIMS gives every outline that was ever drawn. Together they are the most that the ice has been."""
+    shapes = [one.shape for one in glaciers]
+    dates = [str(one.attributes.get("src_date") or "")[: len("2000-01-01")] for one in glaciers]
+    for one, other in shapely.STRtree(shapes).query(shapes, "intersects").T:
+        if dates[one] < dates[other] and shapes[one].intersection(shapes[other]).area > (
+            _SAME_GLACIER_SHARE * min(shapes[one].area, shapes[other].area)
+        ):
+            raise UserError(
+                f"{path}: it has the same ice as of {dates[one] or 'no date'} and of {dates[other]}; keep one"
+                f" date, as in: ogr2ogr -where \"src_date >= '{max(dates)}'\" latest.gpkg {path}"
+            )
