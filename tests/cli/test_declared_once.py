@@ -46,7 +46,7 @@ def test_a_scenarios_depths_and_start_reach_the_flight_the_export_and_both_pages
     declared = {"depths_m": [0, 0.5, 2], "start": START, "traffic": offers, "flight": [{"at": 0.75}]}
     run = tmp_path / "run"
     frostline("sim", write_toy(tmp_path, hours=1, **declared), "--out", run)
-    assert Watched(run).traces("temperatures")["0.5 m"]["y"] == [2]
+    assert Watched(run).traces("temperatures")["0.5 m, not home yet"]["y"] == [2]
 
     said = frostline("fly", run).stdout
     assert "flight 0 at 2026-08-01 06:45 UTC (hour 0.75)" in said
