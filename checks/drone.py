@@ -9,7 +9,8 @@ import sqlite3
 import time
 from dataclasses import dataclass, field
 
-from checks.program import PATIENCE_S, call, read_table, read_verdicts, start
+from checks.program import PATIENCE_S, call, read_as_of, read_table, read_verdicts, start
+from checks.record import ROUNDING
 
 LAST_FLIGHT = "SELECT coalesce(max(at_s) / 3600, -1) FROM flights"
 
@@ -25,11 +26,18 @@ class Archive:
     at: float = -1  # of the last flight that it holds, landed or not
     readings: dict = field(default_factory=dict)  # id -> (mote, payload, state)
     verdicts: list = field(default_factory=list)  # (hour, verdict)
+    as_of: dict = field(default_factory=dict)  # by hour that is complete
+    take_offs: list = field(default_factory=list)
     says_gap: bool = False
 
     @property
     def complete(self):
         return {hour for hour, verdict in self.verdicts if verdict == "complete"}
+
+    @property
+    def fresh(self):
+        """The hours that are complete as of its last flight."""
+        return {hour for hour in self.complete if self.as_of.get(hour, -1) >= self.at - ROUNDING}
 
 
 class Drone:
@@ -95,6 +103,7 @@ class Drone:
             archive.integrity = database.execute("PRAGMA integrity_check").fetchone()[0]
             if database.execute("SELECT 1 FROM sqlite_master").fetchone():
                 archive.at = database.execute(LAST_FLIGHT).fetchone()[0]
+                archive.take_offs = [at for (at,) in database.execute("SELECT at_s / 3600 FROM flights")]
                 rows = database.execute("SELECT reading, mote, payload, state FROM readings")
                 self.stored = {name: (mote, value.hex(), state) for name, mote, value, state in rows}
         if archive.at >= 0:
@@ -103,4 +112,5 @@ class Drone:
             rows = read_table(copy / "export" / "readings.csv")
             archive.readings = {r["reading"]: (int(r["mote"]), r["payload"], r["state"]) for r in rows}
             archive.verdicts = read_verdicts(copy / "export")
+            archive.as_of = read_as_of(copy / "export")
         self.archives.append(archive)

@@ -7,7 +7,7 @@ import operator
 import pickle
 
 from checks.decodes import Trials
-from checks.record import MINUTE, NEVER, SPOILS_FLASH, Fault, Offer
+from checks.record import MINUTE, NEVER, ROUNDING, SETTLED, SPOILS_FLASH, Fault, Offer
 from checks.rules import archive, decoding, saving, sealing, standing, testbed
 
 MUTATIONS = []
@@ -187,7 +187,7 @@ def borrow_a_clock(record):
 def sure_archive(record):
     """The last that has a complete hour with a sealed reading in it, and that reading."""
     landed = [export for export in reversed(record.archives) if export.outcome]
-    return next((last, offer) for last in landed for offer in record.sealed_in(last.complete, last.at))
+    return next((last, offer) for last in landed for offer in record.sealed_in(last.fresh, last.at))
 
 
 @caught_by(archive.the_archive_loses_nothing)
@@ -198,7 +198,32 @@ def shrink_the_archive(record):
 @caught_by(archive.the_archive_is_never_wrong)
 def seal_after_complete(record):
     export, offer = sure_archive(record)
-    record.offers.append(Offer(offer.at, offer.mote, "late", "accepted", "late", sealed_at=export.at))
+    record.offers.append(
+        Offer(offer.at, offer.mote, "late", "accepted", "late", sealed_at=export.at - ROUNDING)
+    )
+
+
+@caught_by(archive.a_verdict_is_dated)
+def date_a_verdict_by_no_flight(record):
+    export, offer = sure_archive(record)
+    export.as_of[math.floor(offer.at)] -= MINUTE / 2
+
+
+@caught_by(archive.a_verdict_is_dated)
+def keep_a_verdict_that_is_too_young(record):
+    export, _ = sure_archive(record)
+    export.at += 1
+    export.take_offs.append(export.at)
+
+
+@caught_by(archive.a_verdict_lasts)
+def take_back_a_dated_verdict(record):
+    export, offer = sure_archive(record)
+    hour = math.floor(offer.at)
+    export.as_of[hour] = hour + SETTLED
+    later = copy.deepcopy(export)
+    later.verdicts[hour] = hour, "unconfirmed"
+    record.archives = [export, later]
 
 
 @caught_by(archive.gaps_are_said_aloud)
@@ -242,7 +267,8 @@ def take_back_complete(record):
     later.outcome["motes"]["current"] = record.plan.quorum
     later.at += record.plan.window - MINUTE
     later.verdicts = [(hour, "complete") for hour in range(math.floor(later.at) + 1)]
-    later.verdicts[min(export.complete)] = (min(export.complete), "unconfirmed")
+    later.as_of = dict.fromkeys(later.complete, later.at)
+    later.verdicts[min(export.fresh)] = (min(export.fresh), "unconfirmed")
     record.archives = [export, later]
 
 

@@ -36,6 +36,12 @@ def read_verdicts(folder):
     return [(int(row["hour"]), row["verdict"]) for row in read_table(folder / "hours.csv")]
 
 
+def read_as_of(folder):
+    """By hour of an export that is complete: up to when that speaks."""
+    rows = read_table(folder / "hours.csv")
+    return {int(row["hour"]): float(row["complete_as_of"]) for row in rows if row["complete_as_of"]}
+
+
 def write_table(path, header, rows):
     with path.open("w", newline="") as file:
         csv.writer(file).writerows([header.split(","), *rows])

@@ -11,6 +11,8 @@ from checks.program import read_table
 
 MINUTE = 1 / 60
 NEVER = math.inf
+ROUNDING = 2e-5  # of an hour in an export
+SETTLED = 4  # hours from the start of an hour to the first take-off whose `complete` lasts
 SPOILS_FLASH = {"wipe", "rollback", "corrupt"}
 HOLDS_DOWN = {"destroy", "drained", "crash", "freeze", "wipe", "rollback"}
 

@@ -43,6 +43,9 @@ _MUTATIONS = {
     rules.a_current_quorum_completes_the_window: lambda record: (one := record.flights[0]).verdicts.update(
         {int(one.at) - 1: ""}
     ),
+    rules.a_verdict_is_dated_and_lasts: lambda record: (one := record.flights[-1]).as_of.update(
+        {int(one.at): one.at - 1}
+    ),
     rules.the_archive_keeps_its_readings: lambda record: record.flights[-1].readings.clear(),
     rules.an_old_or_empty_flash_does_not_count: _count_everyone,
     rules.every_mote_counts_again: lambda record: record.flights[-1].states.update({19: "behind"}),

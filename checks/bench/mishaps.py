@@ -11,6 +11,7 @@ from checks.bench.air import DRONE
 from checks.bench.record import SPOILS_FLASH, Mistake
 from checks.bench.rig import MOTES, QUORUM, Rig
 from checks.program import attempt
+from checks.record import NEVER, SETTLED
 
 _FRAMES = 1_500
 _MISUSE = 2  # the exit status
@@ -135,7 +136,9 @@ def a_doubted_clock_dates_nothing(record):
     """It says so and calls no roll. That it set no clock is shown by `exports_are_never_wrong`."""
     for flight in (flight for flight in record.flights if flight.clock_off):
         is_said = flight.exit == 1 and not flight.facts["is_dated"] and not flight.facts["roll_call"]
-        yield is_said and "complete" not in flight.verdicts.values(), f"{flight.name} trusted its clock"
+        complete = (hour for hour, verdict in flight.verdicts.items() if verdict == "complete")
+        is_old = all(hour + SETTLED <= flight.as_of.get(hour, NEVER) < flight.at for hour in complete)
+        yield is_said and is_old, f"{flight.name} trusted its clock"
         yield max(flight.verdicts) <= flight.until, f"{flight.name} shows hours that have not come"
 
 
@@ -159,7 +162,9 @@ def _doubted(record):
 
 MUTATIONS = {
     mistakes_are_refused_or_harmless: lambda record: record.mistakes.append(Mistake("planted", False, "")),
-    a_doubted_clock_dates_nothing: lambda record: _doubted(record).verdicts.update({0: "complete"}),
+    a_doubted_clock_dates_nothing: lambda record: (one := _doubted(record)).verdicts.update(
+        {max(one.verdicts): "complete"}
+    ),
     replies_to_a_recording_are_counted: lambda record: record.replies[0].extend([0.01] * _FRAMES * 2),
     rules.exports_hide_nothing: lambda record: _doubted(record).verdicts.pop(0),
 }

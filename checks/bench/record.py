@@ -46,6 +46,7 @@ class Flight:
     states: dict  # by mote that it visited
     readings: dict  # by id: a row of the export
     verdicts: dict  # by hour
+    as_of: dict  # by hour that is complete
     exit: int = 0
     clock_off: float = 0  # the drone's clock was so many hours ahead, and nobody had confirmed it
 

@@ -15,7 +15,7 @@ from contextlib import ExitStack, closing, suppress
 from checks.bench.air import DRONE, Air
 from checks.bench.record import SPOILS_FLASH, BenchRecord, Fault, Flight, Offer, Probe
 from checks.devices.daemons import answers, wait_until
-from checks.program import PATIENCE_S, PROGRAM, call, read_table, read_verdicts, start
+from checks.program import PATIENCE_S, PROGRAM, call, read_as_of, read_table, read_verdicts, start
 from checks.record import NEVER
 from frostline.device.sensor import NoDaemon, NoReply, NotAccepted, Sensor
 
@@ -283,7 +283,18 @@ class Rig(ExitStack):
         call("export", out / "archive.sqlite", "--out", exports)
         readings = {row["reading"]: row for row in read_table(exports / "readings.csv")}
         verdicts = dict(read_verdicts(exports))
-        return Flight(name, at, until, facts, states, readings, verdicts, drone.returncode, clock_off)
+        return Flight(
+            name,
+            at,
+            until,
+            facts,
+            states,
+            readings,
+            verdicts,
+            read_as_of(exports),
+            drone.returncode,
+            clock_off,
+        )
 
     def keep_for_probes(self, counting):
         """Quorums of these motes will be decoded from their flashes as they are now."""

@@ -4,7 +4,7 @@ import math
 from itertools import pairwise
 
 from checks.bench.record import SPOILS_FLASH
-from checks.record import MINUTE, NEVER
+from checks.record import MINUTE, NEVER, ROUNDING, SETTLED
 
 _FRAMES = 1_500
 _FRAME_BYTES = 116
@@ -93,7 +93,7 @@ def exports_are_never_wrong(record):
 
 
 def exports_hide_nothing(record):
-    """Promise 4. Every hour is shown, and a complete one lacks nothing that sealed before the take-off.
+    """Promise 4. Every hour is shown, and a complete one lacks nothing that sealed by its date.
 
     A flight whose clock is doubted dates nothing, so it owes the hours up to the last flight that did.
     """
@@ -103,7 +103,11 @@ def exports_hide_nothing(record):
             hours = set(range(int(flight.at) + 1))
         yield hours <= flight.verdicts.keys(), f"{flight.name} leaves out an hour"
         for offer in record.sealed(flight.at):
-            if {flight.verdicts.get(int(at)) for at in (offer.at, offer.answered_at)} == {"complete"}:
+            its_hours = int(offer.at), int(offer.answered_at)
+            as_of = min(flight.as_of.get(hour, NEVER) for hour in its_hours)
+            if {flight.verdicts.get(hour) for hour in its_hours} == {"complete"} and offer.first(
+                "sealed"
+            ) <= as_of:
                 yield offer.reading in flight.readings, f"{flight.name} is complete without {offer.reading}"
 
 
@@ -114,6 +118,18 @@ def a_current_quorum_completes_the_window(record):
             first, last = _window_start(record, flight), flight.facts["at"]
             verdicts = {said for hour, said in flight.verdicts.items() if first <= hour <= last}
             yield verdicts == {"complete"}, f"{flight.name} says {sorted(verdicts)}"
+
+
+def a_verdict_is_dated_and_lasts(record):
+    """Promise 4. No archive is damaged here, and no clock that is wrong is believed."""
+    for before, flight in pairwise(record.flights):
+        is_lacking = any(offer.reading not in flight.readings for offer in record.sealed(flight.until))
+        for hour, as_of in flight.as_of.items():
+            holds = as_of >= min(flight.at, hour + SETTLED) - ROUNDING or not flight.facts
+            yield holds and as_of <= flight.until, f"{flight.name} has hour {hour} complete as of {as_of}"
+        for hour, as_of in before.as_of.items():
+            if as_of >= hour + SETTLED and not (is_lacking and flight.verdicts.get(hour) != "complete"):
+                yield flight.as_of.get(hour, -1) >= as_of, f"{flight.name} takes back hour {hour}"
 
 
 def the_archive_keeps_its_readings(record):

@@ -73,7 +73,7 @@ def _upkeep(rig):
     rig.start(11, 27, 18)
     rig.wait(max(0.5, rig.began + WINDOW + 2 - rig.hour))
     rig.heal(_LONER)
-    rig.keep_for_probes(rig.fly("--roll-call").current)
+    rig.keep_for_probes(rig.fly("--give-key", "24,31", "--roll-call").current)
 
 
 def _recovery_and_landslide(rig):

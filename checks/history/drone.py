@@ -22,6 +22,7 @@ class Drone:
     def __init__(self, bench):
         self._bench = bench
         self.folder = bench.root / "drone"
+        self.keyless = set()  # the motes that `fly` has asked the operator's word for
 
     def reach(self, over, delivery=1.0):
         """None is every board. On co-processors it always reaches all."""
@@ -32,6 +33,9 @@ class Drone:
         """`meanwhile` is given the drone's process, and names the mishap if it caused one."""
         bench = self._bench
         self.reach(over, delivery)
+        if self.keyless and not {"--retire", "--recover"}.intersection(options):
+            options = *options, "--give-key", ",".join(map(str, self.keyless))
+        self.keyless = set()
         words = "fly", bench.survey, "--radio", bench.radio(DRONE), "--out", self.folder, "--json", *options
         began = bench.now()
         process = bench.spawn(*words, "--wait", wait_s if bench.air else _WAIT_ON_LINES_S, **_CAPTURED)
@@ -43,6 +47,7 @@ class Drone:
             output, errors, mishap = *process.communicate(), "hung"
         facts = json.loads(output) if output.startswith("{") and output.endswith("\n") else None
         rows = rows_of(self.folder / "visits.csv") if facts and "motes" in facts else []
+        self.keyless.update((facts or {}).get("owed_key", ()))
         bench.note(
             "flight",
             began,

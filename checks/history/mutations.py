@@ -67,6 +67,14 @@ def _unconfirm(place):
     return unconfirm
 
 
+def _redate(place, hours):
+    def redate(record):
+        row = [row for row in _last(record, "export")["hours"] if row["verdict"] == "complete"][place]
+        row["complete_as_of"] = str(int(row["hour"]) + hours)
+
+    return redate
+
+
 def _turn_the_exit(record):
     flight = _last(record, "flight")
     flight["status"] = 1 - flight["status"]
@@ -94,6 +102,8 @@ MUTATIONS = {
     "D4 fly's exit status": _turn_the_exit,
     "D5 the archive loses nothing": lambda record: _last(record, "export")["readings"].pop(0),
     "D9 every hour is shown": lambda record: _last(record, "export")["hours"].pop(1),
+    "D9 a verdict is dated": _redate(-1, 0),
+    "D10 a verdict lasts": _redate(0, 4),
     "D10 an hour stays complete": _unconfirm(0),
     "no crash or hang": lambda record: record.logs.update(planted="Traceback"),
 }

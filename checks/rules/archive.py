@@ -3,6 +3,8 @@
 import itertools
 import math
 
+from checks.record import ROUNDING, SETTLED
+
 
 def the_archive_loses_nothing(record):
     readings_before = sealed_before = set()
@@ -20,7 +22,29 @@ def the_archive_is_never_wrong(record):
         wrong = record.never_accepted((name, *value[:2]) for name, value in archive.readings.items())
         yield not wrong, f"{archive.label}: {wrong[:2]} were not offered or were refused"
         for offer in record.sealed_in(archive.complete, archive.at):
-            yield offer.reading in archive.readings, f"{archive.label}: complete without {offer.reading}"
+            if offer.sealed_at <= archive.as_of.get(math.floor(offer.at), archive.at) + ROUNDING / 2:
+                yield offer.reading in archive.readings, f"{archive.label}: complete without {offer.reading}"
+
+
+def a_verdict_is_dated(record):
+    """By a take-off: the last, or one that is three hours after the hour's end."""
+    for archive in record.archives:
+        yield archive.as_of.keys() == archive.complete, f"{archive.label}: dates and verdicts do not match"
+        for hour, as_of in archive.as_of.items():
+            flights = [at for at in archive.take_offs if abs(at - as_of) <= ROUNDING]
+            holds = any(at == archive.at or at >= hour + SETTLED for at in flights)
+            yield holds, f"{archive.label}: hour {hour} is complete as of {as_of}"
+
+
+def a_verdict_lasts(record):
+    """No archive is damaged here, and no clock is wrong. A batch's name gives only the span of its hours."""
+    for before, archive in itertools.pairwise(record.archives):
+        is_lacking = any(offer.reading not in archive.readings for offer in record.sealed(archive.at))
+        verdicts = dict(archive.verdicts)
+        for hour, as_of in before.as_of.items():
+            if as_of >= hour + SETTLED and not (is_lacking and verdicts.get(hour) == "undecodable"):
+                holds = hour in archive.complete and archive.as_of.get(hour, -1) >= as_of
+                yield holds, f"{archive.label}: hour {hour} was complete as of {as_of}"
 
 
 def _gaps(archive):
@@ -62,5 +86,5 @@ def complete_stays_complete(record):
         if archive.outcome["motes"]["current"] >= record.plan.quorum:
             due = record.window_hours(archive.at)
             if before and archive.at - before.at <= record.plan.window:
-                due |= before.complete
-            yield due <= archive.complete, f"{archive.label}: hours {sorted(due - archive.complete)} are left"
+                due |= before.fresh
+            yield due <= archive.fresh, f"{archive.label}: hours {sorted(due - archive.fresh)} are left"

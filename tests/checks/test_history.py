@@ -22,6 +22,8 @@ LANDED = {
     "clock": {"not_set": []},
     "gaps": [],
     "open_gaps": [],
+    "early_hours": [],
+    "has_a_cover": True,
     "suspects": [],
     "has_old_record": False,
 }
@@ -32,7 +34,7 @@ def event(hour: float, kind: str, **fields: object) -> dict[str, object]:
 
 
 def breaches(
-    folder: Path, exported=(("r", 0, 0.1, PAYLOAD),), last_fate="sealed", verdicts=("complete",)
+    folder: Path, exported=(("r", 0, 0.1, PAYLOAD),), last_fate="sealed", verdicts=("complete",), as_of=0.8
 ) -> set[str]:
     flight = {"options": [], "delivery": 1, "mishap": None, "status": 0, "errors": "", "facts": LANDED}
     events = [
@@ -46,8 +48,8 @@ def breaches(
     ]
     (folder / EVENTS_FILE).write_text("".join(json.dumps(one) + "\n" for one in events))
     write_table(folder / "readings.csv", "reading,mote,at,payload", exported)
-    hours = [(hour, said, 0 if hour else len(exported), 0) for hour, said in enumerate(verdicts)]
-    write_table(folder / "hours.csv", "hour,verdict,readings,complete_until_flight", hours)
+    hours = [(hour, said, 0 if hour else len(exported), 0, as_of) for hour, said in enumerate(verdicts)]
+    write_table(folder / "hours.csv", "hour,verdict,readings,complete_until_flight,complete_as_of", hours)
     return set(judge(read_record(folder))[1])
 
 
@@ -62,6 +64,7 @@ def test_a_sound_history_breaks_nothing(tmp_path: Path) -> None:
         ({"exported": [("r", 0, 0.1, "cd" * 64)]}, "C7 never a wrong value"),
         ({"exported": [("r", 0, 0.13, PAYLOAD)]}, "C9 a reading's time"),
         ({"verdicts": ["unconfirmed"]}, "X3 gaps are said aloud"),
+        ({"as_of": 0.6}, "D9 a verdict is dated"),
         ({"verdicts": []}, "D9 every hour is shown"),
         ({"verdicts": ["complete", "unconfirmed"]}, "D9 a later hour is shown only for its readings"),
         ({"last_fate": "pending"}, "C1 a fate is final"),

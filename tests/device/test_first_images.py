@@ -40,38 +40,38 @@ def test_boards_that_are_all_set_up_again_from_copies_hide_no_loss(desk: Desk, h
     desk.kill(*ALL)
     desk.start(*ALL, out="copies")
     later = desk.seal(3)
-    assert desk.fly().exit_code == 1
+    assert desk.fly().exit_code == (had_flown == "with this one")  # or else nothing shows an earlier flight
     readings, verdicts = desk.export()
     assert later in readings and lost not in readings and verdicts[1] == "unconfirmed"
 
 
 def test_a_flight_straight_after_deploying_costs_only_its_own_hour(desk: Desk) -> None:
     first = desk.fly()
-    assert first.exit_code == 1 and "GAP" in first.stdout and "before the drone first met it" in first.stdout
+    assert first.exit_code == 0 and "GAP" not in first.stdout and "before the first flight" in first.stdout
     for hour, current in (4, 0), (8, 6):
         reading = desk.seal(1)
         desk.until(hour)
         facts = desk.facts()
         readings, verdicts = desk.export()
         assert reading in readings and list(verdicts.values()) == ["unconfirmed", *["complete"] * hour]
-        assert not facts["open_gaps"] and facts["motes"]["current"] == current
+        assert not facts["gaps"] and facts["motes"]["current"] == current
         assert facts["next_flight"]["hours_left"] > 5.5
         watched = Watched(desk.survey)
-        assert "No sign of trouble" in watched.words("header") and "Gap" in watched.words("header")
+        assert "No sign of trouble" in watched.words("header") and "Gap" not in watched.words("header")
         assert watched.metric("gap_epochs") == watched.metric("unwatched_epochs") == 1
 
 
-def test_a_late_first_flight_returns_all_and_its_gap_fails_no_later_one(desk: Desk) -> None:
+def test_a_late_first_flight_returns_all_and_leaves_no_gap(desk: Desk) -> None:
     reading = desk.seal(1)
     desk.until(9.5)
     first = desk.fly()
-    assert first.exit_code == 1 and "OVERDUE" not in first.stdout and reading in desk.export()[0]
+    assert first.exit_code == 0 and "OVERDUE" not in first.stdout and reading in desk.export()[0]
     desk.until(11.5)
     assert desk.fly().exit_code == 0
     assert list(desk.export()[1].values()) == [*["unconfirmed"] * 10, "complete", "complete"]
 
 
-def test_hours_before_a_late_first_flights_window_are_trouble(desk: Desk, monkeypatch) -> None:
+def test_a_late_first_flight_says_that_readings_may_have_been_erased(desk: Desk, monkeypatch) -> None:
     """With room for three rounds, those beyond the window are evicted."""
     monkeypatch.setattr("frostline.mote.storage.store.ROUNDS_MAX", 3)
     lost = desk.seal(0)
@@ -82,13 +82,10 @@ def test_hours_before_a_late_first_flights_window_are_trouble(desk: Desk, monkey
         desk.wait(HOUR_S)
     desk.fly()
     assert lost not in desk.export()[0]
-    assert "before the drone first met it" not in desk.fly().stdout
-    watched = Watched(desk.survey)
-    assert "Hours may be missing" in watched.words("header")
-    assert (watched.metric("gap_epochs"), watched.metric("unwatched_epochs")) == (10, 7)
+    assert "may have been erased" in desk.fly().stdout
 
 
-def test_unless_the_survey_had_taken_no_reading_by_then(desk: Desk) -> None:
+def test_a_late_first_flight_is_no_trouble_if_the_survey_had_taken_no_reading(desk: Desk) -> None:
     desk.until(8)
     desk.seal(0)
     desk.until(9.5)
@@ -133,7 +130,7 @@ def test_a_wait_for_a_seal_is_told_rightly_after_the_clocks_are_set(desk: Desk, 
     assert ("Sealing is late" in Watched(desk.survey).words("header")) == (waited > 3)
 
 
-def test_so_is_an_undecodable_hour_before_the_first_flight(desk: Desk) -> None:
+def test_an_undecodable_hour_before_the_first_flight_is_a_gap(desk: Desk) -> None:
     desk.until(2.5)
     desk.fly()
     with open_archive(desk.folder / "drone" / ARCHIVE, create=True) as archive, archive.saving():
@@ -144,6 +141,49 @@ def test_so_is_an_undecodable_hour_before_the_first_flight(desk: Desk) -> None:
     watched = Watched(desk.survey)
     assert "Hours may be missing" in watched.words("header")
     assert (watched.metric("gap_epochs"), watched.metric("unwatched_epochs")) == (3, 2)
+
+
+def test_the_first_flight_of_a_new_archive_excuses_no_hour_if_motes_tell_of_an_earlier(desk: Desk) -> None:
+    desk.until(1)
+    desk.fly()
+    shutil.rmtree(desk.folder / "drone")
+    desk.forget_archives()
+    desk.until(3.5)
+    facts = desk.facts()
+    assert (facts["gaps"], facts["early_hours"]) == ([[0, 3]], [])
+
+
+def test_a_first_flight_that_hears_no_quorum_fails(desk: Desk) -> None:
+    flown = desk.fly("--trust-clock", route=[0, 1])
+    assert flown.exit_code == 1 and "GAP" not in flown.stdout and "must hear 3" in flown.stdout
+
+
+@pytest.mark.parametrize("orders", [(), ("--roll-call",)])
+@pytest.mark.parametrize("loss", ["wiped", "set up again", None])
+def test_a_first_flight_puts_the_next_off_only_if_it_has_what_sealed(desk: Desk, loss, orders) -> None:
+    """Motes 0 to 3 are cut off, and no flight meets the other two."""
+    desk.until(2)
+    reading = desk.seal(5)
+    desk.until(5)
+    desk.apart = met = {0, 1, 2, 3} if orders else {0, 1, 2}
+    if loss:
+        desk.kill(*met)
+        if loss == "wiped":
+            desk.wipe(*met)
+        desk.start(*met, out="motes" if loss == "wiped" else "copies")
+    for _ in range(2):
+        facts = desk.facts("--trust-clock", *orders, route=sorted(met))
+        assert (reading in desk.export()[0]) == (not loss)
+        assert facts["next_flight"]["due_at"] == (6 if loss else 11)
+        assert facts["awaited"] == (sorted({*ALL} - met) if loss else [])
+
+
+def test_flights_over_one_quorum_are_never_overdue_in_the_first_window(desk: Desk) -> None:
+    desk.fly("--trust-clock", route=range(3))
+    for hour in range(2, 12, 2):
+        desk.seal(5)
+        desk.until(hour)
+        assert desk.facts("--trust-clock", route=range(3))["next_flight"]["due_at"] == hour + 6
 
 
 def test_a_later_gap_is_not_excused_by_the_first(desk: Desk) -> None:

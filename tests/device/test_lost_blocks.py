@@ -50,4 +50,5 @@ def test_the_hour_of_a_reading_that_went_with_it_is_not_complete(tmp_path: Path)
     with open_archive(tmp_path / "drone" / "archive.sqlite") as archive:
         returned = {one.reading for one in archive.readings()}
         assert last <= returned and not first & returned
-        assert any(since <= first_hour <= until for since, until in archive.gaps())
+        assert archive.judged()[first_hour].verdict == "unconfirmed"
+        assert "may have been erased" in archive.early_lines()[0]

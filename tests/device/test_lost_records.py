@@ -464,12 +464,12 @@ def test_a_backup_that_has_missed_a_flight_changes_the_key_only_for_named_motes(
     assert keys_of(nine, 0).isdisjoint(keys_of(nine, 8))
 
 
-def test_a_mote_that_a_missed_flight_may_have_retired_waits_for_the_key_until_the_doubt_ends(nine: Desk):
+def test_a_mote_that_a_missed_flight_may_have_retired_waits_for_the_operators_word(nine: Desk):
     nine.fly("--new-key", route=range(7))
     back_up(nine)
     miss_a_flight(nine, "--retire", 8, route=range(7))
     assert "Repeat any such --retire" in nine.fly(route=range(9)).stdout
-    nine.fly("--retire", 8, "--roll-call", route=range(9))
+    nine.fly("--retire", 8, "--give-key", 7, "--roll-call", route=range(9))
     assert keys_of(nine, 7) == keys_of(nine, 0) and keys_of(nine, 8).isdisjoint(keys_of(nine, 0))
 
 
@@ -837,15 +837,15 @@ def test_nor_by_being_met_first_in_a_later_sortie(
     miss_a_flight(seven, "--trust-clock", "--retire", 0, "--start-over", route=range(1, 6))
     if not is_backed_up_between:
         seven.fly("--sortie", "1/2", route=[0])
-    seven.fly("--sortie", "2/2", route=last_route)
+    facts = seven.facts("--sortie", "2/2", route=last_route)
     assert keys_of(seven, 0).isdisjoint(keys_of(seven, 1))
-    assert record_of(seven).owed_key == (set() if 1 in last_route else {0})
+    assert facts["owed_key"] == [0]
 
 
 UNAWARES = pytest.mark.parametrize("case", ["after one that knows nothing", "alone", "owed the key"])
 
 
-def meet_a_retired_mote_unawares(desk: Desk, case: str) -> None:
+def meet_a_retired_mote_unawares(desk: Desk, case: str, *orders: object) -> None:
     """Mote 0 has missed a change of key. The flight that retired it is lost, and did not meet mote 6."""
     desk.fly("--new-key", route=range(1, 7))
     if case == "owed the key":
@@ -853,21 +853,19 @@ def meet_a_retired_mote_unawares(desk: Desk, case: str) -> None:
     back_up(desk)
     miss_a_flight(desk, "--retire", 0, route=range(1, 6))
     desk.frozen = set(range(1, 7)) if case == "alone" else set()
-    desk.fly(route={"alone": None, "owed the key": [0, 1]}.get(case, [6, 0, 1]))
+    desk.fly(*orders, route={"alone": None, "owed the key": [0, 1]}.get(case, [6, 0, 1]))
     desk.frozen = set()
 
 
-@known_bug("A26")
 @UNAWARES
 def test_nor_by_being_met_before_any_that_knows_of_that_flight(seven: Desk, case: str) -> None:
     meet_a_retired_mote_unawares(seven, case)
-    with promised():
-        assert keys_of(seven, 0).isdisjoint(keys_of(seven, 1))
+    assert keys_of(seven, 0).isdisjoint(keys_of(seven, 1))
 
 
 @UNAWARES
 def test_a_retired_mote_that_was_given_the_key_is_named_until_it_is_changed(seven: Desk, case: str) -> None:
-    meet_a_retired_mote_unawares(seven, case)
+    meet_a_retired_mote_unawares(seven, case, "--give-key", 0)
     for orders, first in (("--retire", 0), 1), ((), 0):
         said = seven.fly(*orders, route=range(first, 7)).stdout
         assert "RETIRED WITH THE KEY: motes 0 " in said and "get no key" not in said
@@ -880,7 +878,7 @@ def test_it_is_named_though_the_flight_that_retired_it_never_landed(seven: Desk,
     def fall(_: TimeSync) -> None:
         raise UserError("the drone falls")
 
-    meet_a_retired_mote_unawares(seven, "alone")
+    meet_a_retired_mote_unawares(seven, "alone", "--give-key", 0)
     if mishap == "killed":
         with monkeypatch.context() as patch, pytest.raises(UserError, match="falls"):
             patch.setattr(seven.hosts[1].mote._view, "take_time_sync", fall)
@@ -892,34 +890,47 @@ def test_it_is_named_though_the_flight_that_retired_it_never_landed(seven: Desk,
 
 
 @pytest.mark.parametrize("case", ["in reach", "alone", "passed"])
-def test_a_mote_that_is_met_before_any_that_has_the_key_is_given_it_later(seven: Desk, case: str) -> None:
+def test_a_mote_that_missed_a_change_of_key_gets_it_by_the_words_that_fly_prints(seven: Desk, case: str):
+    seven.fly("--new-key", route=range(3, 7))
+    new_key = keys_of(seven, 3) - keys_of(seven, 0)
+    for _ in range(2):
+        assert "fly over them with --give-key 0-2, and" in seven.fly().stdout
+    seven.frozen = set(range(3, 7)) if case == "alone" else set()
+    facts = seven.facts("--give-key", "0,2", "--roll-call", route=range(7) if case == "passed" else None)
+    assert keys_of(seven, 0) == keys_of(seven, 2) == new_key and keys_of(seven, 1).isdisjoint(new_key)
+    assert facts["owed_key"] == [1] and (case == "alone" or facts["roster"]["motes"] == 6)
+
+
+def test_the_word_is_not_kept_for_a_later_flight(seven: Desk) -> None:
+    """A backup would have it too."""
     seven.fly("--new-key", route=range(1, 7))
-    new_key = keys_of(seven, 1) - keys_of(seven, 0)
-    if case == "passed":
-        assert "NO KEY YET: motes 0 " in seven.fly(route=range(7)).stdout
-    seven.frozen = set(range(1, 7)) if case == "alone" else set()
-    facts = seven.facts("--roll-call", route=range(7) if case == "passed" else None)
-    assert keys_of(seven, 0) == new_key and not facts["owed_key"]
-    assert case == "alone" or facts["roster"]["motes"] == 7
+    seven.fly("--give-key", 0, route=range(1, 7))
+    assert seven.facts()["owed_key"] == [0] and keys_of(seven, 0).isdisjoint(keys_of(seven, 1))
+
+
+@pytest.mark.parametrize("orders", [("--give-key", 0), ("--give-key", 7), ("--give-key", 1, "--retire", 1)])
+def test_it_is_refused_for_a_mote_that_is_retired_or_unknown(seven: Desk, orders) -> None:
+    seven.fly("--retire", 0, "--new-key", route=range(1, 7))
+    with pytest.raises(UserError, match="--give-key"):
+        seven.fly(*orders)
 
 
 @pytest.mark.parametrize("place", [0, 1, 2])
 def test_motes_that_a_sortie_meets_alone_are_given_the_key(seven: Desk, place: int) -> None:
-    """By the next flight."""
     seven.fly("--new-key", route=range(2, 7))
     routes = [[2, 3], [4, 5, 6]]
     routes.insert(place, [0, 1])
-    for is_owed in True, False:
+    for word in (), ("--give-key", "0-1"):
         for number, route in enumerate(routes, 1):
-            said = seven.fly("--roll-call", "--sortie", f"{number}/3", route=route).stdout
-        assert ("NO KEY YET: motes 0, 1 " in said) == is_owed
+            said = seven.fly("--roll-call", *word, "--sortie", f"{number}/3", route=route).stdout
+        assert ("NO KEY YET: motes 0, 1 " in said) == (not word)
     assert keys_of(seven, 0) == keys_of(seven, 2) and record_of(seven).standing.size == 7
 
 
 def test_a_mote_that_a_later_sortie_gives_the_key_is_not_owed_it(seven: Desk) -> None:
     seven.fly("--new-key", route=range(2, 7))
     seven.fly("--sortie", "1/2", route=[0, 1])
-    assert seven.facts("--sortie", "2/2", route=[2, 0])["owed_key"] == [1]
+    assert seven.facts("--sortie", "2/2", "--give-key", "0,1", route=[2, 0])["owed_key"] == [1]
     assert keys_of(seven, 0) == keys_of(seven, 2)
 
 
@@ -939,7 +950,6 @@ def test_a_recovery_does_not_make_the_next_flight_overdue(desk: Desk) -> None:
         assert desk.facts("--trust-clock", *orders)["next_flight"]["due_at"] == due_at
 
 
-@known_bug("A27")
 def test_nor_does_the_recovery_of_a_lost_archive(desk: Desk) -> None:
     for _ in range(2):
         desk.wait(2 * HOUR_S)
@@ -949,11 +959,9 @@ def test_nor_does_the_recovery_of_a_lost_archive(desk: Desk) -> None:
     desk.wait(HOUR_S)
     said += desk.fly("--trust-clock").stdout
     assert desk.export()[1][0] == "unconfirmed"
-    with promised():
-        assert "OVERDUE" not in said
+    assert "OVERDUE" not in said
 
 
-@known_bug("A27")
 @pytest.mark.parametrize("mishap", [lose, back_up])
 def test_each_flight_after_a_recovery_puts_the_next_off_by_a_window(desk: Desk, monkeypatch, mishap) -> None:
     meet_at_once(monkeypatch, False)
@@ -961,8 +969,7 @@ def test_each_flight_after_a_recovery_puts_the_next_off_by_a_window(desk: Desk, 
     for orders in ("--recover", "0-5"), (), (), ():
         desk.wait((WINDOW_HOURS - 1) * HOUR_S)
         hours_left = desk.facts("--trust-clock", *orders)["next_flight"]["hours_left"]
-        with promised():
-            assert hours_left > WINDOW_HOURS - 0.2
+        assert hours_left > WINDOW_HOURS - 0.2
 
 
 @pytest.mark.parametrize("case", ["no quorum", "too few for the recovery", "wiped since", "undated"])
@@ -1205,7 +1212,7 @@ def test_nor_one_that_a_lost_flight_had_reinstated(tmp_path: Path, monkeypatch) 
     said = desk.fly("--trust-clock", route=[0, 1, 5]).stdout
     assert "complete" not in desk.verdicts() and "motes 3, 4 are retired" in " ".join(said.split())
     desk.apart = set()
-    desk.fly("--trust-clock", "--reinstate", "3,4", "--roll-call")
+    desk.fly("--trust-clock", "--reinstate", "3,4", "--give-key", 2, "--roll-call")
     assert_goes_on(desk, 6)
 
 
@@ -1546,9 +1553,9 @@ def test_flights_that_a_reinstatement_voids_put_the_next_off_no_more(tmp_path, m
         desk.wait(2 * HOUR_S)
         facts = desk.facts("--trust-clock", route=[3, 4, 5])
     assert facts["next_flight"]["due_at"] > hour + 1 + WINDOW_HOURS
-    if case == "was sure":  # as an `OLD ARCHIVE` leaves it
+    if case == "was sure":  # as a flight with no cover may leave it
         with open_archive(path, create=True) as archive:
-            archive.keep_rosters(replace(archive.rosters(), was_sure_s=desk.now_s))
+            archive.keep_rosters(replace(archive.rosters(), claimed_s=desk.now_s, emptied_s=desk.now_s))
     orders = ["--reinstate", "0-2"] * (case != "only named")
     orders += ["--recover", "0-5"] * (case in ("recovered", "only named"))
     facts = desk.facts("--trust-clock", *orders, route=[3, 4, 5])
@@ -1581,7 +1588,6 @@ def test_motes_that_were_not_presumed_silent_open_no_roster_by_coming_back(nine:
     assert nine.export()[1][hour] == "complete"
 
 
-@known_bug("A28")
 def test_a_rollback_to_an_earlier_releases_briefing_shows_no_missed_flight(desk: Desk) -> None:
     desk.kill(5)
     desk.wait(HOUR_S)
@@ -1593,10 +1599,9 @@ def test_a_rollback_to_an_earlier_releases_briefing_shows_no_missed_flight(desk:
     (desk.folder / "motes" / "1" / "flash").write_bytes(image)
     desk.start(1)
     with open_archive(desk.folder / "drone" / "archive.sqlite", create=True) as archive:
-        archive.keep_rosters(replace(archive.rosters(), in_the_air_s={}))  # as 0.2.0 left it
+        archive.keep_rosters(replace(archive.rosters(), in_the_air_s={}, tells_ids_s=LAST_S))  # as in 0.2.0
     said = desk.fly("--trust-clock").stdout
-    with promised():
-        assert "MISSED FLIGHT" not in said
+    assert "MISSED FLIGHT" not in said
 
 
 def test_a_roster_that_closes_after_a_lost_reinstatement_does_not_count_on_silence(tmp_path, monkeypatch):
@@ -1696,7 +1701,6 @@ def test_an_added_mote_that_is_retired_at_an_upgrade_was_on_no_earlier_roster(tm
     assert_goes_on(desk, 6)
 
 
-@known_bug("A27")
 def test_a_roster_that_a_missed_flight_opens_does_not_make_the_next_overdue(tmp_path: Path, monkeypatch):
     desk = deploy(tmp_path, monkeypatch, 5, holders=2)
     desk.provision("--add", 1)
@@ -1709,5 +1713,4 @@ def test_a_roster_that_a_missed_flight_opens_does_not_make_the_next_overdue(tmp_
     back_up(desk)
     miss_a_flight(desk, "--trust-clock")
     said = desk.fly("--trust-clock").stdout
-    with promised():
-        assert "OVERDUE" not in said
+    assert "OVERDUE" not in said

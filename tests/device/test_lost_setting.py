@@ -305,11 +305,11 @@ def test_a_correction_that_another_motes_jump_withdraws_leaves_no_time_wrong(tmp
     dating_of(desk, taken)
 
 
-def test_a_first_flight_that_proves_fast_has_its_window_brought_back_too() -> None:
+def test_a_first_flight_that_proves_fast_excuses_no_later_hour() -> None:
     rosters = Rosters.at_deployment(6)
-    rosters.unwatched_s, rosters.first_window_s = 100 * HOUR_S, 52 * HOUR_S
+    rosters.unwatched_s = 100 * HOUR_S
     rosters.bring_back_to(10 * HOUR_S)
-    assert rosters.first_window_s == 0
+    assert rosters.unwatched_s == 10 * HOUR_S
 
 
 def test_a_flight_after_the_surveys_ten_years_collects_and_dates_nothing(tmp_path, monkeypatch) -> None:

@@ -180,7 +180,7 @@ def test_the_drone_knows_a_first_image_that_was_put_back(new: Desk, lead_hours: 
     shutil.copytree(new.folder / "motes", new.folder / "backup")
     new.start(*ALL)
     new.until(met_at)
-    assert new.fly().exit_code == (met_at < FIRST_ROUND_HOURS)
+    assert new.fly().exit_code == 0
     new.seal(2)
     new.kill(*ALL)
     new.start(3, 4, 5, out="backup")
@@ -672,7 +672,7 @@ def test_a_gap_fails_flights_only_until_one_has_found_that_it_cannot_be_closed(t
         desk.wait(5 * HOUR_S)
         assert [desk.fly(route=[0, 1]).exit_code, desk.fly().exit_code] == [1, 1]
         later = desk.fly()
-        assert later.exit_code == 0 and re.search(r"GAP: \S+ \S+ to \S+ \S+ UTC \(hours? 0", later.stdout)
+        assert later.exit_code == 0 and re.search(r"GAP: \S+ \S+ to \S+ \S+.* UTC \(hours? 0", later.stdout)
         assert desk.verdicts() == {"unconfirmed", "complete"} and not desk.facts()["complete"]
 
 

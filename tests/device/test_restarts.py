@@ -1,4 +1,4 @@
-"""Why no hour outlasts a restart of all motes, and how to restart them at no cost."""
+"""What a restart of motes costs in verdicts, and why a verdict has a date."""
 
 import shutil
 from pathlib import Path
@@ -8,7 +8,6 @@ import pytest
 from frostline.device.flash import ImageFlash
 from frostline.formats.survey import HOUR_S
 from tests.support.bench import SIX
-from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import started
 
@@ -45,13 +44,12 @@ def what_the_drone_sees(folder: Path, patch: pytest.MonkeyPatch, source: str, se
         desk.start(mote, out="pending")
         desk.until(11)
         assert (reading, "sealed") in desk.hosts[mote].notices
-        desk.sealed[reading] = 1
         desk.kill(*desk.hosts)
     desk.until(11)
     desk.start(*ALL)
     desk.fly("--trust-clock")
     readings, hours = desk.export()
-    assert reading not in readings
+    assert reading not in readings and hours[1] == "complete" and 8 <= desk.as_of()[1] < 8.01
     return hours, [host.mote._view.freshness()[:3] for host in desk.hosts.values()]
 
 
@@ -59,6 +57,25 @@ def what_the_drone_sees(folder: Path, patch: pytest.MonkeyPatch, source: str, se
 def test_a_restart_of_all_looks_like_the_loss_of_a_late_seal_of_an_old_hour(tmp_path, monkeypatch, source):
     restarted, lost = (what_the_drone_sees(tmp_path / str(n), monkeypatch, source, bool(n)) for n in (0, 1))
     assert restarted == lost
+
+
+def test_a_restart_of_all_costs_only_the_hours_between_two_flights_and_the_three_before(
+    tmp_path, monkeypatch
+):
+    """As an upgrade makes them."""
+    desk = started(tmp_path, monkeypatch, *SIX, "--window-hours", 6)
+    desk.seal(0)
+    desk.until(6.5)
+    desk.fly("--trust-clock")
+    desk.kill(*ALL)
+    desk.wait(HOUR_S / 12)
+    desk.start(*ALL)
+    for hour in 8.5, 12.5, 16.5:
+        desk.until(hour)
+        said = desk.fly("--trust-clock").stdout
+        assert "(hours 3 to 8) of the archive may lack" in said and "OVERDUE" not in said
+    as_of = {hour: round(at, 1) for hour, at in desk.as_of().items()}
+    assert as_of == dict.fromkeys(range(3), 6.5) | dict.fromkeys(range(9, 17), 16.5)
 
 
 def test_motes_that_restart_in_turn_with_a_seal_between_cost_no_verdict(tmp_path, monkeypatch) -> None:
@@ -88,9 +105,7 @@ def test_a_blackout_just_after_a_seal_leaves_its_witnesses(tmp_path, monkeypatch
             assert sum(bool(index.sealed) for index in booted.mote.store.rounds.values()) == source + 1
 
 
-@pytest.mark.parametrize(
-    "mote_5", [pytest.param("is met", marks=known_bug("A27")), "is out of reach", "cannot read its flash"]
-)
+@pytest.mark.parametrize("mote_5", ["is met", "is out of reach", "cannot read its flash"])
 def test_a_flight_that_takes_all_from_every_mote_puts_the_next_off(tmp_path, monkeypatch, mote_5) -> None:
     """Otherwise that mote may hold what the others have lost, so haste can help."""
 
@@ -109,5 +124,5 @@ def test_a_flight_that_takes_all_from_every_mote_puts_the_next_off(tmp_path, mon
         desk.until(hour)
         facts = desk.facts("--trust-clock", route=range(5 if mote_5 == "is out of reach" else 6))
         assert not facts["motes"]["current"] and desk.export()[1][0] == "unconfirmed"
-        with promised():
-            assert facts["next_flight"]["due_at"] == (hour + 6 if mote_5 == "is met" else due_at)
+        assert facts["next_flight"]["due_at"] == (hour + 6 if mote_5 == "is met" else due_at)
+        assert facts["awaited"] == ([] if mote_5 == "is met" else [5])

@@ -14,7 +14,6 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.round.election import RootElection
 from tests.drone.overflight import Killed
 from tests.support.desk import Desk
-from tests.support.known import known_bug, promised
 
 THIRDS = [0, 1, 2], [3, 4, 5], [6, 7, 8]
 
@@ -208,7 +207,7 @@ def test_a_mote_that_answered_a_sortie_which_was_killed_is_not_written_off(
     assert last["motes"] == {"current": current, "behind": 9 - current, "silent": 0}
 
 
-@pytest.mark.parametrize("is_flown_again", [pytest.param(False, marks=known_bug("A29")), True])
+@pytest.mark.parametrize("is_flown_again", [False, True])
 def test_but_a_twin_is(desk: Desk, is_flown_again: bool) -> None:
     """It only relays, so it would be a silent member."""
     desk.awake()[4].mote.store.disown()
@@ -219,8 +218,7 @@ def test_but_a_twin_is(desk: Desk, is_flown_again: bool) -> None:
     last = desk.facts("--sortie", "last", route=THIRDS[2])
     assert last["roll_call"]["stands"]
     assert desk.facts("--roll-call")["roster"]["motes"] == 8
-    with promised():
-        assert last["roster"]["motes"] == 8 and last["twins"] == [4]
+    assert last["roster"]["motes"] == 8 and last["twins"] == [4]
 
 
 @pytest.mark.parametrize("is_flown_again", [False, True])
@@ -238,18 +236,19 @@ def test_but_one_that_it_left_without_the_key_is(desk: Desk, case: str, is_flown
     if is_flown_again:
         desk.fly("--sortie", "next", route=THIRDS[1])
     last = desk.facts("--sortie", "last", route=THIRDS[2])
-    is_keyless = case in ("missed the key", "wiped")
+    is_keyless = case == "missed the key"  # one that is wiped has had it, and is given it again
     assert last["roll_call"]["stands"] and last["roster"]["motes"] == (6 if is_keyless else 9)
     assert last["owed_key"] == (list(THIRDS[1]) if is_keyless and is_flown_again else [])
 
 
-def test_so_is_one_that_is_wiped_between_two_sorties_which_meet_it(desk: Desk) -> None:
+def test_one_that_is_wiped_between_two_sorties_which_meet_it_has_the_key_again(desk: Desk) -> None:
     desk.fly("--new-key")
     desk.fly("--sortie", "first", "--roll-call", route=[*THIRDS[0], *THIRDS[1]])
     wipe(desk, THIRDS[1])
     desk.fly("--sortie", "next", route=THIRDS[1])
     last = desk.facts("--sortie", "last", route=THIRDS[2])
-    assert last["roster"]["motes"] == 6 and last["owed_key"] == list(THIRDS[1])
+    assert last["roster"]["motes"] == 9 and not last["owed_key"]
+    assert len({host.mote.keys.key for host in desk.hosts.values()}) == 1
 
 
 def wipe(desk: Desk, motes: Sequence[int]) -> None:

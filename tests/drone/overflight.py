@@ -99,15 +99,16 @@ class Overflight:
 
 
 def assert_true_to_ledger(simulator: Simulator, archive: Archive) -> None:
-    """Promise 4's safety: no wrong value, and no complete hour lacks what sealed before the last flight."""
-    at_s = archive.flights()[-1].at_s
+    """Promise 4's safety: no wrong value, and no complete hour lacks what had sealed by its date."""
     found = {reading.reading: reading.payload for reading in archive.readings()}
-    complete = {hour.hour for hour in archive.hours() if hour.verdict == "complete"}
+    as_of_s = {hour: one.complete_as_of_s for hour, one in enumerate(archive.judged()) if not one.is_gap}
     offered = set()
     for entry in simulator.ledger:
         offered.add(entry.offer.payload)
-        is_owed = entry.sealed_at_s is not None and entry.sealed_at_s <= at_s
-        if entry.reading in found or (is_owed and entry.offer.at_s // HOUR_S in complete):
+        is_owed = entry.sealed_at_s is not None and entry.sealed_at_s <= as_of_s.get(
+            entry.offer.at_s // HOUR_S, -1
+        )
+        if entry.reading in found or is_owed:
             assert found.get(entry.reading) == entry.offer.payload, entry
     assert offered >= set(found.values())
 

@@ -7,7 +7,15 @@ from pathlib import Path
 
 import pytest
 
-from frostline.drone.archive import Archive, ArchivedFlight, Health, MissingBatch, MoteRow, open_archive
+from frostline.drone.archive import (
+    Archive,
+    ArchivedFlight,
+    Health,
+    HourVerdict,
+    MissingBatch,
+    MoteRow,
+    open_archive,
+)
 from frostline.drone.coverage import Cover
 from frostline.drone.decode import HourSummary, Recovered
 from frostline.drone.verdicts import window_start_s
@@ -47,7 +55,9 @@ def fly(archive: Archive, hour: float, since: float, *missing: MissingBatch, tri
     archive.end_flight(cover, missing, window_start_s(SURVEY, hour * HOUR_S), tried_all)
 
 
-def test_a_flight_that_was_cut_off_leaves_no_hour_complete_until_another_lands(archive: Archive) -> None:
+def test_a_flight_that_was_cut_off_leaves_no_recent_hour_complete_until_another_lands(
+    archive: Archive,
+) -> None:
     archive.add_readings([READING])
     fly(archive, 2.5, 0)
     assert archive.hours() == [
@@ -56,7 +66,7 @@ def test_a_flight_that_was_cut_off_leaves_no_hour_complete_until_another_lands(a
         HourSummary(2, "complete", 0, 0),
     ]
     archive.begin_flight(SURVEY, PLACES, 3.5 * HOUR_S)
-    assert archive.judged() == 3 * [("unconfirmed", 1, 0)] + [("unconfirmed", None, 0)]
+    assert archive.judged() == 3 * [HourVerdict("unconfirmed", 1, 0)] + [HourVerdict("unconfirmed", None, 0)]
     assert archive.flights() == [
         ArchivedFlight(0, 7_200, False, 1),
         ArchivedFlight(1, 9_000, True, 0),
@@ -70,7 +80,10 @@ def test_an_hour_is_not_cleared_by_its_lost_batch_leaving_the_window(archive: Ar
     fly(archive, 3, 0, MissingBatch(NAME, 1, 2, True, 3))
     assert archive.gaps() == [(1, 2)]
     fly(archive, 50.9, 0)
-    assert archive.judged()[:3] == [("complete", 2, 0), *2 * [("undecodable", None, 3)]]
+    assert archive.judged()[:3] == [
+        HourVerdict("complete", 2, 0, 50.9 * HOUR_S),
+        *2 * [HourVerdict("undecodable", None, 3)],
+    ]
     archive.add_batch(NAME, [])
     assert not archive.gaps()
 
@@ -87,7 +100,37 @@ def test_a_gap_is_given_up_only_once_every_mote_has_been_tried(archive: Archive)
     fly(archive, 81, float("inf"), tried_all=True)
     assert archive.needed_s() == 10 * HOUR_S
     fly(archive, 82, 20, tried_all=True)
-    assert archive.needed_s() == 82 * HOUR_S and archive.gaps() == [(0, 19)]
+    assert archive.needed_s() == 82 * HOUR_S and archive.gaps() == [(7, 19)]
+
+
+@pytest.mark.parametrize("later", ["killed", "no quorum", "a break"])
+def test_a_verdict_lasts_once_a_flight_has_confirmed_it_three_hours_on(archive: Archive, later: str) -> None:
+    fly(archive, 9.99, 0)
+    fly(archive, 10, 0)
+    if later == "killed":
+        archive.begin_flight(SURVEY, PLACES, 12 * HOUR_S)
+    else:
+        fly(archive, 12, 11.5 if later == "a break" else float("inf"))
+    assert archive.judged()[:8] == [
+        *7 * [HourVerdict("complete", 2, 0, 10 * HOUR_S)],
+        HourVerdict("unconfirmed", 2, 0),
+    ]
+    fly(archive, 13, 10)
+    assert {one.complete_as_of_s for one in archive.judged()} == {13 * HOUR_S}
+
+
+def test_it_is_replaced_while_a_later_seal_of_its_hour_is_known_to_be_missing(archive: Archive) -> None:
+    fly(archive, 10, 0)
+    maybe = MissingBatch(NAME._replace(number=2), 3, 3, False, 3)
+    fly(archive, 20, 15, MissingBatch(NAME, 1, 1, False, 3, due_in_flights=0), maybe)
+    assert [one.verdict for one in archive.judged()[:4]] == [
+        "complete",
+        "undecodable",
+        "complete",
+        "complete",
+    ]
+    archive.add_batch(NAME, [])
+    assert archive.judged()[1] == HourVerdict("complete", 1, 0, 10 * HOUR_S)
 
 
 def test_a_mote_that_falls_silent_keeps_its_last_health(archive: Archive) -> None:

@@ -21,19 +21,21 @@ def complete_hours(*flights: tuple[float, float]) -> list[tuple[int, int]]:
     ("flights", "complete"),
     [
         ([(0, 5.1), (5.1, 53.1), (50, 98)], [(0, 98)]),
-        ([(0, 5.1), (5.2, 55.9)], [(6, 55)]),
+        ([(0, 5.1), (5.2, 55.9)], [(0, 1), (6, 55)]),
         ([(0, 5.1), (5.2, 55.9), (5, 56)], [(0, 56)]),
-        ([(0, 5.1), (inf, 6)], []),
+        ([(0, 5.1), (inf, 6)], [(0, 1)]),
         ([(0, 5.1), (inf, 5.1)], [(0, 5)]),
         ([(0, 5.1), (inf, 6), (4, 7)], [(0, 7)]),
-        ([(0, 5), (8, 10), (9, 12)], [(8, 12)]),
+        ([(0, 5), (8, 10), (9, 12)], [(0, 1), (8, 12)]),
     ],
 )
-def test_an_hour_is_complete_while_covers_join_from_its_start_to_the_last_flight(flights, complete):
+def test_an_hour_is_complete_if_covers_join_from_its_start_to_the_last_flight_or_for_four_hours(
+    flights, complete
+):
     assert complete_hours(*flights) == complete
 
 
-def test_a_gap_demotes_every_earlier_hour_and_leaves_how_long_it_was_complete():
+def test_a_gap_leaves_how_long_an_hour_was_complete():
     chain = CoverChain([Cover(2.5 * HOUR_S, since_s=HOUR_S), Cover(9 * HOUR_S, since_s=4 * HOUR_S)])
     assert [chain.complete_until(hour) for hour in range(6)] == [None, 0, 0, None, 1, 1]
 

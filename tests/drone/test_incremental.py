@@ -52,6 +52,8 @@ def test_a_batch_that_only_the_last_of_a_quorum_hold_is_not_missed(
         WIDTH - 2,
         [(2, 2)],
         [(2, 2)],
+        True,
+        [],
     )
     flown = fly(made_up(holdings), tmp_path / "long", MORE)
     assert flown.verdicts == {"complete"} and found(flown) == ids(common, rare)
@@ -118,19 +120,19 @@ def test_it_flies_on_past_a_current_quorum_until_it_joins_the_last_flight(tmp_pa
     fly(made_up({mote: [] for mote in MORE}, 10), tmp_path, MORE)
     short, long = (made_up({mote: [] for mote in MORE}, 70, horizon) for horizon in (20, 10))
     mixed = short._replace(serve=lambda mote, frame: (short if mote < 30 else long).serve(mote, frame))
-    assert fly(mixed, tmp_path, QUORUM).outcome.gaps == [(0, 19)]
+    assert fly(mixed, tmp_path, QUORUM).outcome.gaps == [(7, 19)]
     flown = fly(mixed, tmp_path, MORE)
     assert not flown.outcome.gaps and len(flown.flight.visits) == SURVEY.quorum + 30
 
 
-@pytest.mark.parametrize(("in_round_s", "gaps"), [(0, []), (300, [(0, 9)])])
+@pytest.mark.parametrize(("in_round_s", "gaps"), [(0, []), (300, [(7, 9)])])
 def test_a_round_that_straddled_a_flight_is_owed_by_the_next(tmp_path: Path, in_round_s: int, gaps) -> None:
     holdings = {mote: [] for mote in QUORUM}
     fly(made_up(holdings, 10, in_round_s=in_round_s), tmp_path, QUORUM)
     assert fly(made_up(holdings, 58, 10), tmp_path, QUORUM).outcome.gaps == gaps
 
 
-@pytest.mark.parametrize(("route", "gaps"), [(MORE, []), (QUORUM, [(0, 8)])])
+@pytest.mark.parametrize(("route", "gaps"), [(MORE, []), (QUORUM, [(7, 8)])])
 def test_one_mote_that_slept_in_a_round_leaves_no_gap_if_a_quorum_can_do_without_it(
     tmp_path: Path, route: range, gaps
 ) -> None:
@@ -162,7 +164,7 @@ def test_a_round_that_was_left_open_is_settled_once_all_that_it_sealed_is_archiv
 
     fly(basin(10, 0, lambda mote: Answer(mote, 0, [], [], 5 * 3_600, name)), tmp_path, QUORUM)
     gaps = fly(basin(58, 10, afterwards), tmp_path, QUORUM).outcome.gaps
-    assert gaps == ([] if is_all_there and witnesses == 2 else [(0, 9)])
+    assert gaps == ([] if is_all_there and witnesses == 2 else [(7, 9)])
 
 
 def test_every_check_of_a_round_of_many_narrow_batches_is_heeded(

@@ -1,10 +1,9 @@
 """Open bugs of the mote and its daemon."""
 
 from frostline.formats.survey import HOUR_S
-from tests.support.bench import SIX
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
-from tests.support.seasons_on_a_desk import share_sealed, started, upgraded_at_hour_66
+from tests.support.seasons_on_a_desk import share_sealed, upgraded_at_hour_66
 from tests.support.small_mesh import fail
 
 ALL = range(6)
@@ -35,25 +34,6 @@ def test_a_mote_has_its_frames_back_as_soon_as_its_flash_works_again(host: MoteH
     host.wait(20)
     with promised():
         assert budget.frames_left()
-
-
-@known_bug("A23")
-def test_hours_are_complete_again_a_window_after_all_motes_restart_between_two_flights(tmp_path, monkeypatch):
-    """As an upgrade makes them."""
-    desk = started(tmp_path, monkeypatch, *SIX, "--window-hours", 3)
-    hour = desk.sealed[desk.seal(0)]
-    desk.until(2)
-    desk.fly("--trust-clock")
-    assert desk.export()[1][hour] == "complete"
-    desk.kill(*ALL)
-    desk.wait(5 * MINUTE_S)
-    desk.start(*ALL)
-    for _ in range(5):
-        desk.fly("--trust-clock")
-        desk.wait(1.5 * HOUR_S)
-    assert desk.facts("--trust-clock")["motes"]["current"] == len(ALL)
-    with promised():
-        assert desk.export()[1][hour] == "complete"
 
 
 @known_bug("M16")

@@ -161,6 +161,12 @@ class Desk:
         assert not hidden, "sealed, missing, and in an hour that is complete"
         return readings, hours
 
+    def as_of(self) -> dict[int, float]:
+        """By hour that is complete: the hour up to which that speaks."""
+        self.export()
+        rows = (row for row in rows_of(self.folder / "exports/hours.csv") if row["verdict"] == "complete")
+        return {int(row["hour"]): float(row["complete_as_of"]) for row in rows}
+
     def verdicts(self, out: str = "drone") -> set[str]:
         return set(self.export(out)[1].values())
 

@@ -3,6 +3,8 @@
 from collections import Counter
 from math import floor, inf
 
+from checks.record import ROUNDING, SETTLED
+
 
 def exports_work(history):
     for flight in history.launched:
@@ -23,22 +25,46 @@ def exports_work(history):
 
 def complete_hides_nothing(history):
     for flight in history.flights:
-        for one in history.sealed_before(max(flight.take_offs.values(), default=-inf)):
-            if {floor(one.h0), floor(one.h1)} <= flight.complete:
-                text = f"{flight.where}: hour {floor(one.h0)} lacks {one.id}, sealed by {one.sealed_h}"
-                yield "C8 complete lacks no sealed reading", one.id in flight.rows, text
+        as_of = _as_of(flight)
         until = {int(row["hour"]): row["complete_until_flight"] for row in flight.export["hours"]}
         for one in history.readings.values():
-            if all(one.sealed_t < flight.take_offs.get(until.get(floor(h)), -inf) for h in (one.h0, one.h1)):
+            hours = {floor(one.h0), floor(one.h1)}
+            if all(one.sealed_t < flight.take_offs.get(until.get(hour), -inf) for hour in hours):
                 yield "X1 complete_until_flight is true", one.id in flight.rows, f"{flight.where}: {one.id}"
+            if hours <= flight.complete and all(one.sealed_h < as_of[hour] for hour in hours):
+                text = f"{flight.where}: hour {floor(one.h0)} lacks {one.id}, sealed by {one.sealed_h}"
+                yield "C8 complete lacks no sealed reading", one.id in flight.rows, text
+
+
+def _as_of(flight):
+    rows = (row for row in flight.export["hours"] if row["verdict"] == "complete")
+    return {int(row["hour"]): float(row["complete_as_of"] or inf) for row in rows}
+
+
+def a_verdict_is_dated_and_lasts(history):
+    """Only a sealed reading that the archive lacks excuses a change, since no clock is wrong here."""
+    for flight in history.flights:
+        now, where = _as_of(flight), flight.where
+        if flight.has_landed:
+            for hour, as_of in now.items():
+                is_dated = min(flight.facts["at"], hour + SETTLED) - ROUNDING <= as_of <= flight.h1
+                yield "D9 a verdict is dated", is_dated, f"{where}: hour {hour} as of {as_of}"
+        is_lacking = any(one.id not in flight.rows for one in history.sealed_before(flight.t1))
+        for hour, as_of in _as_of(flight.before).items() if flight.before else ():
+            if as_of >= hour + SETTLED and (hour in now or not is_lacking):
+                yield "D10 a verdict lasts", now.get(hour, -1) >= as_of, f"{where}: hour {hour}"
 
 
 def gaps_are_said_aloud(history):
     """A long flight brings readings from hours after its take-off. Those hours are shown, and are no gap."""
     for flight in filter(lambda flight: flight.has_landed, history.flights):
         gaps = {hour for first, last in flight.facts["gaps"] for hour in range(first, last + 1)}
-        hours, judged = flight.export["hours"], _hours_judged(flight, gaps)
-        yield "X3 gaps are said aloud", gaps == set(range(judged)) - flight.complete, flight.where
+        early = {hour for first, last in flight.facts["early_hours"] for hour in range(first, last + 1)}
+        hours, judged = flight.export["hours"], _hours_judged(flight, gaps | early)
+        yield "X3 gaps are said aloud", gaps == set(range(judged)) - flight.complete - early, flight.where
+        landings = (one.h1 for one in history.flights if one.has_landed and one.facts["is_dated"])
+        is_early = max(early, default=0) <= next(landings, 0) and not early & flight.complete
+        yield "X3 only hours before the first flight are named so", is_early, flight.where
         yield "D9 every hour is shown", len(hours) >= judged, flight.where
         if later := hours[judged:]:
             is_due = int(later[-1]["readings"]) > 0 and int(later[-1]["hour"]) <= flight.h1
@@ -58,9 +84,15 @@ def _hours_judged(flight, gaps):
 def a_flight_tells_the_truth(history):
     for flight in filter(lambda flight: flight.has_landed, history.flights):
         facts, where = flight.facts, flight.where
-        yield "D4 fly's exit status", flight.status == bool(facts["open_gaps"]) or flight.mishap, where
+        has_fallen_short = bool(facts["open_gaps"]) or not facts["has_a_cover"]
+        yield "D4 fly's exit status", flight.status == has_fallen_short or flight.mishap, where
         yield "C10 no mote gives a false codeword", not facts["suspects"], f"{where}: {facts['suspects']}"
         yield "O13 the only archive is not old", not facts["has_old_record"], where
+
+
+def _fresh(flight):
+    """The hours that are complete as of this flight, which has landed."""
+    return {hour for hour, as_of in _as_of(flight).items() if as_of >= flight.facts["at"] - ROUNDING}
 
 
 def a_current_quorum_completes(history):
@@ -69,16 +101,17 @@ def a_current_quorum_completes(history):
         if not flight.has_landed or flight.facts["motes"]["current"] < survey.quorum:
             continue
         at, before = flight.facts["at"], flight.before
-        owed = set(range(max(floor(at - survey.window), 0), floor(at) + 1)) - flight.complete
+        owed = set(range(max(floor(at - survey.window), 0), floor(at) + 1)) - _fresh(flight)
         yield "C8 a current quorum makes the window complete", not owed, f"{flight.where}: not {sorted(owed)}"
         if before and before.has_landed and at - before.facts["at"] < survey.window:
-            lapsed = before.complete - flight.complete
+            lapsed = _fresh(before) - _fresh(flight)
             yield "D10 an hour stays complete", not lapsed, f"{flight.where}: hours {sorted(lapsed)}"
 
 
 RULES = (
     exports_work,
     complete_hides_nothing,
+    a_verdict_is_dated_and_lasts,
     gaps_are_said_aloud,
     a_flight_tells_the_truth,
     a_current_quorum_completes,

@@ -29,6 +29,7 @@ from frostline.drone.coverage import name_spans
 from frostline.drone.exports.boreholes import name_left_out, name_times_in_doubt
 from frostline.drone.exports.folder import Exported, write_exports
 from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.drone.sources import Account, accounts_of, source_lines
 from frostline.drone.whereabouts import archive_at, folder_to_fly_with
 from frostline.errors import UserError
 from frostline.formats.dates import Calendar
@@ -43,6 +44,7 @@ _RADIO_OPTIONS = {
     "wait_s",
     "new_key",
     "new_key_for",
+    "give_key",
     "trust_clock",
     "newest_archive",
     "sortie",
@@ -93,7 +95,7 @@ _RADIO_OPTIONS = {
 @ids_option(
     "--recover",
     "Go on though the newest archive is lost, or a live mesh's newest log. Name every mote that is still"
-    " yours; only these get the new key. No earlier hour will be complete.",
+    " yours; only these get the new key. Earlier hours may turn unconfirmed.",
 )
 @click.option(
     "--new-key",
@@ -104,6 +106,10 @@ _RADIO_OPTIONS = {
     "--new-key-for",
     "With --radio: as --new-key, for an archive that has missed a flight and has met all motes since. Name"
     " every mote that is still yours; the others are retired.",
+)
+@ids_option(
+    "--give-key",
+    "With --radio: your word that these motes, which missed a change of key, are still yours.",
 )
 @click.option(
     "--trust-clock",
@@ -140,6 +146,7 @@ def fly(
     recover: list[int] | None,
     new_key: bool,
     new_key_for: list[int] | None,
+    give_key: list[int] | None,
     trust_clock: bool,
     trust_layout: bool,
     newest_archive: bool,
@@ -148,8 +155,8 @@ def fly(
 ) -> None:
     """Fly over real motes, a live mesh or a finished run, and decode on the way.
 
-    Readings go into DIR/archive.sqlite, so the next flight pulls only what is new. Exits 0 if every hour
-    since the survey began is complete, 1 if the archive has a gap or no mote was heard, and 2 on misuse.
+    Readings go into DIR/archive.sqlite, so the next flight pulls only what is new. Exits 0 if the archive has
+    no gap, 1 if it has one or no quorum was heard, and 2 on misuse. Hours before the first flight are no gap.
     A gap that an earlier flight found no way to close is shown, and does not make this one exit 1.
 
     \b
@@ -161,6 +168,8 @@ def fly(
     refuse_options(_TESTBED_OPTIONS if radio else _RADIO_OPTIONS, f"{'with' if radio else 'without'} --radio")
     if both := set(retire or ()).intersection(reinstate or ()):
         raise UserError(f"mote {min(both)} is in --retire and in --reinstate; leave it out of one")
+    if both := set(retire or ()).intersection(give_key or ()):
+        raise UserError(f"mote {min(both)} is in --retire and in --give-key; leave it out of one")
     if recover is not None and new_key_for is not None:
         raise UserError("--recover changes the key too; leave out --new-key-for")
     if radio:
@@ -181,7 +190,9 @@ def fly(
             start_over,
             trust_layout,
         )
-        orders = orders._replace(reinstate=reinstate or (), recover=recover, new_key_for=new_key_for)
+        orders = orders._replace(
+            reinstate=reinstate or (), recover=recover, new_key_for=new_key_for, give_key=give_key or ()
+        )
         facts = fly_by_radio(run, radio, orders, out)
         lines_of = radio_lines
     else:
@@ -194,7 +205,7 @@ def fly(
     with open_archive(Path(facts["folder"]) / ARCHIVE) as archive:
         print_result(facts, lines_of(facts, archive.geography()), as_json)
     # A flight that goes on has fallen short only if this sortie was to be its last.
-    if facts["is_last"] if facts.get("paused") else (facts["flight"] is None or facts["open_gaps"]):
+    if facts["is_last"] if facts.get("paused") else not facts.get("has_a_cover") or facts["open_gaps"]:
         sys.exit(INCOMPLETE)
 
 
@@ -253,21 +264,23 @@ def _fly_in_the_testbed(
 def health(path: Path, as_json: bool) -> None:
     """Show each mote's battery, flash wear, links and counters, as the drone last heard them.
 
-    Counters run from the mote's last boot. `frostline export` writes every flight's figures.
+    Counters run from the mote's last boot, but `refused` counts all that it has told of.
+    `frostline export` writes every flight's figures.
 
     \b
     Example:
       frostline health drone/archive.sqlite
     """
     with open_archive(path) as archive, archive.snapshot():
-        motes = list(_last_health(archive))
+        accounts = accounts_of(archive)
+        motes = list(_last_health(archive, accounts))
         calendar = Calendar(archive.start())
-        for line in archive.damage():
+        for line in *archive.damage(), *source_lines(accounts, archive):
             click.echo(line, err=True)
     print_result(motes, _health_table(motes, calendar), as_json)
 
 
-def _last_health(archive: Archive) -> Iterator[dict[str, Any]]:
+def _last_health(archive: Archive, accounts: Mapping[int, Account]) -> Iterator[dict[str, Any]]:
     reports = archive.last_health()
     geography = archive.geography()
     links = defaultdict(list)
@@ -281,11 +294,12 @@ def _last_health(archive: Archive) -> Iterator[dict[str, Any]]:
             heard_at = round(report.heard_s / HOUR_S, 5) if report.is_dated else None
             told |= {"heard_at": heard_at, "erase_cycles": report.erase_cycles}
             told |= report.battery._asdict() | report.vitals._asdict() | {"links": links[row.mote]}
+            told["refused"] = sum(one.readings for one in accounts[row.mote].refusals)
         yield told
 
 
 def _health_table(motes: list[dict[str, Any]], calendar: Calendar) -> Iterator[str]:
-    header = "state,heard at,up hours,mV,%,erase cycles,good links,rounds,left early,flash faults"
+    header = "state,heard at,up hours,mV,%,erase cycles,good links,rounds,left early,flash faults,refused"
     places = [key for key in ("name", "longitude", "latitude") if motes and key in motes[0]]
     rows = [["mote", *places, *header.split(",")]]
     for told in motes:
@@ -309,6 +323,7 @@ def _health_cells(told: Mapping[str, Any], calendar: Calendar) -> list[object]:
         told["rounds_started"] + told["rounds_joined"],
         told["rounds_left"],
         told["flash_errors"] + told["damage_found"],
+        told["refused"],
     ]
 
 
@@ -409,9 +424,10 @@ def _summary(exported: Exported, out: Path, calendar: Calendar) -> Iterator[str]
     yield from exported.damage
     if exported.gaps:
         yield f"GAP: {name_spans(exported.gaps, calendar)} may lack sealed readings"
+    yield from exported.remarks
     yield f"{out / 'motes.geojson'}: {exported.motes:,} motes"
     if exported.motes_with_health:
-        yield f"{out / 'health.csv'} and links.csv: the reports of {exported.motes_with_health:,} motes"
+        yield f"{out / 'health.csv'}, links.csv and sources.csv: of {exported.motes_with_health:,} motes"
     if exported.boreholes:
         motes = "mote" if exported.boreholes == 1 else "motes"
         yield f"{out / 'boreholes'}: {exported.profiles:,} profiles from {exported.boreholes:,} {motes}"

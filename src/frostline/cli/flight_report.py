@@ -15,9 +15,10 @@ from rich.text import Text
 
 from frostline.csv_files import append_rows
 from frostline.drone.archive import ARCHIVE, Archive
-from frostline.drone.coverage import name_spans
+from frostline.drone.coverage import in_hours, name_spans
 from frostline.drone.flight import WAY_ON, Flight, FlightResult, FlightSetup, why_old
 from frostline.drone.next_flight import NextFlight, next_flight
+from frostline.drone.sources import accounts_of, doubts_by_hour, source_lines
 from frostline.errors import UserError
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Survey
@@ -59,23 +60,32 @@ def facts_of(
     """Those that do not depend on the link."""
     roster = flight.rosters.standing
     states = Counter(visit.state for visit in flight.visits.values())
+    accounts, judged = accounts_of(archive), archive.judged()
+    doubts = doubts_by_hour(accounts, len(judged))
     return {
         "flight": flight.number,
         "at": round(flight.at_s / HOUR_S, 6),
         "is_dated": flight.clock.is_trusted and not flight.has_two_clocks,
-        "complete": not outcome.gaps,
+        "complete": outcome.has_a_cover and not outcome.gaps,
+        "has_a_cover": outcome.has_a_cover,
         "gaps": outcome.gaps,
         "open_gaps": outcome.open_gaps,
+        "early_hours": archive.early_hours(),
         "unwatched_hours": archive.unwatched_hours(),
         "new_readings": archive.flights()[flight.number].new_readings,
         "hours": [
-            hour._asdict() | {"missing_rank": outcome.missing_rank.get(hour.hour, 0)}
+            hour._asdict()
+            | {"missing_rank": outcome.missing_rank.get(hour.hour, 0)}
+            | {"complete_as_of": in_hours(judged[hour.hour].complete_as_of_s)}
+            | doubts[hour.hour]._asdict()
             for hour in archive.hours()[flight.hours.start :]
         ],
+        "remarks": archive.early_lines() + source_lines(accounts, archive, flight.hours.start * HOUR_S),
         "motes": {state: states[state] for state in ("current", "behind", "silent")},
         "motes_pulled": sum(visit.useful > 0 for visit in flight.visits.values()),
         "quorum": survey.quorum,
         "next_flight": next_flight(survey, archive.chain(), now_s, archive.damaged_hours())._asdict(),
+        "awaited": outcome.awaited,
         "suspects": sorted(flight.decoder.suspects),
         "other_formats": dict(sorted(flight.other_formats.items())),
         "health": _health_of(archive, flight.number),
@@ -169,12 +179,15 @@ def lines_of(
     yield from facts["damage"]
     if facts["is_dated"]:
         yield f"next flight: {NextFlight(**facts['next_flight']).describe()}"
-    is_only_the_start = sum(last - first + 1 for first, last in facts["gaps"]) == facts["unwatched_hours"]
+        if awaited := facts["awaited"]:
+            yield (
+                f"this flight has not put that off, since motes {some_motes(awaited, geography)} may hold"
+                " sealed readings that it could not fetch; fly over them, or --retire those that are gone"
+            )
     if facts["gaps"]:
         old = "" if facts["open_gaps"] else "; an earlier flight found that no quorum still holds them"
-        if is_only_the_start:
-            old = "; no mote vouches for the time before the drone first met it, so no flight can close this"
         yield f"GAP: {name_spans(facts['gaps'], calendar)} of the archive may lack sealed readings{old}"
+    yield from facts["remarks"]
     if not facts["is_dated"] or facts["has_old_record"] or facts["has_missed_a_flight"]:
         return  # no other route would help
     if short := [f"{h['hour']} lacks {h['missing_rank']}" for h in facts["hours"] if h["missing_rank"]]:
@@ -183,11 +196,12 @@ def lines_of(
         yield advice
     elif short or not motes["current"] + motes["behind"]:
         yield "fly again later, or elsewhere: no mote on this route that answered has what is missing"
-    elif set(verdicts) != {"complete"} and is_only_the_start:
-        yield "all that is known of is rebuilt; a mote is behind until a window after the drone first met it"
-    elif set(verdicts) != {"complete"}:
+    elif facts["complete"]:
+        if motes["current"] < facts["quorum"]:
+            yield "all that is known of is rebuilt; a mote is behind for a window after it was first met"
+    elif not facts["has_a_cover"] or any(last >= facts["hours"][0]["hour"] for _, last in facts["gaps"]):
         yield f"all that is known of is rebuilt; to be sure, one flight must hear {facts['quorum']:,} current"
-    elif facts["open_gaps"] and not is_only_the_start:
+    elif facts["open_gaps"]:
         yield f"no {facts['quorum']:,} motes on this route still hold all that sealed since those hours"
 
 

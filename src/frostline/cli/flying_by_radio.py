@@ -39,6 +39,7 @@ from frostline.device.radio import DRONE, RadioDown, open_radio
 from frostline.drone.archive import ARCHIVE, Archive, open_for_flight
 from frostline.drone.archive_file import awaits_upgrade, kept_before_upgrade
 from frostline.drone.clock_check import ClockCheck
+from frostline.drone.coverage import spans_of
 from frostline.drone.encounters import Encounters
 from frostline.drone.flight import WAY_ON, Flight, FlightSetup, find_a_mote
 from frostline.drone.rosters import Rosters
@@ -77,6 +78,7 @@ class Orders(NamedTuple):
     reinstate: Sequence[int] = ()
     recover: Sequence[int] | None = None
     new_key_for: Sequence[int] | None = None
+    give_key: Sequence[int] = ()  # which holds for one sortie
 
     @property
     def named(self) -> Sequence[int] | None:
@@ -137,6 +139,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         positions_m, geography = _with_layout(archive.places(), survey_path, survey.motes, orders)
         link.take_off(lambda: since_signal_s() > _LANDS_WITHIN_REAL_S, orders.wait_s)
         paused = _flight_that_goes_on(archive, survey, link.now_s(), orders)
+        vouched_for = {*orders.give_key, *(paused or orders).changes.vouched_for}
         orders = orders.after(paused) if paused else orders
         rosters.upgrade(
             survey, {row.mote: row.health.roster_version for row in archive.motes() if row.health}
@@ -147,13 +150,20 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         if not paused:
             orders = _obey(orders, rosters, survey)  # in memory, until a mote answers
         motes = [mote for mote in range(survey.motes) if mote not in rosters.retired]
+        if strangers := set(orders.give_key).difference(motes):
+            raise UserError(
+                f"--give-key: mote {min(strangers)} is retired, or is not in the survey's file; --reinstate"
+                " it, or give the drone the newest file"
+            )
 
         def is_cut_short() -> bool:
             return since_signal_s() >= 0 or link.is_down
 
         check = ClockCheck(orders.trust_clock, len(motes), rosters.set_s)
         setup = FlightSetup(survey, positions_m, rosters, lambda _: None, geography, check, inf, True)
-        setup = setup._replace(expect=link.expect, is_recovery=orders.recover is not None and not paused)
+        setup = setup._replace(
+            expect=link.expect, is_recovery=orders.recover is not None and not paused, vouched_for=vouched_for
+        )
         encounters = Encounters(
             link.call,
             link.now_s,
@@ -249,7 +259,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             "next": rosters.key_epochs.index(rosters.next_key_epoch),
         },
         "may_lack_retirements": rosters.may_lack_retirements and not rosters.is_old,
-        "owed_key": sorted(rosters.owed_key - rosters.retired),
+        "owed_key": sorted(flight.keyless),
         "retired_with_key": sorted(rosters.given_key_in_use(rosters.retired & named_or_heard)),
         "with_declined_key": sorted(flight.with_declined_key),
         "in_service": {"motes": len(rosters.in_service(survey)), "most": most_suited(survey)},
@@ -406,13 +416,18 @@ def radio_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]
         )
     if owed := facts["owed_key"]:
         of_the_link.append(
-            f"NO KEY YET: motes {some_motes(owed, geography)} lack the key in use, and were met before any"
-            " that has it; they are cut off until the next visit, so fly over them again, with --roll-call"
-            " if one has written them off"
+            f"NO KEY YET: motes {some_motes(owed, geography)} missed a change of key, and are cut off."
+            " Check that they are still yours, and not retired in a flight that this archive lacks. Then fly"
+            f" over them with --give-key {_id_ranges(owed)}, and with --roll-call if one has written them off"
         )
     of_the_link += *_unvisited_lines(facts, geography), *_clock_lines(facts, geography)
     of_the_link += _upkeep_lines(facts, geography)
     yield from lines_of(facts, of_the_link, advice_of(facts, geography), geography)
+
+
+def _id_ranges(motes: Sequence[int]) -> str:
+    """All of them, as an option takes them."""
+    return ",".join(f"{first}-{last}" if last > first else str(first) for first, last in spans_of(motes))
 
 
 def _outage_lines(facts: Mapping[str, Any]) -> Iterator[str]:

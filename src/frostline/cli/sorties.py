@@ -45,6 +45,11 @@ class Changes(NamedTuple):
     new_key: bool = False
     new_key_for: frozenset[int] | None = None
 
+    @property
+    def vouched_for(self) -> frozenset[int]:
+        """The motes that they name as the operator's own."""
+        return self.reinstate.union(self.recover or (), self.new_key_for or ())
+
 
 class Paused(NamedTuple):
     """All that one sortie leaves in the archive for the next."""

@@ -15,6 +15,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from datetime import UTC, datetime
 from functools import lru_cache
+from itertools import starmap
 from math import inf, isfinite, nextafter
 from operator import attrgetter
 from pathlib import Path
@@ -107,6 +108,16 @@ class HealthRow(NamedTuple):
         """Of each block of its flash."""
         return round(self.vitals.blocks_written * BLOCK_BYTES / FLASH_BYTES, 2)
 
+    @property
+    def booted_s(self) -> float:
+        return self.heard_s - self.vitals.up_s
+
+    def continues(self, before: "HealthRow") -> bool:
+        """Whether both are of one boot of one mote, so that their counts can be compared."""
+        has_counted_on = all(now >= then for now, then in zip(self.vitals, before.vitals, strict=True))
+        was_up = self.booted_s <= before.heard_s + 1 or not (self.is_dated and before.is_dated)
+        return self.mote == before.mote and has_counted_on and was_up
+
 
 class ArchivedFlight(NamedTuple):
     """A flight as the archive knows it. One that was killed is not `finished`."""
@@ -135,6 +146,12 @@ class HourVerdict(NamedTuple):
     verdict: Verdict
     complete_until_flight: int | None  # it lacks nothing that sealed before this flight
     missing_rank: int
+    complete_as_of_s: float | None = None  # that flight's take-off, if the hour is complete
+    is_early: bool = False  # it is unconfirmed, and began before the survey's first flight had landed
+
+    @property
+    def is_gap(self) -> bool:
+        return self.verdict != "complete" and not self.is_early
 
 
 @contextmanager
@@ -322,10 +339,16 @@ class Archive:
         """By mote, for those that have any."""
         return dict(self._run("SELECT mote, count(*) FROM readings GROUP BY mote"))
 
-    def has_pending(self, mote: int) -> bool:
-        return bool(
-            self._run("SELECT 1 FROM readings WHERE mote = ? AND state = 'pending'", (mote,)).fetchone()
-        )
+    def first_stamps_s(self) -> dict[int, float]:
+        """By mote, for those that have any reading."""
+        return dict(self._run("SELECT mote, min(at_s) FROM readings GROUP BY mote"))
+
+    def window_s(self) -> float:
+        """An earlier release noted only where a flight's window began, once that was after hour 0."""
+        if (rosters := self.rosters()) and rosters.window_s:
+            return rosters.window_s
+        spans_s = self._run("SELECT at_s - given_up_s FROM flights WHERE given_up_s > 0")
+        return min((span_s // HOUR_S * HOUR_S for (span_s,) in spans_s), default=inf)
 
     def counts_in_doubt(self) -> Counter[int]:
         """By mote: its readings whose times are."""
@@ -338,7 +361,7 @@ class Archive:
         rosters = self.rosters()
         if rosters and rosters.upholders is not None and chain.covers and chain.covers[-1].since_s == inf:
             # The flights since a missed one may have met only motes that it wrote off.
-            covers = [one if one.at_s + 1 < rosters.missed_s else Cover(one.at_s) for one in chain.covers]
+            covers = _doubted(chain.covers, rosters.missed_s, rosters)
             chain = CoverChain(covers, chain.unwatched_s)
         since = self.damaged_hours()
         chains = {first: chain.without_those_before(first) for first in set(since.values())}
@@ -358,12 +381,16 @@ class Archive:
             until = (chains[since[hour]] if hour in since else chain).complete_until(hour)
             if until is not None and until >= due.get(hour, inf):
                 until = None
-            if until == last:
-                judged.append(HourVerdict("complete", until, 0))
+            # What sealed in mid-flight is the next flight's to fetch, and no loss yet.
+            is_lacking = hour in due and until != last
+            if until is not None and chain.stands(hour, until) and not is_lacking:
+                judged.append(HourVerdict("complete", until, 0, chain.covers[until].at_s))
+            elif ranks[hour]:
+                judged.append(HourVerdict("undecodable", until, ranks[hour]))
             else:
-                judged.append(
-                    HourVerdict("undecodable" if ranks[hour] else "unconfirmed", until, ranks[hour])
-                )
+                is_early = hour * HOUR_S < chain.unwatched_s and until is None
+                is_early &= hour not in due and hour not in since
+                judged.append(HourVerdict("unconfirmed", until, 0, is_early=is_early))
         return judged
 
     def hours(self) -> list[HourSummary]:
@@ -396,21 +423,26 @@ class Archive:
         return max([median_low(clocks_s or [0]), *(one.heard_s for one, _ in heard)])
 
     def gaps(self) -> list[tuple[int, int]]:
-        """The first and last of each run of hours that are not complete."""
-        return spans_of([hour for hour, one in enumerate(self.judged()) if one.verdict != "complete"])
+        """The first and last of each run of hours that are not complete, but for the early ones."""
+        return spans_of([hour for hour, one in enumerate(self.judged()) if one.is_gap])
+
+    def early_hours(self) -> list[tuple[int, int]]:
+        """Likewise of the hours before a real survey's first flight, for which no mote can vouch."""
+        return spans_of([hour for hour, one in enumerate(self.judged()) if one.is_early])
+
+    def early_lines(self) -> list[str]:
+        """Those hours in words, if there are any."""
+        if not (spans := self.early_hours()):
+            return []
+        line = (
+            f"before the first flight: {name_spans(spans, Calendar(self.start()))} cannot be confirmed,"
+            " since no mote vouches for the time before the drone met it"
+        )
+        is_late = spans[-1][1] * HOUR_S >= self.window_s()
+        return [line + "; what they took over a window before it may have been erased" * is_late]
 
     def unwatched_hours(self) -> int:
-        """Those of the gaps that a real survey's first flight had in its window, and found no fault with.
-
-        Earlier ones count too if no reading is as old as that window, since no mote can then have erased one.
-        """
-        rosters = self.rosters() or Rosters.at_deployment(0)
-        first = rosters.first_window_s // HOUR_S
-        oldest = next(self.readings(), None) if first else None
-        if oldest is None or oldest.at_s >= (first + 1) * HOUR_S:
-            first = 0
-        hours = self.judged()[first : (rosters.unwatched_s or 0) // HOUR_S]
-        return sum(one.verdict == "unconfirmed" for one in hours)
+        return sum(one.is_early for one in self.judged())
 
     def chain(self) -> CoverChain:
         rosters = self.rosters() or Rosters.at_deployment(0)
@@ -419,7 +451,7 @@ class Archive:
             Cover(at_s, rosters.slow_clocks.latest_s(since_s, date_of(at_s)), in_round_s)
             for at_s, since_s, in_round_s in self._run(query)
         ]
-        return CoverChain(covers, rosters.unwatched_s or 0, rosters.was_sure_s)
+        return CoverChain(covers, rosters.unwatched_s or 0, max(rosters.claimed_s, rosters.emptied_s))
 
     def given_up_s(self) -> float:
         """A flight that called every mote has failed to close any gap before this."""
@@ -473,6 +505,16 @@ class Archive:
         """By flight that had a health report: its take-off, and the last of them."""
         query = "SELECT at_s, max(heard_s) FROM flights JOIN health USING (flight) GROUP BY flight"
         return self._run(query).fetchall()
+
+    def emptied_s(self) -> dict[int, float]:
+        """By mote: when it last gave a flight all that it held. A report comes at the end of a visit."""
+        finished = {one.flight for one in self.flights() if one.finished}
+        emptied_s = {}
+        for before, row in with_the_one_before(self.health()):
+            errors = before.vitals.flash_errors if before and row.continues(before) else 0
+            if row.is_dated and row.flight in finished and row.vitals.flash_errors == errors:
+                emptied_s[row.mote] = row.heard_s
+        return emptied_s
 
     def landings_s(self) -> dict[int, float]:
         """By flight: when all its readings had come. For an undated one only a later flight can tell."""
@@ -572,10 +614,15 @@ class Archive:
         self._run("UPDATE health SET heard_s = ? WHERE flight = ?", (at_s, flight))
         return at_s
 
-    def void_covers(self, from_s: float) -> None:
-        """The flights since then counted motes that a roster which could still seal had left out."""
-        query = "UPDATE flights SET since_s = ?, given_up_s = 0 WHERE at_s + 1 - min(in_round_s, 0) >= ?"
-        self._run(query, (inf, from_s))
+    def void_covers(self, from_s: float, rosters: Rosters) -> None:
+        """The flights since then may have counted motes that a roster which could still seal had left out."""
+        covers = list(
+            starmap(Cover, self._run("SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"))
+        )
+        query = "UPDATE flights SET since_s = ?, in_round_s = ?, given_up_s = 0 WHERE flight = ?"
+        for flight, left in enumerate(_doubted(covers, from_s, rosters)):
+            if left != covers[flight]:
+                self._run(query, (*left[1:], flight))
 
     def keep_geography(self, geography: Geography) -> None:
         self._replace("geography", [(msgspec.json.encode(geography).decode(),)])
@@ -690,6 +737,18 @@ class Archive:
         hours = self.chain().hours
         rows = self._run("SELECT flight, first_hour, last_hour FROM damage ORDER BY flight")
         return {hour: flight for flight, first, last in rows for hour in hours[max(first, 0) : last + 1]}
+
+
+def _doubted(covers: Sequence[Cover], from_s: float, rosters: Rosters) -> list[Cover]:
+    certain_s = rosters.certain_since_s
+    return [one.doubted_from(from_s, certain_s.get(flight, inf)) for flight, one in enumerate(covers)]
+
+
+def with_the_one_before(rows: Iterable[HealthRow]) -> Iterator[tuple[HealthRow | None, HealthRow]]:
+    before = None
+    for row in rows:
+        yield before, row
+        before = row
 
 
 @lru_cache(1)

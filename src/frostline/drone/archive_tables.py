@@ -18,7 +18,7 @@ from frostline.formats.health import Battery, Vitals
 from frostline.formats.survey import HOUR_S
 
 APPLICATION_ID = 0x46524F32  # "FRO2"
-ARCHIVE_FORMAT = 6  # SQLite's `user_version`. Raise it also when a record gains a field that must not be lost
+ARCHIVE_FORMAT = 7  # SQLite's `user_version`. Raise it also when a record gains a field that must not be lost
 FIRST_WITH_CHECKSUMS = 3  # the tables have been the same since
 PAGE_BYTES = 4096
 LAST_HOUR = 1 << 32  # later than any

@@ -3,7 +3,8 @@
 A quorum of motes whose horizons are all at or before X decodes every batch that was planned after X and has
 sealed, or will seal on votes already cast. A flight that took all that such a quorum could add *covers* the
 time from X to its own. A reading is in no batch planned before it was taken, but may be in one planned at any
-time later. So an hour is complete only if flights cover all the time from its start to the last flight.
+time later. So a flight *confirms* an hour if flights cover all the time from its start to that take-off.
+That stays true whatever happens afterwards, and is the hour's verdict.
 """
 
 from collections.abc import Mapping, Sequence
@@ -13,6 +14,8 @@ from typing import NamedTuple
 
 from frostline.formats.dates import UNDATED, Calendar
 from frostline.formats.survey import HOUR_S, Survey
+
+SETTLES_WITHIN_S = 3 * HOUR_S  # of an hour's end. Until then many of its readings may have been pending
 
 
 def date_of(at_s: float) -> int:
@@ -24,6 +27,11 @@ def date_of(at_s: float) -> int:
 def whole_hour_s(at_s: float) -> int:
     """The start of the first hour that does not begin before this."""
     return ceil(at_s / HOUR_S) * HOUR_S
+
+
+def in_hours(at_s: float | None) -> float | None:
+    """Rounded down, so that no verdict speaks of a later time than it may."""
+    return None if at_s is None else floor(round(at_s / HOUR_S * 1e5, 4)) / 1e5
 
 
 class Cover(NamedTuple):
@@ -40,16 +48,38 @@ class Cover(NamedTuple):
         """A round that straddled the flight is left to the next. It was planned after its motes joined it."""
         return date_of(self.at_s) - self.in_round_s
 
+    def doubted_from(self, from_s: float, certain_since_s: float) -> "Cover":
+        """What is left of it, if from then on a roster may have sealed without the motes that it counted."""
+        if self.at_s + 1 - min(self.in_round_s, 0) < from_s:
+            return self
+        return Cover(self.at_s, max(self.since_s, certain_since_s), max(self.in_round_s, 0))
+
 
 def quorum_horizon_s(survey: Survey, horizons_s: Mapping[int, float]) -> float:
     """The earliest time by which the horizons of a quorum of these motes have passed."""
+    return max(_passed_s(group, count) for group, count in _by_stripe(survey, horizons_s))
+
+
+def certain_horizon_s(survey: Survey, horizons_s: Mapping[int, float]) -> float:
+    """Likewise of all the survey's motes but half a quorum. A roster has a quorum, and most of it votes for a
+    seal. So one of these motes holds whatever has sealed since, even under a roster that nobody knows of."""
+    of_all = {mote: horizons_s.get(mote, inf) for mote in range(survey.motes)}
+    return max(_passed_s(group, len(group) - count // 2) for group, count in _by_stripe(survey, of_all))
+
+
+def _by_stripe(survey: Survey, horizons_s: Mapping[int, float]) -> list[tuple[list[float], int]]:
+    """The whole survey's, and each stripe's, with the quorum of each."""
     groups = [(list(horizons_s.values()), survey.quorum)]
     if survey.stripes > 1:
         stripes: list[list[float]] = [[] for _ in range(survey.stripes)]
         for mote, horizon_s in horizons_s.items():
             stripes[survey.stripe_of(mote)].append(horizon_s)
         groups += [(stripe, survey.stripe_quorum) for stripe in stripes]
-    return max(sorted(group)[count - 1] if len(group) >= count else inf for group, count in groups)
+    return groups
+
+
+def _passed_s(horizons_s: Sequence[float], count: int) -> float:
+    return sorted(horizons_s)[count - 1] if len(horizons_s) >= count > 0 else inf
 
 
 def best_cover(
@@ -72,10 +102,10 @@ def best_cover(
 class CoverChain:
     """Flights in order of time. Each *reaches back* as far as its cover and those before it are unbroken."""
 
-    def __init__(self, covers: Sequence[Cover], unwatched_s: int = 0, was_sure_s: float = 0) -> None:
+    def __init__(self, covers: Sequence[Cover], unwatched_s: int = 0, fetched_s: float = 0) -> None:
         self.covers = covers
         self.unwatched_s = unwatched_s  # no flight can cover the hours before a real survey's first
-        self.was_sure_s = was_sure_s  # as in `Rosters`. It bears on no verdict
+        self.fetched_s = fetched_s  # a take-off that left nothing behind, though no cover shows it
         self.backs_s: list[float] = []
         for cover in covers:
             earlier = zip(covers, self.backs_s, strict=False)
@@ -103,7 +133,14 @@ class CoverChain:
         return last
 
     def is_complete(self, hour: int) -> bool:
-        return self.complete_until(hour) == len(self.covers) - 1
+        return self.stands(hour, self.complete_until(hour))
+
+    def stands(self, hour: int, flight: int | None) -> bool:
+        """Whether the word of the flight that confirmed the hour is worth a verdict."""
+        return flight is not None and (
+            flight == len(self.covers) - 1
+            or self.covers[flight].at_s >= (hour + 1) * HOUR_S + SETTLES_WITHIN_S
+        )
 
     def covered_until_s(self, from_s: float) -> float:
         """How far back another flight must cover, for the hours from this time on to be complete."""

@@ -20,7 +20,7 @@ from frostline.drone.encounters import Encounters, Meet, in_turn
 from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL, NULL_VECTORS_ONLY, Fetcher, FetchPolicy
 from frostline.drone.incremental import HeardSoFar, IncrementalDecoder, VisitEnd
 from frostline.drone.index_cache import IndexCache
-from frostline.drone.next_flight import unfetched_since_s
+from frostline.drone.next_flight import leaves_nothing, unfetched_since_s
 from frostline.drone.partial_batch import PartialBatch
 from frostline.drone.rosters import RollCall, Rosters
 from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_window
@@ -78,6 +78,7 @@ class FlightSetup(NamedTuple):
     expect: Expect = lambda _mote, _exchange: None
     rounds_before: tuple[int, ...] = ()  # as a mote named them before the take-off
     is_recovery: bool = False  # `rosters` was recovered for this very sortie, so no copy of it has flown
+    vouched_for: Collection[int] = ()  # the operator's word that these may be given the key in use
 
     @property
     def placed(self) -> dict[int, Point]:
@@ -121,8 +122,10 @@ class FlightResult(NamedTuple):
     verdicts: dict[int, Verdict]  # by hour of the window
     missing_rank: dict[int, int]  # by undecodable hour
     motes_wanted: int  # the most rank that one batch of those hours lacks
-    gaps: list[tuple[int, int]]  # the first and last of each run of hours, since hour 0, that is not complete
+    gaps: list[tuple[int, int]]  # the first and last of each run of hours, since hour 0, that is a gap
     open_gaps: list[tuple[int, int]]  # what is left of them without the hours that an earlier flight gave up
+    has_a_cover: bool  # it heard a quorum that counts, by a clock and a record that it could trust
+    awaited: list[int]  # the motes that may hold what it could not fetch, if it has put no deadline off
 
 
 class Flight:
@@ -138,6 +141,7 @@ class Flight:
         self.at_s = paused.at_s if paused else float(link.now_s())
         self.hours = hours_in_window(survey, self.at_s)
         self.rosters = setup.rosters
+        self.rosters.window_s = survey.window_s
         self.roll_call: RollCall | None = None
         self.briefed: set[int] | None = None  # the motes that were told a roll call's news, if it had any
         self.visits: dict[int, VisitSummary] = {}  # in the order of meeting
@@ -182,7 +186,7 @@ class Flight:
             rounds_before = () if paused.was_overruled else paused.rounds_before
             named_s = max(named_s, paused.rounds_named_s)
         abstain_from = ANY_ROUND if survey.quorum <= _ABSTAINING_QUORUM_MAX else 0
-        check = BackupCheck(survey, self.rosters, self._keep, setup.is_recovery)
+        check = BackupCheck(survey, self.rosters, self._keep, setup.is_recovery, setup.vouched_for)
         self._context = VisitContext(
             survey,
             self.rosters,
@@ -245,14 +249,15 @@ class Flight:
         return self.rosters.given_next_key & (self.answered - self._without_key) - self.rosters.retired
 
     @property
-    def _keyless(self) -> set[int]:
-        """The motes that lack the key in use only since they were met too early."""
+    def keyless(self) -> set[int]:
+        """The motes that missed a change of key, and wait for the operator's word."""
         check = self._context.backup_check
-        return check.keyless & self._without_key if check and not self.rosters.doubts_its_retired else set()
+        return check.keyless - self.rosters.retired if check else set()
 
     def retire(self, motes: Iterable[int]) -> None:
         """This also keeps whatever else the operator's orders have changed in the record."""
         self.rosters.retire(self._survey, motes, self._context.trusted_now_s())
+        self.rosters.note_emptied(self._survey, self._archive.emptied_s(), has_left_nothing=False)
         self._keep(self.rosters)
 
     def fly(
@@ -298,14 +303,6 @@ class Flight:
         if self._context.tells_time:  # those that it met before it knew that are owed the time too
             for mote in encounters.meet(sorted(self.without_time), partial(self._brief, set())):
                 yield self.visits[mote]
-        check = self._context.backup_check
-        if check and check.keyless and not self.rosters.doubts_its_retired:
-            # No earlier sortie is a witness, since the record may have been restored after it.
-            check.has_a_witness |= not self._paused and is_last_sortie() and not encounters.is_cut_short()
-            if check.has_a_witness:
-                of_this_sortie = sorted(check.keyless & check.ids.keys())
-                for mote in encounters.meet(of_this_sortie, partial(self._brief, set())):
-                    yield self.visits[mote]
 
     def call_roll(self, meet: Meet = in_turn) -> Iterator[int]:
         """After flying over the whole basin to the end. Yields each mote that it goes back to."""
@@ -358,7 +355,7 @@ class Flight:
             tuple(self._context.take_off.rounds_before),
             self._told_ids,
             self._context.take_off.named_s,
-            keyless=frozenset(self._keyless),
+            keyless=frozenset(self.keyless),
         )
 
     def land(self) -> FlightResult:
@@ -382,13 +379,15 @@ class Flight:
                 cover = Cover(self.at_s)
                 missing = [one._replace(spoils=False, due_in_flights=None) for one in missing]
                 self._count_nobody()
-            if cover.since_s < inf:
-                given_up_s = max(given_up_s, self.rosters.unwatched_s or 0)
-                self._note_first_cover(cover)
             archive.end_flight(cover, missing, self.decoder.window_start_s, tried_all)
             archive.note_rounds(self.decoder.open_rounds(cover), self.decoder.settled_rounds())
-        self.rosters.owed_key |= self._keyless  # no sooner, since a later sortie may show a missed flight
-        self.rosters.holds_keys_back, self.rosters.newly_retired = False, set()
+        if self._is_dated and self.rosters.unwatched_s is None:
+            self._note_first_flight()
+        self.rosters.note_ids(self._survey)
+        if cover.since_s < inf and (certain_s := self.decoder.certain_since_s(self._survey)) < inf:
+            self.rosters.certain_since_s[self.number] = certain_s
+        awaited = self._note_fetched(cover)
+        self.rosters.newly_retired = set()
         self._keep(self.rosters)
         judged = archive.judged()
         ranks = {hour: one.missing_rank for hour, one in enumerate(judged) if one.missing_rank}
@@ -398,7 +397,9 @@ class Flight:
         verdicts = {hour: judged[hour].verdict for hour in self.hours}
         gaps, given_up_hour = archive.gaps(), int(given_up_s // HOUR_S)
         open_gaps = [(max(first, given_up_hour), last) for first, last in gaps if last >= given_up_hour]
-        return FlightResult(verdicts, ranks, max(short, default=0), gaps, open_gaps)
+        return FlightResult(
+            verdicts, ranks, max(short, default=0), gaps, open_gaps, cover.since_s < inf, awaited
+        )
 
     def _uphold(self) -> bool:
         """Whether the record may be relied on, as far as a missed flight goes."""
@@ -408,22 +409,28 @@ class Flight:
         met = heard & check.sound if check else heard  # an earlier sortie may have been before that flight
         return self.rosters.uphold(self._survey, met, check.ids if check else {}, self._link.now_s())
 
-    def _note_first_cover(self, cover: Cover) -> None:
-        """No flight can close the gap before a real survey's first, so that fails no later one."""
-        rosters = self.rosters
-        is_first = all(earlier.since_s == inf for earlier in self._archive.chain().covers)
-        if is_first and rosters.unwatched_s is None and rosters.lives and not rosters.recovered_epoch:
-            rosters.unwatched_s = whole_hour_s(min(cover.since_s, self._first_met_a_quorum_s()))
-            rosters.first_window_s = self.decoder.window_start_s if rosters.has_met_a_loss else 0
+    def _note_first_flight(self) -> None:
+        """Real motes vouch for nothing before they were met. After a loss of the archive that is a gap."""
+        rosters, archive = self.rosters, self._archive
+        if rosters.lives and not rosters.recovered_epoch and not rosters.is_old:
+            undated = archive.undated_flights()
+            first = next(
+                one.flight for one in archive.flights() if one.finished and one.flight not in undated
+            )
+            rosters.unwatched_s = whole_hour_s(date_of(archive.landings_s()[first]))
 
-    def _first_met_a_quorum_s(self) -> float:
-        """By the end of an earlier flight. What the motes have lost since is a gap like any other."""
-        heard_s: dict[int, dict[int, int]] = {}  # by flight and mote
-        for row in self._archive.health():
-            if row.is_dated and row.flight < self.number:
-                heard_s.setdefault(row.flight, {})[row.mote] = date_of(row.heard_s)
-        ends_s = (max(one.values()) for one in heard_s.values() if self._survey.is_quorum(one.keys()))
-        return min(ends_s, default=inf)
+    def _note_fetched(self, cover: Cover) -> list[int]:
+        """Move the deadline as far as this flight has earned. Return the motes that hold it back."""
+        rosters, archive, survey = self.rosters, self._archive, self._survey
+        fetched_s = unfetched_since_s(survey, archive.chain(), archive.damaged_hours())
+        if cover.since_s < inf and leaves_nothing(
+            survey, self.at_s, self.decoder.claimed_since_s(), fetched_s
+        ):
+            rosters.claimed_s = fetched_s = self.at_s
+        emptied_s = archive.emptied_s()
+        rosters.note_emptied(survey, emptied_s, has_left_nothing=fetched_s >= self.at_s)
+        holders = set() if fetched_s >= self.at_s else rosters.holders or set()
+        return sorted(mote for mote in holders if emptied_s.get(mote, 0) < self.at_s)
 
     def _resume(self, paused: PausedFlight) -> None:
         self.decoder.recall(paused.heard)
@@ -434,7 +441,8 @@ class Flight:
             if mote not in self.answered:
                 self.answered.add(mote)
                 self.visits[mote] = VisitSummary(mote, "behind")
-                if self.rosters.may_lack_newest_key(mote, paused.at_s):
+                self.twins.update({mote} & self.rosters.twins)
+                if self.rosters.may_lack_newest_key(mote):
                     self._without_key.add(mote)
         self.without_time |= paused.without_time
         self.other_formats.update(paused.other_formats)
@@ -472,8 +480,11 @@ class Flight:
         rosters = self.rosters
         for mote, end in self.decoder.heard.items():
             if end:
-                horizon_s = max(rosters.slow_clocks.latest_s(end.horizon_s), rosters.doubted_until_s(mote))
-                self.decoder.end_visit(mote, end._replace(horizon_s=horizon_s))
+                horizon_s, claimed_s = (
+                    max(rosters.slow_clocks.latest_s(at_s), rosters.doubted_until_s(mote))
+                    for at_s in (end.horizon_s, end.claimed_horizon_s)
+                )
+                self.decoder.end_visit(mote, end._replace(horizon_s=horizon_s, claimed_horizon_s=claimed_s))
                 if horizon_s > max(end.horizon_s, self.decoder.window_start_s):
                     self.visits[mote].state = "behind"
                     with self._archive.saving():
@@ -487,15 +498,11 @@ class Flight:
                 self._archive.note_mote(visit.mote, visit.state, None)
 
     def _keep(self, rosters: Rosters) -> None:
-        if rosters.keeps_deadline:
-            rosters.was_sure_s = unfetched_since_s(self._survey, self._archive.chain())
-            if rosters.outdated_by:  # motes that it has not met may have sealed under a lost roster
-                met_s = (rosters.set_s.get(mote, 0) for mote in rosters.in_service(self._survey))
-                rosters.was_sure_s = min([rosters.was_sure_s, *met_s])
+        rosters.note_ids(self._survey)
         if rosters.reopened_s is not None:
             with self._archive.saving():
-                self._archive.void_covers(rosters.reopened_s)
-            rosters.reopened_s, rosters.keeps_deadline = None, False
+                self._archive.void_covers(rosters.reopened_s, rosters)
+            rosters.reopened_s = None
         self._archive.keep_rosters(rosters)
         self._keep_copy(rosters)
 
@@ -524,7 +531,7 @@ class Flight:
             has_ended = self._brief(set(), mote)
         else:
             before = self.decoder.heard.get(mote)
-            self._visit(mote, FETCH_ALL, 0, sealed_too=not (self._is_dated and self.decoder.is_sure()))
+            self._visit(mote, FETCH_ALL, 0, sealed_too=True)
             has_ended = self.decoder.heard.get(mote) not in (None, before)
         self._date_once_trusted()
         return has_ended
@@ -616,15 +623,18 @@ class Flight:
                 visit.useful += sum(gains)
         # A pending reading may be in no batch yet, and a retired mote's seals may be on no mote that counts.
         sealed_too |= client.mote in self.rosters.retired
-        # Real holders may have lost a round's outcome, and then only the source can tell of the seal.
-        sealed_too |= self._is_real and self._archive.has_pending(client.mote)
+        # A report stands for all that its source kept (sources.py), whatever the verdicts are.
+        is_report_due = bool(client.report.has_health) and client.mote not in self._has_reported
+        sealed_too |= is_report_due
         if client.freshness.pending or sealed_too:
             yield from self._pull_own(client, sealed_too)
-        if client.report.has_health and client.mote not in self._has_reported:
+        if is_report_due:
             with suppress(Malformed):  # which says nothing of its codewords
                 yield from self._pull_health(client, opened_s)
         yield from client.close()
-        end = VisitEnd(opened_s, client.horizon_s, client.in_round_s, client.open_round)
+        end = VisitEnd(
+            opened_s, client.horizon_s, client.in_round_s, client.open_round, client.claimed_horizon_s
+        )
         self.decoder.end_visit(client.mote, end)
         if client.is_current:
             visit.state = "current"

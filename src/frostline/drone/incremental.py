@@ -14,7 +14,7 @@ from math import inf
 from typing import NamedTuple
 
 from frostline.drone.archive import Archive, MissingBatch
-from frostline.drone.coverage import Cover, best_cover, date_of, quorum_horizon_s
+from frostline.drone.coverage import Cover, best_cover, certain_horizon_s, date_of, quorum_horizon_s
 from frostline.drone.decode import Recovered
 from frostline.drone.partial_batch import PartialBatch, Solved
 from frostline.drone.rebuild import MoteReport
@@ -65,6 +65,7 @@ class VisitEnd(NamedTuple):
     horizon_s: float
     in_round_s: int
     open_round: RoundName  # in which it had yet to vote, if `in_round_s`
+    claimed_horizon_s: float = inf
 
     def in_round_at_s(self, take_off_s: float) -> int:
         """It has cast any vote that it ever will for a round that was planned longer ago than this."""
@@ -240,6 +241,16 @@ class IncrementalDecoder:
         later_s = until_s - date_of(at_s)
         in_round_s = {mote: end.in_round_at_s(until_s) - later_s for mote, end in self.heard.items() if end}
         return best_cover(self._survey, at_s, self._horizons_s(self._unfetched()), in_round_s, self.needed_s)
+
+    def claimed_since_s(self) -> float:
+        """How far back it would cover, if motes could vouch for the time before the drone first met them."""
+        counting = self._horizons_s(self._unfetched())
+        ends = {mote: end.claimed_horizon_s for mote, end in self.heard.items() if end and mote in counting}
+        return quorum_horizon_s(self._survey, ends)
+
+    def certain_since_s(self, survey: Survey) -> float:
+        """How far back it covers whatever rosters there were. `survey` has the ids that it has learnt of."""
+        return inf if self.wanted() else certain_horizon_s(survey, self._horizons_s(()))
 
     def open_rounds(self, cover: Cover) -> set[RoundName]:
         """Those for which the cover ends early."""

@@ -9,7 +9,7 @@ from datetime import UTC, datetime
 from math import floor
 from typing import NamedTuple
 
-from frostline.drone.coverage import CoverChain
+from frostline.drone.coverage import CoverChain, date_of
 from frostline.drone.verdicts import window_start_s
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S, Survey
@@ -98,10 +98,7 @@ def next_flight(
 ) -> NextFlight:
     """`damaged_hours` are as `Archive` gives them."""
     holding = HoldingTime.of(survey)
-    unfetched_s = unfetched_since_s(survey, flights)
-    erased_s = unfetched_s - holding.flash_hours * HOUR_S  # so no haste would bring it back
-    lost_s = (at_s for at_s in _unmended_s(survey, flights, damaged_hours or {}) if at_s >= erased_s)
-    unfetched_s = min([unfetched_s, *lost_s])
+    unfetched_s = unfetched_since_s(survey, flights, damaged_hours or {})
     due_s = unfetched_s + survey.window_s
     due_utc = None
     if survey.start_unix_s is not None:
@@ -112,24 +109,31 @@ def next_flight(
     return NextFlight(due_at, due_utc, hours_left, flash_until, survey.hour_0_unix_s, survey.clock_speed)
 
 
-def unfetched_since_s(survey: Survey, flights: CoverChain) -> float:
-    """A flight that does not reach back to its window's start, for want of a quorum, puts nothing off."""
-    pairs = zip(flights.covers, flights.backs_s, strict=True)
-    sure = (
-        cover
-        for cover, back_s in pairs
-        if back_s <= max(window_start_s(survey, cover.at_s), flights.unwatched_s)
+def unfetched_since_s(survey: Survey, flights: CoverChain, damaged_hours: Mapping[int, int]) -> float:
+    """Of what had sealed by this time, the motes are promised to hold nothing that the archive lacks."""
+    fetched_s = flights.fetched_s
+    for cover, back_s in zip(flights.covers, flights.backs_s, strict=True):
+        if leaves_nothing(survey, cover.at_s, back_s, fetched_s):
+            fetched_s = max(fetched_s, cover.at_s)
+    erased_s = fetched_s - HoldingTime.of(survey).flash_hours * HOUR_S  # so no haste would bring it back
+    return min(
+        [fetched_s, *(at_s for at_s in _unmended_s(survey, flights, damaged_hours) if at_s >= erased_s)]
     )
-    return max([flights.was_sure_s, *(cover.at_s for cover in sure)])
+
+
+def leaves_nothing(survey: Survey, at_s: float, back_s: float, fetched_s: float) -> bool:
+    """Whether a flight that reaches so far back has all of its window that was not fetched before."""
+    return back_s <= max(window_start_s(survey, at_s), date_of(fetched_s))
 
 
 def _unmended_s(survey: Survey, flights: CoverChain, damaged_hours: Mapping[int, int]) -> Iterator[float]:
     """The start of each, unless a flight since the damage has reached back to it or to its own window's."""
     chains = {flight: flights.without_those_before(flight) for flight in set(damaged_hours.values())}
     for hour, flight in damaged_hours.items():
-        pairs = zip(flights.covers[flight:], chains[flight].backs_s[flight:], strict=True)
-        since_s = max(hour * HOUR_S, flights.unwatched_s)
-        if all(back_s > max(since_s, window_start_s(survey, cover.at_s)) for cover, back_s in pairs):
+        if not any(
+            cover.at_s <= flights.fetched_s or leaves_nothing(survey, cover.at_s, back_s, hour * HOUR_S)
+            for cover, back_s in zip(flights.covers[flight:], chains[flight].backs_s[flight:], strict=True)
+        ):
             yield hour * HOUR_S
 
 

@@ -26,7 +26,7 @@ from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.stripes import stripe_sizes
 from frostline.formats.survey import HOUR_S, Survey, ids_max
-from frostline.formats.visit import HAS_LOST_NOTHING, FreshnessReport, KeyReport
+from frostline.formats.visit import FreshnessReport, KeyReport
 from frostline.mote.storage.roster import digest_of, parts_of
 from frostline.mote.time.clock import LAST_S
 
@@ -93,9 +93,10 @@ class Rosters:
     doubts: dict[int, list[Doubt]] = field(default_factory=dict)  # of its readings' times
     lives: dict[int, int] = field(default_factory=dict)  # the `life` of the flash that it was last met with
     replaced_s: dict[int, int] = field(default_factory=dict)  # when that was first met
-    unwatched_s: int | None = None  # the start of the first hour that a quorum of those could vouch for
-    first_window_s: int = 0  # the start of the window, at the flight that met that quorum
-    has_met_a_loss: bool = False  # by then. If not, that window counts as starting at 0
+    unwatched_s: int | None = None  # the start of the first hour after the survey's first flight
+    window_s: int = 0  # the survey's, for whoever reads the archive without its file
+    reflashed: set[int] = field(default_factory=set)  # that flash is not the first that it was met with
+    twins: set[int] = field(default_factory=set)  # at their last visit they only relayed
     steps: dict[int, tuple[int, int]] = field(default_factory=dict)  # its last large setting: when, and lead
     digests: dict[int, bytes] = field(default_factory=dict)  # by version, of the rosters that were replaced
     slow_clocks: SlowClocks = field(default_factory=SlowClocks)
@@ -103,7 +104,6 @@ class Rosters:
     speaking: set[int] = field(default_factory=set)  # they were heard since the operator last named them
     presumed_closed: list[OpenRoster] = field(default_factory=list)  # only while the others stay silent
     reopened_s: int | None = None  # covers since then are void. Whoever has them voids them, and clears this
-    keeps_deadline: bool = False  # then it first saves `was_sure_s` from them, and clears this too
     doubted_s: dict[int, int] = field(default_factory=dict)  # by mote: it vouches for nothing before this
     # Of a record that proved old, or was lost:
     is_lost: bool = False
@@ -114,11 +114,8 @@ class Rosters:
     tells_ids_s: int = LAST_S  # flights since then have told the motes of ids, which earlier releases did not
     upheld_s: int = 0  # when they were last all, or it was recovered. Flights before that are allowed for
     may_lack_retirements: bool = False  # those of such a flight, until the operator names the motes
-    holds_keys_back: bool = False  # the doubt has ended, but no flight has landed since and warned of those
-    owed_key: set[int] = field(default_factory=set)  # met too early for it, by a flight that found no doubt
     given_epochs: dict[int, int] = field(default_factory=dict)  # by mote: of the newest key that it was sent
     newly_retired: set[int] = field(default_factory=set)  # by name, since a flight last landed
-    was_sure_s: float = 0  # the last take-off that left nothing to fetch, where the covers cannot show that
     given_next_key: set[int] = field(default_factory=set)  # until it is used, they take no neighbour's roster
     strange_version: int = 0  # the highest that a mote has shown, of rosters that it never made
     strange_epoch: int = 0  # likewise, of keys
@@ -129,6 +126,12 @@ class Rosters:
     named: set[int] | None = None  # the only motes that get keys, since the operator has named them
     named_epoch: int = 0  # of the key that was made then
     unnamed: set[int] = field(default_factory=set)  # they are retired only since their ids are new since
+    certain_since_s: dict[int, float] = field(default_factory=dict)  # by flight: its cover under any roster
+    certain_ids: int = 0  # that those flights knew of
+    # Of what was fetched where no cover shows it. These bear on the deadline, and on no verdict:
+    holders: set[int] | None = None  # they may hold what no flight has fetched. None for all in service
+    emptied_s: float = 0  # by when each of those had last given all that it held
+    claimed_s: float = 0  # the last take-off that left nothing, by the word of motes that were newly met
 
     @classmethod
     def at_deployment(cls, deployed: int) -> "Rosters":
@@ -146,11 +149,6 @@ class Rosters:
     @property
     def is_old(self) -> bool:
         return self.is_lost or bool(self.outdated_by)
-
-    @property
-    def doubts_its_retired(self) -> bool:
-        """Whether a missed flight may have retired motes, and the operator has yet to repeat that."""
-        return self.is_old or self.upholders is not None or self.holds_keys_back
 
     @property
     def newest_key_epoch(self) -> int:
@@ -176,11 +174,9 @@ class Rosters:
             self.given_epochs[mote] = epoch
         return is_news
 
-    def may_lack_newest_key(self, mote: int, since_s: float) -> bool:
-        """After a visit of which only this record is left. A flash that is new since then may have had to
-        wait for the key in use, whatever the one before it was sent."""
-        is_new = self.key_epoch > 0 and self.replaced_s.get(mote, 0) >= since_s
-        return is_new or self.given_epochs.get(mote, 0) < self.newest_key_epoch
+    def may_lack_newest_key(self, mote: int) -> bool:
+        """After a visit of which only this record is left."""
+        return self.given_epochs.get(mote, 0) < self.newest_key_epoch
 
     def given_key_in_use(self, motes: Iterable[int]) -> set[int]:
         """Those of them that this record knows to have been sent it. No flight sends the deployment's."""
@@ -237,7 +233,9 @@ class Rosters:
             self.upholders = {mote for mote in before if self.set_s.get(mote, 0) >= visited_s}
             self.shown_ids = {}
         self.missed_s = min(visited_s, take_off_s, LAST_S if before is None else self.missed_s)
-        self.may_lack_retirements, self.owed_key = True, set()
+        self.may_lack_retirements = True
+        if visited_s < min(self.in_the_air_s, default=LAST_S):  # so its own first flight was not the survey's
+            self.unwatched_s = 0
         return (self.upholders, self.shown_ids) != (before, shown_before)
 
     def note_missed_ids(self, survey: Survey, ids: Mapping[int, int]) -> bool:
@@ -252,7 +250,7 @@ class Rosters:
         """Nothing dates the fork, so any flight may have counted motes that a roster had left out."""
         if is_news := not motes <= self.outdated_by:
             self.outdated_by |= motes
-            self._void_all()
+            self._void_since(0)
         return is_news
 
     def yet_to_uphold(self, survey: Survey) -> set[int]:
@@ -279,9 +277,9 @@ class Rosters:
             presumed = {mote for one in (*at_risk, *self.open) for mote in one.moved - one.certain}
             presumed |= {mote for mote in self.retired if mote in self.standing}
             for mote in sorted(presumed & self.retired - self.newly_retired):
-                self.note_speaking(survey, mote)
+                self._doubt_silence(survey, mote)
         self.upholders, self.upheld_s = None, max(self.upheld_s, date_of(now_s))
-        self.shown_ids, self.holds_keys_back = {}, True
+        self.shown_ids = {}
         return True
 
     def _lose_witnesses(self, motes: set[int]) -> None:
@@ -357,7 +355,7 @@ class Rosters:
         members = self._name(survey, named)
         for mote in sorted(set(named) - members):  # a lost flight may have reinstated it
             self.note_speaking(survey, mote)
-        self._void_all()
+        self._void_since(0)
         version = max(self.standing.version, self.strange_version) + _LEAP
         self.open = [_unknown_rosters(survey, version)]
         self.presumed_closed, self.outdated_by, self.is_lost = [], set(), False
@@ -402,7 +400,7 @@ class Rosters:
         self.change_key(may_be_a_backup=True, leap=_LEAP)
         self.named, self.named_epoch, self.may_lack_retirements = members, self.next_key_epoch, False
         self.retire_the_unnamed(survey)
-        self.unnamed, self.holds_keys_back = set(), False
+        self.unnamed = set()
         return members
 
     def upgrade(self, survey: Survey, versions: Mapping[int, int]) -> None:
@@ -455,16 +453,24 @@ class Rosters:
         self.newly_retired |= named
         self.speaking -= named
         self.unnamed -= named
+        self.holders = self.holders and self.holders - named
         self._presume_silent(survey, named, now_s)
 
     def retire_the_unnamed(self, survey: Survey) -> None:
         """After a recovery, an id that is new to the record may be that of a mote which was stolen."""
         if self.named is not None:
-            self.unnamed |= set(range(survey.motes)) - self.named - self.retired
-            self.retired |= set(range(survey.motes)) - self.named
+            unnamed = set(range(survey.motes)) - self.named - self.retired
+            self.unnamed |= unnamed
+            self.retired |= unnamed
+            self.holders = self.holders and self.holders - unnamed
 
     def note_speaking(self, survey: Survey, mote: int) -> None:
         """A retired mote has answered under its own key. It may hold any roster it was not seen to leave."""
+        if self.holders is not None:
+            self.holders.add(mote)
+        self._doubt_silence(survey, mote)
+
+    def _doubt_silence(self, survey: Survey, mote: int) -> None:
         self.speaking.add(mote)
         for one in *self.open, *self.presumed_closed:
             if mote not in one.moved or mote in one.certain:
@@ -480,14 +486,23 @@ class Rosters:
     def _void_since(self, since_s: int) -> None:
         """The flights since then may have left sealed readings behind, so they put no other off."""
         self.reopened_s = min(since_s, LAST_S if self.reopened_s is None else self.reopened_s)
-        self.keeps_deadline = False
-        if self.was_sure_s + 1 >= since_s:
-            self.was_sure_s = 0
+        if self.claimed_s + 1 >= since_s:
+            self.claimed_s = 0
 
-    def _void_all(self) -> None:
-        """That the record is old says nothing of when the motes will erase what."""
-        self.keeps_deadline |= self.reopened_s is None
-        self.reopened_s = 0
+    def note_emptied(self, survey: Survey, emptied_s: Mapping[int, float], has_left_nothing: bool) -> None:
+        """With no cover, only all the motes that a seal may have counted can show that nothing is left."""
+        holders = self.in_service(survey) | self.speaking if self.holders is None else self.holders
+        rosters = [self.standing, *(one.roster for one in self.open)]
+        is_in_doubt = self.is_old or self.upholders is not None  # so any mote may be on a roster
+        ids = range(max(survey.motes, self.known_ids))
+        members = {mote for mote in ids if is_in_doubt or any(mote in one for one in rosters)}
+        self.holders = (holders & self.retired if has_left_nothing else holders) | (members - self.retired)
+        self.emptied_s = min((emptied_s.get(mote, 0) for mote in self.holders), default=0)
+
+    def note_ids(self, survey: Survey) -> None:
+        """A roster of motes that a flight did not know of may have sealed with none that it met."""
+        if (ids := max(survey.motes, self.known_ids)) > self.certain_ids:
+            self.certain_since_s, self.certain_ids = {}, ids
 
     def reinstate(self, survey: Survey, motes: Iterable[int]) -> None:
         """Take a retirement back. The mote rejoins at the next roll call that it answers."""
@@ -540,6 +555,7 @@ class Rosters:
         If the time is not known, `bring_back_to` dates it.
         """
         if is_news := is_another or self.lives.get(mote, 0) != life:
+            self.reflashed.update({mote} & self.lives.keys())
             self.lives[mote], self.replaced_s[mote] = life, LAST_S if now_s is None else date_of(now_s)
             self._lose_witnesses({mote})
         return is_news
@@ -580,11 +596,10 @@ class Rosters:
         for times_s in self.off_until_s, self.set_s, self.replaced_s, self.doubted_s:
             times_s.update({mote: date_of(now_s) for mote, at_s in times_s.items() if at_s > now_s})
         self.upheld_s, self.missed_s = min(self.upheld_s, date_of(now_s)), min(self.missed_s, date_of(now_s))
-        if self.was_sure_s > now_s:  # so it is not known when
-            self.was_sure_s = 0
-        if self.unwatched_s and (lead_s := self.unwatched_s - whole_hour_s(now_s)) > 0:
-            self.unwatched_s -= lead_s
-            self.first_window_s = max(self.first_window_s - lead_s, 0)
+        if max(self.claimed_s, self.emptied_s) > now_s:  # so it is not known when
+            self.claimed_s = self.emptied_s = 0
+        if self.unwatched_s:
+            self.unwatched_s = min(self.unwatched_s, whole_hour_s(now_s))
         for known in self.corrections.values():
             known[:] = [one for one in known if one.made_s <= date_of(now_s)]
         self.slow_clocks = self.slow_clocks.brought_back_to(date_of(now_s))
@@ -602,11 +617,10 @@ class Rosters:
         is_in_doubt = any(one.was_overlooked and one.may_lack(mote) for one in self.open)
         return inf if is_in_doubt else self.doubted_s.get(mote, 0)
 
-    def note_losses(self, told: FreshnessReport) -> bool:
+    def note_twin(self, mote: int, is_twin: bool) -> bool:
         """Return whether it is news."""
-        is_first = self.unwatched_s is None and bool(self.lives) and not self.has_met_a_loss
-        if is_news := is_first and not told.marks & HAS_LOST_NOTHING:
-            self.has_met_a_loss = True
+        if is_news := is_twin != (mote in self.twins):
+            self.twins ^= {mote}
         return is_news
 
     def note_setting(self, mote: int, its_clock_s: int, now_s: int) -> None:

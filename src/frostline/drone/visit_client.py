@@ -2,7 +2,7 @@
 sent the frames that came back. So it serves both a drone with one radio and a testbed with many sockets."""
 
 import secrets
-from collections.abc import Callable, Generator, Iterable, Sequence
+from collections.abc import Callable, Collection, Generator, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import count
@@ -69,31 +69,32 @@ class BackupCheck:
     next flight may meet none. So one mote's word is enough, and is kept at once."""
 
     def __init__(
-        self, survey: Survey, rosters: Rosters, keep: Callable[[Rosters], None], is_recovery: bool
+        self,
+        survey: Survey,
+        rosters: Rosters,
+        keep: Callable[[Rosters], None],
+        is_recovery: bool,
+        vouched_for: Collection[int],
     ) -> None:
         self.sound: set[int] = set()  # the motes that have shown this flight a roster of the record's own
         self.ids: dict[int, int] = {}  # by mote: how many it knows the survey to have
-        self.has_a_witness = False  # this sortie has met a mote with the key in use, or is a whole flight
-        self.keyless: set[int] = set()  # the motes that wait for the key only until then
+        self.keyless: set[int] = set()  # the motes that wait for the operator's word
         self._epochs: dict[int, int] = {}  # by mote: of its newest key
         self._survey = survey
         self._rosters = rosters
         self._keep = keep
         self._is_recovery = is_recovery
+        self._vouched_for = vouched_for
 
     def must_wait_for_key(self, mote: int) -> bool:
-        """Whether it lacks the key in use, while a missed flight may have retired it.
+        """Whether it has never had the key in use, and the operator has not named it to this flight.
 
-        Such a mote is just the one that cannot tell of that flight, so another must have had the chance.
+        The record may be a backup that lacks its retirement, and no mote in reach need be able to show that.
         """
-        rosters = self._rosters
-        self.keyless.discard(mote)
-        if self._epochs.get(mote, 0) >= rosters.key_epoch:
-            self.has_a_witness |= mote not in rosters.retired
-            return False
-        if rosters.doubts_its_retired or mote in rosters.retired:
-            return True
-        if not self.has_a_witness and mote not in rosters.owed_key:
+        has_had = max(self._epochs.get(mote, 0), self._rosters.given_epochs.get(mote, 0))
+        if has_had >= self._rosters.key_epoch or mote in self._vouched_for:
+            self.keyless.discard(mote)
+        else:
             self.keyless.add(mote)
         return mote in self.keyless
 
@@ -209,6 +210,11 @@ class VisitClient:
         return max(self._own_horizon_s, self._met_s)
 
     @property
+    def claimed_horizon_s(self) -> float:
+        """As if the first flash that the drone meets at a mote could not be a copy of a first image."""
+        return self.horizon_s if self.mote in self._context.rosters.reflashed else self._own_horizon_s
+
+    @property
     def is_witness(self) -> bool:
         """Whether its word that a batch has sealed is worth a current mote's."""
         return self._own_horizon_s <= self._context.window_start_s
@@ -273,8 +279,6 @@ class VisitClient:
         must_wait = context.has_old_record or (check is not None and check.must_wait_for_key(self.mote))
         if self.mote not in rosters.retired and not must_wait:
             self.has_newest_key = not rosters.key_epoch or (yield from self._hand_key(rosters.key_epoch))
-            if self.has_newest_key:
-                rosters.owed_key.discard(self.mote)
             if self.has_newest_key and rosters.newest_key_epoch > rosters.key_epoch:
                 rosters.given_next_key.add(self.mote)
                 self.has_newest_key = yield from self._hand_key(rosters.newest_key_epoch)
@@ -307,7 +311,7 @@ class VisitClient:
         self.was_told_time = bracket_s != NO_TIME_S
         if self.freshness.marks & visit.IS_TWIN:
             context.twins.add(self.mote)
-        context.keep_news(rosters.note_losses(self.freshness))
+        context.keep_news(rosters.note_twin(self.mote, bool(self.freshness.marks & visit.IS_TWIN)))
         if self.was_told_time and self.report.life and self.report.has_health:
             rosters.note_setting(self.mote, self.report.wall_s, sync.earliest_s)
         if has_missed_a_visit := self._has_missed_a_visit(self.freshness.visited_s):
@@ -375,6 +379,8 @@ class VisitClient:
         is_own = abs(visited_s - rosters.set_s.get(self.mote, 0)) <= _PROMPT_S or any(
             first_s - 1 <= visited_s <= last_s for first_s, last_s in rosters.in_the_air_s.items()
         )
+        # The first releases did not note when they were in the air. The mote was rolled back to such a visit.
+        is_own |= visited_s < min(rosters.set_s.get(self.mote, 0), rosters.tells_ids_s)
         return not is_own and visited_s > rosters.allowed_for_s(self.mote) + _PROMPT_S
 
     def _note_report(self) -> None:
@@ -470,7 +476,6 @@ class VisitClient:
         if self._has_data:
             told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)
             self._own_horizon_s = max(self._own_horizon_s, self._context.rosters.horizon_s(self.mote, told))
-            self._context.rosters.note_losses(told)
 
     def _ask(self, request: Request, kind: type[_Reply]) -> Dialogue[_Reply]:
         exchange = Exchange(self._own_key, self._challenge, request)

@@ -21,6 +21,9 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from frostline.testbed.replayed_motes import fly_again
 
+_SETTLED_HOURS = 3  # after an hour's end, from when a flight's `complete` outlasts later flights
+_ROUNDING = 2e-5  # of an hour in the export
+
 
 class _Export(NamedTuple):
     """An archive as its CSV files show it."""
@@ -28,10 +31,18 @@ class _Export(NamedTuple):
     at: float  # of the last flight that finished
     verdicts: dict[int, str]
     readings: list[Recovered]
+    complete_as_of: dict[int, float]
+    take_offs: list[float]
+    early: set[int]  # the hours that it names as before the first flight. A run's motes vouch from hour 0
 
     @property
     def gaps(self) -> set[int]:
         return {hour for hour in range(math.floor(self.at) + 1) if self.verdicts.get(hour) != "complete"}
+
+    def is_dated_rightly(self, hour: int) -> bool:
+        as_of = self.complete_as_of.get(hour, -math.inf)
+        flights = [at for at in self.take_offs if abs(at - as_of) <= _ROUNDING]
+        return any(at == self.take_offs[-1] or at >= hour + 1 + _SETTLED_HOURS for at in flights)
 
 
 class ArchiveIntegrity(Checker):
@@ -45,7 +56,7 @@ class ArchiveIntegrity(Checker):
         self._values = ValueCheck(history)
         self._scratch = tempfile.TemporaryDirectory(prefix="frostline-check-")
         self._is_given = given is not None
-        self._last = self._judge(given, str(given)) if given else _Export(-math.inf, {}, [])
+        self._last = self._judge(given, str(given)) if given else _Export(-math.inf, {}, [], {}, [], set())
 
     def examine(self, evidence: FlightEvidence) -> None:
         if self._is_given:
@@ -55,6 +66,7 @@ class ArchiveIntegrity(Checker):
         says_all_is_well = not fly_again(self.record.path, evidence.flight.number, path).gaps
         export = self._judge(path, label)
         self._check_complete(evidence, export, label)
+        self._check_lasting(export, label)
         kept = {found.reading for found in export.readings}
         left = [
             row.reading
@@ -89,38 +101,70 @@ class ArchiveIntegrity(Checker):
         missing = [
             f"hour {int(row.at)} lacks {row.reading}"
             for row in self.history.safely_sealed
-            if row.sealed_at <= export.at
+            if row.sealed_at <= export.complete_as_of.get(int(row.at), export.at) + _ROUNDING / 2
             and row.reading not in kept
             and export.verdicts.get(int(row.at)) == "complete"
         ]
         self.finding.breach(f"{label}: called complete with a sealed reading missing", missing)
+        complete = [hour for hour, verdict in export.verdicts.items() if verdict == "complete"]
+        misdated = [f"hour {hour}" for hour in complete if not export.is_dated_rightly(hour)]
+        self.finding.breach(f"{label}: called complete as of no flight that may say so", misdated)
+        self.finding.breach(f"{label}: a gap is put down to the first flight", sorted(map(str, export.early)))
         return export
 
     def _check_complete(self, evidence: FlightEvidence, export: _Export, label: str) -> None:
         survey = self.record.survey
         if not survey.is_quorum([mote for mote, current in evidence.flight.current.items() if current]):
             return
-        doubted = [
-            f"hour {hour}" for hour in sorted(export.gaps) if hour >= math.floor(evidence.window_start)
-        ]
+        # As of this flight, since it is the latest that could confirm them.
+        behind = {
+            hour
+            for hour in range(math.floor(export.at) + 1)
+            if hour in export.gaps or export.complete_as_of.get(hour, 0) < export.at - _ROUNDING
+        }
+        doubted = [f"hour {hour}" for hour in sorted(behind) if hour >= math.floor(evidence.window_start)]
         self.finding.breach(f"{label}: not complete from a quorum of current motes", doubted)
-        if export.at - self._last.at <= survey.window_hours:
-            lapsed = [
-                f"hour {hour}" for hour in sorted(export.gaps) if self._last.verdicts.get(hour) == "complete"
-            ]
+        last = self._last
+        if export.at - last.at <= survey.window_hours:
+            fresh = {hour for hour, as_of in last.complete_as_of.items() if as_of >= last.at - _ROUNDING}
+            lapsed = [f"hour {hour}" for hour in sorted(behind & fresh)]
             self.finding.breach(f"{label}: no longer complete, after a timely flight with a quorum", lapsed)
+
+    def _check_lasting(self, export: _Export, label: str) -> None:
+        """This archive is not damaged, and its clock is true. So only a later seal can replace a verdict."""
+        kept = {found.reading for found in export.readings}
+        # A batch's name tells only the span of its readings' hours, so any that is missing may be the cause.
+        is_lacking = any(
+            row.sealed_at <= export.at and row.reading not in kept for row in self.history.safely_sealed
+        )
+        replaced = [
+            f"hour {hour}"
+            for hour, as_of in self._last.complete_as_of.items()
+            if as_of >= hour + 1 + _SETTLED_HOURS
+            and (hour in export.gaps or export.complete_as_of.get(hour, 0) < as_of)
+            and not (export.verdicts.get(hour) == "undecodable" and is_lacking)
+        ]
+        self.finding.breach(f"{label}: a verdict was replaced for no cause", replaced)
 
     def _export(self, path: Path) -> _Export:
         hours, readings = Path(self._scratch.name) / "hours.csv", Path(self._scratch.name) / "readings.csv"
         with open_archive(path) as archive, archive.snapshot():
             flown = [flight.at_s / HOUR_S for flight in archive.flights() if flight.finished]
+            take_offs = [flight.at_s / HOUR_S for flight in archive.flights()]
             if not flown or archive.survey_name() != self.record.survey.name:
                 raise UserError(f"{path} has no finished flight of this run's survey; name another --archive")
             self.finding.breach("the archive is not as its flights left it", archive.damage())
             write_hours(archive, SurveyMetadata(), hours)
             write_readings(archive, SurveyMetadata(), readings)
-        verdicts = {int(row["hour"]): row["verdict"] for row in rows_of(hours)}
-        return _Export(max(flown), verdicts, [_recovered(row) for row in rows_of(readings) if row["payload"]])
+        rows = {int(row["hour"]): row for row in rows_of(hours)}
+        return _Export(
+            max(flown),
+            {hour: row["verdict"] for hour, row in rows.items()},
+            [_recovered(row) for row in rows_of(readings) if row["payload"]],
+            {hour: float(row["complete_as_of"]) for hour, row in rows.items() if row["complete_as_of"]},
+            take_offs,
+            {hour for hour, row in rows.items() if row["before_first_flight"] == "1"},
+        )
 
 
 def _recovered(row: dict[str, str]) -> Recovered:

@@ -20,7 +20,14 @@ from frostline.drone.exports.boreholes import (
 )
 from frostline.drone.exports.geojson import write_motes
 from frostline.drone.exports.metadata import SurveyMetadata
-from frostline.drone.exports.tables import write_health, write_hours, write_links, write_readings
+from frostline.drone.exports.tables import (
+    write_health,
+    write_hours,
+    write_links,
+    write_readings,
+    write_sources,
+)
+from frostline.drone.sources import accounts_of, source_lines
 from frostline.errors import UserError
 from frostline.formats.probe import probe_at
 from frostline.formats.survey import HOUR_S
@@ -33,9 +40,11 @@ _OPENINGS = {
     "health.csv": rb"mote,flight,at,time,",
     "links.csv": rb"mote,neighbour,percent_in,percent_out\b",
     "flags.csv": rb"mote,time,depth_m,value_c,flag,",
+    "sources.csv": rb"mote,kind,from,until,",
     ".csv": rb"# indexing_variable=depth\n# site_id=",
     ".nc": rb"CDF.*frostline export",
 }
+_NOT_ALWAYS = "health", "links", "sources", "flags"  # tables that an export leaves out if they would be empty
 
 
 class Exported(NamedTuple):
@@ -44,7 +53,9 @@ class Exported(NamedTuple):
     readings: int
     motes: int
     hours: dict[str, int]  # by verdict
-    gaps: list[tuple[int, int]]  # the first and last of each run of hours that are not complete
+    gaps: list[tuple[int, int]]  # the first and last of each run of hours that is a gap
+    early_hours: list[tuple[int, int]]  # likewise of those before the first flight
+    remarks: list[str]  # on those, and on the sources' refusals and silences
     boreholes: int
     profiles: int
     other_payloads: int  # not packed for the probe, so in readings.csv alone
@@ -105,14 +116,18 @@ def write_exports(
         write_readings(archive, metadata, draft(folder / "readings.csv"))
         write_hours(archive, metadata, draft(folder / "hours.csv"))
         write_motes(archive, motes, metadata, draft(folder / "motes.geojson"))
+        accounts = accounts_of(archive)
         if reporting := len(archive.last_health()):
             write_health(archive, metadata, draft(folder / "health.csv"))
             write_links(archive, draft(folder / "links.csv"))
+            write_sources(accounts, metadata, draft(folder / "sources.csv"))
         return Exported(
             readings=sum(archive.reading_counts().values()),
             motes=len(motes),
             hours=dict(Counter(hour.verdict for hour in archive.every_hour())),
             gaps=archive.gaps(),
+            early_hours=archive.early_hours(),
+            remarks=archive.early_lines() + source_lines(accounts, archive),
             boreholes=len(profiles),
             profiles=sum(profiles),
             other_payloads=left_out["other_payloads"],
@@ -137,7 +152,7 @@ def _remove_stale(folder: Path, written: Collection[Path]) -> list[str]:
     )
     stale = [
         path
-        for path in (folder / "health.csv", folder / "links.csv", folder / "flags.csv", *sorted(boreholes))
+        for path in (*(folder / f"{name}.csv" for name in _NOT_ALWAYS), *sorted(boreholes))
         if path not in written and begins_as(path, _opening_of(path))
     ]
     for path in stale:

@@ -1,10 +1,15 @@
 """Plain CSV: the tables of a decode's folder and the motes' health, with UTC times beside survey hours."""
 
+from collections.abc import Mapping
+from itertools import chain, repeat
+from math import inf
 from pathlib import Path
 
 from frostline.csv_files import write_rows
-from frostline.drone.archive import Archive
+from frostline.drone.archive import Archive, HourVerdict
+from frostline.drone.coverage import in_hours
 from frostline.drone.exports.metadata import SurveyMetadata, iso
+from frostline.drone.sources import Account, HourDoubts, accounts_of, doubts_by_hour
 from frostline.formats.health import Battery, Link, Vitals
 from frostline.formats.survey import HOUR_S
 
@@ -28,12 +33,35 @@ def write_readings(archive: Archive, metadata: SurveyMetadata, path: Path) -> No
 
 
 def write_hours(archive: Archive, metadata: SurveyMetadata, path: Path) -> None:
-    complete_until = {hour: one.complete_until_flight for hour, one in enumerate(archive.judged())}
+    hours = archive.every_hour()
+    later = repeat(HourVerdict("unconfirmed", None, 0))
+    doubts = doubts_by_hour(accounts_of(archive), len(hours))
     rows = (
-        (*hour, iso(metadata.time_of(hour.hour * HOUR_S)), complete_until.get(hour.hour))
-        for hour in archive.every_hour()
+        (
+            *hour,
+            iso(metadata.time_of(hour.hour * HOUR_S)),
+            judged.complete_until_flight,
+            in_hours(judged.complete_as_of_s),
+            int(judged.is_early),
+            *of_sources,
+        )
+        for hour, judged, of_sources in zip(hours, chain(archive.judged(), later), doubts, strict=False)
     )
-    write_rows(path, "hour,verdict,readings,pending,time,complete_until_flight", rows)
+    header = "hour,verdict,readings,pending,time,complete_until_flight,complete_as_of,before_first_flight"
+    write_rows(path, ",".join([header, *HourDoubts._fields]), rows)
+
+
+def write_sources(accounts: Mapping[int, Account], metadata: SurveyMetadata, path: Path) -> None:
+    def row(mote: int, kind: str, from_s: float, until_s: float, readings: int | None = None) -> list[object]:
+        ends_s = from_s, until_s if until_s < inf else None
+        times = (None if at_s is None else iso(metadata.time_of(at_s)) for at_s in ends_s)
+        return [mote, kind, *map(in_hours, ends_s), *times, readings]
+
+    rows = []
+    for mote, account in accounts.items():
+        rows += [row(mote, "refused", *one) for one in account.refusals]
+        rows += [row(mote, "silent", *one) for one in account.silences_in_service]
+    write_rows(path, "mote,kind,from,until,from_time,until_time,readings", rows)
 
 
 def write_health(archive: Archive, metadata: SurveyMetadata, path: Path) -> None:

@@ -1,0 +1,159 @@
+"""What the archive knows of each source's own readings (docs/drone.md, "What a source may lack").
+
+A verdict speaks only of sealed readings. One that was refused, or was still pending when its source was lost,
+is in no verdict. A visit takes all that a source keeps, and ends with its health report. So two reports of
+one boot, at most a window apart, account for all that it accepted between them. Any other time is a
+*silence*. Times are survey seconds at which the mote took a reading.
+"""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import groupby
+from math import ceil, floor, inf
+from typing import NamedTuple
+
+from frostline.drone.archive import Archive, HealthRow, with_the_one_before
+from frostline.drone.coverage import name_spans
+from frostline.formats.dates import Calendar
+from frostline.formats.survey import HOUR_S
+
+_NAMED_MAX = 8
+
+Span = tuple[float, float]
+
+
+class Refusal(NamedTuple):
+    """So many readings were offered in vain, at some times between these."""
+
+    from_s: float
+    until_s: float
+    readings: int
+
+
+class Account(NamedTuple):
+    """Where one source's readings may be incomplete, whatever the verdicts say."""
+
+    first_s: float  # when it is first known to have run
+    heard_s: float | None  # its last report that has a date
+    refusals: list[Refusal]
+    silences: list[Span]  # in order. The last has no end
+
+    def is_whole(self, from_s: float, until_s: float) -> bool:
+        return not any(one[0] < until_s and from_s <= one[1] for one in (*self.refusals, *self.silences))
+
+    @property
+    def silences_in_service(self) -> list[Span]:
+        """Without the time before it is known to have run, since most motes are switched on after hour 0."""
+        return [(max(first, self.first_s), last) for first, last in self.silences if last > self.first_s]
+
+
+class HourDoubts(NamedTuple):
+    """How many sources may lack readings of an hour."""
+
+    refusing_sources: int
+    silent_sources: int
+
+
+def accounts_of(archive: Archive) -> dict[int, Account]:
+    """By mote, for each that has given a report or a reading."""
+    firsts_s = archive.first_stamps_s()
+    window_s = archive.window_s()
+    accounts = {mote: Account(first_s, None, [], [(0, inf)]) for mote, first_s in firsts_s.items()}
+    for mote, rows in groupby(archive.health(), lambda row: row.mote):
+        accounts[mote] = _account_of(list(rows), firsts_s.get(mote, inf), window_s)
+    return dict(sorted(accounts.items()))
+
+
+def _account_of(reports: Sequence[HealthRow], first_s: float, window_s: float) -> Account:
+    dated = [row for row in reports if row.is_dated]
+    silences: list[Span] = []
+    for before, row in with_the_one_before(dated):
+        from_s = before.heard_s if before else 0
+        is_same_boot = before is not None and row.continues(before)
+        faults = _faults(before) if before and is_same_boot else 0
+        kept_since_s = max(row.heard_s - window_s, from_s if is_same_boot else row.booted_s)
+        until_s = row.heard_s if _faults(row) > faults else kept_since_s
+        if until_s > from_s:
+            silences.append((from_s, until_s))
+    heard_s = dated[-1].heard_s if dated else None
+    first_s = min(first_s, dated[0].booted_s if dated else reports[0].heard_s)
+    return Account(max(first_s, 0), heard_s, list(_refusals(reports)), [*silences, (heard_s or 0, inf)])
+
+
+def _faults(row: HealthRow) -> int:
+    """Either may have kept a reading from the drone."""
+    return row.vitals.damage_found + row.vitals.flash_errors
+
+
+def _refusals(reports: Sequence[HealthRow]) -> Iterator[Refusal]:
+    """A report that has no date came at some time before the next that has one."""
+    for place, (before, row) in enumerate(with_the_one_before(reports)):
+        counted = before.vitals.readings_refused if before and row.continues(before) else 0
+        if readings := row.vitals.readings_refused - counted:
+            from_s = max(before.heard_s if before else 0, row.booted_s)
+            yield Refusal(
+                from_s, next((one.heard_s for one in reports[place:] if one.is_dated), inf), readings
+            )
+
+
+def doubts_by_hour(accounts: Mapping[int, Account], hours: int) -> list[HourDoubts]:
+    """From hour 0."""
+    refusing = _count_by_hour((one.refusals for one in accounts.values()), hours)
+    silent = _count_by_hour((one.silences_in_service for one in accounts.values()), hours)
+    return list(map(HourDoubts, refusing, silent))
+
+
+def _count_by_hour(by_source: Iterable[Sequence[Span | Refusal]], hours: int) -> list[int]:
+    counts = [0] * hours
+    for spans in by_source:
+        for hour in {hour for span in spans for hour in _hours_of(span, hours)}:
+            counts[hour] += 1
+    return counts
+
+
+def _hours_of(span: Span | Refusal, hours: int) -> range:
+    first = floor(span[0] / HOUR_S)
+    return range(first, min(max(ceil(min(span[1] / HOUR_S, hours)), first + 1), hours))
+
+
+def source_lines(accounts: Mapping[int, Account], archive: Archive, since_s: float = 0) -> list[str]:
+    """For the user, of what has come to light since that time. A finished run's record has no reports."""
+    take_offs_s = [one.at_s for one in archive.flights()]
+    if not take_offs_s or not archive.last_health():
+        return []
+    hours, geography = floor(take_offs_s[-1] / HOUR_S) + 1, archive.geography()
+    calendar = Calendar(archive.start())
+
+    def name(spans: Mapping[int, Sequence[Span | Refusal]]) -> tuple[str, str]:
+        motes = [geography.label(mote) for mote in spans]
+        more = f" and {len(motes) - _NAMED_MAX:,} more" if len(motes) > _NAMED_MAX else ""
+        first_s = min(one[0] for some in spans.values() for one in some)
+        touched = _hours_of((first_s, max(one[1] for some in spans.values() for one in some)), hours)
+        return ", ".join(motes[:_NAMED_MAX]) + more, name_spans([(touched.start, touched.stop - 1)], calendar)
+
+    retired = {row.mote for row in archive.motes() if row.state == "retired"}
+    refused, broken, unheard = {}, {}, {}
+    for mote, account in accounts.items():
+        *closed, last = account.silences_in_service
+        if refusals := [one for one in account.refusals if one.until_s >= since_s]:
+            refused[mote] = refusals
+        if silences := [one for one in closed if one[1] >= since_s]:
+            broken[mote] = silences
+        if last[0] < take_offs_s[-1] and not (since_s and mote in retired):
+            unheard[mote] = [last]
+    lines = []
+    if refused:
+        motes, when = name(refused)
+        readings = sum(one.readings for some in refused.values() for one in some)
+        lines.append(
+            f"REFUSED: motes {motes} refused {readings:,} readings within {when}; no verdict counts these"
+        )
+    for spans, why in (
+        (unheard, "gave the last flight no report"),
+        (broken, "restarted, had flash faults or went over a window without a visit"),
+    ):
+        if spans:
+            motes, when = name(spans)
+            lines.append(
+                f"SILENT: motes {motes} {why}, so readings of {when} that had not sealed may be missing"
+            )
+    return lines
