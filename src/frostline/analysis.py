@@ -5,14 +5,16 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from datetime import datetime
 from functools import cached_property
+from itertools import groupby, pairwise
 from math import prod
 from os import PathLike
 from pathlib import Path
+from statistics import median_low
 from typing import TYPE_CHECKING, Any, NamedTuple, get_args
 
 import numpy as np
 
-from frostline.drone.archive import Archive, open_archive
+from frostline.drone.archive import Archive, HourVerdict, open_archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.decode import HourSummary, Recovered
 from frostline.drone.exports.boreholes import (
@@ -25,11 +27,12 @@ from frostline.drone.exports.boreholes import (
     name_times_in_doubt,
 )
 from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.drone.sources import HourDoubts, accounts_of, doubts_by_hour, source_lines
 from frostline.drone.verdicts import Verdict
 from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError, how_to_install
 from frostline.formats.dates import checked_start
-from frostline.formats.probe import ProbeLayout, probe_at
+from frostline.formats.probe import ProbeLayout, own_time_s, probe_at
 from frostline.formats.survey import HOUR_S
 
 try:
@@ -80,8 +83,8 @@ class SurveyData:
     """What an archive held at one instant. Each table is a `pandas.DataFrame`, and times are in UTC.
 
     `temperatures` has a row for each value, `readings` for each payload, `hours` for each survey hour and
-    `motes` for each mote. `flags` has what is no plain measurement. `borehole` gives one mote's temperatures
-    by time and depth, and `to_xarray` all.
+    `motes` for each mote. `flags` has what is no plain measurement, and `sources` what no verdict counts.
+    `borehole` gives one mote's temperatures by time and depth, and `to_xarray` all.
     """
 
     def __init__(self, path: Path, given: SurveyMetadata, motes: Iterable[int | str] | None = None) -> None:
@@ -94,9 +97,15 @@ class SurveyData:
             hours = pd.DataFrame(archive.every_hour(), columns=HourSummary._fields)
             self._flown_s = max((flight.at_s for flight in archive.flights()), default=0)
             gaps = archive.gaps()
-            for line in archive.damage():
+            judged = pd.DataFrame(archive.judged(), columns=HourVerdict._fields).reindex(hours.index)
+            accounts = accounts_of(archive)
+            self._accounts = {mote: accounts[mote] for mote in chosen if mote in accounts}
+            for line in archive.damage() + source_lines(self._accounts, archive):
                 warnings.warn(line, SurveyWarning, stacklevel=3)
         hours.insert(0, "time", self._times(hours["hour"] * HOUR_S))
+        hours["complete_as_of"] = self._times(judged["complete_as_of_s"].astype(float))
+        hours["before_first_flight"] = judged["is_early"].eq(True)
+        hours = hours.join(pd.DataFrame(doubts_by_hour(accounts, len(hours)), columns=HourDoubts._fields))
         self.hours = hours.astype({"verdict": _VERDICTS}).set_index("hour")
         self._gaps = name_spans(gaps, self._metadata.calendar) if gaps else ""
         if gaps:  # promise 4
@@ -147,6 +156,17 @@ class SurveyData:
         table = pd.DataFrame(flags, columns=Flag._fields).astype(types)
         return table.set_index("time").sort_index(kind="stable")
 
+    @cached_property
+    def sources(self) -> pd.DataFrame:
+        """When each mote `refused` readings, and when it was `silent` about those that had not sealed."""
+        rows: list[tuple[int, str, float, float, int | None]] = []
+        for mote, account in self._accounts.items():
+            rows += [(mote, "refused", *one) for one in account.refusals]
+            rows += [(mote, "silent", *span, None) for span in account.silences_in_service]
+        table = pd.DataFrame(rows, columns=["mote", "kind", "from", "until", "readings"])
+        times = {key: self._times(table[key].replace(np.inf, np.nan)) for key in ("from", "until")}
+        return table.assign(**times).astype({"mote": int, "readings": "Int64"})
+
     def borehole(self, mote: int | str) -> pd.DataFrame:
         """The °C of the mote with this id or name: a row for each time, and a column for each depth."""
         profiles, values_c, depths_m = self._profiles
@@ -162,6 +182,11 @@ class SurveyData:
         except ImportError as error:
             raise UserError(f"to_xarray needs xarray; {how_to_install('analysis')}") from error
         profiles, values_c, depths_m = self._profiles
+        flags = [{flag.flag for flag in one.flags} for one in self._measurements.found]
+        profiles = profiles.assign(is_plain=np.array([not its for its in flags], bool))
+        if every:  # such a profile is of no period
+            is_kept = np.array(["impossible_time" not in its for its in flags], bool)
+            profiles, values_c = profiles[is_kept], values_c[is_kept]
         times = profiles.index.tz_localize(None)  # NetCDF has no zones
         try:
             keys = [profiles["mote"].to_numpy(), times.floor(every) if every else times]
@@ -179,22 +204,38 @@ class SurveyData:
                 ' give a longer `every`, such as "1D", or load fewer `motes`'
             )
         cells = pd.MultiIndex.from_product([motes, steps])
-        means_c = pd.DataFrame(values_c).groupby(keys).mean().reindex(cells).to_numpy(float)
-        complete = (profiles["verdict"] == "complete").groupby(keys).all().reindex(cells, fill_value=False)
-        complete = complete.to_numpy(bool).reshape(shape[:2])
+        by_cell = pd.DataFrame(values_c).groupby(keys)
+        means_c = by_cell.mean().reindex(cells).to_numpy(float)
+        counts = by_cell.count().reindex(cells, fill_value=0).to_numpy(np.int32).reshape(shape)
+        is_sure = profiles["verdict"] == "complete"
+        if every:
+            is_sure &= profiles["is_plain"] & ~np.isnan(values_c).all(axis=1)
+        complete = is_sure.groupby(keys).all().reindex(cells, fill_value=False)
+        complete = complete.to_numpy(bool, copy=True).reshape(shape[:2])
         if every and len(steps):
-            complete = complete & self._lacks_nothing(pd.DatetimeIndex(steps, tz="UTC"), every)
-            complete[np.isin(motes, self._measurements.lacking)] = (
-                False  # any period may be the one without it
-            )
+            complete &= ((counts == 0) | (counts == counts.max(axis=2, keepdims=True))).all(axis=2)
+            starts = pd.DatetimeIndex(steps, tz="UTC")
+            ends = starts + pd.tseries.frequencies.to_offset(every)
+            series = {
+                mote: list(its)
+                for mote, its in groupby(self._measurements.found, lambda one: one.reading.mote)
+            }
+            for mote, row in zip(motes, complete, strict=True):
+                row[row] = self._lack_nothing(series[mote], starts[row], ends[row])
         in_doubt = profiles["time_in_doubt"].groupby(keys).any().reindex(cells, fill_value=False)
         places = self.motes.loc[motes]
         return xarray.Dataset(
             {
                 "temperature_c": (("mote", "time", "depth_m"), means_c.reshape(shape), {"units": "°C"}),
+                "samples": (("mote", "time", "depth_m"), counts),
                 "complete": (("mote", "time"), complete),
                 "time_in_doubt": (("mote", "time"), in_doubt.to_numpy(bool).reshape(shape[:2])),
                 "verdict": ("hour", self.hours["verdict"].to_numpy(str)),
+                "complete_as_of": ("hour", self.hours["complete_as_of"].dt.tz_localize(None).to_numpy()),
+                **{
+                    key: ("hour", self.hours[key].to_numpy())
+                    for key in ("before_first_flight", *HourDoubts._fields)
+                },
             },
             {
                 "mote": motes,
@@ -208,27 +249,34 @@ class SurveyData:
             {"survey": self.name, "time_zone": "UTC", "gaps": self._gaps},
         )
 
-    def _lacks_nothing(self, starts: pd.DatetimeIndex, every: str) -> Any:
-        """By mote and period: whether it ended before the last take-off, and may have no profile in a gap.
+    def _lack_nothing(
+        self, series: list[Measurement], starts: pd.DatetimeIndex, ends: pd.DatetimeIndex
+    ) -> Any:
+        """By period of one mote: whether no gap, refusal or silence may hide a profile of it (promise 4).
 
-        A verdict is of the hour in which a mote took a reading. A logger's file may reach it at any time, so
-        those are all hours from the period's start on, or from as much earlier as the mote's stamps are seen
-        to be behind its sensor's times.
+        Those go by the time at which the mote took a reading. A sensor with a clock may hand its rows over at
+        any later time, so for it they count up to the last take-off, and from as much before the period as
+        the mote's stamps are seen to be behind its times.
         """
-        profiles, hour_0 = self._profiles[0], self._metadata.start
-        is_gap = (self.hours["verdict"] != "complete").to_numpy()[: int(self._flown_s // HOUR_S) + 1]
+        mote, hour_0 = series[0].reading.mote, self._metadata.start
+        if mote in self._measurements.lacking:
+            return False
         if hour_0 is None:  # nothing relates the periods to the survey's hours
-            return not is_gap.any()
-
-        def hours_of(times: pd.DatetimeIndex) -> Any:
-            return ((times - hour_0) / pd.Timedelta(hours=1)).to_numpy()
-
-        begins, ends = hours_of(starts), hours_of(starts + pd.tseries.frequencies.to_offset(every))
-        stamps = self._times(one.reading.at_s for one in self._measurements.found)
-        lags = pd.Series((stamps - profiles.index) / pd.Timedelta(hours=1))
-        early = lags.groupby(profiles["mote"].to_numpy()).min().clip(upper=0).to_numpy()
-        last_gap = max(np.flatnonzero(is_gap), default=-np.inf)
-        return (np.floor(np.add.outer(early, begins)) > last_gap) & (ends <= self._flown_s / HOUR_S)
+            from_s = until_s = np.zeros(len(starts))
+        else:
+            from_s, until_s = ((times - hour_0).total_seconds().to_numpy() for times in (starts, ends))
+        is_whole = until_s <= self._flown_s
+        if any(own_time_s(one.reading.payload) for one in series):
+            if hour_0:
+                from_s = from_s + min(
+                    0, *(one.reading.at_s - (one.time - hour_0).total_seconds() for one in series)
+                )
+            until_s = np.full(len(starts), self._flown_s)
+            if steps := [later.time - earlier.time for earlier, later in pairwise(series)]:
+                is_whole &= ends <= series[-1].time + median_low(steps)  # or the logger still has the rest
+        is_gap = (self.hours["verdict"] != "complete").to_numpy()[: int(self._flown_s // HOUR_S) + 1]
+        is_whole &= np.floor(from_s / HOUR_S) > max(np.flatnonzero(is_gap), default=-np.inf)
+        return is_whole & np.fromiter(map(self._accounts[mote].is_whole, from_s, until_s), bool)
 
     @property
     def _probe(self) -> ProbeLayout:

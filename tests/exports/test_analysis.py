@@ -13,7 +13,7 @@ import pytest
 
 from frostline import analysis
 from frostline.analysis import SurveyWarning, load
-from frostline.drone.archive import MissingBatch, open_archive
+from frostline.drone.archive import HealthRow, MissingBatch, open_archive
 from frostline.drone.coverage import Cover
 from frostline.errors import UserError
 from frostline.formats.batch import NAME_BYTES, BatchName
@@ -42,12 +42,16 @@ READINGS = [
 ]
 
 
+def heard_at(hour: int) -> dict:
+    """The reports of the two motes that have readings. Both have been up since hour 0."""
+    return {mote: report(mote, Battery(), up_s=hour * HOUR_S) for mote in (0, 1)}
+
+
 def flown(folder: Path, survey: Survey = SURVEY, since: float = 0, readings: list = READINGS) -> Path:
     geography = Geography(ORIGIN, ("HEF-1",))
     path = folder / "drone" / "archive.sqlite"
-    heard = {0: report(0, Battery())}
     record_flight(
-        path, survey, 3, heard, since=since, readings=readings, places_m=PLACES_M, geography=geography
+        path, survey, 3, heard_at(3), since=since, readings=readings, places_m=PLACES_M, geography=geography
     )
     return folder
 
@@ -71,7 +75,7 @@ def test_values_come_with_their_dates_verdicts_and_places(tmp_path: Path) -> Non
     }  # fmt: skip
     assert list(data.readings.payload.items()) == [(after(at), raw) for at, _, raw in sorted(READINGS)]
     assert list(data.hours.time) == list(map(after, range(4))) and list(data.hours.readings) == [1, 1, 2, 0]
-    assert list(data.motes.state) == ["current", "silent", "silent"] and data.motes.heard[0] == after(3)
+    assert list(data.motes.state) == ["current", "current", "silent"] and data.motes.heard[0] == after(3)
 
 
 def test_a_gap_is_said_aloud_and_marks_its_values(tmp_path: Path) -> None:
@@ -111,7 +115,7 @@ def test_a_period_is_complete_only_if_all_its_hours_are(tmp_path: Path) -> None:
     assert data.to_xarray("1D").complete.values.tolist() == [[False]]
     # The first lacks two hours, and no flight has fetched the end of the second.
     assert data.to_xarray("3h").complete.values.tolist() == [[False, False]]
-    record_flight(tmp_path / "drone/archive.sqlite", SURVEY, 4, {}, since=2)
+    record_flight(tmp_path / "drone/archive.sqlite", SURVEY, 4, heard_at(4), since=2)
     with pytest.warns(SurveyWarning, match="GAP"):
         data = load(tmp_path)
     assert data.to_xarray("1h").complete.values.tolist() == [[True, True]]
@@ -131,6 +135,16 @@ def test_a_gap_may_hide_rows_of_a_loggers_old_file(tmp_path: Path, survey: Surve
 def test_no_period_is_complete_that_may_lack_a_profile_that_was_left_out(tmp_path, at, own_time) -> None:
     data = load(flown(tmp_path, readings=[*READINGS, (at, 0, PROBE.pack([9, 9, 9], own_time))]))
     assert data.to_xarray("1h").complete.values.tolist() == [[False] * 3, [False, True, False]]
+
+
+@pytest.mark.filterwarnings("ignore:ERROR CODE")
+@pytest.mark.parametrize("lacking", [[2, None, 2], [2, -127, 2], [85] * 3, [None] * 3])
+def test_nor_is_a_period_whose_mean_lacks_a_value(tmp_path: Path, lacking: list) -> None:
+    rows = {0.5: [1] * 3, 1.25: [1] * 3, 1.5: lacking}
+    data = load(flown(tmp_path, readings=[(at, 0, PROBE.pack(row)) for at, row in rows.items()]))
+    hourly = data.to_xarray("1h").sel(mote=0, depth_m=0.5)
+    assert list(hourly.temperature_c) == list(hourly.samples) == [1, 1]
+    assert list(hourly.complete) == [True, False]
 
 
 def test_a_mote_without_a_name_is_not_given_that_of_another(tmp_path: Path) -> None:
@@ -185,10 +199,12 @@ def test_misuse_says_how_to_mend_it(tmp_path: Path, monkeypatch: pytest.MonkeyPa
 def test_a_later_gap_may_hide_the_only_profiles_that_came_late(tmp_path: Path) -> None:
     """The one profile that came home came at once. Hour 2 lacks a batch, which may hold a logger's file."""
     path = tmp_path / "archive.sqlite"
-    record_flight(path, SURVEY, 1, {}, readings=[(0.5, 0, PROBE.pack([4] * 3, after(0.5)))])
+    record_flight(path, SURVEY, 1, heard_at(1), readings=[(0.5, 0, PROBE.pack([4] * 3, after(0.5)))])
     assert load(path).to_xarray("1h").complete.values.tolist() == [[True]]
     with open_archive(path, create=True) as archive, archive.saving():
         archive.begin_flight(SURVEY, [], 4 * HOUR_S)
+        vitals = heard_at(4)[0][2]
+        archive.note_health(HealthRow(0, 1, 4 * HOUR_S, Battery(), vitals), [])
         name = BatchName.unpack(bytes(NAME_BYTES))
         archive.end_flight(Cover(4 * HOUR_S, 0), [MissingBatch(name, 2, 2, True, 1)], 0, True)
     data = load(path)

@@ -55,3 +55,4 @@ def test_load_has_them_as_flags_and_in_no_mean(path: Path) -> None:
     np.testing.assert_array_equal(flags.value_c, [-127, 5, 5.5, math.nan])
     flagged = ["", "error_code", "", "conflict", *[""] * 5, *["impossible_time"] * 3]
     assert list(data.temperatures.flag) == flagged
+    assert data.to_xarray("1D").temperature_c.values.tolist() == [[[5, 1.5, -7 / 3]]]

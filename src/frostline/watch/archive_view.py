@@ -9,6 +9,7 @@ from frostline.audit.promises.p7_liveness import SLOW_TIER
 from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, Health, HealthRow, MoteRow
 from frostline.drone.decode import Recovered
 from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.drone.sources import accounts_of, doubts_by_hour, source_lines
 from frostline.formats.reading import is_clamped
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.seal_bound import fewest_holders
@@ -60,10 +61,14 @@ class ArchiveView:
         self.undated = archive.undated_flights().keys()
         self.is_dated = len(self.flights) - 1 not in self.undated  # the last of them
         self.gaps = archive.gaps()
-        self.unwatched_hours = archive.unwatched_hours()
+        self.early_hours = archive.early_hours()
         self.judged = archive.judged()
         hours = archive.every_hour()
         self.hours, self.later_hours = hours[: len(self.judged)], hours[len(self.judged) :]
+        self.accounts = accounts_of(archive)
+        self.doubts = doubts_by_hour(self.accounts, len(self.judged))
+        self.source_lines = source_lines(self.accounts, archive)
+        self.refused = sum(one.readings for account in self.accounts.values() for one in account.refusals)
         self.chain = archive.chain()
         self.damaged_hours = archive.damaged_hours()
         self.motes = archive.motes()

@@ -6,13 +6,20 @@ from typing import Any
 
 from frostline.formats.dates import minute_of
 from frostline.report.charts import BLUE, GREY, ORANGE, PALE, PURPLE, RED, TEAL
+from frostline.report.page import counted
 from frostline.watch.means import means_of, shared_means
 from frostline.watch.profiles import Series, ShownReading, series_of
-from frostline.watch.view import NOT_FETCHED, Hour, View
+from frostline.watch.view import EARLY, NOT_FETCHED, Hour, View
 
 Figure = dict[str, Any]
 
-VERDICT_COLOURS = {"complete": TEAL, "unconfirmed": ORANGE, "undecodable": RED, NOT_FETCHED: "#dfe5ec"}
+VERDICT_COLOURS = {
+    "complete": TEAL,
+    "unconfirmed": ORANGE,
+    "undecodable": RED,
+    EARLY: PALE,
+    NOT_FETCHED: "#dfe5ec",
+}
 _STACKS = {  # each with its colour, and its field of an `Hour`
     "in the archive": (TEAL, "archived"),
     "sealed, not fetched": (BLUE, "sealed_only"),
@@ -71,7 +78,7 @@ def hours_figure(view: View) -> Figure:
         "type": "heatmap",
         "x": edges,
         "y": [0, 1],
-        "z": [[verdicts.index(hour.verdict) for hour in view.hours]],
+        "z": [[verdicts.index(hour.label) for hour in view.hours]],
         "hovertext": [[_words_of(view, hour) for hour in view.hours]],
         "hoverinfo": "text",
         "zmin": 0,
@@ -87,14 +94,31 @@ def hours_figure(view: View) -> Figure:
         "xaxis": _time_axis(bool(view.calendar.start))
         | {"anchor": "y2", "range": [edges[0], max(edges[-1], _on_axis(view, _HOURS_CHARTED_MIN))]},
         "yaxis": {"title": {"text": "readings"}, "domain": [0.2, 1], "rangemode": "tozero"},
-        "yaxis2": {"domain": [0, 0.14], "tickvals": [0.5], "ticktext": ["verdict"], "ticks": ""},
+        "yaxis2": {
+            "domain": [0, 0.14],
+            "tickvals": [0.5],
+            "ticktext": ["verdict"],
+            "range": [0, 1],
+            "ticks": "",
+        },
     }
-    return figure_of([*traces, strip], layout)
+    traces.append(strip)
+    if refusals := [hour.hour for hour in view.hours if hour.refusing_sources]:
+        marker = {"symbol": "x-thin-open", "color": INK, "size": _RING_PX, "line": {"width": 1.5}}
+        points = {"x": [_on_axis(view, hour + 0.5) for hour in refusals], "y": [0.5] * len(refusals)}
+        style = {"mode": "markers", "marker": marker, "yaxis": "y2", "hoverinfo": "skip"}
+        traces.append({"name": "readings may have been refused"} | points | style)
+    return figure_of(traces, layout)
 
 
 def _words_of(view: View, hour: Hour) -> str:
     counts = (f"{count:,} {name}" for name, (_, field) in _STACKS.items() if (count := getattr(hour, field)))
-    return "<br>".join([f"{view.calendar.when(hour.hour, 'd')}: {hour.verdict}", *counts])
+    verdict = f"{view.calendar.when(hour.hour, 'd')}: {hour.label}"
+    if hour.verdict == "complete" and hour.complete_until is not None:
+        verdict += f"<br>as of {view.calendar.when(hour.complete_until)}"
+    sources = {"refusing": hour.refusing_sources, "silent": hour.silent_sources}
+    doubts = (counted(count, f"{word} source") for word, count in sources.items() if count)
+    return "<br>".join([verdict, *counts, *doubts])
 
 
 def rounds_figure(view: View) -> Figure | None:

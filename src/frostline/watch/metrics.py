@@ -8,18 +8,19 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from frostline.drone.verdicts import Verdict
 from frostline.formats.survey import HOUR_S
 from frostline.report.fates import Whereabouts
 from frostline.report.pending import Cause
 from frostline.report.run_map import STATES, VISITS
 from frostline.watch.archive_view import CAUSES, ArchiveView
-from frostline.watch.figures import VERDICT_COLOURS
 from frostline.watch.mesh_view import FATES, MeshView
 from frostline.watch.motes import Defect
 from frostline.watch.rounds import RoundOutcome
-from frostline.watch.view import View
+from frostline.watch.view import NOT_FETCHED, View
 
 _MOTE_LABELS = "mote", "name"
+_VERDICTS = *get_args(Verdict), NOT_FETCHED
 
 
 def metrics_text(view: View) -> bytes:
@@ -47,10 +48,10 @@ class _ViewCollector(Collector):
 def _of_any(view: View) -> Iterator[Metric]:
     yield _gauge("survey_time_seconds", "Time since hour 0, as far as it is known.", view.hour * HOUR_S)
     verdicts = Counter(hour.verdict for hour in view.hours)
-    yield _counts("epochs", "Survey hours since the survey began.", "verdict", VERDICT_COLOURS, verdicts)
+    yield _counts("epochs", "Survey hours since the survey began.", "verdict", _VERDICTS, verdicts)
     meaning = "Survey hours up to the last flight that may lack sealed readings."
-    yield _gauge("gap_epochs", meaning, view.gap_hours)
-    meaning = "Of those, the unconfirmed hours in the window of a real survey's first flight."
+    yield _gauge("gap_epochs", meaning, view.gap_hours + view.unwatched_hours)  # alerts compare the two
+    meaning = "Of those, the hours that are unconfirmed only as they are before the first flight."
     yield _gauge("unwatched_epochs", meaning, view.unwatched_hours)
     if view.hours_to_fly is not None:
         meaning = "Time left until the next flight must take off: 0 if nothing seals, negative once overdue."
@@ -91,6 +92,8 @@ def _of_the_mesh(mesh: MeshView) -> Iterator[Metric]:
 def _of_the_archive(archive: ArchiveView) -> Iterator[Metric]:
     yield _counts("visited_motes", "Motes, as the drone last found them.", "state", VISITS, archive.visits)
     yield CounterMetricFamily("frostline_flights", "Flights in the archive.", len(archive.flights))
+    if archive.reports:
+        yield _gauge("refused_readings", "Readings that motes have told of refusing.", archive.refused)
     if len(archive.flights) > len(archive.undated):
         yield _gauge("last_flight_seconds", "When the last dated flight began.", archive.hour * HOUR_S)
 

@@ -15,6 +15,7 @@ class Outlook(NamedTuple):
     boreholes: int  # the motes with any reading in the archive
     newest_at: float | None  # of those readings
     complete_hours: int
+    dated_hours: int  # of those, the ones that are complete only as of an earlier flight
     flown_hours: int  # up to the last flight
     on_the_motes: int | None  # readings that are not home, and not in doubt. Only the testbed knows
     unsealed: int  # of those
@@ -29,7 +30,6 @@ class Outlook(NamedTuple):
     spare: int | None  # beyond a quorum, if those are one
     has_too_few_sound: bool  # though a quorum stands
     is_young: bool  # so that a quorum vouches for all but the hours before the first flight
-    has_other_gaps: bool  # than such of those hours as were in its window
 
 
 def outlook_of(view: View) -> Outlook:
@@ -48,10 +48,12 @@ def outlook_of(view: View) -> Outlook:
         at_most = standing + archive.visits["unvisited"]
     quorum = view.survey.quorum if view.survey else None
     is_young = bool(archive and archive.is_sure_since_first_met)
+    complete = [hour for hour in view.hours if hour.verdict == "complete"]
     return Outlook(
         boreholes=len(archive.reading_counts) if archive else 0,
         newest_at=archive.newest_at if archive else None,
-        complete_hours=sum(hour.verdict == "complete" for hour in view.hours),
+        complete_hours=len(complete),
+        dated_hours=sum(hour.complete_until != archive.hour for hour in complete) if archive else 0,
         flown_hours=len(archive.hours) if archive else 0,
         on_the_motes=in_the_basin - unopened if mesh else None,
         unsealed=sum(line.readings for line in fates if line.fate == Fate.PENDING.name.lower()),
@@ -66,5 +68,4 @@ def outlook_of(view: View) -> Outlook:
         spare=sound - quorum if quorum and sound >= quorum else None,
         has_too_few_sound=quorum is not None and sound < quorum <= standing and not is_young,
         is_young=is_young,
-        has_other_gaps=view.gap_hours > view.unwatched_hours,
     )

@@ -1,6 +1,7 @@
 """All that the page shows of a view: the HTML of its panels and the JSON of its figures."""
 
 from collections.abc import Mapping
+from math import inf
 from typing import Any
 
 import jinja2
@@ -52,6 +53,7 @@ def page_state(
         "fates": tally(one.fate for one in readings),
         "traces": the_map["data"] if the_map else [],
         "view": view,
+        "inf": inf,
         "layer": layer,
         "depth": depth,
         "selected": mote,

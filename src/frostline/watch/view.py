@@ -22,6 +22,7 @@ from frostline.watch.motes import Defect, MoteFigures, Thresholds, mote_figures
 from frostline.watch.profiles import ShownReading, latest_of, shown_readings
 
 NOT_FETCHED: Literal["not fetched"] = "not fetched"  # later than the archive's last take-off
+EARLY = "before the first flight"
 
 
 class Hour(NamedTuple):
@@ -33,6 +34,14 @@ class Hour(NamedTuple):
     sealed_only: int  # in the mesh, and not in the archive. Only the testbed knows this and the rest
     unsealed_only: int
     missing: int  # lost or in doubt
+    is_early: bool = False
+    complete_until: float | None = None  # the hour of the last flight as of which it lacked nothing
+    refusing_sources: int = 0
+    silent_sources: int = 0
+
+    @property
+    def label(self) -> str:
+        return EARLY if self.is_early else self.verdict
 
 
 class HourSpan(NamedTuple):
@@ -42,6 +51,8 @@ class HourSpan(NamedTuple):
     verdict: str
     complete_until: float | None  # the hour of the last flight as of which they lacked nothing
     archived: int
+    refusing_sources: int  # in the hour that has the most, as is the next
+    silent_sources: int
 
 
 class View:
@@ -174,34 +185,38 @@ class View:
     @cached_property
     def hours(self) -> list[Hour]:
         """Every hour since the survey began. Only the archive can call one complete (promise 4)."""
-        judged = {one.hour: one for one in self.archive.hours} if self.archive else {}
-        later = Counter({one.hour: one.readings for one in self.archive.later_hours} if self.archive else {})
-        mesh = self.mesh
+        mesh, archive = self.mesh, self.archive
+        home = Counter(
+            {one.hour: one.readings for one in archive.hours + archive.later_hours} if archive else {}
+        )
         away = (mesh.sealed_only, mesh.unsealed_only, mesh.missing) if mesh else [Counter[int]()] * 3
-        return [
-            Hour(hour, judged[hour].verdict, judged[hour].readings, *(counts[hour] for counts in away))
-            if hour in judged
-            else Hour(hour, NOT_FETCHED, later[hour], *(counts[hour] for counts in away))
-            for hour in range(max(ceil(self.hour), len(judged) + len(later), 1))
-        ]
+        hours = []
+        for number in range(max(ceil(self.hour), len(home), 1)):
+            sealed, unsealed, missing = (counts[number] for counts in away)
+            hour = Hour(number, NOT_FETCHED, home[number], sealed, unsealed, missing)
+            if archive and number < len(archive.judged):
+                judged, doubts = archive.judged[number], archive.doubts[number]
+                flight = judged.complete_until_flight
+                hour = hour._replace(
+                    verdict=judged.verdict,
+                    is_early=judged.is_early,
+                    complete_until=None if flight is None else archive.flights[flight].at_s / HOUR_S,
+                    refusing_sources=doubts.refusing_sources,
+                    silent_sources=doubts.silent_sources,
+                )
+            hours.append(hour)
+        return hours
 
     @cached_property
     def spans(self) -> list[HourSpan]:
         spans = []
-        for (verdict, until), run in groupby(
-            self.hours, lambda one: (one.verdict, self._complete_until(one))
-        ):
+        for (label, until), run in groupby(self.hours, lambda one: (one.label, one.complete_until)):
             hours = list(run)
-            first, last = hours[0].hour, hours[-1].hour
-            archived = sum(one.archived for one in hours)
-            spans.append(HourSpan(name_spans([(first, last)], self.calendar), verdict, until, archived))
+            name = name_spans([(hours[0].hour, hours[-1].hour)], self.calendar)
+            refusing = max(one.refusing_sources for one in hours)
+            silent = max(one.silent_sources for one in hours)
+            spans.append(HourSpan(name, label, until, sum(one.archived for one in hours), refusing, silent))
         return spans
-
-    def _complete_until(self, hour: Hour) -> float | None:
-        if self.archive is None or hour.verdict == NOT_FETCHED:
-            return None
-        flight = self.archive.judged[hour.hour].complete_until_flight
-        return None if flight is None else self.archive.flights[flight].at_s / HOUR_S
 
     @cached_property
     def gaps(self) -> list[tuple[int, int]]:
@@ -216,7 +231,7 @@ class View:
 
     @property
     def unwatched_hours(self) -> int:
-        return self.archive.unwatched_hours if self.archive else 0
+        return sum(hour.is_early for hour in self.hours)
 
     @property
     def archived(self) -> int:

@@ -1,0 +1,137 @@
+"""What no verdict counts, from real motes: on the page, and in the periods that `load` calls complete."""
+
+import re
+from contextlib import suppress
+from datetime import datetime, timedelta
+from pathlib import Path
+
+import pytest
+
+from frostline.analysis import SurveyWarning, load
+from frostline.formats.dates import Calendar
+from frostline.formats.survey_file import read_survey
+from frostline.mote.ports import Refused
+from tests.support.bench import SIX
+from tests.support.desk import Desk
+from tests.watch.watching import DEPTHS, PROBE, Watched
+
+pytestmark = pytest.mark.filterwarnings("ignore::frostline.analysis.SurveyWarning")
+
+
+@pytest.fixture
+def desk(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:
+    """Its first flight is in hour 0, and it is now hour 3."""
+    desk = Desk(tmp_path, monkeypatch, (*SIX, *DEPTHS), is_met_at_once=False)
+    desk.provision()
+    desk.start(*range(6))
+    desk.fly()
+    desk.until(3)
+    return desk
+
+
+def start_of(desk: Desk) -> datetime:
+    return Calendar.of(read_survey(desk.survey)).start
+
+
+def hand_over(desk: Desk, begins: datetime, rows: dict[int, float]) -> str:
+    """Mote 0 is given these °C by minute, as a logger's file. Return the last reading."""
+    payloads = (PROBE.pack([one] * 3, begins + timedelta(minutes=minute)) for minute, one in rows.items())
+    return list(map(desk.awake()[0].offer, payloads))[-1]
+
+
+def hourly(desk: Desk) -> list[tuple[float, int, bool]]:
+    means = load(desk.folder / "drone").to_xarray("1h").sel(mote=0, depth_m=0)
+    return list(zip(means.temperature_c.values, means.samples.values, means.complete.values, strict=True))
+
+
+def past_hour(desk: Desk) -> datetime:
+    return (start_of(desk) + timedelta(hours=2)).replace(minute=0, second=0)
+
+
+@pytest.mark.parametrize("mishap", ["none", "death", "wipe"])
+def test_an_hour_whose_pending_rows_were_lost_with_their_mote_is_not_complete(desk: Desk, mishap) -> None:
+    """They are from its middle, so that no end of the series betrays them."""
+    reading = hand_over(desk, past_hour(desk), {0: -1, 40: -1, 50: -1})
+    desk.until(5)
+    assert (reading, "sealed") in desk.hosts[0].notices
+    desk.fly()
+    hand_over(desk, past_hour(desk), {10: 5, 20: 5, 30: 5})
+    if mishap != "none":
+        desk.kill(0)
+    if mishap == "wipe":
+        desk.wipe(0)
+        desk.start(0)
+    desk.until(6)
+    desk.fly()
+    assert set(load(desk.folder / "drone").hours.verdict[1:]) == {"complete"}
+    assert hourly(desk) == [(2, 6, True) if mishap == "none" else (-1, 3, False)]
+
+
+def test_a_sensor_without_a_clock_keeps_the_hours_before_its_motes_silence(desk: Desk) -> None:
+    for hour in 3, 4.5, 6:
+        desk.until(hour)
+        desk.awake()[0].offer(PROBE.pack([hour] * 3))
+        if hour == 4.5:
+            desk.until(5.6)
+            desk.fly()
+    desk.until(8)
+    desk.kill(0)
+    desk.fly()
+    assert [(mean, is_whole) for mean, count, is_whole in hourly(desk) if count] == [
+        (3, True), (4.5, True), (6, False)
+    ]  # fmt: skip
+    with pytest.warns(SurveyWarning, match="SILENT: motes 0 "):
+        data = load(desk.folder / "drone")
+    [silence] = data.sources.query("mote == 0").itertuples()
+    assert (silence.kind, silence[3]) == ("silent", data.motes.heard[0])
+    assert list(data.hours.silent_sources[3:8]) == [0, 0, 1, 1, 1]
+    assert re.search(r"Silent: from .*\(hour 5.6\d\) on", Watched(desk.survey).words("mote", mote=0))
+
+
+def test_an_hour_of_which_the_logger_still_has_rows_is_not_complete(desk: Desk) -> None:
+    hand_over(desk, past_hour(desk), dict.fromkeys(range(0, 90, 10), 1))
+    desk.until(5)
+    desk.fly()
+    assert hourly(desk) == [(1, 6, True), (1, 3, False)]
+
+
+def test_refusals_stand_beside_the_verdicts_and_leave_no_period_whole(desk: Desk) -> None:
+    taken, offered = 0, 1_800
+    for row in reversed(range(offered)):  # so that the series reaches the hour's end
+        with suppress(Refused):
+            hand_over(desk, past_hour(desk), {row / 30: 1})
+            taken += 1
+    desk.until(4)
+    desk.fly()
+    with pytest.warns(SurveyWarning, match=f"REFUSED: motes 0 refused {offered - taken:,} readings"):
+        data = load(desk.folder / "drone")
+    assert list(data.sources.query("kind == 'refused'").readings) == [offered - taken]
+    assert (data.hours.verdict[3], data.hours.refusing_sources[3]) == ("complete", 1)
+    assert hourly(desk) == [(1, taken, False)]
+
+    watched = Watched(desk.survey)
+    assert f"at risk {offered - taken:,} readings refused" in watched.words("header")
+    assert f"Refused: {offered - taken:,} readings" in watched.words("mote", mote=0)
+    assert "REFUSED: motes 0" in watched.words("hours")
+    assert "1 refusing source" in watched.traces("hours")["heatmap"]["hovertext"][0][3]
+    assert watched.metric("refused_readings") == offered - taken
+
+
+def test_a_verdict_has_its_date_and_the_hours_before_the_first_flight_are_no_gap(desk: Desk) -> None:
+    desk.until(6)
+    desk.fly()
+    watched = Watched(desk.survey)
+    header = watched.words("header")
+    assert "Before the first flight" in header and "Gap" not in header and "No sign of trouble" in header
+    assert "(hour 0): before the first flight" in watched.words("hours")
+    assert watched.metric("gap_epochs") == watched.metric("unwatched_epochs") == 1
+
+    desk.kill(0, 1, 2, 3)
+    desk.until(9)
+    desk.fly()
+    assert re.search(r"\(hours 1 to 2\): complete as of [^(]*\(hour 6.0", watched.words("hours"))
+    assert "2 of 10 hours , 2 of them as of an earlier flight" in watched.words("header")
+    data = load(desk.folder / "drone")
+    assert list(data.hours.before_first_flight) == [True, *[False] * 9]
+    assert list(data.hours.complete_as_of.dropna()) == [start_of(desk) + timedelta(hours=6)] * 2
+    assert data.to_xarray().complete_as_of.notnull().values.tolist() == [False, True, True, *[False] * 7]
