@@ -58,6 +58,7 @@ def test_a_flight_straight_after_deploying_costs_only_its_own_hour(desk: Desk) -
         assert facts["next_flight"]["hours_left"] > 5.5
         watched = Watched(desk.survey)
         assert "No sign of trouble" in watched.words("header") and "Gap" not in watched.words("header")
+        assert "Before the first flight" in watched.words("header")
         assert watched.metric("gap_epochs") == watched.metric("unwatched_epochs") == 1
 
 

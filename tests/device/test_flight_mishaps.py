@@ -260,4 +260,5 @@ def test_a_full_disk_at_the_next_route_does_not_hide_the_flights_report(tmp_path
     monkeypatch.setattr(Flight, "land", lambda flight: land(flight)._replace(motes_wanted=1))
     monkeypatch.setattr(next_route, "_write_route", fill)
     flown = desk.fly("--trust-clock", route=range(2))
-    assert "GAP" in flown.stdout and "fly over" in flown.stdout and "no route was written" in flown.stderr
+    assert "1 unconfirmed" in flown.stdout and "fly over" in flown.stdout
+    assert "no route was written" in flown.stderr

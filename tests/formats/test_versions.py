@@ -135,7 +135,7 @@ def test_a_newer_archive_is_refused_and_left_alone(tmp_path: Path) -> None:
     assert path.read_bytes() == before
 
 
-@pytest.mark.parametrize("former", [3, 4, 5])
+@pytest.mark.parametrize("former", [3, 4, 5, 6])
 def test_a_former_archive_is_whole_and_its_next_write_bars_older_programs(tmp_path: Path, former: int):
     path = tmp_path / "archive.sqlite"
     altered_archive(path, f"PRAGMA user_version = {former}; UPDATE head SET format = {former}")
@@ -147,7 +147,7 @@ def test_a_former_archive_is_whole_and_its_next_write_bars_older_programs(tmp_pa
     with open_archive(path) as archive:
         assert len(archive.flights()) == 2 and not archive.damage()
     with closing(sqlite3.connect(path)) as connection:
-        assert connection.execute("SELECT * FROM pragma_user_version, head").fetchone()[:2] == (6, 6)
+        assert connection.execute("SELECT * FROM pragma_user_version, head").fetchone()[:2] == (7, 7)
 
 
 def test_an_archive_from_before_formats_were_numbered_is_brought_up_to_date(tmp_path: Path) -> None:

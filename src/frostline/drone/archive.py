@@ -438,8 +438,13 @@ class Archive:
             f"before the first flight: {name_spans(spans, Calendar(self.start()))} cannot be confirmed,"
             " since no mote vouches for the time before the drone met it"
         )
-        is_late = spans[-1][1] * HOUR_S >= self.window_s()
-        return [line + "; what they took over a window before it may have been erased" * is_late]
+        if self.was_first_flight_late():
+            line += "; what the motes took over a window before it may have been erased"
+        return [line]
+
+    def was_first_flight_late(self) -> bool:
+        """Whether some of those hours had left the window by then."""
+        return any(last * HOUR_S >= self.window_s() for _, last in self.early_hours())
 
     def unwatched_hours(self) -> int:
         return sum(one.is_early for one in self.judged())
