@@ -41,6 +41,7 @@ nav:
       - docs/settings.md
   - In the field:
       - docs/deploy.md
+      - docs/loggers.md
       - docs/upkeep.md
       - docs/drone.md
       - docs/threats.md

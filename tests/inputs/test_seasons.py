@@ -88,6 +88,21 @@ def test_rows_that_the_mote_has_lost_are_given_again(mote: Mote) -> None:
     assert mote.hours[6:] == [0, 1, 2, 3]
 
 
+def test_again_offers_rows_that_sealed_but_were_not_fetched_in_time(mote: Mote) -> None:
+    mote.give(lines(0, 1), "--wait")
+    mote.give(lines(0, 1), "--again")
+    mote.give(lines(0, 1))
+    assert mote.hours == [0, 1, 0, 1]
+
+
+def test_a_second_run_does_not_ask_again_after_rows_that_it_saw_seal(mote: Mote, monkeypatch) -> None:
+    mote.give(lines(*range(35)))
+    asked = []
+    monkeypatch.setattr(Sensor, "wait", lambda _, reading, _s: asked.append(reading) or mote.fates[reading])
+    assert "(0 new): 30 sealed, 5 pending" in mote.give(lines(*range(35))).stdout
+    assert asked == [f"0-{number}" for number in range(30, 36)]
+
+
 def test_a_record_that_cannot_be_written_costs_no_row(mote: Mote, monkeypatch) -> None:
     monkeypatch.setenv("XDG_STATE_HOME", str(mote.file))
     done = mote.give(lines(0, 1))

@@ -1,7 +1,7 @@
 """`--csv`: a logger's file as a reading for each new row, for a live mesh's mote or a real one."""
 
 import time
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from datetime import UTC
@@ -21,6 +21,7 @@ _OFFER_EVERY_S = 30.0  # at least, while a mote has no room
 _TELL_EVERY_S = 60.0  # of a wait, where no terminal shows the progress
 _DRAW_EVERY_ROWS = 50
 _FAULTS_NAMED = 5
+_KEEP_FLYING = "keep flying meanwhile: a row is kept for the survey's window after its mote took it"
 
 
 class Source(NamedTuple):
@@ -86,11 +87,7 @@ class LoggerFile:
         self._taken.check((row.payload for row in self._logged.rows), lambda one: source.wait(one, 0))
         self._offer(source, give_up_s)
         if timeout_s is None:  # the rows are on flash, so a daemon that stops now must not make this fail
-            states = dict(self._known())
-            with suppress(*source.failures):
-                for reading in states if self._has_waited else ():
-                    states[reading] = source.wait(reading, 0)
-            return [states[reading] for reading in self.ids]
+            return [state for _, state in self._known()]
         with status_line() as say:
             say("waiting for the readings to seal")
             return [
@@ -145,15 +142,16 @@ class LoggerFile:
 
     def _offer(self, source: Source, give_up_s: float) -> None:
         before, due = self._new, len(self._due())
-        pending = deque(reading for reading, state in self._known() if state == "pending")
 
         def submit_one(payload: bytes) -> str:
             progress = f"mote {source.mote} has taken {self._new - before:,} of {due:,} new rows"
             if (self._new - before) % _DRAW_EVERY_ROWS == 0:
                 say(progress)
+                if self._new > before:
+                    self._settle(source)
             while True:
                 try:
-                    pending.append(reading := source.submit(payload, give_up_s - time.monotonic()))
+                    return source.submit(payload, give_up_s - time.monotonic())
                 except source.failures as error:
                     is_full = "no room" in str(error)
                     if time.monotonic() >= give_up_s or not (is_full or self._follows):
@@ -161,14 +159,19 @@ class LoggerFile:
                     say(f"{progress}, and waits")
                     self._tell_of_a_wait(f"{progress}, and waits: {error}")
                     time.sleep(_LOOK_EVERY_S)
-                    if is_full:
-                        _await_room(source, pending, min(_OFFER_EVERY_S, give_up_s - time.monotonic()))
-                else:
-                    return reading
+                    if is_full:  # a seal makes room, and to ask for one costs no refusal
+                        self._tell(_KEEP_FLYING)
+                        self._settle(source, min(_OFFER_EVERY_S, give_up_s - time.monotonic()))
 
         with status_line() as say:
             self.submit(submit_one)
+        if self._has_waited or self._follows:
+            self._settle(source)
         self._tell(self._taken.trouble)
+
+    def _settle(self, source: Source, within_s: float = 0) -> None:
+        with suppress(*source.failures):
+            self._taken.settle(source.wait, within_s)
 
     def _version_now(self) -> object:
         try:
@@ -195,11 +198,3 @@ class LoggerFile:
         if not self._has_waited or time.monotonic() > self._told_s + _TELL_EVERY_S:
             self._has_waited, self._told_s = True, time.monotonic()
             click.echo(f"frostline: {words}", err=True)
-
-
-def _await_room(source: Source, pending: deque[str], within_s: float) -> None:
-    """A seal makes room, and to ask for one costs no refusal. `pending` loses those that are so no more."""
-    with suppress(*source.failures):
-        while pending and source.wait(pending[0], within_s) != "pending":
-            pending.popleft()
-            within_s = 0

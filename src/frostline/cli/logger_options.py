@@ -11,7 +11,7 @@ from frostline.errors import UserError
 if TYPE_CHECKING:
     from frostline.cli.logger_file import LoggerFile
 
-_NAMES = {"zone", "dates", "depths", "unit", "skip_bad_rows", "follow"}
+_NAMES = {"zone", "dates", "depths", "unit", "skip_bad_rows", "again", "follow"}
 
 csv_options = all_of(
     click.option(
@@ -28,6 +28,9 @@ csv_options = all_of(
     click.option("--depths", metavar="M,M,...", help="Of the file's columns in turn; - leaves one out."),
     click.option("--unit", type=click.Choice(["C", "F", "K"]), help="Of the file's temperatures."),
     click.option("--skip-bad-rows", is_flag=True, help="Name rows that cannot be read, and take the others."),
+    click.option(
+        "--again", is_flag=True, help="Offer the rows that it took before too, as after a late flight."
+    ),
     click.option("--follow", is_flag=True, help="Keep running, and take each row as the logger writes it."),
 )
 
@@ -59,7 +62,8 @@ def logger_file(
     depths = None if of_csv["depths"] is None else list(map(_depth_in, of_csv["depths"].split(",")))
     if depths and set(depths) == {None}:
         raise UserError("--depths leaves every column out; give a depth for one at least")
-    told, taken = Told(zone, of_csv["dates"], depths, of_csv["unit"]), Taken(record_for(*mote))
+    told = Told(zone, of_csv["dates"], depths, of_csv["unit"])
+    taken = Taken(record_for(*mote), afresh=of_csv["again"])
     return LoggerFile(
         given_or_shipped(path), depths_m, told, taken, of_csv["skip_bad_rows"], of_csv["follow"]
     )

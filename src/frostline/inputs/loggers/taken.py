@@ -6,6 +6,7 @@ not trusted: the mote is asked whether it still knows of each reading that had n
 
 import hashlib
 import os
+from collections import deque
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -22,12 +23,13 @@ def record_for(*mote: object) -> Path:
 class Taken:
     """Each line has a payload's digest, its reading's id and a state. The last of a digest counts."""
 
-    def __init__(self, path: Path | None = None) -> None:
+    def __init__(self, path: Path | None = None, afresh: bool = False) -> None:
         self.trouble = ""  # why the file may lack some
         self._path = path
         self._known: dict[str, tuple[str, str]] = {}
+        self._pending: deque[str] = deque()  # their digests, oldest first
         with suppress(OSError):
-            for line in path.read_text("ascii", "replace").splitlines() if path else ():
+            for line in path.read_text("ascii", "replace").splitlines() if path and not afresh else ():
                 if len(words := line.split()) == 3 and words[2] in _SAFE:  # or it is torn
                     self._known[words[0]] = words[1], words[2]
 
@@ -36,7 +38,17 @@ class Taken:
         return self._known.get(_digest(payload))
 
     def add(self, payload: bytes, reading: str) -> None:
-        self._note({_digest(payload): (reading, "pending")})
+        self._pending.append(_digest(payload))
+        self._note({self._pending[-1]: (reading, "pending")})
+
+    def settle(self, wait: Callable[[str, float], str], within_s: float = 0) -> None:
+        """Notes the fates of the oldest, and waits so long for the first. A mote is slow to find old ones."""
+        while self._pending:
+            reading, _ = self._known[self._pending[0]]
+            if (state := wait(reading, within_s)) == "pending":
+                return
+            self._note({self._pending.popleft(): (reading, state)})
+            within_s = 0
 
     def check(self, payloads: Iterable[bytes], fate: Callable[[str], str]) -> None:
         """Forgets those that expired, or that went with a wiped flash."""
@@ -49,6 +61,8 @@ class Taken:
         for digest, (_, state) in states.items():
             if state not in _SAFE:
                 del self._known[digest]
+            elif state == "pending":
+                self._pending.append(digest)
 
     def _note(self, news: dict[str, tuple[str, str]]) -> None:
         self._known |= news
