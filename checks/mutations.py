@@ -105,14 +105,11 @@ def expire_early(record):
     offer.expired_at = offer.at + record.plan.window - 1
 
 
-@caught_by(saving.unsealed_is_reported_expired)
-def never_expire(record):
-    """It is down for one hour, and more than one late."""
+@caught_by(saving.time_alone_expires_nothing)
+def expire_with_room_to_spare(record):
     offer = subject(record)[2]
     offer.sealed_at = NEVER
-    offer.expired_at = offer.at + record.plan.window + saving.EXPIRY_GRACE_HOURS + 1.1
-    record.faults[offer.mote] = [Fault(offer.at + 1, offer.at + 2, "crash")]
-    record.summary["hours"] = NEVER
+    offer.expired_at = offer.at + record.plan.window + 1
 
 
 @caught_by(decoding.complete_exactly_with_a_current_quorum)
@@ -348,7 +345,10 @@ def lose_an_old_reading(record):
     decode.rows.remove(decode.values[offer.reading])
 
 
-@caught_by(saving.unsealed_is_reported_expired, seasons=["window"])
-def expire_late(record):
-    for offer in record.offers:
-        offer.expired_at += 3
+@caught_by(saving.accepted_comes_back, seasons=["window"])
+def withhold_an_old_pending_reading(record):
+    flight = record.flights[1]
+    old = (o for o in record.offers if o.reading and o.at < flight.at - record.plan.window)
+    offer = next(o for o in old if o.sealed_at > flight.at and o.mote in flight.states)
+    decode = flight.decodes["all"]
+    decode.rows.remove(decode.values[offer.reading])

@@ -10,10 +10,6 @@ def _first_sealed(record):
     return record.sealed(record.flights[0].at)[0]
 
 
-def _first_expired(record):
-    return next(offer for offer in record.accepted if offer.fates and offer.fates[-1][2] == "expired")
-
-
 def _never_seal(record):
     for offer in record.accepted[::20]:
         offer.fates.clear()
@@ -35,7 +31,7 @@ _MUTATIONS = {
     rules.a_daemon_that_is_up_accepts: lambda record: setattr(_first_sealed(record), "outcome", "refused"),
     rules.ids_are_unique: lambda record: record.offers.append(record.accepted[0]),
     rules.fates_stand: lambda record: _first_sealed(record).fates.append((0, 0, "pending")),
-    rules.expiry_is_on_time: lambda record: setattr(one := _first_expired(record), "at", one.at + 1),
+    rules.nothing_expires: lambda record: record.accepted[0].fates.append((0, 0, "expired")),
     rules.accepted_readings_reach_the_drone: _forget_the_pending,
     rules.a_quorum_of_flashes_decodes: lambda record: record.probes[-1].flight.readings.clear(),
     rules.exports_are_never_wrong: lambda record: setattr(one := _first_sealed(record), "at", one.at + 0.04),

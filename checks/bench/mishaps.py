@@ -169,5 +169,5 @@ MUTATIONS = {
     rules.exports_hide_nothing: lambda record: _doubted(record).verdicts.pop(0),
 }
 # No reading waits for a window here, and no mote stays for one after its loss.
-_UNMET = rules.expiry_is_on_time, rules.an_old_or_empty_flash_does_not_count, rules.sealing_goes_on
+_UNMET = rules.an_old_or_empty_flash_does_not_count, rules.sealing_goes_on
 RULES = {rule.__name__: rule for rule in (*rules.RULES.values(), *MUTATIONS) if rule not in _UNMET}

@@ -10,7 +10,6 @@ _FRAMES = 1_500
 _FRAME_BYTES = 116
 _FLASH_BYTES = 262_144
 _SEALS_WITHIN = 3  # hours, with up to two thirds of a quorum silent
-_EXPIRES_WITHIN = 0.5  # hours after the window
 
 
 def _flights(record):
@@ -49,24 +48,19 @@ def fates_stand(record):
             yield holds, f"{offer.reading} was {before}, and {after} at {at:.2f}"
 
 
-def expiry_is_on_time(record):
-    """Promise 3. It is never early, and is late only by as long as its mote was down."""
+def nothing_expires(record):
+    """Promise 3. Time alone expires nothing, and no flash fills here."""
     for offer in record.accepted:
-        expired, due = offer.first("expired"), offer.at + record.window
-        if expired < NEVER:
-            yield expired >= due, f"{offer.reading} of {offer.at:.2f} expired at {expired:.2f}"
-        due += _EXPIRES_WITHIN
-        was_down = record.hit(offer.mote, offer.at, due, {"kill", "pause"})
-        if offer.first("sealed") == NEVER and due < record.ended and not was_down:
-            yield expired <= due, f"{offer.reading} of {offer.at:.2f} neither sealed nor expired"
+        expired = offer.first("expired")
+        yield expired == NEVER, f"{offer.reading} of {offer.at:.2f} expired at {expired:.2f}"
 
 
 def accepted_readings_reach_the_drone(record):
-    """Promise 3. A source that is visited gives each reading of the window that its flash has kept."""
+    """Promise 3. A source that is visited gives each pending reading that its flash has kept, of any age."""
     for flight in record.flights:
         visited = {mote for mote, state in flight.states.items() if state != "silent"}
         for offer in record.accepted:
-            is_owed = offer.mote in visited and flight.until - record.window < offer.at
+            is_owed = offer.mote in visited
             is_owed &= offer.answered_at < flight.at and offer.first("sealed") > flight.until
             if is_owed and record.kept_flash(offer.mote, offer.answered_at, flight.until):
                 yield offer.reading in flight.readings, f"{flight.name} lacks {offer.reading}"

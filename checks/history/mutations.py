@@ -91,7 +91,7 @@ MUTATIONS = {
     "C4 never silently dropped": lambda record: _seal(record).update(state="unknown"),
     "C5 ids are unique": lambda record: record.events.append(_accepted(record)),
     "C6 no early expiry": _expire_early,
-    "C6 no late expiry": _never_seal,
+    "C6 time alone expires nothing": _expire_early,
     "C7 never a wrong value": _change_a_value,
     "C8 a current quorum makes the window complete": _unconfirm(-2),
     "C8 complete lacks no sealed reading": _drop_from_exports,

@@ -1,10 +1,12 @@
 """Promise 1, sealed means saved, and promise 3, never silently dropped."""
 
 from collections import Counter
+from functools import cache, partial
 
 from checks.record import HOLDS_DOWN, MINUTE, NEVER, SPOILS_FLASH
 
-EXPIRY_GRACE_HOURS = 2
+PENDING_MIN = 64  # that any mote has room for
+FULL_BYTES = 3 * 262_144 // 4
 
 
 def _quarters(plan, motes):
@@ -77,12 +79,23 @@ def on_most_of_the_roster(record):
             yield is_enough, f"{flight}: {batch} is on at most {possible}"
 
 
+def _was_ever_full(record, mote, until):
+    rows = (row for row in record.radio if int(row["mote"]) == mote and int(row["hour"]) <= until)
+    return any(int(row["flash_bytes"]) >= FULL_BYTES for row in rows)
+
+
 def _at_their_sources(record):
-    """Each reading of the window whose source answered with its flash, and its row in the decode."""
+    """Each reading whose source answered with its flash, and its row in the decode.
+
+    One from before the window is left out only if it is no longer pending, and its room may have been needed.
+    """
     for flight in record.flights:
         values = flight.decodes["all"].values
+        was_full = cache(partial(_was_ever_full, record, until=flight.at))
         for offer in record.offers:
-            is_due = offer.reading and flight.at - record.plan.window <= offer.at < flight.at
+            is_final = min(offer.sealed_at, offer.expired_at) <= flight.at
+            may_be_gone = offer.at < flight.at - record.plan.window and is_final and was_full(offer.mote)
+            is_due = offer.reading and offer.at < flight.at and not may_be_gone
             if is_due and offer.mote in flight.states and record.kept_flash(offer, flight.at):
                 yield flight, offer, values.get(offer.reading)
 
@@ -111,13 +124,18 @@ def one_fate_and_never_early(record):
         yield NEVER in (offer.sealed_at, offer.expired_at) and not is_early, str(offer)
 
 
-def unsealed_is_reported_expired(record):
-    """It may be late by as long as its source was down, or its clock was set back."""
+def time_alone_expires_nothing(record):
+    """A reading expires only when another is offered a window later, to a source that is short of room."""
     for offer in (offer for offer in record.offers if offer.outcome == "accepted"):
-        due = offer.at + record.plan.window + EXPIRY_GRACE_HOURS
-        for fault in sorted(record.faults[offer.mote], key=lambda fault: fault.at):
-            if fault.until >= offer.at and fault.at < due:
-                down = fault.until - max(fault.at, offer.at) if fault.kind in HOLDS_DOWN else 0
-                due += down + max(-fault.hours, 0)
-        if due < min(record.summary["hours"], offer.sealed_at) and record.kept_flash(offer, due):
-            yield offer.expired_at <= due, f"due by {due:.2f}: {offer}"
+        holds = offer.expired_at == NEVER
+        if not holds:
+            own = [
+                one for one in record.offers if one.mote == offer.mote and one.at <= offer.expired_at + MINUTE
+            ]
+            latest = max(one.at for one in own)
+            waiting = sum(
+                one.outcome != "refused" and min(one.sealed_at, one.expired_at) >= latest for one in own
+            )
+            is_short = waiting >= PENDING_MIN or _was_ever_full(record, offer.mote, offer.expired_at)
+            holds = is_short and latest >= offer.at + record.plan.window - MINUTE
+        yield holds, str(offer)

@@ -115,7 +115,7 @@ def amnesia():
 
 
 def window():
-    """Longer than the window: expiry, stale motes becoming current, and a late landslide."""
+    """Longer than the window: old pending readings, stale motes becoming current, and a late landslide."""
     plan = LargePlan(404, 300, 58.2, lambda x, y: math.hypot(x / 1.5, y))
     quarter = plan.claim(plan.patch(9, 3, 75))
     plan.fault(0.5, "partition", plan.claim(plan.patch(-12, 0, 8)), until=54)

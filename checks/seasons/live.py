@@ -204,7 +204,7 @@ def flood(folder):
 
 
 def winter(folder):
-    """Longer than the window: a blackout and a wipe are outlived, and a cut-off mote's readings expire."""
+    """Longer than the window: a blackout and a wipe are outlived, and a cut-off mote keeps its readings."""
     with LiveSeason(folder, small_plan("tarn", 30, 55, lone=[40]), 1).playing() as season:
         season.inject(0.2, "partition", [0, 1], "--for", 60)
         season.fly(1.6)

@@ -158,9 +158,7 @@ def test_readings_that_expire_early_or_are_never_heard_of_again(run: Path) -> No
     rewrite_rows(run / "ledger.csv", 0, sealed_at="", expired_at=47)
     rewrite_rows(run / "ledger.csv", 1, sealed_at="")
     assert "expired before" in (found := breaches_of(run, "3"))
-    assert "neither sealed nor" not in found
-    (run / "run.json").write_text(json.dumps({"hours": 52, "lag_s": 0}))
-    assert "neither sealed nor" in breaches_of(run, "3")
+    assert "no new reading needed its room" in found and "its sensor was never told" in found
 
 
 @pytest.mark.parametrize(("cells", "flaw"), [({"payload": "00" * 64}, "payload"), ({"at": 0.5}, "is dated")])

@@ -3,6 +3,7 @@ decoder, and `frostline check` must name the broken promise for the one and noth
 
 import sys
 from dataclasses import replace
+from functools import partialmethod
 from pathlib import Path
 from typing import Any
 
@@ -21,8 +22,9 @@ from frostline.mote.repair.freshness import Freshness
 from frostline.mote.source import Source
 from frostline.mote.storage.log import FlashLog
 from frostline.mote.storage.store import Store
+from frostline.mote.visit import MoteView
 from tests.support.commands import frostline
-from tests.support.small_mesh import SURVEY, play_mesh, storing_nothing
+from tests.support.small_mesh import play_mesh, storing_nothing
 
 
 class Rotten(Mote):
@@ -66,10 +68,14 @@ BABBLE = {"factory": Babbler, "hours": 1}
 CALM = LAST_FLIGHT | {"hours": 3}
 
 
-def hasty(source: Source, *offer: Any, accept: Any = Source.accept) -> str:
+def hasty(source: Source, fate: ReadingState, *offer: Any, accept: Any = Source.accept) -> str:
     accepted = accept(source, *offer)
-    source.finalise(source.choose(True, 1.0)[0], ReadingState.SEALED)
+    source.finalise(source.choose(True, 1.0)[0], fate)
     return accepted
+
+
+def unsealed_only(view: MoteView, _sealed_too: bool, readings: Any = MoteView.readings) -> Any:
+    return readings(view, False)
 
 
 def halved(*arguments: Any, needed: Any = seal_bound.backed_needed) -> int:
@@ -82,13 +88,14 @@ def with_any_quorum(survey: Survey, *rest: Any, judge: Any = verdicts.judge_hour
 
 # Each bug is the class or module that it is in, the name that it replaces, and what it puts there.
 BUGS = {
-    "seal_on_accepting": (Source, "accept", hasty),
+    "seal_on_accepting": (Source, "accept", partialmethod(hasty, ReadingState.SEALED)),
     "pledge_without_storing": (Store, "add_codeword", lambda *_: True),
     "seal_at_forty_holders": (seal_bound, "backed_needed", lambda *_: DEFAULT_HOLDERS + 1),
     "count_each_mote_twice": (seal_bound, "backed_needed", halved),
     "call_a_wiped_mote_current": (Freshness, "lost_s", lambda _: 0),
     "skip_the_sync": (FlashLog, "sync", lambda _: None),
-    "expire_after_a_minute": (sys.modules[Source.__module__], "_EXPIRY_MARGIN_S", 60 - SURVEY.window_s),
+    "expire_at_once": (Source, "accept", partialmethod(hasty, ReadingState.EXPIRED)),
+    "forget_sealed_readings": (MoteView, "readings", unsealed_only),
     "return_unverified_values": (reading, "is_authentic", lambda *_: True),
     "take_any_answers_for_a_quorum": (verdicts, "judge_hours", with_any_quorum),
     "trust_the_first_codewords": (pollution, "_other_orders", lambda *_: ()),
@@ -104,7 +111,8 @@ CASES = [
     ("2", "count_each_mote_twice", FIFTY_EMPTY),
     ("2", "call_a_wiped_mote_current", WIPE),
     ("3", "skip_the_sync", CRASH),
-    ("3", "expire_after_a_minute", CALM),
+    ("3", "expire_at_once", CALM),
+    ("3", "forget_sealed_readings", CALM),
     ("4", "return_unverified_values", ROT),
     ("4", "take_any_answers_for_a_quorum", TWO_WIPED_ANSWER),
     ("5", "trust_the_first_codewords", ROT),

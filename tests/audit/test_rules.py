@@ -16,6 +16,7 @@ from frostline.audit.record import FaultRow, FlightRow, LedgerRow, Record
 from frostline.audit.values import ValueCheck
 from frostline.drone.decode import Recovered
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S
+from frostline.mote.storage.index import PENDING_MAX
 from frostline.record.events import RadioRow
 from tests.audit.records import MOTES, SURVEY, fault, judge, record, roll_call
 
@@ -173,33 +174,43 @@ CREEP = [hit("skew", 2 + step / 100, hours=0.03) for step in range(100)]
 @pytest.mark.parametrize(
     ("faults", "expired_at", "verdict"),
     [
-        ([], 11.9, "kept"),
-        ([], 12.1, "BREACHED"),
+        ([], 11.1, "kept"),
+        ([], 20, "kept"),
+        ([], math.inf, "kept"),
         ([], 10.9, "BREACHED"),
-        ([hit("crash", 2, 5)], 14.9, "kept"),
-        ([hit("crash", 2, 5)], 15.1, "BREACHED"),
-        ([hit("crash", 2, 5)], math.inf, "BREACHED"),
-        ([hit("partition", 2, 24)], 12.1, "BREACHED"),
-        ([hit("unwritable", 2, 5)], 12.1, "BREACHED"),
-        ([hit("unwritable", 2, 5), hit("crash", 4.9, 5)], 14.9, "kept"),
-        ([hit("unreadable", 2, 14)], 14.9, "kept"),
-        ([hit("unreadable", 2, 14)], 15.1, "BREACHED"),
-        ([hit("unreadable", 12.1, 14)], 14, "BREACHED"),
-        ([hit("unwritable", 11.9, 11.91)], 12.85, "BREACHED"),
-        ([hit("unwritable", 11.5 + 0.9 * step, 11.51 + 0.9 * step) for step in range(10)], 20, "BREACHED"),
-        ([hit("skew", 2, hours=-3)], 14.9, "kept"),
         ([hit("skew", 2, hours=-3)], 10.9, "BREACHED"),
         (CREEP, 8.1, "kept"),
         (CREEP, 7.9, "BREACHED"),
         ([hit("skew", 2, hours=3)], 10.8, "kept"),
         ([hit("skew", 2, hours=3)], 10.7, "BREACHED"),
-        ([hit("skew", 2, hours=3)], 12.1, "BREACHED"),
         ([hit("skew", 0.5, hours=3)], 8.1, "BREACHED"),
     ],
 )
 def test_when_a_reading_of_hour_1_may_expire(faults: list[FaultRow], expired_at: float, verdict: str) -> None:
-    ledger = [LedgerRow(1, 0, b"", "accepted", "id", math.inf, expired_at)]
+    ledger = with_an_expiry(expired_at, PENDING_MAX, min(expired_at, 20))
     assert judge(quiet(*faults, ledger=ledger), NoLoss).verdict == verdict
+
+
+def with_an_expiry(expired_at: float, pending: int, offered_at: float) -> list[LedgerRow]:
+    """Mote 0 takes so many readings at hour 1, and one more later. Only the first has a fate."""
+    times = [1] * pending + [offered_at]
+    rows = [
+        LedgerRow(at, 0, b"", "accepted", str(number), math.inf, math.inf) for number, at in enumerate(times)
+    ]
+    return [rows[0]._replace(expired_at=expired_at), *rows[1:]]
+
+
+@pytest.mark.parametrize(
+    ("pending", "offered_at", "verdict"),
+    [
+        (PENDING_MAX, 12, "kept"),
+        (50, 12, "BREACHED"),
+        (PENDING_MAX, 5, "BREACHED"),
+        (PENDING_MAX, 13, "BREACHED"),
+    ],
+)
+def test_it_may_only_give_way_to_another(pending: int, offered_at: float, verdict: str) -> None:
+    assert judge(quiet(ledger=with_an_expiry(12, pending, offered_at)), NoLoss).verdict == verdict
 
 
 @pytest.mark.parametrize(

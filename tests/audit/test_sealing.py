@@ -128,8 +128,8 @@ def test_a_backlog_has_six_hours_or_twice_its_wait(
     [
         (7, 7.99, ["3"]),  # too early for those that were taken after hour 1
         (7, 8.0, ["3", "7"]),  # not before the backlog was due
-        (6, math.inf, ["3"]),  # the window ends first, though no expiry is reported
-        (7, math.inf, ["3", "7"]),
+        (6, math.inf, []),  # the window ends first
+        (7, math.inf, ["7"]),
     ],
 )
 def test_a_backlog_is_owed_no_seal_once_it_has_expired(
@@ -153,7 +153,8 @@ def broken_by_an_unsealed_backlog(
     run = record(lambda at: math.inf if at < 2 else at + 1, fault("partition", 20, until=2), *faults)
     ledger = [row._replace(expired_at=expire(row.at)) if row.at < 2 else row for row in run.ledger]
     run = replace(run, ledger=ledger, survey=replace(SURVEY, window_hours=window_hours))
-    return [checker.promise for checker in (NoLoss, Liveness) if judge(run, checker).breaches]
+    is_early = any("expired before" in str(breach) for breach in judge(run, NoLoss).breaches)
+    return ["3"] * is_early + ["7"] * bool(judge(run, Liveness).breaches)
 
 
 def test_a_reading_lost_long_ago_does_not_lengthen_a_backlogs_wait() -> None:

@@ -1,9 +1,8 @@
 """What a sensor is told of its reading is true, whatever the clock, the flash and the disk have done."""
 
-import os
 import resource
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -68,6 +67,13 @@ class Board:
     def offer(self) -> str:
         return self.mote.submit_reading(bytes(64), self._clock_s)
 
+    def expire(self) -> None:
+        """A window passes, and a new reading needs the place of the one that is pending."""
+        self.wait(CONFIG.window_s + HOUR_S)
+        self.mote.source._pending_max = 1
+        self.offer()
+        self.wait(1)
+
     def seal(self) -> None:
         self.mote.source.seal(list(self.mote.store.pending.values()))
         self.wait(1)
@@ -85,65 +91,15 @@ def board(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Board]:
 
 
 @pytest.mark.parametrize("rate", [1, 1.7])
-def test_a_fast_system_clock_expires_a_reading_neither_early_nor_late(board: Board, rate: float) -> None:
+@pytest.mark.parametrize("step_s", [0, 200, 540])
+def test_no_clock_and_no_restart_expires_a_reading(board: Board, rate: float, step_s: int) -> None:
     board.rate, reading = rate, board.offer()
-    board.wait(CONFIG.window_s / 2)
-    board.restart()
-    board.wait(CONFIG.window_s / 2 - 120)
-    assert board.fate(reading) == "pending"
-    board.wait(HOUR_S / 2)
-    assert board.fate(reading) == "expired"
-
-
-@pytest.mark.parametrize("step_s", [130, 200, 540])
-@pytest.mark.parametrize("restarts", [False, True])
-def test_steps_of_the_clock_expire_no_reading_early(board: Board, step_s: int, restarts: bool) -> None:
-    reading, ends_s = board.offer(), board.up_s + CONFIG.window_s
-    for _ in range(20):
-        board.wait(240)
-        board.pause(30)
-        board.offer()
+    for _ in range(8):
+        board.wait(CONFIG.window_s / 4)
         board._clock_s += step_s
-        if restarts:
-            board.restart()
-    board.wait(ends_s - board.up_s - 60)
-    assert board.fate(reading) == "pending"
-    board.wait(HOUR_S)
-    assert board.fate(reading) == "expired"
-
-
-@pytest.mark.parametrize("lead", ["kept", pytest.param("lost", marks=known_bug("M15"))])
-def test_restarts_of_the_system_put_an_expiry_back_by_no_more_than_they_took(board: Board, lead: str) -> None:
-    reading, ends_s = board.offer(), board._clock_s + CONFIG.window_s
-    for _ in range(20):
-        board.wait(420)
-        board.up_s = 100.0
-        if lead == "lost":
-            board.folder.clock_lead.unlink()
         board.restart()
-    board.wait(ends_s - board._clock_s + HOUR_S)
-    with promised():
-        assert board.fate(reading) == "expired"
-
-
-@pytest.mark.parametrize("down_s", [30, 900])
-@pytest.mark.parametrize("step_s", [0, 300])
-@pytest.mark.parametrize("is_the_systems", [False, True])
-def test_restarts_make_an_expiry_neither_early_nor_later_than_the_time_down(
-    board: Board, down_s: int, step_s: int, is_the_systems: bool
-) -> None:
-    reading, ends_s = board.offer(), board._clock_s + CONFIG.window_s + 20 * step_s
-    for _ in range(20):
-        board.wait(240)
-        board.daemon._tend()
-        board.pause(down_s)
-        board._clock_s += step_s
-        board.up_s = 20.0 if is_the_systems else board.up_s
-        board.restart()
-    board.wait(ends_s - board._clock_s - 60)
     assert board.fate(reading) == "pending"
-    board.wait(20 * down_s + 600)
-    assert board.fate(reading) == "expired"
+    assert {path.name for path in board.folder.path.iterdir()} == {"flash", "fates.txt", "sensor.sock"}
 
 
 @pytest.mark.parametrize("slip_s", [0, -HOUR_S, 200], ids=["steady", "stops", "steps"])
@@ -185,14 +141,14 @@ def test_a_second_crystal_may_drift_for_days_and_a_step_still_shows(board, drift
 
 def test_a_reading_that_seals_after_a_rollback_is_not_called_expired(board: Board) -> None:
     reading, image = board.offer(), board.folder.flash.read_bytes()
-    board.wait(CONFIG.window_s + HOUR_S)
+    board.expire()
     assert board.fate(reading) == "expired"
     board.restart(image)
     assert board.fate(reading) == "pending"
     board.seal()
     assert board.fate(reading) == "sealed"
     board.restart(image)
-    board.wait(CONFIG.window_s + HOUR_S)
+    board.expire()
     assert board.fate(reading) == "sealed"
 
 
@@ -207,12 +163,12 @@ def test_a_fate_outlasts_a_disk_that_is_still_full_when_the_daemon_stops(board: 
         board.wait(HOUR_S)
     board.restart()
     board.wait(HOUR_S)
-    assert board.fate(reading) == "sealed" and not board.mote.store.readings
+    assert board.fate(reading) == "sealed" == fates.Fates(board.folder.fates).state_of(reading)
 
 
 def first_of_more_than_the_index_holds(board: Board) -> str:
     first = board.offer()
-    for _ in range(READINGS_MAX // 40):
+    for _ in range(READINGS_MAX // 40 + 1):
         board.seal()
         for _ in range(40):
             board.offer()
@@ -329,33 +285,3 @@ def test_a_mote_whose_clock_stands_still_is_to_the_mesh_as_a_dead_one(board: Boa
     board.rate = 1
     board.pause(60)
     assert takes_part() == (True, True)
-
-
-@pytest.mark.parametrize("disk", ["sound", "failed", pytest.param("mended", marks=known_bug("M15"))])
-def test_the_lead_of_a_wiped_flash_expires_no_reading_early(
-    board: Board, monkeypatch: pytest.MonkeyPatch, disk: str
-) -> None:
-    def sparing_the_lead(call: Callable[..., object]) -> Callable[..., object]:
-        def spare(path: Path, *arguments: object, **options: object) -> object:
-            if is_failing and path == board.folder.clock_lead:
-                raise OSError("Read-only file system")
-            return call(path, *arguments, **options)
-
-        return spare
-
-    board.wait(6 * HOUR_S)
-    board.offer()
-    board.wait(600)
-    is_failing = disk != "sound"
-    monkeypatch.setattr(os, "open", sparing_the_lead(os.open))
-    monkeypatch.setattr(Path, "unlink", sparing_the_lead(Path.unlink))
-    board.restart(b"\xff" * board.folder.flash.stat().st_size)
-    reading, ends_s = board.offer(), board.up_s + CONFIG.window_s
-    is_failing = disk == "failed"
-    for _ in range(10):
-        board.restart()
-    board.wait(ends_s - board.up_s - 60)
-    with promised():
-        assert board.fate(reading) == "pending"
-    board.wait(HOUR_S)
-    assert board.fate(reading) == "expired"

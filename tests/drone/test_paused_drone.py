@@ -71,6 +71,6 @@ def test_a_pause_expires_no_reading_early(tmp_path: Path, pauses: int) -> None:
     link.host.wait(60)
     link.fly(tmp_path)
     link.host.wait_until(offered_s + WINDOW_HOURS * HOUR_S)
-    assert not link.host.notices
+    assert not link.host.expired_for_room()
     link.host.wait(HOUR_S)
-    assert [notice.state for notice in link.host.notices] == ["expired"]
+    assert link.host.expired_for_room()

@@ -12,13 +12,12 @@ MINUTE_S = 60
 
 @known_bug("M15")
 def test_a_fast_clock_expires_no_reading_within_its_window(host: MoteHost) -> None:
-    """The clock runs 1.7 times as fast as it should, and the drone comes after 30 hours of the 48."""
+    """The clock runs 1.7 times as fast as it should, and the mote needs the room after 30 hours of the 48."""
     host.tell_time(0)
     reading = host.offer()
     host.wait(1.7 * 30 * HOUR_S)
-    host.visit(30 * HOUR_S)
     with promised():
-        assert (reading, "expired") not in host.notices
+        assert reading not in host.expired_for_room()
 
 
 @known_bug("A15")

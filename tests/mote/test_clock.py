@@ -2,7 +2,6 @@
 
 import random
 from collections.abc import Collection
-from dataclasses import replace
 from math import ceil
 
 import pytest
@@ -15,7 +14,6 @@ from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.mote.storage.log_entry import RECORD_BYTES_MAX
 from frostline.mote.time.clock import GAP_S, HEARTBEAT_S, LAST_S, VISITS_MAX, Clock, Visit
 from tests.support.mote_host import MoteHost
-from tests.support.small_mesh import SURVEY
 
 YEAR_S = 365 * 24 * HOUR_S
 NAME = BatchName(0, 0, 0, 0)
@@ -53,29 +51,13 @@ def test_a_jump_expires_nothing_and_nor_does_a_boot_with_that_clock(jump_s: floa
     host.wait(23 * HOUR_S)
     host = host.reboot()
     host.wait(24 * HOUR_S)
-    assert has_its_data(host)
+    assert not host.expired_for_room() and has_its_data(host)
 
 
 def test_codewords_outlast_the_window_while_there_is_room() -> None:
     host = host_with_data()
     host.wait(4 * WINDOW_S)
     assert NAME in [held.name for held in host.reboot().pull().codewords]
-
-
-@pytest.mark.parametrize("rebooted", [False, True])
-def test_a_long_sleep_counts_once_the_drone_has_dated_it(rebooted: bool) -> None:
-    host = host_with_data()
-    host.wait(10)
-    host.tell_time(host.clock_s)
-    host.wait(10)
-    if rebooted:
-        host = host.reboot(60 * HOUR_S)
-    else:
-        host.jump(60 * HOUR_S)
-    host.wait(10)
-    host.tell_time(host.clock_s)
-    host.wait(HEARTBEAT_S + 1)
-    assert [notice.state for notice in host.notices] == ["expired"]
 
 
 def test_a_jump_back_that_a_later_jump_undoes_expires_nothing() -> None:
@@ -86,7 +68,7 @@ def test_a_jump_back_that_a_later_jump_undoes_expires_nothing() -> None:
     host.jump(50 * HOUR_S)
     host.tell_time(host.clock_s)
     host.wait(HOUR_S)
-    assert not host.notices
+    assert not host.expired_for_room()
 
 
 def test_a_reading_dated_by_a_slow_clock_does_not_expire_when_the_drone_sets_it() -> None:
@@ -95,17 +77,7 @@ def test_a_reading_dated_by_a_slow_clock_does_not_expire_when_the_drone_sets_it(
     for _ in range(2):
         host.tell_time(host.clock_s + 60 * HOUR_S)
         host.wait(HOUR_S)
-    assert not host.notices
-
-
-@pytest.mark.parametrize("up_s", [90, 1_200, 7_000])
-def test_reboots_put_off_an_expiry_by_little_more_than_they_last(up_s: int) -> None:
-    host = MoteHost(config=replace(SURVEY, window_hours=8).config_of(0))
-    host.offer()
-    while not host.notices:
-        host = host.reboot()
-        host.wait(up_s)
-    assert 8 * HOUR_S < host.clock_s < 9 * HOUR_S + up_s
+    assert not host.expired_for_room()
 
 
 @pytest.mark.parametrize("lie_s", [-5 * HOUR_S, 200, 5 * HOUR_S])
@@ -215,13 +187,7 @@ def test_no_history_of_jumps_sleeps_and_visits_makes_a_timestamp_older_than_it_i
 def test_a_visit_says_nothing_of_the_age_of_what_came_after_it():
     """Even if its record is nonsense. One that named a time beyond the end of time expired a new reading."""
     clock = Clock(0, WINDOW_S, visits=[Visit(0, 4, 1 << 49)])
-    assert clock.best_age_s(clock.timestamp()) <= 0
     assert clock.age_at_last_visit_s(clock.timestamp()) < 0
-
-
-def test_nor_does_one_that_a_nonsense_record_has_put_twenty_years_back() -> None:
-    clock = Clock(0, 2 * LAST_S - 9, visits=[Visit(0, 4, 60)])
-    assert clock.best_age_s(clock.timestamp()) <= 0
 
 
 @pytest.mark.parametrize("reboots", [False, True])
@@ -234,7 +200,7 @@ def test_a_flight_with_a_wrong_clock_expires_no_reading(host: MoteHost, reboots:
     host.wait(60)
     host.visit(2 * WINDOW_S)
     host.wait(HOUR_S)
-    assert host.mote.source.is_pending(reading)
+    assert not host.expired_for_room() and host.mote.source.is_pending(reading)
 
 
 @pytest.mark.parametrize("reboots", [False, True])
@@ -249,7 +215,7 @@ def test_nor_on_a_board_that_has_booted_at_1970_and_was_set(host: MoteHost, rebo
     host = host.reboot() if reboots else host
     host.visit(2 * WINDOW_S)
     host.wait(HOUR_S)
-    assert host.mote.source.is_pending(reading)
+    assert not host.expired_for_room() and host.mote.source.is_pending(reading)
 
 
 @pytest.mark.parametrize("reboots", [False, True])
@@ -263,16 +229,4 @@ def test_nor_if_the_first_visit_found_it_at_1970(host: MoteHost, reboots: bool) 
     host = host.reboot() if reboots else host
     host.visit(2 * WINDOW_S)
     host.wait(HOUR_S)
-    assert host.mote.source.is_pending(reading)
-
-
-def test_visits_count_all_the_outages_between_them(host: MoteHost) -> None:
-    host.offer()
-    host.wait(60)
-    host.tell_time(host.clock_s)
-    for down_s in WINDOW_S / 2, WINDOW_S / 2, 0:
-        host = host.reboot(down_s)
-        host.wait(600)
-    host.tell_time(host.clock_s)
-    host.wait(HEARTBEAT_S + 1)
-    assert [notice.state for notice in host.notices] == ["expired"]
+    assert not host.expired_for_room() and host.mote.source.is_pending(reading)

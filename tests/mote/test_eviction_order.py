@@ -144,7 +144,7 @@ def test_a_round_leaves_the_window_on_a_neighbours_word_only_if_the_motes_own_cl
     store = host.reboot(down_s=down_hours * HOUR_S).mote.store
     store.note_outdated(RoundName(named, 0))
     assert len(store.protected()) == left
-    assert store.last_outdated() is None, "it passes on no other's word"
+    assert store.last_outdated() == (RoundName(named, 0) if left == 1 else None), "it passes on no more"
 
 
 @pytest.mark.parametrize(

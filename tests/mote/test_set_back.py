@@ -8,13 +8,11 @@ import pytest
 from frostline.audit.check import check_run
 from frostline.drone.rosters import Rosters
 from frostline.formats.frames import RosterRequest
-from frostline.formats.records import RECORDS, SetBackRecord
-from frostline.formats.survey import BLOCK_BYTES, FRAMES_PER_HOUR, HOUR_S, WINDOW_S
-from frostline.mote.storage.log import BLOCKS, FlashLog
-from frostline.mote.time.clock import GAP_S, Clock
+from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S, WINDOW_S
+from frostline.mote.storage.log import BLOCKS
+from frostline.mote.time.clock import Clock
 from frostline.testbed.flash import MemoryFlash
-from tests.mote.test_losing_blocks import lose, open_blocks
-from tests.mote.test_noise import overwrite
+from tests.mote.test_losing_blocks import open_blocks
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import MOTES, breaches, play_mesh
 from tests.support.stub_motes import Table
@@ -56,9 +54,9 @@ def test_nor_does_it_expire_a_reading_early(host: MoteHost, reboots: bool) -> No
         host = to_and_fro(host, reboots)
     host = host.reboot()
     host.wait_until(WINDOW_S)
-    assert not host.notices
+    assert not host.expired_for_room()
     host.wait(4 * HOUR_S)
-    assert [notice.state for notice in host.notices] == ["expired"]
+    assert host.expired_for_room()
 
 
 def test_nor_if_the_flash_took_no_writes_meanwhile(host: MoteHost) -> None:
@@ -72,40 +70,9 @@ def test_nor_if_the_flash_took_no_writes_meanwhile(host: MoteHost) -> None:
     host.wait(HOUR_S)
     host = host.reboot()
     host.wait_until(WINDOW_S)
-    assert not host.notices
+    assert not host.expired_for_room()
     host.wait(HOUR_S)
-    assert [notice.state for notice in host.notices] == ["expired"]
-
-
-@pytest.mark.parametrize("boots", [1, 2])
-@pytest.mark.parametrize("loss", ["a block", "a block, and no state follows", "the records"])
-def test_nor_if_the_notes_of_its_set_backs_are_lost(host: MoteHost, loss: str, boots: int) -> None:
-    """Twenty steps gain 33 minutes. The expiry is late by that at most, and by one step for each gap."""
-    store = host.mote.store
-    host.offer()
-    host.wait(5 * HOUR_S)
-    open_blocks(store, 1)
-    for _ in range(20):
-        host = to_and_fro(host, reboots=False)
-    assert store.clock.monotonic_s - next(iter(store.pending.values())).created < 5.1 * HOUR_S
-    noted = [at for at, raw in FlashLog(host.flash).records() if RECORDS.is_kind(raw, SetBackRecord)]
-    open_blocks(store, 1)
-    if loss == "a block, and no state follows":
-        host.offer()  # the boot resumes its time from this reading
-    else:
-        store.save_state()
-    if loss == "the records":
-        for address in noted:
-            host.flash.program(address + 2, bytes(8))
-        host.flash.sync()
-    else:
-        lose(host.flash, {address // BLOCK_BYTES for address in noted})
-    for _ in range(boots):
-        host = host.reboot()
-    host.wait_until(WINDOW_S)
-    assert not host.notices
-    host.wait(HOUR_S + 20 * GAP_S * (loss == "the records"))
-    assert [notice.state for notice in host.notices] == ["expired"]
+    assert host.expired_for_room()
 
 
 @pytest.mark.parametrize(("set_backs", "is_spent"), [(1, False), (2, True)])
@@ -223,50 +190,6 @@ def test_blocks_of_another_history_expire_no_reading_early(
     for _ in range(boots):
         host = host.reboot()
     host.wait_until(due_s)
-    assert not host.notices
+    assert not host.expired_for_room()
     host.wait(HOUR_S)
-    assert [notice.state for notice in host.notices] == ["expired"]
-
-
-@pytest.mark.parametrize("is_damaged", [False, True])
-def test_such_blocks_put_no_later_readings_expiry_off(host: MoteHost, is_damaged: bool) -> None:
-    """The reading is taken after the boot that found them. One bit may then flip before a restart."""
-    histories, young = [], host.flash.snapshot()
-    for hours in 1, 2:
-        host.flash.restore(young)
-        host = host.reboot()
-        for _ in range(3):
-            host.wait(hours * HOUR_S)
-            open_blocks(host.mote.store, 1)
-            host.mote.store.save_state()
-        histories.append(host.flash.snapshot())
-    host.flash.restore(histories[0][:2] + histories[1][2:])
-    host = host.reboot()
-    assert host.mote.store.may_have_two_histories
-    host.offer()
-    due_s, bit_at = host.clock_s + WINDOW_S, host.mote.store._state_address + 4
-    host.wait(10 * HOUR_S)
-    overwrite(host.flash, bit_at, bytes([host.flash.read(bit_at, 1)[0] ^ is_damaged]))
-    host = host.reboot()
-    host.wait_until(due_s)
-    assert not host.notices
-    host.wait(HOUR_S)
-    assert [notice.state for notice in host.notices] == ["expired"]
-
-
-def test_damage_to_the_last_entry_of_a_block_is_not_taken_for_another_history(host: MoteHost) -> None:
-    host.offer()
-    due_s = host.clock_s + WINDOW_S
-    host.wait(10 * HOUR_S)
-    store = host.mote.store
-    store.save_state()
-    last = store._state_address + 4
-    store._log.close_block()
-    host.wait(HOUR_S)
-    overwrite(host.flash, last, bytes([host.flash.read(last, 1)[0] ^ 3]))
-    host = host.reboot()
-    assert host.mote.store.is_damaged
-    host.wait_until(due_s)
-    assert not host.notices
-    host.wait(HOUR_S)
-    assert [notice.state for notice in host.notices] == ["expired"]
+    assert host.expired_for_room()

@@ -6,16 +6,11 @@ from collections.abc import Collection
 import pytest
 
 from frostline.formats.reading import reading_id
-from frostline.formats.records import RECORDS, IdsRecord, ReadingState, SetBackRecord
+from frostline.formats.records import ReadingState
 from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.mote.events import FlashFailed, ReadingRefused, ReadingsExpired
-from frostline.mote.link.budget import TxBudget
 from frostline.mote.ports import ReadingEvent, Refused
-from frostline.mote.storage.log import FlashLog
-from frostline.mote.storage.retention import SPARE_BLOCKS
-from frostline.mote.time.clock import HEARTBEAT_S
 from frostline.testbed.flash import MemoryFlash, deployed
-from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import FailingFlash, fail
 
@@ -58,21 +53,21 @@ def test_a_reboot_loop_on_a_stuck_clock_never_brings_an_id_back() -> None:
     assert len(ids) == 300
 
 
-def test_a_lone_reading_is_pending_for_48_hours_and_then_reported(host: MoteHost) -> None:
+def test_a_lone_reading_may_expire_after_48_hours_and_is_then_reported(host: MoteHost) -> None:
     reading = host.offer()
     host.wait(WINDOW_S)
-    assert held(host) == {reading: False} and not host.notices
+    assert not host.expired_for_room()
     host.wait(HOUR_S / 4)
-    assert host.notices == [ReadingEvent(reading, "expired")]
+    assert host.expired_for_room() == [reading]
     assert ReadingsExpired(readings=1, sent=1) in host.mote.events
-    assert not held(host)
+    assert reading in held(host), "it stays on flash while there is room"
 
 
 def test_a_jump_too_small_to_notice_expires_nothing_early(host: MoteHost) -> None:
     host.offer()
     host.jump(230)
     host.wait(WINDOW_S)
-    assert not host.notices
+    assert not host.expired_for_room()
 
 
 @pytest.mark.parametrize("operation", ["program", "sync"])
@@ -114,17 +109,14 @@ def test_a_fate_that_failed_to_sync_does_not_replace_the_one_that_was_told(told:
     assert host.mote.notices == MoteHost(chip, 1).notices == [ReadingEvent(reading, told.name.lower())]
 
 
-def test_a_mote_boots_on_a_failing_flash_with_an_expiry_due(host: MoteHost) -> None:
+def test_nothing_expires_on_a_failing_flash(host: MoteHost) -> None:
     reading = host.offer()
-    host.wait(WINDOW_S)
+    host.wait(WINDOW_S + HOUR_S)
     host.mote.store.save_state()
-    snapshot, due_s = host.flash.snapshot(), host.clock_s + 8 * 60
-    sound = MoteHost(MemoryFlash(snapshot), due_s)
-    sound.wait(HEARTBEAT_S)
-    assert sound.notices == [ReadingEvent(reading, "expired")]
-    host = MoteHost(FailingFlash(MemoryFlash(snapshot), "program"), due_s)
-    host.wait(HOUR_S)
-    assert held(host) == {reading: False} and not host.notices
+    snapshot = host.flash.snapshot()
+    assert MoteHost(MemoryFlash(snapshot), host.clock_s).expired_for_room() == [reading]
+    host = MoteHost(FailingFlash(MemoryFlash(snapshot), "program"), host.clock_s)
+    assert not host.expired_for_room() and held(host) == {reading: False}
 
 
 class PartlyUnreadable(MemoryFlash):
@@ -138,7 +130,7 @@ class PartlyUnreadable(MemoryFlash):
         return super().read(offset, size)
 
 
-def test_a_reading_that_cannot_be_read_as_it_expires_is_reported_once_it_can_be() -> None:
+def test_a_reading_that_cannot_be_read_expires_only_once_it_can_be() -> None:
     host = MoteHost(flash := PartlyUnreadable(deployed()))
     unreadable, other = host.offer(), host.offer()
     flash.failing = [next(iter(host.mote.store.pending.values())).address]
@@ -146,66 +138,6 @@ def test_a_reading_that_cannot_be_read_as_it_expires_is_reported_once_it_can_be(
     with pytest.raises(OSError):
         host.mote.source.is_pending(unreadable)
     host.wait(WINDOW_S + HOUR_S / 2)
-    assert host.notices == [ReadingEvent(other, "expired")]
+    assert host.expired_for_room() == [other]
     flash.failing = ()
-    host.wait(2 * HEARTBEAT_S)
-    assert host.notices == [ReadingEvent(other, "expired"), ReadingEvent(unreadable, "expired")]
-
-
-def test_a_set_back_counts_once_however_often_its_sync_fails(monkeypatch: pytest.MonkeyPatch) -> None:
-    def fail_to_sync(_: MemoryFlash) -> None:
-        raise OSError("Input/output error")
-
-    host = MoteHost()
-    host.offer()
-    host.wait(5 * HOUR_S)
-    (reading,) = host.mote.store.pending.values()
-    created = reading.created
-    with monkeypatch.context() as failing:
-        failing.setattr(MemoryFlash, "sync", fail_to_sync)
-        host.mote.source.note_set_back(600)
-    host.mote.store.sync()
-    assert [one.created for one in host.reboot().mote.store.pending.values()] == [created + 600]
-
-
-@pytest.mark.parametrize(
-    "saver",
-    ["none", *(pytest.param(saver, marks=known_bug("M15")) for saver in ("compaction", "budget", "boot"))],
-)
-def test_a_power_cut_just_before_a_set_back_is_written_expires_no_reading_early(
-    host: MoteHost, monkeypatch: pytest.MonkeyPatch, saver: str
-) -> None:
-    """`saver` is what saves a state first, after which a boot no longer sees that the clock went back."""
-
-    class PowerCut(Exception):
-        pass
-
-    def append_or_cut(log: FlashLog, raw: bytes) -> int:
-        if RECORDS.is_kind(raw, SetBackRecord):
-            raise PowerCut
-        return append(log, raw)
-
-    reading, ends_s, step_s, append = host.offer(), host.clock_s + WINDOW_S, 11 * 60, FlashLog.append
-    host.wait(HOUR_S)
-    host.call("handle_timer")
-    host.mote.store.save_state()
-    host = host.reboot(step_s)  # its clock steps, which passes for an outage
-    host.jump(60)
-    store = host.mote.store
-    store.save_state()
-    if saver == "compaction":
-        while store._log.free_blocks >= SPARE_BLOCKS:
-            store.write(IdsRecord(store.ids))
-        store.lost_until = store.clock.timestamp()  # as after an eviction
-    with monkeypatch.context() as patch, pytest.raises(PowerCut):
-        patch.setattr(FlashLog, "append", append_or_cut)
-        if saver != "budget":
-            patch.setattr(TxBudget, "note_set_back", lambda *_: None)  # as if it had sent nothing
-        host.clock_s -= step_s
-        host.reboot() if saver == "boot" else host.call("handle_timer")
-    host = host.reboot()
-    host.wait_until(ends_s)
-    with promised():
-        assert not host.notices
-    host.wait(HOUR_S / 2)
-    assert host.notices == [ReadingEvent(reading, "expired")]
+    assert host.expired_for_room() == [unreadable]

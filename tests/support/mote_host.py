@@ -6,6 +6,7 @@ new mote to any state of a real round, with no need of the other 63.
 
 import random
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -20,7 +21,7 @@ from frostline.formats.frames import Message, open_frame, pack_frame
 from frostline.formats.survey import FRAME_BYTES, MoteConfig
 from frostline.formats.visit import in_pieces
 from frostline.mote.mote import Mote
-from frostline.mote.ports import Flash, MoteFactory, ReadingEvent
+from frostline.mote.ports import Flash, MoteFactory, ReadingEvent, Refused
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.time.clock import LAST_S
 from frostline.testbed.flash import MemoryFlash, deployed
@@ -135,6 +136,15 @@ class MoteHost:
 
     def offer(self, payload: bytes = PAYLOAD) -> str:
         return self.call("submit_reading", payload)
+
+    def expired_for_room(self) -> list[str]:
+        """What gives way to one more reading, if the mote has no place for more than are pending."""
+        source, told = self.mote.source, len(self.notices)
+        places, source._pending_max = source._pending_max, len(self.mote.store.pending)
+        with suppress(Refused):
+            self.offer()
+        source._pending_max = places
+        return [reading for reading, state in self.notices[told:] if state == "expired"]
 
     def hear(self, sender: int, message: Message) -> None:
         frame = pack_frame(self.config.mesh_key, self.round_name, sender, 0, message)

@@ -13,6 +13,7 @@ from frostline.formats.csl import MESSAGES_BYTES
 from frostline.formats.frames import BATCHES_MAX, HELPERS_MAX, MAC_BYTES, Phase, SubtreeReport, SummaryEntry
 from frostline.formats.id_set import ID_SET_BYTES, NAMED_IDS
 from frostline.formats.reading import READING_BYTES
+from frostline.formats.refusals import SPELLS_MAX
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, FRAME_BYTES, HOUR_S, MoteConfig
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.base import rows_max
@@ -253,7 +254,8 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Store._block_sums": SmallTable(BLOCKS, 32),
         "Store.frames": SmallTable(budget._SLOTS // budget._SLOTS_SAVED_AS_ONE + 4, 24),
         "Clock.visits": visits,
-        "Clock.gaps_at_visits_s": SmallTable(clock.VISITS_MAX, 1 + 32),  # a further column of those
+        "Store.refusals": SmallTable(SPELLS_MAX, 2 * 29 + 24),
+        "Source._saved_refusals": SmallTable(SPELLS_MAX, 1),  # a mark on those
         "Store._sync_record": visits,  # as they were last saved
         "Freshness._last_of_stripe": SmallTable(config.stripes, 32),
         "Source._uncounted": SmallTable(config.stripes, 16),

@@ -2,10 +2,8 @@
 
 from collections import Counter
 
-_STOP_A_CLOCK = "kill term pause blackout rolling emulator disk flaky rollback flip blocks"
-_BOOT_HOURS = 0.2
 _LONG_PAUSE_S = 50  # real (docs/deploy.md)
-_EXPIRY_WITHIN_HOURS = 0.5
+_PENDING_MIN = 64  # that any mote has room for
 
 
 def submissions(history):
@@ -42,17 +40,19 @@ def fates(history):
                 yield "C1 a fate is final", final in (None, state), f"{text}, after {final}"
             if state == "expired" and not final and not has_jumped:
                 yield "C6 no early expiry", age >= window, text
-            if state == "pending" and age > window and not is_lost and not has_jumped:
-                due = one.h0 + window + _hours_down(history, one, fate) + _EXPIRY_WITHIN_HOURS
-                yield "C6 no late expiry", fate["h0"] < due, text
+            if not final:
+                is_short = state == "expired" and _most_waiting(history, one, fate) >= _PENDING_MIN
+                yield "C6 time alone expires nothing", state != "expired" or is_short, text
             final = final or (state if state in ("sealed", "expired") else None)
 
 
-def _hours_down(history, one, fate):
-    """A mote that is cut off from its co-processor is without its clock too."""
-    kinds = _STOP_A_CLOCK + " cut" * history.survey.coprocessor
-    faults = history.faults(kinds, one.mote, one.t0, fate["t1"])
-    return sum(min(fault["h1"], fate["h1"]) - max(fault["h0"], one.h0) + _BOOT_HOURS for fault in faults)
+def _most_waiting(history, one, fate):
+    """Its mote's readings of up to then, but for those known to have sealed before it could expire."""
+    due = one.h0 + history.survey.window
+    own = (other for other in history.readings.values() if other.mote == one.mote and other.t0 <= fate["t1"])
+    return sum(
+        not any(told["state"] == "sealed" and told["h1"] < due for told in other.fates) for other in own
+    )
 
 
 def pending_readings_reach_the_drone(history):

@@ -20,7 +20,6 @@ from frostline.device.files import open_locked
 from frostline.device.first_image import begin_life, prepare_flash
 from frostline.device.flash import DeviceFlash, open_flash
 from frostline.device.folder import MoteFolder
-from frostline.device.gain import Gain
 from frostline.device.host import HardwareClock, Host
 from frostline.device.key_watch import KeyWatch
 from frostline.device.radio import DRONE, Radio, radio_opener
@@ -62,7 +61,7 @@ def run_daemon(
     if battery:
         check_battery(battery)
     socket_path = socket_path or folder.socket
-    deleted = folder.first_image, folder.fates, folder.clock_setting, folder.clock_lead, folder.radio_lead
+    deleted = folder.first_image, folder.fates, folder.clock_setting, folder.radio_lead
     if flash_path and flash_path.resolve() in map(Path.resolve, deleted):
         raise UserError(
             f"{flash_path} cannot be the flash, as the daemon deletes that file; leave --flash out"
@@ -128,7 +127,6 @@ class Daemon:
         self._keeps_pace = not sleeps or settings.clock.speed == 1
         self._host = Host(Mote, config, settings.protocol, flash, self._clock)
         self._mote = self._host.mote
-        self._gain = Gain(folder.clock_lead, self._mote, settings.clock.speed)
         self._setting = ClockSetting(folder.clock_setting, self._mote.store)
         self._keys = KeyWatch()
         self._pace = Pace(settings.clock.speed, has_own_crystal=sleeps)
@@ -152,7 +150,6 @@ class Daemon:
 
     def notify(self, notices: list[ReadingEvent]) -> None:
         self._fates.add(notices)
-        self._mote.store.keeps_finalised = bool(self._fates.trouble)
 
     def report(self, events: deque[MoteEvent]) -> None:
         for event in events:
@@ -164,8 +161,7 @@ class Daemon:
             _log.log(level, "hour %.3f: %s: %s", self._clock.now_s() / HOUR_S, type(event).__name__, fields)
 
     def note_timer(self) -> None:
-        if self._keeps_pace:
-            self._gain.note(self._clock.now_s())
+        pass
 
     def _tend(self) -> None:
         self._host.later(_TEND_EVERY_REAL_S, self._tend)
@@ -176,8 +172,6 @@ class Daemon:
         # The clock was set back, and the mote's deadline would otherwise be that much later.
         if (clock_s := self._clock.now_s()) < mote.clock.hardware_s - 1:
             mote.handle_timer(clock_s)
-        if self._keeps_pace:
-            self._gain.keep(clock_s)
         if self._battery:
             mote.attach_to_health(pack_battery(read_battery(self._battery)))
         self._is_clock_stopped()  # for the status
@@ -210,14 +204,14 @@ class Daemon:
     def _answer_sensor(self, request: dict[str, Any]) -> dict[str, Any]:
         match request:
             case {"do": "submit", "payload": str(digits)}:
-                return self._submit(digits, request.get("uptime_s"))
+                return self._submit(digits, request.get("uptime_s"), request.get("will_retry") is True)
             case {"do": "fate", "reading": str(reading)}:
                 return self._fate(reading)
             case {"do": "status"}:
                 return self._status()
         return {"error": "the requests are submit with a payload, fate with a reading, and status"}
 
-    def _submit(self, digits: str, told_uptime_s: object) -> dict[str, Any]:
+    def _submit(self, digits: str, told_uptime_s: object, will_retry: bool) -> dict[str, Any]:
         try:
             payload = bytes.fromhex(digits).ljust(PAYLOAD_BYTES, b"\0")
         except ValueError:
@@ -233,7 +227,7 @@ class Daemon:
         if isinstance(self._clock, CoprocessorPort):  # an emulator's time may have stood still meanwhile
             ago_s = max(ago_s - max(self._clock.reckoned_s() - clock_s, 0), 0)
         try:
-            return {"reading": self._mote.submit_reading(payload, clock_s, ago_s)}
+            return {"reading": self._mote.submit_reading(payload, clock_s, ago_s, will_retry)}
         except Refused as refusal:
             cause = self._flash.last_error if self._mote.is_flash_failing else ""
             return {"refused": f"{refusal}: {cause}" if cause else str(refusal)}

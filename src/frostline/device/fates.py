@@ -1,7 +1,7 @@
 """The final states of a mote's readings, kept for a sensor that asks late.
 
-A mote forgets a reading an hour after the window, which for one that expired is an hour after its notice.
-This file never does. A mote runs on while it cannot be read or written, and says so.
+A mote forgets a reading when it needs the room. This file never does.
+A mote runs on while it cannot be read or written, and says so.
 
 It ends in empty lines, over which new fates are written. So a disk that fills up still has room for them.
 """

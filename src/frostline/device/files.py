@@ -33,11 +33,8 @@ def write_private(path: Path, contents: bytes) -> None:
         sync_folder(path.parent)
 
 
-def jot(path: Path, *numbers: int) -> bool:
-    """For figures that are often renewed: in place, and with no sync.
-
-    Return whether they were written. If not, the old ones go, unless that fails too.
-    """
+def jot(path: Path, *numbers: int) -> None:
+    """For figures that are often renewed: in place, and with no sync. If that fails, the old ones go."""
     line = b"".join(b"%20d " % number for number in numbers)
     try:
         with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, OWNER_ONLY), "wb") as file:
@@ -46,8 +43,6 @@ def jot(path: Path, *numbers: int) -> bool:
     except OSError:
         with suppress(OSError):
             path.unlink()
-        return False
-    return True
 
 
 def jotted(path: Path) -> list[int]:

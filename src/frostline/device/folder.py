@@ -13,6 +13,5 @@ class MoteFolder:
         self.flash = path / "flash"  # unless the daemon is given another
         self.fates = path / "fates.txt"
         self.clock_setting = path / "clock.txt"  # only while the flash will not take it
-        self.clock_lead = path / "lead.txt"  # of the mote's time on the system's uptime
         self.radio_lead = path / "radio-lead.txt"  # of a co-processor's clock on the system's
         self.socket = path / "sensor.sock"  # unless the daemon is given another

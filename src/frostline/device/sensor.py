@@ -49,9 +49,13 @@ class Sensor:
         self.socket = MoteFolder(Path(path)).socket if is_folder else Path(path)
         self._reply_within_s = reply_within_s
 
-    def submit(self, payload: bytes, timeout_s: float = inf) -> str:
-        """Return the reading's id once it is on flash. Zeros fill the payload up to 64 bytes."""
-        request, began_s = {"do": "submit", "payload": payload.hex(), "uptime_s": uptime_s()}, time.time()
+    def submit(self, payload: bytes, timeout_s: float = inf, will_retry: bool = False) -> str:
+        """Return the reading's id once it is on flash. Zeros fill the payload up to 64 bytes.
+
+        The drone is told of a refusal, unless the caller `will_retry` until the reading is taken.
+        """
+        request = {"do": "submit", "payload": payload.hex(), "uptime_s": uptime_s(), "will_retry": will_retry}
+        began_s = time.time()
         reply = self._ask(request, timeout_s)
         while reply.get("held_up") and 0 <= time.time() - began_s < _STILL_FRESH_S:
             time.sleep(_POLL_S)

@@ -19,7 +19,7 @@ from frostline.formats.survey import HOUR_S, Survey, mac
 from frostline.formats.syndromes import false_places, syndrome_bytes, syndromes_of
 
 NAME_BYTES = 9
-AGE_HOURS_MAX = 255  # a byte of the name
+AGE_HOURS_MAX = 255  # a byte of the name. It stands for any greater age too
 LATEST_READING_S = 30 * 60  # after its round began
 _MASK_BYTES = -(-BODY_BYTES // 8)  # a bit for each byte of a reading: set if all readings share it
 _HEAD_BYTES = 1 + _MASK_BYTES
@@ -49,7 +49,8 @@ class BatchName(NamedTuple):
         """The survey hours whose readings it may hold."""
         start_s = self.start_tick * TICK_S
         last_s = start_s + TICK_S + LATEST_READING_S
-        return range(max(0, start_s // HOUR_S - self.max_age_hours), last_s // HOUR_S + 1)
+        first = 0 if self.max_age_hours == AGE_HOURS_MAX else start_s // HOUR_S - self.max_age_hours
+        return range(max(first, 0), last_s // HOUR_S + 1)
 
     def __str__(self) -> str:
         return f"{self.start_tick}-{self.nonce:08x}-{self.number}-{self.max_age_hours}"

@@ -130,14 +130,8 @@ class KeyRecord(NamedTuple):
     keys: bytes
 
 
-ANEW_S = 1 << 32  # a set-back that is longer than any reading's age
-
-
 class SetBackRecord(NamedTuple):
-    """The clock was set back at this timestamp. Readings that were then pending are so much younger.
-
-    What `seconds` has beyond `ANEW_S` names the broken links of the log for which they began anew.
-    """
+    """Formats up to 6 noted a set-back of the clock with this. It is passed over."""
 
     timestamp: int
     seconds: int
@@ -147,6 +141,12 @@ class IdsRecord(NamedTuple):
     """The drone has said that the survey has so many ids. Only the newest counts."""
 
     ids: int
+
+
+class RefusalsRecord(NamedTuple):
+    """When the mote has refused readings (refusals.py). Only the newest counts."""
+
+    spells: bytes
 
 
 FlashRecord = (
@@ -165,6 +165,7 @@ FlashRecord = (
     | CopyRecord
     | StateRecord
     | IdsRecord
+    | RefusalsRecord
 )
 RECORDS: Codec[FlashRecord] = Codec(get_args(FlashRecord))
 

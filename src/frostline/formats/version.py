@@ -6,7 +6,7 @@ carries it in a place that no later format may move, so that an older program re
 
 from frostline.errors import UserError
 
-FORMAT = 6  # raise it with any change of a layout that an older program would misread
+FORMAT = 7  # raise it with any change of a layout that an older program would misread
 
 
 class NewerFormat(UserError):

@@ -118,7 +118,7 @@ class DumpRequest(NamedTuple):
 
 
 class ShortIdsRequest(NamedTuple):
-    """The reply is `Data`: the short ids of the mote's own pending readings, and perhaps of the sealed."""
+    """The reply is `Data`: the short ids of the mote's own unsealed readings, and perhaps of the sealed."""
 
     sealed_too: int = 0
 
@@ -149,6 +149,12 @@ class LinksRequest(NamedTuple):
 
 class LastRoundsRequest(NamedTuple):
     """The reply is `Data`: for each stripe, the nonce of a late round that has been assigned, or 0."""
+
+    unused: int = 0
+
+
+class RefusalsRequest(NamedTuple):
+    """The reply is `Data`: when the mote has refused readings, and how many (formats/refusals.py)."""
 
     unused: int = 0
 
@@ -201,6 +207,7 @@ Request = (
     | KeyGrant
     | IdsNotice
     | LastRoundsRequest
+    | RefusalsRequest
 )
 
 
@@ -227,6 +234,7 @@ class OpenReply(NamedTuple):
 IS_TWIN = 1  # it is sure that another device has its id, and so only relays
 HAS_LOST_NOTHING = 2  # it has never evicted a round, nor found damage
 IS_SET_IN_RAM = 4  # its flash has not taken the drone's setting of its clock
+HAS_REFUSED = 8  # it has something to say to a `RefusalsRequest`
 
 
 class FreshnessReport(NamedTuple):
@@ -238,7 +246,7 @@ class FreshnessReport(NamedTuple):
     in_round_s: int  # at most how long it had been in a round in which it has yet to vote, at the opening
     open_tick: int  # with the nonce, that round's name
     open_nonce: int
-    pending: int  # its own readings that await a seal
+    pending: int  # its own readings that have not sealed, with the expired ones that it still has
     visited_s: int = 0  # the earliest true time of its last visit before this one
     run_salt: int = 0  # the first of a run of its readings (mote/time/stamps.py)
     run_readings: int = 0

@@ -176,7 +176,7 @@ class ReadingRefused(NamedTuple):
 
 
 class ReadingsExpired(NamedTuple):
-    """So many readings were unsealed after a window. Of those, `sent` were in a round since the boot."""
+    """So many old readings gave way unsealed. Of those, `sent` were in a round since the boot."""
 
     readings: int
     sent: int

@@ -209,11 +209,13 @@ class Mote:
         self._timers.fire()
         self._finish_call()
 
-    def submit_reading(self, payload: bytes, clock_s: float, ago_s: float = 0.0) -> str:
+    def submit_reading(
+        self, payload: bytes, clock_s: float, ago_s: float = 0.0, will_retry: bool = False
+    ) -> str:
         """It was offered `ago_s` before that."""
         self._read_clock(clock_s)
         try:
-            return self.source.accept(payload, ago_s)
+            return self.source.accept(payload, ago_s, will_retry)
         finally:
             self._finish_call()
 
@@ -245,14 +247,6 @@ class Mote:
         self.source.stamps.end_run()
         succeeds(self.store.save_setting)  # or else `_make_good` does
 
-    def count_time_up(self, seconds: float) -> None:
-        """Just after the boot: the host knows that the last life ran for so much longer than was counted."""
-        seconds = min(seconds, SHORT_OUTAGE_S)
-        self.clock.catch_up(seconds)
-        self.store.booted_s += seconds
-        self.store.remembers_since_s += seconds
-        self.radio.budget.note_set_back(seconds)  # the last frames may have gone at its end
-
     def _read_clock(self, clock_s: float, is_jump: bool = False) -> bool:
         """Begin a call. Return False if the clock had a gap."""
         if not self.notices:
@@ -282,7 +276,6 @@ class Mote:
         self._unsteady_until_s = self.clock.monotonic_s + _UNSTEADY_S
         if may_be_repeated or seconds <= SHORT_OUTAGE_S:
             self.radio.budget.note_set_back(min(seconds, SHORT_OUTAGE_S))
-            self.source.note_set_back(min(seconds, SHORT_OUTAGE_S))
 
     def _finish_call(self) -> None:
         """See to what the call left undone, and tell the host when to wake the mote."""
@@ -344,11 +337,11 @@ class Mote:
             return
         self.radio.budget.resume()
         self.source.withdraw()
+        self.source.save_refusals()
         self._hints.save()
         if self.store.pending:
             self.election.mind_deadlines()
-            self.source.seal()  # any that the flash would not take, which must not be called expired
-            self.source.expire()
+            self.source.seal()  # any that the flash would not take
         if self.store.failures > self._failures_made_good:
             self._make_good()
 
@@ -362,7 +355,6 @@ class Mote:
     def _maintain(self) -> None:
         self._timers.after(_MAINTENANCE_S, self._maintain)
         self._maintenances += 1
-        self.store.forget_finalised()
         self.store.evict_overflow()
         if self._maintenances % (HOUR_S // _MAINTENANCE_S) == 0:
             neighbours = self.radio.neighbours
@@ -370,5 +362,7 @@ class Mote:
             neighbours.refresh()
             self._layer.air_bytes *= _LOAD_KEPT
             self._discovery.tell_news()
+            if self.store.needs_word_of_outdated():
+                self.repair.start(_REPAIR_AFTER_S)  # a neighbour's summary has that word
         if self._maintenances % _MAINTENANCES_PER_SCRUB == 0:
             self.store.scrub()

@@ -1,7 +1,11 @@
-"""A mote's own readings, from their submission to their seal or expiry (promises 1 and 3)."""
+"""A mote's own readings, from their submission to their seal or expiry (promises 1 and 3).
+
+Time alone expires nothing. A reading is pending until it seals, or until a new one needs its place.
+"""
 
 from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
+from itertools import islice
 from math import inf
 from random import Random
 
@@ -10,13 +14,15 @@ from frostline.formats.reading import describe_reading, reading_id, sign_reading
 from frostline.formats.records import FinalStateRecord, ReadingRecord, ReadingState
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
 from frostline.mote.events import ReadingRefused, ReadingsExpired, Telemetry
+from frostline.mote.link.token_bucket import TokenBucket
 from frostline.mote.ports import ReadingEvent, Refused
+from frostline.mote.refusals import with_refusal
 from frostline.mote.spreading import Spreading
 from frostline.mote.storage.flash import succeeds
-from frostline.mote.storage.index import READINGS_MAX, OwnReading, key_of
+from frostline.mote.storage.index import PENDING_MAX, OwnReading, key_of
 from frostline.mote.storage.retention import CAPACITY_BYTES, READING_FOOTPRINT, Retention
-from frostline.mote.storage.store import SAVE_EVERY_S, Store, Unanswered
-from frostline.mote.time.clock import GAP_S, Timestamp
+from frostline.mote.storage.store import Store, Unanswered
+from frostline.mote.time.clock import GAP_S, HEARTBEAT_S, Timestamp
 from frostline.mote.time.stamps import Stamps
 
 PENDING_MIN = 64  # that a mote will hold, however full the window
@@ -28,6 +34,7 @@ _UNANSWERED_MIN = 3  # rounds in a row, over `_URGENT_S_MAX`, after which the fa
 _COLLECTING_S = 5 * 60  # from a report to the assignment, so a later reading was not in that round
 _STILL_IN_TIME_S = HOUR_S / 3
 _EXPIRY_MARGIN_S = GAP_S + 60  # a jump too small to notice must not expire a reading early
+_REFUSALS_SAVED_AT_ONCE = 1_000  # and then one a heartbeat, or a sensor that insists would wear the flash out
 _UPLOAD_SHARE = 0.75  # of its pending readings, so that an upload leaves room for the usual ones
 _UPLOAD_S = HOUR_S // 12  # an hour's readings within this time are an upload
 
@@ -35,7 +42,7 @@ _UPLOAD_S = HOUR_S // 12  # an hour's readings within this time are an upload
 def pending_max(retention: Retention) -> int:
     """A mote's own readings must leave room for a window of everybody's codewords."""
     fitting = (CAPACITY_BYTES - retention.flash_bytes) // READING_FOOTPRINT
-    return min(max(fitting, PENDING_MIN), READINGS_MAX)
+    return min(max(fitting, PENDING_MIN), PENDING_MAX)
 
 
 class Source:
@@ -51,6 +58,8 @@ class Source:
         self._uncounted = [0] * config.stripes  # readings accepted since each stripe's last round
         self._uncounted[config.stripe] = store.accepted_since_vote()
         self._refused = b""  # the key of a reading that a boot might still take for accepted
+        self._saved_refusals = store.refusals
+        self._refusal_writes = TokenBucket(_REFUSALS_SAVED_AT_ONCE, 1 / HEARTBEAT_S)
         self._asked_s = store.clock.monotonic_s
         self._stalled_s = store.clock.monotonic_s
         self._backlog_before_s = -inf  # in monotonic time
@@ -62,29 +71,62 @@ class Source:
         for reading in store.readings.values():
             if reading.state != ReadingState.PENDING:  # the power may have gone between that and its notice
                 self._notify(self._id_of(reading), reading.state)
-        if store.may_have_two_histories:  # the time that has passed may be that of the other
-            store.begin_ages_anew()
 
-    def accept(self, payload: bytes, ago_s: float = 0.0) -> str:
-        """Return the reading's id once it is durable, or raise `Refused`."""
+    def accept(self, payload: bytes, ago_s: float = 0.0, will_retry: bool = False) -> str:
+        """Return the reading's id once it is durable, or raise `Refused`.
+
+        A refusal is not counted if the sensor `will_retry`, since it then loses nothing.
+        """
+        try:
+            return self._accept(payload, ago_s)
+        except Refused as refusal:
+            if not will_retry:
+                self.note_refusal(str(refusal), ago_s)
+            raise
+
+    def _accept(self, payload: bytes, ago_s: float) -> str:
         store = self._store
         if len(payload) != PAYLOAD_BYTES:
-            raise self._refusal(f"a reading is {PAYLOAD_BYTES} bytes, not {len(payload)}")
-        if len(store.pending) >= self._pending_max or store.room_bytes() < READING_FOOTPRINT:
-            raise self._refusal("the flash has no room until pending readings seal")
+            raise Refused(f"a reading is {PAYLOAD_BYTES} bytes, not {len(payload)}")
         if len(store.pending) >= _UPLOAD_SHARE * self._pending_max and self._has_had_an_hours_readings():
-            raise self._refusal("the flash has no room for more of an upload until pending readings seal")
+            raise Refused("the flash has no room for more of an upload until pending readings seal")
         if not (store.works() and self.withdraw()):
-            raise self._refusal("the flash failed, and does not work yet")
+            raise Refused("the flash failed, and does not work yet")
+        if not self._find_room():
+            raise Refused("the flash has no room until pending readings seal")
         raw = sign_reading(self._config.own_key, self._config.mote, *self.stamps.take(ago_s), payload)
         try:
             store.write(ReadingRecord(self._clock.timestamp(), ReadingState.PENDING, raw), sync=True)
         except OSError as error:
             self._refused = key_of(raw)
             doubt = "" if self.withdraw() else f"; it may have kept the reading even so, as {reading_id(raw)}"
-            raise self._refusal(f"the flash failed: {error}{doubt}") from error
+            raise Refused(f"the flash failed: {error}{doubt}") from error
         self._uncounted = [min(count + 1, ACCEPTED_MAX) for count in self._uncounted]
         return reading_id(raw)
+
+    def _find_room(self) -> bool:
+        """For one more reading. If there is none, the oldest pending ones from before the window expire."""
+        store = self._store
+        unfitting = -((store.room_bytes() - READING_FOOTPRINT) // READING_FOOTPRINT)
+        excess = max(len(store.pending) + 1 - self._pending_max, unfitting)
+        if excess <= 0:
+            return True
+        by_age = sorted(store.pending.values(), key=lambda reading: reading.created)
+        old = list(islice(filter(self._may_expire, by_age), excess))
+        if len(old) < excess:
+            return False
+        succeeds(partial(self.finalise, old, ReadingState.EXPIRED))
+        if old := [reading for reading in old if reading.state == ReadingState.EXPIRED]:
+            self._telemetry.report(ReadingsExpired(len(old), sum(reading.was_sent for reading in old)))
+        return len(old) == excess
+
+    def _may_expire(self, reading: OwnReading) -> bool:
+        """By both times: the monotonic runs ahead if the clock goes to and fro, and the wall if it jumps."""
+        expiry_s = self._config.window_s + _EXPIRY_MARGIN_S
+        if reading.has_passed or self._clock.age_s(reading.created) < expiry_s:
+            return False
+        raw = self._store.readable(reading)
+        return raw is not None and self._clock.wall_s - describe_reading(raw)[2] >= expiry_s
 
     def _has_had_an_hours_readings(self) -> bool:
         recent = sum(self._clock.age_s(one.created) < _UPLOAD_S for one in self._store.pending.values())
@@ -104,9 +146,18 @@ class Source:
     def note_counted(self, stripe: int) -> None:
         self._uncounted[stripe] = 0
 
-    def _refusal(self, reason: str) -> Refused:
+    def note_refusal(self, reason: str, ago_s: float) -> None:
+        """Count the refusal of a reading that was offered so long ago, durably if the flash allows."""
+        store, now_s = self._store, int(self._clock.monotonic_s)
         self._telemetry.report(ReadingRefused(reason))
-        return Refused(reason)
+        store.refusals = with_refusal(store.refusals, self._clock.wall_s - ago_s)
+        if self._refusal_writes.tokens(now_s) >= 1 and not (store.is_failing or self._refused):
+            self._refusal_writes.spend(now_s, 1)
+            self.save_refusals()
+
+    def save_refusals(self) -> None:
+        if self._store.refusals != self._saved_refusals and succeeds(self._store.save_refusals, tries=1):
+            self._saved_refusals = self._store.refusals
 
     def is_pending(self, reading: str) -> bool:
         """Raises `OSError` if it may be one that the flash will not give."""
@@ -190,23 +241,6 @@ class Source:
         self._asked_s = self._clock.monotonic_s
         pending = self._store.pending.values()
         return sum(0 <= self._clock.age_s(reading.created) - after_s < since_s for reading in pending)
-
-    def note_set_back(self, seconds: float) -> None:
-        """Pending readings are so much younger, or a clock that gained that would expire them early."""
-        if self._store.pending:
-            self._store.note_set_back(round(seconds))
-
-    def expire(self) -> None:
-        """Expire the readings that are a window old, and keep the others' ages safe from a crash."""
-        store = self._store
-        expiry_s = self._config.window_s + _EXPIRY_MARGIN_S
-        if old := [one for one in store.pending.values() if self._clock.best_age_s(one.created) >= expiry_s]:
-            self.finalise(old, ReadingState.EXPIRED)
-            if old := [reading for reading in old if reading.state == ReadingState.EXPIRED]:
-                self._telemetry.report(ReadingsExpired(len(old), sum(reading.was_sent for reading in old)))
-        is_stale = not store.state or self._clock.monotonic_s - store.state.monotonic_s >= SAVE_EVERY_S
-        if is_stale and store.pending:
-            store.save_state()
 
     def seal(self, passed: Sequence[OwnReading] = ()) -> None:
         """Seal these readings, and any whose seal the flash would not take. None of them is sent again."""

@@ -25,11 +25,13 @@ from frostline.formats.frames import BATCHES_MAX, RosterPart, RoundName, batches
 from frostline.formats.health import LINKS_PER_REPLY, Link, Vitals, pack_health
 from frostline.formats.packing import pack_integers
 from frostline.formats.records import IdsRecord, ReadingState, parse_setting
+from frostline.formats.refusals import pack_spells
 from frostline.formats.survey import HOUR_S
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
     HAS_LOST_NOTHING,
+    HAS_REFUSED,
     IS_SET_IN_RAM,
     IS_TWIN,
     NONCE_TIME_BYTES,
@@ -91,6 +93,7 @@ class StoreView(Protocol):
 
     def links(self) -> list[Link]: ...
     def last_rounds(self) -> list[int]: ...
+    def refusals(self) -> list[tuple[int, int, int]]: ...
     def note_refusal(self, drone_format: int) -> None: ...
     def rows(self, name: RoundName, number: int) -> tuple[bytes, ...]: ...
     def readings(self, sealed_too: bool) -> Iterator[SourceReading]: ...
@@ -172,6 +175,8 @@ class VisitServer:
                 return visit.pack_data(self._readings(short_ids))
             case visit.LastRoundsRequest():
                 return visit.pack_data([pack_integers(self._view.last_rounds())])
+            case visit.RefusalsRequest():
+                return visit.pack_data([pack_spells(self._view.refusals())])
             case visit.HealthRequest():
                 return visit.pack_data([self._view.health()])
             case visit.LinksRequest():
@@ -331,6 +336,9 @@ class MoteView:
     def last_rounds(self) -> list[int]:
         return self._freshness.last_rounds()
 
+    def refusals(self) -> list[tuple[int, int, int]]:
+        return self._store.refusals
+
     def freshness(self) -> FreshnessReport:
         name, since_s = self._election.open_round() or (RoundName(0, 0), LAST_S)
         run_salt, run_readings, run_stamp_s = self._stamps.run_at(self._opened)
@@ -343,13 +351,14 @@ class MoteView:
             in_round_s=max(self._opened_by_s - since_s, 0),
             open_tick=name.start_tick,
             open_nonce=name.nonce,
-            pending=len(self._store.pending),
+            pending=sum(reading.state != ReadingState.SEALED for reading in store.readings.values()),
             visited_s=self._visited_s,
             run_salt=run_salt,
             run_readings=run_readings,
             run_stamp_s=run_stamp_s,
             marks=IS_TWIN * store.is_disowned
             + HAS_LOST_NOTHING * (store.lost_until == NEVER)
+            + HAS_REFUSED * bool(store.refusals)
             + IS_SET_IN_RAM * (kept_s != store.clock.correction_s),
         )
 
@@ -370,8 +379,9 @@ class MoteView:
         return self._shape.gf256_rows(row) if row else ()
 
     def readings(self, sealed_too: bool) -> Iterator[SourceReading]:
-        for reading in (self._store.readings if sealed_too else self._store.pending).values():
-            is_given = reading.state != ReadingState.EXPIRED and not self._store.is_unread(reading.address)
+        for reading in self._store.readings.values():
+            is_asked_for = sealed_too or reading.state != ReadingState.SEALED
+            is_given = is_asked_for and not self._store.is_unread(reading.address)
             if is_given and (raw := retried(partial(self._store.raw_of, reading))):
                 yield SourceReading(raw, reading.state == ReadingState.SEALED)
 

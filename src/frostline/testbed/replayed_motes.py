@@ -139,6 +139,9 @@ class AnswerView:
     def rows(self, name: RoundName, number: int) -> tuple[bytes, ...]:
         return self._rows.get((*name, number), ())
 
+    def refusals(self) -> list[tuple[int, int, int]]:
+        return []
+
     def readings(self, sealed_too: bool) -> Iterator[SourceReading]:
         return (own for own in self._answer.readings if sealed_too or not own.sealed)
 

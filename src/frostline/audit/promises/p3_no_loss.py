@@ -1,14 +1,22 @@
-"""Promise 3: an accepted reading is pending, sealed or reported as expired, while its flash lasts."""
+"""Promise 3: an accepted reading is pending, sealed or reported as expired, while its flash lasts.
+
+Time alone expires nothing, and a source gives the drone all that it keeps, of any age.
+"""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
+from functools import cached_property
 
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.promises.base import Checker
-from frostline.audit.record import FLASH_FAILURES, LedgerRow, Mask
+from frostline.audit.record import OUTAGES, LedgerRow
 from frostline.audit.values import TIME_GOOD_TO_HOURS
+from frostline.formats.survey import FLASH_BYTES
+from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.source import pending_max
+from frostline.mote.storage.index import PENDING_MAX
 
-_REPORT_HOURS = 1  # a reading may be kept pending until its whole epoch has left the window
+_FULL_BYTES = 3 * FLASH_BYTES // 4  # a flash of which less was ever written has never been short of room
 
 
 class NoLoss(Checker):
@@ -18,22 +26,27 @@ class NoLoss(Checker):
     title = "Never silently dropped"
 
     def examine(self, evidence: FlightEvidence) -> None:
-        at = evidence.flight.at
+        at, lag_hours = evidence.flight.at, self.record.lag_hours
         unreadable = self.record.unread_by(evidence.flight)
-        pending = [
+        at_hand = [
             row
             for row in self.record.ledger
             if row.outcome == "accepted"
-            and evidence.window_start + TIME_GOOD_TO_HOURS < row.at <= at - self.record.lag_hours
-            and min(row.sealed_at, row.expired_at) > at
+            and row.at <= at - lag_hours
             and row.mote in evidence.flight.current
             and not unreadable[row.mote]
-            and not self.history.may_have_lost(row.mote, row.at, evidence.drone_at + self.record.lag_hours)
+            and not self.history.may_have_lost(row.mote, row.at, evidence.drone_at + lag_hours)
         ]
+        pending = [row for row in at_hand if min(row.sealed_at, row.expired_at) > at]
         self.finding.count("pending_at_flights", len(pending))
         self.finding.count("pending_and_spread", sum(bool(evidence.symbols[row.reading]) for row in pending))
         dropped = [_name(row) for row in pending if row.reading not in evidence.everyone.returned]
         self.finding.breach(f"{evidence.name}: pending, and its source answered, yet not returned", dropped)
+        absent = [row for row in at_hand if row.reading not in evidence.own_sealed]
+        erased = [_name(row) for row in absent if self._has_room_for_all(row.mote, evidence.drone_at)]
+        self.finding.breach(f"{evidence.name}: its source had room to keep it, yet did not give it", erased)
+        untold = [row for row in at_hand if evidence.own_sealed.get(row.reading) and self._is_untold(row, at)]
+        self.finding.breach(f"{evidence.name}: sealed, and its sensor was never told", [*map(_name, untold)])
 
     def conclude(self) -> None:
         finding = self.finding
@@ -46,10 +59,8 @@ class NoLoss(Checker):
         early = [f"{_name(row)}, at hour {row.expired_at:.3f}" for row in accepted if self._is_early(row)]
         finding.breach(f"expired before {self.record.survey.window_hours} hours", early)
         unsettled = [row for row in accepted if min(row.sealed_at, row.expired_at) == math.inf]
-        finding.breach(
-            "neither sealed nor reported as expired in time",
-            [_name(row) for row in accepted if self._is_overdue(row)],
-        )
+        needless = [_name(row) for row in accepted if row.expired_at < math.inf and not self._gave_way(row)]
+        finding.breach("expired, though no new reading needed its room", needless)
         sealed = sum(row.sealed_at < math.inf for row in accepted)
         expired = len(accepted) - sealed - len(unsettled)
         finding.figures.update(offered=len(ledger), accepted=len(accepted), sealed=sealed, expired=expired)
@@ -67,33 +78,49 @@ class NoLoss(Checker):
         slack = TIME_GOOD_TO_HOURS + self.record.lag_hours
         return row.expired_at + crept + slack < row.at + self.record.survey.window_hours
 
-    def _is_overdue(self, row: LedgerRow) -> bool:
-        """It may be late by as long as its source was down, or the source's clock was set back.
-
-        A fate must be on flash before it is told, so it may also wait for the end of a flash's failure, but
-        for no longer than the flash has failed.
-        """
-        end = told = min(row.sealed_at, row.expired_at, self.record.hours)
-        for failure in sorted(self.history.faults_of(row.mote, FLASH_FAILURES), key=lambda one: -one.until):
-            if failure.at < end <= failure.until + _REPORT_HOURS:
-                end = failure.at
-        return self._is_late(row, end, self.history.keeping_time) or self._is_late(row, told, self.history.up)
-
-    def _is_late(self, row: LedgerRow, end: float, up: Mask) -> bool:
-        allowed = self.record.survey.window_hours + _REPORT_HOURS + self.record.lag_hours
-        if end - row.at <= allowed or self.history.may_have_lost(row.mote, row.at, end):
+    def _gave_way(self, row: LedgerRow) -> bool:
+        """Whether its source was offered another once it could expire, and was then short of room."""
+        offers, told = self._offers[row.mote], row.expired_at + self.record.lag_hours
+        latest = max(one.at for one in offers if one.at <= told or one is row)
+        if latest == row.at or self._is_early(row._replace(expired_at=min(latest, row.expired_at))):
             return False
+        since = latest - self.record.lag_hours
+        waiting = sum(
+            one.outcome != "refused" and one.at <= told and min(one.sealed_at, one.expired_at) >= since
+            for one in offers
+        )
+        return waiting >= self._pending_max or self._full_from[row.mote] <= told
+
+    def _has_room_for_all(self, mote: int, at: float) -> bool:
+        return len(self._offers[mote]) <= PENDING_MAX and at < self._full_from[mote]
+
+    def _is_untold(self, row: LedgerRow, at: float) -> bool:
+        """A source that goes down may not have had the time to tell."""
+        has_gone_down = any(fault.until >= at for fault in self.history.faults_of(row.mote, OUTAGES))
         return (
-            self._hours_up(row.mote, row.at, end, up)
-            > allowed + self.history.clocks.jumps(row.mote, row.at, end).back
+            row.sealed_at == math.inf and at + self.record.lag_hours < self.record.hours and not has_gone_down
         )
 
-    def _hours_up(self, mote: int, start: float, end: float, up: Mask) -> float:
-        """To the mote, the hours that a rollback undid are hours in which it was down."""
-        stretches = self.history.stretches(up[:, mote])
-        rollbacks = self.history.faults_of(mote, ["rollback"], end)
-        undone = sum(fault.at - fault.to for fault in rollbacks if fault.at >= start)
-        return sum(max(min(until, end) - max(at, start), 0) for at, until in stretches) - undone
+    @cached_property
+    def _offers(self) -> dict[int, list[LedgerRow]]:
+        offers = defaultdict(list)
+        for row in self.record.ledger:
+            offers[row.mote].append(row)
+        return offers
+
+    @cached_property
+    def _full_from(self) -> dict[int, float]:
+        """By mote: the start of the first hour at whose end its flash was nearly full."""
+        hours = defaultdict[int, float](lambda: math.inf)
+        for row in self.record.radio:
+            if row.flash_bytes >= _FULL_BYTES:
+                hours[row.mote] = min(hours[row.mote], row.hour)
+        return hours
+
+    @cached_property
+    def _pending_max(self) -> int:
+        config = self.record.survey.config_of(0)
+        return pending_max(PROTOCOLS[self.record.survey.protocol].shape(config).retention(config))
 
 
 def _name(row: LedgerRow) -> str:

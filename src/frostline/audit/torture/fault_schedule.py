@@ -64,7 +64,7 @@ class FaultSchedule:
             self.fly(self._instant())
 
     def add_long_partition(self) -> None:
-        """Cut a patch off for longer than the window, so that its readings expire."""
+        """Cut a patch off for longer than the window, so that its readings outwait it."""
         at = self._instant()
         self._fault(
             "partition", at, self._some(0.03, together=True), until=round(at + DEFAULT_WINDOW_HOURS + 4, 5)

@@ -13,7 +13,6 @@ from frostline.formats.batch import NAME_BYTES
 from frostline.formats.frames import SERIAL_MAX, RosterPart, RoundName
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.records import (
-    ANEW_S,
     KEY_BYTES,
     RECORDS,
     CodewordRecord,
@@ -29,19 +28,21 @@ from frostline.formats.records import (
     OwnerRecord,
     ReadingRecord,
     ReadingState,
-    SetBackRecord,
+    RefusalsRecord,
     StateRecord,
     SyncRecord,
 )
+from frostline.formats.refusals import parse_spells
 from frostline.formats.survey import BLOCK_BYTES
 from frostline.mote.storage.log import BLOCKS, FlashLog, footprint
 from frostline.mote.storage.overflow import Overflow
 from frostline.mote.storage.round_index import CODEWORD_HEAD_BYTES, RoundIndex, round_of
-from frostline.mote.time.clock import GAP_S, NEVER, Timestamp
+from frostline.mote.time.clock import NEVER, Timestamp
 
 # A small survey's log holds thousands of evicted rounds. A boot has no open codewords, and so room for some.
 EXTRA_ROUNDS_AT_BOOT = 320
-READINGS_MAX = 960  # its own; a finalised one makes way for a new one
+PENDING_MAX = 960
+READINGS_MAX = PENDING_MAX + 1  # its own. So a boot still finds the one that has just expired, and tells it
 _TIMESTAMP_LEAD_S = 3  # at most, of a timestamp on the whole seconds of monotonic time
 
 
@@ -82,6 +83,7 @@ class LogIndex:
         self.roster_parts: dict[tuple[int, int], int] = {}  # addresses, by version and part
         self.owner: OwnerRecord | None = None  # only a real device has one
         self.ids = 0  # as in its `IdsRecord`
+        self.refusals: list[tuple[int, int, int]] = []  # mote/refusals.py
         self.is_damaged = False  # at this boot, beyond what earlier ones found
         self.lost_until = NEVER  # repair/freshness.py
         self.serial = 0  # the highest of any round
@@ -90,10 +92,10 @@ class LogIndex:
         self._newest_replayed = NEVER  # of any round on flash, evicted or not
         self._owner_address = -1
         self._ids_address = -1
+        self._refusals_address = -1
         self._state_address = -1
         self._spare_state_address = -1  # of the newest that is in an earlier block
-        self._gaps_discounted = 0
-        self._known_links = 0  # the broken ones for which pending readings last began their window anew
+        self._gaps_before_state = 0
         self._has_gap_at_start = False
         self._has_former_state = False  # the last is of format 2
         self._has_known_damage = False  # in any state on flash
@@ -117,7 +119,7 @@ class LogIndex:
                     record = record.updated()
                 kinds.add(type(record))
                 if isinstance(record, StateRecord):
-                    self._discount_gaps(log, record.monotonic_s)
+                    self._gaps_before_state = log.gaps_passed
                     self._has_known_damage |= record.known_damage != 0
                     last = self.state
                     if last.known_damage != record.known_damage if last else DeploymentRecord not in kinds:
@@ -138,25 +140,7 @@ class LogIndex:
         Blocks are dropped only from a log that is nearly full.
         """
         may_have_dropped = self.is_damaged and self._has_gap_at_start and 2 * log.free_blocks < BLOCKS
-        return not self.state or self._has_gap_since_state(log) or may_have_dropped
-
-    def _has_gap_since_state(self, log: FlashLog) -> bool:
-        return log.gaps_passed > self._gaps_discounted
-
-    def _discount_gaps(self, log: FlashLog, monotonic_s: int) -> None:
-        """A gap in the log may have held `SetBackRecord`s, so pending readings do not age across it.
-
-        It lies between the last state and this time. A set-back in it may undo one step from before it.
-        """
-        if self._has_gap_since_state(log):
-            self._gaps_discounted = log.gaps_passed
-            span_s = monotonic_s - (self.state.monotonic_s if self.state else 0)
-            self.make_younger(monotonic_s + 1, max(span_s, 0) + GAP_S)
-
-    def make_younger(self, now: Timestamp, seconds: int) -> None:
-        self._uncounted_after = max(self._uncounted_after, now)
-        for reading in self.pending.values():
-            reading.created = max(reading.created, min(reading.created + seconds, now))
+        return not self.state or log.gaps_passed > self._gaps_before_state or may_have_dropped
 
     def accepted_since_vote(self) -> int:
         """For a boot: so many of its readings, at least, have yet to be counted (retention.py)."""
@@ -213,10 +197,6 @@ class LogIndex:
                 for at in range(0, len(keys), KEY_BYTES):
                     if reading := self.readings.get(keys[at : at + KEY_BYTES]):
                         self._set_state(reading, ReadingState(state))
-            case SetBackRecord(timestamp, seconds):
-                self.make_younger(timestamp, seconds)
-                if seconds > ANEW_S:
-                    self._known_links = seconds - ANEW_S
             case StateRecord():
                 if address // BLOCK_BYTES != self._state_address // BLOCK_BYTES:
                     self._spare_state_address = self._state_address
@@ -235,6 +215,9 @@ class LogIndex:
             case IdsRecord():
                 self.ids = record.ids
                 self._ids_address = address
+            case RefusalsRecord():
+                self.refusals = parse_spells(record.spells)
+                self._refusals_address = address
             case KeyRecord():
                 self.keys = record
                 self._keys_address = address
@@ -260,7 +243,9 @@ class LogIndex:
         self._set_state(reading, ReadingState(record.state))
 
     def _forget_one_finalised(self) -> None:
-        if old := next((old for old in self.readings.values() if old.state != ReadingState.PENDING), None):
+        """The oldest. A sealed one goes before any that has expired, since it is in codewords too."""
+        finalised = (one for one in self.readings.values() if one.state != ReadingState.PENDING)
+        if old := min(finalised, key=lambda one: (one.state, one.created), default=None):
             del self.readings[old.key]
 
     def _set_state(self, reading: OwnReading, state: ReadingState) -> None:

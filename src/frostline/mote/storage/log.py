@@ -180,7 +180,6 @@ class FlashLog:
         self._orphan_blocks = set(written) - in_use
         self._is_broken = False  # there are entries, and no header to place them
         self._has_lost_blocks = False
-        self.broken_links = 0  # a checksum of them, if any. The blocks after one may be of another history
         self.corrections = 0  # how often an entry has been read with a bit put right
         self.damage_sum = 0  # a checksum of the damage, by which a later boot can know it again
         self._summed_blocks = 0  # a bitmap of those that have a part in it
@@ -241,7 +240,6 @@ class FlashLog:
         """Every record with its address, oldest first. Afterwards `damaged` says whether something that had
         been synced may be lost."""
         sums_before: list[int] | None = None  # of the block before, unless that is known to be lost
-        is_end_damaged = False  # of that block, and so perhaps the very entry that the link names
         for number in self._numbers():
             damage_sum = self.damage_sum
             block = self._block(number)
@@ -249,12 +247,6 @@ class FlashLog:
             contents = _scan(block, number)
             if sums_before is not None and not self._follows(contents, number - 1, sums_before):
                 self._note_lost(number - 1)
-                if not (is_end_damaged and self._is_marked(number - 1, _NEXT_MARK)):
-                    self._note_broken_link(number, sums_before, contents.follows)
-            elif sums_before is not None and not (
-                self._has_header(number) or self._is_marked(number - 1, _NEXT_MARK)
-            ):
-                self._note_broken_link(number, sums_before, None)
             for first, end in contents.damage:
                 self._damaged_until = number * BLOCK_BYTES + first
                 stretch = self._damaged_until.to_bytes(8) + block[first:end].rstrip(b"\xff")
@@ -263,7 +255,6 @@ class FlashLog:
                 self.corrections += 1
                 self.damage_sum = crc32((number * BLOCK_BYTES + offset).to_bytes(8), self.damage_sum)
             sums_before = contents.sums if self._has_header(number) else None
-            is_end_damaged = any(first >= contents.end for first, _ in contents.damage)
             if sums_before is None:
                 self._note_lost(number)
             if self.damage_sum != damage_sum:  # its link may tell of the block before
@@ -281,10 +272,6 @@ class FlashLog:
         if contents.follows is not None:
             return contents.follows in sums_before
         return not contents.records or self._is_marked(before, _NEXT_MARK)
-
-    def _note_broken_link(self, number: int, sums_before: list[int], follows: int | None) -> None:
-        ends = number, (sums_before or [0])[-1], follows or 0
-        self.broken_links = crc32(b"".join([end.to_bytes(8) for end in ends]), self.broken_links) or 1
 
     def _note_lost(self, number: int) -> None:
         self._has_lost_blocks = True

@@ -2,7 +2,7 @@
 
 The log is a ring. When its oldest block must be erased, compaction writes whatever in it is still wanted
 again at the head. Pending readings, the roster, the mote's state and *pinned* codewords are always copied.
-Codewords known not to have sealed, and finalised readings, are copied only while the flash has slack. Pinned
+Codewords known not to have sealed, and finalised readings, are copied only while there is room. Pinned
 codewords go only when their whole round is evicted (retention.py), and the state on flash says how far
 eviction has gone before the erase is made. Copies from neighbours take their place in that order by their
 rounds' serials, and give way to the mote's own codewords whatever their age.
@@ -20,7 +20,6 @@ from frostline.errors import Malformed
 from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.frames import ACCEPTED_MAX, SERIAL_MAX, RosterPart, RoundName, in_groups
 from frostline.formats.records import (
-    ANEW_S,
     LOST_ROSTER,
     RECORDS,
     CodewordRecord,
@@ -31,12 +30,13 @@ from frostline.formats.records import (
     OutcomeRecord,
     ReadingRecord,
     ReadingState,
-    SetBackRecord,
+    RefusalsRecord,
     StateRecord,
     SyncRecord,
     to_signed,
     to_unsigned,
 )
+from frostline.formats.refusals import pack_spells
 from frostline.formats.survey import BLOCK_BYTES
 from frostline.mote.events import DamageFound, Telemetry
 from frostline.mote.ports import Flash
@@ -54,12 +54,12 @@ from frostline.mote.storage.retention import (
     SinceVisit,
 )
 from frostline.mote.storage.round_index import RoundIndex
-from frostline.mote.time.clock import GAP_S, LAST_S, NEVER, VISITS_MAX, Clock, Timestamp, Visit
+from frostline.mote.time.clock import LAST_S, NEVER, VISITS_MAX, Clock, Timestamp, Visit
 
-SAVE_EVERY_S = 6 * 60  # while it matters that a crash should lose little monotonic time
-SHORT_OUTAGE_S = 2 * SAVE_EVERY_S  # a boot so soon after the last save counts the time between
+SHORT_OUTAGE_S = 12 * 60  # a boot so soon after the last save counts the time between
 _SLACK_BELOW = 0.8  # of the capacity
 _CROWDED_ABOVE = 0.95  # beyond which compaction would copy nearly all that it erases
+_UNPROVEN_SHARE_MAX = 0.25  # so that word has time to cross the mesh before the room is gone
 _MONOTONIC_S_MAX = 2 * LAST_S  # a float much larger is too coarse for a timer to move on
 _NO_STATE = StateRecord(0, 0, 0, NEVER, NEVER, 0, 0, 0, ())
 
@@ -99,10 +99,8 @@ class Store(LogIndex):
         self._telemetry = telemetry
         self._flash = MonitoredFlash(flash, telemetry)
         self.is_failing = False  # when it was last put to the test
-        self.keeps_finalised = False  # while its host has nowhere else to keep their fates
         self.has_untold = True  # fates, which its host has yet to take. A boot tells them all again
         self._failures_tested = 0
-        self._owed_set_back: SetBackRecord | None = None  # which is in RAM alone
         self._log = FlashLog(self._flash)
         super().__init__(self._log, ROUNDS_MAX, retention.wanted_s, Overflow(self._read_overflow))
         self._block_sums = self._log.replayed_sums  # the boot has served as a scrub
@@ -110,14 +108,12 @@ class Store(LogIndex):
         state = self.state or _NO_STATE
         self.clock = self._resume_clock(state, hardware_s)
         self.booted_s = self.clock.monotonic_s
-        self.resumed_s = self.booted_s - state.monotonic_s  # which only the hardware clock says has passed
         self.remembers_since_s = self.booted_s  # every round that it has been in
         self.named_in: int | None = None  # the last live round that named it as a twin, unsurely
         is_in_doubt = self._may_lack_last_state(self._log) and not self.is_first_boot
         is_in_doubt |= self._has_former_state and self._may_have_lost_data(state)
         self.clock.is_in_doubt |= is_in_doubt
         self.roster_version = LOST_ROSTER if is_in_doubt else state.roster_version
-        self._discount_gaps(self._log, int(self.clock.monotonic_s))
         self.lost_until = max(
             self.lost_until, state.lost_until, self.clock.timestamp() if self.is_damaged else NEVER
         )
@@ -126,7 +122,6 @@ class Store(LogIndex):
         self.last_vote = state.last_vote
         self.frames = state.frames
         self.doubted_until = self.keys.doubted_until  # no neighbour is offered the rounds up to then
-        self.may_have_two_histories = self.is_damaged and self._log.broken_links not in (0, self._known_links)
         self.found_damage = self.is_damaged  # since the mote last began a repair
         may_have_newer_state = not self.state or self._log.is_damaged_after(self._state_address)
         self.has_stale_state = self.is_damaged and may_have_newer_state
@@ -134,7 +129,8 @@ class Store(LogIndex):
         self._since_visit = SinceVisit()
         self._outdated = NEVER  # the newest round that is, on a neighbour's word
         self._outdated_until_a_visit = NEVER  # likewise by the last flight's clock, which may prove wrong
-        self._down_s = hardware_s - to_signed(state.hardware_s) - self.resumed_s  # which ages leave out
+        resumed_s = self.booted_s - state.monotonic_s
+        self._down_s = hardware_s - to_signed(state.hardware_s) - resumed_s  # which ages leave out
         self._finish_boot()
 
     def _may_have_lost_data(self, former: StateRecord) -> bool:
@@ -166,26 +162,9 @@ class Store(LogIndex):
             self.is_damaged = True
             return Clock(hardware_s, start_s, state.setting)
         clock = Clock(hardware_s, monotonic_s, state.setting, visits)
-        if self.pending and visits:
-            with suppress(OSError, Malformed):  # or else they expire later
-                self._recall_gaps(clock)
         if self.state and elapsed_s <= -1:
             clock.set_back_s = -elapsed_s
         return clock
-
-    def _recall_gaps(self, clock: Clock) -> None:
-        """A visit saves the state just after its own record, and that shows the hardware clock then."""
-        visit = None
-        for _, raw in self._log.records():
-            if RECORDS.is_kind(raw, SyncRecord) or (visit and RECORDS.is_kind(raw, StateRecord)):
-                match RECORDS.unpack(raw):
-                    case SyncRecord(fields) if len(fields) >= len(Visit._fields):
-                        visit = Visit(*fields[-len(Visit._fields) :])
-                    case StateRecord() as state if visit:
-                        if visit in clock.visits and abs(state.monotonic_s - visit.timestamp) < GAP_S:
-                            gap_s = to_signed(state.hardware_s) - state.monotonic_s
-                            clock.gaps_at_visits_s.setdefault(visit.timestamp, gap_s)
-                        visit = None
 
     def _finish_boot(self) -> None:
         if self.is_damaged:
@@ -228,31 +207,9 @@ class Store(LogIndex):
             self.sync()
         self._enter(address, record)
 
-    def note_set_back(self, seconds: int) -> None:
-        """Pending readings become younger, also if the flash fails."""
-        record = SetBackRecord(self.clock.timestamp(), seconds)
-        if succeeds(partial(self.write, record)):
-            succeeds(self.sync)  # not the write again, since a boot counts every copy
-        else:
-            self.make_younger(*record)
-            owed_s = self._owed_set_back.seconds if self._owed_set_back else 0
-            total_s = max(owed_s, seconds) if max(owed_s, seconds) >= ANEW_S else owed_s + seconds
-            self._owed_set_back = record._replace(seconds=total_s)
-
-    def _append_owed_set_back(self) -> None:
-        """Before any state, or a boot would age the readings by its time, and know its damage."""
-        if self._owed_set_back:
-            self._append(self._owed_set_back)
-            self._owed_set_back = None
-
-    def begin_ages_anew(self) -> None:
-        """Also with nothing pending, so that a later boot knows these broken links again."""
-        self.note_set_back(ANEW_S + self._log.broken_links)
-
     def save_state(self) -> None:
         """The state is durable when this returns."""
         self._make_room()  # first, since that may lose something
-        self._append_owed_set_back()
         self.write(self._state_now(), sync=True)
 
     def save_setting(self) -> None:
@@ -281,6 +238,9 @@ class Store(LogIndex):
         if record != self._sync_record:
             self._outdated_until_a_visit = NEVER
             self.write(record)
+
+    def save_refusals(self) -> None:
+        self.write(RefusalsRecord(pack_spells(self.refusals)), sync=True)
 
     def disown(self, for_good: bool = True) -> None:
         """Seals may have counted another device under this id, so this flash vouches for nothing so far.
@@ -353,7 +313,6 @@ class Store(LogIndex):
             self._compact(self._log.oldest_block())
 
     def _compact(self, block: range) -> None:
-        self.forget_finalised()
         self.evict_overflow()
         self._evict_for(block)
         self._evict_for_unsealed(block)
@@ -361,7 +320,7 @@ class Store(LogIndex):
         has_slack = self._has_slack()
         self.overflow.move_out_of(block, self._append)
         self._move_rounds(block, has_slack)
-        self._move_readings(block, has_slack or self.has_untold)
+        self._move_readings(block, self.has_untold or self._live_bytes() <= _CROWDED_ABOVE * CAPACITY_BYTES)
         for key in [key for key, address in self.roster_parts.items() if address in block]:
             if part := self.roster_part(*key):
                 self.roster_parts[key] = self._append(part)
@@ -371,6 +330,8 @@ class Store(LogIndex):
             self._owner_address = self._append(self.owner)
         if self._ids_address in block:
             self._ids_address = self._append(IdsRecord(self.ids))
+        if self._refusals_address in block:
+            self._refusals_address = self._append(RefusalsRecord(pack_spells(self.refusals)))
         if self._keys_address in block:
             self._append(self.keys)  # twice, as it was written
             self._keys_address = self._append(self.keys)
@@ -384,7 +345,6 @@ class Store(LogIndex):
             self.sync()
 
     def _append_state(self) -> None:
-        self._append_owed_set_back()
         state = self._state_now()
         self._enter(self._append(state), state)
 
@@ -412,13 +372,6 @@ class Store(LogIndex):
             else:
                 del self.readings[reading.key]
                 self.pending.pop(reading.key, None)
-
-    def forget_finalised(self) -> None:
-        """Forget readings from before the window. If they sealed, they are in codewords like any others."""
-        for reading in [] if self.keeps_finalised or self.has_untold else list(self.readings.values()):
-            is_old = self.clock.age_s(reading.created) > self.retention.period_s
-            if is_old and reading.state != ReadingState.PENDING:
-                del self.readings[reading.key]
 
     # Reading. Damage is noticed here, and nothing damaged leaves.
 
@@ -644,20 +597,29 @@ class Store(LogIndex):
         return int(self.retention.outdated_s(self.clock, self._readings_since_visit))
 
     def last_outdated(self) -> RoundName | None:
-        """The newest of its own rounds that the mote's own evidence shows to have left the window."""
-        until = self._protected_by_own_evidence()
+        """The newest of its own rounds that is known to have left the window, also on a neighbour's word."""
+        until = max(self._protected_by_own_evidence(), self._outdated + 1)
         old = [(i.created, name) for name, i in self.rounds.items() if i.created < until and i.is_counted_on]
         return max(old)[1] if old else None
 
     def note_outdated(self, name: RoundName) -> None:
-        """A neighbour's tally or visits have shown that. This mote's stood still while it was down.
+        """Another mote's tally or visits have shown that. This mote may have been down, or off the route.
 
         The hardware clock must agree, so that no neighbour's clock alone costs this mote a round.
         """
         index = self.rounds.get(name)
-        if self.state and index and not index.is_copy and index.created <= self.booted_s:
-            by_clock = int(self.clock.monotonic_s + self._down_s - self.retention.period_s)
+        if self.state and index and not index.is_copy:
+            down_s = self._down_s if index.created <= self.booted_s else 0
+            by_clock = int(self.clock.monotonic_s + down_s - self.retention.period_s)
             self._outdated = max(self._outdated, min(index.created, by_clock))
+
+    def needs_word_of_outdated(self) -> bool:
+        """Whether rounds that only its own clock calls old take much of the room that is left."""
+        old = [
+            index for index in self.protected() if self.clock.age_s(index.created) > self.retention.wanted_s
+        ]
+        old_bytes = sum(index.pinned_bytes for index in old) + self.overflow.pinned_bytes
+        return old_bytes > max(_UNPROVEN_SHARE_MAX * self.room_bytes(), 0)
 
     def note_outdated_s(self, true_s: int) -> None:
         """The same by the drone's time, which needs no round in common. The wall clock must agree."""
@@ -757,12 +719,13 @@ class Store(LogIndex):
             self._evict(name)
 
     def _evict_for_unsealed(self, block: range) -> None:
-        """Rounds that have left the window make way for this block's unsealed ones, which hold readings.
+        """Rounds that have left the window make way for this block's unsealed ones, and its own readings.
 
         Those that are long past leave slack. The others go only if the unsealed ones would be dropped.
         """
         young = filter(self._may_hold_pending, self.rounds.values())
-        if any(at in block for index in young for at in index.addresses.values()):
+        has_own = any(reading.address in block for reading in self.readings.values())
+        if has_own or any(at in block for index in young for at in index.addresses.values()):
             protected_from = self._protected_from()
             for name in sorted(self.rounds, key=lambda name: self.rounds[name].created):
                 created = self.rounds[name].created

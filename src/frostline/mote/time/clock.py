@@ -53,7 +53,6 @@ class Clock:
         "_sampled",
         "correction_s",
         "gap_s",
-        "gaps_at_visits_s",
         "is_in_doubt",
         "monotonic_s",
         "set_back_s",
@@ -66,7 +65,6 @@ class Clock:
     ) -> None:
         self.monotonic_s = monotonic_s
         self.gap_s = hardware_s - monotonic_s  # the hardware clock's lead on monotonic time
-        self.gaps_at_visits_s: dict[Timestamp, float] = {}  # what that was then, oldest first, if it is known
         self.slipped_s = 0.0  # of monotonic time, which the radio has shown to be small jumps; timers omit it
         self.set_back_s = 0.0  # by the hardware clock, since the mote last allowed for that
         # It is in doubt from a boot that may have lost the last correction, until the drone gives another.
@@ -97,12 +95,6 @@ class Clock:
         self.set_back_s += max(-step_s, 0)
         return False
 
-    def catch_up(self, seconds: float) -> None:
-        """So much of a gap was time that passed. No timer comes the sooner for it."""
-        self.monotonic_s += seconds
-        self.slipped_s += seconds
-        self.gap_s -= seconds
-
     def timestamp(self, ago_s: float = 0.0) -> Timestamp:
         """It is rounded up, so that ages are rounded down. The present is later than the last `sample`."""
         return max(int(self.monotonic_s - ago_s), NEVER if ago_s else self._sampled) + 1
@@ -132,7 +124,6 @@ class Clock:
             # A visit dated after this one was misdated. The last is kept, in case it is this one that is.
             self.visits[:-1] = [old for old in self.visits[:-1] if old.latest_s <= latest_s]
             self.visits.append(Visit(latest_s - earliest_s, sample.timestamp, latest_s))
-            self.gaps_at_visits_s[sample.timestamp] = sample.hardware_s - sample.monotonic_s
 
     def date_earlier(self, timestamp: Timestamp, latest_s: int) -> None:
         """Between the last two visits, true time at this timestamp was at most that. It counts as one."""
@@ -154,8 +145,6 @@ class Clock:
             if visits[gone + 1].latest_s >= self.visited_s - window_s:
                 gone = min(others, key=lambda place: visits[place + 1].latest_s - visits[place - 1].latest_s)
             del visits[gone]
-        dated = [visit.timestamp for visit in visits]
-        self.gaps_at_visits_s = {at: gap_s for at, gap_s in self.gaps_at_visits_s.items() if at in dated}
 
     @property
     def visited_s(self) -> int:
@@ -176,16 +165,6 @@ class Clock:
     def age_at_last_visit_s(self, timestamp: Timestamp) -> float:
         """At least this long had passed by then, whatever this mote's clock did. Negative if unknown."""
         return self.visited_s - self.latest_s(timestamp) if self._visit_after(timestamp) else -inf
-
-    def best_age_s(self, timestamp: Timestamp) -> float:
-        """As `age_s`, with a sleep that both the hardware clock and the visits show. Either may be wrong."""
-        gap_then_s = next((gap_s for at, gap_s in self.gaps_at_visits_s.items() if timestamp <= at), inf)
-        slept_s = self.gap_s - gap_then_s
-        # No sleep outlasts a survey. That is a board which was at 1970, and has been set.
-        by_hardware_s = self.age_s(timestamp) + (slept_s if slept_s < LAST_S else 0)
-        since_visit_s = self.monotonic_s - self.visits[-1].timestamp if self.visits else 0
-        by_visits_s = self.age_at_last_visit_s(timestamp) + since_visit_s
-        return max(self.age_s(timestamp), min(by_hardware_s, by_visits_s))
 
     def _visit_after(self, timestamp: Timestamp) -> Visit | None:
         return next((visit for visit in self.visits if timestamp <= visit.timestamp), None)

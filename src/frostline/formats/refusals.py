@@ -1,0 +1,23 @@
+"""When a mote has refused readings, and how many: as it keeps that on flash, and as it tells the drone."""
+
+from frostline.errors import Malformed
+from frostline.formats.frames import in_groups
+from frostline.formats.packing import pack_integers, unpack_integers
+
+SPELLS_MAX = 4  # the 64 KB of RAM has room for no more
+
+
+def pack_spells(spells: list[tuple[int, int, int]]) -> bytes:
+    """Each is the time of its first refusal, that of its last, and their number."""
+    return b"".join([pack_integers(spell) for spell in spells])
+
+
+def parse_spells(raw: bytes) -> list[tuple[int, int, int]]:
+    """They are in order, and do not overlap."""
+    spells = [(first_s, last_s, count) for first_s, last_s, count in in_groups(unpack_integers(raw), 3)]
+    ended_s = -1
+    for first_s, last_s, count in spells:
+        if not (ended_s < first_s <= last_s and count) or len(spells) > SPELLS_MAX:
+            raise Malformed("spells of refusals are empty, out of order or too many")
+        ended_s = last_s
+    return spells
