@@ -1,7 +1,7 @@
 """When a mote has refused readings, and how many: as it keeps that on flash, and as it tells the drone."""
 
-from frostline.errors import Malformed
 from frostline.formats.frames import in_groups
+from frostline.formats.malformed import Malformed
 from frostline.formats.packing import pack_integers, unpack_integers
 
 SPELLS_MAX = 4  # the 64 KB of RAM has room for no more
