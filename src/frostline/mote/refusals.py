@@ -15,7 +15,7 @@ _APART_S = HOUR_S + HOUR_S // 2  # so that a sensor which offers once an hour ma
 def with_refusal(spells: list[tuple[int, int, int]], at_s: float) -> list[tuple[int, int, int]]:
     """The time is the one that the reading would have had, so a wrong clock can make it any."""
     second = int(min(max(at_s, 0), LAST_S))
-    spells = sorted(spells + [(second, second, 1)])  # noqa: RUF005 (MicroPython has no star in a list)
+    spells = sorted(spells + [(second, second, 1)])
     while len(spells) > 1:
         apart_s, place = min([(spells[at + 1][0] - spells[at][1], at) for at in range(len(spells) - 1)])
         if apart_s > _APART_S and len(spells) <= SPELLS_MAX:
