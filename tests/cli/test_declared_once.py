@@ -143,7 +143,7 @@ def test_a_real_mote_takes_a_loggers_file_at_the_surveys_depths(tmp_path: Path) 
 def test_a_file_that_is_broken_off_says_where_to_go_on(tmp_path: Path, monkeypatch, failure, status) -> None:
     (tmp_path / "logger.csv").write_text("time,0\n2026-08-01T06:00,1\n2026-08-01T07:00,2\n")
 
-    def take_only_the_first(_: Sensor, payload: bytes, _timeout_s: float) -> str:
+    def take_only_the_first(_: Sensor, payload: bytes, _timeout_s: float, **_options: object) -> str:
         if ProbeLayout([0]).unpack(payload).time != START:
             raise failure("no")
         return "id"
@@ -159,7 +159,9 @@ def test_a_file_that_is_broken_off_says_where_to_go_on(tmp_path: Path, monkeypat
 def test_so_does_one_for_a_live_mesh(tmp_path: Path, monkeypatch, failure) -> None:
     (tmp_path / "logger.csv").write_text("time,0\n2026-08-01T06:00,1\n2026-08-01T07:00,2\n")
 
-    def take_only_the_first(_: live.LiveMesh, _mote: int, payload: bytes, _limit_s: float) -> SimpleNamespace:
+    def take_only_the_first(
+        _: live.LiveMesh, _mote: int, payload: bytes, _limit_s: float, **_options: object
+    ) -> SimpleNamespace:
         if ProbeLayout([0]).unpack(payload).time != START:
             raise failure
         return SimpleNamespace(id="id")

@@ -57,7 +57,10 @@ def test_readings_that_are_lost_or_still_on_their_mote_are_counted_and_on_no_lin
 
 
 @pytest.mark.parametrize("kind", ["partition", "crash"], ids=["expired", "refused"])
-def test_a_mote_whose_series_has_holes_is_not_called_all_sealed(tmp_path: Path, kind: str) -> None:
+def test_a_mote_whose_series_has_holes_is_not_called_all_sealed(
+    tmp_path: Path, monkeypatch, kind: str
+) -> None:
+    monkeypatch.setattr("frostline.mote.source.pending_max", lambda _: 4)  # so that new ones need the room
     fault = {"kind": kind, "at": 1, "until": 6, "motes": [0]}
     settings = {"motes": 12, "neighbours": 11, "readings_per_hour": 12, "quorum": 5, "holders": 3}
     play_mesh(tmp_path, fault=[fault], hours=9, window_hours=3, **settings)
@@ -65,7 +68,7 @@ def test_a_mote_whose_series_has_holes_is_not_called_all_sealed(tmp_path: Path, 
     holes = [row for row in ledger if row["expired_at"] or row["outcome"] != "accepted"]
     history = Watched(tmp_path).watcher.view().mesh.history
     sealed_at = max(float(row["sealed_at"] or 0) for row in ledger)
-    assert holes
+    assert holes and any(row["expired_at"] for row in holes) == (kind == "partition")
     assert (
         STATES[states_at(history, Readings(history.record), sealed_at + 1e-3)[0]].label == "some never sealed"
     )

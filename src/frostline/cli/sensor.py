@@ -4,6 +4,7 @@ import os
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from typing import Any
 
 import click
@@ -104,7 +105,9 @@ def _submit_profiles(
         found = client.status(limit_s(timeout_s))
     mote = str(client.socket.resolve()), found.get("survey"), found.get("start_unix_s"), found["mote"]
     file = logger_file(path, found.get("depths_m", ()), mote, of_csv)  # a daemon of 0.2.0 tells no depths
-    source = Source(found["mote"], client.submit, client.wait, (NotAccepted, NoReply))
+    source = Source(
+        found["mote"], partial(client.submit, will_retry=True), client.wait, (NotAccepted, NoReply)
+    )
     with _asking(lambda: f"; {file.describe_taken()}"):
         if of_csv["follow"]:
             file.follow(source, as_json)
