@@ -1,0 +1,68 @@
+"""How one record lies on flash: a flag, a length, the record and a CRC-32.
+
+The checksum also covers a *seed*, which says where the entry belongs. So bytes that are left from an earlier
+use of a block, or are quoted inside another record, are never taken for an entry. It does not cover the flag,
+which is written blank and may be set later.
+"""
+
+from frostline.coding.primitives import crc32
+
+RECORD_BYTES_MAX = 250
+OVERHEAD_BYTES = 6
+ENTRY_BYTES_MAX = RECORD_BYTES_MAX + OVERHEAD_BYTES
+CHECK_BYTES = 4
+FLAG_SET = b"\x00"
+
+_RESIDUE = 0x2144DF1C  # the CRC-32 of any message followed by its own CRC-32
+_POLYNOMIAL = 0xEDB88320  # of CRC-32, lowest power first. It is the syndrome of a flip in the very last bit
+
+
+def pack(record: bytes, seed: int) -> bytes:
+    """The entry without its flag."""
+    body = bytes((len(record),)) + record
+    return body + crc32(body, seed).to_bytes(CHECK_BYTES, "little")
+
+
+def is_set(flag: int) -> bool:
+    """Seven of its bits must say so. Damage then sets the flag of a readable entry less than once in 2³²."""
+    return flag & (flag - 1) == 0
+
+
+def unpack(data: bytes, seed: int) -> bytes | None:
+    """The record of the intact entry with which `data` begins."""
+    length = data[1]
+    end = length + OVERHEAD_BYTES
+    if 0 < length <= RECORD_BYTES_MAX and end <= len(data) and crc32(data[1:end], seed) == _RESIDUE:
+        return data[2 : end - CHECK_BYTES]
+    return None
+
+
+def mend(data: bytes, seed: int) -> bytes | None:
+    """The same with one flipped bit put right. Noise passes for that 5 times in 10 million."""
+    length = data[1]
+    end = length + OVERHEAD_BYTES
+    if 0 < length <= RECORD_BYTES_MAX and end <= len(data):
+        bit = flipped_bit(crc32(data[1:end], seed) ^ _RESIDUE, length + CHECK_BYTES)
+        if bit is not None:
+            mended = bytearray(data[2:end])
+            mended[bit >> 3] ^= 1 << (bit & 7)
+            return bytes(mended[:length])
+    for place in range(8):
+        record = unpack(bytes((0, length ^ 1 << place)) + data[2:], seed)
+        if record:
+            return record
+    return None
+
+
+def flipped_bit(syndrome: int, size: int) -> int | None:
+    """Which one bit of the last `size` bytes would explain the syndrome, if any.
+
+    A CRC is linear, so a flip changes it by an amount that depends only on its distance from the end. A table
+    of those amounts would be quicker, but it would have 2,032 entries, and damage is rare.
+    """
+    change = _POLYNOMIAL
+    for bit in range(8 * size - 1, -1, -1):
+        if change == syndrome:
+            return bit
+        change = change >> 1 ^ _POLYNOMIAL if change & 1 else change >> 1
+    return None

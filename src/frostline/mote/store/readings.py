@@ -1,0 +1,127 @@
+"""The mote's own readings. An entry's flag says that its reading is sealed.
+
+A record is the minute of its acceptance, the reading's head and MAC, and its payload without trailing zeros.
+RAM has only a count of the pending for each segment. Every reading before `settled` is final, and its sensor
+has been told, so a boot reads only those from there on.
+"""
+
+from collections.abc import Iterator
+
+from frostline.mote.store.entry import OVERHEAD_BYTES
+from frostline.mote.store.stream import Entry, Segment, Stream
+
+_HEAD_BYTES = 10  # of a reading, before its payload (formats/reading.py)
+_PAYLOAD_BYTES = 64
+_MAC_BYTES = 4
+_MINUTE_BYTES = 2
+_MINUTES = 1 << 8 * _MINUTE_BYTES
+_PAYLOAD_START = _MINUTE_BYTES + _HEAD_BYTES + _MAC_BYTES
+READING_FOOTPRINT = _PAYLOAD_START + _PAYLOAD_BYTES + OVERHEAD_BYTES  # at most
+
+
+def record_of(raw: bytes, now_s: int) -> bytes:
+    minute = (now_s // 60 % _MINUTES).to_bytes(_MINUTE_BYTES, "big")
+    return minute + raw[:_HEAD_BYTES] + raw[-_MAC_BYTES:] + raw[_HEAD_BYTES:-_MAC_BYTES].rstrip(b"\0")
+
+
+def reading_in(record: bytes) -> bytes:
+    head_end = _MINUTE_BYTES + _HEAD_BYTES
+    payload = (record[_PAYLOAD_START:] + bytes(_PAYLOAD_BYTES))[:_PAYLOAD_BYTES]
+    return record[_MINUTE_BYTES:head_end] + payload + record[head_end:_PAYLOAD_START]
+
+
+def age_s(record: bytes, now_s: int) -> int:
+    """To a minute. It starts again after 45 days, so it may only say which readings are urgent."""
+    return (now_s // 60 - int.from_bytes(record[:_MINUTE_BYTES], "big")) % _MINUTES * 60
+
+
+class Readings:
+    """Three positions divide the stream. The store keeps them in a register."""
+
+    def __init__(self, stream: Stream, settled: int, expired: int, fetched: int) -> None:
+        self.stream = stream
+        # A lost block may have taken the stream back to before any of them.
+        self.settled = min(settled, stream.end)
+        self.expired = min(expired, stream.start_of(stream.segments[-1]) if stream.segments else 0)
+        self.fetched = min(fetched, stream.end)  # the drone has archived all before this
+        self._pending: dict[int, int] = {}  # by the number of a segment
+        self._all_pending: set[int] = set()  # segments that were found to have nothing sealed
+        for one in stream.entries(max(self.settled, self.expired)):
+            if one.record and not one.is_flagged:
+                self._count(one.position, 1)
+
+    def _count(self, position: int, more: int) -> None:
+        number = position // self.stream.segment_bytes
+        self._pending[number] = self._pending.get(number, 0) + more
+        if self._pending[number] <= 0:
+            del self._pending[number]
+
+    @property
+    def pending_count(self) -> int:
+        return sum(self._pending.values())
+
+    def pending_in(self, segment: Segment) -> int:
+        return self._pending.get(segment.number, 0)
+
+    def add(self, record: bytes, now_s: int) -> int:
+        position = self.stream.append(record, now_s)
+        self._count(position, 1)
+        return position
+
+    def seal(self, position: int) -> bytes | None:
+        """Return its record, unless it was no longer pending."""
+        one = self.stream.entry_at(position) if position >= self.expired else None
+        if not one or one.is_flagged or not self.stream.set_flag(position):
+            return None
+        self._count(position, -1)
+        self._all_pending.discard(position // self.stream.segment_bytes)
+        return one.record
+
+    def pending(self, start: int = 0, skips_unread: bool = True) -> Iterator[Entry]:
+        """From that position on, oldest first."""
+        size = self.stream.segment_bytes
+        for number in sorted(self._pending):
+            first = max(number * size, start, self.settled)
+            for one in self.stream.entries(first, (number + 1) * size, skips_unread):
+                if one.record and not one.is_flagged:
+                    yield one
+
+    def advance_settled(self) -> None:
+        """The sensor has been told of every seal so far."""
+        first = self.stream.end
+        for one in self.pending(skips_unread=False):
+            first = one.position
+            break
+        self.settled = first
+        for number in [number for number in self._pending if first >= self.stream.end]:
+            del self._pending[number]  # they were damaged
+
+    def entries_of(self, segment: Segment) -> Iterator[Entry]:
+        start = self.stream.start_of(segment)
+        return (one for one in self.stream.entries(start, start + self.stream.segment_bytes) if one.record)
+
+    def has_sealed(self, segment: Segment) -> bool:
+        """Whether to drop it would give room, once its pending readings have been written again."""
+        if segment.number in self._all_pending:
+            return False
+        if not self.pending_in(segment) or any(one.is_flagged for one in self.entries_of(segment)):
+            return True
+        self._all_pending.add(segment.number)
+        return False
+
+    def drop_sealed(self, segment: Segment, now_s: int) -> None:
+        """A power cut may leave a pending reading twice, and each then seals by itself."""
+        for one in self.entries_of(segment) if self.pending_in(segment) else ():
+            if not one.is_flagged and one.position >= self.settled:
+                self.add(one.record, now_s)
+        self.drop(segment)
+
+    def expire(self, segment: Segment) -> None:
+        """It is the oldest. Its readings stay on flash until it is dropped, but are no longer pending."""
+        self.expired = self.stream.start_of(segment) + self.stream.segment_bytes
+        self._pending.pop(segment.number, None)
+
+    def drop(self, segment: Segment) -> None:
+        self._pending.pop(segment.number, None)
+        self._all_pending.discard(segment.number)
+        self.stream.drop(segment)

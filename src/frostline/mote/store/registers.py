@@ -1,0 +1,72 @@
+"""Small values, of which only the newest of each kind counts. RAM has them all.
+
+Each block of their stream begins with a copy of every one, so a boot reads only its last few. An entry's flag
+is set once it is durable, which tells damage from a torn write.
+"""
+
+from frostline.mote.store.chip import BLOCK_BYTES, Chip
+from frostline.mote.store.stream import LOSS, Stream
+
+# The kinds. A value's record is that byte and then the value.
+STATE = 0
+MARKS = 1
+HINT = 2
+KEYS = 3
+OWNER = 4
+IDS = 5
+SPREAD = 6
+DEPLOYED = 7  # all that is on a new mote's flash, so that blank flash always means a wipe
+REFUSALS = 8
+
+SEGMENTS_KEPT = 2  # so that each value outlasts the loss of any one
+_BLOCKS_READ = 3  # the newest may have been cut short in its copying, and the one before may be lost
+
+
+class Registers:
+    def __init__(self, chip: Chip, stream: Stream) -> None:
+        self._chip = chip
+        self._stream = stream
+        self._values: dict[int, bytes] = {}
+        self._blocks: dict[int, int] = {}  # by kind: in which its value was last written
+        self._stale: list[int] = []
+        self.is_damaged = False  # as the boot found it, in the blocks that it read
+        self._load()
+
+    def _load(self) -> None:
+        stream = self._stream
+        oldest = stream.start_of(stream.segments[0]) if stream.segments else 0
+        for one in stream.entries(max((stream.end // BLOCK_BYTES - _BLOCKS_READ + 1) * BLOCK_BYTES, oldest)):
+            if one.before == LOSS:
+                self._stale, self._blocks, self.is_damaged = list(self._values), {}, True
+            if one.record:
+                kind = one.record[0]
+                self._values[kind], self._blocks[kind] = one.record[1:], one.position // BLOCK_BYTES
+                self._stale = [other for other in self._stale if other != kind]
+
+    def get(self, kind: int) -> bytes:
+        """It is empty if there is none."""
+        return self._values.get(kind, b"")
+
+    def may_be_stale(self, kind: int) -> bool:
+        """Whether the boot found damage that may have been a newer value, or the only one."""
+        return kind in self._stale or (self.is_damaged and kind not in self._values)
+
+    def put(self, kind: int, value: bytes) -> None:
+        """It is durable when this returns. If this raises `OSError`, a boot finds the old value or this."""
+        self._write(kind, value)
+        self._values[kind] = value
+        while owed := [other for other in self._values if self._blocks.get(other) != self._newest]:
+            self._write(min(owed), self._values[min(owed)])
+        while len(self._stream.segments) > SEGMENTS_KEPT:
+            self._stream.drop(self._stream.segments[0])
+
+    @property
+    def _newest(self) -> int:
+        return self._stream.end // BLOCK_BYTES
+
+    def _write(self, kind: int, value: bytes) -> None:
+        stream = self._stream
+        if not self._chip.free and len(stream.segments) > 1 and stream.needs_segment(1 + len(value)):
+            stream.drop(stream.segments[0])
+        stream.set_flag(stream.append(bytes((kind,)) + value, 0))
+        self._blocks[kind] = self._newest

@@ -1,0 +1,58 @@
+"""What a window of shares takes of the flash, and what that leaves for thick shares and for readings.
+
+No clock can be trusted to say that a page has left the window. So the flash is kept from filling within one:
+each fresh reading that a page brings *earns* the bytes that it takes in fair weather, and what pages take
+beyond their earnings is their *excess*. While the excess of all pages on flash is under `spare_bytes`, a full
+flash holds a window's readings, and its oldest page is older than that whatever any clock said.
+"""
+
+from frostline.mote.store.chip import BLOCK_BYTES, ROOM_END, ROOM_START, SEGMENTS
+from frostline.mote.store.entry import ENTRY_BYTES_MAX
+from frostline.mote.store.readings import READING_FOOTPRINT
+from frostline.mote.store.registers import SEGMENTS_KEPT
+
+HOUR_S = 3600
+DATA_SEGMENTS = SEGMENTS - SEGMENTS_KEPT - 2  # one is the roster's, and one stays free for whatever must move
+READING_SEGMENTS_MIN = 4  # that pages of the window never take
+RECORD_HEAD_BYTES = 21  # of a share's entry: its framing, kind and name, and the usual head of a share
+PAGE_BYTES_MIN = 48  # that any page with a fresh reading earns, or a light load would run up an excess
+_MARGIN_HOURS = 2  # beyond the window: the hour in which it begins, and a flight's length
+_BLOCK_ROOM_BYTES = ROOM_END - ROOM_START - ENTRY_BYTES_MAX // 2  # no entry spans two blocks
+_SPARE_HOURS_MIN = 12  # promise 2 asks for so many beyond the window
+_PAGES_IN_TEN_HOURS = 11
+
+
+class Room:
+    """`batch_bytes` is what a mote stores of a full batch in fair weather, which has `batch_readings`."""
+
+    def __init__(
+        self, flash_bytes: int, window_s: int, readings_per_hour: int, batch_readings: int, batch_bytes: int
+    ) -> None:
+        self.flash_bytes = flash_bytes
+        self.kept_s = window_s + _MARGIN_HOURS * HOUR_S
+        self.batch_bytes = batch_bytes
+        self.segment_bytes = flash_bytes // BLOCK_BYTES // SEGMENTS * _BLOCK_ROOM_BYTES  # of entries
+        self._readings_per_hour = readings_per_hour
+        sums_bytes = -(-readings_per_hour * batch_bytes // batch_readings)
+        heads = 1 + sums_bytes // ENTRY_BYTES_MAX
+        page_bytes = heads * RECORD_HEAD_BYTES + batch_bytes // 2  # its last batch is rounded up
+        self.hour_bytes = max(sums_bytes + page_bytes * _PAGES_IN_TEN_HOURS // 10, 2 * PAGE_BYTES_MIN)
+        hours = self.kept_s // HOUR_S
+        left = self._shared_bytes - hours * self.hour_bytes
+        self.pending_max = max(left, READING_SEGMENTS_MIN * self.segment_bytes) // READING_FOOTPRINT
+        # Thick shares mean that readings seal, so the two are never at their worst for one whole window.
+        pending_bytes = min(hours * READING_FOOTPRINT * 2 // 3, left // 2)
+        self.spare_bytes = max(left - max(pending_bytes, READING_SEGMENTS_MIN * self.segment_bytes), 0)
+
+    @property
+    def _shared_bytes(self) -> int:
+        """Each of the two streams has a segment that is only partly written."""
+        return (DATA_SEGMENTS - 1) * self.segment_bytes
+
+    def earned_bytes(self, fresh_readings: int) -> int:
+        by_rate = fresh_readings * self.hour_bytes // self._readings_per_hour
+        return max(by_rate, PAGE_BYTES_MIN) if fresh_readings else 0
+
+    def longest_window_hours(self) -> int:
+        page_bytes = self._shared_bytes - READING_SEGMENTS_MIN * self.segment_bytes
+        return page_bytes // self.hour_bytes - _MARGIN_HOURS - _SPARE_HOURS_MIN

@@ -1,0 +1,194 @@
+"""A mote's four streams, and the one order in which room is made (promise 3).
+
+From before the window go the sealed readings that the drone has fetched, then pages, then the other sealed
+readings, and then the pending, which expire. Within the window only sealed readings go. Nothing goes until
+its room is wanted.
+"""
+
+from collections.abc import Callable, Iterator
+from typing import TYPE_CHECKING
+
+from frostline.formats.malformed import Malformed
+from frostline.formats.packing import pack_integers, unpack_integers
+from frostline.mote.store import registers
+from frostline.mote.store.chip import SEGMENTS, Chip
+from frostline.mote.store.entry import OVERHEAD_BYTES
+from frostline.mote.store.readings import READING_FOOTPRINT, Readings, record_of
+from frostline.mote.store.registers import Registers
+from frostline.mote.store.room import DATA_SEGMENTS, READING_SEGMENTS_MIN, Room
+from frostline.mote.store.stream import Entry, Segment, Stream
+
+if TYPE_CHECKING:
+    from frostline.mote.ports import Flash
+
+_REGISTERS, _PAGES, _READINGS, _ROSTER = range(4)
+_MARKS = 4
+_EXCESS_WRAPS = 1 << 29  # the count runs on for ever, and only differences of it matter
+_FREE_MIN = 2  # before a stream of data may take one
+
+
+class NoRoom(Exception):
+    """All that could make way is of the window."""
+
+
+def deploy(flash: "Flash", flash_bytes: int) -> None:
+    """Make blank flash that of a new mote."""
+    chip = Chip(flash, flash_bytes, lambda _: None)
+    chip.free = [0]
+    Registers(chip, Stream(chip, _REGISTERS)).put(registers.DEPLOYED, b"\x01")
+
+
+class Store:
+    """`now_s` is always the mote's monotonic time. Any call may raise `OSError`, and so may a boot."""
+
+    def __init__(self, flash: "Flash", room: Room, on_failure: Callable[[str], None]) -> None:
+        self.room = room
+        self.chip = chip = Chip(flash, room.flash_bytes, on_failure)
+        streams = [Stream(chip, kind) for kind in (_REGISTERS, _PAGES, _READINGS, _ROSTER)]
+        for place in range(SEGMENTS):
+            header = chip.header_in(place)
+            if header and header.stream < len(streams):
+                streams[header.stream].claim(place, header)
+            else:
+                chip.free.append(place)
+        for stream in streams:
+            stream.find_head()
+        self.registers = Registers(chip, streams[_REGISTERS])
+        self.pages = streams[_PAGES]
+        self.roster = streams[_ROSTER]
+        settled, expired, fetched, excess = self._saved_marks()
+        self.pages.note = excess
+        self.readings = Readings(streams[_READINGS], settled, expired, fetched)
+        self.newest_stamp_s = max([0] + [one.stamp_s for stream in streams for one in stream.segments[-1:]])
+        self.has_data = any([stream.segments for stream in streams[_PAGES:]])
+
+    def _saved_marks(self) -> tuple[int, ...]:
+        """Marks that may be of another history than the readings would hide pending ones."""
+        try:
+            marks = unpack_integers(self.registers.get(registers.MARKS))
+        except Malformed:
+            marks = ()
+        if len(marks) == _MARKS and not self.registers.is_damaged:
+            return marks
+        return 0, 0, 0, self.pages.segments[-1].note if self.pages.segments else 0
+
+    def save_marks(self) -> None:
+        readings = self.readings
+        marks = pack_integers((readings.settled, readings.expired, readings.fetched, self.pages.note))
+        if marks != self.registers.get(registers.MARKS):
+            self.registers.put(registers.MARKS, marks)
+
+    # Writing. Each may raise `NoRoom`.
+
+    def add_reading(self, raw: bytes, now_s: int) -> int:
+        record = record_of(raw, now_s)
+        if self._pending_of_window(now_s) >= self.room.pending_max:
+            raise NoRoom
+        self._make_room(self.readings.stream, len(record), now_s)
+        return self.readings.add(record, now_s)
+
+    def add_to_pages(self, record: bytes, now_s: int) -> int:
+        if self.pages.needs_segment(len(record)) and self._page_segments_left(now_s) <= 0:
+            raise NoRoom
+        self._make_room(self.pages, len(record), now_s)
+        position = self.pages.append(record, now_s)
+        self._add_excess(len(record) + OVERHEAD_BYTES)
+        return position
+
+    def add_to_roster(self, record: bytes, now_s: int) -> int:
+        """It takes the last free segment if it must, since a roll call may be what ends the want of room."""
+        while self.roster.needs_segment(len(record)) and len(self.chip.free) < _FREE_MIN:
+            if not self._reclaim(now_s):
+                break
+        return self.roster.append(record, now_s)
+
+    # What pages may take
+
+    def note_fresh(self, readings: int) -> None:
+        """The last page brought so many that no earlier one had."""
+        self._add_excess(-self.room.earned_bytes(readings))
+
+    def _add_excess(self, size: int) -> None:
+        self.pages.note = (self.pages.note + size) % _EXCESS_WRAPS
+
+    def spare_bytes(self) -> int:
+        """How much more pages may take than they earn."""
+        since = self.pages.note - self.pages.segments[0].note if self.pages.segments else 0
+        excess = (since + _EXCESS_WRAPS // 2) % _EXCESS_WRAPS - _EXCESS_WRAPS // 2
+        return max(self.room.spare_bytes - excess, 0)
+
+    def page_room_bytes(self, now_s: int) -> int:
+        """At least so much more fits beside the pages of the window."""
+        in_newest = -self.pages.end % self.pages.segment_bytes * self.room.segment_bytes
+        left = max(self._page_segments_left(now_s), 0)
+        return left * self.room.segment_bytes + in_newest // self.pages.segment_bytes
+
+    def _page_segments_left(self, now_s: int) -> int:
+        pending = 1 + self._pending_of_window(now_s) * READING_FOOTPRINT // self.room.segment_bytes
+        kept = sum([not self._is_old(self.pages, one, now_s) for one in self.pages.segments])
+        return DATA_SEGMENTS - max(pending, READING_SEGMENTS_MIN) - kept
+
+    def _pending_of_window(self, now_s: int) -> int:
+        readings, stream = self.readings, self.readings.stream
+        held = [one for one in stream.segments if readings.pending_in(one)]
+        return sum([readings.pending_in(one) for one in held if not self._is_old(stream, one, now_s)])
+
+    def _is_old(self, stream: Stream, segment: Segment, now_s: int) -> bool:
+        return stream.age_s(segment, now_s) > self.room.kept_s
+
+    # Erasure
+
+    def _make_room(self, stream: Stream, record_bytes: int, now_s: int) -> None:
+        """A segment that has expired counts as free, since it goes as soon as the sensor has been told."""
+        while stream.needs_segment(record_bytes):
+            if self.chip.free and len(self.chip.free) + len(self._expired()) >= _FREE_MIN:
+                return
+            if not self._reclaim(now_s):
+                raise NoRoom
+
+    def _reclaim(self, now_s: int) -> bool:
+        """Give up the first thing in the order. Return False if there is none."""
+        readings, stream = self.readings, self.readings.stream
+        live = [one for one in stream.segments[:-1] if stream.start_of(one) >= readings.expired]
+        old = [one for one in live if self._is_old(stream, one, now_s)]
+        fetched = [one for one in old if stream.start_of(one) + stream.segment_bytes <= readings.fetched]
+        if self._drop_sealed(fetched, now_s):
+            return True
+        if self.pages.segments and self._is_old(self.pages, self.pages.segments[0], now_s):
+            self.pages.drop(self.pages.segments[0])
+            return True
+        if self._drop_sealed(old, now_s):
+            return True
+        if old and not self._expired():
+            readings.expire(old[0])
+            return True
+        return not old and self._drop_sealed(live, now_s)
+
+    def _drop_sealed(self, segments: list[Segment], now_s: int) -> bool:
+        readings = self.readings
+        for segment in segments:
+            if (self.chip.free or not readings.pending_in(segment)) and readings.has_sealed(segment):
+                readings.drop_sealed(segment, now_s)
+                return True
+        return False
+
+    def _expired(self) -> list[Segment]:
+        stream = self.readings.stream
+        return [one for one in stream.segments if stream.start_of(one) < self.readings.expired]
+
+    def expired_readings(self) -> Iterator[Entry]:
+        """Those of which the sensor must be told before `drop_expired`. They are durably expired by then."""
+        for segment in self._expired():
+            self.save_marks()
+            for one in self.readings.entries_of(segment):
+                if not one.is_flagged:
+                    yield one
+
+    @property
+    def has_expired(self) -> bool:
+        segments = self.readings.stream.segments
+        return bool(segments) and self.readings.stream.start_of(segments[0]) < self.readings.expired
+
+    def drop_expired(self) -> None:
+        for segment in self._expired():
+            self.readings.drop(segment)

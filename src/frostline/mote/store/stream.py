@@ -1,0 +1,282 @@
+"""A log that only grows, in segments of its own. Room is made by dropping a whole segment.
+
+Its blocks are numbered for ever, and an entry's *position* is its block's number times the size of a block,
+plus its offset. Each header links to the last entry of the block before. So a reader finds every place at
+which something may be missing, and the stream need remember none: a torn write, damage, a lost block and one
+that went back to an earlier content all show as what stands `before` the next entry.
+"""
+
+from collections.abc import Iterator
+from struct import pack
+
+from frostline.coding.primitives import crc32
+from frostline.mote.store import entry
+from frostline.mote.store.chip import BLOCK_BYTES, ROOM_END, ROOM_START, Chip, Header
+from frostline.mote.store.entry import CHECK_BYTES, ENTRY_BYTES_MAX, OVERHEAD_BYTES
+
+# What stands before an entry, from best to worst.
+NOTHING = 0
+MENDED = 1  # it or the one before was read with a bit put right, and so is only probably true
+UNFLAGGED = 2  # unreadable bytes whose flag is not set, as a torn write leaves
+LOSS = 3
+
+_GAP_BYTES = CHECK_BYTES  # after torn bytes, so that the next entry cannot supply the end of their checksum
+_WRITES_MAX = 3  # of one record, each at a new place, while it does not read back
+
+
+class Entry:
+    """One that has been read. The last of every series has no record, and stands for the stream's end."""
+
+    def __init__(self, position: int, record: bytes, is_flagged: bool, before: int) -> None:
+        self.position = position
+        self.record = record
+        self.is_flagged = is_flagged
+        self.before = before
+
+
+class Segment:
+    def __init__(self, number: int, place: int, header: Header) -> None:
+        self.number = number  # in its stream
+        self.place = place  # on the chip
+        self.stamp_s = header.stamp_s
+        self.note = header.note
+
+
+class Stream:
+    """Every write is durable, and has been read back, when it returns. Any call may raise `OSError`."""
+
+    def __init__(self, chip: Chip, kind: int) -> None:
+        self.segments: list[Segment] = []  # oldest first
+        self.segment_bytes = chip.blocks_each * BLOCK_BYTES
+        self.note = 0  # for the headers of new blocks
+        self.has_lost_newest = False  # blocks, as the boot found
+        self._chip = chip
+        self._kind = kind
+        self._block = -1  # the newest
+        self._head = ROOM_END  # the offset in it for the next entry
+        self._last_end = ROOM_START  # of its last entry
+        self._link = bytes(CHECK_BYTES)
+        self._unsure_bytes = 0  # at the head, of a write that failed and may have landed
+
+    # At a boot
+
+    def claim(self, place: int, header: Header) -> None:
+        """A block that went back may repeat a segment's number. The one that was opened later then stays."""
+        new = Segment(header.block // self._chip.blocks_each, place, header)
+        old = self._segment(new.number)
+        if old:
+            self.segments.remove(old)
+            new, old = (new, old) if new.stamp_s > old.stamp_s else (old, new)
+            self._chip.free.append(old.place)
+        self.segments.append(new)
+        self.segments.sort(key=lambda one: one.number)
+
+    def find_head(self) -> None:
+        if not self.segments:
+            return
+        each = self._chip.blocks_each
+        first = self.segments[-1].number * each
+        for block in range(first + each - 1, first - 1, -1):
+            self._block, header = block, self._header_of(block)
+            if header:
+                self._link, self.has_lost_newest = header.checksum(), header.has_successor
+                break
+        address = self._address_of(self._block)
+        written = self._chip.written_end(address + ROOM_START, address + ROOM_END) - address
+        for one in self._entries_in(self._block, ROOM_START, written):
+            if one.record:
+                self._last_end = one.position % BLOCK_BYTES + len(one.record) + OVERHEAD_BYTES
+                self._link = self._checksum_of(one)
+        self._head = min(written + _GAP_BYTES, ROOM_END) if written > self._last_end else self._last_end
+        if self.has_lost_newest:  # no position is given twice, and the evidence stays
+            self._block, self._head = self._block + 1, ROOM_END
+
+    # Positions
+
+    @property
+    def end(self) -> int:
+        """Every entry so far is before this position, and no later one is."""
+        return max(self._block * BLOCK_BYTES + self._head, 0)
+
+    def start_of(self, segment: Segment) -> int:
+        return segment.number * self.segment_bytes
+
+    def age_s(self, segment: Segment, now_s: int) -> int:
+        """Its last entry is at least so old. The newest segment has no age."""
+        later = self.segments.index(segment) + 1
+        return now_s - self.segments[later].stamp_s if later < len(self.segments) else 0
+
+    def _segment(self, number: int) -> Segment | None:
+        for at in range(len(self.segments) - 1, -1, -1):
+            if self.segments[at].number == number:
+                return self.segments[at]
+        return None
+
+    def _address_of(self, block: int) -> int:
+        """-1 if the stream has no such segment."""
+        segment = self._segment(block // self._chip.blocks_each)
+        return self._chip.address_of(segment.place, block) if segment else -1
+
+    def _header_of(self, block: int) -> Header | None:
+        address = self._address_of(block)
+        header = self._chip.header_at(address) if address >= 0 else None
+        return header if header and header.stream == self._kind and header.block == block else None
+
+    def _seed_of(self, position: int) -> int:
+        return crc32(pack(">BIH", self._kind, position // BLOCK_BYTES, position % BLOCK_BYTES))
+
+    def _checksum_of(self, one: Entry) -> bytes:
+        return entry.pack(one.record, self._seed_of(one.position))[-CHECK_BYTES:]
+
+    # Reading
+
+    def entry_at(self, position: int) -> Entry | None:
+        address = self._address_of(position // BLOCK_BYTES)
+        is_inside = address >= 0 and ROOM_START <= position % BLOCK_BYTES < ROOM_END - OVERHEAD_BYTES
+        return self._read(address, position, True) if is_inside else None
+
+    def _read(self, address: int, position: int, may_mend: bool) -> Entry | None:
+        offset = position % BLOCK_BYTES
+        data = self._chip.read(address + offset, min(ENTRY_BYTES_MAX, BLOCK_BYTES - offset))
+        seed = self._seed_of(position)
+        record = entry.unpack(data, seed)
+        if record:
+            return Entry(position, record, entry.is_set(data[0]), NOTHING)
+        record = entry.mend(data, seed) if may_mend else None
+        return Entry(position, record, entry.is_set(data[0]), MENDED) if record else None
+
+    def entries(self, start: int = 0, stop: int = -1, skips_unread: bool = False) -> Iterator[Entry]:
+        """From the entry or the block at `start`, and up to the block at `stop` if there is one.
+
+        With `skips_unread`, a block that the chip will not give counts as lost.
+        """
+        first = start // BLOCK_BYTES
+        last = self._block if stop < 0 else min(stop // BLOCK_BYTES - 1, self._block)
+        before, link, previous = NOTHING, b"", first - 1
+        for block in self._blocks(first, last):
+            offset = max(start - block * BLOCK_BYTES, ROOM_START)
+            try:
+                header = self._header_of(block)
+                if not header or block != previous + 1 or link not in (b"", header.link):
+                    before = LOSS
+                link, previous = header.checksum() if header and offset == ROOM_START else b"", block
+                latest = None
+                for one in self._entries_in(block, offset, self._written_in(block)):
+                    before = max(before, one.before)
+                    if one.record:
+                        one.before, before = before, one.before if one.before == MENDED else NOTHING
+                        latest = one
+                        yield one
+                link = self._checksum_of(latest) if latest else link
+            except OSError:
+                if not skips_unread:
+                    raise
+                before = LOSS
+        has_other_end = previous != last or (last == self._block and link not in (b"", self._link))
+        yield Entry(self.end, b"", False, LOSS if has_other_end and first <= last else before)
+
+    def _blocks(self, first: int, last: int) -> Iterator[int]:
+        each = self._chip.blocks_each
+        for number in [segment.number for segment in self.segments]:
+            yield from range(max(number * each, first), min((number + 1) * each, last + 1))
+
+    def _written_in(self, block: int) -> int:
+        address = self._address_of(block)
+        end = self._head if block == self._block else ROOM_END
+        return self._chip.written_end(address + ROOM_START, address + end) - address if address >= 0 else 0
+
+    def _entries_in(self, block: int, offset: int, written: int) -> Iterator[Entry]:
+        """Unreadable bytes come as an entry with no record."""
+        address, base = self._address_of(block), block * BLOCK_BYTES
+        while offset < written:
+            one = self._read(address, base + offset, True)
+            if not one:
+                head = self._chip.read(address + offset, 2)
+                yield Entry(base + offset, b"", False, UNFLAGGED if entry.is_set(head[0] ^ 0xFF) else LOSS)
+                one = self._search(address, base, offset, offset + head[1] + OVERHEAD_BYTES, written)
+                if not one:
+                    return
+            offset = one.position - base + len(one.record) + OVERHEAD_BYTES
+            yield one
+
+    def _search(self, address: int, base: int, offset: int, likely: int, written: int) -> Entry | None:
+        """Only at the `likely` offset is a bit put right, or noise would sooner or later pass."""
+        for at in range(offset + 1, written):
+            one = self._read(address, base + at, at == likely)
+            if one:
+                return one
+        return None
+
+    # Writing
+
+    def has_room_in_block(self, record_bytes: int) -> bool:
+        return self._head + self._unsure_bytes + record_bytes + OVERHEAD_BYTES <= ROOM_END
+
+    def needs_segment(self, record_bytes: int) -> bool:
+        """Whether such a record will take a free segment."""
+        return not self._can_take(record_bytes) and self._address_of(self._block + 1) < 0
+
+    def _can_take(self, record_bytes: int) -> bool:
+        """A block that is lost, or has gone back, takes no more. Then the next one's link shows that."""
+        if not (self.has_room_in_block(record_bytes) and self._header_of(self._block)):
+            return False
+        address = self._address_of(self._block) + self._last_end - CHECK_BYTES
+        return self._last_end == ROOM_START or self._chip.read(address, CHECK_BYTES) == self._link
+
+    def append(self, record: bytes, now_s: int) -> int:
+        """Return its position. After a failure a boot may find it even so, until `settle` has returned."""
+        if not 0 < len(record) <= entry.RECORD_BYTES_MAX:
+            raise ValueError("a record of this size does not fit an entry")
+        for _ in range(_WRITES_MAX):
+            self.settle()
+            if not self._can_take(len(record)):
+                self.open_block(now_s)
+            position, address = self.end, self._address_of(self._block) + self._head
+            packed = entry.pack(record, self._seed_of(position))
+            self._unsure_bytes = 1 + len(packed)
+            self._chip.write(address + 1, packed)
+            if self._chip.read(address, 1 + len(packed)) == b"\xff" + packed:
+                self._head = self._last_end = self._head + 1 + len(packed)
+                self._link, self._unsure_bytes = packed[-CHECK_BYTES:], 0
+                return position
+        self._chip.failures += 1
+        raise OSError("the flash does not keep what is written")
+
+    def settle(self) -> None:
+        """Strike out whatever has landed of a write that failed."""
+        if self._unsure_bytes:
+            address = self._address_of(self._block) + self._head
+            if self._chip.written_end(address, address + self._unsure_bytes) > address:
+                self._chip.write(address + 1, bytes(self._unsure_bytes - 1))
+                self._head += self._unsure_bytes
+            self._unsure_bytes = 0
+
+    def open_block(self, now_s: int) -> None:
+        self.settle()
+        chip, block = self._chip, self._block + 1
+        header = Header(self._kind, block, self._link, now_s, self.note)
+        address = self._address_of(block)
+        if address >= 0:
+            chip.open_block(address, header)
+        else:
+            place = chip.prepare()
+            header.block = block = -(-block // chip.blocks_each) * chip.blocks_each
+            chip.open_block(chip.address_of(place, block), header)
+            chip.free.remove(place)
+            self.segments.append(Segment(block // chip.blocks_each, place, header))
+        previous = self._block
+        self._block, self._head, self._last_end, self._link = block, ROOM_START, ROOM_START, header.checksum()
+        if self._header_of(previous):
+            chip.note_successor(self._address_of(previous))
+
+    def set_flag(self, position: int) -> bool:
+        """Return False if the entry is no longer there."""
+        if not self.entry_at(position):
+            return False
+        self._chip.write(self._address_of(position // BLOCK_BYTES) + position % BLOCK_BYTES, entry.FLAG_SET)
+        return True
+
+    def drop(self, segment: Segment) -> None:
+        """Any but the newest. It is gone even if this raises, though a boot may then find it again."""
+        self.segments.remove(segment)
+        self._chip.release(segment.place)
