@@ -9,13 +9,13 @@ from struct import pack, unpack
 from typing import TYPE_CHECKING
 
 from frostline.coding.primitives import crc32
+from frostline.formats.limits import BLOCK_BYTES
 from frostline.mote.store import entry
 
 if TYPE_CHECKING:
     from frostline.mote.ports import Flash
 
 SEGMENTS = 64
-BLOCK_BYTES = 4096
 STORE_FORMAT = 8
 _STAMP_BYTES = 4 + entry.OVERHEAD_BYTES
 _HEADER = ">BI4sII"

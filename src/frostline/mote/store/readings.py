@@ -1,38 +1,32 @@
 """The mote's own readings. An entry's flag says that its reading is sealed.
 
-A record is the minute of its acceptance, the reading's head and MAC, and its payload without trailing zeros.
+A record is the minute of its acceptance, and the reading without its payload's trailing zeros.
 RAM has only a count of the pending for each segment. Every reading before `settled` is final, and its sensor
 has been told, so a boot reads only those from there on.
 """
 
 from collections.abc import Iterator
 
+from frostline.formats.page_log import CUT_READING_BYTES_MAX, cut_reading, whole_reading
 from frostline.mote.store.entry import OVERHEAD_BYTES
 from frostline.mote.store.stream import Entry, Segment, Stream
 
-_HEAD_BYTES = 10  # of a reading, before its payload (formats/reading.py)
-_PAYLOAD_BYTES = 64
-_MAC_BYTES = 4
-_MINUTE_BYTES = 2
-_MINUTES = 1 << 8 * _MINUTE_BYTES
-_PAYLOAD_START = _MINUTE_BYTES + _HEAD_BYTES + _MAC_BYTES
-READING_FOOTPRINT = _PAYLOAD_START + _PAYLOAD_BYTES + OVERHEAD_BYTES  # at most
+MINUTE_BYTES = 2
+_MINUTES = 1 << 8 * MINUTE_BYTES
+READING_FOOTPRINT = MINUTE_BYTES + CUT_READING_BYTES_MAX + OVERHEAD_BYTES  # at most
 
 
 def record_of(raw: bytes, now_s: int) -> bytes:
-    minute = (now_s // 60 % _MINUTES).to_bytes(_MINUTE_BYTES, "big")
-    return minute + raw[:_HEAD_BYTES] + raw[-_MAC_BYTES:] + raw[_HEAD_BYTES:-_MAC_BYTES].rstrip(b"\0")
+    return (now_s // 60 % _MINUTES).to_bytes(MINUTE_BYTES, "big") + cut_reading(raw)
 
 
 def reading_in(record: bytes) -> bytes:
-    head_end = _MINUTE_BYTES + _HEAD_BYTES
-    payload = (record[_PAYLOAD_START:] + bytes(_PAYLOAD_BYTES))[:_PAYLOAD_BYTES]
-    return record[_MINUTE_BYTES:head_end] + payload + record[head_end:_PAYLOAD_START]
+    return whole_reading(record[MINUTE_BYTES:])
 
 
 def age_s(record: bytes, now_s: int) -> int:
     """To a minute. It starts again after 45 days, so it may only say which readings are urgent."""
-    return (now_s // 60 - int.from_bytes(record[:_MINUTE_BYTES], "big")) % _MINUTES * 60
+    return (now_s // 60 - int.from_bytes(record[:MINUTE_BYTES], "big")) % _MINUTES * 60
 
 
 class Readings:
@@ -87,7 +81,7 @@ class Readings:
                     yield one
 
     def advance_settled(self) -> None:
-        """The sensor has been told of every seal so far."""
+        """The sensor has been told of every seal and expiry so far."""
         first = self.stream.end
         for one in self.pending(skips_unread=False):
             first = one.position

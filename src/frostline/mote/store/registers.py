@@ -4,7 +4,8 @@ Each block of their stream begins with a copy of every one, so a boot reads only
 is set once it is durable, which tells damage from a torn write.
 """
 
-from frostline.mote.store.chip import BLOCK_BYTES, Chip
+from frostline.formats.limits import BLOCK_BYTES
+from frostline.mote.store.chip import Chip
 from frostline.mote.store.stream import LOSS, Stream
 
 # The kinds. A value's record is that byte and then the value.

@@ -6,12 +6,13 @@ beyond their earnings is their *excess*. While the excess of all pages on flash 
 flash holds a window's readings, and its oldest page is older than that whatever any clock said.
 """
 
-from frostline.mote.store.chip import BLOCK_BYTES, ROOM_END, ROOM_START, SEGMENTS
+from frostline.formats.limits import HOUR_S
+from frostline.formats.limits import BLOCK_BYTES
+from frostline.mote.store.chip import ROOM_END, ROOM_START, SEGMENTS
 from frostline.mote.store.entry import ENTRY_BYTES_MAX
 from frostline.mote.store.readings import READING_FOOTPRINT
 from frostline.mote.store.registers import SEGMENTS_KEPT
 
-HOUR_S = 3600
 DATA_SEGMENTS = SEGMENTS - SEGMENTS_KEPT - 2  # one is the roster's, and one stays free for whatever must move
 READING_SEGMENTS_MIN = 4  # that pages of the window never take
 RECORD_HEAD_BYTES = 21  # of a share's entry: its framing, kind and name, and the usual head of a share

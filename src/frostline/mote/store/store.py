@@ -85,6 +85,7 @@ class Store:
         if self._pending_of_window(now_s) >= self.room.pending_max:
             raise NoRoom
         self._make_room(self.readings.stream, len(record), now_s)
+        self.save_marks()  # those on flash may lie beyond this reading, if the boot found blocks lost
         return self.readings.add(record, now_s)
 
     def add_to_pages(self, record: bytes, now_s: int) -> int:
@@ -181,7 +182,7 @@ class Store:
         for segment in self._expired():
             self.save_marks()
             for one in self.readings.entries_of(segment):
-                if not one.is_flagged:
+                if not one.is_flagged and one.position >= self.readings.settled:
                     yield one
 
     @property

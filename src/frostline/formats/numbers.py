@@ -1,0 +1,27 @@
+"""How a source numbers its readings, in the 36 bits of their salt and so under its MAC.
+
+Each boot draws a random *base*, whose lowest nine bits are 0. Its nth reading has the base plus 2n, counting
+from 0, plus 1 if the source has refused a reading since the one before. So two readings with consecutive
+numbers prove that nothing was accepted or refused between them, with no quorum and no clock. That those of
+two boots pass for consecutive has a chance of 2⁻³⁵.
+"""
+
+BASE_STEP = 512
+NUMBERS = 1 << 35
+
+
+def salt_of(number: int, follows_refusal: bool) -> int:
+    return 2 * (number % NUMBERS) + follows_refusal
+
+
+def number_in(salt: int) -> int:
+    return salt // 2 % NUMBERS
+
+
+def follows_refusal(salt: int) -> bool:
+    return salt & 1 == 1
+
+
+def surely_before(number: int) -> int:
+    """Its boot had accepted at least so many readings before this one."""
+    return number % (BASE_STEP // 2)

@@ -1,0 +1,92 @@
+"""All that a mote with thin shares has to give the drone, and the file in which the drone keeps it.
+
+The file has the drone's time and its judgement of the mote, and then the items of the mote's pages and of its
+own readings (page_log.py), under a key that no mote has.
+"""
+
+import struct
+from dataclasses import dataclass
+from functools import cached_property
+from math import isfinite
+from typing import NamedTuple
+
+from frostline.errors import Malformed
+from frostline.formats import page_log
+from frostline.formats.answer import NONCE_BYTES, FlightId, SourceReading
+from frostline.formats.envelope import add_mac, strip_mac
+from frostline.formats.page_log import CANNOT_SEAL, KIND_BITS, NAMED_BYTES, OUTCOME, SHARE
+from frostline.formats.reading import READING_BYTES
+from frostline.formats.survey import Survey
+
+EVERY_BATCH = -1  # as a bitmap
+_MAGIC = b"FROST\x00A4"
+_HEAD = struct.Struct(f">{len(_MAGIC)}sd{NONCE_BYTES}s?dIHII")
+
+
+class HeldShare(NamedTuple):
+    """One record of a mote's share of a page."""
+
+    name: bytes
+    share: bytes  # as share.py packs it
+    sealed: int | None  # a bitmap of the page's batches, to be read only at those of this share
+
+
+@dataclass(frozen=True)
+class PageAnswer:
+    flight: FlightId
+    current: bool  # as the drone judged it
+    horizon_s: float  # likewise: it counts for every page that was assigned after this. It may be infinite
+    mote: int
+    roster_version: int
+    visited_s: int  # the latest true time of this visit
+    page_items: bytes
+    reading_items: bytes
+
+    @cached_property
+    def shares(self) -> list[HeldShare]:
+        """`sealed` is None where the mote has not heard the page's outcome."""
+        items = [item for item in page_log.parse_items(self.page_items) if len(item[0]) >= NAMED_BYTES]
+        outcomes = {
+            page_log.name_in(record): page_log.sealed_in(record)
+            for record, _, _ in items
+            if record[0] & KIND_BITS == OUTCOME
+        }
+        return [
+            HeldShare(
+                name := page_log.name_in(record),
+                record[NAMED_BYTES:],
+                EVERY_BATCH if is_flagged else 0 if record[0] & CANNOT_SEAL else outcomes.get(name),
+            )
+            for record, is_flagged, _ in items
+            if record[0] & KIND_BITS == SHARE
+        ]
+
+    @cached_property
+    def readings(self) -> list[SourceReading]:
+        return [
+            SourceReading(raw, is_sealed)
+            for cut, is_sealed, _ in page_log.parse_items(self.reading_items)
+            if cut and len(raw := page_log.whole_reading(cut)) == READING_BYTES
+        ]
+
+
+def is_page_answer(raw: bytes) -> bool:
+    return raw.startswith(_MAGIC)
+
+
+def pack_page_answer(survey: Survey, answer: PageAnswer) -> bytes:
+    judgement = answer.current, answer.horizon_s
+    told = answer.mote, answer.roster_version, answer.visited_s, len(answer.page_items)
+    head = _HEAD.pack(_MAGIC, *answer.flight, *judgement, *told)
+    return add_mac(survey.master_key, b"file", head + answer.page_items + answer.reading_items)
+
+
+def parse_page_answer(survey: Survey, raw: bytes) -> PageAnswer:
+    if not is_page_answer(raw):
+        raise Malformed("it is not an answer file")
+    signed = strip_mac(survey.master_key, b"file", raw)
+    _, at_s, nonce, current, horizon_s, mote, version, visited_s, size = _HEAD.unpack_from(signed)
+    if not isfinite(at_s) or at_s < 0:
+        raise Malformed("the flight's time is not a time")
+    items = signed[_HEAD.size : _HEAD.size + size], signed[_HEAD.size + size :]
+    return PageAnswer(FlightId(at_s, nonce), current, horizon_s, mote, version, visited_s, *items)

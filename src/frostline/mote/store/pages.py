@@ -1,0 +1,77 @@
+"""Writing the pages stream, so that the drone can tell in which runs the mote has lost nothing.
+
+The first record of each boot says so. Nothing else is remembered of a loss: stream.py finds the rest as the
+drone reads.
+"""
+
+from collections.abc import Iterator
+
+from frostline.formats import page_log
+from frostline.formats.limits import BLOCK_BYTES
+from frostline.formats.page_log import AFTER_BOOT, CANNOT_SEAL, CLOSES_SHARE, KIND_BITS, OPENS_SHARE
+from frostline.mote.store.entry import RECORD_BYTES_MAX
+from frostline.mote.store.store import Store
+from frostline.mote.store.stream import UNFLAGGED, Entry
+
+SHARE_BYTES_MAX = RECORD_BYTES_MAX - page_log.NAMED_BYTES
+_RECENT_MAX = 16
+
+
+class Pages:
+    """Each write may raise `NoRoom` or `OSError`."""
+
+    def __init__(self, store: Store) -> None:
+        self.recent: list[bytes] = []  # the names of the last few
+        self._store = store
+        self._stream = store.pages
+        self._has_written = False  # in this boot
+        self._is_dated = False  # the last record is a visit of this boot
+        for one in self._stream.entries(max(self._stream.end // BLOCK_BYTES - 1, 0) * BLOCK_BYTES):
+            if one.record and one.record[0] & KIND_BITS == page_log.SHARE:
+                self._note_name(page_log.name_in(one.record))
+
+    def _note_name(self, name: bytes) -> None:
+        if name not in self.recent:
+            self.recent = self.recent[1 - _RECENT_MAX :]
+            self.recent.append(name)
+
+    def _add(self, record: bytes, now_s: int) -> int:
+        marked = record if self._has_written else bytes((record[0] | AFTER_BOOT,)) + record[1:]
+        self._is_dated = False
+        position = self._store.add_to_pages(marked, now_s)
+        self._has_written = True
+        return position
+
+    def add_share(self, name: bytes, shares: list[bytes], can_seal: bool, now_s: int) -> list[int]:
+        """All that the mote will ever store of that page. Once this returns, it may vote for that."""
+        self._note_name(name)
+        positions = []
+        for number, share in enumerate(shares):
+            marks = OPENS_SHARE * (number == 0) | CLOSES_SHARE * (number == len(shares) - 1)
+            record = page_log.share_record(name, share, marks | CANNOT_SEAL * (not can_seal))
+            positions.append(self._add(record, now_s))
+        return positions
+
+    def note_outcome(self, name: bytes, positions: list[int], held: int, sealed: int, now_s: int) -> None:
+        """`held` and `sealed` are bitmaps of batches."""
+        if held & ~sealed:
+            self._add(page_log.outcome_record(name, sealed), now_s)
+        else:
+            for position in positions:
+                self._stream.set_flag(position)
+
+    def note_visit(self, latest_s: int, now_s: int) -> None:
+        """One that follows another would date nothing better."""
+        if not self._is_dated:
+            self._add(page_log.visit_record(latest_s), now_s)
+            self._is_dated = True
+
+    def disown(self, now_s: int) -> None:
+        self._add(bytes((page_log.DISOWNED,)), now_s)
+
+    def entries(self, start: int) -> Iterator[Entry]:
+        """For the drone. A boot that has yet to write anything ends the last run too."""
+        for one in self._stream.entries(start, skips_unread=True):
+            if not one.record and not self._has_written:
+                one.before = max(one.before, UNFLAGGED)
+            yield one

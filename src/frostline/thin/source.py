@@ -1,0 +1,288 @@
+"""A mote's own readings, from their submission to their seal or expiry (promises 1 and 3).
+
+They stay on flash. RAM has positions in their stream, and never a table of them.
+"""
+
+from collections import deque
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from itertools import islice
+from math import inf
+from random import Random
+
+from frostline.errors import Malformed
+from frostline.formats import numbers
+from frostline.formats.reading import IN_DOUBT, describe_reading, reading_id, sign_reading
+from frostline.formats.refusals import pack_spells, parse_spells
+from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
+from frostline.mote.events import ReadingRefused, ReadingsExpired, Telemetry
+from frostline.mote.link.token_bucket import TokenBucket
+from frostline.mote.ports import ReadingEvent, Refused
+from frostline.mote.refusals import with_refusal
+from frostline.mote.storage.flash import succeeds
+from frostline.mote.storage.index import OwnReading
+from frostline.mote.store import registers
+from frostline.mote.store.readings import age_s, reading_in
+from frostline.mote.store.store import NoRoom
+from frostline.mote.store.stream import Entry
+from frostline.mote.time.clock import HEARTBEAT_S
+from frostline.thin.spreading import Spreading
+from frostline.thin.state import State
+
+CHOSEN_MAX = 960  # readings in one round, which is as many as it can take on in the best case
+_YOUNG_MAX = 64  # whose ages are watched
+_RETOLD_AT_ONCE = 256
+_URGENT_S_MIN = 1.6 * HOUR_S  # a reading this young goes in every round that can seal,
+_URGENT_S_MAX = 3 * HOUR_S  # and so does one this young if it came after the last stall
+_URGENT_IN_OVERLOAD_S = 40 * 60  # as a round begins; such a reading has time for two more
+_STILL_IN_TIME_S = HOUR_S / 3
+_UNANSWERED_MIN = 3  # rounds in a row, over `_URGENT_S_MAX`, after which the fault is taken to be this mote's
+_REFUSALS_SAVED_AT_ONCE = 1_000  # and then one a heartbeat, or a sensor that insists would wear the flash out
+
+
+class Source:
+    """Accepts the sensor's readings, chooses those that go in a round, and reports what becomes of each."""
+
+    def __init__(self, config: MoteConfig, state: State, rng: Random, telemetry: Telemetry) -> None:
+        self.notices: list[ReadingEvent] = []
+        self.age_min_s = 0.0  # younger readings stay out of the next round
+        self.first_number = self.next_number = numbers.BASE_STEP // 2 * rng.getrandbits(27)
+        self.refusals: list[tuple[int, int, int]] = []
+        self._config = config
+        self._state = state
+        self._store = store = state.store
+        self._readings = store.readings
+        self._clock = state.clock
+        self._rng = rng
+        self._telemetry = telemetry
+        self._has_refused = False  # since the last reading
+        self._refusal_writes = TokenBucket(_REFUSALS_SAVED_AT_ONCE, 1 / HEARTBEAT_S)
+        self._spreading = Spreading(store, config.quorum)
+        self._sent_until = self._spreading.until  # the pending before this have been in a round
+        self._counted_until = self._readings.stream.end  # and those from here on are yet to earn their room
+        self._retold_until = self._readings.settled  # the power may have gone between a seal and its notice
+        self._boot_end = self._readings.stream.end
+        self._owed: list[int] = []  # the positions of seals that the flash would not take
+        self._is_settled = False
+        self._has_told_expired = False
+        self._unanswered = 0  # rounds in a row, since `_unanswered_s`
+        self._unanswered_s = self._asked_s = self._stalled_s = self._clock.monotonic_s
+        self._backlog_before_s = -inf
+        self._young: deque[tuple[int, float]] = deque(maxlen=_YOUNG_MAX)  # position, and time of acceptance
+        for one in self._readings.pending(self._sent_until):
+            self._young.append((one.position, self._clock.monotonic_s - self._age_s(one)))
+        with suppress(Malformed):
+            self.refusals = parse_spells(store.registers.get(registers.REFUSALS))
+        self._retell()
+        self.tell_expired()
+
+    def _age_s(self, one: Entry) -> int:
+        return age_s(one.record, self._state.now_s)
+
+    @property
+    def pending_count(self) -> int:
+        return self._readings.pending_count
+
+    # With the sensor
+
+    def accept(self, payload: bytes, ago_s: float = 0.0, will_retry: bool = False) -> str:
+        """Return the reading's id once it is durable, or raise `Refused`.
+
+        A refusal is not counted if the sensor `will_retry`, since it then loses nothing.
+        """
+        try:
+            return self._accept(payload, ago_s)
+        except Refused as refusal:
+            if not will_retry:
+                self.note_refusal(str(refusal), ago_s)
+            raise
+
+    def _accept(self, payload: bytes, ago_s: float) -> str:
+        if len(payload) != PAYLOAD_BYTES:
+            raise Refused(f"a reading is {PAYLOAD_BYTES} bytes, not {len(payload)}")
+        if not (self._state.works() and succeeds(self._readings.stream.settle, tries=1)):
+            raise Refused("the flash failed, and does not work yet")
+        clock = self._clock
+        salt = numbers.salt_of(self.next_number, self._has_refused) | IN_DOUBT * clock.is_in_doubt
+        raw = sign_reading(self._config.own_key, self._config.mote, salt, clock.wall_s - ago_s, payload)
+        try:
+            position = self._store.add_reading(raw, self._state.now_s)
+        except NoRoom:
+            raise Refused("the flash has no room until pending readings seal") from None
+        except OSError as error:
+            if succeeds(self._readings.stream.settle, tries=1):
+                raise Refused(f"the flash failed: {error}") from error
+            self.next_number += 1  # which that one may have
+            doubt = f"it may have kept the reading even so, as {reading_id(raw)}"
+            raise Refused(f"the flash failed: {error}; {doubt}") from error
+        self.next_number += 1
+        self._has_refused = False
+        self._young.append((position, clock.monotonic_s))
+        return reading_id(raw)
+
+    def note_refusal(self, reason: str, ago_s: float) -> None:
+        """Count the refusal of a reading that was offered so long ago, durably if the flash allows."""
+        self._telemetry.report(ReadingRefused(reason))
+        self._has_refused = True
+        self.refusals = with_refusal(self.refusals, self._clock.wall_s - ago_s)
+        if self._refusal_writes.tokens(self._state.now_s) >= 1 and not self._state.is_failing:
+            self._refusal_writes.spend(self._state.now_s, 1)
+            succeeds(self._save_refusals, tries=1)
+
+    def _save_refusals(self) -> None:
+        if (packed := pack_spells(self.refusals)) != self._store.registers.get(registers.REFUSALS):
+            self._store.registers.put(registers.REFUSALS, packed)
+
+    def is_pending(self, reading: str) -> bool:
+        """Raises `OSError` if it may be one that the flash will not give."""
+        return any(_id_in(one.record) == reading for one in self._readings.pending(skips_unread=False))
+
+    def tell_expired(self) -> None:
+        """At the end of any call, which may have needed their room."""
+        if self._store.has_expired and not self._has_told_expired:
+            with suppress(OSError):
+                expired = [_id_in(one.record) for one in self._store.expired_readings()]
+                self.notices += [ReadingEvent(name, "expired") for name in expired]
+                self._telemetry.report(ReadingsExpired(len(expired), len(expired)))
+                self._has_told_expired = True
+
+    def drop_expired(self) -> None:
+        """At the start of any call. The host has taken their notices, if it has taken all."""
+        if self._has_told_expired and not self.notices:
+            self._has_told_expired = False
+            succeeds(self._store.drop_expired, tries=1)
+
+    def _retell(self) -> None:
+        if self._retold_until < self._boot_end:
+            for one in islice(self._readings.stream.entries(self._retold_until), _RETOLD_AT_ONCE):
+                self._retold_until = one.position
+                if one.is_flagged and one.position < self._boot_end:
+                    self.notices.append(ReadingEvent(_id_in(one.record), "sealed"))
+
+    def tidy(self) -> None:
+        """Now and then, while the flash works. It may raise `OSError`."""
+        self._readings.stream.settle()
+        self._save_refusals()
+        self._retell()
+        self.seal()
+        has_told_all = not self.notices and self._retold_until >= self._boot_end
+        if has_told_all and not (self._is_settled or self._store.has_expired):
+            self._readings.advance_settled()
+            self._spreading.forget_before(self._readings.settled)
+            self._store.save_marks()
+            self._is_settled = True
+
+    # With the round
+
+    def choose(self, can_seal: bool, backlog_share: float) -> tuple[list[OwnReading], int]:
+        """The readings to put in a round, and how many are backlog.
+
+        A reading is spread once whatever the prospects. It goes again only when the mesh can seal, and
+        once it is old, only as the round has room, so that a backlog does not delay new readings.
+        Nor does it go again while no decision reaches this mote, or the others would store it in each round.
+        """
+        now_s = self._clock.monotonic_s
+        is_deaf = self._unanswered >= _UNANSWERED_MIN and now_s - self._unanswered_s >= _URGENT_S_MAX
+        if can_seal and not is_deaf:
+            wanted = self._for_a_seal(backlog_share)
+        else:
+            wanted = self._readings.pending(self._sent_until if is_deaf else self._spreading.until)
+        chosen = [
+            OwnReading(b"", int(now_s) - self._age_s(one), one.position)
+            for one in islice(wanted, CHOSEN_MAX)
+            if one.position not in self._owed and self._age_s(one) >= self.age_min_s
+        ]
+        return chosen, max(self.pending_count - sum(map(self._is_fresh, chosen)), 0)
+
+    def _urgent_s(self) -> float:
+        now_s = self._clock.monotonic_s
+        urgent_s = min(max(now_s - self._stalled_s, _URGENT_S_MIN), _URGENT_S_MAX)
+        return min(urgent_s, now_s - self._backlog_before_s)
+
+    def _is_fresh(self, reading: OwnReading) -> bool:
+        return reading.address >= self._sent_until or self._clock.age_s(reading.created) < self._urgent_s()
+
+    def _for_a_seal(self, backlog_share: float) -> Iterator[Entry]:
+        urgent_s = self._urgent_s()
+        for one in self._readings.pending():
+            is_fresh = one.position >= self._sent_until or self._age_s(one) < urgent_s
+            if is_fresh or self._rng.random() < backlog_share:
+                yield one
+
+    def age_max_s(self, reading: OwnReading) -> float:
+        """Its own time shows what monotonic time leaves out, for as long as the mote was down."""
+        raw = self._state.readable(reading)
+        by_wall_s = self._clock.wall_s - describe_reading(raw)[2] if raw else 0
+        return max(self._clock.age_s(reading.created) + 60, by_wall_s)
+
+    def note_assignment(self, sent: list[OwnReading]) -> int:
+        """Others will store these. Return how many are new to any round, and were accepted just now."""
+        if not self._unanswered:
+            self._unanswered_s = self._clock.monotonic_s
+        self._unanswered += 1
+        new = [reading for reading in sent if reading.address >= self._counted_until]
+        if new:
+            self._counted_until = self._after(new[-1])
+        if sent and self._unanswered >= _UNANSWERED_MIN:
+            self._sent_until = max(self._sent_until, self._after(sent[-1]))
+        return sum(self._clock.age_s(reading.created) < _URGENT_S_MAX for reading in new)
+
+    def _after(self, reading: OwnReading) -> int:
+        """The position of the entry that follows it."""
+        with suppress(OSError):
+            entries = self._readings.stream.entries(reading.address)
+            return next(one.position for one in entries if one.position > reading.address or not one.record)
+        return reading.address
+
+    def note_decision(self, sent: list[OwnReading]) -> None:
+        self._unanswered = 0
+        if sent:
+            self._sent_until = max(self._sent_until, self._after(sent[-1]))
+
+    def note_spread(self, sent: list[OwnReading], passed: list[OwnReading], motes: int) -> None:
+        """So many motes have stored those that `passed`, in a round that could not seal."""
+        spreading, stored = self._spreading, {reading.address for reading in passed}
+        until = spreading.until
+        for one in self._readings.pending(until) if sent else ():
+            if one.position not in stored:
+                until = one.position
+                break
+        else:
+            until = self._readings.stream.end if sent else until
+        spreading.note_round(until, motes)
+        self._sent_until = spreading.until
+        succeeds(spreading.save, tries=1)
+
+    def seal(self, passed: Sequence[OwnReading] = ()) -> None:
+        """Seal these readings durably, and any whose seal the flash would not take, and tell the sensor."""
+        self._owed += [reading.address for reading in passed]
+        with suppress(OSError):
+            while self._owed:
+                if record := self._readings.seal(self._owed[0]):
+                    self.notices.append(ReadingEvent(_id_in(record), "sealed"))
+                position, self._is_settled = self._owed.pop(0), False
+                self._young = deque([one for one in self._young if one[0] != position], _YOUNG_MAX)
+
+    # With the election of rounds
+
+    def note_stall(self) -> None:
+        """A round was too small to seal."""
+        self._stalled_s = self._clock.monotonic_s
+
+    def note_overload(self, began_s: float) -> None:
+        """The round that began then met far more readings than can seal in time, so the older ones yield."""
+        self._backlog_before_s = began_s - _URGENT_IN_OVERLOAD_S
+
+    def note_orphaned(self) -> None:
+        """The round that overdue readings may have started is lost, so they count as newly overdue again."""
+        self._asked_s = self._clock.monotonic_s - _STILL_IN_TIME_S
+
+    def newly_overdue(self, after_s: float) -> int:
+        """How many pending readings have reached that age since last asked, and could still be in time."""
+        now_s = self._clock.monotonic_s
+        since_s, self._asked_s = min(now_s - self._asked_s, _STILL_IN_TIME_S), now_s
+        return sum(0 <= now_s - accepted_s - after_s < since_s for _, accepted_s in self._young)
+
+
+def _id_in(record: bytes) -> str:
+    return reading_id(reading_in(record))

@@ -1,0 +1,212 @@
+"""A mote's clock, budget, keys, hint and roster, kept in the store's registers and its roster stream."""
+
+from contextlib import suppress
+from typing import TypeVar
+
+from frostline.errors import Malformed
+from frostline.formats.frames import RosterPart, RoundName
+from frostline.formats.packing import pack_integers, unpack_integers
+from frostline.formats.records import (
+    LOST_ROSTER,
+    RECORDS,
+    HintRecord,
+    KeyRecord,
+    OwnerRecord,
+    to_signed,
+    to_unsigned,
+)
+from frostline.formats.roster import Roster
+from frostline.formats.survey import MoteConfig
+from frostline.mote.events import DamageFound, FlashFailed, RosterAdopted, Telemetry
+from frostline.mote.ports import Flash
+from frostline.mote.storage.flash import succeeds
+from frostline.mote.storage.index import OwnReading
+from frostline.mote.storage.roster import RosterStore
+from frostline.mote.storage.store import SHORT_OUTAGE_S
+from frostline.mote.store import registers
+from frostline.mote.store.pages import Pages
+from frostline.mote.store.readings import reading_in
+from frostline.mote.store.room import Room
+from frostline.mote.store.store import NoRoom, Store
+from frostline.mote.time.clock import LAST_S, NEVER, Clock
+
+_STATE_FIELDS = 5  # before the budget's
+
+_Record = TypeVar("_Record", HintRecord, KeyRecord, OwnerRecord)
+
+
+class State:
+    """Implements `store.ports.State`."""
+
+    def __init__(self, config: MoteConfig, flash: Flash, room: Room, hardware_s: float, telemetry: Telemetry):
+        self.store = store = Store(flash, room, lambda operation: telemetry.report(FlashFailed(operation)))
+        self.pages = Pages(store)
+        self._registers = saved = store.registers
+        fields = self._saved_state()
+        is_untouched = not (fields or store.has_data or saved.is_damaged)
+        self.is_first_boot = is_untouched and bool(saved.get(registers.DEPLOYED)) and not config.is_added
+        self.has_stale_state = saved.may_be_stale(registers.STATE)
+        monotonic_s, then_s, setting, version, is_disowned = fields[:_STATE_FIELDS] or [0] * _STATE_FIELDS
+        self.frames = fields[_STATE_FIELDS:]
+        self._is_disowned = bool(is_disowned)
+        self.clock = self._resume_clock(monotonic_s, hardware_s - to_signed(then_s), hardware_s, setting)
+        is_in_doubt = self.has_stale_state or not (fields or (is_untouched and saved.get(registers.DEPLOYED)))
+        self.clock.is_in_doubt |= is_in_doubt
+        self.roster_version = LOST_ROSTER if is_in_doubt else version
+        self.booted_s = self.remembers_since_s = self.clock.monotonic_s
+        self.named_in: int | None = None
+        self.is_failing = False  # when it was last put to the test
+        self._failures_tested = 0
+        self.hint = self._saved(registers.HINT, HintRecord)
+        self.keys = self._saved(registers.KEYS, KeyRecord) or KeyRecord(0, 0, NEVER, b"")
+        self.owner = self._saved(registers.OWNER, OwnerRecord)  # only a real device has one
+        self.ids = int.from_bytes(saved.get(registers.IDS))
+        self.doubted_until = NEVER
+        self.roster_parts: dict[tuple[int, int], int] = {}
+        for one in store.roster.entries():
+            self._enter_part(one.position, _part_in(one.record))
+        if saved.is_damaged:
+            telemetry.report(DamageFound(is_at_boot=True))
+        if self.is_first_boot:
+            self._begin()
+
+    def _saved_state(self) -> tuple[int, ...]:
+        with suppress(Malformed):
+            fields = unpack_integers(self._registers.get(registers.STATE))
+            if len(fields) >= _STATE_FIELDS and fields[0] <= 2 * LAST_S:
+                return fields
+        return ()
+
+    def _saved(self, kind: int, expected: type[_Record]) -> _Record | None:
+        with suppress(Malformed):
+            if isinstance(record := RECORDS.unpack(self._registers.get(kind)), expected):
+                return record
+        return None
+
+    def _resume_clock(self, saved_s: int, elapsed_s: float, hardware_s: float, setting: int) -> Clock:
+        """Only a short outage counts as time, since a long one may be a jump of the clock."""
+        resumed_s = saved_s + (max(elapsed_s - 1, 0) if saved_s and elapsed_s < SHORT_OUTAGE_S else 0)
+        clock = Clock(hardware_s, float(max(resumed_s, self.store.newest_stamp_s, SHORT_OUTAGE_S)), setting)
+        if saved_s and elapsed_s <= -1:
+            clock.set_back_s = -elapsed_s
+        return clock
+
+    def _begin(self) -> None:
+        """A real device's first image is a file, of which a copy can be put back. A testbed's is used once."""
+        with suppress(OSError, NoRoom):
+            self.save_state()  # first, or a rollback to now would pass for the deployment
+            if not self.owner:
+                self.pages.note_visit(0, self.now_s)
+
+    @property
+    def now_s(self) -> int:
+        return int(self.clock.monotonic_s)
+
+    def save_state(self) -> None:
+        clock = self.clock
+        fields = self.now_s, to_unsigned(int(clock.hardware_s)), clock.setting, self.roster_version
+        self._registers.put(registers.STATE, pack_integers((*fields, self._is_disowned, *self.frames)))
+
+    def works(self) -> bool:
+        """Whether the flash can be written and read. It is put to the test only after a failure."""
+        if self.is_failing or self.store.chip.failures > self._failures_tested:
+            self.is_failing = not succeeds(self.save_state, tries=1)
+        self._failures_tested = self.store.chip.failures
+        return not self.is_failing
+
+    def write(self, record: HintRecord | KeyRecord | OwnerRecord | RosterPart, sync: bool = False) -> None:
+        """Every write is durable when it returns."""
+        if isinstance(record, RosterPart):
+            self._enter_part(self.store.add_to_roster(RECORDS.pack(record), self.now_s), record)
+            self._drop_old_rosters()
+        elif isinstance(record, HintRecord):
+            self._registers.put(registers.HINT, RECORDS.pack(record))
+            self.hint = record
+        elif isinstance(record, KeyRecord):
+            self._registers.put(registers.KEYS, RECORDS.pack(record))
+            self.keys = record
+        else:
+            self._registers.put(registers.OWNER, RECORDS.pack(record))
+            self.owner = record
+
+    def take_ids(self, ids: int) -> None:
+        if ids > self.ids:
+            self._registers.put(registers.IDS, ids.to_bytes(4))
+            self.ids = ids
+
+    # The roster
+
+    def _enter_part(self, position: int, part: RosterPart | None) -> None:
+        if part and part.version:
+            self.roster_parts[part.version, part.part] = position
+        elif part:  # every roster before it was discarded
+            self.roster_parts.clear()
+
+    def _drop_old_rosters(self) -> None:
+        stream = self.store.roster
+        wanted = {position // stream.segment_bytes for position in self.roster_parts.values()}
+        for segment in stream.segments[:-1]:
+            if segment.number not in wanted:
+                stream.drop(segment)
+
+    def roster_part(self, version: int, number: int) -> RosterPart | None:
+        position = self.roster_parts.get((version, number))
+        one = None if position is None else self.store.roster.entry_at(position)
+        if (part := _part_in(one.record) if one else None) and part[:2] == (version, number):
+            return part
+        self.roster_parts.pop((version, number), None)
+        return None
+
+    # For the round
+
+    @property
+    def rounds(self) -> list[RoundName]:
+        return [RoundName(int.from_bytes(name[:3]), int.from_bytes(name[3:])) for name in self.pages.recent]
+
+    def readable(self, reading: OwnReading) -> bytes | None:
+        try:
+            one = self.store.readings.stream.entry_at(reading.address)
+        except OSError:
+            return None
+        return reading_in(one.record) if one else None
+
+    @property
+    def is_disowned(self) -> bool:
+        return self._is_disowned
+
+    def disown(self, for_good: bool = True) -> None:
+        """Seals may have counted another device under this id, so this flash vouches for nothing so far.
+
+        If that is sure, it never will, until it is erased. Its life ends, by which the drone names the mote.
+        """
+        self._is_disowned |= for_good
+        self.save_state()
+        with suppress(NoRoom):
+            self.pages.disown(self.now_s)
+        if self.owner and self.owner.life:
+            self.write(self.owner._replace(life=0))
+
+
+def _part_in(record: bytes) -> RosterPart | None:
+    with suppress(Malformed):
+        if isinstance(part := RECORDS.unpack(record), RosterPart):
+            return part
+    return None
+
+
+class Standing:
+    """Implements `store.ports.Standing`. The drone works out for itself what a roster means for a mote."""
+
+    def __init__(self, config: MoteConfig, state: State, telemetry: Telemetry) -> None:
+        self.roster = RosterStore(config, state)
+        self._telemetry = telemetry
+
+    def adopt(self, roster: Roster) -> None:
+        self.roster.commit(roster)
+        self._telemetry.report(RosterAdopted(roster.version, roster.size, self.roster.is_member))
+
+    def discard_roster(self) -> None:
+        self.roster.discard()
+
+    def doubt_the_past(self) -> None:
+        """Its runs rest on nothing that it was told, and the drone checks every share."""
