@@ -26,6 +26,7 @@ HOT_MODULES = (
     "formats/packing.py",
     "mote/**/*.py",
     "rivals/**/*.py",
+    "thin/*.py",
     "testbed/air.py",
     "testbed/board_air.py",
     "testbed/board_crystal.py",

@@ -218,7 +218,7 @@ def test_a_mote_that_was_told_of_fading_says_so_in_the_round_of_a_root_that_was_
 
 def test_while_links_fade_a_silent_relay_is_probed_seldom_and_a_leaf_as_usual(host: MoteHost) -> None:
     mote = host.mote
-    tree = Tree(mote.radio, Timers(mote.clock, mote.rounds.timers), mote.telemetry, 0, is_fading=True)
+    tree = Tree(mote.radio, Timers(mote.clock, mote.rounds.parts.timers), mote.telemetry, 0, is_fading=True)
     for child, motes in (1, 1), (2, 50):
         tree.adopt(child, child)
         tree.children[child].report = blank(SubtreeReport, motes=motes)
@@ -280,7 +280,7 @@ def test_a_helper_keeps_the_last_of_its_frames_for_itself(host: MoteHost, spent:
 
 
 def test_a_helper_s_ration_of_searches_comes_back_with_time(host: MoteHost) -> None:
-    helper = DetourHelper(host.mote.radio, Timers(host.mote.clock, host.mote.rounds.timers))
+    helper = DetourHelper(host.mote.radio, Timers(host.mote.clock, host.mote.rounds.parts.timers))
     for _ in range(20):
         host.hear(1, Hello(0, 0, (host.config.mote, 90)))
 
@@ -328,7 +328,7 @@ def test_a_request_is_repeated_less_often_over_a_detour(detoured: set[int], nack
     peers = Peers(
         branches, False, _ignore, _ignore, lambda message, peer: sent.append(peer), _ignore, detoured, int
     )
-    timers = Timers(host.mote.clock, host.mote.rounds.timers)
+    timers = Timers(host.mote.clock, host.mote.rounds.parts.timers)
     relay = Guided(shape, Random(1), host.mote.radio, timers, assignment, peers)
     relay.on_coded(1, Coded(0, bytes(3) + bytes(shape.symbol_bytes), is_repeated=bool(detoured)))
     host.wait(30)

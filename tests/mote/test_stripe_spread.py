@@ -74,7 +74,7 @@ def test_a_seal_keeps_its_spread_and_stays_within_reach_as_motes_are_retired(
     mote.freshness.roster.commit(replace(Roster.of(1, range(in_service), deployed), in_service=in_service))
     members, spread_against = mote.freshness.roster.electorate(0)
     assert _is_within_the_risk(spread_against // 4, in_service, survey)
-    spare = mote.rounds.shape.spare_holders(survey.holders)
+    spare = mote.shape.spare_holders(survey.holders)
     assert fewest_holders(spread_against, members, survey.holders, spare) <= 0.6 * members
 
 

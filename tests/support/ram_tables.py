@@ -334,7 +334,7 @@ def _columns(peers: int) -> dict[str, int]:
     )
     by_branch = "Tree.heard_s", "Tree._probes", "IndexRanges.branches", "IndexRanges.children"
     derived = "Guided._ranges", "Guided._needs"  # from a peer's branch, by a few divisions
-    by_reading = "Store.pending", "Participant._sent", "Collector._own", "Collector._unreadable"
+    by_reading = "Store.pending", "Stake._sent", "Collector._own", "Collector._unreadable"
     by_frame = (
         "SharedTrain.frames",
         "SendTrain._frames",

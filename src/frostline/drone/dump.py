@@ -12,6 +12,7 @@ from typing import NamedTuple
 from frostline.drone.concurrent import MeshLink, visit_all
 from frostline.drone.decode import decode
 from frostline.drone.index_cache import IndexCache
+from frostline.drone.page_dump import judged, take_pages
 from frostline.drone.rosters import Rosters
 from frostline.drone.verdicts import window_start_s
 from frostline.drone.visit_client import (
@@ -34,8 +35,10 @@ from frostline.formats.answer import (
     pack_answer_file,
     pack_body,
 )
+from frostline.formats.page_answer import pack_page_answer
 from frostline.formats.survey import Survey
 from frostline.formats.visit import PAGE_BYTES, DumpRequest, IndexEntry
+from frostline.mote.protocols import THIN
 
 _TRIES = 1  # a testbed's link loses nothing
 _COUNT_MAX = (1 << 16) - 1  # that the head of an answer can count
@@ -121,8 +124,15 @@ class Drone:
 
     def _pull(self, flight: FlightId, motes: Sequence[int], link: MeshLink) -> Iterator[MoteDump]:
         context = self._context(flight.at_s, link)
-        work = partial(take_all, flight, IndexCache())
         trusted = [mote for mote in motes if not self.rosters.is_shut_out(mote)]
+        if self._survey.protocol == THIN:
+            take = partial(take_pages, flight, context)
+            for one in judged(
+                context, visit_all(link, trusted, lambda mote: visit_mote(context, mote, take))
+            ):
+                yield MoteDump(one.mote, pack_page_answer(self._survey, one), one.current, one.horizon_s, 0)
+            return
+        work = partial(take_all, flight, IndexCache())
         for file in visit_all(link, trusted, lambda mote: visit_mote(context, mote, work)):
             yield MoteDump.of(file, pack_answer_file(self._survey, file))
 

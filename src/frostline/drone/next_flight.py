@@ -13,7 +13,7 @@ from frostline.drone.coverage import CoverChain, date_of
 from frostline.drone.verdicts import window_start_s
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S, Survey
-from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.protocols import longest_window_hours
 from frostline.mote.storage import retention
 
 _DAY_HOURS = 24
@@ -27,9 +27,7 @@ class HoldingTime(NamedTuple):
 
     @classmethod
     def of(cls, survey: Survey) -> "HoldingTime":
-        config = survey.config_of(0)
-        shape = PROTOCOLS[survey.protocol].shape(config)
-        fitting_hours = shape.longest_window_hours(config.stripe_readings_per_hour)
+        fitting_hours = longest_window_hours(survey.config_of(0), survey.protocol)
         return cls(survey.window_hours, max(fitting_hours, survey.window_hours))
 
     def caution(self) -> str | None:

@@ -17,7 +17,9 @@ from frostline.formats.malformed import Malformed
 
 SHARE, OUTCOME, VISIT, DISOWNED = range(4)
 KIND_BITS = 0x03
-OPENS_SHARE = 0x10  # a mote's share of a page is the records from the one that opens it to the one that closes
+OPENS_SHARE = (
+    0x10  # a mote's share of a page is the records from the one that opens it to the one that closes
+)
 CLOSES_SHARE = 0x20
 CANNOT_SEAL = 0x40  # the page's round only stored
 AFTER_BOOT = 0x80  # it is the first record of its boot

@@ -41,6 +41,7 @@ SHORT_ID_BYTES = MAC_BYTES  # a reading's short id is its MAC
 STAMP_S = 0.1  # the unit of a stamp. A drone whose clock is too slow to tell two frames apart counts on
 FETCHED_MAX = 24  # batches in one request, so that their codewords fit a reply
 PAGE_BYTES = 6_400  # with the longest item after it, this still fits a reply
+POSITION_BYTES = 5  # in a stream
 ANY_ROUND = 1 + (1 << 32)  # which no nonce is
 
 _BUCKET_TICKS = 7 * HOUR_S // TICK_S  # so that few buckets change between two flights
@@ -159,6 +160,20 @@ class RefusalsRequest(NamedTuple):
     unused: int = 0
 
 
+class LogRequest(NamedTuple):
+    """The reply is a page of `Data`: the items of a stream from that position on (formats/page_log.py), and
+    then the position of the last. The next page begins with that one again, so that none can come between."""
+
+    stream: int
+    start: int
+
+
+class ArchivedNotice(NamedTuple):
+    """The archive has the mote's own readings from before that position. The reply is empty `Data`."""
+
+    position: int
+
+
 class KeyGrant(NamedTuple):
     """A mesh key, for a mote that holds the drone's own roster. The reply is a `KeyReport`.
 
@@ -208,6 +223,8 @@ Request = (
     | IdsNotice
     | LastRoundsRequest
     | RefusalsRequest
+    | LogRequest
+    | ArchivedNotice
 )
 
 

@@ -16,7 +16,7 @@ from frostline.formats.records import RECORDS, HintRecord
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.round.election import RootElection
 from frostline.mote.storage.log_entry import RECORD_BYTES_MAX
-from frostline.mote.storage.store import Store
+from frostline.mote.store.ports import State
 
 _NO_HINT = HintRecord(())
 _BEST_FOR_AN_ORPHAN = 2  # neighbours, against which a mote that had lost all its peers tests its time
@@ -25,7 +25,7 @@ _BEST_FOR_AN_ORPHAN = 2  # neighbours, against which a mote that had lost all it
 class Hints:
     """Writes a mote's hint, and hands its parts back after a boot."""
 
-    def __init__(self, store: Store, radio: Transceiver, election: RootElection) -> None:
+    def __init__(self, store: State, radio: Transceiver, election: RootElection) -> None:
         self._store = store
         self._radio = radio
         self._election = election

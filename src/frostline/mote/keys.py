@@ -16,10 +16,8 @@ from frostline.formats.survey import MESH_KEY_BYTES, MoteConfig
 from frostline.formats.visit import KeyGrant, KeyReport
 from frostline.mote.events import KeyChanged, Telemetry
 from frostline.mote.link.layer import LinkLayer
-from frostline.mote.repair.freshness import Freshness
 from frostline.mote.storage.roster import digest_of
-from frostline.mote.storage.store import Store
-from frostline.mote.time.clock import NEVER
+from frostline.mote.store.ports import Standing, State
 
 
 class MeshKeys:
@@ -28,8 +26,8 @@ class MeshKeys:
     def __init__(
         self,
         config: MoteConfig,
-        store: Store,
-        freshness: Freshness,
+        store: State,
+        freshness: Standing,
         layer: LinkLayer,
         telemetry: Telemetry,
         on_change: Callable[[bool], None],
@@ -70,7 +68,7 @@ class MeshKeys:
                 self._freshness.discard_roster()
         if grant.is_in_use and self._epoch < grant.epoch == self._next_epoch:
             if is_new:
-                self._doubt_the_past()
+                self._freshness.doubt_the_past()
             self.use_next(is_late=is_new)
         self.save()
         ids = max(roster.least_ids, self._store.ids)
@@ -83,14 +81,6 @@ class MeshKeys:
         self.save()
         self._telemetry.report(KeyChanged(self._epoch, is_late))
         self._on_change(is_late)
-
-    def _doubt_the_past(self) -> None:
-        """It has been using a key that had been given up, so whatever it was told may be false."""
-        store = self._store
-        offered = [index.created for index in store.rounds.values() if index.sealed != 0]
-        store.doubted_until = max(offered, default=NEVER)
-        with suppress(OSError):
-            self._freshness.doubt_continuity()
 
     def save(self) -> None:
         """If the flash fails the keys stay in RAM until it works, and a boot is then like a rollback."""

@@ -8,7 +8,7 @@ from frostline.mote.link.discovery import Discovery
 from frostline.mote.link.layer import EVERYONE
 from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
 from frostline.mote.link.transceiver import Transceiver
-from frostline.mote.repair.freshness import Freshness
+from frostline.mote.store.ports import Standing
 from frostline.mote.time.timers import STEP_S, Timers
 
 _RETRIES = RetryPolicy(12)
@@ -18,7 +18,7 @@ class RosterGossip:
     """Fetches a newer roster from the neighbour that told of it, and serves this mote's own."""
 
     def __init__(
-        self, radio: Transceiver, timers: Timers, discovery: Discovery, freshness: Freshness, keys: MeshKeys
+        self, radio: Transceiver, timers: Timers, discovery: Discovery, freshness: Standing, keys: MeshKeys
     ) -> None:
         self._radio = radio
         self._timers = timers

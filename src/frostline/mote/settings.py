@@ -13,7 +13,7 @@ from frostline.errors import UserError
 from frostline.formats.stripes import STRIPE_MOTES_MIN
 from frostline.formats.survey import DEFAULT_HOLDERS, Survey
 from frostline.mote.disseminate.guided import Guided, has_room_for_silent
-from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.protocols import DEFAULT_PROTOCOL, THIN, longest_window_hours
 from frostline.mote.seal_bound import fewest_holders, most_silent
 
 _SEARCHED_QUORUM_MAX = 2_000  # of a stripe. A million motes need 580, and higher ones are slow to work out
@@ -145,8 +145,7 @@ def _window_too_long(survey: Survey) -> str | None:
 
 
 def _longest_window_hours(survey: Survey) -> int:
-    config = survey.config_of(0)
-    return Guided.shape(config).longest_window_hours(config.stripe_readings_per_hour)
+    return longest_window_hours(survey.config_of(0), THIN if survey.protocol == THIN else DEFAULT_PROTOCOL)
 
 
 def _last(first: int, last: int, holds: Callable[[int], bool]) -> int:

@@ -24,7 +24,7 @@ from frostline.formats.answer import SourceReading
 from frostline.formats.frames import BATCHES_MAX, RosterPart, RoundName, batches_in
 from frostline.formats.health import LINKS_PER_REPLY, Link, Vitals, pack_health
 from frostline.formats.packing import pack_integers
-from frostline.formats.records import IdsRecord, ReadingState, parse_setting
+from frostline.formats.records import IdsRecord, OwnerRecord, ReadingState, parse_setting
 from frostline.formats.refusals import pack_spells
 from frostline.formats.survey import HOUR_S
 from frostline.formats.version import FORMAT
@@ -53,9 +53,10 @@ from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.repair.freshness import Freshness
 from frostline.mote.round.election import RootElection
 from frostline.mote.storage.flash import retried
+from frostline.mote.storage.roster import RosterStore
 from frostline.mote.storage.round_index import RoundIndex
 from frostline.mote.storage.store import Store
-from frostline.mote.time.clock import LAST_S, NEVER
+from frostline.mote.time.clock import LAST_S, NEVER, Clock
 from frostline.mote.time.stamps import Stamps
 
 NO_TIME_S = 0, LAST_S - 1  # the `TimeSync` of a drone that doubts its own clock
@@ -181,6 +182,8 @@ class VisitServer:
                 return visit.pack_data([self._view.health()])
             case visit.LinksRequest():
                 return visit.pack_data(self._links(request.neighbour))
+            case _:
+                raise Malformed("the request is for a mote with another store")
 
     def _links(self, first: int) -> list[bytes]:
         links = sorted([link for link in self._view.links() if link.neighbour >= first])
@@ -247,46 +250,39 @@ def _entry_of(name: RoundName, index: RoundIndex) -> IndexEntry:
     return IndexEntry(*name, index.max_age_hours, index.held, outcome)
 
 
-class MoteView:
-    """The `StoreView` of a real mote. A flash that fails does not stop it giving what it can read."""
+class View:
+    """The part of a `StoreView` that is the same on either store."""
 
     def __init__(
         self,
         shape: BatchShape,
-        store: Store,
-        freshness: Freshness,
+        clock: Clock,
+        roster: RosterStore,
         keys: MeshKeys,
         radio: Transceiver,
-        stamps: Stamps,
         take_roster_part: Callable[[RosterPart], None],
-        election: RootElection,
         telemetry: Telemetry,
     ) -> None:
         self.attachment = b""  # the host's, which goes into the health report unread
         self._telemetry = telemetry
         self._shape = shape
-        self._store = store
-        self._freshness = freshness
+        self._clock = clock
+        self._roster = roster
         self._keys = keys
-        self._stamps = stamps
         self._neighbours = radio.neighbours
         self._take_roster_part = take_roster_part
         self._budget = radio.budget
-        self._election = election
-        self._opened = store.clock.sample()
-        self._opened_by_s = LAST_S  # in true time
-        self._visited_s = 0  # likewise, as the visit found it
+        self._opened = clock.sample()
+        self._visited_s = 0  # the earliest true time of the last visit, as this one found it
         self._told_s = 0  # at the last visit of this boot, which a clock that stands still cannot record
 
     def begin_visit(self) -> None:
-        self._opened = self._store.clock.sample()
-        self._opened_by_s = LAST_S
-        self._visited_s = self._told_s or self._store.clock.visited_s
-        self._freshness.roster.is_as_visit_found_it = True
-        self._store.scrub()
+        self._opened = self._clock.sample()
+        self._visited_s = self._told_s or self._clock.visited_s
+        self._roster.is_as_visit_found_it = True
 
     def open_for_s(self) -> float:
-        clock = self._store.clock
+        clock = self._clock
         return max(clock.monotonic_s - self._opened.monotonic_s, clock.hardware_s - self._opened.hardware_s)
 
     def take_unproven(self, is_new: bool, is_probe: bool) -> bool:
@@ -295,27 +291,27 @@ class MoteView:
     def refund_unproven(self, frames: int) -> None:
         self._budget.refund_unproven(frames)
 
-    def report(self) -> OpenReply:
+    def _report(self, room_bytes: int, owner: OwnerRecord | None) -> OpenReply:
         return OpenReply(
             format=FORMAT,
-            roster_version=self._freshness.roster.version,
+            roster_version=self._roster.version,
             generation_size=self._shape.coefficient_bytes,
             has_health=True,
-            wall_s=int(min(max(self._store.clock.wall_s, 0), LAST_S)),
-            room_bytes=max(self._store.room_bytes(), 0),
+            wall_s=int(min(max(self._clock.wall_s, 0), LAST_S)),
+            room_bytes=max(room_bytes, 0),
             neighbours=len(self._neighbours.heard_lately()),
-            life=self._store.owner.life if self._store.owner else 0,
+            life=owner.life if owner else 0,
             challenge=b"",
         )
 
     def note_refusal(self, drone_format: int) -> None:
         self._telemetry.report(events.VisitRefused(drone_format, FORMAT))
 
-    def health(self) -> bytes:
+    def _health(self, blocks_written: int, booted_s: float) -> bytes:
         count = self._telemetry.count
         vitals = Vitals(
-            blocks_written=self._store.blocks_written,
-            up_s=int(self._store.clock.monotonic_s - self._store.booted_s),
+            blocks_written=blocks_written,
+            up_s=int(self._clock.monotonic_s - booted_s),
             rounds_started=count(events.RoundStarted),
             rounds_joined=count(events.RoundJoined),
             rounds_left=count(events.RoundLeft),
@@ -332,6 +328,47 @@ class MoteView:
     def links(self) -> list[Link]:
         table = self._neighbours.heard_lately()
         return [Link(mote, percent(link.prr_in), percent(link.prr_out)) for mote, link in table.items()]
+
+    def take_roster_part(self, part: RosterPart) -> None:
+        with suppress(OSError):
+            self._take_roster_part(part)
+
+    def take_key_grant(self, grant: KeyGrant) -> KeyReport:
+        return self._keys.take_grant(grant)
+
+
+class MoteView(View):
+    """The `StoreView` of a real mote. A flash that fails does not stop it giving what it can read."""
+
+    def __init__(
+        self,
+        shape: BatchShape,
+        store: Store,
+        freshness: Freshness,
+        keys: MeshKeys,
+        radio: Transceiver,
+        stamps: Stamps,
+        take_roster_part: Callable[[RosterPart], None],
+        election: RootElection,
+        telemetry: Telemetry,
+    ) -> None:
+        super().__init__(shape, store.clock, freshness.roster, keys, radio, take_roster_part, telemetry)
+        self._store = store
+        self._freshness = freshness
+        self._stamps = stamps
+        self._election = election
+        self._opened_by_s = LAST_S  # in true time
+
+    def begin_visit(self) -> None:
+        super().begin_visit()
+        self._opened_by_s = LAST_S
+        self._store.scrub()
+
+    def report(self) -> OpenReply:
+        return self._report(self._store.room_bytes(), self._store.owner)
+
+    def health(self) -> bytes:
+        return self._health(self._store.blocks_written, self._store.booted_s)
 
     def last_rounds(self) -> list[int]:
         return self._freshness.last_rounds()
@@ -397,13 +434,6 @@ class MoteView:
             self._freshness.roster.end_doubt(sync.newest - 1)
         if sync.admitted:
             self._freshness.admit(sync.admitted - 1)
-
-    def take_roster_part(self, part: RosterPart) -> None:
-        with suppress(OSError):
-            self._take_roster_part(part)
-
-    def take_key_grant(self, grant: KeyGrant) -> KeyReport:
-        return self._keys.take_grant(grant)
 
     def take_ids(self, ids: int) -> None:
         if ids > self._store.ids:

@@ -12,9 +12,10 @@ from itertools import accumulate
 from typing import Literal
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
-from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
+from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS, THIN
 from frostline.mote.storage.log import number_in_header
 from frostline.mote.storage.store import deploy
+from frostline.mote.store import store as thin_store
 
 Snapshot = tuple[bytes, ...]
 Access = Literal["read", "write"]  # to write is to program, erase or sync
@@ -36,7 +37,9 @@ def failure_to(access: Access) -> OSError:
 def deployed(protocol: str = DEFAULT_PROTOCOL) -> Snapshot:
     """The flash of a new mote. A design that is not the vault's, such as a peer, starts on a blank one."""
     flash = MemoryFlash()
-    if protocol in PROTOCOLS:
+    if protocol == THIN:
+        thin_store.deploy(flash, FLASH_BYTES)
+    elif protocol in PROTOCOLS:
         deploy(flash)
     return flash.snapshot()
 

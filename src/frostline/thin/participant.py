@@ -5,7 +5,7 @@ Its share is gathered in RAM, and is written, synced and read back just before t
 
 from contextlib import suppress
 
-from frostline.formats.frames import ACCEPTED_MAX, FULL_SHARE, Assignment, Decision, Outcome, TreeBeacon, Vote
+from frostline.formats.frames import ACCEPTED_MAX, Assignment, Decision, Outcome, TreeBeacon, Vote
 from frostline.formats.survey import MoteConfig
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.thin import ShareMaker
@@ -53,11 +53,11 @@ class ThinParticipant(Stake):
         """A mote that has moved to a newer roster backs no seal under the old, so that the old one closes."""
         return self._roster.is_standing(*self._roster_name) and self._roster.is_member
 
-    def _choose(self, can_seal: bool, backlog_share: int, is_alone: bool) -> tuple[list[OwnReading], int]:
+    def _choose(self, can_seal: bool, backlog_share: float, is_alone: bool) -> tuple[list[OwnReading], int]:
         """A round of one mote would only store the readings beside themselves."""
         if is_alone:
             return [], self._source.pending_count
-        return self._source.choose(can_seal, backlog_share / FULL_SHARE)
+        return self._source.choose(can_seal, backlog_share)
 
     def _pending_count(self) -> int:
         return self._source.pending_count
@@ -85,7 +85,9 @@ class ThinParticipant(Stake):
         if maker and maker.held and self._assignment:
             shares, can_seal = maker.pack(SHARE_BYTES_MAX), bool(self._assignment.can_seal)
             with suppress(OSError, NoRoom):
-                self._positions = self._own.pages.add_share(self.name.pack(), shares, can_seal, self._own.now_s)
+                self._positions = self._own.pages.add_share(
+                    self.name.pack(), shares, can_seal, self._own.now_s
+                )
                 self._held = maker.held
 
     def vote(self) -> Vote:

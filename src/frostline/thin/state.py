@@ -28,9 +28,9 @@ from frostline.mote.store.pages import Pages
 from frostline.mote.store.readings import reading_in
 from frostline.mote.store.room import Room
 from frostline.mote.store.store import NoRoom, Store
-from frostline.mote.time.clock import LAST_S, NEVER, Clock
+from frostline.mote.time.clock import LAST_S, NEVER, Clock, Visit
 
-_STATE_FIELDS = 5  # before the budget's
+_STATE_FIELDS = 6  # before the budget's
 
 _Record = TypeVar("_Record", HintRecord, KeyRecord, OwnerRecord)
 
@@ -46,14 +46,18 @@ class State:
         is_untouched = not (fields or store.has_data or saved.is_damaged)
         self.is_first_boot = is_untouched and bool(saved.get(registers.DEPLOYED)) and not config.is_added
         self.has_stale_state = saved.may_be_stale(registers.STATE)
-        monotonic_s, then_s, setting, version, is_disowned = fields[:_STATE_FIELDS] or [0] * _STATE_FIELDS
+        monotonic_s, then_s, setting, version, is_disowned, visited_s = (*fields, *bytes(_STATE_FIELDS))[
+            :_STATE_FIELDS
+        ]
         self.frames = fields[_STATE_FIELDS:]
         self._is_disowned = bool(is_disowned)
         self.clock = self._resume_clock(monotonic_s, hardware_s - to_signed(then_s), hardware_s, setting)
+        self.clock.visits = [Visit(0, NEVER, visited_s)] if visited_s else []
         is_in_doubt = self.has_stale_state or not (fields or (is_untouched and saved.get(registers.DEPLOYED)))
         self.clock.is_in_doubt |= is_in_doubt
         self.roster_version = LOST_ROSTER if is_in_doubt else version
         self.booted_s = self.remembers_since_s = self.clock.monotonic_s
+        self.saved_correction_s = self.clock.correction_s
         self.named_in: int | None = None
         self.is_failing = False  # when it was last put to the test
         self._failures_tested = 0
@@ -92,7 +96,7 @@ class State:
         return clock
 
     def _begin(self) -> None:
-        """A real device's first image is a file, of which a copy can be put back. A testbed's is used once."""
+        """A device's first image is a file, of which a copy can be put back. A testbed's is used once."""
         with suppress(OSError, NoRoom):
             self.save_state()  # first, or a rollback to now would pass for the deployment
             if not self.owner:
@@ -105,7 +109,9 @@ class State:
     def save_state(self) -> None:
         clock = self.clock
         fields = self.now_s, to_unsigned(int(clock.hardware_s)), clock.setting, self.roster_version
-        self._registers.put(registers.STATE, pack_integers((*fields, self._is_disowned, *self.frames)))
+        packed = pack_integers((*fields, self._is_disowned, clock.visited_s, *self.frames))
+        self._registers.put(registers.STATE, packed)
+        self.saved_correction_s = clock.correction_s
 
     def works(self) -> bool:
         """Whether the flash can be written and read. It is put to the test only after a failure."""

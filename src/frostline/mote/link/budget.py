@@ -13,7 +13,7 @@ from frostline.formats.survey import FRAMES_PER_HOUR
 from frostline.mote.events import BudgetExhausted, Telemetry
 from frostline.mote.link.token_bucket import TokenBucket
 from frostline.mote.storage.flash import succeeds
-from frostline.mote.storage.store import Store
+from frostline.mote.store.ports import State
 
 _SLOT_S = 60
 _SLOTS = 65  # an hour, a part slot, and a clock jump too small to notice
@@ -42,7 +42,7 @@ _LAST_AT_ONCE = 4  # of the frames beyond the mesh's budget, for a drone that he
 class TxBudget:
     """Counts frames by the minute. `backbone_frames` is what it takes to pass on an hour's batches whole."""
 
-    def __init__(self, store: Store, backbone_frames: float, telemetry: Telemetry) -> None:
+    def __init__(self, store: State, backbone_frames: float, telemetry: Telemetry) -> None:
         self.backbone_frames = backbone_frames
         self._store = store
         self._clock = store.clock

@@ -11,6 +11,7 @@ vote from some mote of any quorum. docs/freshness.md has the whole argument.
 """
 
 from collections import deque
+from contextlib import suppress
 from typing import NamedTuple
 
 from frostline.formats.frames import RoundName
@@ -113,6 +114,13 @@ class Freshness:
         """The mote's roster is false, and so may be any proof of continuity that it has heard."""
         self.doubt_continuity()
         self.roster.discard()
+
+    def doubt_the_past(self) -> None:
+        """It has been using a key that had been given up, so whatever it was told may be false."""
+        offered = [index.created for index in self._store.rounds.values() if index.sealed != 0]
+        self._store.doubted_until = max(offered, default=NEVER)
+        with suppress(OSError):
+            self.doubt_continuity()
 
     def doubt_continuity(self) -> None:
         """Take back what rounds have proved since the drone last admitted this mote."""

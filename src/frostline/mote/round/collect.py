@@ -13,7 +13,7 @@ from frostline.formats.reading import READING_BYTES
 from frostline.mote.round.fragments import ROWS, Cut
 from frostline.mote.round.tree import Child
 from frostline.mote.storage.index import OwnReading
-from frostline.mote.storage.store import Store
+from frostline.mote.store.ports import State
 
 COLLECTED_MAX = 154  # readings of others, held in RAM; a mote's own stay on flash
 
@@ -32,7 +32,7 @@ class Passed(NamedTuple):
 class Collector:
     """The readings that meet at one mote. Each has a *place* in the line, the mote's own first."""
 
-    def __init__(self, store: Store, batch_readings: int) -> None:
+    def __init__(self, store: State, batch_readings: int) -> None:
         self.batch_readings = batch_readings
         self.batches = 0  # closed here
         self.forwarded = b""

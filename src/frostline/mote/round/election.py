@@ -37,9 +37,8 @@ from frostline.mote.round.rate_limit import RoundRateLimit
 from frostline.mote.round.retry_times import RetryTimes
 from frostline.mote.round.round import ROUND_LIMIT_S, Round
 from frostline.mote.round.states import RoundState
-from frostline.mote.source import Source
 from frostline.mote.storage.roster import RosterStore
-from frostline.mote.storage.store import Store
+from frostline.mote.store.ports import Backlog, State
 from frostline.mote.time.clock import LAST_S
 from frostline.mote.time.timers import Action, Timers
 
@@ -79,9 +78,9 @@ class RootElection:
         rng: Random,
         timers: Timers,
         radio: Transceiver,
-        store: Store,
+        store: State,
         roster: RosterStore,
-        source: Source,
+        source: Backlog,
         telemetry: Telemetry,
         retry_times: RetryTimes,
         new_round: Callable[[TreeBeacon, Decision | None, Iterable[int]], Round],

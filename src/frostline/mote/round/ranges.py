@@ -13,16 +13,14 @@ from frostline.formats.frames import (
 from frostline.formats.survey import MoteConfig
 from frostline.mote.disseminate.base import Branch, Peers
 from frostline.mote.round.collect import Collector
-from frostline.mote.round.participant import Participant, Role
+from frostline.mote.round.participant import Role, Stake
 from frostline.mote.round.tree import Tree, child_key
 
 
 class IndexRanges:
     """The ranges beyond each of a mote's links. `assignment` holds its own index and first batch."""
 
-    def __init__(
-        self, assignment: Assignment, tree: Tree, collector: Collector, participant: Participant
-    ) -> None:
+    def __init__(self, assignment: Assignment, tree: Tree, collector: Collector, participant: Stake) -> None:
         own_batches = collector.batches
         self.assignment = assignment
         self.own_batches = _numbers(assignment, 0, own_batches)

@@ -23,7 +23,7 @@ from frostline.mote.events import DropReason
 from frostline.mote.round.aggregate import add_reports, is_plausible, without_sums
 from frostline.mote.round.census import Census
 from frostline.mote.round.collect import Collector
-from frostline.mote.round.participant import Participant, Role
+from frostline.mote.round.participant import Role, Stake
 from frostline.mote.round.phase import NOTHING_YET, RoundPhase
 from frostline.mote.round.relay_cost import RelayCost
 from frostline.mote.round.transport import Convergecast
@@ -37,7 +37,7 @@ _ID_PATIENCE = 3  # times that for a child's readings, since its whole subtree i
 class Collecting(RoundPhase):
     """The phase in which a mote takes its children's reports, and the readings that they forward."""
 
-    def __init__(self, participant: Participant, tree: Tree, collector: Collector, cost: RelayCost) -> None:
+    def __init__(self, participant: Stake, tree: Tree, collector: Collector, cost: RelayCost) -> None:
         self.collector = collector
         self.census = Census()
         self._participant = participant

@@ -28,7 +28,7 @@ from frostline.mote.round.commit import STALLED_S, Disseminating, Ended, passed_
 from frostline.mote.round.detour import Call
 from frostline.mote.round.graft import Adoptee, Adopter, Assigned, graft_nonce
 from frostline.mote.round.parent_selection import SeekingParent
-from frostline.mote.round.participant import Evidence, Participant
+from frostline.mote.round.participant import Evidence, Stake
 from frostline.mote.round.phase import RoundPhase
 from frostline.mote.round.ranges import IndexRanges, has_data, own_assignment
 from frostline.mote.round.reporting import Collecting, Reported
@@ -51,7 +51,7 @@ class Round:
 
     def __init__(
         self,
-        participant: Participant,
+        participant: Stake,
         tree: Tree,
         builder: TreeBuilder,
         seeking: SeekingParent,

@@ -22,7 +22,7 @@ from frostline.formats.survey import MoteConfig, ids_max
 from frostline.formats.visit import DIGEST_BYTES
 from frostline.mote.storage.flash import succeeds
 from frostline.mote.storage.retention import ROSTER_PART_BYTES
-from frostline.mote.storage.store import Store
+from frostline.mote.store.ports import State
 
 _VERSIONS = 1 << 16
 _IN_SERVICE_BYTES = 3  # after the members
@@ -61,7 +61,7 @@ class Electorate(NamedTuple):
 class RosterStore:
     """The standing roster, and a newer one that may be arriving."""
 
-    def __init__(self, config: MoteConfig, store: Store) -> None:
+    def __init__(self, config: MoteConfig, store: State) -> None:
         self._config = config
         self._store = store
         self.is_as_visit_found_it = False  # a visit sets this as it opens

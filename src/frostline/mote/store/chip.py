@@ -54,7 +54,6 @@ class Chip:
         self.blocks_each = flash_bytes // BLOCK_BYTES // SEGMENTS  # in a segment
         self.free: list[int] = []  # the places of segments, longest free first, which spreads the wear
         self.failures = 0  # calls that were given up
-        self.erases = 0
         self._flash = flash
         self._on_failure = on_failure
         self._is_blank = bytearray(SEGMENTS)  # by place: this boot has erased it
@@ -140,7 +139,6 @@ class Chip:
 
     def _erase(self, address: int) -> None:
         self._change("erase", lambda: self._flash.erase(address // BLOCK_BYTES))
-        self.erases += 1
 
     # Segments
 

@@ -6,8 +6,7 @@ beyond their earnings is their *excess*. While the excess of all pages on flash 
 flash holds a window's readings, and its oldest page is older than that whatever any clock said.
 """
 
-from frostline.formats.limits import HOUR_S
-from frostline.formats.limits import BLOCK_BYTES
+from frostline.formats.limits import BLOCK_BYTES, HOUR_S
 from frostline.mote.store.chip import ROOM_END, ROOM_START, SEGMENTS
 from frostline.mote.store.entry import ENTRY_BYTES_MAX
 from frostline.mote.store.readings import READING_FOOTPRINT
@@ -19,7 +18,6 @@ RECORD_HEAD_BYTES = 21  # of a share's entry: its framing, kind and name, and th
 PAGE_BYTES_MIN = 48  # that any page with a fresh reading earns, or a light load would run up an excess
 _MARGIN_HOURS = 2  # beyond the window: the hour in which it begins, and a flight's length
 _BLOCK_ROOM_BYTES = ROOM_END - ROOM_START - ENTRY_BYTES_MAX // 2  # no entry spans two blocks
-_SPARE_HOURS_MIN = 12  # promise 2 asks for so many beyond the window
 _PAGES_IN_TEN_HOURS = 11
 
 
@@ -56,4 +54,4 @@ class Room:
 
     def longest_window_hours(self) -> int:
         page_bytes = self._shared_bytes - READING_SEGMENTS_MIN * self.segment_bytes
-        return page_bytes // self.hour_bytes - _MARGIN_HOURS - _SPARE_HOURS_MIN
+        return page_bytes // self.hour_bytes - _MARGIN_HOURS

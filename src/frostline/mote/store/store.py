@@ -8,6 +8,7 @@ its room is wanted.
 from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING
 
+from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.malformed import Malformed
 from frostline.formats.packing import pack_integers, unpack_integers
 from frostline.mote.store import registers
@@ -60,7 +61,8 @@ class Store:
         self.pages.note = excess
         self.readings = Readings(streams[_READINGS], settled, expired, fetched)
         self.newest_stamp_s = max([0] + [one.stamp_s for stream in streams for one in stream.segments[-1:]])
-        self.has_data = any([stream.segments for stream in streams[_PAGES:]])
+        self._streams = streams
+        self.has_data = any(stream.segments for stream in streams[_PAGES:])
 
     def _saved_marks(self) -> tuple[int, ...]:
         """Marks that may be of another history than the readings would hide pending ones."""
@@ -71,6 +73,11 @@ class Store:
         if len(marks) == _MARKS and not self.registers.is_damaged:
             return marks
         return 0, 0, 0, self.pages.segments[-1].note if self.pages.segments else 0
+
+    @property
+    def blocks_written(self) -> int:
+        """Since the flash was blank. Each costs one erase, sooner or later."""
+        return sum([-(-stream.end // BLOCK_BYTES) for stream in self._streams])
 
     def save_marks(self) -> None:
         readings = self.readings

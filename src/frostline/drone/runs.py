@@ -1,0 +1,218 @@
+"""What the motes' pages streams prove that a flight cannot have missed (docs/store.md, "The verdict").
+
+A mote's stream is a series of *runs*, within each of which it has lost nothing that it voted for. Rounds are
+in order, so a *chain* of pages cuts time into *stretches*: stretch n ends with the assignment of the chain's
+page n, and the last ends now. Where a quorum's runs cover a stretch, every page that sealed in it shows.
+
+A *horizon* is a true time. No sealed page that was assigned after it can be missing.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from graphlib import CycleError, TopologicalSorter
+from itertools import pairwise
+from math import inf
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from frostline.formats import page_log
+from frostline.formats.page_log import AFTER_BOOT, CANNOT_SEAL, CLOSES_SHARE, KIND_BITS, OPENS_SHARE
+from frostline.mote.store.stream import LOSS, MENDED, NOTHING
+
+_WITNESSES_OF_ORDER = 2  # so that no one mote can tie the chain in a knot
+
+
+@dataclass(slots=True)
+class Run:
+    since_s: float = inf  # the true time of its first visit, by which it had begun
+    pages: list[bytes] = field(default_factory=list)  # of which it has the mote's whole share
+
+
+@dataclass(slots=True)
+class MoteLog:
+    """What one mote's stream says of order and time. Its last run reaches to the visit."""
+
+    runs: list[Run] = field(default_factory=lambda: [Run()])
+    series: list[list[bytes]] = field(default_factory=lambda: [[]])  # of pages that are surely in order
+    dates_s: dict[bytes, int] = field(default_factory=dict)  # by page: it was assigned by then
+    unsealed: set[bytes] = field(default_factory=set)  # pages of which it knows that no batch sealed
+
+    @classmethod
+    def of(cls, items: bytes, visited_s: int) -> "MoteLog":
+        """`visited_s` is the latest true time at which the items can have been read."""
+        log, undated, opened = cls(), list[bytes](), b""
+        for record, _, before in page_log.parse_items(items):
+            marks = record[0] if record else page_log.VISIT
+            if before != NOTHING or marks & AFTER_BOOT:
+                log.runs.append(Run())
+                opened = b""
+            if before == LOSS:  # what follows may be of another history, and earlier
+                log.series.append([])
+                undated = []
+            kind, name = marks & KIND_BITS, page_log.name_in(record)
+            if before == MENDED and record:
+                continue
+            if kind == page_log.VISIT:
+                at_s = page_log.time_in(record) if record else visited_s
+                log.runs[-1].since_s = min(log.runs[-1].since_s, at_s)
+                log.dates_s.update(dict.fromkeys(undated, at_s))
+                undated = []
+            elif kind == page_log.SHARE:
+                opened = name if marks & OPENS_SHARE else opened
+                if marks & CLOSES_SHARE and opened == name:
+                    for pages in log.runs[-1].pages, log.series[-1], undated:
+                        pages.append(name)
+                if marks & CANNOT_SEAL:
+                    log.unsealed.add(name)
+            elif kind == page_log.OUTCOME and not page_log.sealed_in(record):
+                log.unsealed.add(name)
+            elif kind == page_log.DISOWNED:
+                log.runs = [Run()]
+        return log
+
+
+class Frontier(NamedTuple):
+    """What one flight leaves to the next: its horizon holds for all that was assigned up to this page."""
+
+    page: bytes
+    horizon_s: float
+
+
+class Coverage:
+    """The logs of one stripe's motes, all read after one take-off and before `now_s`.
+
+    `on_rosters_s` is by mote: since when it has been on every roster that could seal, or infinity.
+    """
+
+    def __init__(
+        self,
+        logs: Mapping[int, MoteLog],
+        on_rosters_s: Mapping[int, float],
+        quorum: int,
+        now_s: float,
+        frontiers: Sequence[Frontier] = (),
+    ) -> None:
+        self._logs = logs
+        self._on_rosters_s = on_rosters_s
+        self.chain = _chain_of(logs.values(), min(_WITNESSES_OF_ORDER, quorum))
+        self._places = {page: place for place, page in enumerate(self.chain)}
+        self._dates_s = self._dates_of_stretches(now_s)
+        self._quorum = quorum
+        self._frontiers = frontiers
+        self._since_s = {mote: self._covered_since(log, True) for mote, log in logs.items()}
+        self._horizons_s = self._horizons_of_stretches(self._since_s)
+
+    def _dates_of_stretches(self, now_s: float) -> NDArray[np.float64]:
+        """Each had ended by then."""
+        dates_s = np.full(len(self.chain) + 1, now_s, float)
+        for log in self._logs.values():
+            for page in log.dates_s.keys() & self._places.keys():
+                dates_s[self._places[page]] = min(dates_s[self._places[page]], log.dates_s[page])
+        return np.minimum.accumulate(dates_s[::-1])[::-1]
+
+    def _covered_since(self, log: MoteLog, reaches_now: bool) -> NDArray[np.float64]:
+        """By stretch: the mote has its votes for the pages of it that were assigned after this time."""
+        now = len(self.chain)
+        since_s = np.full(now + 1, inf)
+        for run in log.runs:
+            places = [self._places[page] for page in run.pages if page in self._places]
+            is_open = reaches_now and run is log.runs[-1]
+            if places == sorted(places) and (places or is_open):
+                first, last = min(places, default=now), now if is_open else places[-1]
+                since_s[: first + 1] = np.minimum(since_s[: first + 1], run.since_s)
+                since_s[first + 1 : last + 1] = 0
+        return since_s
+
+    def _horizons_of_stretches(self, since_s: Mapping[int, NDArray[np.float64]]) -> NDArray[np.float64]:
+        if len(since_s) < self._quorum:
+            return self._dates_s
+        counted_s = np.stack([np.maximum(own_s, self._on_rosters_s[mote]) for mote, own_s in since_s.items()])
+        return np.minimum(self._dates_s, np.partition(counted_s, self._quorum - 1, axis=0)[self._quorum - 1])
+
+    def _carried(self, horizons_s: NDArray[np.float64]) -> NDArray[np.float64]:
+        """By stretch: the horizon of all up to its end, with what earlier flights fetched."""
+        horizons_s = horizons_s.copy()
+        for page, horizon_s in self._frontiers:
+            end = self._places.get(page, -1) + 1
+            horizons_s[:end] = np.minimum(horizons_s[:end], horizon_s)
+        return np.maximum.accumulate(horizons_s)
+
+    @property
+    def horizon_s(self) -> float:
+        """For all that had sealed by the take-off, with what the flights of the `frontiers` fetched."""
+        return float(self._carried(self._horizons_s)[-1])
+
+    def frontier(self) -> Frontier | None:
+        """It holds once every page of these logs is decoded, or is short of rank in all their shares.
+
+        It must hold for pages that seal later too. A mote that has not voted for a page of the chain may
+        still be in an earlier round, so here no run reaches beyond its last vote.
+        """
+        voted_s = {mote: self._covered_since(log, False) for mote, log in self._logs.items()}
+        horizons_s = self._carried(self._horizons_of_stretches(voted_s))[:-1]
+        places = np.flatnonzero(horizons_s <= self.horizon_s)
+        return Frontier(self.chain[places[-1]], float(horizons_s[places[-1]])) if len(places) else None
+
+    def horizons_s(self) -> dict[int, float]:
+        """By mote: it counts towards the quorum for every page that was assigned after this.
+
+        Outside its own runs it has lost nothing if the quorum shows all that sealed there, and it has that.
+        """
+        stretches = self._stretches_of_pages()
+        unsealed = set[bytes]().union(*(log.unsealed for log in self._logs.values()))
+        may_have_sealed = stretches.keys() - unsealed
+        horizons_s = {}
+        for mote, log in self._logs.items():
+            cleared_s = self._horizons_s.copy()
+            for page in may_have_sealed.difference(*(run.pages for run in log.runs)):
+                cleared_s[stretches[page]] = inf
+            own_s = np.minimum(np.minimum(self._since_s[mote], self._dates_s), cleared_s)
+            horizons_s[mote] = max(float(own_s.max()), self._on_rosters_s[mote])
+        return horizons_s
+
+    def _stretches_of_pages(self) -> dict[bytes, slice]:
+        """Those in which each may have been assigned."""
+        stretches = {page: slice(place, place + 1) for page, place in self._places.items()}
+        for series in (series for log in self._logs.values() for series in log.series):
+            if not stretches.keys() >= set(series):
+                start, between = 0, []
+                for page in series:
+                    if (place := self._places.get(page)) is None:
+                        between.append(page)
+                    else:
+                        stretches = dict.fromkeys(between, slice(start, place + 1)) | stretches
+                        start, between = place + 1, []
+                stretches = dict.fromkeys(between, slice(start, None)) | stretches
+        return stretches
+
+
+def _chain_of(logs: Iterable[MoteLog], witnesses: int) -> list[bytes]:
+    """Any series of pages, each of which a mote has before the next, is sound. This has the most shares."""
+    shares, steps = Counter[bytes](), Counter[tuple[bytes, bytes]]()
+    for log in logs:
+        shares.update({page for series in log.series for page in series})
+        steps.update({step for series in log.series for step in pairwise(series)})
+    earlier: dict[bytes, list[bytes]] = defaultdict(list, {page: [] for page in sorted(shares)})
+    for (first, then), count in sorted(steps.items()):
+        if count >= witnesses:
+            earlier[then].append(first)
+    sorter = TopologicalSorter(earlier)
+    with suppress(CycleError):  # then it gives all that lies before the knot
+        sorter.prepare()
+    best: dict[
+        bytes, tuple[int, bytes]
+    ] = {}  # by page: the shares of the best chain to it, and the page before
+    while ready := sorter.get_ready():
+        for page in ready:
+            total, before = max(((best[one][0], one) for one in earlier[page]), default=(0, b""))
+            best[page] = total + shares[page], before
+        sorter.done(*ready)
+    chain, page = [], max(best, key=lambda one: (best[one][0], one), default=b"")
+    while page:
+        chain.append(page)
+        page = best[page][1]
+    return chain[::-1]
