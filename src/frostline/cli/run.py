@@ -159,7 +159,7 @@ def sim(
     from frostline.testbed.sim.processor_meter import meter_processors, require_countable
     from frostline.testbed.sim.simulator import Simulator
 
-    resolved = load_scenario(scenario).on_radio(radio, link_layer)
+    resolved = load_scenario(scenario, protocol).on_radio(radio, link_layer)
     if processor:
         require_countable(resolved, hours)
     caution_about(resolved.survey(protocol, b""))
@@ -254,7 +254,7 @@ def run(
     """
     from frostline.testbed.scenario.resolve import load_scenario
 
-    resolved = load_scenario(scenario).on_radio(radio, link_layer)
+    resolved = load_scenario(scenario, protocol).on_radio(radio, link_layer)
     caution_about(resolved.survey(protocol, b""))
     with claimed(out, overwrite):
         _play_on_processes(resolved, out, protocol, hours, hour_seconds, port, pcap)

@@ -210,19 +210,21 @@ class Stream:
 
     # Writing
 
-    def has_room_in_block(self, record_bytes: int) -> bool:
-        return self._head + self._unsure_bytes + record_bytes + OVERHEAD_BYTES <= ROOM_END
-
     def needs_segment(self, record_bytes: int) -> bool:
         """Whether such a record will take a free segment."""
         return not self._can_take(record_bytes) and self._address_of(self._block + 1) < 0
 
     def _can_take(self, record_bytes: int) -> bool:
-        """A block that is lost, or has gone back, takes no more. Then the next one's link shows that."""
-        if not (self.has_room_in_block(record_bytes) and self._header_of(self._block)):
+        """A block that is lost, has gone back or is no longer blank takes no more."""
+        start = self._head + self._unsure_bytes
+        end = start + record_bytes + OVERHEAD_BYTES
+        if end > ROOM_END or not self._header_of(self._block):
             return False
-        address = self._address_of(self._block) + self._last_end - CHECK_BYTES
-        return self._last_end == ROOM_START or self._chip.read(address, CHECK_BYTES) == self._link
+        chip, address = self._chip, self._address_of(self._block)
+        link_at = address + self._last_end - CHECK_BYTES
+        if self._last_end > ROOM_START and chip.read(link_at, CHECK_BYTES) != self._link:
+            return False
+        return chip.written_end(address + start, address + end) == address + start
 
     def append(self, record: bytes, now_s: int) -> int:
         """Return its position. After a failure a boot may find it even so, until `settle` has returned."""

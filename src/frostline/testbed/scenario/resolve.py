@@ -43,13 +43,16 @@ from frostline.testbed.scenario.shadowing import shadowed_basin, shadowed_links
 _MOTES_MAX = 100_000  # a round of more would outlast its own time limits (journal/scale.md)
 
 
-def load_scenario(path: Path) -> ResolvedScenario:
-    return _resolve(read_scenario(path), path)
+def load_scenario(path: Path, protocol: str = DEFAULT_PROTOCOL) -> ResolvedScenario:
+    """Its settings must suit that protocol's store."""
+    return _resolve(read_scenario(path), path, protocol)
 
 
-def resolve_scenario(table: Mapping[str, Any], path: Path = Path("scenario.toml")) -> ResolvedScenario:
+def resolve_scenario(
+    table: Mapping[str, Any], path: Path = Path("scenario.toml"), protocol: str = DEFAULT_PROTOCOL
+) -> ResolvedScenario:
     """Resolve a scenario made in memory, as if it were the file at `path`."""
-    return _resolve(scenario_from(table, path), path)
+    return _resolve(scenario_from(table, path), path, protocol)
 
 
 def lone_fault(
@@ -62,7 +65,7 @@ def lone_fault(
     return _fault(fault_from(table), number, seed, selector, "")
 
 
-def _resolve(scenario: Scenario, path: Path) -> ResolvedScenario:
+def _resolve(scenario: Scenario, path: Path, protocol: str) -> ResolvedScenario:
     basin = _basin(scenario.basin, scenario.radio, scenario.seed, path)
     selector = _Selector(basin, path.parent)
     _add_motes(scenario, basin, selector, path)
@@ -90,7 +93,7 @@ def _resolve(scenario: Scenario, path: Path) -> ResolvedScenario:
         start_unix_s=_start(scenario, path),
         board=scenario.radio.board,
     ).on_radio(scenario.radio.model, scenario.radio.link_layer)
-    check_settings(resolved.survey(DEFAULT_PROTOCOL, b""), f"{path}: ")
+    check_settings(resolved.survey(protocol, b""), f"{path}: ")
     return resolved
 
 

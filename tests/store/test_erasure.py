@@ -1,0 +1,128 @@
+"""Room is made in the one order of promise 3, and only when it is wanted."""
+
+import pytest
+
+from frostline.formats.limits import FLASH_BYTES, HOUR_S
+from frostline.mote.store.room import Room
+from frostline.mote.store.store import NoRoom
+from tests.store.desk import Desk
+
+
+def hours_of(desk, hours, each):
+    for hour in hours:
+        desk.now_s = hour * HOUR_S
+        each(hour)
+
+
+def test_time_alone_erases_nothing():
+    desk = Desk()
+    hours_of(desk, range(0, 25_000, 10), desk.add_reading)
+    assert desk.pending() == list(range(0, 25_000, 10))
+
+
+def test_from_before_the_window_go_the_fetched_then_pages_then_the_sealed_and_last_the_pending():
+    desk = Desk()
+    for number in range(94):
+        desk.add_reading(number)
+    for number in range(94, 282):
+        desk.add_reading(number, is_sealed=True)
+    desk.store.readings.fetched = desk.store.readings.stream.start_of(desk.store.readings.stream.segments[4])
+    for number in range(39):
+        desk.add_page(number)
+    gone = []
+
+    def add(hour):
+        desk.add_reading(hour)
+        expired = [desk.number_of(one) for one in desk.store.expired_readings()]
+        desk.store.drop_expired()
+        if len(desk.store.chip.free) < 3 and (expired or hour % 20 == 0):
+            held = desk.readings()
+            assert not held.keys() & set(expired)
+            kept = {
+                "fetched": 100 in held,
+                "pages": 0 in desk.pages(),
+                "sealed": 200 in held,
+                "pending": 0 in held,
+            }
+            gone.extend(kind for kind in kept if not kept[kind] and kind not in gone)
+            assert bool(expired) <= ("pending" in gone)
+
+    hours_of(desk, range(1_000, 3_800), add)
+    assert gone == ["fetched", "pages", "sealed", "pending"]
+
+
+def test_an_expired_reading_is_still_named_after_a_boot_until_it_is_dropped():
+    desk = Desk()
+    hour = 0
+    while not desk.store.has_expired:
+        desk.now_s, hour = hour * HOUR_S, hour + 1
+        desk.add_reading(hour)
+    told = [desk.number_of(one) for one in desk.store.expired_readings()]
+    assert told == list(range(1, 47))
+    assert [desk.number_of(one) for one in desk.boot().expired_readings()] == told
+    assert desk.pending() == list(range(47, hour + 1))
+
+
+def test_within_the_window_sealed_readings_go_before_one_is_refused_and_the_pending_among_them_stay():
+    desk = Desk(720)
+    hours_of(desk, range(700), desk.add_page)
+    for number in range(5_000):
+        desk.add_reading(number, is_sealed=number % 10 > 0)
+    assert sorted(desk.pending()) == list(range(0, 5_000, 10))
+    assert desk.pages() == list(range(700))
+
+
+def test_pending_readings_leave_room_for_a_window_of_pages():
+    desk = Desk(720)
+    with pytest.raises(NoRoom):
+        for number in range(5_000):
+            desk.add_reading(number)
+    assert number > 722
+    hours_of(desk, range(722), desk.add_page)
+    assert (desk.pages(), desk.pending()) == (list(range(722)), list(range(number)))
+
+
+def test_pages_of_the_window_are_never_given_up_and_never_take_all_the_room():
+    desk = Desk(720)
+    with pytest.raises(NoRoom):
+        for number in range(5_000):
+            desk.add_page(number)
+    assert desk.store.page_room_bytes(desk.now_s) < 256
+    for own in range(150):
+        desk.add_reading(own)
+    assert desk.pages() == list(range(number))
+
+
+def test_a_month_that_cannot_seal_refuses_nothing_and_goes_on():
+    desk = Desk(720)
+
+    def add(hour):
+        desk.add_page(hour)
+        desk.add_reading(hour)
+        desk.store.drop_expired()
+        if hour % 50 == 0:
+            window = set(range(max(hour - 720, 0), hour + 1))
+            assert window <= set(desk.pages()) and window <= set(desk.pending())
+
+    hours_of(desk, range(3_000), add)
+
+
+def test_thick_shares_stop_before_they_cost_the_window_whatever_the_clock_says():
+    desk = Desk(720)
+    number = 0
+    for hour in range(1_500):
+        desk.now_s += 100 * HOUR_S
+        for _ in range(3 if desk.store.spare_bytes() >= 2 * 205 else 1):
+            desk.store.add_to_pages(hour.to_bytes(4).ljust(199), desk.now_s)
+            number += 1
+        desk.store.note_fresh(800)
+        if hour % 20 == 0:
+            assert desk.pages()[0] <= max(hour - 720, 0)
+    assert number > 1_600
+
+
+@pytest.mark.parametrize(
+    ("k", "flash_bytes", "hours"), [(800, FLASH_BYTES, 920), (3_200, FLASH_BYTES, 168), (800, 4 << 20, 8_760)]
+)
+def test_the_longest_window(k, flash_bytes, hours):
+    assert Room(flash_bytes, 48 * HOUR_S, k, 53, 12).longest_window_hours() >= hours
