@@ -105,7 +105,7 @@ def test_a_search_takes_a_middling_link_only_once_it_has_widened(
     host: MoteHost, ring: int, helps: bool
 ) -> None:
     known(host.mote.radio.neighbours, 1, 0.5, 0.5)
-    helper = DetourHelper(host.mote.radio, Timers(host.mote.clock, host.mote.rounds.timers))
+    helper = DetourHelper(host.mote.radio, Timers(host.mote.clock, host.mote.rounds.parts.timers))
     helper.on_detour(1, Detour.along(1, 2, ring, (1,), pack_inner(Probe((2,)))))
     host.wait(5)
     assert bool(host.said(Detour)) == helps
@@ -127,7 +127,7 @@ class _Relay:
             self.probes.append(peer)
 
         peers = Peers({1: branch}, False, probe, _ignore, say, say, {1}, int)
-        timers = Timers(host.mote.clock, host.mote.rounds.timers)
+        timers = Timers(host.mote.clock, host.mote.rounds.parts.timers)
         self.guided = Guided(SHAPE, Random(1), host.mote.radio, timers, assignment, peers)
 
 
@@ -211,7 +211,7 @@ def test_peers_that_ask_together_at_a_fork_share_one_burst(host: MoteHost) -> No
     branches = {1: Branch(1, 400, 400, 0), 2: Branch(401, 500, 500, 0), 3: Branch(901, 2_099, 2_099, 0)}
     for peer in branches:
         known(radio.neighbours, peer, 1.0, 1.0)
-    timers = Timers(host.mote.clock, host.mote.rounds.timers)
+    timers = Timers(host.mote.clock, host.mote.rounds.parts.timers)
     send = Router(radio, timers).send_codeword
     peers = Peers(branches, False, _ignore, _ignore, _ignore, send, {1}, int)
     relay = Guided(SHAPE, Random(1), radio, timers, assignment, peers)

@@ -74,7 +74,11 @@ class Field:
         return {page for page in self.votes if sum(page in one for one in held) >= 2}
 
     def sealed_after(self, horizon_s):
-        return {page for page in self.votes if len(self.votes[page]) >= VOTES and self.assigned_s[page] > horizon_s}
+        return {
+            page
+            for page in self.votes
+            if len(self.votes[page]) >= VOTES and self.assigned_s[page] > horizon_s
+        }
 
 
 def test_a_bare_quorum_is_sure_of_all_though_some_of_it_missed_rounds():

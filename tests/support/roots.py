@@ -10,8 +10,9 @@ from tests.support.mote_host import MoteHost
 
 def root_of(config: MoteConfig, roster: int, report: SubtreeReport, last: Decision) -> Root:
     rounds = MoteHost(config=config).mote.rounds
-    rule = SealRule(config.quorum, config.holders, Electorate(roster, roster), rounds.shape, rounds.strategy)
-    return rounds.new_root(0, rule, last, report, 100)
+    parts = rounds.parts
+    rule = SealRule(config.quorum, config.holders, Electorate(roster, roster), parts.shape, parts.strategy)
+    return rounds.new_root(0, last, rule, report, 100)
 
 
 def decide(root: Root, votes: int, witnesses: int = 0) -> Decision:

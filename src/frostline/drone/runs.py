@@ -131,7 +131,8 @@ class Coverage:
         if len(since_s) < self._quorum:
             return self._dates_s
         counted_s = np.stack([np.maximum(own_s, self._on_rosters_s[mote]) for mote, own_s in since_s.items()])
-        return np.minimum(self._dates_s, np.partition(counted_s, self._quorum - 1, axis=0)[self._quorum - 1])
+        counted_s.partition(self._quorum - 1, axis=0)
+        return np.minimum(self._dates_s, counted_s[self._quorum - 1, :])
 
     def _carried(self, horizons_s: NDArray[np.float64]) -> NDArray[np.float64]:
         """By stretch: the horizon of all up to its end, with what earlier flights fetched."""
