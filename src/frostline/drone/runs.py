@@ -132,7 +132,8 @@ class Coverage:
             return self._dates_s
         counted_s = np.stack([np.maximum(own_s, self._on_rosters_s[mote]) for mote, own_s in since_s.items()])
         counted_s.partition(self._quorum - 1, axis=0)
-        return np.minimum(self._dates_s, counted_s[self._quorum - 1, :])
+        quorum_s: NDArray[np.float64] = counted_s[self._quorum - 1]
+        return np.minimum(self._dates_s, quorum_s)
 
     def _carried(self, horizons_s: NDArray[np.float64]) -> NDArray[np.float64]:
         """By stretch: the horizon of all up to its end, with what earlier flights fetched."""
