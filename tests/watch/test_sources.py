@@ -84,6 +84,7 @@ def test_a_sensor_without_a_clock_keeps_the_hours_before_its_motes_silence(desk:
         data = load(desk.folder / "drone")
     [silence] = data.sources.query("mote == 0").itertuples()
     assert (silence.kind, silence[3]) == ("silent", data.motes.heard[0])
+    assert re.search("had sealed by then. 3 0 1 ", Watched(desk.survey).words("hours"))
     assert list(data.hours.silent_sources[3:8]) == [0, 0, 1, 1, 1]
     assert re.search(r"Silent: from .*\(hour 5.6\d\) on", Watched(desk.survey).words("mote", mote=0))
 

@@ -209,12 +209,13 @@ class View:
 
     @cached_property
     def spans(self) -> list[HourSpan]:
-        spans = []
+        spans, last = [], len(self.archive.judged) - 1 if self.archive else None
         for (label, until), run in groupby(self.hours, lambda one: (one.label, one.complete_until)):
             hours = list(run)
             name = name_spans([(hours[0].hour, hours[-1].hour)], self.calendar)
             refusing = max(one.refusing_sources for one in hours)
-            silent = max(one.silent_sources for one in hours)
+            # Every source is silent for the rest of the last flight's own hour.
+            silent = max(one.silent_sources for one in [one for one in hours if one.hour != last] or hours)
             spans.append(HourSpan(name, label, until, sum(one.archived for one in hours), refusing, silent))
         return spans
 
