@@ -83,7 +83,6 @@ def test_a_landslide_that_stops_sealing_calls_for_a_flight_before_any_reading_wa
             return "No sign of trouble" in header and "fly next Within" in header
 
         assert is_calm(), watched.words("header")
-        assert watched.metric("sealing_stopped") == 0
         mesh.inject("destroy", motes=[0, 1, 2, 3])
         wait_until(lambda: watched.metric("motes", by="state")["dead"] == 4, "the page has seen it")
         header = watched.words("header")
@@ -94,6 +93,7 @@ def test_a_landslide_that_stops_sealing_calls_for_a_flight_before_any_reading_wa
         assert frostline("fly", mesh.run, "--roll-call").exit_code == 0
         wait_until(is_calm, "the roll call has cured it")
         assert watched.metric("next_flight_due_seconds") > 40 * HOUR_S
+        assert watched.metric("sealing_stopped") == 0
 
 
 def test_so_does_a_real_flight_that_found_too_many_silent_and_nothing_pending(tmp_path: Path) -> None:

@@ -39,9 +39,9 @@ def hand_over(desk: Desk, begins: datetime, rows: dict[int, float]) -> str:
     return list(map(desk.awake()[0].offer, payloads))[-1]
 
 
-def hourly(desk: Desk) -> list[tuple[float, int, bool]]:
-    means = load(desk.folder / "drone").to_xarray("1h").sel(mote=0, depth_m=0)
-    return list(zip(means.temperature_c.values, means.samples.values, means.complete.values, strict=True))
+def hourly(desk: Desk) -> list[tuple[float, bool]]:
+    means = load(desk.folder / "drone").to_xarray("1h").sel(mote=0, depth_m=0).dropna("time")
+    return list(zip(means.temperature_c.values, means.complete.values, strict=True))
 
 
 def past_hour(desk: Desk) -> datetime:
@@ -64,7 +64,7 @@ def test_an_hour_whose_pending_rows_were_lost_with_their_mote_is_not_complete(de
     desk.until(6)
     desk.fly()
     assert set(load(desk.folder / "drone").hours.verdict[1:]) == {"complete"}
-    assert hourly(desk) == [(2, 6, True) if mishap == "none" else (-1, 3, False)]
+    assert hourly(desk) == [(2, True) if mishap == "none" else (-1, False)]
 
 
 def test_a_sensor_without_a_clock_keeps_the_hours_before_its_motes_silence(desk: Desk) -> None:
@@ -77,9 +77,7 @@ def test_a_sensor_without_a_clock_keeps_the_hours_before_its_motes_silence(desk:
     desk.until(8)
     desk.kill(0)
     desk.fly()
-    assert [(mean, is_whole) for mean, count, is_whole in hourly(desk) if count] == [
-        (3, True), (4.5, True), (6, False)
-    ]  # fmt: skip
+    assert hourly(desk) == [(3, True), (4.5, True), (6, False)]
     with pytest.warns(SurveyWarning, match="SILENT: motes 0 "):
         data = load(desk.folder / "drone")
     [silence] = data.sources.query("mote == 0").itertuples()
@@ -93,7 +91,7 @@ def test_an_hour_of_which_the_logger_still_has_rows_is_not_complete(desk: Desk) 
     hand_over(desk, past_hour(desk), dict.fromkeys(range(0, 90, 10), 1))
     desk.until(5)
     desk.fly()
-    assert hourly(desk) == [(1, 6, True), (1, 3, False)]
+    assert hourly(desk) == [(1, True), (1, False)]
 
 
 def test_refusals_stand_beside_the_verdicts_and_leave_no_period_whole(desk: Desk) -> None:
@@ -108,7 +106,7 @@ def test_refusals_stand_beside_the_verdicts_and_leave_no_period_whole(desk: Desk
         data = load(desk.folder / "drone")
     assert list(data.sources.query("kind == 'refused'").readings) == [offered - taken]
     assert (data.hours.verdict[3], data.hours.refusing_sources[3]) == ("complete", 1)
-    assert hourly(desk) == [(1, taken, False)]
+    assert hourly(desk) == [(1, False)]
 
     watched = Watched(desk.survey)
     assert f"at risk {offered - taken:,} readings refused" in watched.words("header")

@@ -6,6 +6,7 @@ import { patch } from "./patch.js";
 const PAUSE_MS = 1000;
 const PAUSE_FACTOR = 3; // times as long as an update took, so that a large survey leaves most of a core free
 const PATIENCE_MS = 60000;
+const PRESS_MAX_MS = 10000; // a press on a scroll bar may never be seen to end
 const ZOOM_MAX = 256;
 
 const element = id => document.getElementById(id);
@@ -179,8 +180,10 @@ document.addEventListener("pointerdown", ({ button }) => {
   if (button || release) return;
   release = new Promise(resolve => {
     const pressed = new AbortController();
+    const limit = setTimeout(() => end(), PRESS_MAX_MS);
     const end = () => {
       pressed.abort();
+      clearTimeout(limit);
       setTimeout(() => resolve((release = null))); // after the click
     };
     for (const name of ["pointerup", "pointercancel", "contextmenu", "blur"]) addEventListener(name, end, { signal: pressed.signal });
