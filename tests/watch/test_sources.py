@@ -134,3 +134,13 @@ def test_a_verdict_has_its_date_and_the_hours_before_the_first_flight_are_no_gap
     assert list(data.hours.before_first_flight) == [True, *[False] * 9]
     assert list(data.hours.complete_as_of.dropna()) == [start_of(desk) + timedelta(hours=6)] * 2
     assert data.to_xarray().complete_as_of.notnull().values.tolist() == [False, True, True, *[False] * 7]
+
+
+def test_a_first_flight_after_the_window_is_a_sign_of_trouble(tmp_path: Path, monkeypatch) -> None:
+    desk = Desk(tmp_path, monkeypatch, (*SIX, "--window-hours", 6), is_met_at_once=False)
+    desk.provision()
+    desk.start(*range(6))
+    desk.seal(0)
+    desk.until(9.5)
+    desk.fly()
+    assert "at risk The first flight was late" in Watched(desk.survey).words("header")

@@ -62,6 +62,7 @@ class ArchiveView:
         self.is_dated = len(self.flights) - 1 not in self.undated  # the last of them
         self.gaps = archive.gaps()
         self.early_hours = archive.early_hours()
+        self.was_first_flight_late = archive.was_first_flight_late()
         self.judged = archive.judged()
         hours = archive.every_hour()
         self.hours, self.later_hours = hours[: len(self.judged)], hours[len(self.judged) :]
