@@ -63,7 +63,7 @@ class Field:
         for mote in motes:
             self.pages[mote].note_visit(self.tick(), self.now_s)
             entries = self.pages[mote].entries(0)
-            items = b"".join(page_log.pack_item(one.record, one.is_flagged, one.before) for one in entries)
+            items = b"".join(page_log.pack_item(one.record, one.marks) for one in entries)
             self.logs[mote] = MoteLog.of(items, self.now_s)
         on_rosters_s = dict.fromkeys(motes, 0) | (on_rosters_s or {})
         return Coverage(self.logs, on_rosters_s, QUORUM, self.now_s, frontiers)
@@ -149,7 +149,7 @@ def test_a_mote_counts_only_since_it_has_been_on_every_roster():
 def test_a_mote_that_was_named_as_a_twin_vouches_for_nothing_before():
     field = Field()
     field.seal()
-    field.pages[0].disown(field.tick())
+    field.pages[0].disown()
     field.seal()
     assert field.fly(range(QUORUM)).horizon_s > 0
 

@@ -28,7 +28,7 @@ def read_stream(client: VisitClient, stream: int, flash_bytes: int) -> Dialogue[
         if last and given[0][0] == last:
             del given[0]
         elif last:  # it was erased or damaged meanwhile
-            given[0] = *given[0][:2], LOSS
+            given[0] = given[0][0], given[0][1] & ~page_log.BEFORE_BITS | LOSS
         items += [page_log.pack_item(*item) for item in given]
         if given and not given[-1][0]:
             return b"".join(items)

@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 
 from frostline.formats import page_log
 from frostline.formats.page_log import AFTER_BOOT, CANNOT_SEAL, CLOSES_SHARE, KIND_BITS, OPENS_SHARE
-from frostline.mote.store.stream import LOSS, MENDED, NOTHING
+from frostline.mote.store.stream import LOSS, NOTHING
 
 _WITNESSES_OF_ORDER = 2  # so that no one mote can tie the chain in a knot
 
@@ -45,16 +45,17 @@ class MoteLog:
     def of(cls, items: bytes, visited_s: int) -> "MoteLog":
         """`visited_s` is the latest true time at which the items can have been read."""
         log, undated, opened = cls(), list[bytes](), b""
-        for record, _, before in page_log.parse_items(items):
+        for record, item_marks in page_log.parse_items(items):
+            before, is_unsure = item_marks & page_log.BEFORE_BITS, item_marks & page_log.UNSURE
             marks = record[0] if record else page_log.VISIT
-            if before != NOTHING or marks & AFTER_BOOT:
+            if before != NOTHING or is_unsure or marks & AFTER_BOOT:
                 log.runs.append(Run())
                 opened = b""
-            if before == LOSS:  # what follows may be of another history, and earlier
+            if before >= LOSS:  # what follows may be of another history, and earlier
                 log.series.append([])
                 undated = []
             kind, name = marks & KIND_BITS, page_log.name_in(record)
-            if before == MENDED and record:
+            if is_unsure:
                 continue
             if kind == page_log.VISIT:
                 at_s = page_log.time_in(record) if record else visited_s
@@ -70,8 +71,6 @@ class MoteLog:
                     log.unsealed.add(name)
             elif kind == page_log.OUTCOME and not page_log.sealed_in(record):
                 log.unsealed.add(name)
-            elif kind == page_log.DISOWNED:
-                log.runs = [Run()]
         return log
 
 

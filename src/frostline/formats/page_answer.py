@@ -14,7 +14,7 @@ from frostline.errors import Malformed
 from frostline.formats import page_log
 from frostline.formats.answer import NONCE_BYTES, FlightId, SourceReading
 from frostline.formats.envelope import add_mac, strip_mac
-from frostline.formats.page_log import CANNOT_SEAL, KIND_BITS, NAMED_BYTES, OUTCOME, SHARE
+from frostline.formats.page_log import CANNOT_SEAL, FLAGGED, KIND_BITS, NAMED_BYTES, OUTCOME, SHARE
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import Survey
 
@@ -48,24 +48,24 @@ class PageAnswer:
         items = [item for item in page_log.parse_items(self.page_items) if len(item[0]) >= NAMED_BYTES]
         outcomes = {
             page_log.name_in(record): page_log.sealed_in(record)
-            for record, _, _ in items
+            for record, _ in items
             if record[0] & KIND_BITS == OUTCOME
         }
         return [
             HeldShare(
                 name := page_log.name_in(record),
                 record[NAMED_BYTES:],
-                EVERY_BATCH if is_flagged else 0 if record[0] & CANNOT_SEAL else outcomes.get(name),
+                EVERY_BATCH if marks & FLAGGED else 0 if record[0] & CANNOT_SEAL else outcomes.get(name),
             )
-            for record, is_flagged, _ in items
+            for record, marks in items
             if record[0] & KIND_BITS == SHARE
         ]
 
     @cached_property
     def readings(self) -> list[SourceReading]:
         return [
-            SourceReading(raw, is_sealed)
-            for cut, is_sealed, _ in page_log.parse_items(self.reading_items)
+            SourceReading(raw, bool(marks & FLAGGED))
+            for cut, marks in page_log.parse_items(self.reading_items)
             if cut and len(raw := page_log.whole_reading(cut)) == READING_BYTES
         ]
 

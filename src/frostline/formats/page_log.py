@@ -5,9 +5,8 @@ A record's first byte has its kind and its marks. The same bytes are on flash, o
     share      the page's name, and a share of some of its batches (share.py). Its flag says that they sealed
     outcome    the page's name, and the bitmap of its batches that sealed, where a flag cannot say that
     visit      the latest true time of the drone's visit. The first boot after a deployment writes time 0
-    disowned   seals may have counted another device under this id, so nothing before this vouches
 
-An item is a byte that has the entry's flag and what stands before it, a length, and the record.
+An item is a byte of marks, a length, and the record.
 """
 
 from collections.abc import Iterator
@@ -15,7 +14,7 @@ from collections.abc import Iterator
 from frostline.formats.limits import PAYLOAD_BYTES
 from frostline.formats.malformed import Malformed
 
-SHARE, OUTCOME, VISIT, DISOWNED = range(4)
+SHARE, OUTCOME, VISIT = range(3)
 KIND_BITS = 0x03
 OPENS_SHARE = (
     0x10  # a mote's share of a page is the records from the one that opens it to the one that closes
@@ -36,8 +35,10 @@ _READING_HEAD_BYTES = 10  # before its payload (reading.py)
 _PAYLOAD_START = _READING_HEAD_BYTES + 4  # once the MAC has been moved before it
 CUT_READING_BYTES_MAX = _PAYLOAD_START + PAYLOAD_BYTES
 
-_FLAGGED = 0x04
-_BEFORE_BITS = 0x03
+# The marks of an item. The lowest bits say what stands before its entry, as in mote/store/stream.py.
+BEFORE_BITS = 0x03
+FLAGGED = 0x04
+UNSURE = 0x08  # its bytes may be of use, but it vouches for nothing
 
 
 def share_record(name: bytes, share: bytes, marks: int) -> bytes:
@@ -75,17 +76,17 @@ def whole_reading(cut: bytes) -> bytes:
     return cut[:_READING_HEAD_BYTES] + payload + cut[_READING_HEAD_BYTES:_PAYLOAD_START]
 
 
-def pack_item(record: bytes, is_flagged: bool, before: int) -> bytes:
-    """`before` is as in mote/store/stream.py. An item with no record ends a stream."""
-    return bytes((_FLAGGED * is_flagged | before, len(record))) + record
+def pack_item(record: bytes, marks: int) -> bytes:
+    """An item with no record ends a stream."""
+    return bytes((marks, len(record))) + record
 
 
-def parse_items(raw: bytes) -> Iterator[tuple[bytes, bool, int]]:
+def parse_items(raw: bytes) -> Iterator[tuple[bytes, int]]:
     """What `pack_item` was given."""
     at = 0
     while at < len(raw):
         if at + 2 > len(raw) or at + 2 + raw[at + 1] > len(raw):
             raise Malformed("an item is cut short")
         end = at + 2 + raw[at + 1]
-        yield raw[at + 2 : end], raw[at] & _FLAGGED != 0, raw[at] & _BEFORE_BITS
+        yield raw[at + 2 : end], raw[at]
         at = end

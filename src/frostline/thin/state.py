@@ -187,8 +187,7 @@ class State:
         """
         self._is_disowned |= for_good
         self.save_state()
-        with suppress(NoRoom):
-            self.pages.disown(self.now_s)
+        self.pages.disown()
         if self.owner and self.owner.life:
             self.write(self.owner._replace(life=0))
 

@@ -114,7 +114,7 @@ class PageView(View):
             raise Malformed("there is no such stream")
         size = 0
         for one in entries:
-            item = page_log.pack_item(one.record[skipped:], one.is_flagged, one.before)
+            item = page_log.pack_item(one.record[skipped:], one.marks)
             size += len(item)
             yield item
             if size >= PAGE_BYTES or not one.record:

@@ -10,11 +10,13 @@ from frostline.formats import page_log
 from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.page_log import AFTER_BOOT, CANNOT_SEAL, CLOSES_SHARE, KIND_BITS, OPENS_SHARE
 from frostline.mote.store.entry import RECORD_BYTES_MAX
+from frostline.mote.store.registers import DISOWNED
 from frostline.mote.store.store import Store
 from frostline.mote.store.stream import UNFLAGGED, Entry
 
 SHARE_BYTES_MAX = RECORD_BYTES_MAX - page_log.NAMED_BYTES
 _RECENT_MAX = 16
+_POSITION_BYTES = 5
 
 
 class Pages:
@@ -66,12 +68,17 @@ class Pages:
             self._add(page_log.visit_record(latest_s), now_s)
             self._is_dated = True
 
-    def disown(self, now_s: int) -> None:
-        self._add(bytes((page_log.DISOWNED,)), now_s)
+    def disown(self) -> None:
+        """Seals may have counted another device under this id, so nothing so far vouches for anything."""
+        self._store.registers.put(DISOWNED, self._stream.end.to_bytes(_POSITION_BYTES, "big"))
+        self._has_written = self._is_dated = False
 
     def entries(self, start: int) -> Iterator[Entry]:
         """For the drone. A boot that has yet to write anything ends the last run too."""
+        disowned = int.from_bytes(self._store.registers.get(DISOWNED), "big")
         for one in self._stream.entries(start, skips_unread=True):
+            if one.record and one.position < disowned:
+                one.is_sure = False
             if not one.record and not self._has_written:
                 one.before = max(one.before, UNFLAGGED)
             yield one

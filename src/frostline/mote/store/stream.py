@@ -11,15 +11,15 @@ from struct import pack
 
 from frostline.coding.primitives import crc32
 from frostline.formats.limits import BLOCK_BYTES
+from frostline.formats.page_log import FLAGGED, UNSURE
 from frostline.mote.store import entry
 from frostline.mote.store.chip import ROOM_END, ROOM_START, Chip, Header
 from frostline.mote.store.entry import CHECK_BYTES, ENTRY_BYTES_MAX, OVERHEAD_BYTES
 
 # What stands before an entry, from best to worst.
 NOTHING = 0
-MENDED = 1  # it or the one before was read with a bit put right, and so is only probably true
-UNFLAGGED = 2  # unreadable bytes whose flag is not set, as a torn write leaves
-LOSS = 3
+UNFLAGGED = 1  # unreadable bytes whose flag is not set, as a torn write leaves, or an entry that was mended
+LOSS = 2
 
 _GAP_BYTES = CHECK_BYTES  # after torn bytes, so that the next entry cannot supply the end of their checksum
 _WRITES_MAX = 3  # of one record, each at a new place, while it does not read back
@@ -33,6 +33,12 @@ class Entry:
         self.record = record
         self.is_flagged = is_flagged
         self.before = before
+        self.is_sure = True  # or else a bit was put right, and it is only probably true
+
+    @property
+    def marks(self) -> int:
+        """Of its item."""
+        return self.before | FLAGGED * self.is_flagged | UNSURE * (not self.is_sure)
 
 
 class Segment:
@@ -144,7 +150,11 @@ class Stream:
         if record:
             return Entry(position, record, entry.is_set(data[0]), NOTHING)
         record = entry.mend(data, seed) if may_mend else None
-        return Entry(position, record, entry.is_set(data[0]), MENDED) if record else None
+        if not record:
+            return None
+        mended = Entry(position, record, entry.is_set(data[0]), UNFLAGGED)
+        mended.is_sure = False
+        return mended
 
     def entries(self, start: int = 0, stop: int = -1, skips_unread: bool = False) -> Iterator[Entry]:
         """From the entry or the block at `start`, and up to the block at `stop` if there is one.
@@ -165,7 +175,7 @@ class Stream:
                 for one in self._entries_in(block, offset, self._written_in(block)):
                     before = max(before, one.before)
                     if one.record:
-                        one.before, before = before, one.before if one.before == MENDED else NOTHING
+                        one.before, before = before, NOTHING if one.is_sure else UNFLAGGED
                         latest = one
                         yield one
                 link = self._checksum_of(latest) if latest else link
