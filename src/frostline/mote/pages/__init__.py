@@ -1,0 +1,1 @@
+"""The round of pages that stay open. journal/page-round.md has its rules and their proof."""

@@ -1,0 +1,101 @@
+"""The sets that one mote keeps for one wave, and what of them has yet to go towards the owner.
+
+Sets merge by union, so a vote may be repeated, or take any number of ways, and counts once. A union would
+hide two devices at one place. So `HERE` alone is moved and never copied, and where two of them meet the place
+is `DOUBLED`. model/sets.pml checks these rules.
+"""
+
+from typing import Final
+
+from frostline.formats.malformed import Malformed
+from frostline.formats.marks import (
+    CHUNK_PLACES,
+    DOUBLED,
+    HERE,
+    HOLDS,
+    PLACES_MAX,
+    PROMPT,
+    SURE,
+    pack_part,
+    parse_parts,
+)
+
+_MARKS: Final = HERE, HOLDS, SURE, PROMPT, DOUBLED
+
+
+class Marks:
+    """Each set is a list of chunks. `known` has every place heard of, and `having` those with each mark."""
+
+    def __init__(self, places: int) -> None:
+        if not 0 < places <= PLACES_MAX:
+            raise ValueError("a wave has 1 to 65,536 places")
+        chunks = -(-places // CHUNK_PLACES)
+        self.places = places
+        self.known = [0] * chunks
+        self.having = {mark: [0] * chunks for mark in _MARKS}
+        self._unsent = [0] * chunks
+
+    def clear(self) -> None:
+        """For another wave, so that the lists are made only at the boot."""
+        for chunk in range(len(self.known)):
+            self.known[chunk] = self._unsent[chunk] = 0
+            for mark in _MARKS:
+                self.having[mark][chunk] = 0
+
+    def add(self, place: int, marks: int) -> None:
+        """What this mote says of itself."""
+        self.merge(pack_part(marks, place // CHUNK_PLACES, 1 << place % CHUNK_PLACES))
+
+    def merge(self, frame: bytes) -> None:
+        """Take all of a frame, or none if it is `Malformed`. One that is taken twice doubles its `HERE`."""
+        parts = parse_parts(frame)
+        for _, chunk, places in parts:
+            room = self.places - chunk * CHUNK_PLACES
+            if room <= 0 or places >> room:
+                raise Malformed("a set has a place that the wave has not")
+        for marks, chunk, places in parts:
+            news = places & ~self.known[chunk]
+            self.known[chunk] |= places
+            if marks & HERE:
+                self.having[DOUBLED][chunk] |= places & self.having[HERE][chunk]
+            for mark in _MARKS:
+                if marks & mark:
+                    news |= places & ~self.having[mark][chunk]
+                    self.having[mark][chunk] |= places
+            self._unsent[chunk] |= news
+
+    def wanting(self, chunk: int) -> int:
+        """The places for which to fetch shares. One twin's vote says nothing of the other."""
+        return self.known[chunk] & ~self.having[HOLDS][chunk] | self.having[DOUBLED][chunk]
+
+    def has_news(self) -> bool:
+        return any(self._unsent)
+
+    def take_frame(self, room: int) -> bytes:
+        """As much of the news as fits, and some if `room` is `PART_BYTES_MAX` or more.
+
+        It may be sent to one neighbour only, which must know a repeat of it for one.
+        """
+        frame = b""
+        for chunk in range(len(self.known)):
+            while self._unsent[chunk]:
+                marks, places = self._alike(chunk)
+                part = pack_part(marks, chunk, places)
+                if len(frame) + len(part) > room:
+                    return frame
+                frame += part
+                self._unsent[chunk] &= ~places
+                self.having[HERE][chunk] &= ~places
+        return frame
+
+    def say_again(self) -> None:
+        """For a new neighbour, all is news, but for each `HERE` that has gone."""
+        self._unsent[:] = self.known
+
+    def _alike(self, chunk: int) -> tuple[int, int]:
+        """Some unsent places, and the marks that each of them has."""
+        marks, places = 0, self._unsent[chunk]
+        for mark in _MARKS:
+            if having := places & self.having[mark][chunk]:
+                marks, places = marks | mark, having
+        return marks, places
