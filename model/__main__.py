@@ -7,11 +7,14 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import NamedTuple
 
 from model.configurations import CONFIGURATIONS, Configuration
+from model.page_searches import PAGE_SEARCHES
 
+_SEARCHES = (*CONFIGURATIONS, *PAGE_SEARCHES)
 _SOURCES = Path(__file__).parent
 _MEMORY_MB_MAX = 6000  # for one search
 _DEPTH_MAX = 2_000_000
@@ -75,20 +78,22 @@ def search(configuration: Configuration, out: Path) -> Outcome:
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m model", description=__doc__)
-    parser.add_argument("names", nargs="*", help="the configurations to search; all, if none is named")
+    parser.add_argument("names", nargs="*", help="searches, or patterns such as 'pages-*'; by default all")
     parser.add_argument("--jobs", type=int, default=4, help="searches at once")
     parser.add_argument("--out", type=Path, default=Path("runs/model"), help="for logs and trails")
     arguments = parser.parse_args()
-    if unknown := set(arguments.names) - {each.name for each in CONFIGURATIONS}:
-        parser.error(f"model/configurations.py has no {min(unknown)}")
+    patterns = arguments.names or ["*"]
+    for pattern in patterns:
+        if not any(fnmatchcase(each.name, pattern) for each in _SEARCHES):
+            parser.error(f"no search is called {pattern}")
     if not (shutil.which("spin") and shutil.which("cc")):
         sys.exit("The model needs Spin and a C compiler. On Debian or Ubuntu: apt-get install spin gcc")
-    chosen = [each for each in CONFIGURATIONS if not arguments.names or each.name in arguments.names]
+    chosen = [each for each in _SEARCHES if any(fnmatchcase(each.name, pattern) for pattern in patterns)]
 
     def report(configuration: Configuration) -> bool:
         complaint, states, took_s = search(configuration, arguments.out)
         result = f"FAILED: {complaint}" if complaint else "found" if configuration.finds else "holds"
-        print(f"{configuration.name:38}{states:>12,} states {took_s:4.0f} s  {result}", flush=True)
+        print(f"{configuration.name:44}{states:>12,} states {took_s:4.0f} s  {result}", flush=True)
         return not complaint
 
     with ThreadPoolExecutor(arguments.jobs) as pool:

@@ -1,0 +1,95 @@
+"""The searches of the round of pages, and of the verdict from runs. Each model explains its bounds."""
+
+from model.configurations import FALSE_COMPLETE, Configuration
+
+_BLIND = "cannot decode"
+
+
+def _holds(source: str, name: str, macros: str) -> Configuration:
+    return Configuration(f"{source}-{name}", macros, finds=False, source=f"{source}.pml")
+
+
+def _finds(source: str, name: str, macros: str, *story: str) -> Configuration:
+    """The name is that of the macro which breaks a rule, or states a goal."""
+    macros += " " + name.upper().replace("-", "_")
+    return Configuration(f"{source}-{name}", macros, finds=True, story=story, source=f"{source}.pml")
+
+
+_OVERLAP = "PAGES=2"
+_FAULTS = "FAULTY=4 CRASHES=1"
+_LATE = "ROLL_CALLS=1"
+_CHANCE = "QUORUM=3 CHANCE=1"
+_ROSTERS = "ROLL_CALLS=1 ADDED=2 NEED_MAX=1"
+_WIPES = "ROLL_CALLS=1 ADDED=2 NEED_MAX=1 TALLIES=1 FAULTY=2"
+_MORE_WIPES = "ROLL_CALLS=2 ADDED=1 NEED_MAX=1 TALLIES=1 FAULTY=1"
+_TWINS = "TWIN=1 DEVICES=5 REBOOTS=1 WAVES=2"
+_CARRIED = "FAULTY=2 CARRIES=1"
+_DISORDER = "out of order"
+
+PAGE_SEARCHES = (
+    _holds("pages", "overlap-and-a-roll-call", "PAGES=2 ROLL_CALLS=1 NEED_MAX=1"),
+    _holds("pages", "overlap-and-faults", "PAGES=2 FAULTY=1"),
+    _holds("pages", "late-and-faults", "ROLL_CALLS=1 FAULTY=1"),
+    _holds("pages", "two-roll-calls", "ROLL_CALLS=2 TALLIES=1"),
+    _holds("pages", "wipes-and-two-roll-calls", _MORE_WIPES),
+    _holds("pages", "faults", _FAULTS),
+    _holds("pages", "overlap", _OVERLAP),
+    _holds("pages", "late", _LATE),
+    _holds("pages", "chance", _CHANCE),
+    _holds("pages", "rosters", _ROSTERS),
+    _holds("pages", "wipes", _WIPES),
+    _finds("pages", "mutant-one-vote-fewer", _LATE, _BLIND),
+    _finds("pages", "mutant-vote-before-sync", _FAULTS, "crashes", _BLIND),
+    _finds("pages", "mutant-siblings-share", _LATE, "a copy", _BLIND),
+    _finds("pages", "mutant-row-from-the-tree", _LATE, "by the second tree", _BLIND),
+    _finds("pages", "mutant-weights-drawn-again", _CHANCE, "with new weights", _BLIND),
+    _finds("pages", "mutant-no-room-for-chance", _CHANCE, _BLIND),
+    _finds("pages", "mutant-owners-own-shape", _LATE, "tally 1 seals", _BLIND),
+    _finds("pages", "mutant-unsealed-shares-go-first", _LATE, "drops an unsealed share", _BLIND),
+    _finds("pages", "mutant-name-from-a-counter", _OVERLAP, "counts from the past", _BLIND),
+    _finds("pages", "mutant-vote-names-no-page", _OVERLAP, _BLIND),
+    _finds("pages", "mutant-no-receipt", _OVERLAP, "the source seals by page 1", _BLIND),
+    _finds("pages", "mutant-strangers-are-members", _LATE, "makes roster 1", _BLIND),
+    _finds("pages", "mutant-vote-names-no-roster", _ROSTERS, "seals page 0 under roster 0", _BLIND),
+    _finds("pages", "mutant-votes-under-an-old-roster", _ROSTERS, "seals page 0 under roster 0", _BLIND),
+    _finds("pages", "mutant-no-majority", _ROSTERS, "seals page 0 under roster 0", _BLIND),
+    _finds("pages", "mutant-doubt-is-ignored", _WIPES, "is wiped", _BLIND),
+    _finds("pages", "mutant-any-roster-ends-doubt", _MORE_WIPES, "is wiped", "adopts roster 1", _BLIND),
+    _finds("pages", "goal-seals-after-a-roll-call", _LATE, "seals page 0 under roster 1"),
+    _finds("pages", "goal-another-owner-seals", _LATE, "tally 1 seals"),
+    _finds("pages", "goal-both-pages-seal", _OVERLAP, "seals page", "seals page"),
+    _holds("sets", "twins-and-reboots", _TWINS),
+    _holds("sets", "twins", "TWIN=1 WAVES=2"),
+    _holds("sets", "sound", "WAVES=2"),
+    _finds("sets", "mutant-votes-are-summed", "WAVES=2", "a vote counts twice"),
+    _finds("sets", "mutant-here-is-sent-again", "WAVES=2", "a sound mote is doubled"),
+    _finds("sets", "mutant-plain-union", _TWINS, "twins are counted"),
+    _finds("sets", "mutant-only-the-owner-compares", _TWINS, "twins are counted"),
+    _finds("sets", "mutant-doubled-goes-apart", _TWINS, "twins are counted"),
+    _finds("sets", "mutant-doubled-is-counted", _TWINS, "twins are counted"),
+    _finds("sets", "mutant-new-wave-keeps-doubled-votes", _TWINS, "another wave", "twins are counted"),
+    _finds("sets", "goal-a-rebooted-mote-counts-again", "REBOOTS=1 WAVES=2", "reboots", "another wave"),
+    _holds("order", "two-waves", ""),
+    _holds("order", "three-waves", "WAVES=3 JOINS=1"),
+    _finds("order", "mutant-offer-has-no-nonce", "", _DISORDER),
+    _finds("order", "mutant-echo-has-no-nonce", "", _DISORDER),
+    _finds("order", "mutant-echo-has-no-number", "", _DISORDER),
+    _finds("order", "mutant-owner-takes-late-reports", "", _DISORDER),
+    _finds("order", "mutant-overlap-is-ignored", "", _DISORDER),
+    _finds("order", "goal-overlapping-votes-are-prompt", "", "votes promptly", "votes promptly"),
+    _holds("verdicts", "all-faulty-three-pages", "FAULTY=3"),
+    _holds("verdicts", "two-faulty", _CARRIED),
+    _holds("verdicts", "all-faulty", "FAULTY=3 CARRIES=1 EARLY=0"),
+    _holds("verdicts", "four-pages", "FAULTY=1 CARRIES=1 LONG=1"),
+    _finds("verdicts", "mutant-last-runs-settle", _CARRIED, "the frontier moves", FALSE_COMPLETE),
+    _finds("verdicts", "mutant-late-votes-seal", _CARRIED, _DISORDER, FALSE_COMPLETE),
+    _finds("verdicts", "mutant-copy-is-a-vote", _CARRIED, "copies A", FALSE_COMPLETE),
+    _finds("verdicts", "mutant-boot-is-no-break", _CARRIED, "boots", FALSE_COMPLETE),
+    _finds("verdicts", "mutant-hole-is-no-break", _CARRIED, "loses", FALSE_COMPLETE),
+    _finds("verdicts", "mutant-run-needs-no-start", _CARRIED, FALSE_COMPLETE),
+    _finds("verdicts", "mutant-any-run-reaches", _CARRIED, FALSE_COMPLETE),
+    _finds("verdicts", "mutant-any-visit-ends-a-stretch", _CARRIED, FALSE_COMPLETE),
+    _finds("verdicts", "mutant-one-run-fewer", _CARRIED, FALSE_COMPLETE),
+    _finds("verdicts", "goal-restarts-in-turn", "FAULTY=3", "boots", "boots", "boots"),
+    _finds("verdicts", "goal-frontier-moves", _CARRIED),
+)
