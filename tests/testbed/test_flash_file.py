@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from frostline.testbed.process.flash_file import BLANK_IMAGE, FileFlash, put_image
+from frostline.testbed.process.flash_file import FileFlash, put_image
 from frostline.testbed.process.shared_state import SharedState
 
 
@@ -23,7 +23,7 @@ def test_a_brown_out_kills_the_process_in_the_operation_that_it_names(
 ) -> None:
     """A sync is one operation, and what the testbed writes out is none."""
     monkeypatch.setattr(os, "kill", kill)
-    put_image(tmp_path / "flash", BLANK_IMAGE)
+    put_image(tmp_path / "flash", b"\xff" * 262_144)
     shared = SharedState.create(motes=1, top_rate=1)
     flash = FileFlash(tmp_path / "flash", shared, 0)
     shared.power_left[0] = operations

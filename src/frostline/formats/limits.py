@@ -4,13 +4,15 @@ from frostline.coding.primitives import blake2s
 
 PAYLOAD_BYTES = 64
 FRAME_BYTES = 116
-FLASH_BYTES = 262_144
+FLASH_BYTES = 262_144  # unless a survey gives its motes a multiple of it
+FLASH_BYTES_MAX = 64 * FLASH_BYTES
 BLOCK_BYTES = 4_096
 FRAMES_PER_HOUR = 1_500
 HOUR_S = 3_600
 DEFAULT_WINDOW_HOURS = 48
 WINDOW_S = DEFAULT_WINDOW_HOURS * HOUR_S
 DIRECT = "direct"  # the link layer of a radio that is always listening, such as the ideal one
+THIN = "thin"  # the protocol with thin shares
 DEFAULT_HOLDERS = 40  # the fewest other motes behind a seal (promise 1)
 MOTES_MAX = 1 << 20  # a mote's id has 20 bits
 SOURCES_MAX = MOTES_MAX // 2  # in a reading, the first of them is a flag (reading.py)

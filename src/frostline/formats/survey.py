@@ -18,12 +18,14 @@ from frostline.formats.limits import (
     MOTES_MAX,
     PAYLOAD_BYTES,
     SOURCES_MAX,
+    THIN,
     WINDOW_S,
     ids_max,
     mac,
     quorum_of,
 )
 from frostline.formats.stripes import (
+    UNSTRIPED_MOTES_MAX,
     most_in_a_quarter,
     stripe_in_service,
     stripe_of,
@@ -136,6 +138,8 @@ class Survey:
 
     @property
     def stripes(self) -> int:
+        if self.protocol == THIN and self.deployed <= UNSTRIPED_MOTES_MAX:
+            return 1
         return stripes_for(self.readings_per_hour, self.deployed)
 
     @property

@@ -3,6 +3,7 @@
 from dataclasses import astuple, replace
 
 from frostline.designs import Designs
+from frostline.formats import limits
 from frostline.formats.survey import MoteConfig
 from frostline.mote.disseminate.base import Disseminator
 from frostline.mote.disseminate.guided import Guided
@@ -21,7 +22,7 @@ PROTOCOLS: Designs[type[Disseminator]] = Designs(
     },
 )
 DEFAULT_PROTOCOL = "guided"
-THIN = "thin"  # it has a store, a mote and a visit of its own (frostline.thin)
+THIN = limits.THIN  # it has a store, a mote and a visit of its own (frostline.thin)
 
 
 def protocol_names() -> list[str]:

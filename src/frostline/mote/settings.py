@@ -10,6 +10,7 @@ from collections.abc import Callable
 from dataclasses import astuple, replace
 
 from frostline.errors import UserError
+from frostline.formats.limits import FLASH_BYTES, FLASH_BYTES_MAX
 from frostline.formats.stripes import STRIPE_MOTES_MIN
 from frostline.formats.survey import DEFAULT_HOLDERS, Survey
 from frostline.mote.disseminate.guided import Guided, has_room_for_silent
@@ -27,7 +28,7 @@ def check_settings(survey: Survey, where: str = "") -> None:
     survey = replace(survey, shape=None)  # as other settings would have another
     is_default = survey.chosen_quorum is None and survey.holders == DEFAULT_HOLDERS
     checks = [] if is_default else [_quorum_too_high, _stripes_too_small, _quorum_too_low, _too_many_holders]
-    for check in (*checks, _window_too_long):
+    for check in (_flash_unfit, *checks, _window_too_long):
         if refusal := check(survey):
             raise UserError(where + refusal)
 
@@ -129,6 +130,19 @@ def _too_many_holders(survey: Survey) -> str | None:
     most = _last(1, survey.holders, can_be_found)
     mend = f"make `holders` {most} or less" if most else "add motes"
     return f"a seal takes {survey.holders:,} holders, too many for a basin of {survey.deployed:,}; {mend}"
+
+
+def _flash_unfit(survey: Survey) -> str | None:
+    size = survey.flash_bytes
+    if size != FLASH_BYTES and survey.protocol != THIN:
+        return f"`flash_bytes` is {size:,}, but only --protocol {THIN} uses more than {FLASH_BYTES:,}"
+    if size % FLASH_BYTES or not 0 < size <= FLASH_BYTES_MAX:
+        fitting = min(max(size - size % FLASH_BYTES, FLASH_BYTES), FLASH_BYTES_MAX)
+        return (
+            f"`flash_bytes` is {size:,}, but must be a multiple of {FLASH_BYTES:,} up to {FLASH_BYTES_MAX:,};"
+            f" make it {fitting}"
+        )
+    return None
 
 
 def _window_too_long(survey: Survey) -> str | None:

@@ -33,21 +33,26 @@ def failure_to(access: Access) -> OSError:
     return OSError(errno.EIO, f"the flash failed to {access}")
 
 
+def blank(flash_bytes: int) -> Snapshot:
+    """A chip is as large as the snapshot that it is made from."""
+    return (b"",) * (flash_bytes // BLOCK_BYTES)
+
+
 @cache
-def deployed(protocol: str = DEFAULT_PROTOCOL) -> Snapshot:
+def deployed(protocol: str = DEFAULT_PROTOCOL, flash_bytes: int = FLASH_BYTES) -> Snapshot:
     """The flash of a new mote. A design that is not the vault's, such as a peer, starts on a blank one."""
-    flash = MemoryFlash()
+    flash = MemoryFlash(blank(flash_bytes))
     if protocol == THIN:
-        thin_store.deploy(flash, FLASH_BYTES)
+        thin_store.deploy(flash, flash_bytes)
     elif protocol in PROTOCOLS:
         deploy(flash)
     return flash.snapshot()
 
 
-def snapshot_of(image: bytes) -> Snapshot:
+def snapshot_of(image: bytes, flash_bytes: int = FLASH_BYTES) -> Snapshot:
     """The snapshot of a flat image, such as a flash file."""
     return tuple(
-        image[start : start + BLOCK_BYTES].rstrip(ERASED) for start in range(0, FLASH_BYTES, BLOCK_BYTES)
+        image[start : start + BLOCK_BYTES].rstrip(ERASED) for start in range(0, flash_bytes, BLOCK_BYTES)
     )
 
 
@@ -68,7 +73,7 @@ class MemoryFlash:
 
     def read(self, offset: int, size: int) -> bytes:
         self._may_fail("read")
-        _check_range(offset, size)
+        self._check_range(offset, size)
         block, start = divmod(offset, BLOCK_BYTES)
         if 0 < size <= BLOCK_BYTES - start:
             return self._blocks[block][start : start + size].ljust(size, ERASED)
@@ -77,7 +82,7 @@ class MemoryFlash:
 
     def program(self, offset: int, data: bytes) -> None:
         self._may_fail("write")
-        _check_range(offset, len(data))
+        self._check_range(offset, len(data))
         block, start = divmod(offset, BLOCK_BYTES)
         while data:
             piece = bytes(data[: BLOCK_BYTES - start])
@@ -91,7 +96,7 @@ class MemoryFlash:
 
     def erase(self, block: int) -> None:
         self._may_fail("write")
-        _check_range(block * BLOCK_BYTES, BLOCK_BYTES)
+        self._check_range(block * BLOCK_BYTES, BLOCK_BYTES)
         self._note(block, 0, None)
         self._blocks[block] = b""
         self.erases += 1
@@ -177,7 +182,7 @@ class MemoryFlash:
             in_log = sorted((number, block) for block, number in numbers.items() if number is not None)
             first = round(place * max(len(in_log) - blocks, 0))
             lost = [block for _, block in in_log[first : first + blocks]]
-        self._put_back(lost, BLANK)
+        self._put_back(lost, blank(len(self._blocks) * BLOCK_BYTES))
 
     def revert_blocks(self, blocks: int, earlier: Snapshot, rng: random.Random) -> None:
         """That many of the blocks that have changed go back to what they held, or all if there are fewer."""
@@ -189,6 +194,10 @@ class MemoryFlash:
             self._blocks[block] = snapshot[block]
             self._safe.pop(block, None)
         self._unsynced = [write for write in self._unsynced if write[0] not in blocks]
+
+    def _check_range(self, offset: int, size: int) -> None:
+        if not 0 <= offset <= offset + size <= len(self._blocks) * BLOCK_BYTES:
+            raise ValueError(f"{size} bytes at {offset} are outside the flash")
 
     def _may_fail(self, access: Access) -> None:
         if access in self.failures:
@@ -205,11 +214,6 @@ class MemoryFlash:
         if self._cut and self.operations >= self._cut[0]:
             self.cut_power(self._cut[1])
             raise PowerCut
-
-
-def _check_range(offset: int, size: int) -> None:
-    if not 0 <= offset <= offset + size <= FLASH_BYTES:
-        raise ValueError(f"{size} bytes at {offset} are outside the flash")
 
 
 def _programmed(held: bytes, start: int, data: bytes) -> bytes:

@@ -18,7 +18,6 @@ from frostline.audit.evidence import FlightEvidence
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import BOOTS, DATA_LOSSES, Mask
 from frostline.formats.answer import BatchState
-from frostline.formats.survey import FLASH_BYTES
 from frostline.mote.storage.retention import ROUNDS_MAX
 
 _LOSSES = {*BOOTS, *DATA_LOSSES}
@@ -120,7 +119,8 @@ class CatchingUp(Checker):
     def _full_from(self) -> dict[int, int]:
         """By mote: the first hour in which its flash was full."""
         latest_first = sorted(self.record.radio, key=lambda row: -row.hour)
-        return {row.mote: row.hour for row in latest_first if row.flash_bytes > _FULL * FLASH_BYTES}
+        full_bytes = _FULL * self.record.survey.flash_bytes
+        return {row.mote: row.hour for row in latest_first if row.flash_bytes > full_bytes}
 
     def _check_refills(self, evidence: FlightEvidence) -> None:
         history = self.history

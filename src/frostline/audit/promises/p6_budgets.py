@@ -8,7 +8,7 @@ import math
 from frostline.audit.promises.base import Checker
 from frostline.audit.values import TIME_GOOD_TO_HOURS
 from frostline.formats.cc2420 import ON_S_PER_HOUR
-from frostline.formats.survey import FLASH_BYTES, FRAME_BYTES, FRAMES_PER_HOUR
+from frostline.formats.survey import FRAME_BYTES, FRAMES_PER_HOUR
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.record.events import RadioRow
 
@@ -24,6 +24,7 @@ class Budgets(Checker):
         finding = self.finding
         if not radio:
             return
+        flash_bytes = self.record.survey.flash_bytes
         frames = [max(row.peak_frames, row.tx_frames) for row in radio]
         flash = [row.flash_bytes for row in radio]
         budgets = [
@@ -32,7 +33,7 @@ class Budgets(Checker):
         ]
         for what, amounts, limits in (
             (f"more than {FRAMES_PER_HOUR:,} frames in 60 minutes", frames, budgets),
-            (f"more than {FLASH_BYTES:,} bytes of flash", flash, [FLASH_BYTES] * len(radio)),
+            (f"more than {flash_bytes:,} bytes of flash", flash, [flash_bytes] * len(radio)),
             (
                 f"more bytes than fit in frames of {FRAME_BYTES}",
                 [row.tx_bytes for row in radio],
@@ -48,7 +49,7 @@ class Budgets(Checker):
         finding.figures.update(most_frames=max(frames), most_flash_bytes=max(flash))
         finding.margin = (
             f"{FRAMES_PER_HOUR - max(frames):+,} frames in the busiest 60 minutes;"
-            f" {FLASH_BYTES - max(flash):+,} bytes on the fullest flash"
+            f" {flash_bytes - max(flash):+,} bytes on the fullest flash"
         )
         if self.record.sleeps:
             self._check_on_time()

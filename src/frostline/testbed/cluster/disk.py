@@ -10,7 +10,6 @@ import msgspec
 
 from frostline.atomic_write import sync
 from frostline.errors import UserError, writing
-from frostline.formats.survey import FLASH_BYTES
 from frostline.record.log import replace_durably
 from frostline.testbed.cluster.config import Cluster
 from frostline.testbed.process import machine
@@ -43,7 +42,7 @@ class Disk:
                     " start; set the clock"
                 )
         else:
-            machine.require_disk(self.flash, len(cluster.shares[host]) * FLASH_BYTES)
+            machine.require_disk(self.flash, len(cluster.shares[host]) * cluster.survey.flash_bytes)
 
     def make_folders(self) -> None:
         make_folder(self.outbox.parent)

@@ -20,9 +20,10 @@ from frostline.testbed.cluster.gateway import Gateway
 from frostline.testbed.cluster.load import cpu_s_of
 from frostline.testbed.cluster.outbox import Outbox
 from frostline.testbed.event_queue import EventQueue, Priority
+from frostline.testbed.flash import ERASED
 from frostline.testbed.meter import Meter, Tally
 from frostline.testbed.process.backend import POLL_S, ProcessBackend
-from frostline.testbed.process.flash_file import BLANK_IMAGE, deployed_image, is_image, put_image
+from frostline.testbed.process.flash_file import deployed_image, is_image, put_image
 from frostline.testbed.process.lag import Lag
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.shared_state import SharedState
@@ -121,9 +122,10 @@ class ShareRunner:
         """Before the start the motes are deployed. Later they boot on what is there, or on blank flash."""
         now_s = self._cluster.config.now_s()
         as_of_s = self._stamp.as_of_s if self._disk.last_stamp and now_s else None
-        image = BLANK_IMAGE if now_s else deployed_image(self._cluster.config.protocol)
+        size = self._cluster.survey.flash_bytes
+        image = ERASED * size if now_s else deployed_image(self._cluster.config.protocol, size)
         for path in map(self._pool.flash_of, self._motes):
-            if as_of_s is None or not is_image(path):
+            if as_of_s is None or not is_image(path, size):
                 with writing(path):
                     put_image(path, image)
         self._outbox.add(Booted(now_s, as_of_s))

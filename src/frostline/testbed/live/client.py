@@ -20,7 +20,7 @@ from typing import IO, TYPE_CHECKING, Any, cast
 from frostline.device.sensor import GRACE_S
 from frostline.errors import UserError, writing
 from frostline.formats.probe import ProbeLayout
-from frostline.formats.survey import FLASH_BYTES, HOUR_S, PAYLOAD_BYTES, Survey
+from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.record.events import FaultBegan, RunEvent
 from frostline.record.log import EVENTS, LOCK, LogReader, require_no_hole
@@ -297,7 +297,7 @@ class LiveMesh:
             )
         if run.exists() and any(run.iterdir()):
             raise UserError(f"{run} is neither empty nor a live mesh; choose another folder")
-        require_disk(run, len(scenario.basin) * FLASH_BYTES)
+        require_disk(run, len(scenario.basin) * scenario.flash_bytes)
         with writing(run):
             run.mkdir(_OWNER_ONLY, parents=True, exist_ok=True)
             if run.stat().st_uid == os.geteuid():
@@ -345,7 +345,8 @@ class LiveMesh:
         paths = (
             self.run / "flash" / f"{mote}.bin" for mote in range(self.survey().deployed) if mote not in dead
         )
-        if away := [path for path in paths if not is_image(path)]:
+        flash_bytes = self.survey().flash_bytes
+        if away := [path for path in paths if not is_image(path, flash_bytes)]:
             raise UserError(
                 f"the flash of {len(away):,} of the motes is missing or cut short, as {away[0]} is; put it"
                 f" back. If it is lost, `frostline up {self.run} --wipe-lost` boots them on blank flash"

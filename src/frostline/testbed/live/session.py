@@ -171,7 +171,11 @@ class LiveSession:
             for mote, hours in vast_skews(self._faults_in_force()).items():
                 self._faults.inject(self._new_fault(Skew, [mote], None, hours=-hours))
         # The operator has given their word that these files are lost, or the client would not have gone on.
-        if lost := [mote for mote in self._living() if not is_image(self._pool.flash_of(mote))]:
+        if lost := [
+            mote
+            for mote in self._living()
+            if not is_image(self._pool.flash_of(mote), self._survey.flash_bytes)
+        ]:
             self._faults.inject(self._new_fault(Wipe, lost, self._saved.horizon_s))
         self._faults.inject(self._new_fault(Crash, self._living(), self._saved.horizon_s))
         self._backend.set_clock(self._saved.horizon_s)
@@ -284,7 +288,9 @@ class LiveSession:
         """Its process was killed from outside, which is a crash. If its flash went too, it is a wipe
         besides."""
         if mote not in self._faults.dead:
-            for kind in [Crash] if is_image(self._pool.flash_of(mote)) else [Wipe, Crash]:
+            for kind in (
+                [Crash] if is_image(self._pool.flash_of(mote), self._survey.flash_bytes) else [Wipe, Crash]
+            ):
                 self._inject(self._new_fault(kind, [mote], self._backend.now_s()))
 
     def _faults_in_force(self) -> list[Fault]:

@@ -15,15 +15,14 @@ from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.testbed.flash import ERASED, Access, MemoryFlash, PowerCut, deployed, failure_to, snapshot_of
 from frostline.testbed.process.shared_state import SharedState
 
-BLANK_IMAGE = ERASED * FLASH_BYTES
-
 _Operation = Callable[[MemoryFlash], None]
 
 
 class FileFlash:
     """Implements `mote.ports.Flash`."""
 
-    def __init__(self, path: Path, shared: SharedState, mote: int) -> None:
+    def __init__(self, path: Path, shared: SharedState, mote: int, flash_bytes: int = FLASH_BYTES) -> None:
+        self._flash_bytes = flash_bytes
         self._file = os.open(path, os.O_RDWR)
         self._shared = shared
         self._mote = mote
@@ -91,7 +90,7 @@ class FileFlash:
 
     def _load(self) -> None:
         self._edits = self._shared.flash_edits[self._mote]
-        self._chip = MemoryFlash(snapshot_of(os.pread(self._file, FLASH_BYTES, 0)))
+        self._chip = MemoryFlash(snapshot_of(os.pread(self._file, self._flash_bytes, 0), self._flash_bytes))
         for operation in self._unsynced:
             operation(self._chip)
         self._shared.flash_bytes[self._mote] = self._chip.used_bytes()
@@ -103,17 +102,17 @@ class FileFlash:
         self._shared.flash_bytes[self._mote] = self._chip.used_bytes()
 
 
-def deployed_image(protocol: str) -> bytes:
-    return MemoryFlash(deployed(protocol)).read(0, FLASH_BYTES)
+def deployed_image(protocol: str, flash_bytes: int) -> bytes:
+    return MemoryFlash(deployed(protocol, flash_bytes)).read(0, flash_bytes)
 
 
-def is_image(path: Path) -> bool:
-    return path.exists() and path.stat().st_size >= FLASH_BYTES
+def is_image(path: Path, flash_bytes: int) -> bool:
+    return path.exists() and path.stat().st_size >= flash_bytes
 
 
-def image_in(path: Path) -> bytes:
+def image_in(path: Path, flash_bytes: int) -> bytes:
     """A file that is missing, or was cut short, counts as blank flash."""
-    return path.read_bytes() if is_image(path) else BLANK_IMAGE
+    return path.read_bytes() if is_image(path, flash_bytes) else ERASED * flash_bytes
 
 
 def put_image(path: Path, image: bytes) -> None:
@@ -124,13 +123,13 @@ def put_image(path: Path, image: bytes) -> None:
         os.fdatasync(file)
 
 
-def corrupt(path: Path, damage: _Operation) -> None:
+def corrupt(path: Path, damage: _Operation, flash_bytes: int) -> None:
     """Only the bytes that change are written, since the mote may be writing too. A lost block goes whole."""
     with path.open("r+b", buffering=0) as file:
         before = file.readall()
-        chip = MemoryFlash(snapshot_of(before))
+        chip = MemoryFlash(snapshot_of(before, flash_bytes))
         damage(chip)
-        for start in range(0, FLASH_BYTES, BLOCK_BYTES):
+        for start in range(0, flash_bytes, BLOCK_BYTES):
             block = chip.read(start, BLOCK_BYTES)
             if before.startswith(block, start):
                 continue

@@ -90,7 +90,7 @@ class LockStepProcess:
     def _call_mote(self, verb: int, clock_s: float, argument: Any) -> bytes:
         if verb == wire.BOOT:
             slot = self._slot
-            self._flash = flash = FileFlash(slot.flash, self._shared, self._mote)
+            self._flash = flash = FileFlash(slot.flash, self._shared, self._mote, slot.config.flash_bytes)
             core = self._factory(slot.config, flash, random.SystemRandom(), clock_s, slot.protocol)
             flash.may_fail = True
             self._core = cast(SleepingMote, core)

@@ -17,12 +17,14 @@ from pathlib import Path
 from typing import Any
 
 from frostline.errors import UserError
+from frostline.formats.limits import FLASH_BYTES
 from frostline.formats.survey import Survey
 from frostline.mote.ports import MoteFactory
 from frostline.record.mote_events import MOTE_EVENTS
+from frostline.testbed.flash import ERASED
 from frostline.testbed.process import machine
 from frostline.testbed.process.channel_shard import ChannelShard
-from frostline.testbed.process.flash_file import BLANK_IMAGE, deployed_image, is_image, put_image
+from frostline.testbed.process.flash_file import deployed_image, is_image, put_image
 from frostline.testbed.process.fork_server import ForkServer
 from frostline.testbed.process.mote_process import MoteSlot
 from frostline.testbed.process.shared_state import OFF, SharedState
@@ -61,6 +63,7 @@ class MotePool(ExitStack):
             self.shared = SharedState.create(len(basin), top_rate)
             opened.callback(os.close, self.shared.descriptor)
             self.push(opened.pop_all())
+        self.flash_bytes = FLASH_BYTES  # until it knows the survey
         self._mote_links = dict(zip(motes, links, strict=False))
         self._shard_links = links[len(motes) : -1]
         self.client_link = links[-1]
@@ -81,7 +84,7 @@ class MotePool(ExitStack):
         """Start the shards, and boot every mote as newly deployed."""
         self._folder.mkdir(exist_ok=True)
         for mote in self.addresses:
-            put_image(self.flash_of(mote), deployed_image(survey.protocol))
+            put_image(self.flash_of(mote), deployed_image(survey.protocol, survey.flash_bytes))
         self.prepare(survey, factory, self.shard_of)
         self.wake(list(self.addresses))
 
@@ -93,6 +96,7 @@ class MotePool(ExitStack):
         clients: Collection[Address] = (),
     ) -> None:
         """Start the shards, and be ready to `wake` motes on their flash. `clients` may call them too."""
+        self.flash_bytes = survey.flash_bytes
         self._folder.mkdir(exist_ok=True)
         shared = self.shared.descriptor
         own = self._mote_links
@@ -129,8 +133,10 @@ class MotePool(ExitStack):
         self._fork_server.ask(ForkServer.send, list(motes), signal.SIGCONT)
         for mote in off:
             shared.boot[mote] = self._boots
-            if not is_image(self.flash_of(mote)):  # somebody took it while the mote was down
-                put_image(self.flash_of(mote), BLANK_IMAGE)
+            if not is_image(
+                self.flash_of(mote), self.flash_bytes
+            ):  # somebody took it while the mote was down
+                put_image(self.flash_of(mote), ERASED * self.flash_bytes)
         if refusal := self._fork_server.ask(ForkServer.boot, off):
             raise UserError(
                 f"cannot start a mote's process: {refusal}; raise `ulimit -u`, or use fewer motes"

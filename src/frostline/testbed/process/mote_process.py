@@ -85,7 +85,7 @@ class MoteProcess:
         self._offers: dict[int, Reply] = {}  # by call, so that a repeated call is not a second reading
         self._served = Reply(0, 0.0, False, b"")  # to the drone's last call
         self._unreceipted: dict[bytes, None] = {}
-        flash = FileFlash(slot.flash, shared, self._mote)
+        flash = FileFlash(slot.flash, shared, self._mote, slot.config.flash_bytes)
         self._host = Host(factory, slot.config, slot.protocol, flash, self._clock)
         flash.may_fail = True
         self._core = self._host.mote

@@ -8,7 +8,7 @@ from typing import Any
 
 from frostline.record.events import BrownedOut, Finalised
 from frostline.record.state import Recorder
-from frostline.testbed.flash import BLANK, Access, MemoryFlash, Snapshot, snapshot_of
+from frostline.testbed.flash import ERASED, Access, MemoryFlash, Snapshot, blank, snapshot_of
 from frostline.testbed.process import flash_file, wire
 from frostline.testbed.process.lag import Lag
 from frostline.testbed.process.mote_pool import MotePool
@@ -82,21 +82,26 @@ class PoolBackend:
 
     def save_flash(self, motes: Collection[int], label: str) -> None:
         for mote in self._living(motes):
-            flash_file.put_image(self._copy_of(mote, label), flash_file.image_in(self._pool.flash_of(mote)))
+            image = flash_file.image_in(self._pool.flash_of(mote), self._pool.flash_bytes)
+            flash_file.put_image(self._copy_of(mote, label), image)
 
     def saved_flash(self, mote: int, label: str) -> Snapshot:
-        return snapshot_of(flash_file.image_in(self._copy_of(mote, label))) if self._living([mote]) else BLANK
+        size = self._pool.flash_bytes
+        return (
+            snapshot_of(flash_file.image_in(self._copy_of(mote, label), size), size)
+            if self._living([mote])
+            else blank(size)
+        )
 
     def restore_flash(self, motes: Collection[int], label: str | None) -> None:
+        size = self._pool.flash_bytes
         for mote in self._living(motes):
-            image = (
-                flash_file.BLANK_IMAGE if label is None else flash_file.image_in(self._copy_of(mote, label))
-            )
+            image = ERASED * size if label is None else flash_file.image_in(self._copy_of(mote, label), size)
             flash_file.put_image(self._pool.flash_of(mote), image)
 
     def corrupt_flash(self, motes: Collection[int], damage: Callable[[MemoryFlash], None]) -> None:
         for mote in self._living(motes):
-            flash_file.corrupt(self._pool.flash_of(mote), damage)
+            flash_file.corrupt(self._pool.flash_of(mote), damage, self._pool.flash_bytes)
             self._shared.flash_edits[mote] += 1
 
     def fail_flash(self, motes: Collection[int], access: Access, chance: float) -> None:

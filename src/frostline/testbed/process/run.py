@@ -11,7 +11,7 @@ from pathlib import Path
 
 from frostline.drone.dump import Drone
 from frostline.errors import writing
-from frostline.formats.survey import DIRECT, FLASH_BYTES, HOUR_S
+from frostline.formats.survey import DIRECT, HOUR_S
 from frostline.mote.ports import MoteFactory
 from frostline.testbed.event_queue import EventQueue
 from frostline.testbed.meter import Meter
@@ -48,7 +48,7 @@ def run_on_processes(
     time_scale = TimeScale(hour_seconds)
     in_lock_step = scenario.link_layer != DIRECT
     machine.require_disk(
-        out, len(scenario.basin) * FLASH_BYTES + _READING_BYTES_MAX * _readings(scenario, end_s)
+        out, len(scenario.basin) * scenario.flash_bytes + _READING_BYTES_MAX * _readings(scenario, end_s)
     )
     with MotePool(
         scenario.basin, out / "flash", time_scale.top_rate, first_port, in_lock_step=in_lock_step

@@ -90,6 +90,7 @@ def _resolve(scenario: Scenario, path: Path, protocol: str) -> ResolvedScenario:
         added_at_s=tuple(at * HOUR_S for at in selector.added_at),
         depths_m=_depths(scenario, path),
         may_grow=scenario.may_grow,
+        flash_bytes=scenario.flash_bytes,
         start_unix_s=_start(scenario, path),
         board=scenario.radio.board,
     ).on_radio(scenario.radio.model, scenario.radio.link_layer)

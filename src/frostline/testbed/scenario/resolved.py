@@ -17,6 +17,7 @@ from frostline.formats.survey import (
     DEFAULT_HOLDERS,
     DEFAULT_WINDOW_HOURS,
     DIRECT,
+    FLASH_BYTES,
     HOUR_S,
     PAYLOAD_BYTES,
     Survey,
@@ -108,6 +109,7 @@ class ResolvedScenario:
     start_unix_s: int | None = None  # the date of hour 0
     board: Board | None = None  # if that radio is the board
     may_grow: bool = False  # its batches are those of real devices, even if no mote is added
+    flash_bytes: int = FLASH_BYTES
 
     def on_radio(self, radio: str | None, link_layer: str | None = None) -> "ResolvedScenario":
         """The same season on another radio or link layer. None leaves either as it is."""
@@ -137,7 +139,15 @@ class ResolvedScenario:
 
     def survey(self, protocol: str, master_key: bytes) -> Survey:
         settings = self.window_hours, self.chosen_quorum, self.holders, self.link_layer
-        survey = Survey(self.name, self.deployed, self.readings_per_hour, protocol, master_key, *settings)
+        survey = Survey(
+            self.name,
+            self.deployed,
+            self.readings_per_hour,
+            protocol,
+            master_key,
+            *settings,
+            flash_bytes=self.flash_bytes,
+        )
         survey = replace(
             survey, added=len(self.added_at_s), depths_m=self.depths_m, testbed_start_unix_s=self.start_unix_s
         )

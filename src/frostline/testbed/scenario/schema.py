@@ -16,7 +16,7 @@ from msgspec import Meta, Struct
 
 from frostline.errors import UserError
 from frostline.formats.board import Board
-from frostline.formats.survey import DEFAULT_HOLDERS, DEFAULT_WINDOW_HOURS, DIRECT
+from frostline.formats.survey import DEFAULT_HOLDERS, DEFAULT_WINDOW_HOURS, DIRECT, FLASH_BYTES
 from frostline.inputs.text import read_text
 from frostline.mote.link_layers.table import LINK_LAYERS
 from frostline.testbed.faults import KEYS, KINDS
@@ -140,6 +140,7 @@ class Scenario(Struct):
     quorum: Count | None = None
     window_hours: Count = DEFAULT_WINDOW_HOURS
     holders: Count = DEFAULT_HOLDERS
+    flash_bytes: Annotated[int, Meta(description="a whole number of bytes")] = FLASH_BYTES
     may_grow: Annotated[bool, Meta(description="true or false")] = False
     depths_m: Depths | None = None
     start: Time | None = None

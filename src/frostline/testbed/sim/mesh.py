@@ -17,7 +17,7 @@ from frostline.record.run_folder import RunFolder
 from frostline.testbed.backend import Receipt, refusal_of_stopped
 from frostline.testbed.channel import Channel, OversizedFrame, Tap
 from frostline.testbed.event_queue import EventQueue, Priority
-from frostline.testbed.flash import BLANK, Access, MemoryFlash, PowerCut, Snapshot, deployed
+from frostline.testbed.flash import Access, MemoryFlash, PowerCut, Snapshot, blank, deployed
 from frostline.testbed.meter import Meter
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.resolved import ResolvedScenario
@@ -43,7 +43,7 @@ class Mesh:
         tap: Tap | None,
     ) -> None:
         motes = len(scenario.basin)
-        self.flashes = [MemoryFlash(deployed(survey.protocol)) for _ in range(motes)]
+        self.flashes = [MemoryFlash(deployed(survey.protocol, survey.flash_bytes)) for _ in range(motes)]
         self.cores: dict[int, MoteProtocol] = {}
         self._channel = Channel(scenario.basin.links, stream(scenario.seed, "air"))
         self._seed = scenario.seed
@@ -169,11 +169,11 @@ class Mesh:
             self._snapshots[mote, label] = self.flashes[mote].snapshot()
 
     def saved_flash(self, mote: int, label: str) -> Snapshot:
-        return self._snapshots.get((mote, label), BLANK)
+        return self._snapshots.get((mote, label), blank(self._survey.flash_bytes))
 
     def restore_flash(self, motes: Collection[int], label: str | None) -> None:
         for mote in motes:
-            self.flashes[mote].restore(self._snapshots.get((mote, label), BLANK))
+            self.flashes[mote].restore(self._snapshots.get((mote, label), blank(self._survey.flash_bytes)))
 
     def corrupt_flash(self, motes: Collection[int], damage: Callable[[MemoryFlash], None]) -> None:
         for mote in motes:
