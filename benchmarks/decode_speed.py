@@ -31,9 +31,9 @@ LOSS = 0.4
 ZFEC_SYMBOLS = 32  # it takes no more than 256 to a block, so it gets blocks about the size of a batch
 
 
-def raptorq_blocks(rng: random.Random) -> Callable[[], None]:
+def raptorq_blocks(rng: random.Random, hours: int = HOURS) -> Callable[[], None]:
     blocks = []
-    for _ in range(HOURS):
+    for _ in range(hours):
         data = rng.randbytes(SYMBOLS * PAYLOAD_BYTES)
         packets = raptorq.Encoder.with_defaults(data, PAYLOAD_BYTES).get_encoded_packets(SYMBOLS)
         blocks.append((data, [packet for packet in packets if rng.random() >= LOSS]))

@@ -4,13 +4,18 @@ import random
 
 from frostline.coding.share_system import Encoder
 from frostline.coding.shares import weights_of
+from frostline.formats import page_log
+from frostline.formats.answer import FlightId
 from frostline.formats.batch import BatchName, pack_batch
 from frostline.formats.limits import HOUR_S, PAYLOAD_BYTES
+from frostline.formats.page_answer import PageAnswer, pack_page_answer
 from frostline.formats.reading import SALTS, sign_reading, tick_of
-from frostline.formats.share import pack_share
+from frostline.formats.share import pack_share, pack_shares
 from frostline.formats.survey import Survey
 from frostline.mote import thin_bound
 from frostline.mote.disseminate.thin import Thin
+
+_SHARE_BYTES_MAX = 242
 
 
 class Page:
@@ -53,3 +58,17 @@ class Page:
 
     def share(self, mote: int, parts: list[bytes] | None = None) -> bytes:
         return pack_share(self.plan.coding, self.plan.row_of(mote), 1, parts or self.parts(mote))
+
+    def records(self, mote: int) -> list[bytes]:
+        """Its share, in pieces that fit a record."""
+        return pack_shares(self.plan.coding, self.plan.row_of(mote), 1, self.parts(mote), _SHARE_BYTES_MAX)
+
+
+def answer_file(
+    survey: Survey, mote: int, pages: list[tuple[bytes, bytes]], hour: float, is_sealed: bool = True
+) -> bytes:
+    """Of a current mote, from its pages' names and shares."""
+    marks = page_log.OPENS_SHARE | page_log.CLOSES_SHARE
+    items = b"".join(page_log.pack_item(page_log.share_record(*one, marks), is_sealed, 0) for one in pages)
+    flight = FlightId(hour * HOUR_S, bytes(16))
+    return pack_page_answer(survey, PageAnswer(flight, True, 0.0, mote, 0, int(flight.at_s), items, b""))

@@ -16,7 +16,7 @@ from frostline.formats.answer import (
     pack_body,
     parse_answer_file,
 )
-from frostline.formats.batch import BatchName, batch_capacity, pack_batch, place_of, unpack_batch
+from frostline.formats.batch import BatchName, batch_capacity, pack_batch, places_in, unpack_batch
 from frostline.formats.reading import (
     IN_DOUBT,
     LAST_TICK,
@@ -124,9 +124,9 @@ def test_a_readings_place_holds_its_own_bytes_and_no_others():
     """Promise 1's checker counts a reading's holders by this."""
     content = pack_batch(SURVEY.mesh_key, NAME, HALF_ALIKE, 8)
     for number, reading in enumerate(HALF_ALIKE):
-        assert bytes(content[at] for at in place_of(content, number)) == reading[33:73]
+        assert bytes(content[at] for at in places_in(content)[number]) == reading[33:73]
     alone = pack_batch(SURVEY.mesh_key, NAME, [READING], 8)
-    assert bytes(alone[at] for at in place_of(alone, 0)) == READING[:74]
+    assert bytes(alone[at] for at in places_in(alone)[0]) == READING[:74]
 
 
 @pytest.mark.parametrize("readings", [[READING, READING], HALF_ALIKE], ids=["alike", "half alike"])

@@ -8,6 +8,9 @@ and a codeword is inside the subspace when it is zero in every row that is still
 Growing spends all rows but one, on the heaviest bundle of parallel codewords or on the motes nearest to a
 point, which is how a starved subtree is found. Swapping frees the rows that hold the fewest motes inside,
 and grows again elsewhere, so that low-rank families from all over the basin pile up in one hyperplane.
+
+Thin shares have hundreds of dimensions. There it takes whole rows, as many as a hyperplane can hold, and
+searches so in the few dimensions that those leave.
 """
 
 import random
@@ -15,19 +18,21 @@ import random
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.audit.evidence import BatchMatrix
+from frostline.audit.evidence import BatchMatrix, Matrix
 from frostline.audit.record import Mask, Motes, Points
+from frostline.audit.share_matrix import TIMES, ShareMatrix
 from frostline.audit.subsets import distances_m
-from frostline.coding.basis import combine
-from frostline.coding.gf256 import PRODUCTS, inverse
+from frostline.coding.basis import Basis, combine
+from frostline.coding.gf256 import inverse
+from frostline.coding.share_system import outer_vectors
+from frostline.coding.shares import Coding
 
-_PRODUCTS = np.frombuffer(b"".join(PRODUCTS), dtype=np.uint8).reshape(256, 256)
 _INVERSES = np.array([0, *map(inverse, range(1, 256))], dtype=np.uint8)
 _SKETCH_ROWS = 4  # parallel codewords are told by this many random sums of the free rows: one 32-bit key
 
 
 def blind_set(
-    batch: BatchMatrix,
+    batch: Matrix,
     pool: Mask,
     positions_m: Points,
     rng: random.Random,
@@ -39,6 +44,8 @@ def blind_set(
     holders = batch.holders[in_pool]
     if not len(holders):
         return pool
+    if isinstance(batch, ShareMatrix):
+        return _blind_to_shares(batch, pool, positions_m, rng, swaps, start)
     search = _Search(batch.vectors[in_pool], holders, positions_m[holders], rng)
     if start is not None:
         search.take_in_order(np.flatnonzero(np.isin(holders, start)), leave=1)
@@ -48,6 +55,44 @@ def blind_set(
     blind = pool.copy()
     blind[holders[search.outside()]] = False
     return blind
+
+
+def blind_by_design(batch: ShareMatrix, pool: Mask) -> int:
+    """How many of the pool lack it, or have only the rows that the adversary would take. This is quick."""
+    in_pool = pool[batch.holders]
+    return int(pool.sum() - in_pool.sum()) + _fullest_rows(batch.sums.coding, batch.sums.rows[in_pool])[1]
+
+
+def _fullest_rows(coding: Coding, firsts: Motes) -> tuple[list[int], int]:
+    """One row fewer than decodes, and how many of the motes with these first rows they cover."""
+    held, counts = coding.generation_size - 1, np.bincount(firsts, minlength=coding.rows)
+    if coding.rows_each == 1:
+        rows = np.argsort(-counts, kind="stable")[:held]
+        return rows.tolist(), int(counts[rows].sum())
+    covered = sum(
+        (np.roll(counts, -step) for step in range(held - coding.rows_each + 1)), np.zeros_like(counts)
+    )
+    return [(int(covered.argmax()) + step) % coding.rows for step in range(held)], int(covered.max())
+
+
+def _blind_to_shares(
+    batch: ShareMatrix, pool: Mask, positions_m: Points, rng: random.Random, swaps: int, start: Motes | None
+) -> Mask:
+    sums, coding = batch.sums, batch.sums.coding
+    favoured = pool[sums.holders] if start is None else np.isin(sums.holders, start)
+    size = coding.generation_size * coding.degree
+    span, lone = Basis(size), Coding(coding.generation_size, coding.degree, coding.slices, coding.sums)
+    for row in _fullest_rows(coding, sums.rows[favoured])[0]:
+        for vector in outer_vectors(lone, row):
+            span.absorb(vector)
+    functionals = [
+        list(span.null_vector(bytes(at) + b"\1" + bytes(size - 1 - at))) for at in span.free_columns()
+    ]
+    vectors = sums.through(np.array(functionals, dtype=np.uint8))
+    rest = BatchMatrix(batch.name, sums.holders.repeat(coding.sums), vectors.reshape(-1, vectors.shape[2]))
+    # Bundles show weights that repeat. Without those, it pays to take all the sums of each mote in turn.
+    starts = None, np.array(rng.sample(sums.holders.tolist(), min(len(sums.holders), 4 * coding.slices)))
+    return max((blind_set(rest, pool, positions_m, rng, swaps, one) for one in starts), key=np.count_nonzero)
 
 
 class _Search:
@@ -114,13 +159,13 @@ class _Search:
         leading = sketch[0]
         for row in sketch[1:]:
             leading = np.where(leading, leading, row)
-        scaled = _PRODUCTS.take((_INVERSES.take(leading).astype(np.intp) << 8)[:, None] + sketch.T)
+        scaled = TIMES.take((_INVERSES.take(leading).astype(np.intp) << 8)[:, None] + sketch.T)
         return np.ascontiguousarray(scaled).view(np.uint32).ravel()
 
     def _pivot(self, column: int) -> None:
         tableau = self._tableau
         row = next(row for row in self._free if tableau[row, column])
-        factors = _PRODUCTS[_INVERSES[tableau[row, column]]].take(tableau[:, column])
+        factors = TIMES[_INVERSES[tableau[row, column]]].take(tableau[:, column])
         factors[row] = 0
-        tableau ^= _PRODUCTS[factors].take(tableau[row], axis=1)
+        tableau ^= TIMES[factors].take(tableau[row], axis=1)
         self._free.remove(row)

@@ -18,11 +18,13 @@ from numpy.typing import NDArray
 
 from frostline.audit.history import History
 from frostline.audit.record import FlightRow, LedgerRow, Motes
+from frostline.audit.share_matrix import ShareMatrix, batches_of, bits_of
 from frostline.coding.basis import Basis
 from frostline.drone.decode import Decoded, decode
 from frostline.errors import Malformed
-from frostline.formats.answer import BatchState, CodewordShape, parse_answer_file
-from frostline.formats.batch import BatchName, place_of, unpack_batch
+from frostline.formats.answer import BatchState, CodewordShape, FlightId, SourceReading, parse_answer_file
+from frostline.formats.batch import BatchName, places_in, unpack_batch
+from frostline.formats.page_answer import HeldShare, PageAnswer, is_page_answer, parse_page_answer
 from frostline.formats.reading import reading_id
 from frostline.formats.survey import HOUR_S, Survey
 
@@ -36,6 +38,17 @@ class BatchMatrix(NamedTuple):
     holders: Motes
     vectors: NDArray[np.uint8]
     state: BatchState = BatchState.OPEN  # by its holders' word, where a seal outweighs a failure
+
+    @property
+    def unknowns(self) -> int:
+        return int(self.vectors.shape[1])
+
+    def mixers(self, motes: int) -> list[int]:
+        """For each unknown, the motes with a codeword in which it has some weight, a bit a mote."""
+        masks = np.zeros((self.unknowns, motes), dtype=np.bool_)
+        rows, symbols = self.vectors.nonzero()
+        masks[symbols, self.holders[rows]] = True
+        return [bits_of(mask) for mask in masks]
 
     def needed(self, places: Motes, pool: int) -> int:
         """How many motes give full rank when taken by `places`, or more than `pool` if those never do."""
@@ -63,6 +76,9 @@ class BatchMatrix(NamedTuple):
         return gains
 
 
+Matrix = BatchMatrix | ShareMatrix
+
+
 class DueReadings(NamedTuple):
     """Readings that a flight must bring back, which lie in the same batches. Any one batch is enough."""
 
@@ -80,14 +96,15 @@ class DecodeAttempt(NamedTuple):
 
 
 def symbols_of(
-    survey: Survey, name: BatchName, content: bytes, generation_size: int
+    survey: Survey, name: BatchName, content: bytes, generation_size: int, slices: int = 1
 ) -> Iterator[tuple[str, range]]:
-    """Each reading of a batch, and the symbols in which it lies. May raise `Malformed`."""
+    """Each reading of a batch, and the symbols or slices in which it lies. May raise `Malformed`."""
     size = len(content) // generation_size
-    for number, raw in enumerate(unpack_batch(survey, name, content)):
+    width = -(-size // slices)
+    for raw, place in zip(unpack_batch(survey, name, content), places_in(content), strict=True):
         if raw:
-            place = place_of(content, number)
-            yield reading_id(raw), range(place[0] // size, place[-1] // size + 1)
+            first, last = (at // size * slices + at % size // width for at in (place[0], place[-1]))
+            yield reading_id(raw), range(first, last + 1)
 
 
 class _BatchRows:
@@ -115,11 +132,14 @@ class FlightEvidence:
         self.counted = [mote for mote, current in flight.current.items() if current or not excused[mote]]
         self.drone_at = flight.at  # on real processes the drone may be a little late
         self.own_sealed: dict[str, bool] = {}  # what sources say of their own readings
-        self.batches: list[BatchMatrix] = []
+        self.batches: list[Matrix] = []
         self.symbols: dict[str, dict[int, range]] = defaultdict(dict)  # by reading, then batch
         self.attempts: list[DecodeAttempt] = []
+        self._pages: dict[bytes, list[tuple[int, HeldShare]]] = defaultdict(list)  # until they are added
         for rows in self._read_rows():
             self._add_batch(rows)
+        for page in sorted(self._pages):
+            self._add_page(page, self._pages.pop(page))
         self.everyone = self.decode("all answers", flight.current)
         self._place_the_rest()
         self.window_start = self.drone_at - self.record.survey.window_hours
@@ -156,12 +176,15 @@ class FlightEvidence:
     def _read_rows(self) -> Iterable[_BatchRows]:
         by_shape: dict[bytes, _BatchRows] = {}
         for mote in self.flight.current:
+            raw = self.record.answer(self.flight, mote)
             try:
-                file = parse_answer_file(self.record.survey, self.record.answer(self.flight, mote))
+                if is_page_answer(raw):
+                    self._read_shares(mote, parse_page_answer(self.record.survey, raw))
+                    continue
+                file = parse_answer_file(self.record.survey, raw)
             except Malformed:
                 continue  # the mote then holds nothing, as the decoder will find too
-            self.drone_at = max(file.flight.at_s / HOUR_S, self.flight.at)  # not even by a rounding
-            self.own_sealed.update((reading_id(raw), sealed) for raw, sealed in file.body.readings())
+            self._note(file.flight, file.body.readings())
             for shape, state, row in file.body.codewords():
                 rows = by_shape.get(shape) or by_shape.setdefault(
                     shape, _BatchRows(CodewordShape.unpack(shape))
@@ -172,6 +195,24 @@ class FlightEvidence:
                 if rows.basis.rank < rows.generation_size:
                     rows.basis.absorb(row)
         return by_shape.values()
+
+    def _note(self, flight: FlightId, own: list[SourceReading]) -> None:
+        self.drone_at = max(flight.at_s / HOUR_S, self.flight.at)  # not even by a rounding
+        self.own_sealed.update((reading_id(raw), sealed) for raw, sealed in own)
+
+    def _read_shares(self, mote: int, answer: PageAnswer) -> None:
+        shares = answer.shares
+        self._note(answer.flight, answer.readings)
+        for held in shares:
+            self._pages[held.name].append((mote, held))
+
+    def _add_page(self, page: bytes, given: list[tuple[int, HeldShare]]) -> None:
+        for name, matrix, content in batches_of(self.record.survey, page, given):
+            coding = matrix.sums.coding
+            cut = coding.generation_size * coding.degree, coding.slices // coding.degree
+            for reading, unknowns in symbols_of(self.record.survey, name, content, *cut) if content else ():
+                self.symbols[reading][len(self.batches)] = unknowns
+            self.batches.append(matrix)
 
     def _add_batch(self, rows: _BatchRows) -> None:
         name, generation_size, _ = rows.shape
@@ -192,4 +233,4 @@ class FlightEvidence:
         for found in self.everyone.decoded.readings:
             if found.batch:
                 number = numbers[found.batch]
-                self.symbols[found.reading].setdefault(number, range(self.batches[number].vectors.shape[1]))
+                self.symbols[found.reading].setdefault(number, range(self.batches[number].unknowns))

@@ -14,11 +14,18 @@ import msgspec
 
 from frostline.cli.options import json_option, print_json
 from frostline.cli.progress import status_line
+from frostline.coding.share_system import coefficients_of
+from frostline.coding.shares import weights_of
 from frostline.drone.decode import Decoded
 from frostline.drone.decode import decode as decode_answers
 from frostline.drone.decode_folder import write_decoded
+from frostline.drone.decode_pages import state_of
 from frostline.errors import Malformed, UserError
-from frostline.formats.answer import BatchState, CodewordShape, parse_answer_file
+from frostline.formats.answer import AnswerBody, BatchState, CodewordShape, parse_answer_file
+from frostline.formats.batch import BatchName
+from frostline.formats.page_answer import HeldShare, is_page_answer, parse_page_answer
+from frostline.formats.share import parse_share
+from frostline.formats.survey import Survey
 from frostline.formats.survey_file import read_survey
 
 INCOMPLETE = 1
@@ -108,25 +115,57 @@ def inspect(survey_path: Path, hour: int | None, paths: tuple[Path, ...]) -> Non
             return None
         return generation_size, {"batch": str(name), "state": BatchState(state).name.lower()}
 
+    def lines_of(body: AnswerBody) -> Iterator[dict[str, object]]:
+        for packed, state, row in body.codewords():
+            if described := describe(packed, state):
+                generation_size, batch = described
+                yield {"mote": body.mote, **batch, "coefficients": list(row[:generation_size])}
+
     survey = read_survey(survey_path)
     encoder = msgspec.json.Encoder()
     answers = 0
     for path, raw in _read_files(paths):
         try:
-            body = parse_answer_file(survey, raw).body
+            if is_page_answer(raw):
+                answer = parse_page_answer(survey, raw)
+                lines = _lines_of_shares(survey, answer.mote, answer.shares, hour)
+            else:
+                lines = lines_of(parse_answer_file(survey, raw).body)
         except Malformed as error:
             _warn_ignored(path, str(error))
             continue
         answers += 1
-        lines = []
-        for packed, state, row in body.codewords():
-            if described := describe(packed, state):
-                generation_size, batch = described
-                lines.append({"mote": body.mote, **batch, "coefficients": list(row[:generation_size])})
-        sys.stdout.buffer.write(encoder.encode_lines(lines))
+        sys.stdout.buffer.writelines(encoder.encode(line) + b"\n" for line in lines)
     sys.stdout.buffer.flush()
     if not answers:
         raise _no_answers(survey_path)
+
+
+def _lines_of_shares(
+    survey: Survey, mote: int, shares: list[HeldShare], hour: int | None
+) -> Iterator[dict[str, object]]:
+    """Each sum of a thin share is a codeword, with a coefficient for each slice of each symbol."""
+    for page, raw, sealed in shares:
+        try:
+            share = parse_share(raw)
+        except Malformed as error:
+            click.echo(f"frostline: ignoring a share of mote {mote}: {error}", err=True)
+            continue
+        names = [
+            BatchName.unpack(page + bytes((at, share.max_age_hours)))
+            for at, width in enumerate(share.widths)
+            if width
+        ]
+        if names := [name for name in names if hour is None or hour in name.hours()]:
+            weights = weights_of(survey.mesh_key, page, mote, share.coding)
+            sums = [list(coefficients_of(share.coding, share.row, one)) for one in weights]
+            for name in names:
+                batch = {
+                    "mote": mote,
+                    "batch": str(name),
+                    "state": state_of(sealed, name.number).name.lower(),
+                }
+                yield from ({**batch, "coefficients": one} for one in sums)
 
 
 def _read_files(paths: Iterable[Path]) -> Iterator[tuple[Path, bytes]]:

@@ -13,7 +13,6 @@ from random import Random
 
 from frostline.coding import gf65536, outer
 from frostline.coding.basis import Basis, combine
-from frostline.coding.gf256 import PRODUCTS
 from frostline.coding.shares import Coding
 
 try:
@@ -21,7 +20,7 @@ try:
 except ImportError:  # it was not built
     from frostline.coding.reference import eliminate
 
-__all__ = ["Encoder", "ShareSystem", "coefficients_of", "eliminate"]
+__all__ = ["Encoder", "ShareSystem", "coefficients_of", "eliminate", "outer_vectors"]
 
 _PROBE_BYTES = 6  # vectors of the null space, on all of which a sum that adds rank vanishes once in 2⁴⁸
 _SPARE_SUMS = 4  # for the dense part, which so many more make all but sure of full rank
@@ -29,21 +28,18 @@ _SPARE_SUMS = 4  # for the dense part, which so many more make all but sure of f
 Sum = tuple[bytes, bytes]  # its weights, and its data
 
 
-def coefficients_of(coding: Coding, row: int, weights: bytes) -> bytes:
-    """A sum's weight on each unknown."""
-    size, each = coding.generation_size, coding.slices // coding.degree
-    vectors = [one for number in coding.rows_of(row) for one in _vectors(number, size, coding.degree)]
-    if len(vectors) == 1:
-        return b"".join([weights.translate(PRODUCTS[factor]) for factor in vectors[0]])
-    factors = b"".join(vectors)
-    return b"".join(
-        [combine(factors[at :: size * coding.degree], weights) for at in range(coding.unknowns // each)]
+def outer_vectors(coding: Coding, row: int) -> list[bytes]:
+    """Over GF(256), the rows of a mote whose first is this. Each has as many of a sum's weights."""
+    rows = [outer.row(number, coding.generation_size, coding.degree) for number in coding.rows_of(row)]
+    return (
+        rows if coding.degree == 1 else [one for vector in rows for one in (vector, gf65536.times_y(vector))]
     )
 
 
-def _vectors(row: int, size: int, degree: int) -> tuple[bytes, ...]:
-    vector = outer.row(row, size, degree)
-    return (vector,) if degree == 1 else (vector, gf65536.times_y(vector))
+def coefficients_of(coding: Coding, row: int, weights: bytes) -> bytes:
+    """A sum's weight on each unknown."""
+    factors, symbols = b"".join(outer_vectors(coding, row)), coding.generation_size * coding.degree
+    return b"".join([combine(factors[at::symbols], weights) for at in range(symbols)])
 
 
 class Encoder:
@@ -56,9 +52,7 @@ class Encoder:
 
     def sum_of(self, row: int, weights: bytes) -> bytes:
         if row not in self._symbols:
-            coding = self._coding
-            rows = coding.rows_of(row)
-            vectors = [one for at in rows for one in _vectors(at, coding.generation_size, coding.degree)]
+            vectors = outer_vectors(self._coding, row)
             self._symbols[row] = b"".join([combine(vector, self._slices) for vector in vectors])
         return combine(weights, self._symbols[row])
 

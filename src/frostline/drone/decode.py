@@ -11,11 +11,13 @@ from collections.abc import Iterable
 from operator import attrgetter
 from typing import Literal, NamedTuple
 
+from frostline.drone.decode_pages import AnsweredPages
 from frostline.drone.rebuild import Candidate, CodewordSet, MoteReport, rebuild
 from frostline.drone.verdicts import Failure, Verdict, judge_hours
 from frostline.errors import Malformed
-from frostline.formats.answer import AnswerFile, BatchState, CodewordShape, parse_answer_file
+from frostline.formats.answer import AnswerFile, BatchState, CodewordShape, SourceReading, parse_answer_file
 from frostline.formats.batch import BatchName
+from frostline.formats.page_answer import PageAnswer, is_page_answer, parse_page_answer
 from frostline.formats.reading import (
     describe_reading,
     is_authentic,
@@ -94,7 +96,10 @@ def decode(survey: Survey, files: Iterable[bytes]) -> Decoded:
     ignored = []
     for place, raw in enumerate(files):
         try:
-            decoder.take(parse_answer_file(survey, raw))
+            if is_page_answer(raw):
+                decoder.take_pages(parse_page_answer(survey, raw))
+            else:
+                decoder.take(parse_answer_file(survey, raw))
         except Malformed as error:
             ignored.append(Ignored(place, str(error)))
     verdicts = judge_hours(survey, decoder.answered, decoder.rebuild_all())
@@ -119,26 +124,35 @@ class _Decoder:
         self._sets: dict[bytes, CodewordSet] = {}
         self._polluted: Counter[int] = Counter()
         self._forged: Counter[int] = Counter()
+        self._pages = AnsweredPages(survey, self._polluted)
         # The same answers always decode alike, yet no mote can foresee the search.
         self._rng = random.Random(survey.master_key)
 
     def take(self, file: AnswerFile) -> None:
-        mote = file.body.mote
-        reports = [
-            MoteReport(mote, file.flight, file.current, state, file.horizon_s == 0) for state in BatchState
-        ]
-        self.answered.append(reports[BatchState.OPEN])
+        reports = self._note(file.body.mote, file, file.body.readings())
         for shape, state, row in file.body.codewords():
             one = self._sets.get(shape)
             if one is None:
                 one = self._sets[shape] = CodewordSet(CodewordShape.unpack(shape))
             one.rows.append(row)
             one.reports.append(reports[state])
-        for raw, sealed in file.body.readings():
+
+    def take_pages(self, answer: PageAnswer) -> None:
+        shares, readings = answer.shares, answer.readings  # either may be malformed
+        self._pages.take(shares, self._note(answer.mote, answer, readings))
+
+    def _note(self, mote: int, file: AnswerFile | PageAnswer, own: list[SourceReading]) -> list[MoteReport]:
+        """Take a mote's own readings, and return its report for each `BatchState`."""
+        reports = [
+            MoteReport(mote, file.flight, file.current, state, file.horizon_s == 0) for state in BatchState
+        ]
+        self.answered.append(reports[BatchState.OPEN])
+        for raw, sealed in own:
             if source_of(raw) == mote and is_authentic(self._survey, raw):
                 self._recover(raw, sealed, "")
             else:
                 self._forged[mote] += 1
+        return reports
 
     def rebuild_all(self) -> dict[BatchName, Failure]:
         """Recover what can be, and return what was said of each batch that cannot."""
@@ -148,7 +162,15 @@ class _Decoder:
         failed = [name for name in sorted(batches) if not self._rebuild(name, batches[name])]
         if self._polluted:  # a polluter caught late may be what stood in the way of an earlier batch
             failed = [name for name in failed if not self._rebuild(name, batches[name])]
-        return {name: _failure_of(batches[name]) for name in failed}
+        failures = {name: _failure_of(batches[name]) for name in failed}
+        for batch, is_sealed, failure in self._pages.outcomes():
+            label = str(batch.name)
+            for raw in batch.readings:
+                self._recover(raw, is_sealed, label)
+            self._forged.update(batch.forgers)
+            if failure:
+                failures[batch.name] = failure
+        return failures
 
     def suspects(self) -> list[Suspect]:
         motes = sorted(self._polluted.keys() | self._forged.keys())

@@ -16,7 +16,7 @@ from frostline.coding.shares import Coding, weights_of
 from frostline.drone.share_pollution import Given, other_orders
 from frostline.errors import Malformed
 from frostline.formats.batch import BatchName, unpack_batch
-from frostline.formats.share import parse_share
+from frostline.formats.share import parse_share, row_place
 from frostline.formats.survey import Survey
 
 AGREEING_MIN = 3  # motes, before a flight asks no more for a batch: fewer could have made it up
@@ -49,6 +49,8 @@ class _Form:
     """The shares that differ only in their motes, rows and data."""
 
     coding: Coding
+    after_row: bytes  # the rest of their heads
+    held: int
     columns: dict[_Variant, int]  # where each batch begins in a sum
     width: int  # of a sum
     shares: list[Given] = field(default_factory=list)
@@ -100,7 +102,8 @@ class PageDecoder:
         self._mesh_key = survey.mesh_key
         self._suspects = suspects
         self._rng = Random(survey.master_key + name)  # the same shares decode alike, yet no mote foresees it
-        self._forms: dict[tuple[object, ...], _Form] = {}
+        self._forms: dict[tuple[int, bytes, bytes], _Form] = {}
+        self._last_forms: dict[tuple[int, bytes], _Form] = {}  # so that most shares need no parsing
         self._holding: dict[_Variant, list[_Form]] = defaultdict(list)
         self._groups: dict[tuple[_Variant, ...], _Group] = {}
         self._found: dict[_Variant, list[_Content]] = defaultdict(list)
@@ -110,23 +113,24 @@ class PageDecoder:
 
     def add(self, mote: int, raw: bytes) -> int:
         """Returns the batches that the share holds, as a bitmap. A mote may give several, or one again."""
-        try:
-            share = parse_share(raw)
-        except Malformed:
-            self.garbled.add(mote)
-            return 0
-        coding = share.coding
-        key = coding.fields(), share.max_age_hours, share.widths
-        form = self._forms.get(key) or self._forms.setdefault(key, self._new_form(coding, *key[1:]))
+        start, end = row_place(raw)
+        form = self._last_forms.get(likeness := (len(raw), raw[:start]))
+        row = int.from_bytes(raw[start:end])
+        if form is None or not raw.startswith(form.after_row, end) or not form.coding.has_row(row):
+            try:
+                form = self._last_forms[likeness] = self._form_of(raw)
+            except Malformed:
+                self.garbled.add(mote)
+                return 0
         if (mote, raw) not in self._seen:
             self._seen.add((mote, raw))
-            weights = weights_of(self._mesh_key, self.name, mote, coding)
-            sums = [
-                (one, share.data[at * form.width : (at + 1) * form.width]) for at, one in enumerate(weights)
+            weights = weights_of(self._mesh_key, self.name, mote, form.coding)
+            data = [
+                raw[at : at + form.width] for at in range(end + len(form.after_row), len(raw), form.width)
             ]
-            form.shares.append(Given(mote, share.row, sums))
+            form.shares.append(Given(mote, row, list(zip(weights, data, strict=True))))
             form.motes.add(mote)
-        return share.held
+        return form.held
 
     def wanted(self, mote: int, held: int, row: int | None = None) -> int:
         """Of the batches that a mote has `held`, those for which its share is worth fetching.
@@ -196,15 +200,18 @@ class PageDecoder:
 
     # Sorting the shares
 
-    def _new_form(self, coding: Coding, max_age_hours: int, widths: bytes) -> _Form:
-        self._is_regrouped = False
-        form = _Form(coding, {}, sum(widths))
-        for number, width in enumerate(widths):
-            if width:
-                variant = _Variant(number, width, max_age_hours, coding.fields())
-                form.columns[variant] = sum(widths[:number])
-                self._holding[variant].append(form)
-        return form
+    def _form_of(self, raw: bytes) -> _Form:
+        share, (start, end) = parse_share(raw), row_place(raw)
+        after_row = raw[end : len(raw) - len(share.data)]
+        if (key := (len(raw), raw[:start], after_row)) not in self._forms:
+            self._is_regrouped = False
+            form = self._forms[key] = _Form(share.coding, after_row, share.held, {}, sum(share.widths))
+            for number, width in enumerate(share.widths):
+                if width:
+                    variant = _Variant(number, width, share.max_age_hours, share.coding.fields())
+                    form.columns[variant] = sum(share.widths[:number])
+                    self._holding[variant].append(form)
+        return self._forms[key]
 
     def _regroup(self) -> dict[tuple[_Variant, ...], _Group]:
         """The batches of which nothing has verified, with each share that has come fed to their systems."""

@@ -4,18 +4,21 @@ Its content is a count, the readings without their MACs, the syndromes of those 
 name and all that, then zeros up to a multiple of the generation size. A byte that is the same in every
 reading, such as the top of its time, is written once. So a symbol is as short as the content allows, and
 differs in length between batches.
+
+A *trimmed* batch also leaves out the zeros at the end of each payload. docs/formats.md has the bytes.
 """
 
+from bisect import bisect_left
 from collections.abc import Sequence
 from functools import lru_cache
 from hmac import compare_digest
-from itertools import groupby
+from itertools import accumulate, groupby, pairwise
 from operator import add
 from typing import NamedTuple
 
 from frostline.errors import Malformed
 from frostline.formats.reading import BODY_BYTES, READING_BYTES, TICK_S, true_mac
-from frostline.formats.survey import HOUR_S, Survey, mac
+from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Survey, mac
 from frostline.formats.syndromes import false_places, syndrome_bytes, syndromes_of
 
 NAME_BYTES = 9
@@ -23,6 +26,8 @@ AGE_HOURS_MAX = 255  # a byte of the name. It stands for any greater age too
 LATEST_READING_S = 30 * 60  # after its round began
 _MASK_BYTES = -(-BODY_BYTES // 8)  # a bit for each byte of a reading: set if all readings share it
 _HEAD_BYTES = 1 + _MASK_BYTES
+_TRIMMED = 4  # the least second byte of a trimmed batch. There, a plain one has the top two bits of its mask
+_SHORTEST = BODY_BYTES - PAYLOAD_BYTES  # of a trimmed reading
 _DIGEST_BYTES = 8
 _READINGS_MAX = 255  # the count is a byte
 _MASKS_KEPT = 16  # the batches of a survey share much the same bytes
@@ -63,30 +68,82 @@ def batch_capacity(generation_size: int, symbol_bytes: int) -> int:
     return next((count for count in counts if count * BODY_BYTES + syndrome_bytes(count) <= room), 0)
 
 
-def pack_batch(mesh_key: bytes, name: BatchName, readings: Sequence[bytes], generation_size: int) -> bytes:
+def pack_batch(
+    mesh_key: bytes, name: BatchName, readings: Sequence[bytes], generation_size: int, may_trim: bool = False
+) -> bytes:
+    """It is trimmed only if that makes it shorter, so `batch_capacity` holds either way."""
     if any(len(reading) != READING_BYTES for reading in readings):
         raise ValueError(f"a reading has {READING_BYTES} bytes")
-    columns = [bytes(column) for column in zip(*readings, strict=True)][:BODY_BYTES]
-    shared = [at for at, column in enumerate(columns) if len(set(column)) == 1]
-    own = [column for at, column in enumerate(columns) if at not in shared]
-    head = bytes((len(readings),)) + sum(1 << at for at in shared).to_bytes(_MASK_BYTES)
-    body = head + bytes(columns[at][0] for at in shared) + b"".join(map(bytes, zip(*own, strict=True)))
+    bodies = [reading[:BODY_BYTES] for reading in readings]
+    mask, rest = _share_columns(bodies)
+    forms = [mask.to_bytes(_MASK_BYTES) + rest]
+    if may_trim and bodies:
+        cut = [body[:_SHORTEST] + body[_SHORTEST:].rstrip(b"\0") for body in bodies]
+        longest = max(map(len, cut))
+        forms += [_trimmed([body[:longest] for body in bodies]), _trimmed(cut)]
+    body = bytes((len(readings),)) + min(forms, key=len)
     body += syndromes_of([reading[BODY_BYTES:] for reading in readings])
     content = body + _digest(mesh_key, name, body)
     return content + bytes(-len(content) % generation_size)
 
 
+def _share_columns(bodies: list[bytes]) -> tuple[int, bytes]:
+    """The mask of the places at which all that are so long agree. Then those bytes, and each one's own."""
+    longest = max(map(len, bodies), default=0)
+    columns = [{body[at] for body in bodies if at < len(body)} for at in range(longest)]
+    shared = [at for at, column in enumerate(columns) if len(column) == 1]
+    own = [at for at, column in enumerate(columns) if len(column) > 1]
+    rest = bytes([body[at] for body in bodies for at in own if at < len(body)])
+    return sum(1 << at for at in shared), bytes([min(columns[at]) for at in shared]) + rest
+
+
+def _trimmed(bodies: list[bytes]) -> bytes:
+    lengths = bytes(map(len, bodies))
+    longest, are_unequal = max(lengths), min(lengths) < max(lengths)
+    mask, rest = _share_columns(bodies)
+    head = bytes((_TRIMMED + 2 * (longest - _SHORTEST) + are_unequal,)) + lengths * are_unequal
+    return head + (mask.to_bytes(-(-longest // 8)) if len(bodies) > 1 else b"") + rest
+
+
+class _Layout(NamedTuple):
+    """Where a content's parts lie, by its own word."""
+
+    lengths: bytes  # of each reading as it is written, without its MAC
+    shared: tuple[int, ...]
+    shared_start: int
+    starts: Sequence[int]  # of each reading's own bytes, and then of the syndromes
+
+
+def _layout_of(content: bytes) -> _Layout:
+    count, form = int.from_bytes(content[:1]), int.from_bytes(content[1:2]) - _TRIMMED
+    longest = BODY_BYTES if form < 0 else min(_SHORTEST + form // 2, BODY_BYTES)
+    lengths, start = bytes((longest,)) * count, 1 if form < 0 else 2
+    if form >= 0 and form % 2:
+        lengths, start = (
+            bytes(min(length, longest) for length in content[start : start + count]),
+            start + count,
+        )
+    if form >= 0 and count == 1:
+        shared = tuple(range(longest))
+    else:
+        mask = content[start : (start := start + -(-longest // 8))]
+        shared = _set_bits(int.from_bytes(mask) % (1 << longest))
+    sizes = {length: length - bisect_left(shared, length) for length in set(lengths)}
+    return _Layout(
+        lengths, shared, start, list(accumulate(map(sizes.__getitem__, lengths), initial=start + len(shared)))
+    )
+
+
 def unpack_batch(survey: Survey, name: BatchName, content: bytes) -> list[bytes | None]:
     """Its readings, each verified by its source's MAC, with None in the place of a forgery."""
-    count = int.from_bytes(content[:1])
-    shared = _shared_in(content)
-    macs_start = _HEAD_BYTES + len(shared) + count * (BODY_BYTES - len(shared))
-    end = macs_start + syndrome_bytes(count)
+    layout = _layout_of(content)
+    macs_start = layout.starts[-1]
+    end = macs_start + syndrome_bytes(len(layout.lengths))
     digest = content[end : end + _DIGEST_BYTES]
     padding = content[end + _DIGEST_BYTES :]
     if any(padding) or not compare_digest(digest, _digest(survey.mesh_key, name, content[:end])):
         raise Malformed("a batch does not match its digest")
-    bodies = _bodies_in(content, count, shared, macs_start)
+    bodies = _bodies_in(content, layout)
     macs = [true_mac(survey, body) for body in bodies]
     readings: list[bytes | None] = list(map(add, bodies, macs))
     for place in false_places(macs, content[macs_start:end]):
@@ -94,30 +151,27 @@ def unpack_batch(survey: Survey, name: BatchName, content: bytes) -> list[bytes 
     return readings
 
 
-def _bodies_in(content: bytes, count: int, shared: tuple[int, ...], end: int) -> list[bytes]:
-    start = _HEAD_BYTES + len(shared)
-    shared_start = _HEAD_BYTES
-    own_bytes = BODY_BYTES - len(shared)
-    columns = []  # each is one stretch of every reading
+def _bodies_in(content: bytes, layout: _Layout) -> list[bytes]:
+    lengths, shared, shared_start, starts = layout
+    own_start = 0
+    columns = []  # each is one stretch of every reading, which runs on into others past a trimmed one's end
     for is_shared, size in _stretches(shared):
         if is_shared:
-            columns.append([content[shared_start : shared_start + size]] * count)
+            columns.append([content[shared_start : shared_start + size]] * len(lengths))
             shared_start += size
         else:
-            columns.append([content[at : at + size] for at in range(start, end, own_bytes)])
-            start += size
-    return list(map(b"".join, zip(*columns, strict=True)))
+            columns.append([content[at + own_start : at + own_start + size] for at in starts[:-1]])
+            own_start += size
+    bodies = list(map(b"".join, zip(*columns, strict=True)))
+    if min(lengths, default=BODY_BYTES) == BODY_BYTES:
+        return bodies
+    return [body[:length].ljust(BODY_BYTES, b"\0") for body, length in zip(bodies, lengths, strict=True)]
 
 
-def place_of(content: bytes, reading: int) -> range:
-    """Where that reading's own bytes lie in a batch's content or, if it has none, the shared ones."""
-    shared = len(_shared_in(content))
-    start = _HEAD_BYTES + shared + reading * (BODY_BYTES - shared)
-    return range(start, start + BODY_BYTES - shared) or range(_HEAD_BYTES, start)
-
-
-def _shared_in(content: bytes) -> tuple[int, ...]:
-    return _set_bits(int.from_bytes(content[1:_HEAD_BYTES]))
+def places_in(content: bytes) -> list[range]:
+    """Where each reading's own bytes lie in a batch's content or, if it has none, the shared ones."""
+    _, _, shared_start, starts = _layout_of(content)
+    return [range(start, end) or range(shared_start, starts[0]) for start, end in pairwise(starts)]
 
 
 @lru_cache(maxsize=_MASKS_KEPT)

@@ -109,6 +109,11 @@ def parse_share(raw: bytes) -> Share:
     return Share(coding, row, max_age_hours, widths, raw[at:])
 
 
+def row_place(raw: bytes) -> tuple[int, int]:
+    """Where a share has its row, which is all that differs between motes before the data, as a rule."""
+    return (3, 5) if raw[1:2] and raw[1] & 1 else (2, 3)
+
+
 def _is_sound(coding: Coding, row: int) -> bool:
     rows_max = (1 << 8 * coding.degree) - 1
     return (

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.audit.evidence import BatchMatrix, FlightEvidence
+from frostline.audit.evidence import FlightEvidence, Matrix
 from frostline.audit.record import FlightRow, Motes
 from frostline.audit.subsets import corners_of, distances_m
 from frostline.csv_files import rows_of
@@ -89,7 +89,7 @@ def motes_pulled(visits: Path, flights: Sequence[FlightRow]) -> dict[int, int]:
     return counts
 
 
-def _owed_batches(evidence: FlightEvidence) -> list[BatchMatrix]:
+def _owed_batches(evidence: FlightEvidence) -> list[Matrix]:
     """The most widely held batch of each reading. One that did not decode may be in any that did not."""
     numbers = {
         max(group.batches, key=lambda number: len(evidence.batches[number].holders))
@@ -102,11 +102,11 @@ def _owed_batches(evidence: FlightEvidence) -> list[BatchMatrix]:
     return [evidence.batches[number] for number in sorted(numbers)]
 
 
-def _rank_shares(batches: Iterable[BatchMatrix], places: Motes, motes: int) -> NDArray[np.float64]:
+def _rank_shares(batches: Iterable[Matrix], places: Motes, motes: int) -> NDArray[np.float64]:
     """The share of full rank after each mote."""
     gains = np.zeros(motes)
     full = 0
     for batch in batches:
         np.add.at(gains, batch.gains(places), 1)
-        full += batch.vectors.shape[1]
+        full += batch.unknowns
     return np.cumsum(gains) / float(full)

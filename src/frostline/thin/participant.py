@@ -4,6 +4,7 @@ Its share is gathered in RAM, and is written, synced and read back just before t
 """
 
 from contextlib import suppress
+from typing import ClassVar
 
 from frostline.formats.frames import ACCEPTED_MAX, Assignment, Decision, Outcome, TreeBeacon, Vote
 from frostline.formats.survey import MoteConfig
@@ -27,6 +28,8 @@ class Votes:
 
 
 class ThinParticipant(Stake):
+    trims: ClassVar[bool] = True
+
     def __init__(
         self,
         config: MoteConfig,

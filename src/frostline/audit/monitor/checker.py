@@ -17,7 +17,7 @@ from frostline.audit.monitor.blind_search import BlindSetSearch, WatchedReadings
 from frostline.audit.monitor.erasures import Erasures
 from frostline.audit.monitor.holdings import Holdings, StoredBatch
 from frostline.audit.monitor.probe import is_full, last_vote, rounds_listed, would_be_current
-from frostline.audit.promises.p1_durability import Quarters, bits_of
+from frostline.audit.promises.p1_durability import Quarters
 from frostline.audit.record import (
     BOOTS,
     DATA_LOSSES,
@@ -27,6 +27,7 @@ from frostline.audit.record import (
     planned_record,
     read_flights,
 )
+from frostline.audit.share_matrix import bits_of
 from frostline.formats.survey import HOUR_S
 from frostline.record.ledger import LedgerEntry
 from frostline.testbed.sim.simulator import Simulator

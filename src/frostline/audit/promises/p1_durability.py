@@ -17,11 +17,8 @@ from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import DATA_LOSSES, LedgerRow, Mask, Record
+from frostline.audit.share_matrix import bits_of
 from frostline.audit.subsets import contiguous
-
-
-def bits_of(mask: Mask) -> int:
-    return int.from_bytes(np.packbits(mask, bitorder="little").tobytes(), "little")
 
 
 def _legible(evidence: FlightEvidence) -> Mask:
@@ -74,12 +71,7 @@ class Durability(Checker):
 
         @cache
         def mixers(number: int) -> list[int]:
-            """For each of a batch's symbols, the motes with a codeword in which it has some weight."""
-            batch = evidence.batches[number]
-            masks = np.zeros((batch.vectors.shape[1], survey.motes), dtype=np.bool_)
-            rows, symbols = batch.vectors.nonzero()
-            masks[symbols, batch.holders[rows]] = True
-            return [bits_of(mask) for mask in masks]
+            return evidence.batches[number].mixers(survey.motes)
 
         few = []
         concentrated = []

@@ -15,18 +15,20 @@ from typing import NamedTuple
 
 import numpy as np
 
-from frostline.audit.adversary import blind_set
+from frostline.audit.adversary import blind_by_design, blind_set
 from frostline.audit.evidence import DueReadings, FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.promises.base import Checker
 from frostline.audit.promises.eviction_order import EvictionOrder
-from frostline.audit.record import Motes
+from frostline.audit.record import Mask, Motes
+from frostline.audit.share_matrix import ShareMatrix
 from frostline.audit.subsets import MoteOrder, awkward
 from frostline.audit.workers import share_out
 
 _RANDOM_ORDERS = 8
 _WEAKEST_GROUPS = 3  # and one more for every `_GROUPS_PER_WEAK_ONE`
 _GROUPS_PER_WEAK_ONE = 40
+_THIN_GROUPS_MAX = 160  # each takes half a second at full size, and a month has a thousand or more
 _SWAPS_MIN = 30
 _MOTES_PER_SWAP = 15  # a larger basin has more places to try
 _ROWS_WORTH_FORKING = 200_000
@@ -67,7 +69,9 @@ class QuorumDecoding(Checker):
             self._try(evidence, label, motes[:quorum].tolist())
         blind = attack.strongest()
         self.finding.most("largest_blind_set", size := attack.size_of(blind.motes))
-        self.finding.count("groups", len(evidence.groups))
+        self.finding.count("groups", len(attack.groups))
+        if unlike := len({_kind_of(evidence, group) for group in evidence.groups}) - len(attack.groups):
+            self.finding.count("groups_only_decoded", unlike)
         self.finding.count("groups_searched_deeply", attack.deeply)
         others = sorted(set(evidence.counted).difference(blind.motes.tolist()))
         evidence.rng.shuffle(others)
@@ -126,6 +130,35 @@ class QuorumDecoding(Checker):
                 " met every shape and a greedy adversary,"
                 f" the weakest {figures['groups_searched_deeply']:,} a deep search"
             )
+            if spared := figures.get("groups_only_decoded"):
+                self.finding.notes.append(f"{spared:,} more sets, with more to spare, met only those quorums")
+
+
+def _kind_of(evidence: FlightEvidence, group: DueReadings) -> tuple[object, ...]:
+    """Groups are of one kind if their batches have the same coefficients, as in one page of thin shares."""
+    batches = ((number, evidence.batches[number]) for number in group.batches)
+    return tuple(batch.sums if isinstance(batch, ShareMatrix) else number for number, batch in batches)
+
+
+def _worth_attacking(evidence: FlightEvidence, pool: Mask) -> list[DueReadings]:
+    """One group of each kind. Of very many with thin shares, the weakest by design and some at random."""
+    kinds: dict[tuple[object, ...], DueReadings] = {}
+    for group in evidence.groups:
+        if len(group.readings) > len(kinds.setdefault(kind := _kind_of(evidence, group), group).readings):
+            kinds[kind] = group  # the likelier to have a source that the adversary can do without
+    groups = list(kinds.values())
+    if len(groups) <= _THIN_GROUPS_MAX or not any(isinstance(one, ShareMatrix) for one in evidence.batches):
+        return groups
+
+    def weakness(group: DueReadings) -> float:
+        batches = (evidence.batches[number] for number in group.batches)
+        return min(
+            (blind_by_design(one, pool) for one in batches if isinstance(one, ShareMatrix)), default=math.inf
+        )
+
+    groups.sort(key=weakness, reverse=True)
+    half = _THIN_GROUPS_MAX // 2
+    return groups[:half] + evidence.rng.sample(groups[half:], half)
 
 
 class _Attack:
@@ -135,13 +168,12 @@ class _Attack:
         self._evidence = evidence
         self.size_of = evidence.history.least_in_a_stripe
         self._pool = pool = evidence.record.mask(evidence.counted)
+        self.groups = _worth_attacking(evidence, pool)
         self._jobs = (
             jobs if sum(len(batch.holders) for batch in evidence.batches) > _ROWS_WORTH_FORKING else 1
         )
         size = len(evidence.counted)
-        self.deeply = min(
-            len(evidence.groups), _WEAKEST_GROUPS + len(evidence.groups) // _GROUPS_PER_WEAK_ONE
-        )
+        self.deeply = min(len(self.groups), _WEAKEST_GROUPS + len(self.groups) // _GROUPS_PER_WEAK_ONE)
         self.orders = [
             *(
                 MoteOrder("a random quorum", np.array(evidence.rng.sample(evidence.counted, size)))
@@ -153,7 +185,7 @@ class _Attack:
             ),
         ]
         places = [evidence.places(order.motes) for order in self.orders]
-        numbers = sorted({number for group in evidence.groups for number in group.batches})
+        numbers = sorted({number for group in self.groups for number in group.batches})
         counts = share_out(
             lambda number: [evidence.batches[number].needed(one, size) for one in places], numbers, self._jobs
         )
@@ -162,12 +194,12 @@ class _Attack:
         self.needed = np.array(
             [
                 np.min([never, *(by_batch[number] for number in group.batches)], axis=0)
-                for group in evidence.groups
+                for group in self.groups
             ]
         )
 
     def strongest(self) -> _Blind:
-        groups = range(len(self._evidence.groups))
+        groups = range(len(self.groups))
         first = share_out(lambda group: self._grow(group, 0, None), groups, self._jobs)
         shaped = [self.orders[row.argmax()].motes[: row.max() - 1] for row in self.needed]
         best = [max(pair, key=self.size_of) for pair in zip(first, shaped, strict=True)]
@@ -184,14 +216,14 @@ class _Attack:
         evidence = self._evidence
         blind = self._pool
         rng = random.Random(f"{group}/{swaps}")
-        batches = [evidence.batches[number] for number in evidence.groups[group].batches]
+        batches = [evidence.batches[number] for number in self.groups[group].batches]
         for batch in sorted(batches, key=lambda batch: -len(batch.holders)):
             blind = blind_set(batch, blind, evidence.record.positions_m, rng, swaps, start)
         return np.flatnonzero(blind)
 
     def _without_a_source(self, group: int, motes: Motes) -> _Blind:
         """A source may hand over its own reading, so one of the group's sources has to stay out."""
-        owed = self._evidence.groups[group]
+        owed = self.groups[group]
         if np.isin([row.mote for row in owed.readings], motes).all():
             motes = motes[motes != owed.readings[0].mote]
         return _Blind(owed, motes)

@@ -2,13 +2,12 @@
 stays on the mote that suffered it."""
 
 from collections.abc import Iterator
-from dataclasses import replace
 
 from frostline.audit.evidence import DecodeAttempt, FlightEvidence
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import BOOTS, DATA_LOSSES
 from frostline.errors import Malformed
-from frostline.formats.answer import pack_answer_file, parse_answer_file
+from frostline.formats.envelope import add_mac, strip_mac
 
 _OLDER_FLIGHTS = 2  # the first and the latest
 
@@ -72,8 +71,7 @@ class StaleAnswers(Checker):
             flipped[rng.randrange(len(real))] ^= 1 << rng.randrange(8)
         files = [b"", rng.randbytes(len(real)), real[: len(real) // 2], real + b"\0", bytes(flipped), real]
         try:
-            other = replace(survey, master_key=rng.randbytes(32))
-            files.append(pack_answer_file(other, parse_answer_file(survey, real)))
+            files.append(add_mac(rng.randbytes(32), b"file", strip_mac(survey.master_key, b"file", real)))
         except Malformed as error:
             self.finding.notes.append(f"{evidence.name}: the answer of mote {mote} is itself junk: {error}")
         self.finding.count("junk_files", len(files))

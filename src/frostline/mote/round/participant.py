@@ -7,6 +7,7 @@ which codewords were stored, so the next boot cannot vote for them.
 
 from enum import Enum, IntEnum, auto
 from functools import partial
+from typing import ClassVar
 
 from frostline.formats.batch import BatchName, pack_batch
 from frostline.formats.frames import FULL_SHARE, Assignment, Decision, Outcome, RoundName, TreeBeacon, Vote
@@ -42,6 +43,8 @@ class Evidence(IntEnum):
 
 class Stake:
     """One mote's own stake in one round, whichever its store. `last` is the last decision since its boot."""
+
+    trims: ClassVar[bool] = False  # the zeros at the end of payloads, in the batches that it closes
 
     def __init__(
         self,
@@ -139,7 +142,7 @@ class Stake:
     def pack(self, number: int, readings: list[bytes]) -> bytes:
         """The content of a batch that was closed here."""
         name = self._batch_name(number)
-        return pack_batch(self.config.mesh_key, name, readings, self._shape.coefficient_bytes)
+        return pack_batch(self.config.mesh_key, name, readings, self._shape.coefficient_bytes, self.trims)
 
     def _report_end(self, decision: Decision, sealed: int) -> None:
         if decision.outcome != Outcome.PARENT_LOST:

@@ -1,0 +1,168 @@
+"""The real coefficients of thin shares, as a flight brought them back.
+
+They are kept as each mote's row and weights, since written out a month's would take gigabytes.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from frostline.audit.record import Mask, Motes
+from frostline.coding.gf256 import PRODUCTS
+from frostline.coding.share_system import ShareSystem, outer_vectors
+from frostline.coding.shares import Coding, weights_of
+from frostline.drone.decode_pages import state_of
+from frostline.drone.pages import PageDecoder
+from frostline.errors import Malformed
+from frostline.formats.answer import BatchState
+from frostline.formats.batch import BatchName
+from frostline.formats.page_answer import HeldShare
+from frostline.formats.share import parse_share
+from frostline.formats.survey import Survey
+
+Bytes = NDArray[np.uint8]
+
+TIMES = np.frombuffer(b"".join(PRODUCTS), dtype=np.uint8).reshape(256, 256)
+
+
+def bits_of(mask: Mask) -> int:
+    return int.from_bytes(np.packbits(mask, bitorder="little").tobytes(), "little")
+
+
+class Sums:
+    """The shares of the batches of a page that have the same holders."""
+
+    def __init__(self, coding: Coding, holders: Motes, rows: Motes, weights: Bytes) -> None:
+        self.coding = coding
+        self.holders = holders
+        self.rows = rows  # each one's first
+        self.weights = weights  # by share, sum, vector of the outer code, and slice
+        self._last: tuple[Motes, int, list[int]] | None = None
+        self._mixers: list[int] = []
+
+    def through(self, functionals: Bytes | None = None) -> Bytes:
+        """By share and sum: its coefficients, or what these functionals on the symbols make of them."""
+        firsts, which = np.unique(self.rows, return_inverse=True)
+        vectors = np.array(
+            [[list(one) for one in outer_vectors(self.coding, row)] for row in firsts.tolist()]
+        )
+        if functionals is not None:
+            vectors = np.bitwise_xor.reduce(TIMES[vectors[:, :, None, :], functionals], axis=3)
+        shares, sums, _, slices = self.weights.shape
+        total = np.zeros((shares, sums, vectors.shape[2], slices), dtype=np.uint8)
+        for at in range(vectors.shape[1]):
+            for place in range(len(firsts)):
+                own = which == place
+                total[own] ^= TIMES[vectors[place, at]][:, self.weights[own, :, at]].transpose(1, 2, 0, 3)
+        return total.reshape(shares, sums, -1)
+
+    def mixers(self, motes: int) -> list[int]:
+        if not self._mixers:
+            masks = np.zeros((self.coding.unknowns, motes), dtype=np.bool_)
+            masks[:, self.holders] = self.through().any(axis=1).T
+            alike: dict[int, int] = {}
+            self._mixers = [alike.setdefault(bits, bits) for bits in map(bits_of, masks)]
+        return self._mixers
+
+    def gains(self, places: Motes, pool: int) -> list[int]:
+        """As `BatchMatrix.gains`, among the first `pool` places. Short of full rank there may be too many."""
+        if self._last is None or self._last[0] is not places or self._last[1] != pool:
+            self._last = places, pool, self._find_gains(places[self.holders], pool)
+        return self._last[2]
+
+    def _find_gains(self, places: Motes, pool: int) -> list[int]:
+        coding = self.coding
+        system = ShareSystem(coding, 0)
+        gains: list[int] = []
+        order = np.argsort(places)[: int((places < pool).sum())]
+        raw, each = self.weights[order].tobytes(), coding.rows_each * coding.slices
+        starts = range(0, len(raw), coding.sums * each)
+        for place, row, start in zip(places[order].tolist(), self.rows[order].tolist(), starts, strict=True):
+            for at in range(start, start + coding.sums * each, each):
+                system.add(row, raw[at : at + each], b"")
+            is_full = system.solve() is not None
+            rank = coding.unknowns - system.missing_rank
+            gains[rank:] = []
+            gains += [place] * (rank - len(gains))
+            if is_full:
+                break
+        return gains
+
+
+class ShareMatrix(NamedTuple):
+    """What `BatchMatrix` (evidence.py) is for whole codewords."""
+
+    name: str
+    sums: Sums
+    state: BatchState
+
+    @property
+    def holders(self) -> Motes:
+        return self.sums.holders
+
+    @property
+    def unknowns(self) -> int:
+        return self.sums.coding.unknowns
+
+    def mixers(self, motes: int) -> list[int]:
+        return self.sums.mixers(motes)
+
+    def needed(self, places: Motes, pool: int) -> int:
+        is_hopeless = pool * self.sums.coding.sums < self.unknowns
+        gains = [] if is_hopeless else self.sums.gains(places, pool)
+        return (gains[-1] if len(gains) == self.unknowns else pool) + 1
+
+    def gains(self, places: Motes) -> list[int]:
+        return self.sums.gains(places, len(places) + 1)
+
+
+class PageBatch(NamedTuple):
+    """A batch's coefficients, and its content if the public decoder finds that."""
+
+    name: BatchName
+    matrix: ShareMatrix
+    content: bytes
+
+
+def batches_of(survey: Survey, page: bytes, given: list[tuple[int, HeldShare]]) -> Iterator[PageBatch]:
+    """One for each name, coding and width that some share of the page has."""
+    decoder = PageDecoder(survey, page)
+    forms: dict[tuple[Coding, int, bytes, int | None], dict[tuple[int, int], None]] = defaultdict(dict)
+    for mote, (_, raw, sealed) in given:
+        decoder.add(mote, raw)
+        with suppress(Malformed):
+            share = parse_share(raw)
+            forms[share.coding, share.max_age_hours, share.widths, sealed][mote, share.row] = None
+    decoder.solve(at_any_cost=True)
+    found = decoder.batches()
+    batches = defaultdict(list)
+    for form in forms:
+        for number, width in enumerate(form[2]):
+            if width:
+                batches[BatchName.unpack(page + bytes((number, form[1]))), form[0], width].append(form)
+    weights: dict[tuple[int, Coding], bytes] = {}
+    systems: dict[frozenset[tuple[int, int]], dict[Coding, Sums]] = defaultdict(dict)
+    for (name, coding, _), some in batches.items():
+        entries = frozenset(entry for form in some for entry in forms[form])
+        if coding not in systems[entries]:
+            holders, rows = np.array(sorted(entries), dtype=np.intp).T
+            for mote in holders.tolist():
+                if (mote, coding) not in weights:
+                    weights[mote, coding] = b"".join(weights_of(survey.mesh_key, page, mote, coding))
+            joined = np.frombuffer(
+                b"".join([weights[mote, coding] for mote in holders.tolist()]), dtype=np.uint8
+            )
+            shape = len(holders), coding.sums, coding.rows_each * coding.degree, -1
+            systems[entries][coding] = Sums(coding, holders, rows, joined.reshape(shape))
+        states = {state_of(form[3], name.number) for form in some}
+        said = (state for state in (BatchState.SEALED, BatchState.UNSEALED) if state in states)
+        matrix = ShareMatrix(str(name), systems[entries][coding], next(said, BatchState.OPEN))
+        batch = found[name.number]
+        is_that = batch.name == name and 2 * len(batch.holders.intersection(matrix.holders.tolist())) > len(
+            batch.holders
+        )
+        yield PageBatch(name, matrix, batch.content if is_that else b"")
