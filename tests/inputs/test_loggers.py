@@ -3,8 +3,10 @@
 import csv
 import io
 import re
+from datetime import datetime
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from frostline.errors import UserError
@@ -17,6 +19,16 @@ ALASKA = Told(zone_named("UTC-9"), depths=PROBE.depths_m)
 TRUE = [("2025-11-23 21:00", 2.5, -0.125, -4.0), ("2025-11-23 22:00", 1.75, None, -4.25)]
 CLEAN = "time,0,0.25,1.5\n2025-11-23T21:00,2.5,-0.125,-4\n2025-11-23T22:00,1.75,,-4.25\n"
 HOBO = "(LGR S/N: 9042, SEN S/N: 9042, LBL: {})"
+RBR_UNTIMED = (
+    "RBR XR-420  6.20 010203\nLogging start 25/11/23 12:00:00\nSample period          01:00:00\n"
+    "Number of channels =  3, number of samples =   2, mode: Stopped\nCalibration  1: 0.00400000001\n"
+    "   -0.00020000002\n  Temp  Temp  Temp\n   2.5000   -0.1250   -4.0000\n   1.7500 -143.0000   -4.2500\n"
+)
+LONG = "id,date,depth,temperature,flag,borehole_id\n" + "".join(
+    f"1,{time},{depth},{'' if value is None else value},,7\n"
+    for column, depth in enumerate(PROBE.depths_m, 1)
+    for time, value in ((row[0], row[column]) for row in TRUE)
+)
 MAKES = {
     "Campbell": (
         '"TOA5","North","CR300","101","CR300.Std.10","CPU:n.CR300","4242","Ground"\n'
@@ -44,7 +56,7 @@ MAKES = {
     ),
     "GeoPrecision FG2": (
         "<FG2 'FG2-SHELL V4.1' (May  2 2021) NOW(UTC):02.12.2025 08:00:00>\n<LOGGER: $A10203>\n"
-        "NO,TIME,#1(oC),#2(oC),#3(oC),HK-BAT(V)\n1,23.11.2025 12:00:00,2.5,-0.125,-4,3.6\n<RESET>\n"
+        "NO,TIME,#1(oC),#2(oC),#3(oC),HK-BAT(V)\n1,23.11.2025 12:00:00,2.5,-0.125,-4,3.6\n<OK, 1 line>\n"
         "2,23.11.2025 13:00:00,1.75,(Err_2),-4.25\n",
         ALASKA,
     ),
@@ -60,6 +72,25 @@ MAKES = {
         "                        Temp      Temp      Temp\n2025/11/23 12:00:00   2.5000   -0.1250   -4.0000\n"
         "2025/11/23 13:00:00   1.7500   NaN   -4.2500\n",
         ALASKA,
+    ),
+    "RBR, with no times": (RBR_UNTIMED, ALASKA),
+    "RBR XL, with some": (
+        RBR_UNTIMED.replace("  Temp  Temp  Temp\n", " 3  2 7000 3000 0 Degrees_C\n2025/11/23 12:00:00"),
+        ALASKA,
+    ),
+    "HOBOware, with details": (
+        'Date Time,Temp (°C) #1,Temp (°C) #2,Temp (°C) #3,"RH, %",End Of File\n'
+        "11/23/25 12:00:00  PM,2.5,-0.125,-4,80,,Details\n"
+        "11/23/25 01:00:00  PM,1.75,,-4.25,81,Logged,Series: 1\n"
+        ",,,,,,Version Number: 1\n",
+        ALASKA,
+    ),
+    "GTN-P, a row for each depth": (LONG, Told()),
+    "tsp, a row for each depth": (
+        "#tsp_version=1.0\ntimestamp,Depth (cm),temperature (°F)\n2025-11-23T12:00-09:00,0,36.5\n"
+        "2025-11-23T12:00-09:00,25,31.775\n2025-11-23T12:00-09:00,150,24.8\n"
+        "2025-11-23T13:00-09:00,150,24.35\n2025-11-23T13:00-09:00,0,35.15\n",
+        Told(),
     ),
     "GTN-P": (CLEAN.replace("time", "Date/Depth").replace("T2", " 2").replace(",,", ",-999,"), Told()),
     "PERMOS": (CLEAN.replace("T2", " 2").replace(",,", ",NA,"), Told()),
@@ -96,7 +127,7 @@ def test_a_makers_file_goes_in_as_it_is(tmp_path: Path, make: str) -> None:
 
 
 @pytest.mark.parametrize(("separator", "mark"), [(",", "."), (",", ","), *zip(";;\t\t", ".,.,", strict=True)])
-@pytest.mark.parametrize("make", [make for make in MAKES if make != "RBR"])
+@pytest.mark.parametrize("make", [make for make in MAKES if "RBR" not in make])
 def test_and_as_a_spreadsheet_saves_it(tmp_path: Path, make: str, separator: str, mark: str) -> None:
     text, told = MAKES[make]
     assert read(tmp_path, resaved(text, separator, mark), told) == TRUE
@@ -116,6 +147,7 @@ def test_one_message_names_all_that_a_file_leaves_open(tmp_path: Path, make: str
         *((",,", f",{mark},") for mark in ("NaN", "n/a", "#N/A", "-", "null", "INF", "#DIV/0!")),
         *((",,", f",{code},") for code in (85, -127, -7999, -6999, -9999, -99.99, -327.68, 6553.5, -888.88)),
         ("-4", "\N{MINUS SIGN}4"),
+        ("-4.25", "4.25-"),
         (":00,", ":00 UTC,"),
         ("time,", "Borehole 7, north slope\nExported,2025-12-02 08:00 UTC\nElevation,706\n\ntime,"),
         ("0,0.25,1.5", "T_0cm,Soil temp 25 cm (°C),1500mm"),
@@ -212,6 +244,14 @@ def test_a_remark_below_the_rows_counts_as_a_title(tmp_path: Path, rows: int) ->
         read(tmp_path, text + "(Alaska time)\n", Told(), [0])
 
 
+def test_gtnp_has_its_zone_in_a_file_beside(tmp_path: Path) -> None:
+    (path := tmp_path / "7-North-Dataset_12-Hourly.timeserie.csv").write_text(
+        "Date/Depth,0\n2026-07-04 14:00,1\n"
+    )
+    (tmp_path / "7-North.metadata.txt").write_text("Country: Norway\nTimezone: +01:00\n")
+    assert read_logged(path, [0]).rows[0].time == datetime.fromisoformat("2026-07-04T13:00Z")
+
+
 def test_a_zone_that_the_file_contradicts_is_refused(tmp_path: Path) -> None:
     assert at_two(tmp_path, "time GMT-08:00", "UTC-8") == "22:00"
     with pytest.raises(UserError, match="its times are in UTC-08:00, so leave out --zone"):
@@ -252,6 +292,8 @@ def test_any_row_may_show_the_order_of_a_date(tmp_path: Path) -> None:
         read(tmp_path, text, Told(), [0])
     assert read(tmp_path, text, Told(dates="dmy"), [0]) == [("2026-01-08 00:30", 1)]
     assert read(tmp_path, "time,0\n8 Jan 2026,1\n", Told(dates="mdy"), [0]) == [("2026-01-08 00:00", 1)]
+    with pytest.raises(UserError, match="08/13/2026 is no date in the order dmy"):
+        read(tmp_path, text + "08/13/2026,2\n", Told(dates="dmy"), [0])
     assert read(tmp_path, text + "08/13/2026 24:00,2\n", Told(), [0]) == [
         ("2026-08-01 00:30", 1),
         ("2026-08-14 00:00", 2),
@@ -267,6 +309,7 @@ def test_any_row_may_show_the_order_of_a_date(tmp_path: Path) -> None:
         ("time,0\n2026-01-01,1,5\n", "line 2: 3 values"),
         ("time,0,1.5\n2026-01-01,1\n", "line 2: 2 values"),
         ("time,0\n2026-01-01,(1.5)\n", "line 2: `0` is '.1.5.'"),
+        ("time,0\n2026-01-01,0032\n", "line 2: `0` is '0032'"),
         ("time,0\n2026-01-01,271.5\n", "look like kelvin, so give --unit K"),
         ("time,0 (°F),0.25 (°C),1.5\n2026-01-01,1,2,3\n", "names the units C and F, so give --unit"),
         ("time,0,25,150\n2026-01-01,1,2,3\n", "a column for 25 m, .* give --depths"),
@@ -275,6 +318,11 @@ def test_any_row_may_show_the_order_of_a_date(tmp_path: Path) -> None:
             (f"time,{heading}\n2026-01-01T00:00Z,1\n", "names no depth")
             for heading in ("Air 1.5m", "T_1_5m", "T0", "T_25cm_Max", "zone")
         ),
+        (LONG + "1,2025-11-24,0,1,,8\n", "line 8 is of another borehole"),
+        (LONG + "1,2025-11-23 21:00,0,warm,,7\n", "line 8: `0.0` is 'warm'"),
+        ("time,depth,temp\n2026-01-01,0,1\n2026-01-01,1.5,-1", "line 3: the file may be cut"),
+        (RBR_UNTIMED.replace("=   2", "=   3"), "number of samples do not fit the rows"),
+        (RBR_UNTIMED.replace("\n   1.75", "\n2025/11/23 14:00:00 1.75"), "do not fit the rows"),
         ("2026-01-01,1\ntime,0\n2026-01-02,1\n", "line 1 is a row above the header"),
         ("time,0\n2026-01-01,1\ntime,1.5\n2026-01-02,1\n", "line 3 is another header"),
         ("time,0\n2026-01-01,1\n".encode("utf-16"), "not UTF-8 text"),
@@ -283,6 +331,18 @@ def test_any_row_may_show_the_order_of_a_date(tmp_path: Path) -> None:
 def test_what_could_be_misread_is_refused_with_its_cause(tmp_path: Path, text, cause: str) -> None:
     with pytest.raises(UserError, match=cause):
         read(tmp_path, text)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("long", [False, True])
+def test_what_tsp_writes_is_read(tmp_path: Path, long: bool) -> None:
+    import tsp  # under the GPL, so only tests use it
+
+    times = [datetime.fromisoformat(f"{row[0]}Z") for row in TRUE]
+    values = np.array([row[1:] for row in TRUE], float)
+    borehole = tsp.TSP(times, PROBE.depths_m, values, site_id="North")
+    borehole.to_csv(str(tmp_path / "tsp.csv"), long=long, date_format="%FT%T%z")  # its own needs Python 3.12
+    assert read(tmp_path, (tmp_path / "tsp.csv").read_bytes()) == TRUE
 
 
 def test_columns_are_given_their_depths_or_left_out(tmp_path: Path) -> None:

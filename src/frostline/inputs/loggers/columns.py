@@ -1,4 +1,4 @@
-"""What a heading says: whether its column holds temperatures, at which depth, and in which unit."""
+"""A column: whether its heading says that it holds temperatures, at which depth and in which unit."""
 
 import re
 from collections.abc import Iterable
@@ -21,11 +21,16 @@ _UNIT = re.compile(rf"{_DEGREES}|[(\[*]([cfk])\b[)\]]?|(?<=[_ ])(?-i:([CFK]))(?=
 _UNIT_IN_A_TITLE = re.compile(  # where a lone letter may be a site's
     rf"{_DEGREES}|(?<![a-z])(?:units?|temp(?:erature)?s?|values)\W+(?:(?:are|in)\W+)*([cfk])\b", re.IGNORECASE
 )
+_MISSING = re.compile(
+    r"|[-–—?*.]+|[-+]?(nan|inf(inity)?)|n\.?/?a\.?|null|none|nil|missing|no ?data|#[a-z/0]+[!?]?|\(?err.*",
+    re.IGNORECASE,
+)
+_NO_MARK = re.compile(r"-?0\d\d+-?")
 _NO_TEMPERATURE = re.compile(
     r"^(#|no\.?|nr\.?|record|index|id|line|unnamed: 0|notes?|comments?|remarks?|site|station|borehole)"
     r"( \(.*)?$"
     r"|^#?hk-|^bat|volt|^ptemp|^panel|coupler|host conn|^st(opp|art)ed|end of file|^button|^(good|bad) batt"
-    r"|^rh\b|lux\b|^intensity|^(pres|cond)\b"
+    r"|\brh\b|%|^dew|lux\b|^intensity|^(pres|cond)\b"
 )
 
 
@@ -75,6 +80,17 @@ def units_in(text: str, is_a_title: bool = False) -> list[str]:
 
 def without_units(text: str) -> str:
     return _UNIT.sub(" ", text)
+
+
+def value_in(cell: str) -> float | None:
+    """HOBOware can put the minus last. It can also leave the decimal mark out, and 0032 is then not 32."""
+    if _NO_MARK.fullmatch(cell):
+        return None
+    return number_in(f"-{cell[:-1]}" if cell.endswith("-") else cell)
+
+
+def is_missing(cell: str) -> bool:
+    return bool(_MISSING.fullmatch(cell))
 
 
 def celsius(value: float, unit: str) -> float | None:

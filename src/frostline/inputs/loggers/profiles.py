@@ -11,15 +11,12 @@ from frostline.errors import UserError
 from frostline.formats.probe import DEGREES_MAX, ProbeLayout, is_error_code, name_depths, probe_at
 from frostline.inputs.loggers import columns as headed
 from frostline.inputs.loggers.columns import Column
+from frostline.inputs.loggers.long_form import widened
 from frostline.inputs.loggers.table import HEADER, Table, read_table
-from frostline.inputs.loggers.times import AmbiguousDates, Written, in_zone, read_times
+from frostline.inputs.loggers.times import UnclearDates, Written, in_zone, read_times
 from frostline.inputs.loggers.zones import ZONE_EXAMPLES, stated_in
 from frostline.inputs.tables import number_in
 
-_MISSING = re.compile(
-    r"|[-–—?*.]+|[-+]?(nan|inf(inity)?)|n\.?/?a\.?|null|none|nil|missing|no ?data|#[a-z/0]+[!?]?|\(?err.*",
-    re.IGNORECASE,
-)
 _UNIT_NAMES: dict[str | None, str] = {"C": "°C", "F": "°F", "K": "kelvin"}
 _KELVIN = 200, 340  # of any ground
 
@@ -87,7 +84,7 @@ class _Reader:
         self._notes: list[str] = []
         self._faults: dict[int, str] = {}
         self._cut = ""
-        table = read_table(path)
+        table = widened(read_table(path), path)
         found = self._columns_of(table)
         columns = self._with_depths(found, depths_m)
         lines = list(self._lines_of(table, columns))
@@ -176,7 +173,7 @@ class _Reader:
             elif not own or any(cells[width:]) or any(cells[at] for at in unheaded if at < len(cells)):
                 self._faults[line] = f"{len(cells)} values; give one for each of {_named(table.headings)}"
             elif any(own) or not any(cells[needed:]):  # or it notes an event, as HOBO's do
-                values = list(map(number_in, own))
+                values = list(map(headed.value_in, own))
                 if table.unended:
                     decimals.note(own, values)
                 if None not in values or self._are_marks(line, own, values, columns):
@@ -187,7 +184,7 @@ class _Reader:
     ) -> bool:
         """Of missing values, where the cells are no numbers."""
         for cell, value, column in zip(cells, values, columns, strict=True):
-            if value is None and not _MISSING.fullmatch(cell):
+            if value is None and not headed.is_missing(cell):
                 mend = "make it a temperature, or leave it empty"
                 self._faults[line] = f"`{column.heading:.50}` is {cell!r:.20}; {mend}"
                 return False
@@ -203,7 +200,7 @@ class _Reader:
     def _timed(self, lines: list[_Line], table: Table, is_plain: bool) -> list[tuple[datetime, _Line]]:
         try:
             times = read_times([line.time for line in lines], self._told.dates)
-        except AmbiguousDates as error:
+        except UnclearDates as error:
             self._needs.append(str(error))
             self._zone_of(table, is_plain)
             return []

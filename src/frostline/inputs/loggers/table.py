@@ -7,16 +7,17 @@ from pathlib import Path
 from typing import NamedTuple
 
 from frostline.errors import UserError
+from frostline.inputs.loggers import rbr
 from frostline.inputs.loggers.columns import depth_in
 from frostline.inputs.loggers.times import begins_as_a_date
 from frostline.inputs.tables import TITLE_ROWS_MAX, Record, number_in, records_of, separator_of
-from frostline.inputs.text import read_lines
+from frostline.inputs.text import read_lines, read_text
 
 HEADER = "`time` and then depths in metres, each deeper than the last, such as time,0,0.2,0.5"
 
 _LINES_MAX = 600_000  # a survey's ten years, at a row every ten minutes
 _OF_TIME = re.compile("time|date|zeit|datum|heure|fecha|дата|время", re.IGNORECASE)
-_REMARK = re.compile(r"<.*>|\(.*\)|Delta Time.*|#(?!\d).*")  # as GeoPrecision's put between their rows
+_REMARK = re.compile(r"<.*>|\(.*\)|Delta Time.*|#(?![\d,]).*")  # as GeoPrecision's put between their rows
 _CLOCK = re.compile(r"\d\d?:\d\d")
 
 
@@ -38,7 +39,7 @@ def read_table(path: Path) -> Table:
         raise UserError(f"{path}: not UTF-8 text; save or export it as such")
     lines = [line.strip("\0") for line in lines]  # as a power cut leaves them on a card
     if lines[0].startswith("RBR"):
-        lines = _with_commas(lines)
+        lines = rbr.as_csv(lines, path)
     records = records_of(lines, separator_of(lines), path)
     head = list(islice(records, TITLE_ROWS_MAX))
     at, time = _header_in(head, path)
@@ -50,17 +51,29 @@ def read_table(path: Path) -> Table:
     below = [one.cells for one in takewhile(lambda one: _is_words(one.cells), after)]
     first = after[len(below)].cells if len(after) > len(below) else []
     is_apart = bool(_CLOCK.match("".join(first[time + 1 : time + 2])))
-    titles = [", ".join(filter(None, one.cells)) for one in head[:at]]
-    titles += [one.cells[0] for one in head[at + 1 :] if _is_remark(one.cells)]
+    titles = [_text_of(one.cells) for one in head[:at]]
+    titles += [_text_of(one.cells) for one in head[at + 1 :] if _is_remark(one.cells)]
+    titles += _zone_beside(path)
     above = [*(one.cells for one in head[: at + 1]), *below]
+    rows = _rows(chain(after[len(below) :], records), above, titles, path)
+    if headings[-1].startswith("End Of File"):  # HOBOware may list the logger's details to the right of that
+        rows = (Record(line, cells[: len(headings)]) for line, cells in rows if any(cells[: len(headings)]))
     return Table(
         titles,
         headings,
         [(cells + [""] * len(headings))[: len(headings)] for cells in below],
         range(time, time + 1 + is_apart),
-        _rows(chain(after[len(below) :], records), above, titles, path),
+        rows,
         len(lines) if lines[-1] else 0,
     )
+
+
+def _zone_beside(path: Path) -> list[str]:
+    """GTN-P's download has the zone in a second file."""
+    borehole, dataset, _ = path.name.partition("-Dataset_")
+    if not dataset or not (beside := path.with_name(f"{borehole}.metadata.txt")).is_file():
+        return []
+    return [line for line in read_text(beside, errors="replace").split("\n") if line.startswith("Timezone:")]
 
 
 def _header_in(head: list[Record], path: Path) -> tuple[int, int]:
@@ -83,7 +96,7 @@ def _header_in(head: list[Record], path: Path) -> tuple[int, int]:
 
 
 def _time_heading_in(cells: list[str]) -> int | None:
-    if sum(map(bool, cells)) < 2 or any(map(begins_as_a_date, cells)) or _is_remark(cells):
+    if sum(map(bool, cells)) < 2 or any(map(begins_as_a_date, cells)) or cells[0].startswith("<"):
         return None
     return next((place for place, cell in enumerate(cells) if _OF_TIME.search(cell)), None)
 
@@ -96,7 +109,7 @@ def _rows(
         if (cells := record.cells)[0][:1].isdecimal():
             yield record
         elif _is_remark(cells):
-            remarks.append(cells[0])
+            remarks.append(_text_of(cells))
         elif cells not in above:
             if _time_heading_in(cells) is not None:
                 raise UserError(f"{path}: line {record.line} is another header; give each part as a file")
@@ -104,22 +117,12 @@ def _rows(
 
 
 def _is_remark(cells: list[str]) -> bool:
-    return not any(cells[1:]) and bool(_REMARK.fullmatch(cells[0]))
+    return bool(_REMARK.fullmatch(_text_of(cells)))
+
+
+def _text_of(cells: list[str]) -> str:
+    return ", ".join(filter(None, cells))
 
 
 def _is_words(cells: list[str]) -> bool:
     return not any(number_in(cell) is not None or re.search(r"\d\d", cell) for cell in cells)
-
-
-def _with_commas(lines: list[str]) -> list[str]:
-    """RBR's columns are set apart by spaces, and its times have no heading."""
-    first = next((at for at, line in enumerate(lines) if begins_as_a_date(line.strip())), 0)
-    if not first or ";" in lines[first] or "," in lines[first]:
-        return lines
-    header = max(at for at in range(first) if lines[at].strip())
-    kinds = lines[header].split()[2 - len(lines[first].split()) :]
-    return [
-        *(line.replace('"', "") for line in lines[:header]),
-        ",".join(["date", "time", *(f"{kind} {number}" for number, kind in enumerate(kinds, 1))]),
-        *(",".join(line.split()) for line in lines[header + 1 :]),
-    ]

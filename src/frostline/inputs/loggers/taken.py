@@ -43,12 +43,16 @@ class Taken:
 
     def settle(self, wait: Callable[[str, float], str], within_s: float = 0) -> None:
         """Notes the fates of the oldest, and waits so long for the first. A mote is slow to find old ones."""
-        while self._pending:
-            reading, _ = self._known[self._pending[0]]
-            if (state := wait(reading, within_s)) == "pending":
-                return
-            self._note({self._pending.popleft(): (reading, state)})
-            within_s = 0
+        settled = {}
+        try:
+            while self._pending:
+                reading, _ = self._known[self._pending[0]]
+                if (state := wait(reading, within_s)) == "pending":
+                    break
+                settled[self._pending.popleft()] = reading, state
+                within_s = 0
+        finally:
+            self._note(settled)
 
     def check(self, payloads: Iterable[bytes], fate: Callable[[str], str]) -> None:
         """Forgets those that expired, or that went with a wiped flash."""

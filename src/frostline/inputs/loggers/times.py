@@ -18,7 +18,7 @@ _BEGINS_AS_A_DATE = re.compile(
 )
 _WRITTEN = re.compile(
     rf"(?P<day>{_DAY})(?:[T ,_]+(?P<hour>\d\d?):(?P<minute>[0-5]\d)(?::(?P<second>[0-5]\d)(?:[.,]\d+)?)?"
-    r" ?(?:(?P<half>[AaPp])\.?[Mm]\.?(?![A-Za-z]))? ?(?P<zone>[-+−A-Za-z].*)?)?"
+    r"\s*(?:(?P<half>[AaPp])\.?[Mm]\.?(?![A-Za-z]))? ?(?P<zone>[-+−A-Za-z].*)?)?"
 )
 
 
@@ -29,8 +29,8 @@ class Written(NamedTuple):
     zone_word: str = ""  # such as AKDT
 
 
-class AmbiguousDates(Exception):
-    """Several orders fit every date of a file."""
+class UnclearDates(Exception):
+    """Several orders fit the dates of a file, or another than the one that was given."""
 
 
 def begins_as_a_date(cell: str) -> bool:
@@ -57,15 +57,20 @@ def read_times(cells: Sequence[str], order: str | None) -> list[Written | None]:
 
 def _days_of(written: Collection[str], order: str | None) -> dict[str, datetime]:
     ways = {
-        way: {text: day for text in written if (day := _day_in(text, way, is_told=bool(order)))}
-        for way in ([order] if order else _ORDERS)
+        way: {text: day for text in written if (day := _day_in(text, way, is_told=way == order))}
+        for way in _ORDERS
     }
     best = max(ways.values(), key=len)
+    if order:
+        if len(ways[order]) < len(best):
+            unfit = next(text for text in best if text not in ways[order])
+            raise UnclearDates(f"{unfit} is no date in the order {order}, so mend --dates")
+        return ways[order]
     rivals = {way: days for way, days in ways.items() if len(days) == len(best)}
     for text in best:
         if len({days.get(text) for days in rivals.values()}) > 1:
             meanings = (f"{way} for {days[text]:%-d %B %Y}" for way, days in rivals.items() if text in days)
-            raise AmbiguousDates(f"{text} has several meanings, so give --dates {' or '.join(meanings)}")
+            raise UnclearDates(f"{text} has several meanings, so give --dates {' or '.join(meanings)}")
     return best
 
 

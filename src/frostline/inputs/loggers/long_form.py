@@ -1,0 +1,76 @@
+"""A table with a row for each time and depth, as GTN-P and `tsp` may write it, made into the usual one."""
+
+import re
+from pathlib import Path
+
+from frostline.errors import UserError
+from frostline.inputs.loggers.columns import is_missing, units_in, value_in
+from frostline.inputs.loggers.table import Table
+from frostline.inputs.tables import Record, number_in
+
+_DEPTHS_MAX = 200
+_DEPTH = re.compile(r"(depth|tiefe)[ _(\[]*(m|cm|mm|ft)?[)\]]?", re.IGNORECASE)
+_TEMPERATURE = re.compile(r"((ground|soil)[ _])?temp|value$", re.IGNORECASE)
+_OF_A_BOREHOLE = re.compile(r"(borehole|site|station|dataset)([ _]?(id|name))?", re.IGNORECASE)
+
+
+def widened(table: Table, path: Path) -> Table:
+    """Any other table is given back as it is."""
+    depth, value = (
+        [place for place, heading in enumerate(table.headings) if is_one(heading)]
+        for is_one in (_DEPTH.fullmatch, _TEMPERATURE.match)
+    )
+    if not depth:
+        return table
+    if len(depth) != 1 or len(value) != 1:
+        raise UserError(
+            f"{path}: beside its column of depths it needs just one `temperature`; mend the header"
+        )
+    times = table.time_columns
+    rows, unended = _by_time(table, depth[0], value[0], path)
+    depths = sorted({one for _, _, by_depth in rows for one in by_depth})
+    if len(depths) > _DEPTHS_MAX:
+        raise UserError(f"{path}: over {_DEPTHS_MAX} depths, which is the limit; give one borehole's")
+    units = [" ".join(row[place] for row in (table.headings, *table.below)) for place in (*depth, *value)]
+    table.titles.append(units[0])
+    below = [""] * len(times) + ["".join(f"({unit})" for unit in units_in(units[1]))] * len(depths)
+    return Table(
+        table.titles,
+        [
+            *(" ".join(row[place] for row in (table.headings, *table.below)) for place in times),
+            *map(str, depths),
+        ],
+        [below],
+        range(len(times)),
+        (Record(line, [*time, *(by_depth.get(one, "") for one in depths)]) for line, time, by_depth in rows),
+        unended,
+    )
+
+
+_Profile = tuple[int, tuple[str, ...], dict[float, str]]  # its first line, its time, and a cell by depth
+
+
+def _by_time(table: Table, depth: int, value: int, path: Path) -> tuple[list[_Profile], int]:
+    """A cell that may be wrong gets a row of its own, with its own line. So does a depth's second value."""
+    rows: list[_Profile] = []
+    latest: dict[tuple[str, ...], dict[float, str]] = {}
+    named = [place for place, heading in enumerate(table.headings) if _OF_A_BOREHOLE.fullmatch(heading)]
+    borehole, unended = None, 0
+    for line, cells in table.rows:
+        if line == table.unended and len(cells) <= max(depth, value, table.time_columns[-1], *named) + 1:
+            rows.append((unended := line, (), {}))
+            continue
+        width = len(table.headings)
+        if len(cells) < width or any(cells[width:]) or (depth_m := number_in(cells[depth])) is None:
+            raise UserError(f"{path}: line {line}: give a value for each column, and a number for the depth")
+        if (borehole := borehole or [cells[place] for place in named]) != [cells[place] for place in named]:
+            raise UserError(f"{path}: line {line} is of another borehole; give each mote a file of its own")
+        time = tuple(cells[place] for place in table.time_columns)
+        if value_in(cells[value]) is None and not is_missing(cells[value]):
+            rows.append((line, time, {depth_m: cells[value]}))
+            continue
+        if time not in latest or depth_m in latest[time]:
+            latest[time] = {}
+            rows.append((line, time, latest[time]))
+        latest[time][depth_m] = cells[value]
+    return rows, unended
