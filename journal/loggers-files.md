@@ -56,7 +56,7 @@ It is the client's, and is not trusted: a run asks the mote after each row that 
 `--follow` reads the whole file whenever it changes. Reading only the tail would be quicker, but a replaced or rewritten file would need rules of its own. It costs 0.2 s for a year of hourly rows.
 
 Six daemons with k = 6 took the 5,832 hourly rows of Alaska-COLD's site 11 in 141 survey hours, at `--speed 1200`. With one flight at the end only 2,386 came home, and the export said `GAP`: a file that outlasts the window needs flights meanwhile.
-SEASON2
+With a flight about every 35 survey hours all 5,832 came home, each time and value equal.
 The command cannot wait for flights, since a daemon does not tell its sensor of them. It says to keep flying, and `--again` offers every row anew.
 
 ## Speed

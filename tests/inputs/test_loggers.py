@@ -341,7 +341,8 @@ def test_what_tsp_writes_is_read(tmp_path: Path, long: bool) -> None:
     times = [datetime.fromisoformat(f"{row[0]}Z") for row in TRUE]
     values = np.array([row[1:] for row in TRUE], float)
     borehole = tsp.TSP(times, PROBE.depths_m, values, site_id="North")
-    borehole.to_csv(str(tmp_path / "tsp.csv"), long=long, date_format="%FT%T%z")  # its own needs Python 3.12
+    form = "%Y-%m-%dT%H:%M:%S%z"  # its default needs Python 3.12
+    borehole.to_csv(str(tmp_path / "tsp.csv"), long=long, date_format=form)
     assert read(tmp_path, (tmp_path / "tsp.csv").read_bytes()) == TRUE
 
 
