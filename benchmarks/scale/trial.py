@@ -6,6 +6,7 @@ import time
 import tomllib
 from collections import defaultdict
 from collections.abc import Iterable
+from dataclasses import replace
 from pathlib import Path
 from statistics import fmean
 from typing import NamedTuple
@@ -49,11 +50,12 @@ class Row(NamedTuple):
 def run_trial(size: Size, out: Path) -> Row:
     """Leaves the run in `out`, for `frostline check`."""
     scenario = tomllib.loads(_SCENARIO.read_text())
-    scenario |= {"basin": {"motes": size.motes}, "readings_per_hour": size.k, "hours": size.hours}
+    scenario |= {"basin": {"motes": size.motes}, "hours": size.hours}
     scenario["flight"] = [{"at": size.hours - 0.1}]
     shutil.rmtree(out, ignore_errors=True)
     began_s = time.process_time()
-    simulator = Simulator(resolve_scenario(scenario), out, DEFAULT_PROTOCOL)
+    season = replace(resolve_scenario(scenario), readings_per_hour=size.k)  # even one that would be refused
+    simulator = Simulator(season, out, DEFAULT_PROTOCOL)
     simulator.run()
     end_s = size.hours * HOUR_S
     times_s = [(entry.offer.at_s, entry.sealed_at_s or math.inf) for entry in simulator.ledger]

@@ -31,6 +31,7 @@ from tests.support.stub_motes import write_toy
 
 BENCH = Path(__file__).parents[2] / "scenarios" / "bench.toml"
 FULL_SIZE = Survey("full", 3_000, 800, DEFAULT_PROTOCOL, bytes(32))
+CARRIED = 1_800
 FIELDS = {"quorum": "chosen_quorum"}  # where a survey's field is not named as the scenario's key
 
 
@@ -56,6 +57,9 @@ def is_accepted(survey: Survey) -> bool:
         (1_000, 3_200, {"quorum": 700}, {"readings_per_hour": 1_199}),
         (3_000, 800, {"quorum": 300, "window_hours": 168}, {"window_hours": 66, "readings_per_hour": 288}),
         (3_000, 800, {"holders": 2_000}, {"holders": 1_908}),
+        (3_000, 3_599, {"quorum": 920}, {"readings_per_hour": CARRIED}),
+        (3_000, 1_199, {}, {"readings_per_hour": 1_000}),
+        (30_000, 8_000, {}, {"readings_per_hour": 5_333}),
         (6, 6, {"holders": 3}, {"quorum": 4}),
         (6, 6, {"quorum": 3}, {"holders": 5}),
         (6, 36, {"quorum": 3, "holders": 3}, {"readings_per_hour": 28}),
@@ -71,6 +75,38 @@ def test_a_refusal_offers_mends_that_are_each_accepted(
     assert {key or subject: int(value) for key, value in offered} == mends
     for key, value in mends.items():
         check_settings(survey_of(motes, k, **settings | {key: value}))
+
+
+@pytest.mark.parametrize(("motes", "k"), [(3_000, 800), (10_000, 2_667), (12_000, 3_200), (20_000, 5_333)])
+def test_the_large_runs_that_seal_in_time_are_accepted(motes: int, k: int) -> None:
+    assert is_accepted(survey_of(motes, k))
+
+
+def test_each_command_refuses_a_k_that_the_radio_cannot_carry(tmp_path: Path) -> None:
+    (scenario := tmp_path / "full.toml").write_text(
+        'name = "full"\nseed = 1\nhours = 1\nreadings_per_hour = 3599\nquorum = 920\n'
+        "[basin]\nmotes = 3000\n[radio]\nneighbours = 10\nloss = 0.1\n"
+    )
+    settings = "--motes", 3_000, "--readings-per-hour", 3_599, "--quorum", 920
+    for command in (
+        ("sim", scenario, "--out"),
+        ("plan", BENCH.with_name("cirque.geojson"), "--range-m", 40, *settings, "--out"),
+        ("survey", "new", *settings),
+    ):
+        with pytest.raises(
+            UserError, match=f"cannot seal 3,599 readings an hour in time; .* {CARRIED} or less"
+        ):
+            frostline(*command, tmp_path / "out")
+        assert not (tmp_path / "out").exists()
+
+
+def test_a_survey_that_was_made_with_such_a_k_still_opens(tmp_path: Path, monkeypatch) -> None:
+    with monkeypatch.context() as before:
+        before.setattr("frostline.mote.settings._CARRIED", 3_599)
+        frostline("survey", "new", tmp_path, "--motes", 3_000, "--readings-per-hour", 3_599, "--quorum", 920)
+    assert read_survey(tmp_path / "survey.toml").readings_per_hour == 3_599
+    provisioned = frostline("provision", tmp_path / "survey.toml", "--motes", 0, "--out", tmp_path / "motes")
+    assert provisioned.exit_code == 0
 
 
 def test_a_scenario_is_refused_by_its_file_before_anything_starts() -> None:

@@ -65,9 +65,10 @@ def _is_within_the_risk(allowed: int, in_service: int, survey: Survey) -> bool:
     ],
 )
 def test_a_seal_keeps_its_spread_and_stays_within_reach_as_motes_are_retired(
-    deployed: int, k: int, quorum: int | None, in_service: int
+    deployed: int, k: int, quorum: int | None, in_service: int, monkeypatch
 ) -> None:
     """No fewer than a quorum can be left in service, and 847 is the lowest that its survey may choose."""
+    monkeypatch.setattr("frostline.mote.settings._CARRIED_BY_THE_LARGEST", 8_000)  # as release 0.3.0 allowed
     survey = replace(SURVEY, deployed=deployed, readings_per_hour=k, chosen_quorum=quorum)
     check_settings(survey)
     mote = MoteHost(config=survey.config_of(0)).mote

@@ -1,8 +1,8 @@
-"""Whether motes can keep the promises under a survey's `quorum`, `holders` and `window_hours`.
+"""Whether motes can keep the promises under a survey's k, `quorum`, `holders` and `window_hours`.
 
 A seal is safe under any settings, since each root works out the bound for its own round. What a poor setting
-costs is that nothing seals, or that the flash fills. So it is refused beforehand, with one that would do.
-docs/settings.md has the limits. They are those of the default protocol.
+costs is that nothing seals, or seals late, or that the flash fills. So it is refused beforehand, with one
+that would do. docs/settings.md has the limits. They are those of the default protocol.
 """
 
 from bisect import bisect_left
@@ -19,16 +19,24 @@ from frostline.mote.seal_bound import fewest_holders, most_silent
 
 _SEARCHED_QUORUM_MAX = 2_000  # of a stripe. A million motes need 580, and higher ones are slow to work out
 
+# Readings an hour that sealed in time on rough ground. `python -m benchmarks.capacity` measures them, and
+# journal/capacity.md has its rows. They belong to the round, so measure again when that changes.
+_CARRIED = 1_800
+_CARRIED_BY_A_STRIPE = 1_000
+_SMALL_MOTES = 1_000  # so few carried all that one stripe can hold
+# Larger surveys have been measured only on open ground, by `make scale`, with k in proportion.
+_CARRIED_BY_THE_LARGEST, _LARGEST_MOTES = 5_333, 20_000
+
 
 def check_settings(survey: Survey, where: str = "") -> None:
     """Raise `UserError` if it must be refused. `where` begins the message.
 
-    With the default quorum and holders only the window is checked, though a basin may be too small to seal.
+    The default quorum and holders are not checked, though a basin may be too small to seal with them.
     """
     survey = replace(survey, shape=None)  # as other settings would have another
     is_default = survey.chosen_quorum is None and survey.holders == DEFAULT_HOLDERS
     checks = [] if is_default else [_quorum_too_high, _stripes_too_small, _quorum_too_low, _too_many_holders]
-    for check in (_flash_unfit, *checks, _window_too_long):
+    for check in (_flash_unfit, *checks, _too_many_readings, _window_too_long):
         if refusal := check(survey):
             raise UserError(where + refusal)
 
@@ -143,6 +151,25 @@ def _flash_unfit(survey: Survey) -> str | None:
             f" make it {fitting}"
         )
     return None
+
+
+def _is_carried(survey: Survey) -> bool:
+    k, motes = survey.readings_per_hour, survey.deployed
+    in_proportion = -(-_CARRIED_BY_THE_LARGEST * min(motes, _LARGEST_MOTES) // _LARGEST_MOTES)
+    fits_its_stripes = motes <= _SMALL_MOTES or k <= _CARRIED_BY_A_STRIPE * survey.stripes
+    return k <= max(_CARRIED, in_proportion) and fits_its_stripes
+
+
+def _too_many_readings(survey: Survey) -> str | None:
+    if _is_carried(survey):
+        return None
+    k = survey.readings_per_hour
+    lower = range(min(k, _CARRIED_BY_THE_LARGEST), 0, -1)  # no bisection, since more stripes carry more
+    most = next(one for one in lower if _is_carried(replace(survey, readings_per_hour=one)))
+    return (
+        f"on rough ground the radios of {survey.deployed:,} motes cannot seal {k:,} readings an hour in time;"
+        f" make `readings_per_hour` {most} or less"
+    )
 
 
 def _window_too_long(survey: Survey) -> str | None:

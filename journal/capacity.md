@@ -1,0 +1,33 @@
+# How many readings an hour the radio carries
+
+**The problem.** The settings were checked against the flash and the seal's arithmetic, and never against the radio. So 3,000 motes could be given k = 3,599, and with no fault 78% to 89% sealed in time.
+
+**Measured** by `python -m benchmarks.capacity`: the first reference basin, rough ground, the board's radio, k readings in every hour for 4.5 hours (5 for up to 600 motes), and no fault. One seed each, with the round of release 0.3.0.
+Promise 7 asks for 99%. The last 90 minutes' readings are left out.
+
+| motes | k | stripes | quorum | sealed in 90 min | most frames in 60 min |
+| --: | --: | --: | --: | --: | --: |
+| 100 | 300 | 1 | 50 | 100.0% | 922 |
+| 200 | 700 | 1 | 100 | 100.0% | 1,039 |
+| 300 | 1,199 | 1 | 180 | 100.0% | 1,397 |
+| 600 | 1,199 | 1 | 300 | 100.0% | 1,320 |
+| 1,000 | 1,199 | 1 | 700 | 100.0% | 973 |
+| 3,000 | 1,000 | 1 | 920 | 100.0% | 1,457 |
+| 3,000 | 1,199 | 1 | 920 | **98.7%** | 1,421 |
+| 3,000 | 1,800 | 2 | 920 | 100.0% | 1,199 |
+
+The first guess was that one number would do. But 1,800 sealed in time where 1,199 did not, since each stripe's round has a tree of its own, and so other relays. There are two limits: one for a stripe, and one for the mesh.
+
+## Options
+| option | |
+| --- | --- |
+| work it out from the frames that a trunk needs | says that stripes add capacity without end. The rounds' own length binds first |
+| refuse every k that takes stripes, up to 3,000 motes | refuses 1,800, which seals in time |
+| simulate each survey as it is made | `plan` does, but `survey new` cannot take ten minutes |
+| **the highest k that passed, as constants in `mote/settings.py`** | chosen. All three commands already ask there, and a survey that exists does not |
+
+## Left open
+- One seed and a few hours are a small sample. At k = 800, one seed in three missed 99% over 50 hours, so the limit has no margin.
+- A quorum below 920 costs more frames, and was not tried at 3,000 motes.
+- Over 3,000 motes nothing was run on rough ground. The limit there is that of the runs on open ground and the ideal radio: k in proportion, up to 5,333 at 20,000 motes.
+- `scenarios/neck.toml` had a k of 3,200, which is refused at 6,400 motes. It now has 1,800, still more than its neck passed, and has not been run again.
