@@ -5,7 +5,7 @@ from itertools import pairwise
 from pathlib import Path
 
 import pytest
-from pymavlink import mavwp
+from pymavlink import mavutil, mavwp
 from pyproj import Geod
 
 from frostline.drone.missions import write_mission
@@ -36,12 +36,21 @@ def test_each_sortie_fits_and_together_they_meet_every_mote(tongue: Proposal, tm
         write_mission(path := tmp_path / f"{name}.waypoints", sortie, origin)
         mission = mavwp.MAVWPLoader()
         mission.load(str(path))
-        _, take_off, speed, *waypoints, land, _ = mission.wpoints
+        _, take_off, *steps, land, _ = mission.wpoints
         assert (take_off.y, take_off.x) == (land.y, land.x) == origin.locate(*take_off_m)
-        flown = [take_off, *waypoints, land]
-        length_m = Geod(ellps="WGS84").line_length([one.y for one in flown], [one.x for one in flown])
-        times_s.append(length_m / speed.param2 + take_off.z / 2.5 + take_off.z / 1.5)
-        met |= met_along(load_route(path, origin), basin.positions_m, math.sqrt(200**2 - 30**2)).keys()
+        time_s, at, speeds_m_s = take_off.z / 2.5 + take_off.z / 1.5, take_off, []
+        for step in *steps, land:
+            if step.command == mavutil.mavlink.MAV_CMD_DO_CHANGE_SPEED:
+                speeds_m_s.append(step.param2)
+            else:
+                time_s += Geod(ellps="WGS84").line_length([at.y, step.y], [at.x, step.x]) / speeds_m_s[-1]
+                at = step
+        times_s.append(time_s)
+        assert [one for one in speeds_m_s if one != 10] == [sortie.speed_m_s]
+        visiting_m = load_route(path, origin)[
+            3 if speeds_m_s[0] == 10 else 0 : -2 if speeds_m_s[-1] == 10 else None
+        ]
+        met |= met_along(visiting_m, basin.positions_m, math.sqrt(200**2 - 30**2)).keys()
     assert len(times_s) > 2 and max(times_s) <= ENDURANCE_S and min(times_s[:-1]) > 0.95 * ENDURANCE_S
     assert len(met) == roll_call.motes == len(basin)
 

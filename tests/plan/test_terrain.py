@@ -149,7 +149,8 @@ def test_no_leg_comes_under_its_clearance(made) -> None:
     for name in names:
         mission = mavwp.MAVWPLoader()
         mission.load(str(folder / "plan" / f"{name}.waypoints"))
-        _, take_off, _, *waypoints, _ = mission.wpoints
+        placed = (one for one in mission.wpoints if one.command != mavutil.mavlink.MAV_CMD_DO_CHANGE_SPEED)
+        _, take_off, *waypoints, _ = placed
         assert {one.frame for one in waypoints} == {mavutil.mavlink.MAV_FRAME_GLOBAL_RELATIVE_ALT}
         legs = pairwise((one.y, one.x, one.z) for one in (take_off, *waypoints))
         *places, altitudes_m = np.concatenate([np.linspace(*leg, 3_000) for leg in legs]).T

@@ -121,13 +121,16 @@ def test_the_flash_budget_does_not_depend_on_how_many_hours_are_simulated(tmp_pa
         assert budgets["Flash"][1:3] == (True, "48 hours take 201 of 226 KB")
 
 
-@pytest.mark.parametrize("radio", ["ideal", "cc2420"])
-def test_a_radio_that_sleeps_is_in_reach_for_two_calls(tmp_path: Path, radio: str) -> None:
+def test_a_radio_that_sleeps_is_in_reach_for_two_calls(tmp_path: Path) -> None:
     """At 46 m a mote at the edge of its lane is in reach for 48 m of the flight, and a call takes 8 s."""
     site = table(tmp_path, "id,x,y", [(mote, 23 * (mote // 2), 23 * (mote % 2)) for mote in range(20)])
-    flights = Flights(read_proposal(site, Options(readings_per_hour=6, range_m=46), radio), Drone())
-    for flight in flights.all:
-        assert (48 / flight.sorties[0].speed_m_s > 2 * 8) == (radio == "cc2420")
+    listening, sleeping = (
+        Flights(read_proposal(site, Options(readings_per_hour=6, range_m=46), radio), Drone()).all
+        for radio in ("ideal", "cc2420")
+    )
+    for quick, slow in zip(listening, sleeping, strict=True):
+        rounding_m_s = 0.1
+        assert 48 / slow.sorties[0].speed_m_s > 48 / (quick.sorties[0].speed_m_s + rounding_m_s) + 2 * 8
 
 
 @pytest.mark.parametrize("endurance_s", [600, 400])

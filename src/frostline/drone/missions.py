@@ -27,7 +27,9 @@ if TYPE_CHECKING:
 
 HEIGHT_M = 30.0  # clear of seracs and masts, and low enough for a short-range radio
 SPEED_M_S = 10.0  # a multirotor's usual cruise
-VISIT_S = 3.0  # for each mote along a path, with 48 hours of 800 readings to fetch (docs/drone.md)
+# With 48 hours of 800 readings to fetch, and a tenth of all frames lost. Three quarters of it is waiting for
+# those. Later visits are quicker, but the first may be anywhere (journal/waits-in-a-visit.md).
+VISIT_S = 14.0
 
 _CLIMB_M_S, _DESCENT_M_S = 2.5, 1.5  # ArduCopter's defaults
 _GROUND_SPEED = 1  # the kind of speed that is changed
@@ -43,6 +45,8 @@ class Mission:
     speed_m_s: float = SPEED_M_S
     hold_s: float = 0.0  # at each waypoint
     terrain: "Terrain | None" = None
+    out_m_s: float | None = None  # on the path's first leg, if that is only the way to the motes
+    home_m_s: float | None = None  # and on the way back from its end
 
     @property
     def round_trip_m(self) -> list[Point]:
@@ -68,10 +72,24 @@ class Mission:
         return follow_ground(self.round_trip_m, self.terrain, self.height_m)
 
     @property
+    def visiting_m(self) -> list[Point]:
+        """The part of the round trip that is flown at `speed_m_s`."""
+        return self.round_trip_m[1 if self.out_m_s else 0 : -1 if self.home_m_s else None]
+
+    @property
+    def speeds_m_s(self) -> NDArray[np.float64]:
+        """Of each leg between two waypoints."""
+        legs_m = np.hypot(*np.diff(self.waypoints_m[:, :2], axis=0).T)
+        middles_m = np.cumsum(legs_m) - legs_m / 2
+        is_out, is_home = middles_m < length_of(self.path_m[:2]), middles_m > length_of(self.path_m)
+        speeds_m_s = [self.out_m_s or self.speed_m_s, self.home_m_s or self.speed_m_s]
+        return np.select([is_out, is_home], speeds_m_s, float(self.speed_m_s))
+
+    @property
     def arrivals_s(self) -> NDArray[np.float64]:
         """At each waypoint, from the take-off. A steep leg takes as long as its climb or its descent."""
         east_m, north_m, up_m = np.diff(self.waypoints_m, axis=0).T
-        level_s = np.hypot(east_m, north_m) / self.speed_m_s
+        level_s = np.hypot(east_m, north_m) / self.speeds_m_s
         legs_s = np.max([level_s, up_m / _CLIMB_M_S, -up_m / _DESCENT_M_S], axis=0) + self.hold_s
         return np.cumsum([(self.waypoints_m[0, 2] - self.ground_m) / _CLIMB_M_S, *legs_s])
 
@@ -113,10 +131,12 @@ def mission_text(suffix: str, mission: Mission, origin: Origin) -> str:
     home = take_off._replace(
         command=Command.NAV_WAYPOINT, frame=Frame.ABOVE_SEA, altitude_m=round(mission.ground_m, 2)
     )
-    items = [
-        take_off,
-        Item(Command.DO_CHANGE_SPEED, Frame.MISSION, (_GROUND_SPEED, mission.speed_m_s, _SAME_THROTTLE, 0)),
-        *(Item(Command.NAV_WAYPOINT, frame, (mission.hold_s, 0, 0, 0), *place) for place in places),
-        Item(Command.NAV_RETURN_TO_LAUNCH, Frame.MISSION),
-    ]
+    items, now_m_s = [take_off], None
+    speeds_m_s = mission.speeds_m_s.tolist() or [mission.speed_m_s]
+    for place, speed_m_s in zip(places, [speeds_m_s[0], *speeds_m_s], strict=False):
+        if speed_m_s != now_m_s:
+            now_m_s, change = speed_m_s, (_GROUND_SPEED, speed_m_s, _SAME_THROTTLE, 0)
+            items.append(Item(Command.DO_CHANGE_SPEED, Frame.MISSION, change))
+        items.append(Item(Command.NAV_WAYPOINT, frame, (mission.hold_s, 0, 0, 0), *place))
+    items.append(Item(Command.NAV_RETURN_TO_LAUNCH, Frame.MISSION))
     return as_plan(home, items, mission.speed_m_s) if suffix == PLAN else as_text(home, items)

@@ -34,6 +34,7 @@ _IN_REACH_SHARE = 2 * math.sqrt(1 - _LANE_SHARE**2)
 _NARROWINGS = 6  # by that share again, while the terrain hides a mote. The last lanes are a quarter as wide
 _LOOKS_PER_RANGE = 8  # places along a route from which a mote is looked for
 _USUAL = Survey("", 3_000, 800, DEFAULT_PROTOCOL, b"")  # in which a visit takes `VISIT_S`
+_BY_THE_ROUND_SHARE = 0.2  # of that goes on asking for each hour's round, however little is in it
 _SPEED_MIN_M_S = 0.1
 _MAP_ERROR_MIN = 0.01  # a sortie allows for at least this share more than the site's flat map says
 _CUT_WITHIN_M = 10  # a sortie ends so near to the farthest place that it could
@@ -184,7 +185,7 @@ class Flights:
         Radios that sleep must be called first, and a mote may come into reach just after a call has begun.
         """
         path_m = self._sweep(motes, lane_m)
-        visit_s = VISIT_S * _held_bytes(survey) / _held_bytes(_USUAL)
+        visit_s = longest_visit_s(survey)
         in_reach_m = _IN_REACH_SHARE * self._reach_m
         met_m = np.sort(list(met_along(path_m, self._positions_m, self._reach_m).values()))
         # Any run of motes must be visited between the first one's coming into reach and the last one's going.
@@ -220,10 +221,28 @@ class Flights:
         )
 
     def _mission(self, path_m: list[Point], speed_m_s: float) -> Mission:
-        """From whichever take-off is nearest to its two ends."""
+        """From whichever take-off is nearest to its two ends.
+
+        Where the battery counts, a long way out or home is flown at full speed, but for one range of it.
+        """
         ends_m = path_m[0], path_m[-1]
         take_off_m = min(self.take_offs_m, key=lambda one: sum(math.dist(one, end_m) for end_m in ends_m))
-        return Mission([take_off_m, *path_m], self._height_m, speed_m_s, terrain=self._terrain)
+        full_m_s, range_m = self._drone.speed_m_s, self._proposal.range_m
+        hurries = self._drone.endurance_s < math.inf and speed_m_s < full_m_s
+        out_m, home_m = (
+            stretch([end_m, take_off_m], 0, range_m)[1:]
+            if hurries and math.dist(end_m, take_off_m) > 2 * range_m
+            else []
+            for end_m in ends_m
+        )
+        return Mission(
+            [take_off_m, *out_m, *path_m, *home_m],
+            self._height_m,
+            speed_m_s,
+            terrain=self._terrain,
+            out_m_s=full_m_s if out_m else None,
+            home_m_s=full_m_s if home_m else None,
+        )
 
     def _least_scale(self, path_m: list[Point]) -> float:
         """Of the map, wherever a sortie may fly. Far north it understates the site's southern edge."""
@@ -250,7 +269,7 @@ class Flights:
                 from_m += _PROGRESS_MIN_M
             fits_m = min(from_m + _PROGRESS_MIN_M, whole_m)
             if (shortest := sortie(from_m, fits_m)).time_s > endurance_s:
-                place = self._geography.place_text(*shortest.path_m[-1])
+                place = self._geography.place_text(*stretch(path_m, from_m, fits_m)[-1])
                 raise UserError(
                     f"--endurance-min is too short, for the shortest sortie to {place} takes"
                     f" {math.ceil(shortest.time_s / 60)} min; add a --take-off near there"
@@ -277,7 +296,8 @@ class Flights:
         return float((met_s - last_living_s).max(initial=0))
 
     def _reached(self, sorties: list[Mission]) -> int:
-        return len(set().union(*(self._met_s(one, one.round_trip_m) for one in sorties)))
+        """A mote that is passed only at full speed does not count."""
+        return len(set().union(*(self._met_s(one, one.visiting_m) for one in sorties)))
 
     def _met_s(self, sortie: Mission, path_m: Sequence[Point]) -> dict[int, float]:
         """When each mote first comes within the radio's range, less what the terrain takes of it.
@@ -295,7 +315,7 @@ class Flights:
     def _passes_m(self, sortie: Mission) -> NDArray[np.float64]:
         """For each mote, how far the sortie's speed goes in its longest spell within range."""
         if not self._terrain:
-            return longest_passes_m(sortie.round_trip_m, self._positions_m, self._reach_m)
+            return longest_passes_m(sortie.visiting_m, self._positions_m, self._reach_m)
         passes_m = np.zeros(len(self._positions_m))
         glimpse_m = self._proposal.range_m / _LOOKS_PER_RANGE  # the looks cannot measure less
         for mote, from_s, to_s in self._spells(sortie, self._terrain):
@@ -303,10 +323,12 @@ class Flights:
         return passes_m
 
     def _spells(self, sortie: Mission, terrain: Terrain) -> list[tuple[int, float, float]]:
-        """Each time that a mote can be heard without a break: the mote, from and until when. In order."""
+        """Each time that a mote can be heard without a break, at the visits' speed: the mote, from, until."""
         antenna_m, points = self._proposal.antenna_m, self._proposal.site.points
         range_m = self._proposal.range_m
-        timed = np.column_stack([sortie.waypoints_m, sortie.arrivals_s])
+        is_slow = sortie.speeds_m_s == sortie.speed_m_s
+        is_visiting = np.r_[is_slow, False] | np.r_[False, is_slow] | ~is_slow.any()
+        timed = np.column_stack([sortie.waypoints_m, sortie.arrivals_s])[is_visiting]
         looks = np.concatenate(
             [timed[:1]]
             + [
@@ -325,6 +347,12 @@ class Flights:
         lasts = sorted((mote, look) for mote, look in heard if (mote, look + 1) not in heard)
         spells = zip(firsts, lasts, strict=True)
         return [(mote, looks[first, 3], looks[last, 3]) for (mote, first), (_, last) in spells]
+
+
+def longest_visit_s(survey: Survey) -> float:
+    """With the waits for lost frames, while the drone still lacks a whole window."""
+    of_bytes, of_hours = _held_bytes(survey) / _held_bytes(_USUAL), survey.window_hours / _USUAL.window_hours
+    return VISIT_S * ((1 - _BY_THE_ROUND_SHARE) * of_bytes + _BY_THE_ROUND_SHARE * of_hours)
 
 
 def _held_bytes(survey: Survey) -> int:

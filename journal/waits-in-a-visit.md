@@ -1,0 +1,31 @@
+# A plan's speed must allow for a visit's waits
+
+**The problem.** The plan gave each visit 3 s, which is its time on the air. But after each lost request or last frame the drone waits 0.1 s. At the plan's speed it fell behind, and living motes were left `silent`, which a roll call writes off.
+
+**Measured** by `python -m benchmarks.planned_flight RUN --range-m 105`. It flies the plan's own roll call with the drone's own code, over a radio that loses a tenth of all frames.
+The run is `calm.toml`: 3,000 motes that hold 50 hours at k = 800, and an empty archive. One seed.
+
+| a visit is given | m/s | minutes | living motes missed |
+| --: | --: | --: | --: |
+| 3 s | 3.6 | 249 | 107 |
+| 13 s | 0.8 | 1,119 | 0 |
+| **14 s** | 0.7 | 1,279 | 0 |
+
+| visits | 1 to 100 | to 200 | to 300 | to 400 | later |
+| --- | --: | --: | --: | --: | --: |
+| mean, s | 12.7 | 9.4 | 6.0 | 1.4 | 0.1 |
+
+The slowest twenty in a row took 13.5 s each, so the plan now gives 14.
+
+**Smaller surveys.** The time was scaled by the bytes that a mote holds. That gave 1.8 s where visits took 2.5, for 64 motes and a window of 24 hours, since each round costs a request however little is in it.
+A fifth of the time now goes by the window's hours. For 120 motes at k = 40 and 48 hours, visits took 4.4 s and are given over 7.
+
+## What it costs
+Flights over dense sites are up to 5 times as long. At first the way out and home slowed down with them, and the long tongue's far end was out of reach on 25 minutes.
+So with an endurance, those legs are flown at full speed but for one range, and motes that are passed only then do not count as reached.
+
+## Not done
+- **Slow down only for the first visits.** All of a flight's long visits take about 50 minutes. But they begin where the living motes do, and a landslide may have taken the route's first quarter. By estimate, a roll call that is slow over its first 40% would take half as long.
+- **Hover until the visits end.** That is the real cure, and needs the drone's program to command the autopilot.
+- **Wait less.** Three quarters of a long visit is waiting, so a drone that asked several motes at once could win most of it back.
+- Radios that sleep were not flown in this benchmark. Their calls are added to the same time.

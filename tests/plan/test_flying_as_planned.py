@@ -1,0 +1,16 @@
+"""The drone's own code, flown along a plan's mission at its speed, over a radio that loses frames."""
+
+from pathlib import Path
+from statistics import fmean
+
+from benchmarks.planned_flight import fly_roll_call
+from frostline.plan.flights import longest_visit_s
+from tests.support.small_mesh import play_mesh
+
+
+def test_the_plan_allows_for_the_waits_of_a_visit_with_a_tenth_of_frames_lost(tmp_path: Path) -> None:
+    """The motes hold a whole window. The first visits are the longest, and motes are in reach all through."""
+    simulator = play_mesh(tmp_path, hours=25, window_hours=24, flight=[{"at": 24.9}])
+    outcome = fly_roll_call(tmp_path, range_m=110, loss=0.1)
+    assert outcome.missed == 0
+    assert 1 < fmean(outcome.visits_s[:10]) <= longest_visit_s(simulator.survey)
