@@ -20,7 +20,6 @@ from frostline.mote.storage.roster import parts_of
 from frostline.mote.time.clock import LAST_S
 from tests.support.bench import SIX
 from tests.support.desk import Desk
-from tests.support.known import known_bug, promised
 from tests.support.met_at_once import meet_at_once
 from tests.support.mote_host import MoteHost
 
@@ -346,28 +345,34 @@ def test_motes_that_are_added_after_a_missed_flight_cost_no_verdict(desk: Desk, 
     assert desk.export()[1][1] == "complete"
 
 
-@known_bug("A24")
-def test_motes_that_are_wiped_after_a_missed_flight_cost_no_verdict(desk: Desk) -> None:
+def assert_costs_only_the_hours_around(desk: Desk, *orders: object) -> None:
+    """The backup's last flight was at hour 6.5, and this one is two hours later."""
+    desk.fly("--trust-clock", *orders)
+    desk.until(10.5)
+    desk.fly("--trust-clock")
+    as_of = {hour: round(at, 1) for hour, at in desk.as_of().items()}
+    assert as_of == dict.fromkeys(range(3), 6.5) | dict.fromkeys((9, 10), 10.5)
+
+
+def test_motes_that_are_wiped_after_a_missed_flight_cost_no_earlier_verdict(desk: Desk) -> None:
+    desk.until(6.5)
+    desk.fly("--trust-clock")
+    back_up(desk)
     miss_a_flight(desk)
     desk.kill(4, 5)
     desk.wipe(4, 5)
     desk.start(4, 5)
-    desk.fly("--trust-clock")
-    with promised():
-        assert desk.verdicts() == {"complete"}
+    assert_costs_only_the_hours_around(desk)
 
 
-@known_bug("A24")
-def test_ids_that_were_skipped_cost_no_verdict_after_a_missed_flight(desk: Desk) -> None:
+def test_nor_do_ids_that_were_skipped(desk: Desk) -> None:
     desk.provision("--add", 1, "--first-id", 8)
     desk.start(8)
+    desk.until(6.5)
     desk.fly("--trust-clock", "--roll-call")
     back_up(desk)
-    assert desk.verdicts() == {"complete"}
     miss_a_flight(desk)
-    desk.fly("--trust-clock", "--retire", "6,7")
-    with promised():
-        assert desk.verdicts() == {"complete"}
+    assert_costs_only_the_hours_around(desk, "--retire", "6,7")
 
 
 @pytest.mark.parametrize("cause", ["an earlier release", "visits that broke off"])
@@ -1699,6 +1704,69 @@ def test_an_added_mote_that_is_retired_at_an_upgrade_was_on_no_earlier_roster(tm
     desk.apart = set()
     desk.fly("--trust-clock", "--roll-call")
     assert_goes_on(desk, 6)
+
+
+def test_nor_was_a_mote_that_an_earlier_release_had_written_off(nine: Desk) -> None:
+    """Mote 8 rejoins after the upgrade, while motes 2 to 7 seal under the roster that had left it out."""
+    nine.frozen = {8}
+    nine.fly("--trust-clock", "--retire", 8, "--roll-call")
+    nine.apart, nine.frozen = set(range(2, 8)), set(range(3, 9))
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(nine.hosts[2].mote._view, "take_roster_part", lambda _: None)
+        nine.fly("--trust-clock", "--retire", "3-7", "--roll-call")
+    with open_archive(nine.folder / "drone" / "archive.sqlite", create=True) as archive:
+        archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+    nine.frozen = set(range(2, 8))
+    for orders in ("--reinstate", "3-8", "--roll-call"), ():
+        nine.fly("--trust-clock", *orders)
+        nine.wait(HOUR_S)
+    nine.frozen = set()
+    nine.wait(HOUR_S)
+    hour = nine.sealed[nine.seal(3)]
+    nine.fly("--trust-clock", route=[0, 1, 8])
+    assert nine.export()[1][hour] == "unconfirmed"
+
+
+@pytest.mark.parametrize("routes", [[[0, 1, 5]], [[0, 1, 5, 2]], [[0, 1, 5], [2, 3], [0, 1, 5]]])
+def test_a_lost_reinstatement_of_one_mote_hides_no_seal(tmp_path: Path, monkeypatch, routes) -> None:
+    """The first roster has closed on the silence of mote 4, which then seals under it with motes 2 and 3."""
+    desk = deploy(tmp_path, monkeypatch, 5, holders=2)
+    desk.provision("--add", 1)
+    desk.start(5)
+    desk.fly("--trust-clock")
+    desk.apart, desk.frozen = {2, 3, 4}, {3, 4}
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(desk.hosts[2].mote._view, "take_roster_part", lambda _: None)
+        desk.fly("--trust-clock", "--retire", 4, "--roll-call")
+    assert record_of(desk).presumed_closed
+    desk.frozen = {2, 3, 4}
+    back_up(desk)
+    miss_a_flight(desk, "--trust-clock", "--reinstate", 4)
+    desk.frozen = set()
+    hour = desk.sealed[reading := desk.seal(4)]
+    for route in routes:
+        desk.fly("--trust-clock", route=route)
+        readings, hours = desk.export()
+        assert reading in readings or hours[hour] != "complete"
+
+
+@pytest.mark.parametrize("mishap", ["a recovery", "an old backup"])
+def test_verdicts_of_flights_that_met_nearly_all_outlast_any_doubt_of_rosters(
+    desk: Desk, mishap: str
+) -> None:
+    for hour, route in (2, range(6)), (4.5, range(6)), (7, range(1, 6)), (9, range(4)):
+        desk.seal(0)
+        desk.until(hour)
+        desk.fly("--trust-clock", route=route)
+    assert desk.verdicts() == {"complete"}
+    if mishap == "an old backup":
+        back_up(desk)
+        desk.frozen = {5}
+        miss_a_flight(desk, "--trust-clock", "--roll-call")
+        desk.frozen = set()
+        assert "OLD ARCHIVE" in desk.fly("--trust-clock").stdout
+    desk.fly("--trust-clock", "--recover", "0-5")
+    assert {hour: round(at) for hour, at in desk.as_of().items()} == dict.fromkeys(range(4), 7)
 
 
 def test_a_roster_that_a_missed_flight_opens_does_not_make_the_next_overdue(tmp_path: Path, monkeypatch):

@@ -96,6 +96,23 @@ def test_the_next_visit_corrects_the_times(tmp_path, monkeypatch, lead_hours: fl
     assert dating_of(desk, first, offer(desk)) == ["corrected", "stamped"]
 
 
+@pytest.mark.parametrize("has_flown_since", [False, True])
+def test_a_restored_archive_replaces_no_export_with_corrected_times(tmp_path, monkeypatch, has_flown_since):
+    """The backup has the reading, by a flight that could not correct it."""
+    desk = after_a_loss(tmp_path, monkeypatch)
+    first, path = offer(desk), tmp_path / "drone/archive.sqlite"
+    desk.fly(lead_hours=24)
+    backup = path.read_bytes()
+    desk.wait(HOUR_S)
+    assert dating_of(desk, first) == ["corrected"]
+    path.write_bytes(backup)
+    if has_flown_since:
+        desk.wait(HOUR_S)
+        desk.fly("--trust-clock")
+    with pytest.raises(UserError, match="another --out"):
+        frostline("export", path, "--out", tmp_path / "exports")
+
+
 def test_a_corrected_reading_keeps_its_stamp_and_counts_in_its_true_hour(tmp_path, monkeypatch) -> None:
     desk = after_a_loss(tmp_path, monkeypatch)
     reading, at = offer(desk)

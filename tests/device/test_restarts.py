@@ -1,13 +1,20 @@
 """What a restart of motes costs in verdicts, and why a verdict has a date."""
 
 import shutil
+from collections.abc import Sequence
+from math import inf
 from pathlib import Path
 
 import pytest
 
 from frostline.device.flash import ImageFlash
-from frostline.formats.survey import HOUR_S
+from frostline.drone.incremental import VisitEnd
+from frostline.drone.witnesses import witnessed_since_s
+from frostline.formats.frames import RoundName
+from frostline.formats.survey import HOUR_S, Survey
 from tests.support.bench import SIX
+from tests.support.desk import Desk
+from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import started
 
@@ -89,6 +96,69 @@ def test_motes_that_restart_in_turn_with_a_seal_between_cost_no_verdict(tmp_path
         desk.seal(some[0])
     desk.fly("--trust-clock")
     assert desk.verdicts() == {"complete"}
+
+
+def restart_in_turn(desk: Desk, motes: Sequence[int]) -> None:
+    """Each is off while a reading seals, and so cannot clear its boot."""
+    for mote in motes:
+        desk.kill(mote)
+        desk.seal(min(desk.hosts))
+        desk.start(mote)
+        desk.seal(mote)
+        desk.wait(HOUR_S / 20)
+
+
+@pytest.mark.parametrize("motes", [range(4), pytest.param(ALL, marks=known_bug("A23"))])
+def test_nor_do_motes_that_each_miss_a_round(tmp_path, monkeypatch, motes: range) -> None:
+    desk = started(tmp_path, monkeypatch, *SIX, "--window-hours", 24)
+    desk.seal(0)
+    desk.until(4.3)
+    desk.fly("--trust-clock")
+    restart_in_turn(desk, motes)
+    for _ in range(2):
+        flown = desk.fly("--trust-clock")
+        with promised():
+            assert flown.exit_code == 0 and desk.verdicts() == {"complete"}
+        desk.seal(0)
+
+
+@pytest.mark.parametrize("others", ["rejoin", "stay apart", "stay apart and seal"])
+def test_motes_that_stayed_up_vouch_for_no_seal_that_they_missed(tmp_path, monkeypatch, others: str) -> None:
+    """Motes 0 to 3 seal a reading without the other two, and are then rolled back to before it."""
+    desk = started(tmp_path, monkeypatch, *SIX, "--window-hours", 24)
+    desk.seal(0)
+    desk.fly("--trust-clock")
+    desk.seal(5)
+    images = {mote: bytes(desk.hosts[mote].flash.image) for mote in range(4)}
+    desk.apart = {4, 5}
+    hour = desk.sealed[lost := desk.seal(0)]
+    desk.kill(*images)
+    for mote, image in images.items():
+        (tmp_path / f"motes/{mote}/flash").write_bytes(image)
+    desk.start(*images)
+    if others == "rejoin":
+        desk.apart = set()
+    for _ in range(2 * (others != "stay apart")):
+        desk.seal(1)
+    desk.fly("--trust-clock")
+    readings, hours = desk.export()
+    assert lost not in readings and hours[hour] == "unconfirmed"
+
+
+@pytest.mark.parametrize(
+    ("change", "holding", "since_s"),
+    [({}, [], 20), ({}, [0], 900), ({"last_vote": 8}, [], None), ({"horizon_s": inf}, [], None)],
+)
+def test_it_takes_two_witnesses_whose_batches_are_home_and_a_quorum_with_their_last_vote(
+    change: dict, holding: list[int], since_s: int | None
+) -> None:
+    survey = Survey("basin", 6, 2, "guided", b"key")
+    ends = {
+        mote: VisitEnd(1_000, horizon_s, 0, RoundName(0, 0), last_vote=7, missed_s=missed_s)
+        for mote, (horizon_s, missed_s) in enumerate([(0, 10), (20, 0), *(survey.quorum - 2) * [(900, 900)]])
+    }
+    ends[2] = ends[2]._replace(**change)
+    assert witnessed_since_s(survey, ends, holding) == (dict.fromkeys(ends, since_s) if since_s else {})
 
 
 def test_a_blackout_just_after_a_seal_leaves_its_witnesses(tmp_path, monkeypatch) -> None:

@@ -165,7 +165,7 @@ def lines_of(
             " calls no roll unless it meets nearly all. Fly with the newest archive, or else meet or --retire"
             f" each of motes {some_motes(facts['yet_to_meet'], geography)}"
         )
-        yield "if over half a quorum are wiped or retired first, all earlier hours stay unconfirmed for good"
+        yield "if over half a quorum are wiped or retired first, the hours near that flight stay unconfirmed"
     if facts["replaced"]:
         yield (
             f"motes {some_motes(facts['replaced'], geography)} have another flash than when last met, and are"
@@ -198,7 +198,7 @@ def lines_of(
         yield "fly again later, or elsewhere: no mote on this route that answered has what is missing"
     elif facts["complete"]:
         if motes["current"] < facts["quorum"]:
-            yield "all that is known of is rebuilt; a mote is behind for a window after it was first met"
+            yield "all that is known of is rebuilt; a loss or a first visit leaves a mote behind for a window"
     elif not facts["has_a_cover"] or any(last >= facts["hours"][0]["hour"] for _, last in facts["gaps"]):
         yield f"all that is known of is rebuilt; to be sure, one flight must hear {facts['quorum']:,} current"
     elif facts["open_gaps"]:

@@ -35,6 +35,7 @@ from frostline.drone.visit_client import (
     run_dialogue,
     visit_mote,
 )
+from frostline.drone.witnesses import witnessed_since_s
 from frostline.errors import Malformed, UserError
 from frostline.formats.answer import FlightId
 from frostline.formats.survey import HOUR_S, Survey, ids_max
@@ -364,6 +365,8 @@ class Flight:
         self._is_dated &= not self.has_two_clocks
         is_upheld = self._is_dated and self._uphold()
         self._revise_horizons()
+        certain_s = self.decoder.certain_since_s(self._survey)
+        self._hear_witnesses()
         cover = self.decoder.cover(self._context.take_off.named_s)
         missing = self.decoder.missing(cover)
         tried_all = self.rosters.in_service(self._survey) <= self.visits.keys()
@@ -384,7 +387,7 @@ class Flight:
         if self._is_dated and self.rosters.unwatched_s is None:
             self._note_first_flight()
         self.rosters.note_ids(self._survey)
-        if cover.since_s < inf and (certain_s := self.decoder.certain_since_s(self._survey)) < inf:
+        if cover.since_s < inf and certain_s < inf:
             self.rosters.certain_since_s[self.number] = certain_s
         awaited = self._note_fetched(cover)
         self.rosters.newly_retired = set()
@@ -489,6 +492,15 @@ class Flight:
                     self.visits[mote].state = "behind"
                     with self._archive.saving():
                         self._archive.note_mote(mote, "behind", None)
+
+    def _hear_witnesses(self) -> None:
+        """Any mote may have proved the continuity that they heard of, so every doubt of the record counts."""
+        rosters, decoder = self.rosters, self.decoder
+        ends = {mote: end for mote, end in decoder.heard.items() if end}
+        doubted_s = max(map(rosters.doubted_until_s, range(self._survey.motes)))
+        for mote, since_s in witnessed_since_s(self._survey, ends, decoder.holding_what_is_wanted()).items():
+            since_s = max(rosters.slow_clocks.latest_s(since_s), doubted_s)
+            decoder.end_visit(mote, ends[mote]._replace(horizon_s=min(since_s, ends[mote].horizon_s)))
 
     def _count_nobody(self) -> None:
         """Who is current was judged by a clock or a record that has proved doubtful."""
@@ -635,6 +647,7 @@ class Flight:
         end = VisitEnd(
             opened_s, client.horizon_s, client.in_round_s, client.open_round, client.claimed_horizon_s
         )
+        end = end._replace(last_vote=client.last_vote, missed_s=client.freshness.missed_s)
         self.decoder.end_visit(client.mote, end)
         if client.is_current:
             visit.state = "current"
@@ -653,6 +666,7 @@ class Flight:
     def _pull_health(self, client: VisitClient, opened_s: float) -> Dialogue[None]:
         vitals, battery = yield from client.fetch_health()
         links = yield from client.fetch_links()
+        self._keep_news(self.rosters.note_refusals(client.mote, (yield from client.fetch_refusals())))
         with self._archive.saving():
             self._archive.note_health(HealthRow(client.mote, self.number, opened_s, battery, vitals), links)
         self._has_reported.add(client.mote)

@@ -66,6 +66,8 @@ class VisitEnd(NamedTuple):
     in_round_s: int
     open_round: RoundName  # in which it had yet to vote, if `in_round_s`
     claimed_horizon_s: float = inf
+    last_vote: int = 0  # its round's nonce, if the mote stood so throughout the visit (witnesses.py)
+    missed_s: float = inf  # it has voted in every round that sealed since, up to that one
 
     def in_round_at_s(self, take_off_s: float) -> int:
         """It has cast any vote that it ever will for a round that was planned longer ago than this."""
@@ -251,6 +253,9 @@ class IncrementalDecoder:
     def certain_since_s(self, survey: Survey) -> float:
         """How far back it covers whatever rosters there were. `survey` has the ids that it has learnt of."""
         return inf if self.wanted() else certain_horizon_s(survey, self._horizons_s(()))
+
+    def holding_what_is_wanted(self) -> set[int]:
+        return {mote for batch in self.wanted() for mote in self.reports[batch.name].by_mote}
 
     def open_rounds(self, cover: Cover) -> set[RoundName]:
         """Those for which the cover ends early."""

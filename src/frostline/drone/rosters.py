@@ -39,6 +39,8 @@ _LEAP = 16  # of versions and keys, at a recovery: over those that only motes wh
 _VERSION_MAX = 1 << 15
 _EPOCH_MAX = 1 << 48
 
+Spell = tuple[int, int, int]  # of a mote's refusals: the first and the last by its clock, and their number
+
 
 class RollCall(NamedTuple):
     """How one went. It stands if more than half of the roster answered, and a quorum in all."""
@@ -60,9 +62,10 @@ class OpenRoster:
     is_unknown: bool = False  # it stands for all that a lost record had. Any mote may be on them, or off
     certain: set[int] = field(default_factory=set)  # of `moved`: those that were not merely presumed silent
     is_from_upgrade: bool = False  # it stands for those that an earlier release closed, at no known time
+    may_be_off: set[int] = field(default_factory=set)  # its members that one of those left out
 
     def may_lack(self, mote: int) -> bool:
-        return self.is_unknown or mote not in self.roster
+        return self.is_unknown or mote not in self.roster or mote in self.may_be_off
 
     @property
     def was_overlooked(self) -> bool:
@@ -94,6 +97,7 @@ class Rosters:
     lives: dict[int, int] = field(default_factory=dict)  # the `life` of the flash that it was last met with
     replaced_s: dict[int, int] = field(default_factory=dict)  # when that was first met
     unwatched_s: int | None = None  # the start of the first hour after the survey's first flight
+    refusals: dict[int, list[Spell]] = field(default_factory=dict)  # in order
     window_s: int = 0  # the survey's, for whoever reads the archive without its file
     reflashed: set[int] = field(default_factory=set)  # that flash is not the first that it was met with
     twins: set[int] = field(default_factory=set)  # at their last visit they only relayed
@@ -420,6 +424,7 @@ class Rosters:
             one = _any_roster_of(survey, Roster.of(self.standing.version - 1, members, survey.deployed))
             gone = {mote for mote in self.retired if mote not in self.standing}
             one.is_unknown = bool(self.off_until_s.keys() - gone)  # or else it lacks only later motes
+            one.may_be_off = gone & self.off_until_s.keys()
         one.is_from_upgrade = True
         seen = {mote for mote in versions if versions[mote] == self.standing.version}
         one.moved = {mote for mote in seen | self.retired if mote in one.roster}
@@ -616,6 +621,18 @@ class Rosters:
         """Before this the mote vouches for nothing, whatever it has been told or has proved since."""
         is_in_doubt = any(one.was_overlooked and one.may_lack(mote) for one in self.open)
         return inf if is_in_doubt else self.doubted_s.get(mote, 0)
+
+    def note_refusals(self, mote: int, told: Iterable[Spell]) -> bool:
+        """Return whether it is news. The mote tells all that it remembers, and merges spells for room."""
+        known = before = self.refusals.get(mote, [])
+        for first_s, last_s, count in told:
+            within = [one for one in known if one[0] <= last_s and first_s <= one[1]]
+            counted = sum(one[2] for one in within)
+            if count > counted or last_s > max(one[1] for one in within):
+                ends_s = [first_s, last_s, *(at_s for one in within for at_s in one[:2])]
+                merged = min(ends_s), max(ends_s), max(count, counted + 1)
+                known = self.refusals[mote] = sorted({*known, merged}.difference(within))
+        return known != before
 
     def note_twin(self, mote: int, is_twin: bool) -> bool:
         """Return whether it is news."""

@@ -7,16 +7,18 @@ one boot, at most a window apart, account for all that it accepted between them.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from itertools import groupby
+from itertools import groupby, starmap
 from math import ceil, floor, inf
 from typing import NamedTuple
 
 from frostline.drone.archive import Archive, HealthRow, with_the_one_before
 from frostline.drone.coverage import name_spans
+from frostline.drone.rosters import Rosters, Spell
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
 
 _NAMED_MAX = 8
+_CLOCK_ERROR_S = 60  # of a mote's, as promised
 
 Span = tuple[float, float]
 
@@ -57,10 +59,20 @@ def accounts_of(archive: Archive) -> dict[int, Account]:
     """By mote, for each that has given a report or a reading."""
     firsts_s = archive.first_stamps_s()
     window_s = archive.window_s()
+    told = (archive.rosters() or Rosters.at_deployment(0)).refusals
     accounts = {mote: Account(first_s, None, [], [(0, inf)]) for mote, first_s in firsts_s.items()}
     for mote, rows in groupby(archive.health(), lambda row: row.mote):
         accounts[mote] = _account_of(list(rows), firsts_s.get(mote, inf), window_s)
+    for mote, spells in told.items():
+        account = accounts.get(mote) or Account(spells[0][0], None, [], [(0, inf)])
+        # Its counter spans all the time between two reports, and is needed only where the mote tells no more.
+        counted = [one for one in account.refusals if not any(_meet(one, spell) for spell in spells)]
+        accounts[mote] = account._replace(refusals=sorted([*counted, *starmap(Refusal, spells)]))
     return dict(sorted(accounts.items()))
+
+
+def _meet(counted: Refusal, spell: Spell) -> bool:
+    return spell[0] - _CLOCK_ERROR_S <= counted.until_s and counted.from_s <= spell[1] + _CLOCK_ERROR_S
 
 
 def _account_of(reports: Sequence[HealthRow], first_s: float, window_s: float) -> Account:
@@ -75,7 +87,8 @@ def _account_of(reports: Sequence[HealthRow], first_s: float, window_s: float) -
         if until_s > from_s:
             silences.append((from_s, until_s))
     heard_s = dated[-1].heard_s if dated else None
-    first_s = min(first_s, dated[0].booted_s if dated else reports[0].heard_s)
+    booted_s = dated[0].booted_s if dated else reports[0].heard_s
+    first_s = first_s if first_s < booted_s - _CLOCK_ERROR_S else booted_s
     return Account(max(first_s, 0), heard_s, list(_refusals(reports)), [*silences, (heard_s or 0, inf)])
 
 

@@ -12,7 +12,7 @@ from typing import TypeVar
 from frostline.drone.clock_check import ClockCheck
 from frostline.drone.corrections import correction_of, doubt_of, is_out
 from frostline.drone.coverage import date_of
-from frostline.drone.rosters import Rosters
+from frostline.drone.rosters import Rosters, Spell
 from frostline.errors import Malformed
 from frostline.formats import visit
 from frostline.formats.answer import SourceReading
@@ -20,6 +20,7 @@ from frostline.formats.frames import RoundName
 from frostline.formats.health import LINKS_PER_REPLY, Battery, Link, Vitals, parse_health, parse_links
 from frostline.formats.packing import unpack_integers
 from frostline.formats.reading import IN_DOUBT, TICK_S
+from frostline.formats.refusals import parse_spells
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.version import FORMAT, NewerFormat
 from frostline.formats.visit import (
@@ -192,6 +193,7 @@ class VisitClient:
         self.mote = mote
         self._own_horizon_s = inf  # by its own word and the rosters
         self._met_s = 0  # when the drone first met this flash, if it is a real one
+        self.last_vote = 0  # to be relied on only after `close`
         self.was_told_time = False
         self.has_newest_key = False
         self.opened_s = 0.0  # when the mote's reply to the opening came
@@ -455,6 +457,12 @@ class VisitClient:
         """Raises `Malformed` at nonsense."""
         return parse_health((yield from self._ask(visit.HealthRequest(), Data)).raw)
 
+    def fetch_refusals(self) -> Dialogue[list[Spell]]:
+        """Raises `Malformed` at nonsense."""
+        if not self.freshness.marks & visit.HAS_REFUSED:
+            return []
+        return parse_spells((yield from self._ask(visit.RefusalsRequest(), Data)).raw)
+
     def fetch_last_rounds(self) -> Dialogue[tuple[int, ...]]:
         """Raises `Malformed` at nonsense."""
         nonces = unpack_integers((yield from self._ask(visit.LastRoundsRequest(), Data)).raw)
@@ -476,6 +484,12 @@ class VisitClient:
         if self._has_data:
             told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)
             self._own_horizon_s = max(self._own_horizon_s, self._context.rosters.horizon_s(self.mote, told))
+            is_as_before = (told.last_vote, told.missed_s) == (
+                self.freshness.last_vote,
+                self.freshness.missed_s,
+            )
+            # Only a mote that knows itself to be on every roster can show that nothing else has sealed.
+            self.last_vote = told.last_vote if is_as_before and told.missed_s < LAST_S else 0
 
     def _ask(self, request: Request, kind: type[_Reply]) -> Dialogue[_Reply]:
         exchange = Exchange(self._own_key, self._challenge, request)

@@ -269,6 +269,7 @@ class FreshnessReport(NamedTuple):
     run_readings: int = 0
     run_stamp_s: int = 0  # that one more would have had at the opening
     marks: int = 0  # a sum of `IS_TWIN` and the like
+    last_vote: int = 0  # the nonce of that round, if it has voted since its boot
     digests: bytes = b""
 
 

@@ -393,6 +393,7 @@ class MoteView(View):
             run_salt=run_salt,
             run_readings=run_readings,
             run_stamp_s=run_stamp_s,
+            last_vote=store.last_vote if self._freshness.has_voted else 0,
             marks=IS_TWIN * store.is_disowned
             + HAS_LOST_NOTHING * (store.lost_until == NEVER)
             + HAS_REFUSED * bool(store.refusals)
