@@ -107,6 +107,23 @@ def test_a_backup_is_flown_with_beside_the_log_of_a_much_longer_file(path: Path)
     assert path.with_name("archive.sqlite.stray-log-1").read_bytes() == left
 
 
+@pytest.mark.parametrize("has_a_log", [False, True])
+def test_a_backup_by_vacuum_into_is_whole(path: Path, tmp_path: Path, has_a_log: bool) -> None:
+    before, log = held(path), path.with_name("archive.sqlite-wal")
+    with closing(sqlite3.connect(path)) as connection:
+        connection.execute("VACUUM INTO ?", (str(backup := tmp_path / "backup.sqlite"),))
+    assert held(backup) == before and not exported(backup).says_damaged
+    with open_for_flight(path) as archive:
+        archive.keep_paused(b"")
+        left = log.read_bytes()
+    shutil.copyfile(backup, path)
+    log.write_bytes(left * has_a_log)
+    flown = fly(basin(3.5), path.parent, QUORUM)
+    assert flown.readings == before[0] and not flown.outcome.gaps and not exported(path).says_damaged
+    assert not fly(basin(4), path.parent, QUORUM).outcome.gaps and not list(path.parent.glob("*damaged*"))
+    assert path.read_bytes()[18:20] == b"\2\2"  # it has a log again, so that readers do not wait
+
+
 def test_a_page_that_the_disk_cannot_read_is_damage_like_any_other(path: Path, monkeypatch) -> None:
     readings, _ = held(path)
     bad, inode = path.read_bytes().index(readings[0].payload) // PAGE_BYTES * PAGE_BYTES, path.stat().st_ino

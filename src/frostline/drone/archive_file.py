@@ -54,11 +54,13 @@ _CHUNK_BYTES = 256 * PAGE_BYTES
 _SQLITES_LOCK = 510, 0x40000002  # the length and the offset of what each of its connections holds
 # The fields of SQLite's header that never change, by their offsets.
 _HEADER = {
-    0: b"SQLite format 3\0" + PAGE_BYTES.to_bytes(2) + bytes([2, 2, 0, 64, 32, 32]),
+    0: b"SQLite format 3\0" + PAGE_BYTES.to_bytes(2),
+    20: bytes([0, 64, 32, 32]),
     44: (4).to_bytes(4) + bytes(8) + (1).to_bytes(4),
     64: bytes(4),
     68: APPLICATION_ID.to_bytes(4),
 }
+_JOURNAL_MODES = b"\2\2", b"\1\1"  # at offset 18: with a log, or without, as `VACUUM INTO` writes a copy
 
 
 class _Images(NamedTuple):
@@ -115,6 +117,7 @@ def updating(path: Path, survey: Survey | None, is_durable: bool) -> Iterator[sq
         raise UserError(f"cannot write {path}: {error.strerror}; make room, but keep {path.name}*") from error
     with closing(sqlite3.connect(path, isolation_level=None)) as connection:
         connection.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'OFF'}")
+        connection.execute("PRAGMA journal_mode = WAL")
         # A log must be of one session, or `Head.follows` would take it for another file's.
         is_busy, *_ = connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()
         if is_busy:
@@ -357,6 +360,8 @@ def _is_whole(image: Path) -> bool:
     if any(
         not header.startswith(field, at) for at, field in (_HEADER | {60: head.format.to_bytes(4)}).items()
     ):
+        return False
+    if header[18:20] not in _JOURNAL_MODES:
         return False
     with suppress(*UNREADABLE), closing(open_as_it_is(image)) as connection:
         run = connection.execute
