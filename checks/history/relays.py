@@ -1,12 +1,13 @@
 """What stands between the daemons, so that links can be cut: the air, or their lines to co-processors."""
 
 import ctypes
+import fcntl
 import multiprocessing
 import random
 import select
 import signal
 import socket
-import time
+import struct
 import zlib
 
 import msgspec
@@ -16,7 +17,8 @@ from checks.bench.air import DRONE, EVERYONE, HEADER, bind_port
 from checks.history.record import FRAME
 
 _FORK = multiprocessing.get_context("fork")
-_COPROCESSOR_VERSION = 2
+_COPROCESSOR_VERSION = 3
+_SIOCGSTAMP = 0x8906  # when the last datagram arrived, however late this process reads it
 _PR_SET_PDEATHSIG = 1
 _TICKS_AN_HOUR = 32_768 * 3_600
 
@@ -65,9 +67,10 @@ class Air(_Relay):
                 for link in select.select(self._sockets.values(), [], [])[0]:
                     frame = link.recv(2048)
                     sender, to = HEADER.unpack_from(frame)
+                    seconds, microseconds = struct.unpack("ll", fcntl.ioctl(link, _SIOCGSTAMP, bytes(16)))
                     self._deliver(frame, sender, to)
                     if DRONE not in (sender, to):
-                        log.write(FRAME.pack(time.time(), sender))
+                        log.write(FRAME.pack(seconds + microseconds / 1e6, sender))
 
     def _deliver(self, frame, sender, to):
         for receiver, link in self._sockets.items():

@@ -2,6 +2,7 @@
 
 import random
 import threading
+import time
 from collections import defaultdict
 
 _PAYLOAD_BYTES = 64, 64, 12, 8, 6
@@ -53,7 +54,7 @@ class Sensors:
 
     def _submit(self, board, payload):
         began = self._bench.now()
-        reply = board.ask(do="submit", payload=payload)
+        reply = board.ask(do="submit", payload=payload, uptime_s=time.clock_gettime(time.CLOCK_BOOTTIME))
         self._bench.note("submit", began, mote=board.mote, payload=payload, reply=reply)
         if reading := reply.get("reading"):
             self._open[board].append(reading)

@@ -88,7 +88,7 @@ def test_the_examples_for_the_firmwares_author_are_right() -> None:
     order = TimedOrder(Sampling((0,), 0.0, 16_384.0, "idle"), None, None, 131_072)
     examples = [
         Hello(VERSION, 7, 2, 65_536),
-        Report(7, 1, 65_536, None, None),
+        Report(7, 1, 65_536, None, None, eui64=bytes.fromhex("00124b0001020304")),
         Reply(7, 1, 98_304, NumberedOrders().pack_order(1, order), None),
     ]
     shown = re.findall(r"`(00(?: [0-9a-f]{2})+)`", PAGE.read_text())

@@ -37,7 +37,7 @@ from frostline.mote.mote import Mote
 from frostline.mote.time.clock import LAST_S
 from frostline.testbed.flash import MemoryFlash, deployed
 from tests.device.test_adapters import CONFIG
-from tests.support.bench import PATIENCE_S, Bench, free_radio
+from tests.support.bench import PATIENCE_S, SPEED, Bench, free_radio
 from tests.support.emulated_radios import HandHost, emulated_radios
 from tests.support.sleeping_bench import SleepingBench
 from tests.support.small_mesh import fail
@@ -65,7 +65,7 @@ def test_a_daemon_that_was_paused_does_not_date_a_reading_by_an_old_report(tmp_p
             bench.daemons[0].send_signal(signal.SIGSTOP)
             bench.wait_hours(1, mote=1)
             offered_s = bench.hour(1) * HOUR_S
-            link.sendall(SUBMIT)
+            link.sendall(json.dumps(json.loads(SUBMIT) | {"uptime_s": uptime_s()}).encode() + b"\n")
             bench.daemons[0].send_signal(signal.SIGCONT)
             reading = json.loads(link.recv(1_000))["reading"]
         assert offered_s - 60 <= dated_s(reading) <= bench.hour(1) * HOUR_S + 60
@@ -270,8 +270,10 @@ def boot(tmp_path: Path) -> Iterator[Callable[..., daemon.Daemon]]:
 )
 def test_a_restart_on_the_coprocessors_own_clock_raises_no_doubt(boot, monkeypatch, speed, leads_s) -> None:
     """Though the system's was wrong all along, or has gone wrong meanwhile, or an emulator lags."""
-    pauses = Pauses(monkeypatch)
+    pauses, real = Pauses(monkeypatch), time.time
     for lead_s in leads_s:
+        if speed == 1:  # it is the system's clock that has moved
+            monkeypatch.setattr(time, "time", lambda step_s=leads_s[0] - lead_s: real() + step_s)
         with firmware(pauses, 0, lead_s) as open_line:
             assert not boot(open_line, speed)._mote.clock.is_in_doubt
 
@@ -375,6 +377,40 @@ def test_a_reading_that_may_have_waited_out_a_long_pause_is_refused_and_a_new_on
             "pending",
             2,
         )
+
+
+def reply_after_a_hold(folder: Path, hold_s: float) -> tuple[dict[str, Any], float, daemon.Daemon]:
+    """On a bench, to a request that does not say when it was made. And the time at which it was."""
+    settings = MoteSettings("bench", "guided", int(time.time()), SPEED, CONFIG)
+    radio = radio_opener(free_radio(), CONFIG.mote)
+    with closing(open_flash(folder / "flash")) as flash, sensor_server.listen_at(folder / "s") as listener:
+        held = daemon.Daemon(settings, flash, radio, listener, MoteFolder(folder))
+        with connect(Sensor(folder / "s")) as link:
+            link.sendall(SUBMIT)
+            offered_s = settings.clock.now_s()
+            time.sleep(hold_s)
+            with running(held):
+                return json.loads(link.recv(1_000)), offered_s, held
+
+
+def test_on_a_bench_a_reading_that_waits_out_a_short_hold_is_refused_and_counted(tmp_path: Path) -> None:
+    reply, _, held = reply_after_a_hold(tmp_path, 2)
+    assert reply["held_up"] and [count for *_, count in held._mote.store.refusals] == [1]
+
+
+@pytest.mark.parametrize("says_when", [False, True])
+def test_and_so_is_one_that_waits_out_the_shortest_pause(tmp_path: Path, says_when: bool) -> None:
+    with Bench(tmp_path, speed=900) as bench:
+        clock = SurveyClock.of(read_survey(bench.survey))
+        bench.start(0)
+        bench.daemons[0].send_signal(signal.SIGSTOP)
+        with connect(bench.sensor(0)) as link:
+            before_s, told, offered_s = clock.now_s(), {"uptime_s": uptime_s()}, clock.now_s()
+            link.sendall(json.dumps(json.loads(SUBMIT) | (told if says_when else {})).encode() + b"\n")
+            time.sleep(0.3)
+            bench.daemons[0].send_signal(signal.SIGCONT)
+            reply = json.loads(link.recv(1_000))
+    assert before_s - 60 <= dated_s(reply["reading"]) <= offered_s + 60 if says_when else reply["held_up"]
 
 
 def test_a_clock_before_the_surveys_start_is_a_trouble(

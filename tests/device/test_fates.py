@@ -16,8 +16,12 @@ from frostline.device.folder import MoteFolder
 from frostline.device.radio import DRONE, radio_opener
 from frostline.device.sensor import Sensor
 from frostline.device.settings_file import MoteSettings
+from frostline.drone.corrections import correction_of
+from frostline.drone.rosters import Rosters
+from frostline.drone.visit_client import VisitClient, VisitContext, run_dialogue, visit_mote
 from frostline.formats.call import pack_call
 from frostline.formats.frames import Hello, pack_frame
+from frostline.formats.reading import is_marked_in_doubt
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.index import READINGS_MAX
@@ -26,7 +30,7 @@ from tests.device.test_adapters import CONFIG
 from tests.device.test_dating import dated_s
 from tests.support.bench import free_radio
 from tests.support.known import known_bug, promised
-from tests.support.mote_host import MoteHost, blank
+from tests.support.mote_host import MoteHost, _OneKey, blank
 from tests.support.small_mesh import FailingFlash, fail
 
 
@@ -224,6 +228,40 @@ def test_a_damaged_file_of_the_setting_puts_the_clock_in_doubt(board: Board) -> 
     for _ in range(2):
         board.restart()
         assert board.mote.clock.is_in_doubt
+
+
+@pytest.mark.parametrize(
+    ("first_s", "next_s", "is_in_doubt"),
+    [(-1e9, -1e9, True), (-1e9, -1e9 + 9_000, True), (9e4, -1e9, True), (9e4, 9e4, True), (9e4, 1e5, False)],
+    ids=["1970", "1970 and slow to start", "1970 at last", "a saved time", "sound"],
+)
+def test_a_clock_that_starts_again_at_a_reboot_is_in_doubt_and_its_readings_are_corrected(
+    board: Board, first_s: float, next_s: float, is_in_doubt: bool
+) -> None:
+    """The board's clock shows those times at two boots, which are at 90,000 s and 100,000 s."""
+
+    def visit(true_s: float):
+        def ask(client: VisitClient):
+            yield from client.synchronise()
+            return client.freshness
+
+        context = VisitContext(_OneKey(CONFIG), Rosters.at_deployment(CONFIG.deployed), lambda: true_s, 0, 1)
+        dialogue = visit_mote(context, CONFIG.mote, ask)
+        return run_dialogue(dialogue, lambda frame: list(board.mote.handle_request(frame, time.time())))
+
+    board._clock_s = first_s
+    board.restart()
+    board.wait(HOUR_S)
+    visit(9e4 + 60 + HOUR_S)
+    assert not board.mote.clock.is_in_doubt
+    board._clock_s, board.up_s = next_s, 20.0
+    board.restart()
+    reading = board.offer()
+    assert is_marked_in_doubt(reading) == is_in_doubt
+    board.wait(HOUR_S)
+    true_s = round(1e5 + 60 + HOUR_S)
+    correction = correction_of(visit(true_s), true_s, true_s, False)
+    assert dated_s(reading) + (correction.step_s if correction else 0) == pytest.approx(1e5 + 60, abs=30)
 
 
 def test_the_status_says_what_a_wipe_has_left_in_doubt(board: Board) -> None:

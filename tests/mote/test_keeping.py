@@ -1,5 +1,6 @@
 """A mote keeps its own readings until it needs the room, and gives the drone all that it keeps."""
 
+import tarfile
 from dataclasses import replace
 from pathlib import Path
 from random import Random
@@ -7,9 +8,11 @@ from random import Random
 import pytest
 
 from frostline.audit.record import read_record
+from frostline.device.flash import ImageFlash
+from frostline.device.settings_file import read_settings
 from frostline.formats.batch import AGE_HOURS_MAX, BatchName
 from frostline.formats.frames import RoundName
-from frostline.formats.reading import tick_of
+from frostline.formats.reading import describe_reading, tick_of
 from frostline.formats.records import FinalStateRecord, ReadingState, SetBackRecord
 from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.mote.ports import ReadingEvent, Refused
@@ -152,3 +155,13 @@ def test_a_light_load_and_a_fixed_route_never_stop_sealing(tmp_path: Path) -> No
     ledger = read_record(tmp_path / "run").ledger
     assert len(ledger) == len(offers)
     assert [row.at for row in ledger if row.sealed_at > row.at + 3] == []
+
+
+def test_a_real_flash_of_format_6_opens_whole(tmp_path: Path) -> None:
+    """Release 0.3.0 wrote it, and had expired the first of its two readings."""
+    with tarfile.open(Path(__file__).parents[1] / "device/earlier/0.3.0-mote.tar.gz") as kept:
+        kept.extractall(tmp_path, filter="tar")
+    flash = ImageFlash((tmp_path / "motes/0/flash").read_bytes())
+    host = MoteHost(flash, 9 * HOUR_S, read_settings(tmp_path / "motes/0/mote.toml").config)
+    payloads = [describe_reading(own.raw)[3].rstrip(b"\0") for own in host.pull().readings]
+    assert payloads == [b"expired by its age", b"still pending"] and not host.mote.store.is_damaged

@@ -27,9 +27,9 @@ class SleepingBench(Bench):
         super().__exit__()
         self.kill_radios()
 
-    def start_radios(self) -> None:
+    def start_radios(self, *options: str) -> None:
         self.socket.unlink(missing_ok=True)
-        command = [PROGRAM, "radios", self.survey, "--socket", self.socket, "--json"]
+        command = [PROGRAM, "radios", self.survey, "--socket", self.socket, "--json", *options]
         self.radios = subprocess.Popen(command, stdout=subprocess.PIPE)
         wait_until(self.socket.exists, "the radios listen")
 

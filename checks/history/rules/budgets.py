@@ -5,7 +5,6 @@ from bisect import bisect_left
 from checks.history.record import FLASH_BYTES
 
 FRAMES_AN_HOUR = 1_500
-_SURELY_AN_HOUR = 0.97  # the air may note a frame late
 
 
 def budgets_hold(history):
@@ -14,7 +13,7 @@ def budgets_hold(history):
     for mote, times in history.record.frames.items():
         resets = [event["t0"] for event in history.at("loss", mote) + history.at("jump", mote)]
         counts = [
-            (bisect_left(times, at + _SURELY_AN_HOUR * hour_s) - place, at)
+            (bisect_left(times, at + hour_s) - place, at)
             for place, at in enumerate(times)
             if not any(at <= reset <= at + hour_s for reset in resets)
         ]

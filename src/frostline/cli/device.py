@@ -18,7 +18,7 @@ from frostline.cli.options import (
     ids_option,
     refuse_options,
 )
-from frostline.device.radio import RADIO_HELP
+from frostline.device.radio import DRONE, RADIO_HELP
 from frostline.errors import UserError
 from frostline.formats.probe import name_depths
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, DIRECT, Survey
@@ -200,9 +200,18 @@ def _create(
     is_flag=True,
     help="For ids that were given before: your word that no other device will ever run under them.",
 )
+@click.option(
+    "--eui64s", type=Path, metavar="FILE", help="A table of mote,eui64. Each id then runs only on that radio."
+)
 @click.option("--out", type=Path, required=True, metavar="DIR", help="Each mote gets a folder in here.")
 def provision(
-    survey_file: Path, motes: list[int] | None, add: int | None, first_id: int | None, again: bool, out: Path
+    survey_file: Path,
+    motes: list[int] | None,
+    add: int | None,
+    first_id: int | None,
+    again: bool,
+    eui64s: Path | None,
+    out: Path,
 ) -> None:
     """Make each mote's settings and first flash image, from the survey's file.
 
@@ -224,10 +233,11 @@ def provision(
         raise UserError("--add gives only new ids; leave --again out")
     if first_id is not None and not add:
         raise UserError("--first-id means nothing without --add; leave it out")
+    radios = _read_eui64s(eui64s) if eui64s else None
     if add:
-        made = add_motes(path, add, out, first_id)
+        made = add_motes(path, add, out, first_id, radios)
     else:
-        made = provision_motes(path, motes and sorted(set(motes)), out, again)
+        made = provision_motes(path, motes and sorted(set(motes)), out, again, radios)
     click.echo(f"{out}: folders for {len(made.motes):,} of the survey's motes. Move each to its device.")
     if len(made.without_image) < len(made.motes):
         click.echo("Keep no copy: a second board that is set up from one can hide sealed readings.")
@@ -244,13 +254,40 @@ def provision(
         )
 
 
+def _read_eui64s(path: Path) -> dict[int, str]:
+    from frostline.device.eui64 import parse_eui64
+    from frostline.inputs.tables import read_columns
+
+    by_mote: dict[int, str] = {}
+    taken = set()
+    for row in read_columns(path, "--eui64s: ", "mote,eui64"):
+        mote, eui64 = row.mote("mote", DRONE), parse_eui64(row.text("eui64"), row.where)
+        if mote in by_mote or eui64 in taken:
+            raise UserError(f"{row.where}an earlier row has that mote or that radio; give each only once")
+        by_mote[mote] = eui64
+        taken.add(eui64)
+    return by_mote
+
+
 @click.command()
 @click.argument("folder", type=Path)
 @click.option("--radio", required=True, metavar="RADIO", help=RADIO_HELP)
 @click.option("--flash", type=Path, metavar="PATH", help="An MTD device or a file; FOLDER/flash by default.")
 @click.option("--socket", type=Path, metavar="PATH", help="For the sensor; FOLDER/sensor.sock by default.")
 @click.option("--battery", type=Path, metavar="DIR", help="For the drone: as /sys/class/power_supply/BAT0.")
-def mote(folder: Path, radio: str, flash: Path | None, socket: Path | None, battery: Path | None) -> None:
+@click.option(
+    "--moved-to",
+    metavar="EUI64",
+    help="This board's radio: your word that the mote has moved here, and will never run on its old board.",
+)
+def mote(
+    folder: Path,
+    radio: str,
+    flash: Path | None,
+    socket: Path | None,
+    battery: Path | None,
+    moved_to: str | None,
+) -> None:
     """Run one mote on this device, from its provisioned FOLDER, until it is stopped.
 
     Its radio is of the kind that `survey new` chose. It logs to the standard error, and may be killed at
@@ -259,8 +296,10 @@ def mote(folder: Path, radio: str, flash: Path | None, socket: Path | None, batt
     For example: frostline mote /var/lib/frostline --radio wpan:wpan0 --flash /dev/mtd0
     """
     from frostline.device.daemon import run_daemon
+    from frostline.device.eui64 import parse_eui64
 
     logging.basicConfig(format="%(levelname)s: %(message)s", level=logging.INFO)
     for number in signal.SIGTERM, signal.SIGINT:
         signal.signal(number, lambda *_: sys.exit())
-    run_daemon(folder, radio, flash, socket, battery)
+    own = parse_eui64(moved_to, "--moved-to: ") if moved_to else None
+    run_daemon(folder, radio, flash, socket, battery, own)

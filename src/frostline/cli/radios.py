@@ -40,8 +40,16 @@ _SPARE_RADIOS = 8  # for motes that are added while it runs
     metavar="MS",
     help="The survey time that a daemon takes, from a report to its reply.",
 )
+@click.option(
+    "--batch",
+    type=click.IntRange(1, 0xFFFF),
+    default=1,
+    show_default=True,
+    metavar="N",
+    help="Radios of another batch have other EUI-64s, and so are other boards.",
+)
 @json_option
-def radios(survey_file: Path, path: Path, loss: float, latency_ms: float, as_json: bool) -> None:
+def radios(survey_file: Path, path: Path, loss: float, latency_ms: float, batch: int, as_json: bool) -> None:
     """Emulate the radio co-processors of a bench, until it is stopped.
 
     Give `frostline mote` and `frostline fly` --radio socket:PATH. All motes are in reach of each other. It
@@ -66,7 +74,11 @@ def radios(survey_file: Path, path: Path, loss: float, latency_ms: float, as_jso
     for number in signal.SIGTERM, signal.SIGINT:
         signal.signal(number, lambda got, _: signals.append(got))
     settings = BenchSettings(
-        survey.motes + _SPARE_RADIOS, loss, latency_ms / 1_000, s_per_byte=BITS_PER_BYTE / DEFAULT_BAUD
+        survey.motes + _SPARE_RADIOS,
+        loss,
+        latency_ms / 1_000,
+        s_per_byte=BITS_PER_BYTE / DEFAULT_BAUD,
+        batch=batch,
     )
     with listen_at(path) as listener, closing(Server(listener, clock, settings)) as server:
         usages, queue = server.radios.usages, server.radios.queue

@@ -2,6 +2,7 @@
 
 import logging
 import os
+import signal
 import sys
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -11,6 +12,7 @@ from socket import socket
 from typing import Any, NoReturn
 
 from frostline.device.battery import check_battery, read_battery
+from frostline.device.binding import Binding
 from frostline.device.clock import Pace, Standstill, uptime_s
 from frostline.device.clock_setting import ClockSetting
 from frostline.device.coprocessor.line import Line, line_opener
@@ -22,7 +24,7 @@ from frostline.device.flash import DeviceFlash, open_flash
 from frostline.device.folder import MoteFolder
 from frostline.device.host import HardwareClock, Host
 from frostline.device.key_watch import KeyWatch
-from frostline.device.radio import DRONE, Radio, radio_opener
+from frostline.device.radio import DRONE, Radio, RadioDown, eui64_of, radio_opener
 from frostline.device.radio_port import RadioPort
 from frostline.device.sensor_server import SensorServer, listen_at
 from frostline.device.settings_file import MoteSettings, read_settings
@@ -47,17 +49,24 @@ from frostline.mote.time.clock import LAST_S
 
 _WARNED_OF = ClockGap, DamageFound, ReadingRefused, ReadingsExpired, TwinFound
 _TEND_EVERY_REAL_S = 10.0
+_SET_BACK_REAL_S_MAX = 10.0  # that leaves a reading's time good to a minute
 
 _log = logging.getLogger("frostline.mote")
 
 
 def run_daemon(
-    path: Path, radio: str, flash_path: Path | None, socket_path: Path | None, battery: Path | None = None
+    path: Path,
+    radio: str,
+    flash_path: Path | None,
+    socket_path: Path | None,
+    battery: Path | None = None,
+    moved_to: str | None = None,
 ) -> NoReturn:
     """Nothing is written until this process has the folder, the flash and the socket to itself."""
     folder = MoteFolder(path)
     settings = read_settings(folder.settings)
-    open_radio = _opener_for(settings, radio)
+    binding = Binding(folder.settings, settings, moved_to)
+    open_radio = _opener_for(settings, radio, binding)
     if battery:
         check_battery(battery)
     socket_path = socket_path or folder.socket
@@ -68,6 +77,9 @@ def run_daemon(
         )
     with ExitStack() as stack:
         stack.callback(os.close, open_locked(path, os.O_RDONLY, "another daemon; stop that one first"))
+        if settings.config.link_layer == DIRECT:
+            with suppress(RadioDown):  # then it is checked when it comes up
+                binding.check(eui64_of(radio))
         flash = stack.enter_context(closing(open_flash(flash_path or folder.flash)))
         listening_s = uptime_s()
         listener = stack.enter_context(listen_at(socket_path))
@@ -78,7 +90,9 @@ def run_daemon(
             prepare_flash(flash, settings.config, folder.first_image)
             if not flash.is_partial:
                 flash.check()
-            daemon = Daemon(settings, flash, open_radio, listener, folder, battery, listening_s)
+            daemon = Daemon(
+                settings, flash, open_radio, listener, folder, battery, listening_s, binding.check
+            )
         except OSError as error:
             if not flash.last_error:
                 raise
@@ -86,19 +100,29 @@ def run_daemon(
         _log.info(
             "mote %d of %s is up, on %s and %s", settings.config.mote, settings.survey, radio, flash.path
         )
+        signal.signal(signal.SIGCONT, daemon.note_continued)
         daemon.run()
 
 
-def _opener_for(settings: MoteSettings, radio: str) -> Callable[[], Radio] | Callable[[], Line]:
-    if settings.config.link_layer == DIRECT:
-        return radio_opener(radio, settings.config.mote)
-    return line_opener(radio)
+def _opener_for(
+    settings: MoteSettings, spec: str, binding: Binding
+) -> Callable[[], Radio] | Callable[[], Line]:
+    if settings.config.link_layer != DIRECT:
+        return line_opener(spec)
+    open_radio = radio_opener(spec, settings.config.mote)
+
+    def open_own_radio() -> Radio:
+        binding.check(eui64_of(spec))
+        return open_radio()
+
+    return open_own_radio
 
 
 class Daemon:
     """Boots the mote when it is made, and is its host's `Outputs`.
 
     `open_radio` gives the `Line` to a co-processor, unless the survey's radios are always on.
+    `check_eui64` is for that co-processor's.
     `listening_s` is the uptime since which requests may have been waiting at `listener`.
     """
 
@@ -111,6 +135,7 @@ class Daemon:
         folder: MoteFolder,
         battery: Path | None = None,
         listening_s: float | None = None,
+        check_eui64: Callable[[str], object] = bool,
     ) -> None:
         self._battery = battery
         self._settings = settings
@@ -119,7 +144,9 @@ class Daemon:
         config = settings.config
         sleeps = config.link_layer != DIRECT
         coprocessor = (
-            CoprocessorPort(open_radio, config.mote, settings.clock, folder.radio_lead) if sleeps else None
+            CoprocessorPort(open_radio, config.mote, settings.clock, folder.radio_lead, check_eui64)
+            if sleeps
+            else None
         )
         self._clock: HardwareClock = coprocessor or settings.clock
         self._fresh_s = coprocessor.fresh_s if coprocessor else settings.clock.now_s
@@ -128,17 +155,34 @@ class Daemon:
         self._host = Host(Mote, config, settings.protocol, flash, self._clock)
         self._mote = self._host.mote
         self._setting = ClockSetting(folder.clock_setting, self._mote.store)
+        if self._has_lost_time():
+            self._mote.doubt_clock()
+            self._setting.note()
         self._keys = KeyWatch()
         self._pace = Pace(settings.clock.speed, has_own_crystal=sleeps)
         self._standstill = None if sleeps else Standstill(settings.clock)
         if coprocessor:
             coprocessor.attach(self._host, self._take_frame, self._setting.note)
         self._radio = coprocessor or RadioPort(self._host, open_radio, self._take_frame)
-        self._sensors = SensorServer(self._host, listener, self._answer_sensor, listening_s or uptime_s())
+        self._sensors = SensorServer(
+            self._host, listener, self._answer_sensor, listening_s or uptime_s(), settings.clock.speed
+        )
         self._tend()
+
+    def _has_lost_time(self) -> bool:
+        """At the boot. A clock with no battery starts again from 1970, or from a time that was saved.
+
+        The drone's correction is then of a clock that is no longer there.
+        """
+        store, clock = self._mote.store, self._mote.clock
+        has_gone_back = store.down_s < -_SET_BACK_REAL_S_MAX * self._settings.clock.speed
+        return bool(clock.visits) and (has_gone_back or (clock.hardware_s < 0 and clock.correction_s != 0))
 
     def run(self) -> NoReturn:
         self._host.run(self)
+
+    def note_continued(self, *_: object) -> None:
+        self._sensors.note_continued()
 
     def broadcast(self, frames: list[bytes]) -> None:
         if not self._is_clock_stopped():
@@ -219,11 +263,13 @@ class Daemon:
         if len(payload) > PAYLOAD_BYTES:
             return {"error": f"a reading has {PAYLOAD_BYTES} bytes at most, and this has {len(payload)}"}
         clock_s = self._checked_s(self._fresh_s)
-        if self._sensors.is_request_stale():
+        if (waited_s := self._sensors.waited_real_s(told_uptime_s)) is None:
             why = "the daemon was held up, and cannot tell when this was offered"
-            _log.warning("a reading was refused: %s", why)
+            if not will_retry:
+                self._mote.handle_timer(clock_s)  # by which it reads its clock
+                self._mote.source.note_refusal(why, 0.0)
             return {"refused": f"{why}; offer it again", "held_up": True}
-        ago_s = self._sensors.waited_real_s(told_uptime_s) * self._settings.clock.speed
+        ago_s = waited_s * self._settings.clock.speed
         if isinstance(self._clock, CoprocessorPort):  # an emulator's time may have stood still meanwhile
             ago_s = max(ago_s - max(self._clock.reckoned_s() - clock_s, 0), 0)
         try:

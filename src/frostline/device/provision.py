@@ -1,7 +1,7 @@
 """Making a survey for real devices, and each of its motes' folders. This runs on the engineer's computer."""
 
 import secrets
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -79,10 +79,17 @@ class Provisioned(NamedTuple):
     is_from_a_copy: bool
 
 
-def provision_motes(path: Path, motes: Sequence[int] | None, out: Path, again: bool = False) -> Provisioned:
+def provision_motes(
+    path: Path,
+    motes: Sequence[int] | None,
+    out: Path,
+    again: bool = False,
+    eui64s: Mapping[int, str] | None = None,
+) -> Provisioned:
     """Make a folder in `out` for each of these motes, or for all that are deployed.
 
     `again` is the operator's word that no other device will ever run under one of these ids.
+    `eui64s` are those of the motes' radios, to which their ids are then bound.
     """
     with sole_provisioner(home := path.resolve().parent):
         survey = read_survey(path)
@@ -94,7 +101,7 @@ def provision_motes(path: Path, motes: Sequence[int] | None, out: Path, again: b
             )
         new = set(motes) - ledger.motes if ledger.is_original else set()
         given = sorted(set(motes) - new)
-        _check_folders(survey, motes, out)
+        _check_folders(survey, motes, out, eui64s)
         if given and not again:
             why = "was" if ledger.is_original else "may have been"
             doubt = "" if ledger.is_original else f"{ledger.path} {_NOT_ORIGINAL}, so "
@@ -104,7 +111,7 @@ def provision_motes(path: Path, motes: Sequence[int] | None, out: Path, again: b
             )
         try:
             with writing(out), atomic_writes() as draft:
-                _draft_folders(survey, motes, new, out, draft)
+                _draft_folders(survey, motes, new, out, draft, eui64s or {})
                 if new:
                     ledger.write(ledger.motes | new)
         except (UserError, KeyboardInterrupt):
@@ -122,7 +129,9 @@ def _take_back(ledger: Ledger, new: set[int], out: Path) -> None:
         ledger.write(ledger.motes - unmade)
 
 
-def add_motes(path: Path, count: int, out: Path, first: int | None = None) -> Provisioned:
+def add_motes(
+    path: Path, count: int, out: Path, first: int | None = None, eui64s: Mapping[int, str] | None = None
+) -> Provisioned:
     """Take so many new ids in the survey's file, and make their folders.
 
     `first` is the operator's word that no id from there on has been given.
@@ -133,10 +142,10 @@ def add_motes(path: Path, count: int, out: Path, first: int | None = None) -> Pr
         ledger = Ledger(path.parent, survey)
         motes = _new_ids(survey, ledger, count, first)
         survey = replace(survey, added=motes.stop - survey.deployed)
-        _check_folders(survey, motes, out)
+        _check_folders(survey, motes, out, eui64s)
         with writing(out), atomic_writes() as draft:
             write_private(draft(path), pack_survey(survey))
-            _draft_folders(survey, motes, motes, out, draft)
+            _draft_folders(survey, motes, motes, out, draft, eui64s or {})
             ledger.write(ledger.motes.union(motes) if ledger.is_original else range(motes.stop))
         sync_folder(path.parent)
         _sync_folders(motes, out)
@@ -160,16 +169,23 @@ def _new_ids(survey: Survey, ledger: Ledger, count: int, first: int | None) -> r
     return range(first, first + count)
 
 
-def _check_folders(survey: Survey, motes: Sequence[int], out: Path) -> None:
+def _check_folders(survey: Survey, motes: Sequence[int], out: Path, eui64s: Mapping[int, str] | None) -> None:
     """Refuse what no word of the operator's would mend."""
     SurveyClock.of(survey)
     for mote in motes:
         if (settings := MoteFolder(out / str(mote)).settings).exists():
             raise UserError(f"{settings} exists; use another --out, or leave mote {mote} out")
+        if eui64s is not None and mote not in eui64s:
+            raise UserError(f"--eui64s has no row for mote {mote}; add one")
 
 
 def _draft_folders(
-    survey: Survey, motes: Sequence[int], new: Collection[int], out: Path, draft: Callable[[Path], Path]
+    survey: Survey,
+    motes: Sequence[int],
+    new: Collection[int],
+    out: Path,
+    draft: Callable[[Path], Path],
+    eui64s: Mapping[int, str],
 ) -> None:
     """All that takes room is written before the ledger, and no file has its name until after it.
 
@@ -183,7 +199,9 @@ def _draft_folders(
         make_private_folder(folder.path)
         if mote in new:
             write_private(draft(folder.first_image), first_image(config))
-        settings = MoteSettings(survey.name, survey.protocol, *clock, config, survey.depths_m)
+        settings = MoteSettings(
+            survey.name, survey.protocol, *clock, config, survey.depths_m, eui64s.get(mote, "")
+        )
         write_settings(draft(folder.settings), settings)
 
 

@@ -25,6 +25,7 @@ from functools import partial
 from ipaddress import IPv4Address
 from typing import Protocol
 
+from frostline.device.eui64 import EUI64_BYTES, name_eui64, parse_eui64
 from frostline.errors import UserError
 from frostline.formats.survey import FRAME_BYTES
 
@@ -69,7 +70,7 @@ def radio_opener(spec: str, address: int) -> Callable[[], Radio]:
     kind, _, rest = spec.partition(":")
     if kind == "wpan" and 0 < len(rest.encode()) < _INTERFACE_NAME_BYTES:
         return partial(WpanRadio, rest, address)
-    network, _, port = rest.rpartition(":")
+    network, _, port = rest.partition("@")[0].rpartition(":")
     if kind == "udp" and port.isdecimal() and 0 < int(port) < 1 << 16:
         try:
             return partial(UdpRadio, str(IPv4Address(network or _LOOPBACK_BROADCAST)), int(port), address)
@@ -81,6 +82,21 @@ def radio_opener(spec: str, address: int) -> Callable[[], Radio]:
             " make a survey for it with `frostline survey new --radio coprocessor`"
         )
     raise UserError(f"the radio is {spec!r}; make it {_ALWAYS_ON_HELP}")
+
+
+def eui64_of(spec: str) -> str:
+    """Of a radio that `radio_opener` takes, even while it is down. UDP has only one that follows an @."""
+    kind, _, rest = spec.partition(":")
+    if kind == "udp":
+        return parse_eui64(rest.partition("@")[2], "--radio: ") if "@" in rest else ""
+    try:
+        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as link:
+            family, address = _HARDWARE_ADDRESS.unpack_from(_ask_interface(link, rest, _SIOCGIFHWADDR))
+    except OSError as error:
+        raise RadioDown(f"there is no interface {rest}; `iwpan dev` lists them") from error
+    if family != _ARPHRD_IEEE802154:
+        raise RadioDown(f"{rest} is no 802.15.4 interface; `iwpan dev` lists them")
+    return name_eui64(address)
 
 
 _LOOPBACK_BROADCAST = "127.255.255.255"
@@ -148,7 +164,7 @@ class UdpRadio:
         )
 
 
-# From the kernel's headers: net/af_ieee802154.h, linux/sockios.h and linux/if.h.
+# From the kernel's headers: net/af_ieee802154.h, linux/sockios.h, linux/if.h and linux/if_arp.h.
 _AF_IEEE802154 = 36
 _SOL_IEEE802154 = 0
 _WPAN_WANTACK = 0
@@ -156,6 +172,9 @@ _SHORT_ADDRESSING = 2
 _SOCKET_ADDRESS = struct.Struct("HxxiHH6xxx")  # family, kind of address, PAN, short address
 _SIOCGIFFLAGS = 0x8913
 _SIOCGIFADDR = 0x8915
+_SIOCGIFHWADDR = 0x8927
+_HARDWARE_ADDRESS = struct.Struct(f"H{EUI64_BYTES}s")
+_ARPHRD_IEEE802154 = 804
 _IFF_UP = 1
 _INTERFACE_NAME_BYTES = 16
 _IFREQ_BYTES = 40

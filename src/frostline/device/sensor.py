@@ -26,7 +26,6 @@ Fate = Literal["pending", "sealed", "expired", "unknown"]
 _REPLY_WITHIN_S = 60.0
 _POLL_S = 0.5
 GRACE_S = 2.0  # for a reply, however little of a timeout is left
-_STILL_FRESH_S = 20.0  # a daemon that was held up cannot tell that a request is new, but its sensor can
 
 
 class NotAccepted(UserError):
@@ -55,11 +54,7 @@ class Sensor:
         The drone is told of a refusal, unless the caller `will_retry` until the reading is taken.
         """
         request = {"do": "submit", "payload": payload.hex(), "uptime_s": uptime_s(), "will_retry": will_retry}
-        began_s = time.time()
         reply = self._ask(request, timeout_s)
-        while reply.get("held_up") and 0 <= time.time() - began_s < _STILL_FRESH_S:
-            time.sleep(_POLL_S)
-            reply = self._ask(request, timeout_s)
         if "refused" in reply:
             raise NotAccepted(f"the mote refused the reading: {reply['refused']}")
         return str(reply["reading"])

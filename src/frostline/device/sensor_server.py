@@ -7,6 +7,7 @@ import socket
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +22,9 @@ _REQUEST_BYTES_MAX = 1_024
 _NO_LINE = {"error": f"a request is one line of up to {_REQUEST_BYTES_MAX} bytes, with its newline"}
 _OWNER_AND_GROUP = 0o660
 _LOOK_EVERY_REAL_S = 10.0
-_WAIT_REAL_S_MAX = 50.0  # a reading's time must be right to a minute
+_WAIT_S_MAX = 50.0  # a reading's time must be right to a minute
+_BUSY_REAL_S = 1.0  # a daemon may be so busy in the ordinary way, so no bench refuses a reading for less
+_LOOKS_PER_WAIT = 5
 
 
 def listen_at(path: Path) -> socket.socket:
@@ -52,10 +55,15 @@ def listen_at(path: Path) -> socket.socket:
 class SensorServer:
     """Reads one request from each connection, and replies with what `answer` makes of it."""
 
-    def __init__(self, host: Host[Any], listener: socket.socket, answer: Answer, listening_s: float) -> None:
+    def __init__(
+        self, host: Host[Any], listener: socket.socket, answer: Answer, listening_s: float, speed: float = 1.0
+    ) -> None:
         self._host = host
         self._listener = listener
         self._answer = answer
+        self._speed = speed
+        self._wait_real_s_max = max(_WAIT_S_MAX / speed, _BUSY_REAL_S)
+        self._continued_s = -inf  # when this process last went on after it was stopped
         self._received: dict[socket.socket, bytes] = {}
         self._read_s: dict[socket.socket, float] = {}  # when the last part of an unended request came
         # Nothing tells when a request was written, but it was after its socket was last found idle.
@@ -64,17 +72,21 @@ class SensorServer:
         host.watch(listener.fileno(), self._accept)
         host.later(0, self._look)
 
-    def is_request_stale(self) -> bool:
-        """Whether the request in hand may have waited too long for its reading to be dated now."""
-        return uptime_s() - self._request_s > _WAIT_REAL_S_MAX
+    def note_continued(self) -> None:
+        """For SIGCONT, which tells of a pause however short."""
+        self._continued_s = uptime_s()
 
-    def waited_real_s(self, told_uptime_s: object) -> float:
-        """Of the request in hand, if it says when it was made, and that can be so."""
-        waited_s = uptime_s() - told_uptime_s if isinstance(told_uptime_s, float) else 0.0
-        return waited_s if 0 < waited_s <= _WAIT_REAL_S_MAX else 0.0
+    def waited_real_s(self, told_uptime_s: object) -> float | None:
+        """Of the request in hand, which may say when it was made. None if it cannot be dated."""
+        waited_s = uptime_s() - told_uptime_s if isinstance(told_uptime_s, float) else inf
+        if 0 <= waited_s <= _WAIT_S_MAX:
+            return waited_s
+        was_stopped = self._continued_s > self._request_s
+        most_s = _WAIT_S_MAX / self._speed if was_stopped else self._wait_real_s_max
+        return 0.0 if uptime_s() - self._request_s <= most_s else None
 
     def _look(self) -> None:
-        self._host.later(_LOOK_EVERY_REAL_S, self._look)
+        self._host.later(min(_LOOK_EVERY_REAL_S, self._wait_real_s_max / _LOOKS_PER_WAIT), self._look)
         now_s = uptime_s()
         ready = select.select(self._idle_s, (), (), 0)[0]
         self._idle_s |= {one: now_s for one in self._idle_s if one not in ready}

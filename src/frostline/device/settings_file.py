@@ -28,6 +28,7 @@ class MoteSettings:
     clock_speed: float
     config: MoteConfig
     depths_m: tuple[float, ...] = ()  # only for its sensor to ask: to a mote a payload is just bytes
+    eui64: str = ""  # of the radio that its id is bound to, if any (binding.py)
 
     @property
     def clock(self) -> SurveyClock:

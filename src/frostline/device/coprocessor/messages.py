@@ -17,8 +17,9 @@ from frostline.device.coprocessor.orders import (
     OutcomeFields,
     Tick,
 )
+from frostline.device.eui64 import EUI64_BYTES
 
-VERSION = 2
+VERSION = 3
 
 # A radio that has heard the drone is *alert*: it samples often, so that a short train reaches it.
 ALERT_S = 30.0  # after the drone's last wake-up frame. A drone that is silent for longer calls again
@@ -77,6 +78,9 @@ class Report(Fields, frozen=True, tag=4):
     outcome: OutcomeFields | None
     visit_frame: VisitFrame | None
     wants_credit: bool = False
+    eui64: Annotated[bytes, Meta(min_length=EUI64_BYTES, max_length=EUI64_BYTES)] | None = (
+        None  # in the first
+    )
 
 
 class NoSession(Fields, frozen=True, tag=5):

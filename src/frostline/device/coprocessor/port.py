@@ -23,6 +23,7 @@ from frostline.device.coprocessor.line import Line
 from frostline.device.coprocessor.messages import Burst, Report
 from frostline.device.coprocessor.orders import NumberedOrders
 from frostline.device.coprocessor.session import Session
+from frostline.device.eui64 import name_eui64
 from frostline.device.files import jot, jotted
 from frostline.device.host import Host
 from frostline.device.radio import DRONE, RadioDown
@@ -40,7 +41,10 @@ _RATE_MIN = 1 - 500e-6  # of the co-processor's clock, by the system's
 
 
 class CoprocessorPort:
-    """Implements `HardwareClock`. Make it, boot the mote by its time, and then `attach` it."""
+    """Implements `HardwareClock`. Make it, boot the mote by its time, and then `attach` it.
+
+    `check_eui64` is told that of each session's radio, before the mote hears anything of it, and may raise.
+    """
 
     def __init__(
         self,
@@ -48,10 +52,12 @@ class CoprocessorPort:
         address: int,
         system_clock: SurveyClock,
         lead_path: Path | None = None,
+        check_eui64: Callable[[str], object] = bool,
     ) -> None:
         self.trouble = ""  # why it is down, if it is
         self._open_line = open_line
         self._address = address
+        self._check_eui64 = check_eui64
         self._host: Host[Mote] | None = None
         self._session: Session | None = None
         self._orders = NumberedOrders()
@@ -159,8 +165,9 @@ class CoprocessorPort:
         return max(at_s - self.now_s(), 0.0) / self._speed if self.trouble else inf
 
     def _begin_turn(self, report: Report) -> None:
+        if is_new_clock := report.serial == 1:
+            self._check_eui64(name_eui64(report.eui64 or b""))
         self._clock_s = report.tick / TICKS_PER_S
-        is_new_clock = report.serial == 1
         if is_new_clock and self._session:
             self._may_be_behind |= self._session.may_have_set_it_behind(self.reckoned_s(), self._speed)
             self._has_stepped |= self._clock_s > self.reckoned_s() + _LEAD_S_MAX

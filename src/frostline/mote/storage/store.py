@@ -130,7 +130,7 @@ class Store(LogIndex):
         self._outdated = NEVER  # the newest round that is, on a neighbour's word
         self._outdated_until_a_visit = NEVER  # likewise by the last flight's clock, which may prove wrong
         resumed_s = self.booted_s - state.monotonic_s
-        self._down_s = hardware_s - to_signed(state.hardware_s) - resumed_s  # which ages leave out
+        self.down_s = hardware_s - to_signed(state.hardware_s) - resumed_s  # which ages leave out
         self._finish_boot()
 
     def _may_have_lost_data(self, former: StateRecord) -> bool:
@@ -609,7 +609,7 @@ class Store(LogIndex):
         """
         index = self.rounds.get(name)
         if self.state and index and not index.is_copy:
-            down_s = self._down_s if index.created <= self.booted_s else 0
+            down_s = self.down_s if index.created <= self.booted_s else 0
             by_clock = int(self.clock.monotonic_s + down_s - self.retention.period_s)
             self._outdated = max(self._outdated, min(index.created, by_clock))
 

@@ -40,7 +40,14 @@ class Session:
     """From a `Hello` until the next, or until the line is cut or an order is impossible."""
 
     def __init__(
-        self, line: Line, hello: Hello, radios: Radios, visits: Visits, latency_s: float, s_per_byte: float
+        self,
+        line: Line,
+        hello: Hello,
+        radios: Radios,
+        visits: Visits,
+        latency_s: float,
+        s_per_byte: float,
+        eui64: bytes,
     ) -> None:
         self.number = hello.session
         self.address = hello.address
@@ -49,6 +56,7 @@ class Session:
         self.reported_real_s = 0.0  # when that first went
         self._repeat_real_s = 0.0
         self._line = line
+        self._eui64 = eui64
         self._radios = radios
         self._queue = radios.queue
         self._visits = visits
@@ -110,7 +118,10 @@ class Session:
         self._serial += 1
         frame = self._frames.popleft() if self._frames else None
         wants_credit = self.address != DRONE and self._visits.is_low(self.address)
-        self.unanswered = Report(self.number, self._serial, self._tick(), self._outcome, frame, wants_credit)
+        eui64 = self._eui64 if self._serial == 1 else None
+        self.unanswered = Report(
+            self.number, self._serial, self._tick(), self._outcome, frame, wants_credit, eui64
+        )
         self._outcome, self._is_asked, self._is_hosts_turn = None, False, True
         self.reported_real_s = self._repeat_real_s = time.monotonic()
         self.repeat_if_due(self.reported_real_s)

@@ -38,6 +38,7 @@ class BenchSettings(NamedTuple):
     latency_s: float  # of the radios' time, that a host takes over a report
     patience_real_s: float = 3.0  # less than a host's with its co-processor, which may be waiting meanwhile
     s_per_byte: float = 0.0  # of each line
+    batch: int = 1  # of radios. An EUI-64 is this and then the radio's address, in four bytes each
 
 
 class Server:
@@ -137,8 +138,15 @@ class Server:
             )
         else:
             self.radios.set_clock_once(address, hello.tick / TICKS_PER_S - self._clock.now_s())
+            eui64 = self._settings.batch.to_bytes(4) + address.to_bytes(4)
             session = Session(
-                line, hello, self.radios, self._visits, self._settings.latency_s, self._settings.s_per_byte
+                line,
+                hello,
+                self.radios,
+                self._visits,
+                self._settings.latency_s,
+                self._settings.s_per_byte,
+                eui64,
             )
             self._sessions[line] = self._by_address[address] = session
 

@@ -1,0 +1,27 @@
+"""A radio's EUI-64: the eight bytes of its extended address in IEEE 802.15.4, written as `ip link` does."""
+
+from frostline.errors import UserError
+
+EUI64_BYTES = 8
+_LOCAL_OR_GROUP = 0x03  # bits of the first byte
+
+
+def name_eui64(raw: bytes) -> str:
+    return raw.hex(":")
+
+
+def parse_eui64(text: str, where: str = "") -> str:
+    """From 16 hex digits, with colons, hyphens or spaces between the bytes, or with none."""
+    try:
+        raw = bytes.fromhex(text.replace(":", " ").replace("-", " "))
+    except ValueError:
+        raw = b""
+    if len(raw) != EUI64_BYTES:
+        raise UserError(f"{where}{text!r:.40} is no EUI-64; give eight bytes, as in 00:12:4b:00:01:02:03:04")
+    return name_eui64(raw)
+
+
+def is_from_a_maker(eui64: str) -> bool:
+    """Linux gives a radio that has none a random address at each boot, which it marks as local."""
+    raw = bytes.fromhex(eui64.replace(":", ""))
+    return any(raw) and not raw[0] & _LOCAL_OR_GROUP
