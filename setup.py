@@ -23,7 +23,9 @@ PACKAGE = Path("src/frostline")
 HOT_MODULES = (
     "formats/cc2420.py",
     "formats/csl.py",
+    "formats/link_hint.py",
     "formats/packing.py",
+    "formats/value.py",
     "mote/**/*.py",
     "rivals/**/*.py",
     "thin/*.py",

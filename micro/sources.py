@@ -11,7 +11,7 @@ from tempfile import TemporaryDirectory
 HERE = Path(__file__).parent
 LIBRARY = HERE / "lib"
 PACKAGE = HERE.parent / "src" / "frostline"
-REPLACED = "coding/primitives.py"  # by its twin in the library
+REPLACED = {"coding/primitives.py", "formats/ordering.py"}  # by their twins in the library
 _MPY_CROSS = Path(sys.executable).with_name("mpy-cross")
 _BUILT_IN = {"array", "heapq", "math", "struct"}
 
@@ -24,7 +24,7 @@ def needed() -> list[str]:
     """As paths within the package."""
     paths = [path for part in ("coding", "formats", "mote") for path in (PACKAGE / part).rglob("*.py")]
     names = {str(path.relative_to(PACKAGE)) for path in paths}
-    return sorted(names - {REPLACED, *listed("host_only.txt")})
+    return sorted(names - {*REPLACED, *listed("host_only.txt")})
 
 
 def rewritten() -> list[str]:
@@ -33,10 +33,10 @@ def rewritten() -> list[str]:
 
 def importable() -> list[str]:
     """The rewritten files that import no waiting one, however indirectly."""
-    ready = {REPLACED, *rewritten()}
-    while blocked := {name for name in ready - {REPLACED} if not own_imports(name) <= ready}:
+    ready = {*REPLACED, *rewritten()}
+    while blocked := {name for name in ready - REPLACED if not own_imports(name) <= ready}:
         ready -= blocked
-    return sorted(ready - {REPLACED})
+    return sorted(ready - REPLACED)
 
 
 def module_of(name: str) -> str:
@@ -83,7 +83,7 @@ def _file_of(module: str, member: str) -> str:
 
 def _is_on_a_board(module: str, member: str) -> bool:
     if module.startswith("frostline."):
-        return _file_of(module, member) in {REPLACED, *_needed_once()}
+        return _file_of(module, member) in {*REPLACED, *_needed_once()}
     if module in _BUILT_IN:
         return (module, member) != ("struct", "Struct")
     stem = LIBRARY / module.replace(".", "/")

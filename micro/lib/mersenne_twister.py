@@ -1,6 +1,7 @@
 """MT19937, drawn from just as CPython's `random.Random` is, so that a seed gives the same numbers on both."""
 
 from array import array
+from math import cos, log, pi, sin, sqrt
 
 _WORDS = 624
 _WORD = 0xFFFF_FFFF
@@ -13,6 +14,7 @@ class Random:
             key.append(seed & _WORD)
         self._state = state = array("I", range(_WORDS))
         self._next = _WORDS
+        self._spare_gauss = None
         state[0] = 19_650_218
         for at in range(1, _WORDS):
             state[at] = (1_812_433_253 * (state[at - 1] ^ state[at - 1] >> 30) + at) & _WORD
@@ -30,12 +32,19 @@ class Random:
                 state[0] = state[at]
         state[0] = 0x8000_0000
 
+    def setstate(self, state: tuple) -> None:
+        _, words, self._spare_gauss = state
+        self._state, self._next = array("I", words[:_WORDS]), words[_WORDS]
+
     def _word(self) -> int:
         state = self._state
-        at = self._next % _WORDS
-        self._next = at + 1
-        joined = state[at] & 0x8000_0000 | state[(at + 1) % _WORDS] & 0x7FFF_FFFF
-        word = state[at] = state[(at + 397) % _WORDS] ^ joined >> 1 ^ (0x9908_B0DF if joined & 1 else 0)
+        if self._next == _WORDS:
+            self._next = 0
+            for at in range(_WORDS):
+                joined = state[at] & 0x8000_0000 | state[(at + 1) % _WORDS] & 0x7FFF_FFFF
+                state[at] = state[(at + 397) % _WORDS] ^ joined >> 1 ^ (0x9908_B0DF if joined & 1 else 0)
+        word = state[self._next]
+        self._next += 1
         word ^= word >> 11
         word ^= word << 7 & 0x9D2C_5680
         word ^= word << 15 & 0xEFC6_0000
@@ -55,6 +64,14 @@ class Random:
 
     def uniform(self, low: float, high: float) -> float:
         return low + (high - low) * self.random()
+
+    def gauss(self, mean: float, deviation: float) -> float:
+        draw, self._spare_gauss = self._spare_gauss, None
+        if draw is None:
+            angle = self.random() * (2 * pi)
+            radius = sqrt(-2 * log(1 - self.random()))
+            draw, self._spare_gauss = cos(angle) * radius, sin(angle) * radius
+        return mean + draw * deviation
 
     def randrange(self, start: int, stop: int | None = None) -> int:
         if stop is None:

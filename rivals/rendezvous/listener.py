@@ -3,7 +3,7 @@
 from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL
-from frostline.formats.frames import open_frame
+from frostline.formats.frames import HELLO_ALL, Hello, open_frame
 from frostline.mote.link.layer import LinkContext, Steps
 from frostline.mote.link.orders import (
     FOREVER,
@@ -187,6 +187,8 @@ class Listener(Caller):
             if is_header(result.frame):
                 heard += 1
             elif opened := open_frame(self.mesh_key, b"", peer.mote, result.frame):
-                self._neighbours.take_early_report(peer.mote, opened[0])
+                hello, _ = opened
+                if isinstance(hello, Hello):
+                    self._neighbours.take_early_report(peer.mote, hello.links, hello.flags & HELLO_ALL != 0)
         if link := self._neighbours.table.get(peer.mote):
             link.note_burst(min(heard, ANNOUNCEMENT_COPIES), ANNOUNCEMENT_COPIES)

@@ -14,7 +14,8 @@ from typing import Any
 from frostline.formats import csl
 from frostline.formats.cc2420 import DRONE_CALL_S, SAMPLE_S, TICKS_PER_S
 from frostline.formats.frames import KINDS, MAC_BYTES, Coded, Decision, pack_frame
-from frostline.formats.hint import Hint, LinkHint, RoundHint
+from frostline.formats.hint import Hint, RoundHint
+from frostline.formats.link_hint import LinkHint
 from frostline.formats.survey import FRAME_BYTES, FRAMES_PER_HOUR, HOUR_S, MOTES_MAX
 from frostline.mote.link.orders import LATE, Result
 from frostline.mote.link.timed_orders import (

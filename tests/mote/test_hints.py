@@ -8,7 +8,8 @@ import pytest
 
 from frostline.errors import Malformed
 from frostline.formats.frames import Decision, Outcome
-from frostline.formats.hint import Hint, LinkHint, RoundHint
+from frostline.formats.hint import Hint, RoundHint
+from frostline.formats.link_hint import LinkHint
 from frostline.formats.records import RECORDS, HintRecord
 from frostline.mote.events import RoundDecided, RoundEnded, RoundStarted, StartReason
 from frostline.mote.storage.log import FlashLog

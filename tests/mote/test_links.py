@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from frostline.formats.frames import HELLO_ALL, Ack, Hello, Join, Phase, Reject, TreeBeacon
+from frostline.formats.frames import Ack, Join, Phase, Reject, TreeBeacon
 from frostline.mote.link.estimator import LinkEstimator
 from frostline.mote.link.neighbours import NeighbourTable
 from tests.support.mote_host import MoteHost, blank
@@ -36,7 +36,7 @@ def test_a_report_is_believed_and_a_replayed_one_is_not() -> None:
     known(neighbours, 1, 0.5, 0.5)
     for sequence, percent in (81, 30), (20, 90):
         neighbours.note_frame(1, sequence)
-        neighbours.on_hello(1, blank(Hello, flags=HELLO_ALL, links=(0, percent)))
+        neighbours.take_report(1, (0, percent), lists_all=True)
     assert neighbours[1].prr_out == pytest.approx(0.3)
 
 

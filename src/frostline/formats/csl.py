@@ -5,12 +5,13 @@ sender's link clock at the frame's first byte, and a *level* says how often the 
 sender `is_unsteady` while its clock keeps jumping.
 """
 
-from typing import Final, NamedTuple
+from typing import Final
 
-from frostline.errors import Malformed
-from frostline.formats.frames import MAC_BYTES
+from frostline.formats.limits import FRAME_BYTES, MOTES_MAX, mac
+from frostline.formats.limits import FRAME_MAC_BYTES as MAC_BYTES
+from frostline.formats.malformed import Malformed
 from frostline.formats.packing import pack_integers, split_integers, unpack_integers
-from frostline.formats.survey import FRAME_BYTES, MOTES_MAX, mac
+from frostline.formats.value import Value
 
 # The top three bits of the first byte. No message begins so.
 _CALL: Final = 0x20
@@ -25,57 +26,111 @@ _ANYONE_AHEAD: Final = MOTES_MAX + 1
 _LEVEL: Final = 0x07
 _STAMP_BYTES: Final = 3
 _CALL_BYTES: Final = 6  # before the train and the messages
+_TRAIN_FIELDS: Final = 4
 _TRAIN_BYTES_MAX: Final = 9
 # The room in a call, of which each message takes a byte for its length
 MESSAGES_BYTES: Final = FRAME_BYTES - _CALL_BYTES - _TRAIN_BYTES_MAX - MAC_BYTES
 
 
-class Train(NamedTuple):
+class Train(Value):
     """So many frames begin `delay` ticks after the call that announces them, and last for `ticks`."""
 
-    frames: int
-    delay: int
-    ticks: int
-    reply_wait: int  # ticks more than usual until the callee may reply, for a line or for those who share it
+    def __init__(self, frames: int, delay: int, ticks: int, reply_wait: int) -> None:
+        self.frames = frames
+        self.delay = delay
+        self.ticks = ticks
+        # Ticks more than usual until the callee may reply, for a line or for those who share it
+        self.reply_wait = reply_wait
+
+    def fields(self) -> tuple[int, int, int, int]:
+        return self.frames, self.delay, self.ticks, self.reply_wait
 
 
-class Call(NamedTuple):
+class Call(Value):
     """It carries short messages and perhaps announces a train. A retransmission keeps its `sequence`."""
 
-    level: int
-    is_unsteady: bool
-    stamp: int
-    sequence: int
-    percent_in: int  # of the callee's frames that the caller hears; 0 if unknown
-    train: Train | None
-    messages: list[bytes]
+    def __init__(
+        self,
+        level: int,
+        is_unsteady: bool,
+        stamp: int,
+        sequence: int,
+        percent_in: int,
+        train: Train | None,
+        messages: list[bytes],
+    ) -> None:
+        self.level = level
+        self.is_unsteady = is_unsteady
+        self.stamp = stamp
+        self.sequence = sequence
+        self.percent_in = percent_in  # of the callee's frames that the caller hears; 0 if unknown
+        self.train = train
+        self.messages = messages
+
+    def fields(self) -> tuple[int, bool, int, int, int, Train | None, list[bytes]]:
+        return (
+            self.level,
+            self.is_unsteady,
+            self.stamp,
+            self.sequence,
+            self.percent_in,
+            self.train,
+            self.messages,
+        )
 
 
-class Ack(NamedTuple):
+class Ack(Value):
     """It is made before the call comes, so it has a stamp and a report only after a wake-up frame."""
 
-    level: int
-    is_unsteady: bool
-    stamp: int | None  # of the call
-    percent_in: int = 0
+    def __init__(self, level: int, is_unsteady: bool, stamp: int | None, percent_in: int = 0) -> None:
+        self.level = level
+        self.is_unsteady = is_unsteady
+        self.stamp = stamp  # of the call
+        self.percent_in = percent_in
+
+    def fields(self) -> tuple[int, bool, int | None, int]:
+        return self.level, self.is_unsteady, self.stamp, self.percent_in
 
 
-class Beacon(NamedTuple):
+class Beacon(Value):
     """One of a series for anyone. `session` is drawn at each boot. `links` is as in a `Hello`."""
 
-    is_search: bool
-    is_unsteady: bool
-    stamp: int
-    session: int
-    number: int
-    lists_all: bool
-    links: tuple[int, ...]
+    def __init__(
+        self,
+        is_search: bool,
+        is_unsteady: bool,
+        stamp: int,
+        session: int,
+        number: int,
+        lists_all: bool,
+        links: tuple[int, ...],
+    ) -> None:
+        self.is_search = is_search
+        self.is_unsteady = is_unsteady
+        self.stamp = stamp
+        self.session = session
+        self.number = number
+        self.lists_all = lists_all
+        self.links = links
+
+    def fields(self) -> tuple[bool, bool, int, int, int, bool, tuple[int, ...]]:
+        return (
+            self.is_search,
+            self.is_unsteady,
+            self.stamp,
+            self.session,
+            self.number,
+            self.lists_all,
+            self.links,
+        )
 
 
 def pack_call(key: bytes, sender: int, receiver: int, call: Call) -> bytes:
     first = _CALL | (_UNSTEADY if call.is_unsteady else 0) | (_FLAG if call.train else 0) | call.level
     body = bytes((first,)) + call.stamp.to_bytes(_STAMP_BYTES)
-    body += bytes((call.sequence, call.percent_in)) + (pack_integers(call.train) if call.train else b"")
+    body += bytes((call.sequence, call.percent_in)) + (
+        pack_integers(call.train.fields()) if call.train else b""
+    )
     for message in call.messages:
         body += bytes((len(message),)) + message
     return _signed(key, sender, receiver, body)
@@ -94,10 +149,10 @@ def read_call(frame: bytes) -> Call | None:
     train: Train | None = None
     if body[0] & _FLAG:
         try:
-            fields, rest = split_integers(rest, len(Train._fields))
+            fields, rest = split_integers(rest, _TRAIN_FIELDS)
         except Malformed:
             return None
-        if len(fields) < len(Train._fields):
+        if len(fields) < _TRAIN_FIELDS:
             return None
         train = Train(fields[0], fields[1], fields[2], fields[3])
     messages = []

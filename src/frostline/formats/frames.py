@@ -11,10 +11,11 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from frostline.errors import Malformed
+from frostline.formats.limits import FRAME_MAC_BYTES
 from frostline.formats.packing import Codec, pack_integers, split_integers
 from frostline.formats.survey import FRAME_BYTES, mac
 
-MAC_BYTES = 4
+MAC_BYTES = FRAME_MAC_BYTES
 CODED = 0x80  # with a batch number, the first byte of a codeword
 REPEATED = 0x40  # set there too by a helper that passes on the codeword of another (mote/round/detour.py)
 BATCH_BITS = 0x3F

@@ -7,6 +7,7 @@ from typing import NamedTuple, cast
 
 from frostline.errors import Malformed
 from frostline.formats.frames import Decision, in_groups
+from frostline.formats.link_hint import LINK_HINT_FIELDS, LinkHint
 from frostline.formats.records import HintRecord, to_signed, to_unsigned
 from frostline.formats.survey import MOTES_MAX
 
@@ -23,17 +24,6 @@ class RoundHint(NamedTuple):
     air_bytes: int  # the mote's load
 
 
-class LinkHint(NamedTuple):
-    """The estimate of one link."""
-
-    mote: int
-    frames: int  # on which `percent_in` rests
-    percent_in: int
-    percent_out: int  # 0 if the neighbour has not said
-    shared: int  # one more than the neighbours that the two have in common, or 0 if unknown
-    was_peer: int  # in the last tree
-
-
 class Hint(NamedTuple):
     """All the parts. The links come last, so that any number of them may be left out."""
 
@@ -45,7 +35,7 @@ class Hint(NamedTuple):
     def pack(self) -> HintRecord:
         signed = map(to_unsigned, (*self.time, *self.round))
         decision = cast(tuple[int, ...], self.decision[:_DECISION_FIELDS])
-        links = (field for link in self.links for field in link)
+        links = (field for link in self.links for field in link.fields())
         return HintRecord((*signed, *decision, *links))
 
     @classmethod
@@ -55,7 +45,7 @@ class Hint(NamedTuple):
         links_at = decision_at + _DECISION_FIELDS
         if len(fields) < links_at:
             raise Malformed("a hint that ends early")
-        links = [LinkHint._make(link) for link in in_groups(fields[links_at:], len(LinkHint._fields))]
+        links = [LinkHint(*link) for link in in_groups(fields[links_at:], LINK_HINT_FIELDS)]
         if any(link.mote >= MOTES_MAX for link in links):
             raise Malformed("no mote has such an id")
         return cls(

@@ -4,6 +4,7 @@ from frostline.coding.primitives import blake2s
 
 PAYLOAD_BYTES = 64
 FRAME_BYTES = 116
+FRAME_MAC_BYTES = 4
 FLASH_BYTES = 262_144  # unless a survey gives its motes a multiple of it
 FLASH_BYTES_MAX = 64 * FLASH_BYTES
 BLOCK_BYTES = 4_096

@@ -7,9 +7,9 @@ cost one byte each. The last field may instead be raw bytes or a tuple of intege
 from collections.abc import Sequence
 from typing import Any, Generic, TypeVar
 
-from frostline.errors import Malformed
+from frostline.formats.malformed import Malformed
 
-Item = TypeVar("Item", bound=tuple[Any, ...])
+Item = TypeVar("Item", bound="tuple[Any, ...]")
 
 _BITS_MAX = 49
 
@@ -56,13 +56,13 @@ class Codec(Generic[Item]):
     """Packs the given kinds of named tuple. The first byte is the kind's place in that list."""
 
     def __init__(self, kinds: Sequence[type[Item]]) -> None:
-        self._layouts = [(kind, *_layout(kind)) for kind in kinds]
+        self._layouts = [_layout(kind) for kind in kinds]
         self._numbers = {kind: number for number, kind in enumerate(kinds)}
 
     def pack(self, item: Item) -> bytes:
         number = self._numbers[type(item)]
         _, integers, tail = self._layouts[number]
-        head = pack_integers((number, *item[:integers]))
+        head = pack_integers((number,) + item[:integers])
         if tail is None:
             return head
         return head + (bytes(item[-1]) if tail is bytes else pack_integers(item[-1]))
@@ -83,6 +83,6 @@ class Codec(Generic[Item]):
         return tuple.__new__(kind, fields)  # what `kind(*fields)` comes to
 
 
-def _layout(kind: type) -> tuple[int, object]:
+def _layout(kind: type[Item]) -> tuple[type[Item], int, object]:
     *others, last = kind.__annotations__.values()
-    return (len(others) + 1, None) if last is int else (len(others), last)
+    return (kind, len(others) + 1, None) if last is int else (kind, len(others), last)

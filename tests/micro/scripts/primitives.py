@@ -4,7 +4,7 @@ for seed in 0, 1, 2**32, 3**100:
     rng = Random(seed)
     for size in range(200):
         print(rng.getrandbits(size), rng.randrange(size + 1), rng.randrange(-size, 1 << size))
-        print(int(rng.random() * 2**53), int(rng.uniform(-3, size) * 2**60))
+        print(int(rng.random() * 2**53), int(rng.uniform(-3, size) * 2**60), int(rng.gauss(1, size) * 2**60))
         message, key = rng.randbytes(size), rng.randbytes(size % 33)
         digest = blake2s(message, key=key, person=key[: size % 9], digest_size=size % 32 + 1)
         longer = digest.copy()

@@ -23,20 +23,20 @@ from frostline.mote.link.neighbours import NEIGHBOURS_MAX, NeighbourTable
 from frostline.mote.link.orders import ticks
 from frostline.mote.link.timed_orders import ACK_BYTES_MAX
 from frostline.mote.link_layers.csl.timing import CYCLE, STANDBY
-from tests.support.mote_host import blank
 
 KEY, NEXT_KEY = bytes(16), bytes(range(16))
 SENDER, RECEIVER = MOTES_MAX - 1, 3
 
 
 def call_with(**fields: object) -> Call:
-    return Call(**dict.fromkeys(Call._fields, 0) | {"train": None, "messages": []} | fields)
+    zeros = dict.fromkeys(("level", "is_unsteady", "stamp", "sequence", "percent_in"), 0)
+    return Call(**zeros | {"train": None, "messages": []} | fields)
 
 
 LONGEST_TRAIN = Train(56, ticks(7), ticks(0.25), ticks(7))
 CALL = call_with(level=STANDBY, stamp=CYCLE - 1, sequence=255, train=LONGEST_TRAIN, messages=[b"a", b"bc"])
 ACK = Ack(3, True, CYCLE - 1)
-BEACON = blank(Beacon, is_search=True, stamp=CYCLE - 1, session=255, number=33, links=(MOTES_MAX - 2, 100))
+BEACON = Beacon(True, False, CYCLE - 1, session=255, number=33, lists_all=False, links=(MOTES_MAX - 2, 100))
 FRAMES = {
     "call": pack_call(KEY, SENDER, RECEIVER, CALL),
     "ack": pack_ack(KEY, SENDER, ACK),
@@ -91,4 +91,4 @@ def test_the_longest_of_each_fits_the_radio(rng: random.Random) -> None:
     for mote in range(MOTES_MAX - 1 - NEIGHBOURS_MAX, MOTES_MAX - 1):
         table.meet(mote).note_beacons(90, 90)
     links, _ = table.links_to_tell()
-    assert len(pack_beacon(KEY, SENDER, BEACON._replace(links=links), NEXT_KEY)) <= FRAME_BYTES
+    assert len(pack_beacon(KEY, SENDER, Beacon(*BEACON.fields()[:-1], links), NEXT_KEY)) <= FRAME_BYTES

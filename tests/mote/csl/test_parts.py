@@ -6,7 +6,7 @@ import pytest
 
 from frostline.formats.cc2420 import ON_S_PER_HOUR, TICKS_PER_S
 from frostline.formats.csl import MESSAGES_BYTES, Beacon, pack_beacon
-from frostline.formats.hint import LinkHint
+from frostline.formats.link_hint import LinkHint
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.mote.link.mac import Parcel
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX, NeighbourTable

@@ -6,10 +6,9 @@ While the flash takes no reservation, the budget counts as spent.
 answer what may be the drone or a recording of it (mote/visit.py), and have a few kept for them.
 """
 
-from collections import deque
 from math import ceil
 
-from frostline.formats.survey import FRAMES_PER_HOUR
+from frostline.formats.limits import FRAMES_PER_HOUR
 from frostline.mote.events import BudgetExhausted, Telemetry
 from frostline.mote.link.token_bucket import TokenBucket
 from frostline.mote.storage.flash import succeeds
@@ -53,7 +52,7 @@ class TxBudget:
         self._sent = 0  # since the boot
         self._unsaved_from: int | None = None  # `_sent`, when the flash ceased to take the count
         self._reserved = 0  # `_sent` may reach this before flash must be told
-        self._slots: deque[list[int]] = deque()  # [slot, frames]
+        self._slots: list[list[int]] = []  # [slot, frames]
         self._spent = 0
         self._joins_repaid_s = 0.0  # in monotonic time
         self._unproven = TokenBucket(_UNPROVEN_AT_ONCE, 1 / _UNPROVEN_EVERY_S)
@@ -76,7 +75,7 @@ class TxBudget:
             self._add(self._slot, min(ahead, _RESERVED_MAX, self.frames_left()))
         is_impossible = self.spent() > FRAMES_PER_HOUR  # and would keep the mote from answering the drone
         if is_impossible:
-            self._slots, self._spent = deque(), 0
+            self._slots, self._spent = [], 0
         # The newest count may be gone, or may never have been written.
         if is_impossible or store.has_stale_state or not (store.is_first_boot or succeeds(store.save_state)):
             self._add(self._slot, max(_BUDGET - self.spent(), 0))
@@ -87,7 +86,7 @@ class TxBudget:
         slots = ceil((seconds - self._overpaid_s) / _SLOT_S)
         self._overpaid_s += slots * _SLOT_S - seconds
         if slots and self.spent():
-            counted, self._slots, self._spent = self._slots, deque(), 0
+            counted, self._slots, self._spent = self._slots, [], 0
             for slot, frames in counted:
                 self._add(min(slot + slots, self._slot), frames)
             self._save()
@@ -96,7 +95,7 @@ class TxBudget:
         """The frames that count against the budget now."""
         oldest = self._clock.monotonic_s // _SLOT_S - _SLOTS
         while self._slots and self._slots[0][0] <= oldest:
-            self._spent -= self._slots.popleft()[1]
+            self._spent -= self._slots.pop(0)[1]
         if self._unsaved_from is None:
             return self._spent
         return max(self._spent, _BUDGET + min(max(self._sent - self._unsaved_from, 0), self._spent))
@@ -209,7 +208,7 @@ class TxBudget:
         counts = [0] * (_SLOTS // _SLOTS_SAVED_AS_ONE + 2)
         for slot, frames in self._slots:
             counts[min(newest - slot // _SLOTS_SAVED_AS_ONE, len(counts) - 1)] += frames
-        self._store.frames = (ahead, newest, *counts)
+        self._store.frames = (ahead, newest) + tuple(counts)
         if succeeds(self._store.save_state):
             self._unsaved_from = None
         elif self._unsaved_from is None:

@@ -1,7 +1,6 @@
 """Neighbour discovery: the Hellos by which motes find each other and tell how well they hear each other."""
 
-from random import Random
-
+from frostline.coding.primitives import Random
 from frostline.formats.frames import HELLO_ALL, HELLO_NEW, Hello
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.storage.roster import RosterStore
@@ -80,6 +79,6 @@ class Discovery:
             self._flags = 0
 
     def on_hello(self, sender: int, hello: Hello) -> None:
-        self._radio.neighbours.on_hello(sender, hello)
+        self._radio.neighbours.take_report(sender, hello.links, hello.flags & HELLO_ALL != 0)
         if hello.flags & HELLO_NEW:
             self.say_hello(_HELLOS_FOR_NEWCOMER)

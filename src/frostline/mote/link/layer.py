@@ -6,14 +6,12 @@ and rivals/.
 """
 
 from collections.abc import Callable, Collection, Generator, Sequence
-from random import Random
-from typing import ClassVar, Final, NamedTuple
+from typing import ClassVar, Final
 
 from frostline.formats.cc2420 import BYTE_S, TICKS_PER_S
 from frostline.formats.frames import open_frame
-from frostline.formats.survey import FRAMES_PER_HOUR, MoteConfig
-from frostline.mote.link.budget import TxBudget
-from frostline.mote.link.neighbours import NeighbourTable
+from frostline.formats.limits import FRAMES_PER_HOUR
+from frostline.mote.link.context import LinkContext as LinkContext
 from frostline.mote.link.orders import FOREVER, NOTHING, Listen, Order, Result, Send, Sleep
 
 Deliver = Callable[[int, bytes], None]  # takes a sender and its frame, and may send frames in reply
@@ -21,18 +19,6 @@ Steps = Generator[Order, Result, None]
 
 EVERYONE: Final[tuple[int, ...]] = ()  # as the neighbours whom a frame is for
 _OVERRUN: Final = 2 * TICKS_PER_S  # more than any order's frames take
-
-
-class LinkContext(NamedTuple):
-    """What a link layer may use of its mote."""
-
-    config: MoteConfig
-    rng: Random
-    budget: TxBudget
-    neighbours: NeighbourTable
-    is_first_boot: bool
-    is_member: Callable[[int], bool]  # of the roster
-    members: Callable[[], int]  # how many there are, with any that were added since this mote was deployed
 
 
 def _ignore(neighbour: int) -> None:

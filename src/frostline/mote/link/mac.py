@@ -5,17 +5,33 @@ mote.
 """
 
 from collections.abc import Sequence
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 
-class Parcel(NamedTuple):
+class Parcel:
     """A frame to be sent. The MAC compares `kind`s, and knows nothing else of them."""
 
-    frame: bytes
-    kind: type
-    is_bulk: bool = False  # one of many, of which any may be lost: it is sent once, and not acknowledged
-    is_relayed: bool = False  # the mote keeps it nowhere else
-    replaces: bool = False  # any other of its kind that still waits
+    def __init__(
+        self,
+        frame: bytes,
+        kind: type,
+        is_bulk: bool = False,
+        is_relayed: bool = False,
+        replaces: bool = False,
+    ) -> None:
+        self.frame = frame
+        self.kind = kind
+        self.is_bulk = is_bulk  # one of many, of which any may be lost: it is sent once, and not acknowledged
+        self.is_relayed = is_relayed  # the mote keeps it nowhere else
+        self.replaces = replaces  # any other of its kind that still waits
+
+    def __eq__(self, other: object) -> bool:
+        return (
+            isinstance(other, Parcel)
+            and self.frame == other.frame
+            and (self.kind, self.is_bulk, self.is_relayed, self.replaces)
+            == (other.kind, other.is_bulk, other.is_relayed, other.replaces)
+        )
 
 
 class Mac(Protocol):

@@ -3,8 +3,8 @@
 from collections.abc import Collection, Sequence
 from math import log, sqrt
 
-from frostline.formats.frames import HELLO_ALL, Hello, Message, in_groups
-from frostline.formats.hint import LinkHint
+from frostline.formats.link_hint import LinkHint
+from frostline.formats.ordering import dict_in_order, stably_sorted
 from frostline.mote.link.estimator import DEAF, GONE_HOURS, LinkEstimator
 from frostline.mote.link.retransmit import RetryPolicy
 from frostline.mote.time.timers import STEP_S
@@ -51,12 +51,17 @@ def percent(prr: float) -> int:
     return max(round(100 * prr), 1)
 
 
+def _listed(links: Sequence[int]) -> dict[int, int]:
+    """The percentage by mote, of what `links_to_tell` gave a neighbour."""
+    return {links[at]: links[at + 1] for at in range(0, len(links) - 1, 2)}
+
+
 class NeighbourTable:
     """A table of links. They are judged against this mote's better ones: where all are poor, none is grey."""
 
     def __init__(self, mote: int) -> None:
         self.capacity = NEIGHBOURS_MAX
-        self.table: dict[int, LinkEstimator] = {}
+        self.table: dict[int, LinkEstimator] = dict_in_order()
         self.typical_prr = _TYPICAL_MAX
         self.faded_hours = 0  # for which it still remembers that a link has faded
         self.are_fading = False  # as the latest round has it
@@ -122,7 +127,7 @@ class NeighbourTable:
         """The links to these peers in the tree, and then the others that are worth keeping, best first."""
         worthy = [mote for mote in self.table if mote in peers or self[mote].prr_in >= _WORTH_TELLING]
         hints = []
-        for mote in sorted(worthy, key=lambda mote: (mote not in peers, -self[mote].prr_min)):
+        for mote in stably_sorted(worthy, lambda mote: (mote not in peers, -self[mote].prr_min)):
             link = self.table[mote]
             prrs = percent(link.prr_in), round(100 * link.reported)
             hints.append(LinkHint(mote, round(link.sent), *prrs, link.shared + 1, int(mote in peers)))
@@ -137,26 +142,26 @@ class NeighbourTable:
 
     # Reports
 
-    def on_hello(self, sender: int, hello: Hello) -> None:
+    def take_report(self, sender: int, links: Sequence[int], lists_all: bool) -> None:
         link = self.table.get(sender)
         if link and link.is_in_step:
-            heard = {pair[0]: pair[1] for pair in in_groups(hello.links, 2)}.get(self._mote)
-            if heard is not None or hello.flags & HELLO_ALL:
+            heard = _listed(links).get(self._mote)
+            if heard is not None or lists_all:
                 link.take_report(heard / 100 if heard else DEAF)
 
-    def take_early_report(self, sender: int, hello: Message) -> None:
+    def take_early_report(self, sender: int, links: Sequence[int], lists_all: bool) -> None:
         """It rests on a few bursts, so a mote that it leaves out may only have been unlucky."""
         link = self.table.get(sender)
-        if link and isinstance(hello, Hello):
-            listed = {pair[0]: pair[1] for pair in in_groups(hello.links, 2)}
+        if link:
+            listed = _listed(links)
             link.shared = sum(prr >= 100 * _PROMISED and mote in self.table for mote, prr in listed.items())
             heard = listed.get(self._mote)
-            if heard or hello.flags & HELLO_ALL:
+            if heard or lists_all:
                 link.take_report(heard / 100 if heard else _UNLUCKY)
 
     def links_to_tell(self) -> tuple[tuple[int, ...], bool]:
         """The links whose news is greatest, for a Hello, and whether that is all that are worth telling."""
-        by_news = sorted(self.table.items(), key=lambda item: -abs(item[1].prr_in - item[1].told))
+        by_news = stably_sorted(self.table.items(), lambda item: -abs(item[1].prr_in - item[1].told))
         worthy = [(mote, link) for mote, link in by_news if max(link.prr_in, link.told) >= _WORTH_TELLING]
         links: list[int] = []
         for mote, link in worthy[:_LINKS_PER_HELLO]:
@@ -189,7 +194,7 @@ class NeighbourTable:
         links = [prr for prr in links if 2 * prr >= links[0]]
         better = links[: len(links) // 2 + 1]
         self.typical_prr = min(max(sum(better) / max(len(better), 1), _TYPICAL_MIN), _TYPICAL_MAX)
-        once = sorted(self.table.values(), key=lambda link: -link.best)[:_LINKS_FOR_A_TREND]
+        once = stably_sorted(self.table.values(), lambda link: -link.best)[:_LINKS_FOR_A_TREND]
         has_fallen = 2 * sum(link.has_fallen for link in once) > len(once)
         self._former_prr = min(once[-1].best, _TYPICAL_MAX) if has_fallen else 0.0
 
@@ -234,7 +239,7 @@ class NeighbourTable:
 
     def best(self, count: int) -> list[int]:
         """Of those that have been heard lately, if there are enough."""
-        return sorted(self.table, key=lambda mote: (not self[mote].frames, self.link_cost(mote)))[:count]
+        return stably_sorted(self.table, lambda mote: (not self[mote].frames, self.link_cost(mote)))[:count]
 
     def link_cost(self, mote: int) -> float:
         """What this link costs beyond a typical one, in hops. It is like ETX, but weighs the way in more.

@@ -1,27 +1,35 @@
 """Sending something again and again until it is answered."""
 
-from typing import NamedTuple
-
+from frostline.formats.value import Value
 from frostline.mote.time.timers import STEP_S, Action, Timers
 
 _SLOW_TRIES = 45
 
 
-class RetryPolicy(NamedTuple):
+class RetryPolicy(Value):
     """How many times to send, and how long to wait for an answer."""
 
-    tries: int
-    first_wait_s: float = STEP_S
-    slow_tries: int = 0  # the last of `tries`, which are far apart
-    slow_wait_s: float = 0.0
+    def __init__(
+        self, tries: int, first_wait_s: float = STEP_S, slow_tries: int = 0, slow_wait_s: float = 0.0
+    ) -> None:
+        self.tries = tries
+        self.first_wait_s = first_wait_s
+        self.slow_tries = slow_tries  # the last of `tries`, which are far apart
+        self.slow_wait_s = slow_wait_s
+
+    def fields(self) -> tuple[int, float, int, float]:
+        return self.tries, self.first_wait_s, self.slow_tries, self.slow_wait_s
 
     def short(self) -> "RetryPolicy":
         """For when there is somewhere else to turn."""
-        return self._replace(tries=self.tries * 2 // 5)
+        return RetryPolicy(self.tries * 2 // 5, self.first_wait_s, self.slow_tries, self.slow_wait_s)
 
     def no_faster_than(self, wait_s: float) -> "RetryPolicy":
         """For a neighbour that wakes only so often."""
-        return self._replace(first_wait_s=wait_s) if wait_s > self.first_wait_s else self
+        return RetryPolicy(self.tries, max(self.first_wait_s, wait_s), self.slow_tries, self.slow_wait_s)
+
+    def slower_by(self, wait_s: float) -> "RetryPolicy":
+        return RetryPolicy(self.tries, self.first_wait_s + wait_s, self.slow_tries, self.slow_wait_s)
 
     def outlasting(self, spell_s: float) -> "RetryPolicy":
         """For when the link may be dead for so long, and then come back."""
@@ -35,12 +43,13 @@ class RetryPolicy(NamedTuple):
         return self.first_wait_s + STEP_S * tries * 3 / max(quick_tries, 18)
 
 
-class _Attempt(NamedTuple):
+class _Attempt:
     """What is being sent."""
 
-    send: Action
-    policy: RetryPolicy
-    give_up: Action
+    def __init__(self, send: Action, policy: RetryPolicy, give_up: Action) -> None:
+        self.send = send
+        self.policy = policy
+        self.give_up = give_up
 
 
 class Retransmitter:

@@ -14,7 +14,7 @@ These are plain classes because the simulator makes millions of them.
 from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL
-from frostline.formats.survey import MOTES_MAX
+from frostline.formats.limits import MOTES_MAX
 from frostline.mote.link.orders import Order, Result, Sampling
 
 ANYONE: Final = MOTES_MAX  # as a frame's destination address

@@ -31,7 +31,7 @@ from frostline.mote.link_layers.csl.layer import Csl
 from frostline.mote.link_layers.csl.outbox import RELAYED_FRAMES_MAX
 from frostline.mote.link_layers.csl.timing import CYCLE, STANDBY_PERIOD
 
-_OF_A_ROUND: Final[frozenset[type]] = frozenset(kind for kind in (*KINDS, Coded) if is_of_a_round(kind))
+_OF_A_ROUND: Final[frozenset[type]] = frozenset(kind for kind in list(KINDS) + [Coded] if is_of_a_round(kind))
 _REPLACED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport, RoundQuery))  # by a newer one
 _IN_TRAINS: Final[frozenset[type]] = frozenset((Coded, Fragment, Copy))
 
@@ -107,7 +107,7 @@ class RoundLink(LinkLayer):
         station = self._station
         if station.clock.now >= self._hint_until:
             best = [link.mote for link in station.links.hints(self._tree_peers)]
-            self._hint = self.last_step(), *snapshot.take(station, best)
+            self._hint = (self.last_step(),) + snapshot.take(station, best)
             self._hint_until = station.clock.now + _HINT_S * TICKS_PER_S
         return self._hint
 
@@ -239,7 +239,7 @@ class RoundLink(LinkLayer):
             self.mac.note_connected(self._absent > 0)
         self.linger(0)
         self._hint_until = -inf
-        self._tree_peers = children if source is None else [source, *children]
+        self._tree_peers = children if source is None else [source] + list(children)
 
     def linger(self, seconds: float) -> None:
         self._sample(max(self._period_s, _LINGERING_S), max(seconds, _LINGER_S))

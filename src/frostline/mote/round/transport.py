@@ -49,7 +49,7 @@ class Convergecast:
         policy = tree.retry_policy(tree.parent)
         send = partial(tree.router.ask, lambda peers: message, [tree.parent])
         give_up = partial(tree.drop, tree.parent, DropReason.SILENT)
-        self._retransmitter.start(send, policy._replace(first_wait_s=policy.first_wait_s + slack_s), give_up)
+        self._retransmitter.start(send, policy.slower_by(slack_s), give_up)
 
 
 class Broadcast:
@@ -65,7 +65,7 @@ class Broadcast:
         self._message_for = message_for
         self._first = children
         self._unconfirmed = list(must_hear)
-        policy = max(map(self._tree.retry_policy, must_hear), default=RetryPolicy(1))
+        policy = max(map(self._tree.retry_policy, must_hear), key=RetryPolicy.fields, default=RetryPolicy(1))
         self._retransmitter.start(self._transmit, policy, self._give_up)
 
     def prepare(self, message_for: MessageFor) -> None:

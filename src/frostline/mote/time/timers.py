@@ -2,8 +2,11 @@
 
 from collections.abc import Callable
 from math import inf
+from typing import TYPE_CHECKING
 
-from frostline.mote.time.clock import Clock
+if TYPE_CHECKING:
+    from frostline.mote.time.clock import Clock
+
 
 Action = Callable[[], None]
 
@@ -22,7 +25,7 @@ class Timers:
 
     __slots__ = ("_clock", "_deadlines", "_parent", "next_s", "timeout_scale")
 
-    def __init__(self, clock: Clock, parent: "Timers | None" = None, timeout_scale: float = 1.0) -> None:
+    def __init__(self, clock: "Clock", parent: "Timers | None" = None, timeout_scale: float = 1.0) -> None:
         self.timeout_scale = timeout_scale
         self.next_s = inf  # never later than the first deadline
         self._clock = clock

@@ -5,8 +5,9 @@ If the sample's time is known to a few ticks, the call itself is put there. Othe
 """
 
 from math import ceil
-from typing import Final, NamedTuple
+from typing import Final
 
+from frostline.formats.value import Value
 from frostline.mote.link.orders import SAMPLE_TICKS
 from frostline.mote.link.timed_orders import WAKE_UP_TICKS
 from frostline.mote.link_layers.csl.clock_model import ClockModel
@@ -16,11 +17,15 @@ _INTO_SAMPLE: Final = SAMPLE_TICKS // 2  # a frame must begin after a sample doe
 _DIRECT_GUARD: Final = _INTO_SAMPLE - 1  # ticks, which leaves one for rounding
 
 
-class Aim(NamedTuple):
+class Aim(Value):
     """The radio first sends at `start`. That is the call, or the first of so many wake-up frames."""
 
-    start: float
-    wake_ups: int
+    def __init__(self, start: float, wake_ups: int) -> None:
+        self.start = start
+        self.wake_ups = wake_ups
+
+    def fields(self) -> tuple[float, int]:
+        return self.start, self.wake_ups
 
     @property
     def lead(self) -> int:

@@ -10,10 +10,9 @@ alone.
 """
 
 from typing import Final
-from zlib import crc32
 
+from frostline.coding.primitives import crc32
 from frostline.formats.csl import Beacon, open_beacon, pack_beacon
-from frostline.formats.frames import HELLO_ALL, Hello
 from frostline.mote.link.orders import SAMPLE_TICKS, ticks
 from frostline.mote.link.timed_orders import ANYONE, Action, Heard, Outcome, Receive, Transmit
 from frostline.mote.link_layers.csl.agenda import Step
@@ -128,9 +127,7 @@ def take_beacon(station: Station, heard: Heard) -> tuple[Peer, Beacon] | None:
     if peer is None:
         return None
     if beacon.links or beacon.lists_all:
-        station.links.take_early_report(
-            peer.mote, Hello(HELLO_ALL if beacon.lists_all else 0, 0, beacon.links)
-        )
+        station.links.take_early_report(peer.mote, beacon.links, beacon.lists_all)
     return peer, beacon
 
 

@@ -6,7 +6,7 @@ after a day.
 """
 
 from math import sqrt
-from typing import Final, NamedTuple
+from typing import Final
 
 from frostline.formats.cc2420 import TICKS_PER_S
 from frostline.mote.link_layers.csl.timing import DRIFT_MAX, signed
@@ -22,13 +22,16 @@ _SURPRISE: Final = 3.0  # standard deviations, beyond which the filter was too s
 _SHIFT_ERROR: Final = 0.03 * TICKS_PER_S  # by which two crystals drift apart in half an hour or so
 
 
-class Wander(NamedTuple):
+class Wander:
     """How two clocks stray from a steady rate, as variances. The noises are what an hour adds."""
 
-    rate_noise: float
-    trend_noise: float
-    trend_at_first: float
-    rate_step: float  # by which the rate may change at any moment, as a standard deviation
+    def __init__(
+        self, rate_noise: float, trend_noise: float, trend_at_first: float, rate_step: float
+    ) -> None:
+        self.rate_noise = rate_noise
+        self.trend_noise = trend_noise
+        self.trend_at_first = trend_at_first
+        self.rate_step = rate_step  # by which the rate may change at any moment, as a standard deviation
 
 
 # Each was fitted so that two standard deviations hold 95% of the errors (journal/csl.md).

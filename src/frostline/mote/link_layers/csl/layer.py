@@ -17,7 +17,8 @@ from math import inf
 from typing import ClassVar, Final
 
 from frostline.formats.cc2420 import TICKS_PER_S
-from frostline.mote.link.layer import LinkContext
+from frostline.formats.ordering import dict_in_order
+from frostline.mote.link.context import LinkContext
 from frostline.mote.link.mac import Parcel
 from frostline.mote.link.orders import ticks
 from frostline.mote.link.timed_orders import ANYONE, Action, Heard, Outcome, TimedOrder, Transmit
@@ -67,7 +68,7 @@ class Csl:
         self._caller = Caller(station, self._keep_alive, self.outbox, train_room)
         self.discovery = Discovery(station, self._keep_alive, self._on_time)
         station.peers.on_doubt = self.doubt_clock
-        self._steps: dict[Action, Step] = {}  # of the orders that the radio may have
+        self._steps: dict[Action, Step] = dict_in_order()  # of the orders that the radio may have
         self._frames_ordered = 0  # at most, by any of those
         self._committed_at = inf  # when the radio begins the action of the last order
         self._has_news = True
@@ -201,7 +202,7 @@ class Csl:
                 self._caller.callee.take_call(heard)
             return
         at = station.clock.during(heard.rendezvous)
-        awaited = [step for step in station.agenda.steps if isinstance(step, HearBeacon | HearCall)]
+        awaited = [step for step in station.agenda.steps if isinstance(step, (HearBeacon, HearCall))]
         is_known = any(step.start <= at <= step.end for step in awaited)
         if is_known or len(awaited) >= _AWAITED_MAX or at > station.clock.now + STANDBY_PERIOD + 2 * GAP:
             return

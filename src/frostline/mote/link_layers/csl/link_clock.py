@@ -7,8 +7,8 @@ foresee.
 """
 
 from typing import Final
-from zlib import crc32
 
+from frostline.coding.primitives import crc32
 from frostline.formats.cc2420 import TICKS_PER_S
 from frostline.mote.link_layers.csl.timing import CYCLE
 

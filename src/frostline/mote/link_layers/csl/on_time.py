@@ -4,10 +4,12 @@ Each frame that is sent pays for some time, and any time beyond that is charged 
 """
 
 from math import ceil
-from typing import Final
+from typing import TYPE_CHECKING, Final
 
 from frostline.formats.cc2420 import TICKS_PER_S
-from frostline.mote.link.budget import TxBudget
+
+if TYPE_CHECKING:
+    from frostline.mote.link.budget import TxBudget
 
 _ON_S_PER_FRAME: Final = 0.040
 _CREDIT_MAX_S: Final = 2.0  # that is paid for and unused; it must fit in what 1,500 frames leave of the 72 s
@@ -20,7 +22,7 @@ def frames_for(on_ticks: float) -> int:
 class OnTime:
     """Charges the budget for what the radio has done."""
 
-    def __init__(self, budget: TxBudget) -> None:
+    def __init__(self, budget: "TxBudget") -> None:
         self._budget = budget
         self._credit_s = 0.0
         self._prepaid_s = 0.0

@@ -4,6 +4,7 @@ from math import inf
 from typing import Final
 
 from frostline.formats.csl import MESSAGES_BYTES
+from frostline.formats.ordering import dict_in_order
 from frostline.mote.link.mac import Parcel
 from frostline.mote.link_layers.csl.aim import Aim
 
@@ -43,7 +44,7 @@ class Queue:
                 self.train.append(parcel)
         elif parcel not in self.messages and parcel not in (self.sent or ()):
             kept = [other for other in self.messages if not (parcel.replaces and other.kind is parcel.kind)]
-            self.messages = [*kept, parcel][-_MESSAGES_EACH_MAX:]
+            self.messages = (kept + [parcel])[-_MESSAGES_EACH_MAX:]
 
     def holds(self, kind: type) -> bool:
         return any(parcel.kind is kind for parcel in self.messages + (self.sent or []))
@@ -87,7 +88,7 @@ class Outbox:
     """A queue for each neighbour that is to be called."""
 
     def __init__(self) -> None:
-        self.queues: dict[int, Queue] = {}
+        self.queues: dict[int, Queue] = dict_in_order()
 
     def queue_for(self, mote: int) -> Queue:
         if mote not in self.queues:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from math import inf
 from typing import Final
 
+from frostline.formats.ordering import dict_in_order
 from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.link.orders import ticks
 from frostline.mote.link_layers.csl.clock_model import BARE, ClockModel
@@ -53,7 +54,7 @@ class Peers:
         self.wander = BARE
         self.doubted_at = -inf  # when this mote's clock last may have jumped
         self.own_jump_until = -inf  # after a sweep, in which it may learn by how much
-        self.table: dict[int, Peer] = {}
+        self.table: dict[int, Peer] = dict_in_order()
         self.on_doubt: Callable[[float], None] = _ignore
         self.on_regained: Callable[[int], None] = _ignore
 

@@ -1,23 +1,16 @@
 """How often a mote samples the channel, and how often it takes a neighbour to."""
 
 from math import inf
-from typing import Final, NamedTuple
+from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL
+from frostline.formats.ordering import dict_in_order
 from frostline.mote.link.orders import Sampling, ticks
 from frostline.mote.link_layers.csl.link_clock import LinkClock
 from frostline.mote.link_layers.csl.peers import Peer
 from frostline.mote.link_layers.csl.timing import FOLLOW_UP, FOLLOW_UP_SAMPLES, SLOW, STANDBY, period_of
 
 _JUST_HEARD: Final = ticks(2)
-
-
-class Expectation(NamedTuple):
-    """Calls are expected between these times."""
-
-    level: int
-    start: float
-    end: float
 
 
 class Sampler:
@@ -29,12 +22,14 @@ class Sampler:
         self.changes_at = inf
         self._follows_up_until = -inf
         self._clock = clock
-        self._expectations: dict[str, Expectation] = {}
+        self._expectations: dict[str, tuple[int, float, float]] = (
+            dict_in_order()
+        )  # a level, from when and until when
         self._reason = "standby"
         self._awake_since = inf
 
     def expect(self, reason: str, level: int, start: float, end: float) -> None:
-        self._expectations[reason] = Expectation(level, start, end)
+        self._expectations[reason] = level, start, end
         self.changes_at = -inf
 
     def follow_up(self) -> None:

@@ -7,7 +7,7 @@ back and the clock may have jumped, so they are doubted until the neighbours hav
 from collections.abc import Sequence
 from typing import Final
 
-from frostline.formats.survey import MOTES_MAX
+from frostline.formats.limits import MOTES_MAX
 from frostline.mote.link.orders import ticks
 from frostline.mote.link_layers.csl.clock_model import COMPENSATED, ClockModel
 from frostline.mote.link_layers.csl.peers import Peer
@@ -30,12 +30,8 @@ _RATE_ERROR_PPM: Final = 2.0
 def take(station: Station, best: Sequence[int]) -> tuple[int, ...]:
     clock = station.clock
     peers = [_pack(station, station.peers.table[mote]) for mote in best if mote in station.peers.table]
-    return (
-        clock.hardware,
-        round(clock.lead) % CYCLE,
-        round(clock.rate * 1e9),
-        *(peers + [0] * _PEERS)[:_PEERS],
-    )
+    own = [clock.hardware, round(clock.lead) % CYCLE, round(clock.rate * 1e9)]
+    return tuple(own + (peers + [0] * _PEERS)[:_PEERS])
 
 
 def _pack(station: Station, peer: Peer) -> int:

@@ -2,11 +2,10 @@
 
 from collections.abc import Callable, Iterable
 from math import inf
-from random import Random
-from typing import ClassVar, Final
+from typing import TYPE_CHECKING, ClassVar, Final
 
+from frostline.coding.primitives import Random
 from frostline.formats.csl import Ack, pack_ack
-from frostline.mote.link.budget import TxBudget
 from frostline.mote.link.neighbours import NeighbourTable, percent
 from frostline.mote.link.orders import ticks
 from frostline.mote.link_layers.csl.agenda import Agenda
@@ -14,6 +13,9 @@ from frostline.mote.link_layers.csl.jumps import Jumps
 from frostline.mote.link_layers.csl.link_clock import LinkClock
 from frostline.mote.link_layers.csl.peers import Peer, Peers
 from frostline.mote.link_layers.csl.sampler import Sampler
+
+if TYPE_CHECKING:
+    from frostline.mote.link.budget import TxBudget
 
 _MEASURED_FRAMES: Final = 8  # an estimate from fewer is not worth telling
 
@@ -31,7 +33,7 @@ class Station:
         mote: int,
         key: bytes,
         rng: Random,
-        budget: TxBudget,
+        budget: "TxBudget",
         links: NeighbourTable,
         is_member: Callable[[int], bool],
     ) -> None:

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from typing import Final
 
 from frostline.formats.cc2420 import TURN_S, air_s
-from frostline.formats.survey import FRAME_BYTES
+from frostline.formats.limits import FRAME_BYTES
 from frostline.mote.link.orders import TURN_TICKS, air_ticks, ticks
 from frostline.mote.link.timed_orders import ACK_BYTES_MAX
 
