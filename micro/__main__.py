@@ -3,6 +3,7 @@
 import runpy
 import sys
 from contextlib import redirect_stdout, suppress
+from importlib import import_module
 from io import StringIO
 from pathlib import Path
 
@@ -57,7 +58,9 @@ def compare(script: Path, heap_kb: int, least_heap: bool) -> None:
 @main.command()
 @_script
 def count(script: Path) -> None:
-    """Count the mote's bytecodes that SCRIPT carries out, by function. Imports are among them."""
+    """Count the mote's bytecodes that SCRIPT carries out, by function."""
+    for name in sources.needed():
+        import_module(sources.module_of(name))  # so that importing is not counted, and the caches are known
     sys.path.insert(0, str(script.parent))
     with redirect_stdout(StringIO()), Bytecodes() as counted:
         runpy.run_path(str(script), run_name="__main__")

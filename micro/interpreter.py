@@ -11,6 +11,8 @@ from tempfile import TemporaryDirectory
 from micro.sources import HERE, LIBRARY, PACKAGE, bytecode, needed
 
 HEAP_KB = 600  # of the 64-bit build, with the code in it: about what fits an nRF52840 (docs/small-board.md)
+REPLAY = HERE / "replay.py"
+_OF_THE_REPLAYER = "__init__.py", "traces/__init__.py", "traces/records.py", "traces/replayer.py"
 MISSING = "MicroPython is missing: `make micropython` installs it from conda-forge, with micromamba"
 
 
@@ -63,7 +65,8 @@ def least_heap_kb(script: Path, *arguments: str | Path, most_kb: int = 4_096) ->
 
 
 def _build(folder: Path) -> None:
-    sources = {Path("frostline", name): PACKAGE / name for name in ["__init__.py", *needed()]}
+    names = ["__init__.py", *needed(), *(f"testbed/{name}" for name in _OF_THE_REPLAYER)]
+    sources = {Path("frostline", name): PACKAGE / name for name in names}
     sources |= {path.relative_to(LIBRARY): path for path in LIBRARY.rglob("*.py")}
     for name, path in sources.items():
         (folder / name).parent.mkdir(parents=True, exist_ok=True)

@@ -2,17 +2,18 @@
 
 import ast
 import subprocess
-import sys
 from collections.abc import Iterator
 from functools import cache
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+import mpy_cross
+
 HERE = Path(__file__).parent
 LIBRARY = HERE / "lib"
 PACKAGE = HERE.parent / "src" / "frostline"
 REPLACED = {"coding/primitives.py", "formats/ordering.py"}  # by their twins in the library
-_MPY_CROSS = Path(sys.executable).with_name("mpy-cross")
+_MPY_CROSS = mpy_cross.mpy_cross  # the program itself
 _BUILT_IN = {"array", "heapq", "math", "struct"}
 
 

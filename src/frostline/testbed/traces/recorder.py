@@ -41,7 +41,8 @@ class Recorder(ExitStack):
         if not (file := self._files.get(config.mote)):
             return self._factory(config, flash, rng, clock_s, protocol)
         fields = [(name, getattr(config, name)) for name in config.__slots__]
-        write(file, BOOT, fields, rng.getstate(), clock_s, protocol)
+        write(file, BOOT)
+        write(file, fields, rng.getstate(), clock_s, protocol)
         recorded_flash: Any = _RecordedFlash(flash, file)
         return _RecordedMote(partial(self._factory, config, recorded_flash, rng, clock_s, protocol), file)
 

@@ -1,6 +1,6 @@
 """A trace's records. MicroPython runs this file too, and reads one record at a time.
 
-(BOOT, the config's fields, the random state, clock_s, protocol)
+(BOOT,), and then (the config's fields, the random state, clock_s, protocol)
 (CALL, method, arguments)
 (FLASH, method, arguments, result, the name of what it raised)    within a boot or a call
 (FRAME, frame)                                                    one of a reply to the drone

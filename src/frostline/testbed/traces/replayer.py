@@ -55,7 +55,8 @@ class Replayer:
             elif record[0] == ORDER:
                 self._compare(record, (ORDER, self._keep(self._make("take_order", ()))))
             elif record[0] == BOOT:
-                self._call("boot", record[1:])
+                self._mote, self._orders = None, []  # first, as the random state needs their room
+                self._call("boot", read(self._file))
             else:
                 self._call(record[1], record[2])
 
@@ -96,7 +97,6 @@ class Replayer:
 
     def _boot(self, fields: Any, rng_state: Any, clock_s: float, protocol: str) -> None:
         self.boots += 1
-        self._mote, self._orders = None, []
         rng = Random(0)
         rng.setstate(rng_state)
         arguments = self._config_type(**dict(fields)), _TracedFlash(self._use_flash), rng, clock_s, protocol
