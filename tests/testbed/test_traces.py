@@ -47,7 +47,7 @@ def test_recording_changes_nothing_and_each_mote_replays_through_faults_and_a_vi
     assert sum(replay.boots for replay in replays) == 12
     assert all(replay.frames and replay.flash_writes for replay in replays)
     everything = [record for trace in recorder.traces.values() for record in records_of(trace)]
-    assert any(record[0] == records.FRAME for record in everything)
+    assert any(record[:2] == (records.CALL, "handle_request") for record in everything)
     assert any(record[0] == records.FLASH and record[-1] == "OSError" for record in everything)
 
 

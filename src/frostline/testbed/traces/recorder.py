@@ -17,11 +17,11 @@ from frostline.testbed.traces.records import (
     CALL,
     END,
     FLASH,
-    FRAME,
     HOUR,
     ORDER,
     ORDERS_KEPT,
     outputs_of,
+    summary_of,
     write,
 )
 
@@ -104,12 +104,11 @@ class _RecordedMote:
         self._play(partial(self._mote.handle_radio, result, clock_s))
 
     def handle_request(self, request: bytes, clock_s: float) -> Iterator[bytes]:
-        frames = []
+        frames: list[bytes] = []
 
-        def answer() -> None:
-            for frame in self._mote.handle_request(request, clock_s):
-                write(self._file, FRAME, frame)
-                frames.append(frame)
+        def answer() -> tuple[int, int]:
+            frames.extend(self._mote.handle_request(request, clock_s))
+            return summary_of(frames)
 
         write(self._file, CALL, "handle_request", (request, clock_s))
         self._play(answer)

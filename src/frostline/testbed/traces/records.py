@@ -3,22 +3,23 @@
 (BOOT,), and then (the config's fields, the random state, clock_s, protocol)
 (CALL, method, arguments)
 (FLASH, method, arguments, result, the name of what it raised)    within a boot or a call
-(FRAME, frame)                                                    one of a reply to the drone
 (END, result, the name of what it raised, outputs)                of a boot or a call
 (ORDER, order)                                                    which the host has taken, or None
 (HOUR,)                                                           an hour of the survey has ended
 """
 
+from collections.abc import Iterable
 from struct import pack, unpack_from
 from typing import TYPE_CHECKING, Any, Final
 
+from frostline.coding.primitives import crc32
 from frostline.mote.link.orders import Listen, Result, Sampling, Send, Sleep
 from frostline.mote.link.timed_orders import Heard, Outcome, Receive, TimedOrder, Transmit
 
 if TYPE_CHECKING:
     from typing import BinaryIO
 
-BOOT, CALL, FLASH, FRAME, END, ORDER, HOUR = range(7)
+BOOT, CALL, FLASH, END, ORDER, HOUR = range(6)
 ORDERS_KEPT: Final = 8  # an outcome names its order by its place among the last so many
 
 _NONE, _FALSE, _TRUE, _INT, _FLOAT, _BYTES, _TEXT, _TUPLE = range(8)
@@ -57,6 +58,18 @@ def result_from(fields: tuple[Any, ...], order: Any) -> Result:
 
 def outputs_of(mote: Any) -> tuple[Any, ...]:
     return mote.wake_at_s, mote.outbox, [(notice.reading, notice.state) for notice in mote.notices]
+
+
+def summary_of(frames: Iterable[bytes]) -> tuple[int, int]:
+    """A reply to the drone is recorded as its number of frames and their CRC, and only once it has ended.
+
+    The compiled build reads the flash ahead of its frames where the source does so between them.
+    """
+    count = checksum = 0
+    for frame in frames:
+        count += 1
+        checksum = crc32(pack("<I", len(frame)) + frame, checksum)
+    return count, checksum
 
 
 def write(file: "BinaryIO", *record: object) -> None:

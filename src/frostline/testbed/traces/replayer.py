@@ -12,7 +12,6 @@ from frostline.testbed.traces.records import (
     BOOT,
     END,
     FLASH,
-    FRAME,
     HOUR,
     ORDER,
     ORDERS_KEPT,
@@ -20,6 +19,7 @@ from frostline.testbed.traces.records import (
     plain,
     read,
     result_from,
+    summary_of,
 )
 
 if TYPE_CHECKING:
@@ -90,10 +90,10 @@ class Replayer:
         call = self._answer if method == "handle_request" else getattr(self._mote, method)
         return self.enter(method, call, arguments)
 
-    def _answer(self, request: bytes, clock_s: float) -> None:
-        for frame in self._mote.handle_request(request, clock_s):
-            self.frames += 1
-            self._expect(FRAME, frame)
+    def _answer(self, request: bytes, clock_s: float) -> tuple[int, int]:
+        summary = summary_of(self._mote.handle_request(request, clock_s))
+        self.frames += summary[0]
+        return summary
 
     def _boot(self, fields: Any, rng_state: Any, clock_s: float, protocol: str) -> None:
         self.boots += 1
