@@ -59,6 +59,7 @@ nav:
   - How it works:
       - docs/design.md
       - docs/seal.md
+      - docs/store.md
       - docs/link-layer.md
       - docs/stability.md
       - docs/time.md

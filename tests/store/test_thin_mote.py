@@ -67,7 +67,10 @@ def test_while_nothing_can_seal_readings_are_stored_once_and_outlive_their_sourc
     restarts = [{"at": hour + 0.5, "kind": "crash", "until": hour + 0.6} for hour in range(8, 60, 7)]
     death = {"at": 66, "kind": "destroy", "motes": [0]}
     keys = {"k": 15, "neighbours": 14, "hours": 70, "window_hours": 72, "flight": [{"at": 70}]}
-    calm, run = played(tmp_path / "calm", **keys), played(tmp_path / "run", fault=[STALL, *restarts, death], **keys)
+    calm, run = (
+        played(tmp_path / "calm", **keys),
+        played(tmp_path / "run", fault=[STALL, *restarts, death], **keys),
+    )
     owed = accepted(run, 63, [0])
     assert len(owed) > 50 and sum(run.ledger.find(one).state == "pending" for one in owed) > 50
     assert owed.items() <= home(run).items()
@@ -101,17 +104,24 @@ def test_a_full_flash_goes_on_sealing_with_no_flight_and_keeps_the_window_whatev
     assert accepted(run, 698).items() - accepted(run, 652).items() <= home(run, range(6)).items()
 
 
-@pytest.mark.parametrize("kind", [{"kind": "crash"}, {"kind": "rollback", "to": 3}, {"kind": "wipe"}], ids=str)
+@pytest.mark.parametrize(
+    "kind", [{"kind": "crash"}, {"kind": "rollback", "to": 3}, {"kind": "wipe"}], ids=str
+)
 def test_after_a_restart_of_all_no_mote_vouches_for_the_time_before_the_next_flight(tmp_path, kind):
     flights = [{"at": 1}, {"at": 8}, {"at": 11}]
-    run = played(tmp_path, k=15, hours=11, window_hours=2, fault=[kind | {"at": 6, "until": 6.2}], flight=flights)
+    run = played(
+        tmp_path, k=15, hours=11, window_hours=2, fault=[kind | {"at": 6, "until": 6.2}], flight=flights
+    )
     after, later = ([parse_page_answer(run.survey, raw) for raw in files_of(run, n).values()] for n in (1, 2))
     assert not any(answer.current for answer in after)
     assert all(answer.current and 6.2 * HOUR_S < answer.horizon_s < 8.01 * HOUR_S for answer in later)
 
 
 def test_motes_that_restart_in_turn_stay_current(tmp_path):
-    turns = [{"at": 2 + 2 * n, "kind": "crash", "until": 2.01 + 2 * n, "motes": [*range(n, 15, 5)]} for n in range(5)]
+    turns = [
+        {"at": 2 + 2 * n, "kind": "crash", "until": 2.01 + 2 * n, "motes": [*range(n, 15, 5)]}
+        for n in range(5)
+    ]
     run = played(tmp_path, k=15, hours=13, fault=turns, flight=[{"at": 13}])
     assert decode(run.survey, files_of(run).values()).complete
 
