@@ -6,11 +6,10 @@ its room is wanted.
 """
 
 from collections.abc import Callable, Iterator
+from struct import calcsize, pack, unpack
 from typing import TYPE_CHECKING
 
 from frostline.formats.limits import BLOCK_BYTES
-from frostline.formats.malformed import Malformed
-from frostline.formats.packing import pack_integers, unpack_integers
 from frostline.mote.store import registers
 from frostline.mote.store.chip import SEGMENTS, Chip
 from frostline.mote.store.entry import OVERHEAD_BYTES
@@ -23,7 +22,7 @@ if TYPE_CHECKING:
     from frostline.mote.ports import Flash
 
 _REGISTERS, _PAGES, _READINGS, _ROSTER = range(4)
-_MARKS = 4
+_MARKS = ">QQQI"
 _EXCESS_WRAPS = 1 << 29  # the count runs on for ever, and only differences of it matter
 _FREE_MIN = 2  # before a stream of data may take one
 
@@ -66,12 +65,9 @@ class Store:
 
     def _saved_marks(self) -> tuple[int, ...]:
         """Marks that may be of another history than the readings would hide pending ones."""
-        try:
-            marks = unpack_integers(self.registers.get(registers.MARKS))
-        except Malformed:
-            marks = ()
-        if len(marks) == _MARKS and not self.registers.is_damaged:
-            return marks
+        marks = self.registers.get(registers.MARKS)
+        if len(marks) == calcsize(_MARKS) and not self.registers.is_damaged:
+            return unpack(_MARKS, marks)
         return 0, 0, 0, self.pages.segments[-1].note if self.pages.segments else 0
 
     @property
@@ -81,7 +77,7 @@ class Store:
 
     def save_marks(self) -> None:
         readings = self.readings
-        marks = pack_integers((readings.settled, readings.expired, readings.fetched, self.pages.note))
+        marks = pack(_MARKS, readings.settled, readings.expired, readings.fetched, self.pages.note)
         if marks != self.registers.get(registers.MARKS):
             self.registers.put(registers.MARKS, marks)
 
