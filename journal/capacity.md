@@ -15,6 +15,8 @@ Promise 7 asks for 99%. The last 90 minutes' readings are left out.
 | 3,000 | 1,000 | 1 | 920 | 100.0% | 1,457 |
 | 3,000 | 1,199 | 1 | 920 | **98.7%** | 1,421 |
 | 3,000 | 1,800 | 2 | 920 | 100.0% | 1,199 |
+| 3,000 | 2,100 | 3 | 920 | 100.0% | 1,277 |
+| 3,000 | 2,700 | 3 | 920 | **79.9%** | 1,390 |
 
 The first guess was that one number would do. But 1,800 sealed in time where 1,199 did not, since each stripe's round has a tree of its own, and so other relays. There are two limits: one for a stripe, and one for the mesh.
 
@@ -30,4 +32,5 @@ The first guess was that one number would do. But 1,800 sealed in time where 1,1
 - One seed and a few hours are a small sample. At k = 800, one seed in three missed 99% over 50 hours, so the limit has no margin.
 - A quorum below 920 costs more frames, and was not tried at 3,000 motes.
 - Over 3,000 motes nothing was run on rough ground. The limit there is that of the runs on open ground and the ideal radio: k in proportion, up to 5,333 at 20,000 motes.
+  Since 3,000 motes on rough ground fail at 2,700, that is probably too kind from about 8,000 motes.
 - `scenarios/neck.toml` had a k of 3,200, which is refused at 6,400 motes. It now has 1,800, still more than its neck passed, and has not been run again.

@@ -21,7 +21,7 @@ _SEARCHED_QUORUM_MAX = 2_000  # of a stripe. A million motes need 580, and highe
 
 # Readings an hour that sealed in time on rough ground. `python -m benchmarks.capacity` measures them, and
 # journal/capacity.md has its rows. They belong to the round, so measure again when that changes.
-_CARRIED = 1_800
+_CARRIED = 2_100
 _CARRIED_BY_A_STRIPE = 1_000
 _SMALL_MOTES = 1_000  # so few carried all that one stripe can hold
 # Larger surveys have been measured only on open ground, by `make scale`, with k in proportion.
