@@ -4,8 +4,9 @@ They are kept as each mote's row and weights, since written out a month's would 
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from functools import cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -93,6 +94,16 @@ class Sums:
         return gains
 
 
+def sums_of_page(
+    coding: Coding, entries: Iterable[tuple[int, int]], weights: Callable[[int, Coding], list[bytes]]
+) -> Sums:
+    """`entries` are motes and their first rows."""
+    holders, rows = np.array(sorted(entries), dtype=np.intp).reshape(-1, 2).T
+    joined = b"".join([one for mote in holders.tolist() for one in weights(mote, coding)])
+    shape = len(holders), coding.sums, coding.rows_each * coding.degree, coding.slices // coding.degree
+    return Sums(coding, holders, rows, np.frombuffer(joined, dtype=np.uint8).reshape(shape))
+
+
 class ShareMatrix(NamedTuple):
     """What `BatchMatrix` (evidence.py) is for whole codewords."""
 
@@ -144,20 +155,12 @@ def batches_of(survey: Survey, page: bytes, given: list[tuple[int, HeldShare]]) 
         for number, width in enumerate(form[2]):
             if width:
                 batches[BatchName.unpack(page + bytes((number, form[1]))), form[0], width].append(form)
-    weights: dict[tuple[int, Coding], bytes] = {}
+    weights = cache(partial(weights_of, survey.mesh_key, page))
     systems: dict[frozenset[tuple[int, int]], dict[Coding, Sums]] = defaultdict(dict)
     for (name, coding, _), some in batches.items():
         entries = frozenset(entry for form in some for entry in forms[form])
         if coding not in systems[entries]:
-            holders, rows = np.array(sorted(entries), dtype=np.intp).T
-            for mote in holders.tolist():
-                if (mote, coding) not in weights:
-                    weights[mote, coding] = b"".join(weights_of(survey.mesh_key, page, mote, coding))
-            joined = np.frombuffer(
-                b"".join([weights[mote, coding] for mote in holders.tolist()]), dtype=np.uint8
-            )
-            shape = len(holders), coding.sums, coding.rows_each * coding.degree, -1
-            systems[entries][coding] = Sums(coding, holders, rows, joined.reshape(shape))
+            systems[entries][coding] = sums_of_page(coding, entries, weights)
         states = {state_of(form[3], name.number) for form in some}
         said = (state for state in (BatchState.SEALED, BatchState.UNSEALED) if state in states)
         matrix = ShareMatrix(str(name), systems[entries][coding], next(said, BatchState.OPEN))

@@ -169,7 +169,7 @@ def torture(
     elif upkeep or clocks:
         raise UserError(f"--{'upkeep' if upkeep else 'clocks'} belongs to the aimed torture; add --aimed")
     else:
-        drawing = partial(draw.draw, fewest_motes=motes, shadowed=shadowed)
+        drawing = partial(draw.draw, fewest_motes=motes, shadowed=shadowed, protocol=protocol)
         options = f" --motes {motes}"
     if radio or link_layer:
         link_layer = choose_link_layer(radio, link_layer)

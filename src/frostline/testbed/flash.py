@@ -16,6 +16,7 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS, THIN
 from frostline.mote.storage.log import number_in_header
 from frostline.mote.storage.store import deploy
 from frostline.mote.store import store as thin_store
+from frostline.mote.store.chip import Chip
 
 Snapshot = tuple[bytes, ...]
 Access = Literal["read", "write"]  # to write is to program, erase or sync
@@ -178,11 +179,21 @@ class MemoryFlash:
         if place is None:
             lost = rng.sample(written, blocks)
         else:
-            numbers = {block: number_in_header(self._blocks[block], block) for block in written}
-            in_log = sorted((number, block) for block, number in numbers.items() if number is not None)
+            in_log = self._stream_in_order(written, rng) or self._log_in_order(written)
             first = round(place * max(len(in_log) - blocks, 0))
             lost = [block for _, block in in_log[first : first + blocks]]
         self._put_back(lost, blank(len(self._blocks) * BLOCK_BYTES))
+
+    def _log_in_order(self, written: list[int]) -> list[tuple[int, int]]:
+        numbers = {block: number_in_header(self._blocks[block], block) for block in written}
+        return sorted((number, block) for block, number in numbers.items() if number is not None)
+
+    def _stream_in_order(self, written: list[int], rng: random.Random) -> list[tuple[int, int]]:
+        """The store of thin shares has several logs, of which it takes one."""
+        chip = Chip(MemoryFlash(tuple(self._blocks)), len(self._blocks) * BLOCK_BYTES, lambda _: None)
+        headers = [(header, block) for block in written if (header := chip.header_at(block * BLOCK_BYTES))]
+        stream = rng.choice(sorted({header.stream for header, _ in headers})) if headers else None
+        return sorted((header.block, block) for header, block in headers if header.stream == stream)
 
     def revert_blocks(self, blocks: int, earlier: Snapshot, rng: random.Random) -> None:
         """That many of the blocks that have changed go back to what they held, or all if there are fewer."""

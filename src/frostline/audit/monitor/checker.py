@@ -17,6 +17,7 @@ from frostline.audit.monitor.blind_search import BlindSetSearch, WatchedReadings
 from frostline.audit.monitor.erasures import Erasures
 from frostline.audit.monitor.holdings import Holdings, StoredBatch
 from frostline.audit.monitor.probe import is_full, last_vote, rounds_listed, would_be_current
+from frostline.audit.monitor.share_holdings import ShareHoldings
 from frostline.audit.promises.p1_durability import Quarters
 from frostline.audit.record import (
     BOOTS,
@@ -29,6 +30,7 @@ from frostline.audit.record import (
 )
 from frostline.audit.share_matrix import bits_of
 from frostline.formats.survey import HOUR_S
+from frostline.mote.protocols import THIN
 from frostline.record.ledger import LedgerEntry
 from frostline.testbed.sim.simulator import Simulator
 
@@ -51,7 +53,7 @@ class Monitor:
         self._survey = simulator.survey
         self._record = replace(planned_record(simulator.scenario, self._survey), path=simulator.folder.path)
         self._see_flights()
-        self._holdings = Holdings(self._survey)
+        self._holdings = (ShareHoldings if self._survey.protocol == THIN else Holdings)(self._survey)
         self._blind_sets = BlindSetSearch(self._survey, self._record.positions_m, self._holdings)
         self._erasures = Erasures(self._holdings)
         times = {at for fault in self._record.faults for at in (fault.at, fault.until)}

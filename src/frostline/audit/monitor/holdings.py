@@ -4,21 +4,22 @@ Only the blocks that have changed are read again, and of a block that has only g
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 
 import numpy as np
 
-from frostline.audit.evidence import BatchMatrix, symbols_of
+from frostline.audit.evidence import BatchMatrix, Matrix, symbols_of
 from frostline.coding.basis import Basis
+from frostline.coding.shares import Coding
 from frostline.errors import Malformed
 from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.records import RECORDS, CodewordRecord, CopyRecord
 from frostline.formats.survey import BLOCK_BYTES, Survey
-from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.protocols import strategy_of
 from frostline.mote.storage.log import records_in
-from frostline.testbed.flash import BLANK, ERASED, Snapshot
+from frostline.testbed.flash import ERASED, Snapshot, blank
 
 RoundKey = tuple[int, int]  # as a round's name
 
@@ -31,7 +32,7 @@ class StoredBatch:
     """One batch's codewords. Sets of motes are integers, a bit a mote."""
 
     name: BatchName
-    basis: Basis
+    code: Basis | Coding  # what has come of its codewords, or how its thin shares are coded
     vectors: dict[int, Counter[bytes]] = field(default_factory=lambda: defaultdict(Counter))  # by mote
     holders: int = 0
     # By voter: the hour at which a fault hit it, and its vectors then.
@@ -43,7 +44,7 @@ class StoredBatch:
 class _FlashView:
     """What was last read of one mote's flash."""
 
-    blocks: Snapshot = BLANK
+    blocks: Snapshot
     ends: dict[int, int] = field(default_factory=dict)  # by block
     codewords: dict[int, list[bytes]] = field(default_factory=lambda: defaultdict(list))  # by block
     rounds: dict[RoundKey, set[StoredBatch]] = field(default_factory=lambda: defaultdict(set))
@@ -58,10 +59,10 @@ class Holdings:
         self.weakened: set[StoredBatch] = set()
         self.destroyed = 0  # the simulator keeps their flash, but it holds nothing for a seal
         self._survey = survey
-        self._shape = PROTOCOLS[survey.protocol].shape(survey.config_of(0))
+        self._shape = strategy_of(survey.protocol).shape(survey.config_of(0))
         self._batches: dict[tuple[bytes, int], StoredBatch] = {}  # by name and length of a row
         self._given_up: list[StoredBatch] = []
-        self._flashes = [_FlashView() for _ in range(survey.motes)]
+        self._flashes = [_FlashView(blank(survey.flash_bytes)) for _ in range(survey.motes)]
 
     def update(self, mote: int, blocks: Snapshot, listed: Collection[RoundKey] | None) -> list[StoredBatch]:
         """Returns the batches of which the mote no longer has a codeword to give."""
@@ -118,24 +119,27 @@ class Holdings:
             struck = stored.struck.items() if stored.name.nonce == sealing_round else ()
             held += [(mote, some) for mote, (hit_at, some) in struck if at - hit_at <= SEAL_HEARD_HOURS]
             for mote, vectors in held:
-                if any(any(vector[symbols.start : symbols.stop]) for vector in vectors):
+                if any(
+                    any(self._weights(stored, mote, one)[symbols.start : symbols.stop]) for one in vectors
+                ):
                     motes |= 1 << mote
         return motes
 
-    def batch(self, stored: StoredBatch) -> BatchMatrix:
+    def _weights(self, stored: StoredBatch, mote: int, vector: bytes) -> bytes:
+        """Zero for each unknown that has no weight in it."""
+        return vector
+
+    def batch(self, stored: StoredBatch) -> Matrix:
         """As the adversary wants it."""
         held = [
             (mote, one) for mote, some in stored.vectors.items() if stored.holders >> mote & 1 for one in some
         ]
         vectors = np.frombuffer(b"".join(vector for _, vector in held), dtype=np.uint8)
         holders = np.array([mote for mote, _ in held], dtype=np.intp)
-        return BatchMatrix(str(stored.name), holders, vectors.reshape(-1, stored.basis.generation_size))
+        return BatchMatrix(str(stored.name), holders, vectors.reshape(-1, self._shape.coefficient_bytes))
 
     def _count(self, mote: int, codeword: bytes, change: int) -> None:
-        generation_size = self._shape.coefficient_bytes
-        for row in self._shape.gf256_rows(codeword[NAME_BYTES:]):
-            stored = self._stored_of(codeword[:NAME_BYTES], row)
-            vector = row[:generation_size]
+        for stored, vector in self._vectors_in(mote, codeword):
             vectors = stored.vectors[mote]
             vectors[vector] += change
             if not vectors[vector]:
@@ -143,6 +147,10 @@ class Holdings:
                 self._weaken(mote, stored)
             self._flashes[mote].rounds[stored.name[:2]].add(stored)
             self._settle(mote, stored)
+
+    def _vectors_in(self, mote: int, codeword: bytes) -> Iterator[tuple[StoredBatch, bytes]]:
+        for row in self._shape.gf256_rows(codeword[NAME_BYTES:]):
+            yield self._stored_of(codeword[:NAME_BYTES], row), row[: self._shape.coefficient_bytes]
 
     def _settle(self, mote: int, stored: StoredBatch) -> None:
         if stored.vectors[mote] and stored.name[:2] not in self._flashes[mote].withheld:
@@ -162,10 +170,11 @@ class Holdings:
         if stored is None:
             basis = Basis(self._shape.coefficient_bytes)
             stored = self._batches[name, len(row)] = StoredBatch(BatchName.unpack(name), basis)
-        if stored.basis.absorb(row) and (content := stored.basis.solve()):
+        assert isinstance(stored.code, Basis)
+        if stored.code.absorb(row) and (content := stored.code.solve()):
             with suppress(Malformed):
                 for reading, symbols in symbols_of(
-                    self._survey, stored.name, content, stored.basis.generation_size
+                    self._survey, stored.name, content, stored.code.generation_size
                 ):
                     self.symbols[reading][stored] = symbols
         return stored

@@ -21,6 +21,7 @@ from frostline.csv_files import write_rows
 from frostline.formats.board import Board
 from frostline.formats.survey import DIRECT, quorum_of
 from frostline.inputs.layouts import DEFAULT_BATTERY_J
+from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.resolved import GradeName
@@ -54,13 +55,14 @@ def draw(
     loses_blocks: bool = False,
     board: Board | None = None,
     wears: bool = False,
+    protocol: str = DEFAULT_PROTOCOL,
 ) -> DrawnScenario:
     """Writes the scenario's layout, links and readings in `folder`. Shadowed links also fade."""
     rng = stream(seed, "torture")
     motes = fewest_motes * rng.choice((20, 20, 21, 22)) // 20
     motes = min(motes, max(fewest_motes, PACED_MOTES))  # promise 7 sets no pace beyond
     k = 4 * motes // 15
-    settings = draw_settings(seed, motes, k) if draws_settings else {}
+    settings = draw_settings(seed, motes, k, protocol=protocol) if draws_settings else {}
     quorum = settings.get("quorum", quorum_of(k))
     ground = rng.choice(GROUNDS)
     grey = rng.random() < 0.4
@@ -101,7 +103,8 @@ def draw(
         "fault": sorted(schedule.faults, key=lambda fault: fault["at"]),
         "flight": sorted(schedule.flights, key=lambda flight: flight["at"]),
     }
-    write_terrain(folder, terrain, as_lasting(batteries_j, resolve_scenario(table, folder / "scenario.toml")))
+    scenario = resolve_scenario(table, folder / "scenario.toml", protocol)
+    write_terrain(folder, terrain, as_lasting(batteries_j, scenario))
     if loses_blocks:
         table = with_lost_blocks(table, schedule, stream(seed, "lost blocks"))
     if wears:

@@ -31,7 +31,7 @@ def in_simulator(
     drawn: DrawnScenario, folder: Path, protocol: str, mote_factory: MoteFactory | None = None
 ) -> Finding:
     """Flights are flown from here, since those that follow a seal at once have no time until it happens."""
-    scenario = resolve_scenario(drawn.table, folder / "scenario.toml")
+    scenario = resolve_scenario(drawn.table, folder / "scenario.toml", protocol)
     seal_flights = list(drawn.seal_flights)
     crashes_s = [fault.at_s for fault in scenario.faults if fault.kind == "crash"]
 
@@ -79,7 +79,7 @@ def as_written(
 ) -> Finding:
     """In the simulator, for a scenario with no flights that wait for a seal."""
     write_scenario(folder / "scenario.toml", drawn.table)
-    scenario = resolve_scenario(drawn.table, folder / "scenario.toml")
+    scenario = resolve_scenario(drawn.table, folder / "scenario.toml", protocol)
     simulator = Simulator(scenario, folder / "run", protocol, mote_factory)
     monitor = Monitor.attached_to(simulator)
     simulator.run()

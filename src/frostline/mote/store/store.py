@@ -23,6 +23,7 @@ if TYPE_CHECKING:
 
 _REGISTERS, _PAGES, _READINGS, _ROSTER = range(4)
 _MARKS = ">QQQI"
+PAGES_STREAM = _PAGES  # for those who read a flash from outside
 _EXCESS_WRAPS = 1 << 29  # the count runs on for ever, and only differences of it matter
 _FREE_MIN = 2  # before a stream of data may take one
 

@@ -6,7 +6,7 @@ from pathlib import Path
 from frostline.audit.history import History
 from frostline.audit.record import DEATHS, FlightRow, planned_record
 from frostline.audit.torture.fault_schedule import Table
-from frostline.formats.survey import HOUR_S
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS, HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.scenario.resolve import resolve_scenario
 
@@ -14,7 +14,9 @@ from frostline.testbed.scenario.resolve import resolve_scenario
 def keeps_the_assumptions(table: Table, folder: Path) -> bool:
     """Only dead motes are retired, and none that forgot a roll call can seal as if there had been none."""
     ground = {key: table[key] for key in table if key != "traffic"}
-    scenario = resolve_scenario(ground, folder / "scenario.toml")
+    # Whether the window fits is for the protocol that plays it to say.
+    scenario = resolve_scenario(ground | {"window_hours": 1}, folder / "scenario.toml")
+    scenario = replace(scenario, window_hours=table.get("window_hours", DEFAULT_WINDOW_HOURS))
     record = planned_record(scenario, scenario.survey(DEFAULT_PROTOCOL, bytes(32)))
     unflown = History(record)
     flights = []

@@ -62,7 +62,7 @@ def draw(
     motes, k = _SIZES[0] if is_loaded else rng.choice(_SIZES)
     short = _WINDOWS_HOURS[0] if is_loaded else rng.choice(_WINDOWS_HOURS)
     window = window_hours or (DEFAULT_WINDOW_HOURS if seed % _WHOLE_WINDOW_EVERY == 1 else short)
-    settings = draw_settings(seed, motes, k, window) if draws_settings else {}
+    settings = draw_settings(seed, motes, k, window, protocol) if draws_settings else {}
     least_hours, offered = (_LOADED_HOURS, _LOAD * k) if is_loaded else (0, k)
     if season:
         motes, k, least_hours, offered = season.motes, season.k, season.least_hours, season.offers_an_hour

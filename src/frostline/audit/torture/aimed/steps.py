@@ -33,7 +33,7 @@ class _Reached(Exception):
 
 def hour_of_a_step(table: Table, folder: Path, protocol: str, after: float, rng: random.Random) -> float:
     """When some frame of a step is sent, early or late in that step; `after` itself if no round comes."""
-    scenario = resolve_scenario(table, folder / "scenario.toml")
+    scenario = resolve_scenario(table, folder / "scenario.toml", protocol)
     step = rng.choice(_STEPS)
     to_come = rng.choice((1, rng.randint(1, len(scenario.basin) // 2)))
 

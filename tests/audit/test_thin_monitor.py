@@ -1,0 +1,74 @@
+"""The monitor on motes with thin shares, and the faults that know their store."""
+
+from random import Random
+
+import pytest
+
+from frostline.audit.monitor.checker import Monitor
+from frostline.audit.torture.settings import draw_settings
+from frostline.coding import shares
+from frostline.mote.store.chip import Chip
+from frostline.mote.store.pages import Pages
+from frostline.mote.store.store import PAGES_STREAM
+from frostline.mote.store.stream import Stream
+from frostline.testbed.flash import MemoryFlash
+from frostline.testbed.scenario.resolve import resolve_scenario
+from frostline.testbed.sim.simulator import Simulator
+from tests.audit.test_planted_bugs import plant
+from tests.audit.test_thin_runs import CAMP, VALLEY, few_seeds
+from tests.support.commands import frostline
+from tests.support.stub_motes import scenario
+
+
+def monitored(out, season, meanwhile=lambda _: None):
+    simulator = Simulator(resolve_scenario(scenario(**season), protocol="thin"), out, "thin")
+    monitor = Monitor.attached_to(simulator)
+    simulator.run_until(season["hours"] - 0.1)
+    meanwhile(simulator)
+    simulator.run()
+    return monitor.finding()
+
+
+def test_a_sound_run_passes_and_check_says_that_no_archive_was_judged(tmp_path):
+    finding = monitored(tmp_path, CAMP | {"flight": [{"at": 2}]})
+    assert (finding.breaches, finding.figures["fewest_holders"]) == ([], 63)
+    assert finding.figures["seals"] > 10
+    assert 6 <= 19 - finding.figures["margin"] <= 10  # what fourteen slices allow for certain, and the bound
+    checked = frostline("check", tmp_path, "--jobs", "1")
+    assert checked.exit_code == 0
+    assert "not judged" in checked.output
+
+
+def test_votes_for_shares_that_were_never_written(tmp_path, monkeypatch):
+    monkeypatch.setattr(Pages, "add_share", lambda *_: [])
+    assert "sealed on fewer than 40 other motes" in monitored(tmp_path, CAMP).breaches[1]
+
+
+def test_seeds_that_repeat_are_caught_with_no_flight(tmp_path, monkeypatch):
+    plant(monkeypatch, shares, "weights_of", few_seeds)
+    [breach] = monitored(tmp_path, VALLEY | {"hours": 1.2}).breaches
+    assert breach.startswith("promise 2: a quorum could not decode")
+
+
+def test_shares_erased_with_room_to_spare(tmp_path):
+    def erase(simulator):
+        store = simulator.mesh.cores[5].state.store
+        store.pages.drop(store.pages.segments[0])
+
+    [breach] = monitored(tmp_path, CAMP, erase).breaches
+    assert "was given up by mote 5, which had room" in breach
+
+
+@pytest.mark.parametrize(("place", "lost"), [(0, 9), (1, 7)])
+def test_blocks_are_lost_by_their_place_in_a_stream(place, lost):
+    chip = Chip(flash := MemoryFlash(), 262_144, print)
+    chip.free = [9, 2, 7]
+    stream = Stream(chip, PAGES_STREAM)
+    for _ in range(3):
+        stream.open_block(0)
+    flash.lose_blocks(1, place, Random(1))
+    assert {block for block, held in enumerate(flash.snapshot()) if held} == {9, 2, 7} - {lost}
+
+
+def test_windows_of_a_month_are_drawn():
+    assert max(draw_settings(seed, 300, 80, protocol="thin")["window_hours"] for seed in range(40)) == 720
