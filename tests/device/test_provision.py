@@ -7,7 +7,7 @@ from random import Random
 
 import pytest
 
-from frostline.device.flash import ImageFlash
+from frostline.device.image_flash import ImageFlash
 from frostline.device.provision import add_motes
 from frostline.device.settings_file import read_settings
 from frostline.errors import UserError

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from frostline.device.flash import ImageFlash
+from frostline.device.image_flash import ImageFlash
 from frostline.drone.incremental import VisitEnd
 from frostline.drone.witnesses import witnessed_since_s
 from frostline.formats.frames import RoundName

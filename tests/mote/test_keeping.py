@@ -8,7 +8,7 @@ from random import Random
 import pytest
 
 from frostline.audit.record import read_record
-from frostline.device.flash import ImageFlash
+from frostline.device.image_flash import ImageFlash
 from frostline.device.settings_file import read_settings
 from frostline.formats.batch import AGE_HOURS_MAX, BatchName
 from frostline.formats.frames import RoundName

@@ -88,7 +88,7 @@ def _load_cluster(
     from frostline.testbed.scenario.resolve import load_scenario
 
     directory = read_directory(hosts_file, port)
-    scenario = load_scenario(scenario_file)
+    scenario = load_scenario(scenario_file, protocol)
     scenario.require_ideal_radio("a run on many hosts")
     scenario.require_no_upkeep("a run on many hosts")
     hosts = len(directory.addresses)

@@ -20,6 +20,7 @@ from frostline.cli.options import (
 )
 from frostline.device.radio import DRONE, RADIO_HELP
 from frostline.errors import UserError
+from frostline.formats.limits import FLASH_BYTES, THIN
 from frostline.formats.probe import name_depths
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, DIRECT, Survey
 
@@ -80,6 +81,21 @@ def survey() -> None:
     show_default=True,
     help="A kernel's interface or UDP; or a co-processor that sleeps, of which only an emulated one exists.",
 )
+@click.option(
+    "--protocol",
+    type=click.Choice(["guided", THIN]),
+    default="guided",
+    show_default=True,
+    help="With thin, the motes store thin shares, and a window may be a month or more.",
+)
+@click.option(
+    "--flash-bytes",
+    type=_POSITIVE,
+    default=FLASH_BYTES,
+    metavar="N",
+    show_default=True,
+    help="Of each mote. With --protocol thin, any multiple of that up to 16 MB.",
+)
 def new(
     folder: Path,
     scenario: Path | None,
@@ -92,6 +108,8 @@ def new(
     window_hours: int,
     speed: float,
     radio: str,
+    protocol: str,
+    flash_bytes: int,
 ) -> None:
     """Make a survey's keys and constants, in FOLDER/survey.toml. Its hour 0 is now.
 
@@ -105,11 +123,10 @@ def new(
     from frostline.device.coprocessor.port import LINK_LAYER
     from frostline.device.provision import new_master_key
     from frostline.inputs.layouts import load_layout
-    from frostline.mote.protocols import DEFAULT_PROTOCOL
 
     link_layer = LINK_LAYER if radio == "coprocessor" else DIRECT
     if scenario:
-        _new_as_planned(folder, scenario, depths, speed, link_layer)
+        _new_as_planned(folder, scenario, depths, speed, link_layer, protocol)
         return
     if readings_per_hour is None:
         raise UserError("give --readings-per-hour, or a plan's --scenario, which has it")
@@ -122,9 +139,10 @@ def new(
         name=click.format_filename(folder.resolve().name),
         deployed=motes,
         readings_per_hour=readings_per_hour,
-        protocol=DEFAULT_PROTOCOL,
+        protocol=protocol,
         master_key=new_master_key(),
         window_hours=window_hours,
+        flash_bytes=flash_bytes,
         link_layer=link_layer,
         start_unix_s=int(time.time()),
         clock_speed=speed,
@@ -134,20 +152,20 @@ def new(
 
 
 def _new_as_planned(
-    folder: Path, path: Path, depths: tuple[float, ...] | None, speed: float, link_layer: str
+    folder: Path, path: Path, depths: tuple[float, ...] | None, speed: float, link_layer: str, protocol: str
 ) -> None:
     from frostline.device.provision import new_master_key
     from frostline.inputs.layouts import Layout
-    from frostline.mote.protocols import DEFAULT_PROTOCOL
     from frostline.testbed.scenario.resolve import load_scenario
 
     context = click.get_current_context()
     refuse_options(
-        context.params.keys() - {"folder", "scenario", "depths", "speed", "radio"}, "with --scenario"
+        context.params.keys() - {"folder", "scenario", "depths", "speed", "radio", "protocol"},
+        "with --scenario",
     )
-    scenario = load_scenario(path)
+    scenario = load_scenario(path, protocol)
     made = replace(
-        scenario.survey(DEFAULT_PROTOCOL, new_master_key()),
+        scenario.survey(protocol, new_master_key()),
         name=click.format_filename(folder.resolve().name),
         link_layer=link_layer,  # of the devices' radio, whichever the plan simulated
         added=0,

@@ -10,10 +10,10 @@ from pathlib import Path
 from zlib import crc32
 
 from frostline.device.files import sync_folder, write_private
+from frostline.device.hosted import HostedState
 from frostline.errors import UserError
 from frostline.formats.records import pack_setting, parse_setting
 from frostline.mote.storage.flash import succeeds
-from frostline.mote.storage.store import Store
 
 _COPIES = 2  # of its line, so that one outlasts a flipped bit
 
@@ -23,7 +23,7 @@ _log = logging.getLogger("frostline.mote")
 class ClockSetting:
     """Make it as the mote boots, which puts a setting that was kept into effect."""
 
-    def __init__(self, path: Path, store: Store) -> None:
+    def __init__(self, path: Path, store: HostedState) -> None:
         self._path = path
         self._store = store
         self._is_flash_in_doubt = True
@@ -31,7 +31,7 @@ class ClockSetting:
         try:
             self._kept = _parse(path.read_bytes())
             store.clock.correction_s, store.clock.is_in_doubt = parse_setting(self._kept)
-            if store.state and store.state.setting == pack_setting(store.clock.correction_s, True):
+            if store.saved_setting == pack_setting(store.clock.correction_s, True):
                 store.clock.is_in_doubt = True  # which may have come after the file
         except FileNotFoundError:
             self._is_flash_in_doubt = False
@@ -46,7 +46,7 @@ class ClockSetting:
         store = self._store
         if store.clock.setting != self._noted:
             self._noted = store.clock.setting
-            if not store.state or store.state.setting != self._noted:
+            if store.saved_setting != self._noted:
                 self._is_flash_in_doubt = True
             self._write_file()
 

@@ -6,7 +6,7 @@ import signal
 import sys
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from socket import socket
 from typing import Any, NoReturn
@@ -23,11 +23,13 @@ from frostline.device.first_image import begin_life, prepare_flash
 from frostline.device.flash import DeviceFlash, open_flash
 from frostline.device.folder import MoteFolder
 from frostline.device.host import HardwareClock, Host
+from frostline.device.hosted import HostedMote
 from frostline.device.key_watch import KeyWatch
 from frostline.device.radio import DRONE, Radio, RadioDown, eui64_of, radio_opener
 from frostline.device.radio_port import RadioPort
 from frostline.device.sensor_server import SensorServer, listen_at
 from frostline.device.settings_file import MoteSettings, read_settings
+from frostline.device.stores import layout_of
 from frostline.errors import UserError
 from frostline.formats.health import pack_battery
 from frostline.formats.records import LOST_ROSTER
@@ -42,10 +44,10 @@ from frostline.mote.events import (
     TwinFound,
     VisitRefused,
 )
-from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.flash import succeeds
 from frostline.mote.time.clock import LAST_S
+from frostline.thin.mote import boot_mote
 
 _WARNED_OF = ClockGap, DamageFound, ReadingRefused, ReadingsExpired, TwinFound
 _TEND_EVERY_REAL_S = 10.0
@@ -80,7 +82,10 @@ def run_daemon(
         if settings.config.link_layer == DIRECT:
             with suppress(RadioDown):  # then it is checked when it comes up
                 binding.check(eui64_of(radio))
-        flash = stack.enter_context(closing(open_flash(flash_path or folder.flash)))
+        flash = open_flash(
+            flash_path or folder.flash, settings.config.flash_bytes, layout_of(settings.protocol)
+        )
+        stack.callback(flash.close)
         listening_s = uptime_s()
         listener = stack.enter_context(listen_at(socket_path))
         stack.callback(socket_path.unlink, missing_ok=True)
@@ -152,9 +157,9 @@ class Daemon:
         self._fresh_s = coprocessor.fresh_s if coprocessor else settings.clock.now_s
         # An emulator's time falls behind the system's, and catches up.
         self._keeps_pace = not sleeps or settings.clock.speed == 1
-        self._host = Host(Mote, config, settings.protocol, flash, self._clock)
+        self._host: Host[HostedMote] = Host(boot_mote, config, settings.protocol, flash, self._clock)
         self._mote = self._host.mote
-        self._setting = ClockSetting(folder.clock_setting, self._mote.store)
+        self._setting = ClockSetting(folder.clock_setting, self._mote.state)
         if self._has_lost_time():
             self._mote.doubt_clock()
             self._setting.note()
@@ -174,8 +179,8 @@ class Daemon:
 
         The drone's correction is then of a clock that is no longer there.
         """
-        store, clock = self._mote.store, self._mote.clock
-        has_gone_back = store.down_s < -_SET_BACK_REAL_S_MAX * self._settings.clock.speed
+        clock = self._mote.clock
+        has_gone_back = self._mote.state.down_s < -_SET_BACK_REAL_S_MAX * self._settings.clock.speed
         return bool(clock.visits) and (has_gone_back or (clock.hardware_s < 0 and clock.correction_s != 0))
 
     def run(self) -> NoReturn:
@@ -222,7 +227,7 @@ class Daemon:
         self.notify([])
         self._setting.tend()
         with suppress(OSError):  # the flash has logged it, and the next tending tries again
-            begin_life(mote.store, mote.config)
+            begin_life(mote.state, mote.config)
 
     def _checked_s(self, read_clock: Callable[[], float]) -> float:
         """For a reading or a visit. A mote cannot see its clock stop, or take a small step."""
@@ -286,6 +291,8 @@ class Daemon:
                 return {"state": "pending"}
             if state := self._fates.state_of(reading):
                 return {"state": state}
+            if self._mote.source.is_sealed(reading):
+                return {"state": "sealed"}
             if self._flash.is_partial:  # it may be in the part that cannot be read
                 self._flash.check()
         except OSError:
@@ -306,7 +313,7 @@ class Daemon:
         """What a loss of flash has left in doubt, until the drone comes."""
         if self._mote.clock.is_in_doubt:
             yield "its clock's setting, so its readings are marked; a flight before any restart dates them"
-        if self._mote.store.roster_version == LOST_ROSTER:
+        if self._mote.state.roster_version == LOST_ROSTER:
             yield "its roster, so it is no part of a seal's majority until the drone has met it"
 
     def _status(self) -> dict[str, Any]:
@@ -314,7 +321,7 @@ class Daemon:
         hour = (self._fresh_s() + mote.clock.correction_s) / HOUR_S
         fates = list(self._fates.states.values())
         troubles = [self._radio.trouble, self._flash_trouble(), self._fates.trouble, *self._keys.troubles()]
-        if mote.store.is_disowned:
+        if mote.state.is_disowned:
             troubles.append(
                 "another device has its id, so it only relays; switch that off, and erase this flash"
             )
@@ -334,10 +341,10 @@ class Daemon:
             "hour": hour,
             "neighbours": len(mote.radio.neighbours.heard_lately()),
             "in_round": mote.election.round is not None,
-            "pending": len(mote.store.pending),
+            "pending": mote.source.pending_count,
             "sealed": fates.count("sealed"),
             "expired": fates.count("expired"),
-            "room_bytes": max(mote.store.room_bytes(), 0),
+            "room_bytes": max(mote.state.room_bytes(), 0),
             "troubles": [trouble for trouble in troubles if trouble],
             "doubts": list(self._doubts()),
             "counters": mote.telemetry.counters,

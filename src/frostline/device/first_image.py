@@ -7,20 +7,22 @@ flash that it has met before.
 """
 
 import logging
-from contextlib import suppress
 from pathlib import Path
 
 from frostline.device.files import sync_folder
-from frostline.device.flash import ERASED, DeviceFlash, ImageFlash
+from frostline.device.flash import DeviceFlash
+from frostline.device.hosted import HostedState
+from frostline.device.image_flash import ERASED
 from frostline.device.randomness import BootRandom
-from frostline.errors import Malformed, UserError
-from frostline.formats.records import RECORDS, OwnerRecord
+from frostline.device.stores import LAYOUTS, layout_of, newest_format
+from frostline.errors import UserError
+from frostline.formats.records import OwnerRecord
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, MoteConfig, mac
-from frostline.formats.version import refuse_newer
-from frostline.mote.storage.log import FlashLog, newest_format
-from frostline.mote.storage.store import Store, deploy
+from frostline.formats.version import NewerFormat
+from frostline.mote.protocols import DEFAULT_PROTOCOL
 
 _FINGERPRINT_BYTES = 8
+_LEFT = "It was left as it is; give it its own settings, or erase it once the drone has what it holds"
 _LIVES = 1 << 42  # six bytes of a reply
 
 _log = logging.getLogger("frostline.mote")
@@ -30,41 +32,35 @@ def owner_record(config: MoteConfig) -> OwnerRecord:
     return OwnerRecord(config.mote, 0, mac(config.own_key, b"owner", b"", _FINGERPRINT_BYTES))
 
 
-def begin_life(store: Store, config: MoteConfig) -> None:
+def begin_life(store: HostedState, config: MoteConfig) -> None:
     """Durably, if the flash is new, wiped or damaged. May raise OSError."""
     if not (store.owner and store.owner.life):
         store.write(owner_record(config)._replace(life=BootRandom().randrange(1, _LIVES)), sync=True)
 
 
-def first_image(config: MoteConfig) -> bytes:
-    flash = ImageFlash()
-    deploy(flash)
-    log = FlashLog(flash)
-    log.append(RECORDS.pack(owner_record(config)))
-    log.sync()
-    return bytes(flash.image)
+def first_image(config: MoteConfig, protocol: str = DEFAULT_PROTOCOL) -> bytes:
+    return layout_of(protocol).first_image(owner_record(config), config.flash_bytes)
 
 
 def prepare_flash(flash: DeviceFlash, config: MoteConfig, image_path: Path) -> None:
-    """Refuse another mote's flash, or a newer format, without writing. Move any first image onto it."""
-    held = flash.read(0, FLASH_BYTES)
-    refuse_newer(f"the flash {flash.path}", newest_format(ImageFlash(held)))
-    owner = _owner_of(held)
+    """Refuse the flash of another mote, store or release without writing. Move any first image onto it."""
+    held = flash.read(0, flash.size)
+    owner = _owner_of(flash, held) or _owner_of(flash, held + flash.beyond())
     if owner is not None and owner != owner_record(config):
         whose = f"mote {owner.mote}" + (" under another key" if owner.mote == config.mote else "")
         raise UserError(
             f"wrong key: the flash {flash.path} belongs to {whose}, and these settings are for mote"
-            f" {config.mote}. It was left as it is; give it its own settings, or erase it once the drone has"
-            " what it holds"
+            f" {config.mote}. {_LEFT}"
         )
     if not image_path.exists():
         if not held.strip(ERASED):
             _log.warning("the flash is blank, so this mote is behind until it has caught up")
         return
     image = image_path.read_bytes()
-    if len(image) != FLASH_BYTES or _owner_of(image) != owner_record(config):
+    if len(image) != FLASH_BYTES or flash.layout.owner_of(image) != owner_record(config):
         raise UserError(f"{image_path} is damaged, or is another mote's; delete it")
-    if int.from_bytes(held) & int.from_bytes(image) == int.from_bytes(image):  # blank, or a part of the image
+    bits = int.from_bytes(image.ljust(flash.size, ERASED))
+    if int.from_bytes(held) & bits == bits:  # blank, or a part of the image
         _install(flash, image)
     elif owner is not None:
         _log.warning("this mote has been used, so its first image is deleted and its flash is kept")
@@ -75,17 +71,22 @@ def prepare_flash(flash: DeviceFlash, config: MoteConfig, image_path: Path) -> N
     sync_folder(image_path.parent)
 
 
+def _owner_of(flash: DeviceFlash, image: bytes) -> OwnerRecord | None:
+    """Raises `UserError` if it is not of this mote's store."""
+    own = flash.layout
+    for other in LAYOUTS:
+        if other is not own and other.is_on(image):
+            raise UserError(
+                f"the flash {flash.path} has the store of protocol {other.protocol}, and these settings are"
+                f" for {own.protocol}. {_LEFT}"
+            )
+    if (found := newest_format(image)) > own.format:
+        raise NewerFormat(f"the flash {flash.path}", found, own.format)
+    return own.owner_of(image)
+
+
 def _install(flash: DeviceFlash, image: bytes) -> None:
     for start in range(0, FLASH_BYTES, BLOCK_BYTES):
         if block := image[start : start + BLOCK_BYTES].rstrip(ERASED):
             flash.program(start, block)
     flash.sync()
-
-
-def _owner_of(image: bytes) -> OwnerRecord | None:
-    """As `owner_record` makes it."""
-    for _, raw in FlashLog(ImageFlash(image)).replay():
-        with suppress(Malformed):
-            if isinstance(record := RECORDS.unpack(raw), OwnerRecord):
-                return record._replace(life=0)
-    return None

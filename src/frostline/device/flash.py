@@ -8,18 +8,17 @@ import stat
 import struct
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from math import inf
 from pathlib import Path
 
 from frostline.device.files import OWNER_ONLY, is_private, open_locked, sync_folder
+from frostline.device.image_flash import ERASED, ImageFlash, programmed
+from frostline.device.stores import RING, StoreLayout
 from frostline.errors import UserError
-from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
+from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, FLASH_BYTES_MAX
 from frostline.mote.storage.flash import succeeds
-from frostline.mote.storage.log import BLOCKS, FlashLog, records_in
-
-ERASED = b"\xff"
 
 # From the kernel's mtd/mtd-abi.h. The numbers of the ioctls are those of x86, Arm and RISC-V.
 _MEMGETINFO = 0x80204D01
@@ -33,30 +32,14 @@ _READS_MAX = 3  # of a block at the start, before the mote goes without it
 _log = logging.getLogger("frostline.mote")
 
 
-class ImageFlash:
-    """A flash in memory, from which an image is made or read."""
-
-    def __init__(self, image: bytes = ERASED * FLASH_BYTES) -> None:
-        self.image = bytearray(image)
-
-    def read(self, offset: int, size: int) -> bytes:
-        return bytes(self.image[offset : offset + size])
-
-    def program(self, offset: int, data: bytes) -> None:
-        self.image[offset : offset + len(data)] = _programmed(self.read(offset, len(data)), data)
-
-    def erase(self, block: int) -> None:
-        self.image[block * BLOCK_BYTES : (block + 1) * BLOCK_BYTES] = ERASED * BLOCK_BYTES
-
-    def sync(self) -> None:
-        pass
-
-
 class _Device:
     """What the two kinds share: the locked descriptor, saying so when it fails, and bad blocks."""
 
-    def __init__(self, path: Path, descriptor: int) -> None:
+    def __init__(self, path: Path, descriptor: int, size: int, layout: StoreLayout) -> None:
         self.path = path
+        self.size = size  # that the mote uses
+        self.layout = layout
+        self._device_bytes = size
         self.last_error = ""  # since the daemon started
         self.is_partial = False  # a part of the log may be in `_bad_blocks`, so nothing may be written
         self._bad_blocks: set[int] = set()  # they read as zeros, until they are written whole
@@ -73,7 +56,8 @@ class _Device:
                 raise OSError(
                     errno.EIO,
                     f"block {min(self._bad_blocks)} cannot be read; to go on without it, stop the daemon and"
-                    f" give it a copy made by `dd bs={BLOCK_BYTES} count={BLOCKS} conv=noerror,sync`",
+                    f" give it a copy made by `dd bs={BLOCK_BYTES} count={self.size // BLOCK_BYTES}"
+                    " conv=noerror,sync`",
                 )
 
     def skip_bad_blocks(self) -> None:
@@ -81,12 +65,17 @@ class _Device:
 
         They may yet be read, so the log must not go on without them: it would drop what they hold.
         """
-        self._bad_blocks = {block for block in range(BLOCKS) if not self._can_read(block)}
+        self._bad_blocks = {block for block in range(self.size // BLOCK_BYTES) if not self._can_read(block)}
         if self._bad_blocks:
-            log = FlashLog(ImageFlash(self._read(0, FLASH_BYTES)))
-            if not list(log.replay()):
+            if not self.layout.is_on(image := self._read(0, self.size)):
                 raise OSError(errno.EIO, self.last_error)
-            self.is_partial = any(map(log.may_include, self._bad_blocks))
+            self.is_partial = self.layout.may_include(image, self._bad_blocks)
+
+    def beyond(self) -> bytes:
+        """The rest of a chip that is larger than this mote needs, which another may have used."""
+        with suppress(OSError):
+            return os.pread(self._descriptor, min(self._device_bytes, FLASH_BYTES_MAX) - self.size, self.size)
+        return b""
 
     def is_whole_again(self) -> bool:
         """Whether it `is_partial`, and a boot would now find it otherwise."""
@@ -134,24 +123,26 @@ class _Device:
 
 
 class MtdFlash(_Device):
-    """The first 256 KB of a NOR partition. The kernel's writes and erases are done when they return.
+    """The start of a NOR partition. The kernel's writes and erases are done when they return.
 
     Worn NOR may fail without a word, so each is read back.
     """
 
-    def __init__(self, path: Path, descriptor: int) -> None:
-        super().__init__(path, descriptor)
+    def __init__(
+        self, path: Path, descriptor: int, size: int = FLASH_BYTES, layout: StoreLayout = RING
+    ) -> None:
+        super().__init__(path, descriptor, size, layout)
         try:
             info = fcntl.ioctl(descriptor, _MEMGETINFO, bytes(_MTD_INFO.size))
         except OSError as error:
             raise UserError(f"{path} is not an MTD device; /proc/mtd lists those that are") from error
-        _, flags, size, erase_bytes, write_bytes, _, _ = _MTD_INFO.unpack(info)
+        _, flags, self._device_bytes, erase_bytes, write_bytes, _, _ = _MTD_INFO.unpack(info)
         if not flags & _MTD_BIT_WRITEABLE or write_bytes != 1:
             raise UserError(f"{path} cannot program single bits as NOR flash does; use a file on it instead")
-        if size < FLASH_BYTES or BLOCK_BYTES % erase_bytes:
+        if self._device_bytes < size or BLOCK_BYTES % erase_bytes:
             raise UserError(
-                f"{path} has {size:,} bytes in erase blocks of {erase_bytes:,},"
-                f" and a mote needs {FLASH_BYTES:,} in blocks of {BLOCK_BYTES:,} or less"
+                f"{path} has {self._device_bytes:,} bytes in erase blocks of {erase_bytes:,},"
+                f" and a mote needs {size:,} in blocks of {BLOCK_BYTES:,} or less"
             )
         if os.fstat(descriptor).st_mode & stat.S_IRWXO:  # its group is how the daemon's user is let in
             raise UserError(f"{path} holds keys, but every user may read or change it; run `chmod o= {path}`")
@@ -161,7 +152,7 @@ class MtdFlash(_Device):
 
     def program(self, offset: int, data: bytes) -> None:
         self.check()
-        expected = _programmed(self.read(offset, len(data)), data)
+        expected = programmed(self.read(offset, len(data)), data)
         with self._doing("program"):
             self._write(offset, expected)
             self._verify(offset, expected)
@@ -182,7 +173,7 @@ class MtdFlash(_Device):
 
 
 class FileFlash(_Device):
-    """A file of 256 KB. Blocks that were written stay in memory until a `sync` has succeeded.
+    """A file. Blocks that were written stay in memory until a `sync` has succeeded.
 
     After a failed fsync Linux forgets which pages it has yet to write, and the next one succeeds without
     them. So every `sync` writes those blocks again.
@@ -191,25 +182,28 @@ class FileFlash(_Device):
     has records that this process did not write, as a restored backup may. To lose records is only damage.
     """
 
-    def __init__(self, path: Path, descriptor: int) -> None:
-        super().__init__(path, descriptor)
+    def __init__(
+        self, path: Path, descriptor: int, size: int = FLASH_BYTES, layout: StoreLayout = RING
+    ) -> None:
+        super().__init__(path, descriptor, size, layout)
         self._unsynced: dict[int, bytes] = {}  # by block
         self._known: list[bytes] = []  # each block, as it was at the first `check` or was last written
         self._half_written: set[int] = set()  # by a `sync` that failed, so they may hold the old or the new
         self._changed_ns: int | None = None  # the file's time, when it was last found to have nothing else
-        size = os.fstat(descriptor).st_size
+        found = os.fstat(descriptor).st_size
         # A new or half-made file is written in full, so that it never needs more of the disk.
-        if size < FLASH_BYTES and not self._read(0, size).strip(ERASED):
+        if found < size and not self._read(0, found).strip(ERASED):
             try:
-                self._write(0, ERASED * FLASH_BYTES)
+                self._write(0, ERASED * size)
                 os.fsync(descriptor)
                 sync_folder(path.parent)
             except OSError as error:
                 raise UserError(f"cannot make the flash {path}: {error.strerror}; make room") from error
-        elif size != FLASH_BYTES:
+        elif found != size:
+            mend = f". If this one was cut short, `truncate -s {size}` saves what is left of it"
             raise UserError(
-                f"{path} has {size:,} bytes, and a mote's flash has {FLASH_BYTES:,}; give another file."
-                f" If this one was cut short, `truncate -s {FLASH_BYTES}` saves what is left of it"
+                f"{path} has {found:,} bytes, and a mote's flash has {size:,} in this survey;"
+                f" give another file{mend if found < size else ''}"
             )
 
     def check(self) -> None:
@@ -266,16 +260,16 @@ class FileFlash(_Device):
         opened = os.fstat(self._descriptor)
         if not (self.path.exists() and os.path.samestat(opened, self.path.stat())):
             raise OSError(errno.ESTALE, "it has been replaced or removed; put it back, or restart the daemon")
-        if opened.st_size != FLASH_BYTES:
+        if opened.st_size != self.size:
             raise OSError(errno.ESTALE, "its size has been changed; restart the daemon")
 
     def _check_nothing_added(self) -> None:
-        blocks = [self._read(start, BLOCK_BYTES) for start in range(0, FLASH_BYTES, BLOCK_BYTES)]
+        blocks = [self._read(start, BLOCK_BYTES) for start in range(0, self.size, BLOCK_BYTES)]
         self._known = self._known or blocks
         for number, (block, known) in enumerate(zip(blocks, self._known, strict=True)):
             if block == known or number in self._half_written:
                 continue
-            if not set(records_in(block, number)[0]) <= set(records_in(known, number)[0]):
+            if not self.layout.records_in(block, number) <= self.layout.records_in(known, number):
                 raise OSError(errno.ESTALE, "another flash has been copied over it; restart the daemon")
 
     def _block(self, number: int) -> bytes:
@@ -285,7 +279,7 @@ class FileFlash(_Device):
 DeviceFlash = MtdFlash | FileFlash
 
 
-def open_flash(path: Path) -> DeviceFlash:
+def open_flash(path: Path, size: int = FLASH_BYTES, layout: StoreLayout = RING) -> DeviceFlash:
     """It is this process's alone until it is closed. A file that does not exist is made, and is blank."""
     # A mistyped device must not become a file in memory, which the next boot would find gone.
     flags = os.O_RDWR if path.resolve().is_relative_to("/dev") else os.O_RDWR | os.O_CREAT
@@ -294,7 +288,7 @@ def open_flash(path: Path) -> DeviceFlash:
         mode = os.fstat(descriptor).st_mode
         if not stat.S_ISCHR(mode) and not stat.S_ISREG(mode):
             raise UserError(f"{path} cannot be a flash; give a file, or a device such as /dev/mtd0")
-        return MtdFlash(path, descriptor) if stat.S_ISCHR(mode) else FileFlash(path, descriptor)
+        return (MtdFlash if stat.S_ISCHR(mode) else FileFlash)(path, descriptor, size, layout)
     except BaseException:
         os.close(descriptor)
         raise
@@ -302,8 +296,3 @@ def open_flash(path: Path) -> DeviceFlash:
 
 def _blocks_of(offset: int, size: int) -> range:
     return range(offset // BLOCK_BYTES, -(-(offset + size) // BLOCK_BYTES))
-
-
-def _programmed(held: bytes, data: bytes) -> bytes:
-    """Programming only clears bits."""
-    return (int.from_bytes(held) & int.from_bytes(data)).to_bytes(len(data))

@@ -12,7 +12,7 @@ from hashlib import blake2s, shake_256
 from itertools import count
 from random import Random
 
-from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, MoteConfig
+from frostline.formats.survey import BLOCK_BYTES, MoteConfig
 from frostline.mote.ports import Flash
 
 _KERNEL_BYTES = 32
@@ -41,7 +41,7 @@ class BootRandom(Random):
 def past_of(flash: Flash, config: MoteConfig) -> bytes:
     """It is under the mote's own key, so nobody else can foresee a draw, and no two motes draw alike."""
     digest = blake2s(config.own_key, person=b"past")
-    for start in range(0, FLASH_BYTES, BLOCK_BYTES):
+    for start in range(0, config.flash_bytes, BLOCK_BYTES):
         with suppress(OSError):  # the boot will say so
             digest.update(flash.read(start, BLOCK_BYTES))
     return digest.digest()

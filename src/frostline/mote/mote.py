@@ -365,6 +365,10 @@ class Mote(Node):
         )
         self._boot(view, VisitServer(config.own_key, view, rng), rng, clock_s)
 
+    @property
+    def state(self) -> Store:
+        return self.store
+
     def submit_reading(
         self, payload: bytes, clock_s: float, ago_s: float = 0.0, will_retry: bool = False
     ) -> str:

@@ -159,6 +159,14 @@ class Source:
         if self._store.refusals != self._saved_refusals and succeeds(self._store.save_refusals, tries=1):
             self._saved_refusals = self._store.refusals
 
+    @property
+    def pending_count(self) -> int:
+        return len(self._store.pending)
+
+    def is_sealed(self, reading: str) -> bool:
+        """Each boot tells the host all the seals that this store has, so it has none to add."""
+        return False
+
     def is_pending(self, reading: str) -> bool:
         """Raises `OSError` if it may be one that the flash will not give."""
         unread = len(self._store.pending)

@@ -54,6 +54,7 @@ class ThinMote(Node):
     def doubt_clock(self) -> None:
         """The host may have set it wrong. Readings are marked until the drone has set it."""
         self.clock.is_in_doubt = True
+        self.source.stamps.end_run()
         succeeds(self.state.save_state, tries=1)  # or else a heartbeat does
 
     def _new_round(self, beacon: TreeBeacon, last: Decision | None, expected: Iterable[int]) -> Round:

@@ -12,7 +12,7 @@ from random import Random
 
 from frostline.errors import Malformed
 from frostline.formats import numbers
-from frostline.formats.reading import IN_DOUBT, describe_reading, reading_id, sign_reading
+from frostline.formats.reading import describe_reading, reading_id, sign_reading
 from frostline.formats.refusals import pack_spells, parse_spells
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
 from frostline.mote.events import ReadingRefused, ReadingsExpired, Telemetry
@@ -25,7 +25,8 @@ from frostline.mote.store import registers
 from frostline.mote.store.readings import age_s, reading_in
 from frostline.mote.store.store import NoRoom
 from frostline.mote.store.stream import Entry
-from frostline.mote.time.clock import HEARTBEAT_S
+from frostline.mote.time.clock import HEARTBEAT_S, LAST_S
+from frostline.mote.time.stamps import Stamper
 from frostline.thin.spreading import Spreading
 from frostline.thin.state import State
 
@@ -37,6 +38,7 @@ _URGENT_S_MAX = 3 * HOUR_S  # and so does one this young if it came after the la
 _URGENT_IN_OVERLOAD_S = 40 * 60  # as a round begins; such a reading has time for two more
 _STILL_IN_TIME_S = HOUR_S / 3
 _UNANSWERED_MIN = 3  # rounds in a row, over `_URGENT_S_MAX`, after which the fault is taken to be this mote's
+_RIGHT_WITHIN_S = 60  # a clock that is further before hour 0 is wrong, as at 1970
 _REFUSALS_SAVED_AT_ONCE = 1_000  # and then one a heartbeat, or a sensor that insists would wear the flash out
 
 
@@ -48,6 +50,7 @@ class Source:
         self.age_min_s = 0.0  # younger readings stay out of the next round
         self.first_number = self.next_number = numbers.BASE_STEP // 2 * rng.getrandbits(27)
         self.refusals: list[tuple[int, int, int]] = []
+        self.stamps = Stamper(state.clock, config.window_s)
         self._config = config
         self._state = state
         self._store = store = state.store
@@ -103,8 +106,11 @@ class Source:
         if not (self._state.works() and succeeds(self._readings.stream.settle, tries=1)):
             raise Refused("the flash failed, and does not work yet")
         clock = self._clock
-        salt = numbers.salt_of(self.next_number, self._has_refused) | IN_DOUBT * clock.is_in_doubt
-        raw = sign_reading(self._config.own_key, self._config.mote, salt, clock.wall_s - ago_s, payload)
+        is_in_doubt = clock.is_in_doubt or not -_RIGHT_WITHIN_S < clock.wall_s < LAST_S
+        salt, at_s = self.stamps.stamp(
+            numbers.salt_of(self.next_number, self._has_refused), ago_s, is_in_doubt
+        )
+        raw = sign_reading(self._config.own_key, self._config.mote, salt, at_s, payload)
         try:
             position = self._store.add_reading(raw, self._state.now_s)
         except NoRoom:
@@ -112,13 +118,17 @@ class Source:
         except OSError as error:
             if succeeds(self._readings.stream.settle, tries=1):
                 raise Refused(f"the flash failed: {error}") from error
-            self.next_number += 1  # which that one may have
+            self._use(salt)  # which that one may have
             doubt = f"it may have kept the reading even so, as {reading_id(raw)}"
             raise Refused(f"the flash failed: {error}; {doubt}") from error
-        self.next_number += 1
+        self._use(salt)
         self._has_refused = False
         self._young.append((position, clock.monotonic_s))
         return reading_id(raw)
+
+    def _use(self, salt: int) -> None:
+        self.next_number += 1
+        self.stamps.count(salt)
 
     def note_refusal(self, reason: str, ago_s: float) -> None:
         """Count the refusal of a reading that was offered so long ago, durably if the flash allows."""
@@ -136,6 +146,11 @@ class Source:
     def is_pending(self, reading: str) -> bool:
         """Raises `OSError` if it may be one that the flash will not give."""
         return any(_id_in(one.record) == reading for one in self._readings.pending(skips_unread=False))
+
+    def is_sealed(self, reading: str) -> bool:
+        """As far as the flash still has it. It may raise `OSError`."""
+        entries = self._readings.stream.entries()
+        return any(one.is_flagged and one.is_sure and _id_in(one.record) == reading for one in entries)
 
     def tell_expired(self) -> None:
         """At the end of any call, which may have needed their room."""

@@ -51,7 +51,9 @@ class State:
         ]
         self.frames = fields[_STATE_FIELDS:]
         self._is_disowned = bool(is_disowned)
-        self.clock = self._resume_clock(monotonic_s, hardware_s - to_signed(then_s), hardware_s, setting)
+        self.down_s = hardware_s - to_signed(then_s)
+        self.clock = self._resume_clock(monotonic_s, self.down_s, hardware_s, setting)
+        self.saved_setting = setting if fields else None
         self.clock.visits = [Visit(0, NEVER, visited_s)] if visited_s else []
         is_in_doubt = self.has_stale_state or not (fields or (is_untouched and saved.get(registers.DEPLOYED)))
         self.clock.is_in_doubt |= is_in_doubt
@@ -111,7 +113,13 @@ class State:
         fields = self.now_s, to_unsigned(int(clock.hardware_s)), clock.setting, self.roster_version
         packed = pack_integers((*fields, self._is_disowned, clock.visited_s, *self.frames))
         self._registers.put(registers.STATE, packed)
-        self.saved_correction_s = clock.correction_s
+        self.saved_correction_s, self.saved_setting = clock.correction_s, clock.setting
+
+    def save_setting(self) -> None:
+        self.save_state()
+
+    def room_bytes(self) -> int:
+        return self.store.page_room_bytes(self.now_s)
 
     def works(self) -> bool:
         """Whether the flash can be written and read. It is put to the test only after a failure."""

@@ -26,12 +26,12 @@ from frostline.device.coprocessor.session import Session
 from frostline.device.eui64 import name_eui64
 from frostline.device.files import jot, jotted
 from frostline.device.host import Host
+from frostline.device.hosted import HostedMote
 from frostline.device.radio import DRONE, RadioDown
 from frostline.device.radio_port import CHECK_EVERY_REAL_S, note_trouble
 from frostline.formats.cc2420 import TICKS_PER_S
 from frostline.mote.link.orders import FOREVER, LATE
 from frostline.mote.link.timed_orders import TimedOrder
-from frostline.mote.mote import Mote
 
 LINK_LAYER = "csl"  # of a survey whose radios are co-processors, since it gives only timed orders
 _LEAD_KEPT_WITHIN_S = 5
@@ -58,7 +58,7 @@ class CoprocessorPort:
         self._open_line = open_line
         self._address = address
         self._check_eui64 = check_eui64
-        self._host: Host[Mote] | None = None
+        self._host: Host[HostedMote] | None = None
         self._session: Session | None = None
         self._orders = NumberedOrders()
         self._speed = system_clock.speed
@@ -88,7 +88,10 @@ class CoprocessorPort:
         self._may_be_another = has_changed or (is_the_systems and abs(self._lead_s) > _LEAD_S_MAX)
 
     def attach(
-        self, host: Host[Mote], take: Callable[[int, bytes], None], note_doubt: Callable[[], object] = bool
+        self,
+        host: Host[HostedMote],
+        take: Callable[[int, bytes], None],
+        note_doubt: Callable[[], object] = bool,
     ) -> None:
         """`take` is given each frame from the drone. `note_doubt` is told when the clock is put in doubt."""
         self._host = host
@@ -131,15 +134,14 @@ class CoprocessorPort:
         self.now_s()
         return max(began_s, self._clock_s) if self.trouble else self._clock_s  # it may have waited in vain
 
-    def _doubt_clock(self, mote: Mote) -> None:
+    def _doubt_clock(self, mote: HostedMote) -> None:
         mote.doubt_clock()
         self._note_doubt()
 
     def _keep_lead(self) -> None:
         assert self._host
-        store = self._host.mote.store
-        is_doubt_saved = store.state and store.state.setting == store.clock.setting
-        if self._may_be_another and store.clock.is_in_doubt and not is_doubt_saved:
+        state = self._host.mote.state
+        if self._may_be_another and state.clock.is_in_doubt and state.saved_setting != state.clock.setting:
             return  # the old lead is all that would tell the next boot
         lead_s = round(self.reckoned_s() - self._system_clock.now_s())
         has_moved = abs(lead_s - self._lead_s) > _LEAD_KEPT_WITHIN_S

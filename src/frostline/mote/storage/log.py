@@ -134,10 +134,10 @@ def number_in_header(block: bytes, index: int) -> int | None:
     return int.from_bytes(lap[1:]) * BLOCKS + index if lap else None
 
 
-def newest_format(flash: Flash) -> int:
+def newest_format(flash: Flash, blocks: int = BLOCKS) -> int:
     """The highest format among the blocks' headers. The first byte of a lap is the format, less one."""
     newest = 1
-    for index in range(BLOCKS):
+    for index in range(blocks):
         for offset in _HEADER_OFFSETS:
             address = index * BLOCK_BYTES + offset
             if lap := _lap_in(flash.read(address, _HEADER_BYTES), address):

@@ -212,6 +212,10 @@ class Store(LogIndex):
         self._make_room()  # first, since that may lose something
         self.write(self._state_now(), sync=True)
 
+    @property
+    def saved_setting(self) -> int | None:
+        return self.state.setting if self.state else None
+
     def save_setting(self) -> None:
         """As `save_state`, and leave what only a wipe may undo in two blocks, so that it outlasts either."""
         self.save_state()

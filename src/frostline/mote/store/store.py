@@ -21,7 +21,7 @@ from frostline.mote.store.stream import Entry, Segment, Stream
 if TYPE_CHECKING:
     from frostline.mote.ports import Flash
 
-_REGISTERS, _PAGES, _READINGS, _ROSTER = range(4)
+REGISTERS, _PAGES, _READINGS, _ROSTER = range(4)
 _MARKS = ">QQQI"
 PAGES_STREAM = _PAGES  # for those who read a flash from outside
 _EXCESS_WRAPS = 1 << 29  # the count runs on for ever, and only differences of it matter
@@ -32,11 +32,14 @@ class NoRoom(Exception):
     """All that could make way is of the window."""
 
 
-def deploy(flash: "Flash", flash_bytes: int) -> None:
-    """Make blank flash that of a new mote."""
+def deploy(flash: "Flash", flash_bytes: int, owner: bytes = b"") -> None:
+    """Make blank flash that of a new mote. Only a real device's has an `owner`."""
     chip = Chip(flash, flash_bytes, lambda _: None)
     chip.free = [0]
-    Registers(chip, Stream(chip, _REGISTERS)).put(registers.DEPLOYED, b"\x01")
+    first = Registers(chip, Stream(chip, REGISTERS))
+    first.put(registers.DEPLOYED, b"\x01")
+    if owner:
+        first.put(registers.OWNER, owner)
 
 
 class Store:
@@ -45,7 +48,7 @@ class Store:
     def __init__(self, flash: "Flash", room: Room, on_failure: Callable[[str], None]) -> None:
         self.room = room
         self.chip = chip = Chip(flash, room.flash_bytes, on_failure)
-        streams = [Stream(chip, kind) for kind in (_REGISTERS, _PAGES, _READINGS, _ROSTER)]
+        streams = [Stream(chip, kind) for kind in (REGISTERS, _PAGES, _READINGS, _ROSTER)]
         for place in range(SEGMENTS):
             header = chip.header_in(place)
             if header and header.stream < len(streams):
@@ -54,7 +57,7 @@ class Store:
                 chip.free.append(place)
         for stream in streams:
             stream.find_head()
-        self.registers = Registers(chip, streams[_REGISTERS])
+        self.registers = Registers(chip, streams[REGISTERS])
         self.pages = streams[_PAGES]
         self.roster = streams[_ROSTER]
         settled, expired, fetched, excess = self._saved_marks()

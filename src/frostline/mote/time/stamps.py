@@ -22,32 +22,31 @@ class _Run:
     last: Timestamp = NEVER
 
 
-class Stamps:
+class Stamper:
     """It remembers one run: the first since the boot, or since the clock's last gap."""
 
-    def __init__(self, clock: Clock, rng: Random, is_first_boot: bool, window_s: int) -> None:
+    def __init__(self, clock: Clock, window_s: int) -> None:
         self._clock = clock
         self._window_s = window_s
-        # A counter on flash would come back from the past with a rollback, so each later boot starts from a
-        # random one. The first starts from 0, since a batch writes its readings' shared bytes only once.
-        self._salt = 0 if is_first_boot else rng.randrange(SALTS)
-        self._has_own_salts = not is_first_boot  # a copy of the first image would have the same
         self._run: _Run | None = None
 
-    def take(self, ago_s: float) -> tuple[int, float]:
-        """The salt and the time for a reading that was offered so long ago."""
+    def stamp(self, salt: int, ago_s: float, is_in_doubt: bool) -> tuple[int, float]:
+        """The whole salt and the time for a reading that was offered so long ago. Then `count` it."""
         clock, run = self._clock, self._run
         wall_s = clock.wall_s - ago_s
-        self._salt = (self._salt + 1) % SALTS
-        salt = self._salt | (IN_DOUBT if clock.is_in_doubt else 0)
+        salt |= IN_DOUBT * is_in_doubt
         if not run or run.gap_s != clock.gap_s:
             # A clamped stamp could never be corrected.
-            shift_s = TICK_S - wall_s if clock.is_in_doubt and is_clamped(wall_s) else 0.0
+            shift_s = TICK_S - wall_s if is_in_doubt and is_clamped(wall_s) else 0.0
             run = self._run = _Run(salt, clock.setting, clock.gap_s, shift_s, clock.correction_s)
         if run.setting != clock.setting:
             return salt, wall_s
-        run.count, run.last = (self._salt - run.first_salt) % SALTS + 1, clock.timestamp()
-        return salt, wall_s + run.shift_s
+        return salt | run.first_salt & IN_DOUBT, wall_s + run.shift_s
+
+    def count(self, salt: int) -> None:
+        """That salt will not be used again."""
+        if (run := self._run) and run.setting == self._clock.setting:
+            run.count, run.last = (salt - run.first_salt) % SALTS + 1, self._clock.timestamp()
 
     def end_run(self) -> None:
         """The host has seen the clock stop or step, so a visit would not measure the readings' error."""
@@ -60,8 +59,34 @@ class Stamps:
         """
         if run := self._run:
             has_gap = abs(sample.hardware_s - sample.monotonic_s - run.gap_s) > 1
-            is_old = self._clock.age_at_last_visit_s(run.last) > self._window_s
             stamp_s = sample.hardware_s + run.correction_s + run.shift_s
-            if self._has_own_salts and not has_gap and not is_old and 0 <= stamp_s < LAST_S:
+            if not has_gap and self._is_told(run) and 0 <= stamp_s < LAST_S:
                 return run.first_salt, run.count, round(stamp_s)
         return 0, 0, 0
+
+    def _is_told(self, run: _Run) -> bool:
+        """For a window from the last visit that found it going on."""
+        if run.setting == self._clock.setting:
+            run.last = self._clock.timestamp()
+        return self._clock.age_s(run.last) <= self._window_s
+
+
+class Stamps(Stamper):
+    """It also draws the salts, for a mote that does not number its readings and keeps its visits."""
+
+    def __init__(self, clock: Clock, rng: Random, is_first_boot: bool, window_s: int) -> None:
+        super().__init__(clock, window_s)
+        # A counter on flash would come back from the past with a rollback, so each later boot starts from a
+        # random one. The first starts from 0, since a batch writes its readings' shared bytes only once.
+        self._salt = 0 if is_first_boot else rng.randrange(SALTS)
+        self._has_own_salts = not is_first_boot  # a copy of the first image would have the same
+
+    def take(self, ago_s: float) -> tuple[int, float]:
+        """The salt and the time for a reading that was offered so long ago."""
+        self._salt = (self._salt + 1) % SALTS
+        stamp = self.stamp(self._salt, ago_s, self._clock.is_in_doubt)
+        self.count(self._salt)
+        return stamp
+
+    def _is_told(self, run: _Run) -> bool:
+        return self._has_own_salts and self._clock.age_at_last_visit_s(run.last) <= self._window_s
