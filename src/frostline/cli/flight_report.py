@@ -49,7 +49,7 @@ def _progress_of(flight: Flight, quorum: int) -> str:
     hours = flight.hours
     bars = (_BARS[(len(_BARS) - 1) * have // need] for have, need in (ranks.get(h, (0, 1)) for h in hours))
     return (
-        f"hour {hours.start} {''.join(bars)} {hours.stop - 1}\n{len(flight.decoder.partial):,} batches short"
+        f"hour {hours.start} {''.join(bars)} {hours.stop - 1}\n{flight.decoder.count_short():,} batches short"
         f" of rank; heard {len(flight.decoder.reaching):,} motes that count, of a quorum of {quorum:,}"
     )
 

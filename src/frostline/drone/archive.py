@@ -660,8 +660,11 @@ class Archive:
         )
         awaiting = ((packed, found.reading) for found in readings)
         self._connection.executemany(f"INSERT OR IGNORE {into('awaiting_seal')}", awaiting)
-        self._run("DELETE FROM codewords WHERE name = ?", (packed,))
+        self.drop_codewords(name)
         self.note_found(name)
+
+    def drop_codewords(self, name: BatchName) -> None:
+        self._run("DELETE FROM codewords WHERE name = ?", (name.pack(),))
 
     def note_lacking(self, name: BatchName) -> None:
         """It has sealed, so no later flight is complete without it. `end_flight` may say more."""
@@ -713,6 +716,20 @@ class Archive:
     def open_rounds(self) -> set[RoundName]:
         """The rounds that were under way at earlier flights, and that no flight has settled since."""
         return set(map(RoundName._make, self._run("SELECT start_tick, nonce FROM open_rounds")))
+
+    def frontiers(self) -> list[tuple[int, RoundName]]:
+        """With thin shares the rounds that a flight leaves to the next are its frontier (page_cover.py)."""
+        return [(flight, RoundName(*name)) for flight, *name in self._run(select("open_rounds"))]
+
+    def maybe_sealed(self) -> list[MissingBatch]:
+        """The batches that the last flight failed to decode, and that nobody knew to have sealed."""
+        rows = self._run(f"{select('missing')} WHERE NOT spoils AND due_at_flight IS NULL")
+        return [MissingBatch(BatchName.unpack(name), *others) for name, *others in rows]
+
+    def first_sound_flight(self) -> int:
+        """Damage may have taken some of what the flights before it fetched."""
+        query = "SELECT coalesce(max(flight), 0) FROM damage WHERE what != ?"
+        return int(self._run(query, (STRUCTURE,)).fetchone()[0])
 
     def note_rounds(self, left_open: Iterable[RoundName], settled: Iterable[RoundName]) -> None:
         """Once all the rounds that a flight left open are settled, its cover reaches to its take-off."""

@@ -21,6 +21,7 @@ from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL, NULL_VECTORS
 from frostline.drone.incremental import HeardSoFar, IncrementalDecoder, VisitEnd
 from frostline.drone.index_cache import IndexCache
 from frostline.drone.next_flight import leaves_nothing, unfetched_since_s
+from frostline.drone.page_flight import PageCollector
 from frostline.drone.partial_batch import PartialBatch
 from frostline.drone.rosters import RollCall, Rosters
 from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_window
@@ -41,7 +42,7 @@ from frostline.formats.answer import FlightId
 from frostline.formats.survey import HOUR_S, Survey, ids_max
 from frostline.formats.visit import ANY_ROUND, IndexEntry, parse_fetched, short_id_of
 from frostline.geo.geography import UNKNOWN, Geography, Point
-from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.protocols import PROTOCOLS, THIN, protocol_names
 
 # With a third of all frames lost, this takes a living mote for silent once in ten thousand times.
 TRIES_PER_REQUEST = 16
@@ -137,7 +138,7 @@ class Flight:
         self, setup: FlightSetup, link: RadioLink, archive: Archive, paused: PausedFlight | None = None
     ) -> None:
         survey = setup.survey
-        if survey.protocol not in PROTOCOLS:
+        if survey.protocol not in protocol_names():
             raise UserError(f"the survey's protocol {survey.protocol!r} is unknown to this drone")
         self.at_s = paused.at_s if paused else float(link.now_s())
         self.hours = hours_in_window(survey, self.at_s)
@@ -180,8 +181,12 @@ class Flight:
             for at_s, heard_s in archive.times_in_the_air():
                 self.rosters.note_in_the_air(date_of(at_s), date_of(heard_s))
         self._date_once_trusted()
-        size = PROTOCOLS[survey.protocol].shape(survey.config_of(0)).coefficient_bytes
-        self.decoder = IncrementalDecoder(survey, size, archive, FlightId(self.at_s, b""), self._rng)
+        self.decoder: IncrementalDecoder | PageCollector
+        if survey.protocol == THIN:
+            self.decoder = PageCollector(survey, self.rosters, archive, self.number, self.at_s)
+        else:
+            size = PROTOCOLS[survey.protocol].shape(survey.config_of(0)).coefficient_bytes
+            self.decoder = IncrementalDecoder(survey, size, archive, FlightId(self.at_s, b""), self._rng)
         rounds_before, named_s = setup.rounds_before, date_of(self.at_s)
         if paused:
             rounds_before = () if paused.was_overruled else paused.rounds_before
@@ -271,16 +276,26 @@ class Flight:
             motes_to_come = min(len(route) - place, max(quorum - len(decoder.reaching), 0))
             yield self._visit(mote, policy, motes_to_come)
             if not to_the_end and decoder.is_sure():
-                return
-        yield from self._go_back(NULL_VECTORS_ONLY, lambda batch: batch.skipped_motes)
+                break
+        else:
+            if isinstance(decoder, IncrementalDecoder):
+                yield from self._go_back_for_codewords(decoder)
+        if isinstance(decoder, PageCollector):
+            self._finish_decoding()
+            for mote in decoder.with_readings_left():
+                self._call_on(mote, partial(decoder.pull_own, sealed_too=True))
+                yield self.visits[mote]
+
+    def _go_back_for_codewords(self, decoder: IncrementalDecoder) -> Iterator[VisitSummary]:
+        yield from self._go_back(decoder, NULL_VECTORS_ONLY, lambda batch: batch.skipped_motes)
         # A null vector can err. A mote counts towards a quorum only with nothing left to fetch. Short of a
         # quorum, the error matters only to a batch that lacks a single rank.
         most_missing = decoder.generation_size if decoder.has_heard_a_quorum() else 1
-        yield from self._go_back(FETCH_ALL, partial(decoder.unfetched, most_missing=most_missing))
+        yield from self._go_back(decoder, FETCH_ALL, partial(decoder.unfetched, most_missing=most_missing))
         self._finish_decoding()
         if not decoder.is_sure():  # so a source's own copy may be the only one
             for mote in decoder.heard:
-                self._call_on(mote, partial(self._pull_own, sealed_too=True))
+                self._call_on(mote, partial(self._pull_own, decoder, sealed_too=True))
                 yield self.visits[mote]
 
     def fly_past(
@@ -365,10 +380,15 @@ class Flight:
         self._is_dated &= not self.has_two_clocks
         is_upheld = self._is_dated and self._uphold()
         self._revise_horizons()
-        certain_s = self.decoder.certain_since_s(self._survey)
-        self._hear_witnesses()
-        cover = self.decoder.cover(self._context.take_off.named_s)
-        missing = self.decoder.missing(cover)
+        decoder, certain_s = self.decoder, inf
+        if isinstance(decoder, PageCollector):
+            cover = decoder.cover() if is_upheld else Cover(self.at_s)
+            self._note_current(decoder.current())
+        else:
+            certain_s = decoder.certain_since_s(self._survey)
+            self._hear_witnesses(decoder)
+            cover = decoder.cover(self._context.take_off.named_s)
+        missing = decoder.missing(cover)
         tried_all = self.rosters.in_service(self._survey) <= self.visits.keys()
         given_up_s = archive.given_up_s()
         with archive.saving():
@@ -383,7 +403,10 @@ class Flight:
                 missing = [one._replace(spoils=False, due_in_flights=None) for one in missing]
                 self._count_nobody()
             archive.end_flight(cover, missing, self.decoder.window_start_s, tried_all)
-            archive.note_rounds(self.decoder.open_rounds(cover), self.decoder.settled_rounds())
+            if isinstance(decoder, PageCollector):
+                archive.note_rounds(decoder.frontier() if is_upheld else (), ())
+            else:
+                archive.note_rounds(decoder.open_rounds(cover), decoder.settled_rounds())
         if self._is_dated and self.rosters.unwatched_s is None:
             self._note_first_flight()
         self.rosters.note_ids(self._survey)
@@ -493,14 +516,22 @@ class Flight:
                     with self._archive.saving():
                         self._archive.note_mote(mote, "behind", None)
 
-    def _hear_witnesses(self) -> None:
+    def _hear_witnesses(self, decoder: IncrementalDecoder) -> None:
         """Any mote may have proved the continuity that they heard of, so every doubt of the record counts."""
-        rosters, decoder = self.rosters, self.decoder
+        rosters = self.rosters
         ends = {mote: end for mote, end in decoder.heard.items() if end}
         doubted_s = max(map(rosters.doubted_until_s, range(self._survey.motes)))
         for mote, since_s in witnessed_since_s(self._survey, ends, decoder.holding_what_is_wanted()).items():
             since_s = max(rosters.slow_clocks.latest_s(since_s), doubted_s)
             decoder.end_visit(mote, ends[mote]._replace(horizon_s=min(since_s, ends[mote].horizon_s)))
+
+    def _note_current(self, motes: Collection[int]) -> None:
+        """With thin shares, a mote that has booted is judged by what all the others hold."""
+        with self._archive.saving():
+            for mote, visit in self.visits.items():
+                if visit.state != "silent" and (visit.state == "current") != (mote in motes):
+                    visit.state = "current" if mote in motes else "behind"
+                    self._archive.note_mote(mote, visit.state, None)
 
     def _count_nobody(self) -> None:
         """Who is current was judged by a clock or a record that has proved doubtful."""
@@ -534,7 +565,8 @@ class Flight:
     def _finish_decoding(self) -> None:
         with self._archive.saving():
             self.decoder.after_visit(at_any_cost=True)
-            self.decoder.salvage()
+            if isinstance(self.decoder, IncrementalDecoder):
+                self.decoder.salvage()
 
     def _visit_for_good(self, mote: int) -> bool:
         """A mote that an earlier sortie found current only compares clocks. It would cease to count if a
@@ -548,8 +580,9 @@ class Flight:
         self._date_once_trusted()
         return has_ended
 
-    def _go_back(self, policy: FetchPolicy, passed_over: _Whom) -> Iterator[VisitSummary]:
-        decoder = self.decoder
+    def _go_back(
+        self, decoder: IncrementalDecoder, policy: FetchPolicy, passed_over: _Whom
+    ) -> Iterator[VisitSummary]:
         for mote in reversed(list(decoder.heard)):
             if any(mote in passed_over(batch) for batch in decoder.wanted()) and not decoder.is_sure():
                 yield self._visit(mote, policy, 0, passed_over if policy == FETCH_ALL else None)
@@ -615,31 +648,24 @@ class Flight:
         self._note_answer(client.mote)
         visit = self.visits[client.mote]
         visit.state = "behind"  # until the visit's end shows better
-        index = yield from self._index_cache.read_index(client)
-        self._note_key(client)
-        if client.was_told_time:
-            self.without_time.discard(client.mote)
+        decoder = self.decoder
+        if isinstance(decoder, PageCollector):
+            yield from client.synchronise()
+            self._note_briefing(client)
+            codewords, fetched = yield from decoder.pull_shares(client)
+            visit.codewords, visit.useful = visit.codewords + fetched, visit.useful + fetched
         else:
-            self.without_time.add(client.mote)
-        yield from self._name_later_rounds(client, index)
-        fetcher = Fetcher(self.decoder, client.mote, policy, motes_to_come, self._rng)
-        with self._archive.saving():
-            rounds = self.decoder.take_index(client, index, self._link.now_s())
-        for batches in rounds:
-            wanted = [batch for batch in batches if not only or client.mote in only(batch)]
-            for some, request in fetcher.requests(wanted):
-                rows = list(parse_fetched((yield from client.fetch(request))))
-                with self._archive.saving():
-                    gains = fetcher.take(some, request, rows)
-                visit.codewords += len(gains)
-                visit.useful += sum(gains)
+            fetcher = Fetcher(decoder, client.mote, policy, motes_to_come, self._rng)
+            codewords = yield from self._pull_codewords(fetcher, only, client)
         # A pending reading may be in no batch yet, and a retired mote's seals may be on no mote that counts.
         sealed_too |= client.mote in self.rosters.retired
         # A report stands for all that its source kept (sources.py), whatever the verdicts are.
         is_report_due = bool(client.report.has_health) and client.mote not in self._has_reported
         sealed_too |= is_report_due
-        if client.freshness.pending or sealed_too:
-            yield from self._pull_own(client, sealed_too)
+        if isinstance(decoder, PageCollector):
+            yield from decoder.pull_own(client, sealed_too)
+        elif client.freshness.pending or sealed_too:
+            yield from self._pull_own(decoder, client, sealed_too)
         if is_report_due:
             with suppress(Malformed):  # which says nothing of its codewords
                 yield from self._pull_health(client, opened_s)
@@ -649,9 +675,36 @@ class Flight:
         )
         end = end._replace(last_vote=client.last_vote, missed_s=client.freshness.missed_s)
         self.decoder.end_visit(client.mote, end)
-        if client.is_current:
+        if client.is_current and (
+            isinstance(decoder, IncrementalDecoder) or decoder.is_unbroken(client.mote)
+        ):
             visit.state = "current"
-        return _health_of(client, opened_s, sum(entry.held.bit_count() for entry in index))
+        return _health_of(client, opened_s, codewords)
+
+    def _note_briefing(self, client: VisitClient) -> None:
+        self._note_key(client)
+        if client.was_told_time:
+            self.without_time.discard(client.mote)
+        else:
+            self.without_time.add(client.mote)
+
+    def _pull_codewords(self, fetcher: Fetcher, only: _Whom | None, client: VisitClient) -> Dialogue[int]:
+        """Returns how many the mote holds."""
+        visit = self.visits[client.mote]
+        index = yield from self._index_cache.read_index(client)
+        self._note_briefing(client)
+        yield from self._name_later_rounds(client, index)
+        with self._archive.saving():
+            rounds = fetcher.decoder.take_index(client, index, self._link.now_s())
+        for batches in rounds:
+            wanted = [batch for batch in batches if not only or client.mote in only(batch)]
+            for some, request in fetcher.requests(wanted):
+                rows = list(parse_fetched((yield from client.fetch(request))))
+                with self._archive.saving():
+                    gains = fetcher.take(some, request, rows)
+                visit.codewords += len(gains)
+                visit.useful += sum(gains)
+        return sum(entry.held.bit_count() for entry in index)
 
     def _name_later_rounds(self, client: VisitClient, index: Sequence[IndexEntry]) -> Dialogue[None]:
         """The first mote may have been cut off or wiped. The cover must then reach to this visit, so a
@@ -671,7 +724,7 @@ class Flight:
             self._archive.note_health(HealthRow(client.mote, self.number, opened_s, battery, vitals), links)
         self._has_reported.add(client.mote)
 
-    def _pull_own(self, client: VisitClient, sealed_too: bool) -> Dialogue[None]:
+    def _pull_own(self, decoder: IncrementalDecoder, client: VisitClient, sealed_too: bool) -> Dialogue[None]:
         """The mote's own readings that the archive lacks, or does not know to have sealed."""
         known = {short_id_of(found.reading): found.state for found in self._archive.readings_of(client.mote)}
         short_ids = yield from client.fetch_short_ids(sealed_too)
@@ -682,7 +735,7 @@ class Flight:
             wanted += sorted(unsure.difference(pending))
         readings = yield from client.fetch_readings(wanted)
         with self._archive.saving():
-            self.decoder.take_own(client.mote, readings)
+            decoder.take_own(client.mote, readings)
 
 
 def find_a_mote(

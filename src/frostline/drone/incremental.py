@@ -90,6 +90,7 @@ class HeardSoFar(NamedTuple):
     batches: list[HeardOfBatch]
     suspects: set[int]
     outcomes: list[tuple[RoundName, int, set[int]]]  # a round left open, its sealed batches, and who said so
+    indexes: bytes = b""  # of motes with thin shares (page_flight.py)
 
 
 class IncrementalDecoder:
@@ -296,6 +297,9 @@ class IncrementalDecoder:
             elif may_be_sealed(reports) and not has_decoded:
                 found.append(MissingBatch(name, hours.start, hours.stop - 1, False, batch.missing_rank))
         return found
+
+    def count_short(self) -> int:
+        return len(self.partial)
 
     def ranks(self) -> dict[int, tuple[int, int]]:
         """By hour: the rank in hand and the rank in all, of the known batches that may hold its readings."""

@@ -158,10 +158,11 @@ class Coverage:
         places = np.flatnonzero(horizons_s <= self.horizon_s)
         return Frontier(self.chain[places[-1]], float(horizons_s[places[-1]])) if len(places) else None
 
-    def horizons_s(self) -> dict[int, float]:
+    def horizons_s(self, with_frontiers: bool = False) -> dict[int, float]:
         """By mote: it counts towards the quorum for every page that was assigned after this.
 
         Outside its own runs it has lost nothing if the quorum shows all that sealed there, and it has that.
+        `with_frontiers`, it need not count for what earlier flights fetched.
         """
         stretches = self._stretches_of_pages()
         unsealed = set[bytes]().union(*(log.unsealed for log in self._logs.values()))
@@ -172,6 +173,7 @@ class Coverage:
             for page in may_have_sealed.difference(*(run.pages for run in log.runs)):
                 cleared_s[stretches[page]] = inf
             own_s = np.minimum(np.minimum(self._since_s[mote], self._dates_s), cleared_s)
+            own_s = self._carried(own_s) if with_frontiers else own_s
             horizons_s[mote] = max(float(own_s.max()), self._on_rosters_s[mote])
         return horizons_s
 

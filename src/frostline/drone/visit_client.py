@@ -206,6 +206,9 @@ class VisitClient:
         self._began_s = 0.0
         self._stamp = 0
 
+    def now_s(self) -> float:
+        return self._context.now_s()
+
     @property
     def horizon_s(self) -> float:
         """To be relied on only after `close`."""

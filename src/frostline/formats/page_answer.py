@@ -20,7 +20,7 @@ from frostline.formats.survey import Survey
 
 EVERY_BATCH = -1  # as a bitmap
 _MAGIC = b"FROST\x00A4"
-_HEAD = struct.Struct(f">{len(_MAGIC)}sd{NONCE_BYTES}s?dIHII")
+_HEAD = struct.Struct(f">{len(_MAGIC)}sd{NONCE_BYTES}s?ddIHII")
 
 
 class HeldShare(NamedTuple):
@@ -41,6 +41,7 @@ class PageAnswer:
     visited_s: int  # the latest true time of this visit
     page_items: bytes
     reading_items: bytes
+    on_rosters_s: float = 0  # its horizon by the rosters alone
 
     @cached_property
     def shares(self) -> list[HeldShare]:
@@ -75,7 +76,7 @@ def is_page_answer(raw: bytes) -> bool:
 
 
 def pack_page_answer(survey: Survey, answer: PageAnswer) -> bytes:
-    judgement = answer.current, answer.horizon_s
+    judgement = answer.current, answer.horizon_s, answer.on_rosters_s
     told = answer.mote, answer.roster_version, answer.visited_s, len(answer.page_items)
     head = _HEAD.pack(_MAGIC, *answer.flight, *judgement, *told)
     return add_mac(survey.master_key, b"file", head + answer.page_items + answer.reading_items)
@@ -85,8 +86,11 @@ def parse_page_answer(survey: Survey, raw: bytes) -> PageAnswer:
     if not is_page_answer(raw):
         raise Malformed("it is not an answer file")
     signed = strip_mac(survey.master_key, b"file", raw)
-    _, at_s, nonce, current, horizon_s, mote, version, visited_s, size = _HEAD.unpack_from(signed)
+    _, at_s, nonce, current, horizon_s, on_rosters_s, *told, size = _HEAD.unpack_from(signed)
+    mote, version, visited_s = told
     if not isfinite(at_s) or at_s < 0:
         raise Malformed("the flight's time is not a time")
     items = signed[_HEAD.size : _HEAD.size + size], signed[_HEAD.size + size :]
-    return PageAnswer(FlightId(at_s, nonce), current, horizon_s, mote, version, visited_s, *items)
+    return PageAnswer(
+        FlightId(at_s, nonce), current, horizon_s, mote, version, visited_s, *items, on_rosters_s
+    )

@@ -6,15 +6,22 @@ A record's first byte has its kind and its marks. The same bytes are on flash, o
     outcome    the page's name, and the bitmap of its batches that sealed, where a flag cannot say that
     visit      the latest true time of the drone's visit. The first boot after a deployment writes time 0
 
-An item is a byte of marks, a length, and the record.
+An item is a byte of marks, a length, and the record. The drone may ask for less than the records:
+
+    heads      a share has the length of its sums in place of those, and a reading only its MAC and some time
+    outline    each *section* of shares and outcomes is its position, its length and a digest of its heads
+
+Most motes have the same sections, so the drone seldom needs their heads.
 """
 
 from collections.abc import Iterator
 
+from frostline.coding.primitives import blake2s
 from frostline.formats.limits import PAYLOAD_BYTES
 from frostline.formats.malformed import Malformed
+from frostline.formats.share import parse_share, row_place
 
-SHARE, OUTCOME, VISIT = range(3)
+SHARE, OUTCOME, VISIT, SECTION = range(4)  # the last is only in an outline
 KIND_BITS = 0x03
 OPENS_SHARE = (
     0x10  # a mote's share of a page is the records from the one that opens it to the one that closes
@@ -30,6 +37,15 @@ _OUTCOME_BYTES = 16
 # The streams that the drone may read.
 PAGES = 0
 READINGS = 1
+
+WHOLE, HEADS, OUTLINE = range(3)
+ENTRIES_MAX = 512  # that one reply stands for, so that a bitmap of them fits a request
+SECTION_ENTRIES_MAX = 64
+_SECTION_PAGES = 16  # on average. Names decide where one ends, so a page that a mote lacks changes no other
+_POSITION_BYTES = 5
+_DIGEST_BYTES = 8
+_SECTION_BYTES = 2 + _POSITION_BYTES + _DIGEST_BYTES
+_SHORT_ID_BYTES = 6
 
 _READING_HEAD_BYTES = 10  # before its payload (reading.py)
 _PAYLOAD_START = _READING_HEAD_BYTES + 4  # once the MAC has been moved before it
@@ -63,6 +79,70 @@ def sealed_in(outcome: bytes) -> int:
 
 def time_in(visit: bytes) -> int:
     return int.from_bytes(visit[1:], "big")
+
+
+def tick_in(name: bytes) -> int:
+    """When the page's round began, by its root's clock."""
+    return int.from_bytes(name[:3], "big")
+
+
+def head_of(record: bytes) -> bytes:
+    """Of a record of the pages stream."""
+    if not record or record[0] & KIND_BITS != SHARE:
+        return record
+    try:
+        size = len(parse_share(record[NAMED_BYTES:]).data)
+    except Malformed:
+        return record[:NAMED_BYTES] + b"\0"
+    return record[:NAMED_BYTES] + bytes((size,)) + record[NAMED_BYTES:-size]
+
+
+def blank_share(head: bytes) -> bytes:
+    """The share with that head, if all its sums were zero."""
+    return head[NAMED_BYTES + 1 :] + bytes(sum(head[NAMED_BYTES : NAMED_BYTES + 1]))
+
+
+def without_row(head: bytes) -> bytes:
+    """What is alike on all motes that stored the whole page."""
+    if head[0] & KIND_BITS != SHARE:
+        return head
+    start, end = row_place(head[NAMED_BYTES + 1 :])
+    return head[: NAMED_BYTES + 1 + start] + head[NAMED_BYTES + 1 + end :]
+
+
+def short_id_in(cut: bytes) -> bytes:
+    """The head of a reading, which tells it from its source's others."""
+    return cut[_PAYLOAD_START - _SHORT_ID_BYTES : _PAYLOAD_START]
+
+
+class Section:
+    """Entries that follow each other with nothing between. It has the marks of the first."""
+
+    def __init__(self, position: int, marks: int) -> None:
+        self.position = position
+        self.marks = marks
+        self.entries = 0
+        self.is_full = False
+        self._digest = blake2s(b"", person=b"section")
+
+    def add(self, head: bytes, marks: int) -> None:
+        self._digest.update(pack_item(without_row(head), marks & UNSURE))
+        self.entries += 1
+        ends_page = head[0] & CLOSES_SHARE and sum(head[NAMED_BYTES - 1 : NAMED_BYTES]) % _SECTION_PAGES == 0
+        self.is_full = bool(ends_page) or self.entries == SECTION_ENTRIES_MAX
+
+    def digest(self) -> bytes:
+        return self._digest.digest()[:_DIGEST_BYTES]
+
+    def record(self) -> bytes:
+        return bytes((SECTION, self.entries)) + self.position.to_bytes(_POSITION_BYTES, "big") + self.digest()
+
+
+def parse_section(record: bytes) -> tuple[int, int, bytes]:
+    """Its position, its entries and its digest."""
+    if len(record) != _SECTION_BYTES or not 0 < record[1] <= SECTION_ENTRIES_MAX:
+        raise Malformed("a section has the wrong size")
+    return int.from_bytes(record[2 : 2 + _POSITION_BYTES], "big"), record[1], record[-_DIGEST_BYTES:]
 
 
 def cut_reading(raw: bytes) -> bytes:

@@ -162,10 +162,17 @@ class RefusalsRequest(NamedTuple):
 
 class LogRequest(NamedTuple):
     """The reply is a page of `Data`: the items of a stream from that position on (formats/page_log.py), and
-    then the position of the last. The next page begins with that one again, so that none can come between."""
+    then the position of the last. The next page begins with that one again, so that none can come between.
+
+    With `since_tick` the mote picks the start: its last share of a page that is named for that tick or an
+    earlier one, or the first of its readings after the last `ArchivedNotice`.
+    """
 
     stream: int
     start: int
+    form: int = 0  # of the items: `WHOLE`, `HEADS` or `OUTLINE`
+    since_tick: int = 0
+    picked: bytes = b""  # if not empty, a bitmap of the entries that are wanted, lowest bit first
 
 
 class ArchivedNotice(NamedTuple):

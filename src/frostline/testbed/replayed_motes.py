@@ -18,19 +18,23 @@ from frostline.drone.archive import open_archive
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed, UserError
+from frostline.formats import page_log
 from frostline.formats.answer import Answer, BatchState, SourceReading, parse_answer_file
 from frostline.formats.frames import RosterPart, RoundName
 from frostline.formats.health import Link
+from frostline.formats.page_answer import PageAnswer, is_page_answer, parse_page_answer
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import FreshnessReport, IndexEntry, KeyGrant, KeyReport, OpenReply, TimeSync
 from frostline.inputs.layouts import layout_of_run
+from frostline.mote.store.stream import Entry
 from frostline.mote.time.clock import LAST_S
 from frostline.mote.visit import VisitServer
 from frostline.record.run_folder import ROSTERS, require_whole
 from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.random_streams import stream
+from frostline.thin.visit import PageServer, last_page_by
 
 
 def fly_again(run: Path, number: int, archive_path: Path) -> FlightResult:
@@ -95,7 +99,12 @@ class ReplayedMotes:
 
     def _load(self, mote: int) -> VisitServer | None:
         try:
-            file = parse_answer_file(self._survey, (self._folder / f"{mote}.bin").read_bytes())
+            raw = (self._folder / f"{mote}.bin").read_bytes()
+            if is_page_answer(raw):
+                answer = parse_page_answer(self._survey, raw)
+                rng = random.Random(answer.flight.nonce)
+                return PageServer(self._survey.key_of(answer.mote), PageAnswerView(answer), rng)
+            file = parse_answer_file(self._survey, raw)
         except (Malformed, FileNotFoundError):
             return None
         view = AnswerView(file.body.unpack(), file.horizon_s)
@@ -180,3 +189,23 @@ class AnswerView:
 
     def take_key_grant(self, grant: KeyGrant) -> KeyReport:
         return KeyReport(grant.epoch, self._answer.roster_version)
+
+
+class PageAnswerView(AnswerView):
+    """The same of a mote with thin shares: a `LogView`, in which a position is an item's number."""
+
+    def __init__(self, answer: PageAnswer) -> None:
+        super().__init__(Answer(answer.mote, answer.roster_version, [], []), answer.on_rosters_s)
+        self._items = [list(page_log.parse_items(raw)) for raw in (answer.page_items, answer.reading_items)]
+
+    def entries(self, stream: int, start: int) -> Iterator[Entry]:
+        for position, (record, marks) in enumerate(self._items[stream][start:], start):
+            one = Entry(position, record, bool(marks & page_log.FLAGGED), marks & page_log.BEFORE_BITS)
+            one.is_sure = not marks & page_log.UNSURE
+            yield one
+
+    def start_since(self, stream: int, tick: int) -> int:
+        return last_page_by(self.entries(stream, 0), tick) if stream == page_log.PAGES else 0
+
+    def take_archived(self, position: int) -> None:
+        pass

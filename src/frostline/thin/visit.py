@@ -3,14 +3,18 @@
 The mote judges nothing. It does not even know what it has lost, which the drone sees from the items.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from itertools import islice
 from random import Random
+from typing import Protocol
 
 from frostline.errors import Malformed
 from frostline.formats import numbers, page_log, visit
 from frostline.formats.answer import SourceReading
 from frostline.formats.frames import RosterPart, RoundName
+from frostline.formats.limits import BLOCK_BYTES
+from frostline.formats.page_log import BEFORE_BITS, KIND_BITS, OPENS_SHARE, OUTLINE, WHOLE
 from frostline.formats.visit import (
     HAS_REFUSED,
     IS_SET_IN_RAM,
@@ -29,14 +33,27 @@ from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.storage.roster import RosterStore
 from frostline.mote.store.readings import MINUTE_BYTES
 from frostline.mote.store.store import NoRoom
+from frostline.mote.store.stream import Entry
 from frostline.mote.time.clock import LAST_S
-from frostline.mote.visit import NO_TIME_S, View, VisitServer
+from frostline.mote.visit import NO_TIME_S, StoreView, View, VisitServer
 from frostline.thin.source import Source
 from frostline.thin.state import State
 
 
+class LogView(StoreView, Protocol):
+    """What a mote with thin shares has to give the drone."""
+
+    def entries(self, stream: int, start: int) -> Iterator[Entry]:
+        """From that position on, and then the end. They are the caller's to change."""
+
+    def start_since(self, stream: int, tick: int) -> int:
+        """As a `LogRequest` says."""
+
+    def take_archived(self, position: int) -> None: ...
+
+
 class PageView(View):
-    """A `StoreView` that has no codewords. A flash that fails does not stop it giving what it can read."""
+    """The `LogView` of a real mote. A flash that fails does not stop it giving what it can read."""
 
     def __init__(
         self,
@@ -52,6 +69,11 @@ class PageView(View):
         super().__init__(shape, state.clock, roster, keys, radio, take_roster_part, telemetry)
         self._state = state
         self._source = source
+        self._failures_before = 0  # this visit
+
+    def begin_visit(self) -> None:
+        super().begin_visit()
+        self._failures_before = self._state.store.chip.failures
 
     def report(self) -> OpenReply:
         return self._report(self._state.store.page_room_bytes(self._state.now_s), self._state.owner)
@@ -63,11 +85,11 @@ class PageView(View):
         return self._source.refusals
 
     def freshness(self) -> FreshnessReport:
-        """It tells of no loss and claims nothing of rosters, which the drone judges by its own record."""
+        """The drone finds its losses in its stream, and judges its rosters by its own record."""
         state, source = self._state, self._source
         return FreshnessReport(
             roster_version=self._roster.version,
-            lost_s=0,
+            lost_s=LAST_S * state.is_disowned,
             missed_s=LAST_S,
             in_round_s=0,
             open_tick=0,
@@ -100,26 +122,30 @@ class PageView(View):
             self._state.take_ids(ids)
 
     def take_archived(self, position: int) -> None:
-        readings = self._state.store.readings
-        readings.fetched = min(position, readings.stream.end)
-        with suppress(OSError):
-            self._state.store.save_marks()
+        """Not after a failure, which may have kept some of them from the drone."""
+        store = self._state.store
+        if store.chip.failures == self._failures_before:
+            store.readings.fetched = min(position, store.readings.stream.end)
+            with suppress(OSError):
+                store.save_marks()
 
-    def items(self, stream: int, start: int) -> Iterator[bytes]:
+    def entries(self, stream: int, start: int) -> Iterator[Entry]:
         if stream == page_log.PAGES:
-            entries, skipped = self._state.pages.entries(start), 0
-        elif stream == page_log.READINGS:
-            entries, skipped = self._state.store.readings.stream.entries(start, -1, True), MINUTE_BYTES
-        else:
-            raise Malformed("there is no such stream")
-        size = 0
-        for one in entries:
-            item = page_log.pack_item(one.record[skipped:], one.marks)
-            size += len(item)
-            yield item
-            if size >= PAGE_BYTES or not one.record:
-                yield one.position.to_bytes(POSITION_BYTES)
-                return
+            yield from self._state.pages.entries(start)
+            return
+        for one in self._state.store.readings.stream.entries(start, -1, True):
+            one.record = one.record[MINUTE_BYTES:]
+            yield one
+
+    def start_since(self, stream: int, tick: int) -> int:
+        store = self._state.store
+        if stream == page_log.READINGS:
+            return store.readings.fetched
+        first = store.pages.start_of(store.pages.segments[0]) if store.pages.segments else store.pages.end
+        for start in reversed(range(first, store.pages.end, BLOCK_BYTES)):
+            if found := last_page_by(store.pages.entries(start, start + BLOCK_BYTES, True), tick):
+                return found
+        return 0
 
     def index(self) -> Iterator[IndexEntry]:
         return iter(())
@@ -134,15 +160,73 @@ class PageView(View):
         raise Malformed("the request is for a mote with another store")
 
 
+def last_page_by(entries: Iterable[Entry], tick: int) -> int:
+    """The position of the last share whose page is named for that tick or an earlier one, or 0."""
+    position = 0
+    for one in entries:
+        is_first = one.record and one.record[0] & (KIND_BITS | OPENS_SHARE) == page_log.SHARE | OPENS_SHARE
+        if is_first and page_log.tick_in(page_log.name_in(one.record)) <= tick:
+            position = one.position
+    return position
+
+
 class PageServer(VisitServer):
-    def __init__(self, own_key: bytes, view: PageView, rng: Random) -> None:
+    def __init__(self, own_key: bytes, view: LogView, rng: Random) -> None:
         super().__init__(own_key, view, rng)
-        self._pages = view
+        self._log = view
 
     def _reply(self, request: visit.Request) -> Iterator[bytes]:
         if isinstance(request, visit.LogRequest):
-            return visit.pack_data(self._pages.items(request.stream, request.start))
+            if request.stream > page_log.READINGS or request.form > OUTLINE - request.stream:
+                raise Malformed("there is no such stream, or it has no such form")
+            return visit.pack_data(self._page(request))
         if isinstance(request, visit.ArchivedNotice):
-            self._pages.take_archived(request.position)
+            self._log.take_archived(request.position)
             return visit.pack_data(())
         return super()._reply(request)
+
+    def _page(self, request: visit.LogRequest) -> Iterator[bytes]:
+        stream, start, form, since_tick, picked = request
+        entries = self._log.entries(
+            stream, self._log.start_since(stream, since_tick) if since_tick else start
+        )
+        entries = _picked(entries, picked) if picked else islice(entries, page_log.ENTRIES_MAX)
+        if form != WHOLE:
+            entries = _heads(entries, page_log.head_of if stream == page_log.PAGES else page_log.short_id_in)
+        size = position = 0
+        for one in _outline(entries) if form == OUTLINE else entries:
+            item = page_log.pack_item(one.record, one.marks)
+            size, position = size + len(item), one.position
+            yield item
+            if size >= PAGE_BYTES:
+                break
+        yield position.to_bytes(POSITION_BYTES)
+
+
+def _picked(entries: Iterator[Entry], bitmap: bytes) -> Iterator[Entry]:
+    for place, one in enumerate(islice(entries, 8 * len(bitmap))):
+        if bitmap[place >> 3] >> (place & 7) & 1:
+            yield one
+
+
+def _heads(entries: Iterator[Entry], head_of: Callable[[bytes], bytes]) -> Iterator[Entry]:
+    for one in entries:
+        one.record = head_of(one.record)
+        yield one
+
+
+def _outline(heads: Iterator[Entry]) -> Iterator[Entry]:
+    """Visits, which differ from mote to mote, are given as they are. So is the end."""
+    section = None
+    for one in heads:
+        is_alone = not one.record or one.record[0] & KIND_BITS == page_log.VISIT
+        if section and (section.is_full or is_alone or one.before):
+            yield Entry(section.position, section.record(), False, section.marks & BEFORE_BITS)
+            section = None
+        if is_alone:
+            yield one
+        else:
+            section = section or page_log.Section(one.position, one.marks)
+            section.add(one.record, one.marks)
+    if section:
+        yield Entry(section.position, section.record(), False, section.marks & BEFORE_BITS)

@@ -1,0 +1,107 @@
+"""How far back a flight over thin shares covers, and where the next may begin to read (docs/store.md).
+
+The archive keeps each flight's frontier as a few pages, and their horizon is that flight's. So whatever voids
+or moves a flight's cover does the same to its frontier. Covers join only through frontiers.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Mapping, Sequence
+from math import inf
+from typing import NamedTuple
+
+from frostline.drone.archive import Archive
+from frostline.drone.runs import Coverage, Frontier, MoteLog
+from frostline.drone.slow_clocks import SlowClocks
+from frostline.formats import page_log
+from frostline.formats.reading import tick_of
+from frostline.formats.survey import HOUR_S, Survey
+
+_FRONTIER_PAGES = 4  # the last of a chain up to its frontier, of which most motes have one
+_WHOLE_INDEXES = 3  # of each stripe. They show the order of older pages, for motes that missed the frontier
+_ROOT_LEAD_S = HOUR_S  # by which a page's name may be early. Beyond it, only unsealed pages can be missed
+
+
+def coverages(
+    survey: Survey,
+    logs: Mapping[int, MoteLog],
+    on_rosters_s: Mapping[int, float],
+    now_s: float,
+    frontiers: Sequence[Frontier] = (),
+) -> list[Coverage]:
+    """By stripe."""
+    stripes: list[dict[int, MoteLog]] = [{} for _ in range(survey.stripes)]
+    for mote, log in logs.items():
+        stripes[survey.stripe_of(mote)][mote] = log
+    return [Coverage(some, on_rosters_s, survey.stripe_quorum, now_s, frontiers) for some in stripes]
+
+
+def frontier_pages(stripes: Sequence[Coverage]) -> list[bytes]:
+    """What the archive is to keep. A frontier holds for the pages of the chain before it too."""
+    pages = []
+    for coverage in stripes:
+        if frontier := coverage.frontier():
+            pages += coverage.chain[: coverage.chain.index(frontier.page) + 1][-_FRONTIER_PAGES:]
+    return pages
+
+
+def undated_s(at_s: float, clocks: SlowClocks) -> float:
+    """A time that a slow clock may have given says only that it was before the flight that showed this.
+
+    A horizon is picked from times by their order, which this keeps. So it need be applied only to the result.
+    """
+    for from_s, until_s, _ in sorted(clocks.spells):
+        if from_s <= at_s < until_s:
+            at_s = until_s
+    return at_s
+
+
+class Earlier(NamedTuple):
+    """The frontier of an earlier flight."""
+
+    at_s: float
+    horizon_s: float
+    pages: list[bytes]
+
+
+def earlier_frontiers(archive: Archive, flight: int) -> list[Earlier]:
+    """Those before damage are left out, since the archive may have lost what they fetched."""
+    covers, first = archive.chain().covers, archive.first_sound_flight()
+    pages = defaultdict(list)
+    for number, name in archive.frontiers():
+        if first <= number < flight and covers[number].since_s < inf:
+            pages[number].append(name.pack())
+    return [Earlier(covers[number].at_s, covers[number].since_s, pages[number]) for number in sorted(pages)]
+
+
+class Starts:
+    """From where a flight reads each mote's pages.
+
+    That is before the last frontier that leaves nothing to confirm, and before the mote's last whole visit.
+    So every share of every mote is offered to some flight, whether or not its page can seal.
+    """
+
+    def __init__(self, survey: Survey, archive: Archive, flight: int, needed_s: float) -> None:
+        self._survey = survey
+        enough = [one for one in earlier_frontiers(archive, flight) if one.horizon_s <= needed_s]
+        self._pages = set(enough[-1].pages if enough else ())
+        self._tick = min(map(page_log.tick_in, self._pages), default=0)
+        self._whole = Counter[int]()  # by stripe
+        first = archive.first_sound_flight()
+        sound_s = archive.chain().covers[first].at_s if first < flight else inf
+        self.visited_s = {
+            row.mote: heard_s
+            for row in archive.motes()
+            if (heard_s := row.heard_s) is not None and heard_s >= sound_s
+        }
+
+    def tick_for(self, mote: int) -> int:
+        """0 for all that it has."""
+        if self._whole[self._survey.stripe_of(mote)] < _WHOLE_INDEXES:
+            return 0
+        return min(self._tick, tick_of(self.visited_s.get(mote, 0) - _ROOT_LEAD_S))
+
+    def is_far_enough(self, mote: int, tick: int, pages: Collection[bytes]) -> bool:
+        """Whether an index from that tick on, which has these pages, will do."""
+        has_frontier = not self._pages.isdisjoint(pages)
+        self._whole[self._survey.stripe_of(mote)] += has_frontier and not tick
+        return has_frontier or not tick

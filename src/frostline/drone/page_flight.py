@@ -1,0 +1,287 @@
+"""What a `Flight` takes from motes with thin shares, and what it can then say (docs/store.md, "A flight").
+
+A visit fetches each share that adds rank, so a mote that has ended its visit has nothing more to give.
+"""
+
+import zlib
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from functools import partial
+from math import inf
+
+import msgspec
+
+from frostline.drone.archive import Archive, MissingBatch
+from frostline.drone.coverage import Cover, date_of
+from frostline.drone.decode import Recovered
+from frostline.drone.incremental import HeardSoFar, VisitEnd
+from frostline.drone.next_flight import unfetched_since_s
+from frostline.drone.page_cover import Starts, coverages, earlier_frontiers, frontier_pages, undated_s
+from frostline.drone.page_haul import PageHaul
+from frostline.drone.page_index import Item, Sections, read_listings, read_records
+from frostline.drone.rosters import Rosters
+from frostline.drone.runs import Coverage, Frontier, MoteLog
+from frostline.drone.verdicts import hours_affected, hours_in_window, window_start_s
+from frostline.drone.visit_client import Dialogue, VisitClient
+from frostline.formats import page_log
+from frostline.formats.frames import RoundName
+from frostline.formats.page_log import BEFORE_BITS, FLAGGED, HEADS, READINGS
+from frostline.formats.reading import TICK_S, describe_reading, is_authentic, raw_of, source_of
+from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.visit import ArchivedNotice, LogRequest
+
+_JUDGED_AGAIN_AFTER = 1 / 16  # of the motes heard: so many more, since a judgement reads every index
+_ROUND_ENDS_WITHIN_S = 3 * HOUR_S  # a round that began longer before the take-off had sealed by then
+_OPENING_S_MAX = 20
+_SINCE_THE_NOTICE = 1  # any tick will do
+
+
+class PageCollector:
+    """A `Flight` uses it as it does an `IncrementalDecoder`, but leaves it the middle of each visit."""
+
+    def __init__(self, survey: Survey, rosters: Rosters, archive: Archive, flight: int, at_s: float) -> None:
+        self.heard: dict[int, VisitEnd | None] = {}  # by mote that was asked for its index, as it ended
+        self.reaching: set[int] = set()  # the motes that the rosters let count for all that is needed
+        self.window_start_s = window_start_s(survey, at_s)
+        self.needed_s = archive.needed_s()  # how far back it should cover
+        self._survey = survey
+        self._rosters = rosters
+        self._archive = archive
+        self._flight = flight
+        self._at_s = at_s
+        self._haul = PageHaul(survey, archive)
+        self.suspects = self._haul.suspects
+        self._sections = Sections(survey.flash_bytes, self._haul.is_finished)
+        self._starts = Starts(survey, archive, flight, self.needed_s)
+        self._indexes: dict[int, tuple[bytes, int, bool]] = {}  # by mote: items, when read, and if all
+        self._logs: dict[int, MoteLog] = {}
+        self._left: dict[int, set[bytes]] = {}  # by mote: short ids of sealed readings that were not fetched
+        self._judged_at = 0  # so many motes that reach
+        self._stripes: list[Coverage] = []  # as of `cover`
+        self._frontier: list[bytes] = []
+
+    # A visit
+
+    def pull_shares(self, client: VisitClient) -> Dialogue[tuple[int, int]]:
+        """Returns how many shares the mote has listed, and how many were fetched."""
+        mote, haul, archive = client.mote, self._haul, self._archive
+        self.heard[mote] = None
+        self.reaching.discard(mote)
+        for tick in self._starts.tick_for(mote), 0:
+            index = yield from self._sections.read_index(client, tick)
+            read_s = date_of(client.now_s())
+            log = MoteLog.of(index.items, read_s)
+            pages = [page for series in log.series for page in series]
+            if self._starts.is_far_enough(mote, tick, pages):
+                break
+        self._indexes[mote], self._logs[mote] = (index.items, read_s, not tick), log
+        wanted: list[list[int]] = []
+        if index.listings:
+            with archive.saving():
+                haul.note(mote, (head for one in index.listings for head in one.heads), read_s)
+                for _, heads in index.listings:
+                    wanted.append([place for place, (head, _) in enumerate(heads) if haul.wants(mote, head)])
+        for listing, places in zip(index.listings, wanted, strict=True):
+            yield from read_records(client, listing, places, partial(self._take_shares, mote))
+        return len(pages), sum(map(len, wanted))
+
+    def _take_shares(self, mote: int, items: list[Item]) -> None:
+        with self._archive.saving():
+            for record, _ in items:
+                self._haul.take(mote, record)
+
+    def pull_own(self, client: VisitClient, sealed_too: bool) -> Dialogue[None]:
+        """The mote's own readings that the archive lacks, or does not know to have sealed."""
+        mote = client.mote
+        request = LogRequest(READINGS, 0, HEADS, _SINCE_THE_NOTICE * self._sent_its_last_notice(client))
+        listings, end = yield from read_listings(client, request, self._survey.flash_bytes)
+        has_any = any(short_id for listing in listings for short_id, _ in listing.heads)
+        are_sealed = self._own_in_archive(mote) if has_any else {}
+        left = set()
+        for listing in listings:
+            places = []
+            for place, (short_id, marks) in enumerate(listing.heads):
+                is_sealed = bool(marks & FLAGGED)
+                if short_id and are_sealed.get(short_id, -1) < is_sealed:
+                    if is_sealed and not sealed_too:
+                        left.add(short_id)
+                    else:
+                        places.append(place)
+                        are_sealed[short_id] = is_sealed
+            yield from read_records(client, listing, places, partial(self._take_own, mote))
+        self._left[mote] = left
+        # Its next visit can tell whose notice this was only if this one has a date.
+        if has_any and not left and client.was_told_time:
+            yield from client.fetch(ArchivedNotice(end))
+
+    def _sent_its_last_notice(self, client: VisitClient) -> bool:
+        """Whether its last visit was a whole one for this archive. Pages tell what has sealed since."""
+        visited_s = self._starts.visited_s.get(client.mote, -inf)
+        is_recent = visited_s >= self._at_s - self._survey.window_s and client.report.has_health
+        return bool(is_recent) and 0 <= date_of(visited_s) - client.freshness.visited_s <= _OPENING_S_MAX
+
+    def _own_in_archive(self, mote: int) -> dict[bytes, bool]:
+        """By short id: whether it is known to have sealed."""
+        return {
+            page_log.short_id_in(page_log.cut_reading(raw_of(one.reading, one.payload))): one.state
+            == "sealed"
+            for one in self._archive.readings_of(mote)
+        }
+
+    def _take_own(self, mote: int, items: list[Item]) -> None:
+        readings = ((page_log.whole_reading(cut), marks & FLAGGED) for cut, marks in items)
+        with self._archive.saving():
+            self._archive.add_readings(
+                Recovered(*describe_reading(raw), "sealed" if is_sealed else "pending", "")
+                for raw, is_sealed in readings
+                if source_of(raw) == mote and is_authentic(self._survey, raw)
+            )
+
+    def with_readings_left(self) -> list[int]:
+        """The motes with sealed readings of their own that no page has given."""
+        return [
+            mote
+            for mote, left in self._left.items()
+            if left and not all(map(self._own_in_archive(mote).get, left))
+        ]
+
+    def end_visit(self, mote: int, end: VisitEnd) -> None:
+        self.heard[mote] = end
+        if end.horizon_s <= self.needed_s:
+            self.reaching.add(mote)
+
+    def is_unbroken(self, mote: int) -> bool:
+        """Then it needs no other mote's index to be current."""
+        *earlier, _ = self._logs[mote].runs
+        return not any(run.pages for run in earlier)
+
+    def after_visit(self, at_any_cost: bool = False) -> None:
+        if at_any_cost:
+            self._haul.finish()
+
+    # Between sorties
+
+    def heard_so_far(self) -> HeardSoFar:
+        return HeardSoFar(
+            self.heard, [], self.suspects, [], zlib.compress(msgspec.msgpack.encode(self._indexes))
+        )
+
+    def recall(self, heard: HeardSoFar) -> None:
+        self.suspects |= heard.suspects
+        self.heard |= heard.ends
+        self._indexes = msgspec.msgpack.decode(
+            zlib.decompress(heard.indexes), type=dict[int, tuple[bytes, int, bool]]
+        )
+        with self._archive.saving():
+            for mote, (items, read_s, _) in self._indexes.items():
+                self._logs[mote] = MoteLog.of(items, read_s)
+                heads = page_log.parse_items(items)
+                unfinished = [one for one in heads if not self._haul.is_finished(page_log.name_in(one[0]))]
+                self._haul.note(mote, unfinished, read_s)
+                if end := heard.ends[mote]:
+                    self.end_visit(mote, end)
+
+    # What it can say
+
+    def count_short(self) -> int:
+        return self._haul.count_short()
+
+    def ranks(self) -> dict[int, tuple[int, int]]:
+        return self._haul.ranks()
+
+    def is_sure(self) -> bool:
+        """Whether it covers all that the archive needs, with no sealed batch short of rank."""
+        is_due = len(self.reaching) >= self._judged_at + int(_JUDGED_AGAIN_AFTER * self._judged_at)
+        if not is_due or not self._survey.is_quorum(self.reaching) or self._haul.lacks_a_sealed_batch():
+            return False
+        is_sure = self.cover().since_s <= self.needed_s
+        self._judged_at = 0 if is_sure else len(self.reaching)
+        return is_sure
+
+    def cover(self) -> Cover:
+        """It ends at hour 0 as far as later covers go, which join it only through its frontier."""
+        ends = {mote: end for mote, end in self.heard.items() if end}
+        frontiers = [
+            Frontier(page, one.horizon_s)
+            for one in earlier_frontiers(self._archive, self._flight)
+            for page in one.pages
+        ]
+        on_rosters_s = {mote: end.horizon_s for mote, end in ends.items()}
+        self._stripes, since_s = self._judge(self._logs, on_rosters_s, frontiers)
+        self._frontier = frontier_pages(self._stripes) if since_s < inf else []
+        return Cover(self._at_s, since_s, date_of(self._at_s))
+
+    def _judge(
+        self, logs: dict[int, MoteLog], on_rosters_s: dict[int, float], frontiers: Sequence[Frontier]
+    ) -> tuple[list[Coverage], float]:
+        now_s = max((self._indexes[mote][1] for mote in on_rosters_s), default=0)
+        logs = {mote: logs[mote] for mote in on_rosters_s}
+        stripes = coverages(self._survey, logs, on_rosters_s, now_s, frontiers)
+        if not self._survey.is_quorum([mote for mote, since_s in on_rosters_s.items() if since_s < inf]):
+            return stripes, inf
+        return stripes, undated_s(max(one.horizon_s for one in stripes), self._rosters.slow_clocks)
+
+    def current(self) -> set[int]:
+        """As of `cover`: the motes that count for all of the window that earlier flights have not fetched."""
+        horizons_s = {mote: at_s for one in self._stripes for mote, at_s in one.horizons_s(True).items()}
+        clocks = self._rosters.slow_clocks
+        return {mote for mote, at_s in horizons_s.items() if undated_s(at_s, clocks) <= self.window_start_s}
+
+    def claimed_since_s(self) -> float:
+        """How far back it has fetched all, if a stream that has lost nothing began with the survey.
+
+        It may be that of a copy of a first image, so this bears only on the deadline.
+        """
+        archive, survey = self._archive, self._survey
+        fetched_s = unfetched_since_s(survey, archive.chain(), archive.damaged_hours())
+        frontiers = [
+            Frontier(page, 0 if one.at_s <= fetched_s else one.horizon_s)
+            for one in earlier_frontiers(archive, self._flight)
+            for page in one.pages
+        ]
+        claimed_s = {mote: end.claimed_horizon_s for mote, end in self.heard.items() if end}
+        logs = {mote: self._log_as_claimed(mote) for mote in claimed_s}
+        return self._judge(logs, claimed_s, frontiers)[1]
+
+    def _log_as_claimed(self, mote: int) -> MoteLog:
+        items, _, is_all = self._indexes[mote]
+        log = self._logs[mote]
+        if not is_all or items[0] & BEFORE_BITS:
+            return log
+        _, first, *later = log.runs if len(log.runs) > 1 else [*log.runs] * 2  # a first boot opens the second
+        return replace(log, runs=[replace(first, since_s=0), *later])
+
+    def frontier(self) -> list[RoundName]:
+        """As of `cover`."""
+        return [RoundName(page_log.tick_in(page), int.from_bytes(page[3:])) for page in self._frontier]
+
+    def missing(self, cover: Cover) -> list[MissingBatch]:
+        """The batches that failed, with the hours that they may have held.
+
+        One that nobody knows to have sealed stays among them, whoever later flights meet, until it lies
+        between a horizon and its frontier. A quorum that has cast its last vote for it has then failed too.
+        """
+        frontier_s = min(map(page_log.tick_in, self._frontier[-1:]), default=-1) * TICK_S
+        earlier = [one for one in self._archive.maybe_sealed() if not self._haul.has_heard_of(one.name)]
+        return [
+            one
+            for one in (*earlier, *self._short(cover))
+            if one.spoils
+            or one.due_in_flights is not None
+            or not cover.since_s <= one.name.start_tick * TICK_S < frontier_s
+        ]
+
+    def _short(self, cover: Cover) -> Iterator[MissingBatch]:
+        window = hours_in_window(self._survey, self._at_s)
+        for name, rank, sealed_by_s, is_polluted in self._haul.short_batches():
+            hours = name.hours()
+            if is_polluted and cover.since_s < inf:  # so the quorum's failure does not show it unsealed
+                affected = hours_affected(name, window)
+                yield MissingBatch(name, min(hours.start, affected.start), affected.stop - 1, True, rank)
+            elif sealed_by_s < inf:
+                is_old = name.start_tick * TICK_S < self._at_s - _ROUND_ENDS_WITHIN_S
+                due_in_flights = 0 if is_old or sealed_by_s <= date_of(self._at_s) else 1
+                last = min(hours.stop - 1, window.stop)
+                yield MissingBatch(name, hours.start, last, False, rank, due_in_flights)
+            else:
+                yield MissingBatch(name, hours.start, hours.stop - 1, False, rank)

@@ -1,0 +1,277 @@
+"""The pages of one flight: which shares are worth asking for, and what goes into the archive.
+
+A page's shares stay in the archive until all its batches are rebuilt, so a later flight goes on from them.
+Whatever writes to the archive is to be called inside `Archive.saving`.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass, field
+from math import inf
+from typing import NamedTuple
+
+from frostline.drone.archive import Archive
+from frostline.drone.decode import Recovered
+from frostline.drone.page_index import Item
+from frostline.drone.pages import PageDecoder
+from frostline.errors import Malformed
+from frostline.formats import page_log
+from frostline.formats.batch import BatchName
+from frostline.formats.frames import batches_in
+from frostline.formats.page_log import CANNOT_SEAL, FLAGGED, KIND_BITS, NAMED_BYTES, OUTCOME, SHARE, UNSURE
+from frostline.formats.reading import describe_reading
+from frostline.formats.share import parse_share
+from frostline.formats.survey import Survey
+
+_ALL_BATCHES = bytes((255, 0))  # after a page's name, under which the archive has its shares
+
+
+class Head(NamedTuple):
+    """What an index says of one share."""
+
+    page: bytes
+    held: int
+    row: int
+    max_age_hours: int
+    unknowns: int
+
+
+class ShortBatch(NamedTuple):
+    """One that a flight has not decoded, and that may have sealed."""
+
+    name: BatchName
+    rank: int  # that it lacks
+    sealed_by_s: float  # when two motes had said so, or infinity
+    is_polluted: bool
+
+
+@dataclass(slots=True)
+class _Tally:
+    """Bitmaps of the batches of which one mote, or two, have said something. One may be captured."""
+
+    once: int = 0
+    twice: int = 0
+
+    def add(self, batches: int) -> None:
+        self.twice |= self.once & batches
+        self.once |= batches
+
+
+@dataclass(slots=True)
+class _Page:
+    """The numbers are bitmaps of batches."""
+
+    name: bytes
+    held: int = 0  # by any mote
+    rebuilt: int = 0
+    marked_sealed: int = 0  # in the archive
+    decoded: int = 0  # the rebuilt, and those that too few motes agree on for that
+    said_sealed: _Tally = field(default_factory=_Tally)
+    said_unsealed: _Tally = field(default_factory=_Tally)
+    witnesses: set[int] = field(default_factory=set)
+    sealed_by_s: float = inf
+    awaited: int = 0  # the archive knows that they sealed, and that it lacks them
+    ages: dict[int, int] = field(default_factory=dict)  # by batch: the `max_age_hours` of its name
+    unknowns: int = 0
+    decoder: PageDecoder | None = None  # while a batch is not rebuilt
+    given: set[tuple[int, bytes]] = field(default_factory=set)  # motes, and the heads of their shares
+    forms: set[bytes] = field(default_factory=set)  # those heads, without their rows
+    kept: dict[int, tuple[int, bool]] = field(default_factory=dict)  # of batches that are not rebuilt
+
+    def name_of(self, number: int) -> BatchName:
+        return BatchName.unpack(self.name + bytes((number, self.ages[number])))
+
+    @property
+    def short(self) -> int:
+        return self.held & ~self.decoded & (self.said_sealed.once | ~self.said_unsealed.once)
+
+
+def head_in(raw: bytes) -> Head | None:
+    """None unless it is that of a share."""
+    if raw and raw[0] & KIND_BITS == SHARE:
+        with suppress(Malformed):
+            share = parse_share(page_log.blank_share(raw))
+            name = page_log.name_in(raw)
+            return Head(name, share.held, share.row, share.max_age_hours, share.coding.unknowns)
+    return None
+
+
+class PageHaul:
+    def __init__(self, survey: Survey, archive: Archive) -> None:
+        self.suspects: set[int] = set()
+        self._survey = survey
+        self._archive = archive
+        self._pages: dict[bytes, _Page] = {}
+        self._open: dict[bytes, _Page] = {}  # those that have a decoder
+        for name, is_sealed in archive.batches().items():
+            page = self._page(name.pack()[: page_log.PAGE_NAME_BYTES])
+            page.rebuilt = page.decoded = page.rebuilt | 1 << name.number
+            page.marked_sealed |= is_sealed << name.number
+            page.ages[name.number] = name.max_age_hours
+
+    def _page(self, name: bytes) -> _Page:
+        return self._pages.get(name) or self._pages.setdefault(name, _Page(name))
+
+    def is_finished(self, name: bytes) -> bool:
+        """Whether all of it that any mote has listed is rebuilt, and its outcome is known."""
+        page = self._pages.get(name)
+        return page is not None and not page.held & ~(
+            page.rebuilt & (page.marked_sealed | page.said_unsealed.twice)
+        )
+
+    def note(self, mote: int, heads: Iterable[Item], now_s: float) -> None:
+        """What a mote holds, and what it has heard of the outcomes."""
+        held, sealed, outcomes = defaultdict[bytes, int](int), defaultdict[bytes, int](int), {}
+        for raw, marks in heads:
+            if head := head_in(raw):
+                page = self._page(head.page)
+                if new := head.held & ~page.held:
+                    page.ages = dict.fromkeys(batches_in(new), head.max_age_hours) | page.ages
+                    page.held, page.unknowns = page.held | new, head.unknowns
+                if not marks & UNSURE:
+                    held[head.page] |= head.held
+                    if marks & FLAGGED or raw[0] & CANNOT_SEAL:
+                        sealed[head.page] |= head.held * bool(marks & FLAGGED)
+            elif raw and raw[0] & KIND_BITS == OUTCOME and not marks & UNSURE:
+                outcomes[page_log.name_in(raw)] = page_log.sealed_in(raw)
+        for name, batches in held.items():
+            page, told = self._pages[name], outcomes.get(name, sealed.get(name))
+            is_news = batches & ~(page.said_sealed.twice | page.said_unsealed.twice)
+            if told is not None and is_news and mote not in page.witnesses:
+                page.witnesses.add(mote)
+                page.said_sealed.add(batches & told)
+                page.said_unsealed.add(batches & ~told)
+                if page.said_sealed.twice:
+                    page.sealed_by_s = min(page.sealed_by_s, now_s)
+            if page.held & ~page.rebuilt:
+                self._decoder_of(page)
+            self._mark(page)
+
+    def wants(self, mote: int, raw: bytes) -> bool:
+        """Whether the share with this head is worth fetching. If not, it could decode nothing more."""
+        head = head_in(raw)
+        if not head or not (lacking := head.held & ~(page := self._page(head.page)).rebuilt):
+            return False
+        decoder = self._decoder_of(page)
+        # The row tells only of a system that has this form, which a liar's need not.
+        row = head.row if _form_of(raw) in page.forms else None
+        return (mote, raw[NAMED_BYTES:]) not in page.given and bool(decoder.wanted(mote, lacking, row))
+
+    def take(self, mote: int, record: bytes) -> None:
+        page = self._page(page_log.name_in(record))
+        if page.decoder:  # or else an earlier share of this reply has finished it
+            self._archive.add_codeword(_key_of(page.name), mote, record[NAMED_BYTES:])
+            self._add(page, mote, record[NAMED_BYTES:])
+            self._solve(page)
+
+    def finish(self) -> None:
+        """Search the polluted pages, whatever that costs. A polluter caught late may mend an earlier one."""
+        suspects = -1
+        while suspects < len(self.suspects):
+            suspects = len(self.suspects)
+            for page in list(self._open.values()):
+                self._solve(page, at_any_cost=True)
+
+    def lacks_a_sealed_batch(self) -> bool:
+        return any(page.short & page.said_sealed.twice for page in self._open.values())
+
+    def short_batches(self) -> Iterator[ShortBatch]:
+        for page in self._open.values():
+            if page.short and (decoder := page.decoder):
+                batches = decoder.batches()
+                for number in batches_in(page.short):
+                    batch = batches.get(number)
+                    rank = decoder.missing_rank(number) if batch else page.unknowns
+                    sealed_by_s = page.sealed_by_s if page.said_sealed.twice >> number & 1 else inf
+                    is_polluted = batch is not None and batch.is_polluted and len(batch.holders) > 1
+                    yield ShortBatch(page.name_of(number), max(rank, 1), sealed_by_s, is_polluted)
+
+    def has_heard_of(self, name: BatchName) -> bool:
+        page = self._pages.get(name.pack()[: page_log.PAGE_NAME_BYTES])
+        return page is not None and bool(page.held >> name.number & 1)
+
+    def count_short(self) -> int:
+        return sum((page.held & ~page.rebuilt).bit_count() for page in self._open.values())
+
+    def ranks(self) -> dict[int, tuple[int, int]]:
+        """By hour: the rank in hand and the rank in all, of the known pages that may hold its readings."""
+        needed, missing = Counter[int](), Counter[int]()
+        for page in self._pages.values():
+            number = max(batches_in(page.held & ~page.rebuilt) or page.ages, default=None)
+            for hour in () if number is None else page.name_of(number).hours():
+                needed[hour] += page.unknowns or 1
+                missing[hour] += page.decoder.missing_rank(number or 0) if page.decoder else 0
+        return {hour: (max(rank - missing[hour], 0), rank) for hour, rank in needed.items()}
+
+    def _decoder_of(self, page: _Page) -> PageDecoder:
+        if decoder := page.decoder:
+            return decoder
+        decoder = page.decoder = PageDecoder(self._survey, page.name, self.suspects)
+        self._open[page.name] = page
+        for mote, share in self._archive.codewords(_key_of(page.name)):
+            self._add(page, mote, share)
+        self._solve(page)
+        return decoder
+
+    def _add(self, page: _Page, mote: int, share: bytes) -> None:
+        assert page.decoder
+        raw = page_log.head_of(page_log.share_record(page.name, share, 0))
+        page.given.add((mote, raw[NAMED_BYTES:]))
+        page.forms.add(_form_of(raw))
+        if new := page.decoder.add(mote, share) & ~page.held:
+            page.ages = dict.fromkeys(batches_in(new), parse_share(share).max_age_hours) | page.ages
+            page.held |= new
+
+    def _solve(self, page: _Page, at_any_cost: bool = False) -> None:
+        """Readings go into the archive as soon as they verify, since the flight may never land."""
+        decoder, archive = page.decoder, self._archive
+        if not decoder or not decoder.solve(at_any_cost):
+            return
+        for number, batch in decoder.batches().items():
+            if page.rebuilt >> number & 1:
+                continue
+            self.suspects |= batch.polluters
+            page.decoded = page.decoded & ~(1 << number) | batch.is_decoded << number
+            if batch.is_decoded:
+                archive.note_found(page.name_of(number))  # which may have had its name from a liar
+                page.ages[number] = batch.name.max_age_hours
+                page.awaited &= ~(1 << number)
+            if decoder.settled >> number & 1:
+                archive.add_batch(batch.name, _recovered(batch.readings, batch.name, False))
+                page.rebuilt |= 1 << number
+            elif batch.readings:
+                is_sealed = batch.is_decoded and bool(page.said_sealed.twice >> number & 1)
+                if page.kept.get(number) != (kept := (len(batch.readings), is_sealed)):
+                    page.kept[number] = kept
+                    archive.add_readings(_recovered(batch.readings, batch.name, is_sealed))
+        self._mark(page)
+        if not page.held & ~page.rebuilt:
+            archive.drop_codewords(_key_of(page.name))
+            page.decoder, page.given, page.forms = None, set(), set()
+            del self._open[page.name]
+
+    def _mark(self, page: _Page) -> None:
+        """Tell the archive what has sealed, so that no later flight is complete without it."""
+        sealed = page.said_sealed.twice
+        for number in batches_in(sealed & page.rebuilt & ~page.marked_sealed):
+            self._archive.seal_batch(page.name_of(number))
+            page.marked_sealed |= 1 << number
+        for number in batches_in(sealed & ~page.decoded & ~page.awaited):
+            self._archive.note_lacking(page.name_of(number))
+            page.awaited |= 1 << number
+
+
+def _key_of(page: bytes) -> BatchName:
+    return BatchName.unpack(page + _ALL_BATCHES)
+
+
+def _form_of(head: bytes) -> bytes:
+    return page_log.without_row(head)[NAMED_BYTES:]
+
+
+def _recovered(readings: Iterable[bytes], name: BatchName, is_sealed: bool) -> list[Recovered]:
+    batch = str(name)
+    return [
+        Recovered(*describe_reading(raw), "sealed" if is_sealed else "pending", batch) for raw in readings
+    ]

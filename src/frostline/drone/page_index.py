@@ -1,0 +1,192 @@
+"""Reading the streams of a mote with thin shares: all of one, or its index and then the entries picked.
+
+Every dialogue raises `Malformed` at nonsense, and `VisitFailed` if the stream changes under it.
+"""
+
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
+from typing import NamedTuple
+
+from frostline.drone.visit_client import Dialogue, VisitClient, VisitFailed
+from frostline.errors import Malformed
+from frostline.formats import page_log
+from frostline.formats.page_log import BEFORE_BITS, FLAGGED, HEADS, KIND_BITS, OUTLINE, PAGES, SECTION, WHOLE
+from frostline.formats.visit import POSITION_BYTES, LogRequest
+from frostline.mote.store.stream import LOSS
+
+_REPLY_STANDS_FOR_BYTES_MIN = 2_048  # of flash, so that a captured mote cannot keep the drone for ever
+
+Item = tuple[bytes, int]  # a record or its head, and the marks
+
+
+class Listing(NamedTuple):
+    """Entries that follow each other, and the request that begins with the first of them."""
+
+    origin: LogRequest
+    heads: list[Item]
+
+
+class Index(NamedTuple):
+    """Of the pages stream, from somewhere to its end."""
+
+    items: bytes  # heads. Those that are in no listing may have another mote's rows, and have no flags
+    listings: list[Listing]
+
+
+def pack_items(items: Iterable[Item]) -> bytes:
+    return b"".join([page_log.pack_item(*item) for item in items])
+
+
+def _ask(client: VisitClient, request: LogRequest) -> Dialogue[tuple[list[Item], int]]:
+    """The items, and the position of the last."""
+    raw = (yield from client.fetch(request)).raw
+    return list(page_log.parse_items(raw[:-POSITION_BYTES])), int.from_bytes(raw[-POSITION_BYTES:])
+
+
+def read_listings(
+    client: VisitClient, request: LogRequest, flash_bytes: int
+) -> Dialogue[tuple[list[Listing], int]]:
+    """One for each reply, up to the stream's end, and the position of that."""
+    listings = []
+    for _ in range(flash_bytes // _REPLY_STANDS_FOR_BYTES_MIN):
+        items, position = yield from _ask(client, request)
+        if not items:
+            raise Malformed("a stream has no end")
+        listings.append(Listing(request, items))
+        if not items[-1][0]:
+            return listings, position
+        request = request._replace(start=position, since_tick=0)
+    raise VisitFailed
+
+
+def read_stream(client: VisitClient, request: LogRequest, flash_bytes: int) -> Dialogue[list[Item]]:
+    """All its items, the end among them."""
+    listings, _ = yield from read_listings(client, request, flash_bytes)
+    items = listings[0].heads
+    for _, ((first, marks), *others) in listings[1:]:
+        last, last_marks = items[-1]
+        if request.form == OUTLINE and _is_section(first) and _is_section(last):
+            is_again = page_log.parse_section(first)[0] == page_log.parse_section(last)[0]  # and is longer
+        else:
+            is_again = first == last
+        if is_again:
+            items[-1] = first, last_marks
+        else:  # it was erased or damaged meanwhile
+            items.append((first, marks & ~BEFORE_BITS | LOSS))
+        items += others
+    return items
+
+
+def read_picked(
+    client: VisitClient,
+    origin: LogRequest,
+    places: Sequence[int],
+    take: Callable[[Sequence[int], list[Item]], None],
+) -> Dialogue[None]:
+    """The entries at these places from the origin. `take` gets each reply before the next is asked for."""
+    first = 0
+    while places:
+        bitmap = sum(1 << place - first for place in places)
+        picked = bitmap.to_bytes(-(-bitmap.bit_length() // 8), "little")
+        items, position = yield from _ask(client, origin._replace(picked=picked))
+        if not 0 < len(items) <= len(places):
+            raise VisitFailed
+        take(places[: len(items)], items)
+        first, places = places[len(items) - 1], places[len(items) :]
+        origin = origin._replace(start=position, since_tick=0)
+
+
+def read_records(
+    client: VisitClient, listing: Listing, places: Sequence[int], take: Callable[[list[Item]], None]
+) -> Dialogue[None]:
+    """Those whose heads are at these places of the listing."""
+    head_of = page_log.head_of if listing.origin.stream == PAGES else page_log.short_id_in
+
+    def check(some: Sequence[int], items: list[Item]) -> None:
+        if [head_of(record) for record, _ in items] != [listing.heads[place][0] for place in some]:
+            raise VisitFailed
+        take(items)
+
+    if len(listing.heads) > page_log.ENTRIES_MAX:
+        raise Malformed("an index has too many entries")
+    yield from read_picked(client, listing.origin._replace(form=WHOLE), places, check)
+
+
+class _Known(NamedTuple):
+    """A section that some mote has given."""
+
+    heads: list[Item]
+    pages: set[bytes]
+
+
+class Sections:
+    """Reads indexes, and remembers their sections. `is_finished` says whether a page needs no more."""
+
+    def __init__(self, flash_bytes: int, is_finished: Callable[[bytes], bool]) -> None:
+        self._flash_bytes = flash_bytes
+        self._is_finished = is_finished
+        self._known: dict[bytes, _Known] = {}
+
+    def read_index(self, client: VisitClient, since_tick: int) -> Dialogue[Index]:
+        outline = yield from read_stream(client, LogRequest(PAGES, 0, OUTLINE, since_tick), self._flash_bytes)
+        parts = [self._heads_if_finished(*item) for item in outline]
+        listings = []
+        for first, stop in _spans_to_list(outline, parts):
+            sections = [page_log.parse_section(record) for record, _ in outline[first:stop]]
+            listing = Listing(LogRequest(PAGES, sections[0][0], HEADS), [])
+            places = range(sum(entries for _, entries, _ in sections))
+            yield from read_picked(client, listing.origin, places, partial(_extend, listing.heads))
+            listings.append(listing)
+            start = 0
+            for at, (_, entries, digest) in enumerate(sections, first):
+                parts[at] = listing.heads[start : (start := start + entries)]
+                self._learn(parts[at], digest)
+        # Only the outline has seen what stands before a section.
+        items = [
+            item
+            for (_, marks), ((first_head, own), *others) in zip(outline, parts, strict=True)
+            for item in ((first_head, own & ~BEFORE_BITS | marks & BEFORE_BITS), *others)
+        ]
+        return Index(pack_items(items), listings)
+
+    def _heads_if_finished(self, record: bytes, marks: int) -> list[Item]:
+        """Nothing, if the mote must be asked for them."""
+        if not _is_section(record):
+            return [(record, marks)]
+        known = self._known.get(page_log.parse_section(record)[2])
+        return known.heads if known and all(map(self._is_finished, known.pages)) else []
+
+    def _learn(self, heads: list[Item], digest: bytes) -> None:
+        if not all(head for head, _ in heads) or any(marks & BEFORE_BITS for _, marks in heads[1:]):
+            raise VisitFailed
+        section = page_log.Section(0, 0)
+        for item in heads:
+            section.add(*item)
+        if section.digest() != digest:
+            raise VisitFailed
+        if digest not in self._known:
+            pages = {page_log.name_in(head) for head, _ in heads}
+            self._known[digest] = _Known([(head, marks & ~FLAGGED) for head, marks in heads], pages)
+
+
+def _extend(heads: list[Item], _places: Sequence[int], items: list[Item]) -> None:
+    heads += items
+
+
+def _is_section(record: bytes) -> bool:
+    return bool(record) and record[0] & KIND_BITS == SECTION
+
+
+def _spans_to_list(outline: Sequence[Item], parts: Sequence[list[Item]]) -> list[tuple[int, int]]:
+    """Of the sections that have no heads yet, as many together as one request can pick."""
+    spans: list[tuple[int, int]] = []
+    total = 0
+    for at, (record, _) in enumerate(outline):
+        if not parts[at]:
+            entries = page_log.parse_section(record)[1]
+            if spans and spans[-1][1] == at and total + entries <= page_log.ENTRIES_MAX:
+                spans[-1], total = (spans[-1][0], at + 1), total + entries
+            else:
+                spans.append((at, at + 1))
+                total = entries
+    return spans
