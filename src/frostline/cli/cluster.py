@@ -188,10 +188,11 @@ def merge(
     """
     from frostline.record.figures import figures_of
     from frostline.testbed.cluster.config import read_secret
-    from frostline.testbed.cluster.merge import Merge
+    from frostline.testbed.cluster.merge import Merge, protocol_in
     from frostline.testbed.scenario.resolve import load_scenario
 
-    merged = Merge(load_scenario(scenario), read_secret(key_file), folders, stopped_early)
+    resolved = load_scenario(scenario, protocol_in(folders))
+    merged = Merge(resolved, read_secret(key_file), folders, stopped_early)
     merged.write(out)
     outages = Counter(outage.kind for outage in merged.outages)
     busiest = max(merged.hosts, key=lambda row: row.mean_cores)

@@ -34,8 +34,9 @@ from frostline.formats.answer import (
     StoredCodeword,
     pack_answer_file,
     pack_body,
+    parse_answer_file,
 )
-from frostline.formats.page_answer import pack_page_answer
+from frostline.formats.page_answer import pack_page_answer, parse_page_answer
 from frostline.formats.survey import Survey
 from frostline.formats.visit import PAGE_BYTES, DumpRequest, IndexEntry
 from frostline.mote.protocols import THIN
@@ -56,6 +57,15 @@ class MoteDump(NamedTuple):
     @classmethod
     def of(cls, file: AnswerFile, packed: bytes) -> "MoteDump":
         return cls(file.body.mote, packed, file.current, file.horizon_s, file.body.in_round_s)
+
+
+def read_dump(survey: Survey, packed: bytes) -> tuple[MoteDump, int]:
+    """From its file, with the version of its mote's roster."""
+    if survey.protocol == THIN:
+        one = parse_page_answer(survey, packed)
+        return MoteDump(one.mote, packed, one.current, one.horizon_s, 0), one.roster_version
+    file = parse_answer_file(survey, packed)
+    return MoteDump.of(file, packed), file.body.roster_version
 
 
 class Drone:

@@ -24,10 +24,9 @@ from pathlib import Path
 from threading import Semaphore
 
 from frostline.atomic_write import sync
-from frostline.drone.dump import Drone
+from frostline.drone.dump import Drone, read_dump
 from frostline.drone.rosters import Rosters
 from frostline.errors import writing
-from frostline.formats.answer import parse_answer_file
 from frostline.testbed.cluster.config import Cluster
 from frostline.testbed.cluster.disk import make_folder
 from frostline.testbed.cluster.events import AnswersStored, Landed
@@ -143,7 +142,7 @@ class FlightOperator:
         at_take_off = deepcopy(drone.rosters)
         pulled = drone.pull_moving(transport.route(flight.motes), transport)
         files = {dump.mote: dump.file for dump in pulled}
-        versions = (parse_answer_file(survey, file).body.roster_version for file in files.values())
+        versions = (read_dump(survey, file)[1] for file in files.values())
         if max(versions, default=0) > drone.rosters.standing.version:
             _logger.warning("flight %d is given up: motes know a newer roster than the log", flight.number)
             return  # a roll call could now give one version to two sets of members

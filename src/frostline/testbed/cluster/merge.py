@@ -13,9 +13,8 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from frostline.csv_files import write_rows
-from frostline.drone.dump import MoteDump
+from frostline.drone.dump import MoteDump, read_dump
 from frostline.errors import UserError
-from frostline.formats.answer import parse_answer_file
 from frostline.formats.survey import HOUR_S
 from frostline.record.events import Drained, Event, Finalised, Flown, HourClosed, OfferAnswered, OfferMade
 from frostline.record.log import read_events, read_past_holes
@@ -50,11 +49,7 @@ class Merge:
         self._stopped_early = stopped_early
         self._home = _observers_home(folders)
         self._log = read_past_holes(self._home / LOG_NAME, events.ObserverEvent)
-        if not self._log:
-            raise UserError(f"the observer in {self._home} stored nothing; start it again")
-        if not (starts := [event for event in self._log if isinstance(event, events.ObserverStarted)]):
-            raise UserError(f"the observer's log in {self._home} has lost its beginning; restore it")
-        self._cluster = cluster = _cluster_of(scenario, secret, starts[0], self._home)
+        self._cluster = cluster = _cluster_of(scenario, secret, _start_in(self._log, self._home), self._home)
         self._has_its_end = events.has_its_end(self._log, cluster.config.end_s)
         self._outboxes = {path for folder in folders for path in folder.rglob(outbox_name(cluster))}
         for outbox in self._outboxes:
@@ -224,7 +219,21 @@ class Merge:
     def _answers(self, stored: events.AnswersStored) -> Iterator[MoteDump]:
         for mote in stored.answered:
             raw = (answers_folder(self._home, stored.flight) / f"{mote}.bin").read_bytes()
-            yield MoteDump.of(parse_answer_file(self._cluster.survey, raw), raw)
+            yield read_dump(self._cluster.survey, raw)[0]
+
+
+def protocol_in(folders: Sequence[Path]) -> str:
+    """Of the run that was observed."""
+    home = _observers_home(folders)
+    return _start_in(read_past_holes(home / LOG_NAME, events.ObserverEvent), home).config.protocol
+
+
+def _start_in(log: Sequence[events.ObserverEvent], home: Path) -> events.ObserverStarted:
+    if not log:
+        raise UserError(f"the observer in {home} stored nothing; start it again")
+    if not (starts := [event for event in log if isinstance(event, events.ObserverStarted)]):
+        raise UserError(f"the observer's log in {home} has lost its beginning; restore it")
+    return starts[0]
 
 
 def _observers_home(folders: Sequence[Path]) -> Path:
