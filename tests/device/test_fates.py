@@ -16,6 +16,7 @@ from frostline.device.folder import MoteFolder
 from frostline.device.radio import DRONE, radio_opener
 from frostline.device.sensor import Sensor
 from frostline.device.settings_file import MoteSettings
+from frostline.device.stores import layout_of
 from frostline.drone.corrections import correction_of
 from frostline.drone.rosters import Rosters
 from frostline.drone.visit_client import VisitClient, VisitContext, run_dialogue, visit_mote
@@ -37,6 +38,8 @@ from tests.support.small_mesh import FailingFlash, fail
 class Board:
     """A lone daemon, whose timers are rung by hand. Its system's clock runs at `rate`."""
 
+    settings = MoteSettings("bench", "guided", 0, 1, CONFIG)
+
     def __init__(self, folder: Path, patch: pytest.MonkeyPatch) -> None:
         self.folder = MoteFolder(folder)
         self.rate = 1.0
@@ -50,10 +53,11 @@ class Board:
         self.stack.close()
         if image:
             self.folder.flash.write_bytes(image)
-        flash = self.stack.enter_context(closing(open_flash(self.folder.flash)))
+        settings = self.settings
+        flash = open_flash(self.folder.flash, settings.config.flash_bytes, layout_of(settings.protocol))
+        self.stack.callback(flash.close)
         listener = self.stack.enter_context(sensor_server.listen_at(self.folder.socket))
         radio = self.stack.enter_context(closing(radio_opener(free_radio(), CONFIG.mote)()))
-        settings = MoteSettings("bench", "guided", 0, 1, CONFIG)
         self.daemon = Daemon(settings, flash, lambda: radio, listener, self.folder)
         self.mote = self.daemon._mote
         self.wait(1)

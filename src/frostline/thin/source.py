@@ -48,7 +48,7 @@ class Source:
     def __init__(self, config: MoteConfig, state: State, rng: Random, telemetry: Telemetry) -> None:
         self.notices: list[ReadingEvent] = []
         self.age_min_s = 0.0  # younger readings stay out of the next round
-        self.first_number = self.next_number = numbers.BASE_STEP // 2 * rng.getrandbits(27)
+        self.next_number = numbers.BASE_STEP // 2 * rng.getrandbits(27)
         self.refusals: list[tuple[int, int, int]] = []
         self.stamps = Stamper(state.clock, config.window_s)
         self._config = config

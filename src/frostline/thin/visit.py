@@ -10,7 +10,7 @@ from random import Random
 from typing import Protocol
 
 from frostline.errors import Malformed
-from frostline.formats import numbers, page_log, visit
+from frostline.formats import page_log, visit
 from frostline.formats.answer import SourceReading
 from frostline.formats.frames import RosterPart, RoundName
 from frostline.formats.limits import BLOCK_BYTES
@@ -76,7 +76,7 @@ class PageView(View):
         self._failures_before = self._state.store.chip.failures
 
     def report(self) -> OpenReply:
-        return self._report(self._state.store.page_room_bytes(self._state.now_s), self._state.owner)
+        return self._report(self._state.room_bytes(), self._state.owner)
 
     def health(self) -> bytes:
         return self._health(self._state.store.blocks_written, self._state.booted_s)
@@ -87,6 +87,7 @@ class PageView(View):
     def freshness(self) -> FreshnessReport:
         """The drone finds its losses in its stream, and judges its rosters by its own record."""
         state, source = self._state, self._source
+        run_salt, run_readings, run_stamp_s = source.stamps.run_at(self._opened)
         return FreshnessReport(
             roster_version=self._roster.version,
             lost_s=LAST_S * state.is_disowned,
@@ -96,7 +97,9 @@ class PageView(View):
             open_nonce=0,
             pending=source.pending_count,
             visited_s=self._visited_s,
-            run_salt=numbers.salt_of(source.first_number, False),
+            run_salt=run_salt,
+            run_readings=run_readings,
+            run_stamp_s=run_stamp_s,
             marks=IS_TWIN * state.is_disowned
             + HAS_REFUSED * bool(source.refusals)
             + IS_SET_IN_RAM * (state.saved_correction_s != state.clock.correction_s),

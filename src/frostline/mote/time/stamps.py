@@ -20,6 +20,7 @@ class _Run:
     correction_s: int
     count: int = 0
     last: Timestamp = NEVER
+    found_ended: Timestamp = NEVER
 
 
 class Stamper:
@@ -65,10 +66,11 @@ class Stamper:
         return 0, 0, 0
 
     def _is_told(self, run: _Run) -> bool:
-        """For a window from the last visit that found it going on."""
+        """For a window from the first visit that found it ended."""
         if run.setting == self._clock.setting:
-            run.last = self._clock.timestamp()
-        return self._clock.age_s(run.last) <= self._window_s
+            return True
+        run.found_ended = run.found_ended or self._clock.timestamp()
+        return self._clock.age_s(run.found_ended) <= self._window_s
 
 
 class Stamps(Stamper):
