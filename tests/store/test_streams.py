@@ -14,6 +14,7 @@ from frostline.mote.store.chip import STORE_FORMAT
 from frostline.mote.store.readings import reading_in
 from frostline.testbed.flash import MemoryFlash, PowerCut
 from tests.store.desk import CountingFlash, Desk, reading
+from tests.support.small_mesh import fail
 
 
 def filled(pages=100):
@@ -150,7 +151,7 @@ def test_a_power_cut_at_every_write_loses_nothing_that_was_confirmed(first):
         held = cut.readings()
         assert {*still_owed["pages"], 5_000} <= set(cut.pages())
         assert all(held[own] for own in still_owed["sealed"])
-        assert set(still_owed["pending"]) <= set(cut.pending())
+        assert set(still_owed["pending"]) <= set(cut.pending()) and cut.store.chip.free
     assert operations > 400
 
 
@@ -169,6 +170,17 @@ def test_a_flaky_chip_keeps_all_that_it_confirmed():
     desk.boot()
     assert 300 < len(confirmed) < 600
     assert desk.pending() == confirmed
+
+
+def test_a_seal_whose_sync_failed_is_made_durable_and_given_at_the_next_try():
+    desk = Desk(flash=CountingFlash(FLASH_BYTES))
+    position = desk.add_reading(1)
+    desk.flash.sync = fail
+    with pytest.raises(OSError):
+        desk.store.readings.seal(position)
+    del desk.flash.sync
+    assert reading_in(desk.store.readings.seal(position)) == reading(1)
+    assert desk.store.readings.pending_count == 0
 
 
 def test_damage_to_the_newest_state_is_known_and_the_one_before_is_used():

@@ -7,6 +7,7 @@ has been told, so a boot reads only those from there on.
 
 from collections.abc import Iterator
 
+from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.page_log import CUT_READING_BYTES_MAX, cut_reading, whole_reading
 from frostline.mote.store.entry import OVERHEAD_BYTES
 from frostline.mote.store.stream import Entry, Segment, Stream
@@ -63,9 +64,9 @@ class Readings:
         return position
 
     def seal(self, position: int) -> bytes | None:
-        """Return its record, unless it was no longer pending."""
+        """Of a pending reading. Return its record, unless it has gone. If this raises, call it again."""
         one = self.stream.entry_at(position) if position >= self.expired else None
-        if not one or one.is_flagged or not self.stream.set_flag(position):
+        if not one or not self.stream.set_flag(position):  # which a try that failed may have set, unsynced
             return None
         self._count(position, -1)
         self._all_pending.discard(position // self.stream.segment_bytes)
@@ -103,12 +104,33 @@ class Readings:
         self._all_pending.add(segment.number)
         return False
 
-    def drop_sealed(self, segment: Segment, now_s: int) -> None:
-        """A power cut may leave a pending reading twice, and each then seals by itself."""
-        for one in self.entries_of(segment) if self.pending_in(segment) else ():
-            if not one.is_flagged and one.position >= self.settled:
-                self.add(one.record, now_s)
+    def drop_sealed(self, segment: Segment, now_s: int, has_free_segment: bool) -> bool:
+        """Write its pending readings again, and drop it. Return False if they have nowhere to go.
+
+        After a power cut this goes on where it was, if nothing came between. Otherwise a reading is there
+        twice, and each seals by itself.
+        """
+        start, count = 0, 0
+        newest = self._newest_record() if self.pending_in(segment) else b""
+        for one in self._pending_of(segment, 0):
+            start, count = (one.position + 1, 0) if one.record == newest else (start, count + 1)
+        if not has_free_segment and count > self.stream.room_for(READING_FOOTPRINT):
+            return False
+        for one in self._pending_of(segment, start):
+            self.add(one.record, now_s)
         self.drop(segment)
+        return True
+
+    def _pending_of(self, segment: Segment, start: int) -> Iterator[Entry]:
+        for one in self.entries_of(segment) if self.pending_in(segment) else ():
+            if not one.is_flagged and one.position >= max(start, self.settled):
+                yield one
+
+    def _newest_record(self) -> bytes:
+        newest = b""
+        for one in self.stream.entries(max(self.stream.end // BLOCK_BYTES - 1, 0) * BLOCK_BYTES):
+            newest = one.record or newest
+        return newest
 
     def expire(self, segment: Segment) -> None:
         """It is the oldest. Its readings stay on flash until it is dropped, but are no longer pending."""

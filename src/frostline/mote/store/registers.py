@@ -57,6 +57,10 @@ class Registers:
         """It is durable when this returns. If this raises `OSError`, a boot finds the old value or this."""
         self._write(kind, value)
         self._values[kind] = value
+        self.tidy()
+
+    def tidy(self) -> None:
+        """Copy all into the newest block, and only then give up any segment beyond those that are kept."""
         while owed := [other for other in self._values if self._blocks.get(other) != self._newest]:
             self._write(min(owed), self._values[min(owed)])
         while len(self._stream.segments) > SEGMENTS_KEPT:

@@ -148,6 +148,10 @@ class Store:
 
     def _make_room(self, stream: Stream, record_bytes: int, now_s: int) -> None:
         """A segment that has expired counts as free, since it goes as soon as the sensor has been told."""
+        if not self.chip.free:  # a power cut may have come while the last free one was in use
+            self.registers.tidy()
+        if not (self.chip.free or self.has_expired):
+            self._reclaim(now_s)
         while stream.needs_segment(record_bytes):
             if self.chip.free and len(self.chip.free) + len(self._expired()) >= _FREE_MIN:
                 return
@@ -167,7 +171,7 @@ class Store:
             return True
         if self._drop_sealed(old, now_s):
             return True
-        if old and not self._expired():
+        if old and not self._expired() and not any(readings.has_sealed(one) for one in old):
             readings.expire(old[0])
             return True
         return not old and self._drop_sealed(live, now_s)
@@ -175,8 +179,7 @@ class Store:
     def _drop_sealed(self, segments: list[Segment], now_s: int) -> bool:
         readings = self.readings
         for segment in segments:
-            if (self.chip.free or not readings.pending_in(segment)) and readings.has_sealed(segment):
-                readings.drop_sealed(segment, now_s)
+            if readings.has_sealed(segment) and readings.drop_sealed(segment, now_s, bool(self.chip.free)):
                 return True
         return False
 

@@ -220,6 +220,12 @@ class Stream:
 
     # Writing
 
+    def room_for(self, entry_bytes: int) -> int:
+        """How many entries of that size fit with no new segment."""
+        blocks = -(self._block + 1) % self._chip.blocks_each
+        in_newest = (ROOM_END - self._head - self._unsure_bytes) // entry_bytes
+        return in_newest + blocks * ((ROOM_END - ROOM_START) // entry_bytes)
+
     def needs_segment(self, record_bytes: int) -> bool:
         """Whether such a record will take a free segment."""
         return not self._can_take(record_bytes) and self._address_of(self._block + 1) < 0
