@@ -1,5 +1,7 @@
 # A14: flights that came on time left gaps
 
+This page is of 0.3.0. With [dated verdicts](dated-verdicts.md) what stays open costs only the hours around that flight.
+
 **Who found it.** Independent tests of the mote's core and of the drone, on daemons. The third case was a known issue.
 
 **How it showed.** With no fault, a flight eight hours before it was due turned all earlier hours `unconfirmed`. With two flights a day and no caution from `survey new`, every mote was `behind`. And hours lapsed after a flight had met a round whose root was dead.

@@ -1,4 +1,6 @@
-# A23: an upgrade turns every earlier hour `unconfirmed` for good (open)
+# A23: an upgrade turns every earlier hour `unconfirmed` for good
+
+This page is of 0.3.0. [Dated verdicts](dated-verdicts.md) has the mend that came later.
 
 **Who found it.** An independent test of the upgrade to format 4, with real daemons.
 

@@ -1,4 +1,6 @@
-# A24: motes that are added after a missed flight cost the earlier verdicts (partly open)
+# A24: motes that are added after a missed flight cost the earlier verdicts
+
+This page is of 0.3.0. [Dated verdicts](dated-verdicts.md) has the mend that came later.
 
 **Found by** an independent test of the rules for a missed flight, on real daemons.
 

@@ -1,4 +1,6 @@
-# A26: a restored archive can give the key to a mote whose retirement it lost (open)
+# A26: a restored archive can give the key to a mote whose retirement it lost
+
+This page is of 0.3.0. [Dated verdicts](dated-verdicts.md) has the mend that came later.
 
 **Found by** independent tests of the operator's tools and of the drone, on real daemons.
 

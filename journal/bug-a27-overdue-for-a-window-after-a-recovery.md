@@ -1,4 +1,6 @@
-# A27: flights on time are overdue for a window after a recovery (open)
+# A27: flights on time are overdue for a window after a recovery
+
+This page is of 0.3.0. [Dated verdicts](dated-verdicts.md) has the mend that came later.
 
 **Found by** an independent test of the drone, on real daemons, after [the first mend](bug-overdue-after-a-recovery.md). One of the operator's tools saw the same after all motes had restarted, as at an upgrade.
 

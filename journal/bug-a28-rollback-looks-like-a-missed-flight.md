@@ -1,4 +1,6 @@
-# A28: a rollback to a briefing by 0.2.0 looks like a missed flight (open)
+# A28: a rollback to a briefing by 0.2.0 looks like a missed flight
+
+This page is of 0.3.0. [Dated verdicts](dated-verdicts.md) has the mend that came later.
 
 **Found by** an independent test of the operator's tools, on real daemons.
 

@@ -1,4 +1,6 @@
-# A29: a roll call takes in a twin that only a killed sortie met (open)
+# A29: a roll call takes in a twin that only a killed sortie met
+
+This page is of 0.3.0. [Dated verdicts](dated-verdicts.md) has the mend that came later.
 
 **Found by** a reading of `Flight._resume`. It was then shown on a desk, and not on real daemons.
 

@@ -6,7 +6,7 @@
 
 **Cause.** One roster stands in for those that 0.2.0 closed. It is taken to lack any mote if a closed roster left one out, but retired motes were not looked at for that.
 
-**Mend.** Those that are still on the standing roster are. A retired mote that is off it, and rejoins, is [a suspect](../checks/suspects.md).
+**Mend.** Those that are still on the standing roster are. A retired mote that is off it, and rejoins, [was mended later](dated-verdicts.md#trials-of-suspected-faults).
 
 **Test.** `test_an_added_mote_that_is_retired_at_an_upgrade_was_on_no_earlier_roster`, in `tests/device/test_lost_records.py`.
 

@@ -12,6 +12,7 @@ from frostline.audit.check import check_run
 from frostline.drone.archive import Archive, open_archive
 from frostline.drone.decode import HourSummary
 from frostline.drone.flight import Flight
+from frostline.formats.survey import HOUR_S
 from frostline.testbed.replayed_motes import fly_all_again
 from tests.support.commands import frostline
 from tests.support.small_mesh import breaches_of, play_mesh
@@ -49,6 +50,22 @@ def test_wrong_hours(
     monkeypatch.setattr(
         Archive, "every_hour", lambda self: [change(one, len(hours(self))) for one in hours(self)]
     )
+    assert flaw in breaches_of(run, "A")
+
+
+@pytest.mark.parametrize(
+    ("patched", "value", "flaw"),
+    [
+        ("SETTLES_WITHIN_S", -HOUR_S, "as of no flight that may say so"),
+        (
+            "CoverChain.stands",
+            lambda chain, _, flight: flight == len(chain.covers) - 1,
+            "replaced for no cause",
+        ),
+    ],
+)
+def test_verdicts_that_last_too_soon_or_not_at_all(run: Path, monkeypatch, patched: str, value, flaw: str):
+    monkeypatch.setattr(f"frostline.drone.coverage.{patched}", value)
     assert flaw in breaches_of(run, "A")
 
 

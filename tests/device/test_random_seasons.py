@@ -19,19 +19,21 @@ from tests.support.desk import Desk
 
 ALL = range(6)
 STEPS = 60
+WINDOW_HOURS = 12
 
 
 class Season:
     """It keeps its own record of when each reading was taken, and by when its source had sealed it."""
 
     def __init__(self, folder: Path, patch: pytest.MonkeyPatch, seed: int) -> None:
-        self.desk = desk = Desk(folder, patch, (*SIX, "--window-hours", 12), is_met_at_once=False)
+        self.desk = desk = Desk(folder, patch, (*SIX, "--window-hours", WINDOW_HOURS), is_met_at_once=False)
         self.rng, self.met = random.Random(seed), Counter[str]()
         self.path = folder / "drone/archive.sqlite"
         self.taken_s: dict[str, tuple[int, float]] = {}
         self.sealed_s: dict[str, float] = {}
         self.images: list[dict[int, bytes]] = []
         self.lasting: dict[int, float] = {}
+        self.given_up: set[str] = set()  # sealed, and not home, though the deadline has moved past them
         self.calls_rolls = seed % 3 == 0
         desk.provision()
         desk.start(*ALL)
@@ -65,7 +67,7 @@ class Season:
 
     def roll_back(self) -> None:
         self.desk.kill(*(motes := self.some()))
-        images = self.rng.choice(self.images[-4:])
+        images, self.given_up = self.rng.choice(self.images[-4:]), set()  # an old flash may bring them back
         for mote in motes:
             (self.desk.folder / f"motes/{mote}/flash").write_bytes(images[mote])
         if self.rng.random() < 0.2:
@@ -80,7 +82,7 @@ class Season:
         self.fly(route, *["--roll-call"] * (self.calls_rolls and self.rng.random() < 0.2))
 
     def fly(self, route: list[int] | None, *orders: str) -> None:
-        self.desk.fly("--trust-clock", *orders, route=route)
+        facts = self.desk.facts("--trust-clock", *orders, route=route)
         with open_archive(self.path) as archive:
             home = {one.reading for one in archive.readings()}
             judged, accounts = archive.judged(), accounts_of(archive)
@@ -90,15 +92,24 @@ class Season:
             assert as_of_s.get(at_s // HOUR_S, -1) < self.sealed_s.get(reading, self.desk.now_s), reading
             assert mote not in accounts or not accounts[mote].is_whole(at_s, at_s + 1), reading
             self.met["missing"] += 1
+        assert not self.given_up & home, "a flight that came in time would have been too late for them"
+        fetched_s = (facts["next_flight"]["due_at"] - WINDOW_HOURS) * HOUR_S
+        self.given_up = {
+            reading
+            for reading in self.sealed_s.keys() - home
+            if self.sealed_s[reading] < fetched_s
+            and self.taken_s[reading][1] > (facts["at"] - WINDOW_HOURS) * HOUR_S
+        }
         is_lacking = bool(self.sealed_s.keys() - home)
         for hour, at_s in self.lasting.items():
             assert as_of_s.get(hour, -1) >= at_s or (is_lacking and hour not in as_of_s), hour
         self.lasting = {hour: at_s for hour, at_s in as_of_s.items() if at_s >= (hour + 4) * HOUR_S}
         self.met.update(flights=1, complete=len(as_of_s), with_a_sealed_loss=is_lacking)
+        self.met.update(given_up=len(self.given_up))
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_no_verdict_is_false_or_taken_back_and_no_loss_is_called_whole(tmp_path, monkeypatch, seed: int):
+def test_verdicts_deadlines_and_accounts_are_true_and_verdicts_last(tmp_path, monkeypatch, seed: int):
     met = Season(tmp_path, monkeypatch, seed).play()
     assert met["complete"] and met["flights"] > 5
 
