@@ -67,6 +67,11 @@ def _unconfirm(place):
     return unconfirm
 
 
+def _unconfirm_the_oldest_of_the_last_flight(record):
+    complete = [row for row in _last(record, "export")["hours"] if row["verdict"] == "complete"]
+    max(complete, key=lambda row: float(row["complete_as_of"]))["verdict"] = "unconfirmed"
+
+
 def _redate(place, hours):
     def redate(record):
         row = [row for row in _last(record, "export")["hours"] if row["verdict"] == "complete"][place]
@@ -104,7 +109,7 @@ MUTATIONS = {
     "D9 every hour is shown": lambda record: _last(record, "export")["hours"].pop(1),
     "D9 a verdict is dated": _redate(-1, 0),
     "D10 a verdict lasts": _redate(0, 4),
-    "D10 an hour stays complete": _unconfirm(0),
+    "D10 an hour stays complete": _unconfirm_the_oldest_of_the_last_flight,
     "no crash or hang": lambda record: record.logs.update(planted="Traceback"),
 }
 

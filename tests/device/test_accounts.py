@@ -133,6 +133,21 @@ def test_nor_is_one_that_may_have_lost_them_at_a_boot(desk: Desk, loss: str) -> 
     assert lost not in desk.export()[0] and whole_hours(desk, 4) == [4, 5]
 
 
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_nor_one_that_was_frozen_at_a_time_that_it_cannot_tell(desk: Desk, has_restarted: bool) -> None:
+    """Its sensor's offers went unanswered from hour 4 to hour 6."""
+    if has_restarted:
+        desk.kill(4)
+        desk.start(4)
+    desk.until(4)
+    desk.frozen = {4}
+    desk.until(6)
+    desk.frozen = set()
+    desk.until(7.4)
+    assert "SILENT: motes 4 " in desk.fly("--trust-clock").stdout
+    assert whole_hours(desk, 4) == [] and whole_hours(desk, 3) == [1, 2, 3, 4, 5, 6]
+
+
 @pytest.mark.parametrize("mishap", ["flash", "visit"])
 def test_nor_one_whose_readings_the_visit_did_not_get(desk: Desk, monkeypatch, mishap: str) -> None:
     def nothing(client: VisitClient, _: object):

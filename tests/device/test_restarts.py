@@ -136,6 +136,7 @@ def test_motes_that_stayed_up_vouch_for_no_seal_that_they_missed(tmp_path, monke
     for mote, image in images.items():
         (tmp_path / f"motes/{mote}/flash").write_bytes(image)
     desk.start(*images)
+    desk.fly("--trust-clock", route=range(4))  # which admits them, so that their votes count again
     if others == "rejoin":
         desk.apart = set()
     for _ in range(2 * (others != "stay apart")):

@@ -110,13 +110,15 @@ class HealthRow(NamedTuple):
 
     @property
     def booted_s(self) -> float:
+        """At the latest, since its uptime leaves out any gap of its clock."""
         return self.heard_s - self.vitals.up_s
 
     def continues(self, before: "HealthRow") -> bool:
         """Whether both are of one boot of one mote, so that their counts can be compared."""
         has_counted_on = all(now >= then for now, then in zip(self.vitals, before.vitals, strict=True))
         was_up = self.booted_s <= before.heard_s + 1 or not (self.is_dated and before.is_dated)
-        return self.mote == before.mote and has_counted_on and was_up
+        may_have_stalled = self.vitals.clock_gaps > before.vitals.clock_gaps
+        return self.mote == before.mote and has_counted_on and (was_up or may_have_stalled)
 
 
 class ArchivedFlight(NamedTuple):

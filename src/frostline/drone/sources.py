@@ -93,8 +93,8 @@ def _account_of(reports: Sequence[HealthRow], first_s: float, window_s: float) -
 
 
 def _faults(row: HealthRow) -> int:
-    """Either may have kept a reading from the drone."""
-    return row.vitals.damage_found + row.vitals.flash_errors
+    """Each may have cost a reading at some unknown time. A mote that is frozen sees a gap of its clock."""
+    return row.vitals.damage_found + row.vitals.flash_errors + row.vitals.clock_gaps
 
 
 def _refusals(reports: Sequence[HealthRow]) -> Iterator[Refusal]:
@@ -102,7 +102,7 @@ def _refusals(reports: Sequence[HealthRow]) -> Iterator[Refusal]:
     for place, (before, row) in enumerate(with_the_one_before(reports)):
         counted = before.vitals.readings_refused if before and row.continues(before) else 0
         if readings := row.vitals.readings_refused - counted:
-            from_s = max(before.heard_s if before else 0, row.booted_s)
+            from_s = max(before.heard_s if before else 0, 0 if row.vitals.clock_gaps else row.booted_s)
             yield Refusal(
                 from_s, next((one.heard_s for one in reports[place:] if one.is_dated), inf), readings
             )
@@ -162,7 +162,7 @@ def source_lines(accounts: Mapping[int, Account], archive: Archive, since_s: flo
         )
     for spans, why in (
         (unheard, "gave the last flight no report"),
-        (broken, "restarted, had flash faults or went over a window without a visit"),
+        (broken, "restarted, stalled, had flash faults or went over a window unvisited"),
     ):
         if spans:
             motes, when = name(spans)
