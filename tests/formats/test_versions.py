@@ -147,7 +147,7 @@ def test_a_former_archive_is_whole_and_its_next_write_bars_older_programs(tmp_pa
     with open_archive(path) as archive:
         assert len(archive.flights()) == 2 and not archive.damage()
     with closing(sqlite3.connect(path)) as connection:
-        assert connection.execute("SELECT * FROM pragma_user_version, head").fetchone()[:2] == (7, 987814110)
+        assert connection.execute("SELECT * FROM pragma_user_version, head").fetchone()[:2] == (7, 7)
 
 
 def test_an_archive_from_before_formats_were_numbered_is_brought_up_to_date(tmp_path: Path) -> None:
