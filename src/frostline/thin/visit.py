@@ -44,7 +44,7 @@ class LogView(StoreView, Protocol):
     """What a mote with thin shares has to give the drone."""
 
     def entries(self, stream: int, start: int) -> Iterator[Entry]:
-        """From that position on, and then the end. They are the caller's to change."""
+        """From that position on, and then the end."""
 
     def start_since(self, stream: int, tick: int) -> int:
         """As a `LogRequest` says."""
@@ -134,11 +134,10 @@ class PageView(View):
 
     def entries(self, stream: int, start: int) -> Iterator[Entry]:
         if stream == page_log.PAGES:
-            yield from self._state.pages.entries(start)
-            return
-        for one in self._state.store.readings.stream.entries(start, -1, True):
-            one.record = one.record[MINUTE_BYTES:]
-            yield one
+            return self._state.pages.entries(start)
+        return _cut(
+            self._state.store.readings.stream.entries(start, -1, True), lambda raw: raw[MINUTE_BYTES:]
+        )
 
     def start_since(self, stream: int, tick: int) -> int:
         store = self._state.store
@@ -195,7 +194,7 @@ class PageServer(VisitServer):
         )
         entries = _picked(entries, picked) if picked else islice(entries, page_log.ENTRIES_MAX)
         if form != WHOLE:
-            entries = _heads(entries, page_log.head_of if stream == page_log.PAGES else page_log.short_id_in)
+            entries = _cut(entries, page_log.head_of if stream == page_log.PAGES else page_log.short_id_in)
         size = position = 0
         for one in _outline(entries) if form == OUTLINE else entries:
             item = page_log.pack_item(one.record, one.marks)
@@ -212,10 +211,12 @@ def _picked(entries: Iterator[Entry], bitmap: bytes) -> Iterator[Entry]:
             yield one
 
 
-def _heads(entries: Iterator[Entry], head_of: Callable[[bytes], bytes]) -> Iterator[Entry]:
+def _cut(entries: Iterator[Entry], part_of: Callable[[bytes], bytes]) -> Iterator[Entry]:
+    """Copies, since a stream reads each entry again to check the next block's link."""
     for one in entries:
-        one.record = head_of(one.record)
-        yield one
+        cut = Entry(one.position, part_of(one.record), one.is_flagged, one.before)
+        cut.is_sure = one.is_sure
+        yield cut
 
 
 def _outline(heads: Iterator[Entry]) -> Iterator[Entry]:
