@@ -22,13 +22,16 @@ _SETTINGS = [
     ("quorum", 4, "Motes that must decode."),
     ("holders", 3, "Motes that a seal needs."),
     ("window", 12, "In hours."),
+    ("protocol", "", "Of `survey new`, if not its default."),
     ("speed", 600, "Survey seconds to a real one."),
     ("hours", 30.0, "Of faults."),
     ("loss", 0.05, "On every link."),
     ("load", 0.95, "The share of k that is offered."),
     ("sources", 99, "Only so many motes take readings."),
+    ("skew", 0.0, "The nth mote's share of the readings goes as n to the minus this."),
+    ("burst-every", 0.0, "Hours between uploads that go on until their mote refuses. With 0, none."),
     ("columns", 0, "Of a grid of motes. With 0 all are within reach."),
-    ("faults", faults.KINDS, "The kinds to draw from."),
+    ("faults", faults.KINDS, f"The kinds to draw from. There are also {faults.MORE_KINDS}."),
     ("fault-every", 2.0, "In hours."),
     ("aim", 0.5, "The share of faults that wait for a round."),
     ("longest", 999.0, "The hours that a fault may last."),
@@ -44,6 +47,7 @@ def parse():
     for name, default, text in _SETTINGS:
         parser.add_argument(f"--{name}", type=type(default), default=default, help=f"{text} [{default}]")
     parser.add_argument("--coprocessor", action="store_true", help="Radios that sleep, in place of UDP.")
+    parser.add_argument("--undated", action="store_true", help="Offers to a paused daemon give no uptime_s.")
     parser.add_argument("--control", action="store_true", help="No faults, and plain flights.")
     parser.add_argument("--out", help="A new folder for the record. By default one is made in runs/.")
     parser.add_argument("--judge", metavar="DIR", help="Play nothing, and judge this record again.")

@@ -58,6 +58,7 @@ class Bench(ExitStack):
             "speed": options.speed,
             "radio": "coprocessor" if options.coprocessor else "always-on",
         }
+        settings |= {"protocol": options.protocol} if options.protocol else {}
         call("survey", "new", self.survey.parent, *(f"--{name}={value}" for name, value in settings.items()))
         self._start_s = tomllib.loads(self.survey.read_text())["start_unix_s"]
         self.provision()
@@ -151,6 +152,10 @@ class Bench(ExitStack):
     def radio(self, address):
         return (self.air or self.lines).radio(address)
 
+    def with_eui64(self, radio, board):
+        """A co-processor tells its own."""
+        return f"{radio}@{board.eui64()}" if self.air else radio
+
     def start_emulator(self):
         words = "radios", self.survey, "--socket", self.root / "radios.sock", "--loss", self.options.loss
         before = self._hour
@@ -158,13 +163,16 @@ class Bench(ExitStack):
             self.emulator = self.spawn(*words, stdout=log, stderr=log)
         wait_until(lambda: self.hour() > before, "the emulator", 30)
 
-    def start(self, *boards):
+    def launch(self, board, *options):
+        words = "mote", board.folder, "--radio", self.with_eui64(self.radio(board.mote), board), *options
+        shim = {"LD_PRELOAD": str(self._shim), "KNOBS": str(board.knobs)}
+        with board.log.open("a") as log:
+            return self.spawn(*words, stderr=log, env=os.environ | shim)
+
+    def start(self, *boards, options=()):
         began = self.now()
         for board in boards:
-            words = "mote", board.folder, "--radio", self.radio(board.mote)
-            shim = {"LD_PRELOAD": str(self._shim), "KNOBS": str(board.knobs)}
-            with board.log.open("a") as log:
-                board.process = self.spawn(*words, stderr=log, env=os.environ | shim)
+            board.process = self.launch(board, *options)
         for board in boards:
             wait_until(lambda one=board: one.process.poll() is not None or one.answers(), "a daemon", 60)
             self.note("start", began, mote=board.mote, status=board.process.poll())

@@ -2,6 +2,7 @@
 
 import json
 import mmap
+import shutil
 import socket
 import struct
 
@@ -16,7 +17,8 @@ _REPLY_WITHIN_S = 10
 class Board:
     def __init__(self, mote, folder):
         self.mote, self.folder = mote, folder
-        self.process = None
+        self.process, self.is_paused = None, False
+        self.radio_serial = 0  # of the radios that this mote has had
         self.flash, self.log = folder / "flash", folder.with_suffix(".log")
         self.knobs = folder.with_suffix(".knobs")
         self.knobs.write_bytes(bytes(24))
@@ -38,6 +40,17 @@ class Board:
 
     def answers(self):
         return "mote" in self.ask(do="status")
+
+    def eui64(self):
+        return (b"\x00\x12\x4b\x00" + struct.pack(">HH", self.radio_serial, self.mote)).hex(":")
+
+    def copy_to(self, folder):
+        folder.mkdir(parents=True, mode=0o700)
+        shutil.copy(self.folder / "mote.toml", folder)
+        copy = Board(self.mote, folder)
+        copy.radio_serial = self.radio_serial
+        copy.flash.write_bytes(self.image())
+        return copy
 
     def jump_clock(self, real_s):
         self._lead_s += real_s

@@ -7,7 +7,6 @@ from contextlib import ExitStack, closing
 
 from checks.bench.air import DRONE
 from checks.history.bench import wait_until
-from checks.history.board import Board
 from checks.history.record import FRAMES_FILE, rows_of
 from checks.history.relays import Air
 from checks.program import attempt
@@ -73,7 +72,7 @@ def probe(bench, boards):
     Copies of their flashes boot on a radio of their own, and a flight into a new archive takes all they hold.
     """
     began, folder = bench.now(), bench.new_path("probe")
-    copies = [_copy_of(board, folder / str(board.mote)) for board in boards]
+    copies = [board.copy_to(folder / str(board.mote)) for board in boards]
     taken = bench.now()
     shutil.copy(bench.survey, folder)
     _fly_over(bench, copies, folder)
@@ -86,14 +85,6 @@ def probe(bench, boards):
 
 def _export(drone_folder, out):
     return attempt("export", drone_folder / "archive.sqlite", "--out", out, "--json", timeout_s=_PATIENCE_S)
-
-
-def _copy_of(board, folder):
-    folder.mkdir(parents=True, mode=0o700)
-    shutil.copy(board.folder / "mote.toml", folder)
-    copy = Board(board.mote, folder)
-    copy.flash.write_bytes(board.image())
-    return copy
 
 
 def _fly_over(bench, copies, folder):
@@ -115,7 +106,7 @@ def _fly_over(bench, copies, folder):
             wait_until(line.exists, "an emulator", 30)
             radios, wait_s = dict.fromkeys((*motes, DRONE), f"socket:{line}"), _WAIT_ON_LINES_S
         for copy in copies:
-            run("mote", copy.folder, "--radio", radios[copy.mote])
+            run("mote", copy.folder, "--radio", bench.with_eui64(radios[copy.mote], copy))
         for copy in copies:
             wait_until(copy.answers, "a copy", 60)
         words = "--radio", radios[DRONE], "--out", folder / "drone", "--wait", wait_s

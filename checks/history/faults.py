@@ -9,9 +9,15 @@ from collections import defaultdict
 from checks.history.board import READS, SYNCS, WRITES
 
 KINDS = "kill,term,pause,cut,split,lossy,wipe,rollback,flip,blocks,clock,disk,flaky,blackout,rolling,emulator"
-_WIDE = "blackout", "rolling", "emulator", "split", "lossy"  # these strike every board
+_OF_ALL = "pause_all", "cut_all", "wipe_all", "rollback_all"
+_IN_TURN = "kill_turns", "pause_turns", "cut_turns", "wipe_turns", "rollback_turns"
+MORE_KINDS = ",".join((*_OF_ALL, *_IN_TURN, "copy", "move"))
+_WIDE = "blackout", "rolling", "emulator", "split", "lossy", *_OF_ALL, *_IN_TURN  # these take every board
 _WIDE_HOURS = 3  # at most
 _LOSE_NOTHING = "kill", "term", "pause", "cut", "disk"
+_TURN_HOURS = 1.3  # in which a round seals
+_STRANGER_S = 10  # real, that a daemon on another radio is left to run
+_TWIN_SERIALS = 1_000
 _RECONNECT_S = 3  # a daemon tries its line every two real seconds
 
 
@@ -23,6 +29,7 @@ class Faults:
         self.absentees = []  # which lately missed rounds, but lost nothing. They make the weakest quorum
         self._link_faults = []  # each gives a link's delivery
         self._snapshots = defaultdict(list)
+        self._snapshots_of_all = []  # each is of one instant, by board
 
     def living(self):
         return [board for board in self._bench.boards if board not in self.gone]
@@ -40,7 +47,7 @@ class Faults:
     def strike_until(self, end):
         bench, options = self._bench, self._options
         rng = random.Random(f"{options.seed} faults")
-        unfit = ("split", "lossy", "clock") if options.coprocessor else ("emulator",)
+        unfit = ("split", "lossy", "clock", "copy", "move") if options.coprocessor else ("emulator",)
         kinds = [kind for kind in options.faults.split(",") if kind and kind not in unfit]
         while bench.hour() < end:
             bench.sleep_until(min(end, bench.hour() + rng.expovariate(1 / options.fault_every)))
@@ -59,21 +66,40 @@ class Faults:
         for board in free:
             if rng.random() < 0.3 and board.flash.exists():
                 self._snapshots[board] = [*self._snapshots[board][-5:], (time.time(), board.image())]
+        images = {board: (time.time(), board.image()) for board in free if board.flash.exists()}
+        self._snapshots_of_all = [*self._snapshots_of_all[-5:], images]
         self._bench.go(self._play, kind, boards, hours, rng)
 
     def _play(self, kind, boards, hours, rng):
+        """A fault of all, or in turn, goes on record as the plain faults of which it is made."""
         if rng.random() < self._options.aim:
             self._bench.await_round(rng)
+        try:
+            if kind in _IN_TURN:
+                self._in_turn(kind.removesuffix("_turns"), boards, rng)
+            else:
+                self._strike(kind.removesuffix("_all"), boards, hours, rng)
+        finally:
+            if kind in _LOSE_NOTHING:
+                self.absentees = [*boards, *self.absentees][:9]
+            with self.lock:
+                self.busy.difference_update(boards)
+
+    def _strike(self, kind, boards, hours, rng):
         began, motes = self._bench.now(), [board.mote for board in boards]
         self._bench.note("fault begins", fault=kind, motes=motes, hours=hours)
         try:
             getattr(self, kind)(boards, hours, rng)
         finally:
             self._bench.note("fault", began, fault=kind, motes=motes)
-            if kind in _LOSE_NOTHING:
-                self.absentees = [*boards, *self.absentees][:9]
-            with self.lock:
-                self.busy.difference_update(boards)
+
+    def _in_turn(self, kind, boards, rng):
+        """In groups that leave enough to seal. Each misses a round, and then has one."""
+        options, order = self._options, rng.sample(boards, len(boards))
+        size = max(min(len(boards) - max(options.quorum, options.holders + 1), options.quorum // 3), 1)
+        for first in range(0, len(order), size):
+            self._strike(kind, order[first : first + size], _TURN_HOURS, rng)
+            self._bench.sleep(_TURN_HOURS)
 
     # Processes
 
@@ -93,9 +119,13 @@ class Faults:
             self.kill([board], 0, rng)
 
     def pause(self, boards, hours, rng):
-        boards[0].process.send_signal(signal.SIGSTOP)
+        for board in boards:
+            board.process.send_signal(signal.SIGSTOP)
+            board.is_paused = True
         self._bench.sleep(hours)
-        boards[0].process.send_signal(signal.SIGCONT)
+        for board in boards:
+            board.is_paused = False
+            board.process.send_signal(signal.SIGCONT)
 
     def emulator(self, boards, hours, rng):
         self._bench.emulator.kill()
@@ -108,13 +138,42 @@ class Faults:
         boards[0].jump_clock(self._bench.real_s(jump))
         self._bench.note("jump", began, mote=boards[0].mote, hours=jump)
 
+    # Boards
+
+    def copy(self, boards, hours, rng):
+        """Its folder is started on a second board, while the first runs on."""
+        twin = boards[0].copy_to(self._bench.new_path("twin"))
+        twin.radio_serial += _TWIN_SERIALS
+        self._try_another_radio(twin)
+
+    def move(self, boards, hours, rng):
+        """Its flash goes into a new board, and the operator says so only at the second try."""
+        self._bench.kill(*boards)
+        boards[0].radio_serial += 1
+        self._try_another_radio(boards[0])
+        self._bench.start(*boards, options=("--moved-to", boards[0].eui64()))
+
+    def _try_another_radio(self, board):
+        began, before = self._bench.now(), board.image()
+        process, limit, accepted = self._bench.launch(board), time.time() + _STRANGER_S, []
+        while process.poll() is None and time.time() < limit:
+            accepted += filter(None, [board.ask(do="submit", payload="00").get("reading")])
+            time.sleep(0.02)
+        status = process.poll()
+        process.kill()
+        process.wait()
+        facts = {"status": status, "accepted": accepted, "has_written": board.image() != before}
+        self._bench.note("stranger", began, mote=board.mote, said=board.log.read_text()[-300:], **facts)
+
     # Links
 
     def cut(self, boards, hours, rng):
         if lines := self._bench.lines:
-            lines.is_cut[boards[0].mote] = True
+            for board in boards:
+                lines.is_cut[board.mote] = True
             self._bench.sleep(hours)
-            lines.is_cut[boards[0].mote] = False
+            for board in boards:
+                lines.is_cut[board.mote] = False
             time.sleep(_RECONNECT_S)
         else:
             mute, deaf = rng.choice([(boards, boards), (boards, boards), (boards, []), ([], boards)])
@@ -139,18 +198,23 @@ class Faults:
 
     def wipe(self, boards, hours, rng):
         def wipe():
-            boards[0].flash.unlink()
-            (boards[0].folder / "fates.txt").unlink(missing_ok=True)
-            self._bench.note("loss", mote=boards[0].mote, how="wipe")
+            for board in boards:
+                board.flash.unlink()
+                (board.folder / "fates.txt").unlink(missing_ok=True)
+                self._bench.note("loss", mote=board.mote, how="wipe")
 
         self.kill(boards, hours, rng, meanwhile=wipe)
 
     def rollback(self, boards, hours, rng):
+        """Several go back to one instant, which none of them can tell from a long crash."""
+
         def roll_back():
-            if snapshots := self._snapshots[boards[0]]:
-                to, image = rng.choice(snapshots)
-                boards[0].flash.write_bytes(image)
-                self._bench.note("loss", mote=boards[0].mote, how="rollback", to=to)
+            own = [{boards[0]: snapshot} for snapshot in self._snapshots[boards[0]]]
+            choices = self._snapshots_of_all if len(boards) > 1 else own
+            for board, (to, image) in rng.choice(choices).items() if choices else ():
+                if board in boards:
+                    board.flash.write_bytes(image)
+                    self._bench.note("loss", mote=board.mote, how="rollback", to=to)
 
         self.kill(boards, hours, rng, meanwhile=roll_back)
 

@@ -78,6 +78,17 @@ class History:
     def faults(self, kinds, mote, since=-inf, until=inf):
         return [event for event in self.at("fault", mote, since, until) if event["fault"] in kinds.split()]
 
+    def is_calm_visit(self, flight, mote):
+        """Nothing befell the drone or the mote, so a visit that began has come to its end."""
+        is_met = flight.has_landed and not flight.mishap and flight.state_of(mote) != "silent"
+        return is_met and flight.delivery == 1 and not self.at("fault", mote, flight.take_off_t, flight.t1)
+
+    def met_all(self, flight):
+        """In one clean flight, it had a calm visit with every mote that was not destroyed."""
+        placed = {event["mote"] for event in self.of["board"] if event["t0"] < flight.t1}
+        gone = {one["mote"] for one in self.of["loss"] if one["how"] == "destroyed" and one["t1"] < flight.t0}
+        return flight.is_clean and all(self.is_calm_visit(flight, mote) for mote in placed - gone)
+
     def sealed_before(self, real):
         return [one for one in self.readings.values() if one.sealed_t < real]
 

@@ -30,6 +30,7 @@ def play(root, options):
         for thread in (
             bench.go(faults.strike_until, end),
             bench.go(Flights(bench, drone, faults, sensors).fly_until, end),
+            bench.go(sensors.upload_until, end),
             bench.go(_probe_until, end, bench, faults),
         ):
             thread.join()

@@ -89,6 +89,74 @@ def _burst(record):
     record.frames[0] = sorted(record.frames[0] + [_last(record, "end")["t0"] - 1] * (FRAMES_AN_HOUR + 1))
 
 
+def _landed(record):
+    return _last(record, "flight")["facts"]
+
+
+def _withhold(place):
+    """One reading is in no export, and its sensor was never told of a seal."""
+
+    def withhold(record):
+        gone = _last(record, "export")["readings"][place]["reading"]
+        record.events = [event for event in record.events if event.get("reading") != gone]
+        for event in record.events:
+            event["readings"] = [row for row in event.get("readings", []) if row["reading"] != gone]
+
+    return withhold
+
+
+def _name_a_source(kind, readings=""):
+    def name(record):
+        for export in (event for event in record.events if event["kind"] == "export"):
+            motes = {row["mote"] for row in export["sources"]}
+            row = {"kind": kind, "from": "0", "until": "999", "readings": readings}
+            export["sources"] += [row | {"mote": mote} for mote in motes]
+
+    return name
+
+
+def _answer_otherwise(**reply):
+    """In the calm at the end, one more offer gets this reply."""
+
+    def answer(record):
+        before = _last(record, "flight")["h0"] - 2
+        submit = _last(record, "submit", lambda event: event["h1"] < before)
+        record.events.append(submit | {"payload": "01", "reply": reply})
+
+    return answer
+
+
+def _put_the_deadline_off(record):
+    _drop_from_exports(record)
+    _landed(record)["next_flight"]["due_at"] += 3
+
+
+def _leave_the_deadline(record):
+    _landed(record)["next_flight"]["due_at"] -= 3
+
+
+def _run_a_stranger(**facts):
+    def run(record):
+        refused = {
+            "kind": "stranger",
+            "status": 2,
+            "accepted": [],
+            "has_written": False,
+            "said": "--moved-to",
+        }
+        record.events.append(_accepted(record) | refused | facts)
+
+    return run
+
+
+def _restart_in_turn(record):
+    """In the calm at the end, a mote restarts, and that costs an hour."""
+    flight = _last(record, "flight", lambda event: "--roll-call" in event["options"])
+    after = _last(record, "submit", lambda event: event["h0"] < flight["h1"] + 2)
+    record.events.append(after | {"kind": "fault", "fault": "kill", "motes": [0]})
+    _unconfirm(-2)(record)
+
+
 MUTATIONS = {
     "B1 a current quorum gives the window": _drop_from_exports,
     "C1 a fate is final": _take_a_seal_back,
@@ -104,12 +172,28 @@ MUTATIONS = {
     "C11 frames": _burst,
     "C13 seals in time": _never_seal,
     "C16 current again in time": lambda record: _last(record, "flight")["visits"].update({"0": "behind"}),
+    "C32 a source gives all that it keeps, from before the window": _withhold(0),
+    "C32 a source gives all that it keeps, of the window": _withhold(-60),
     "D4 fly's exit status": _turn_the_exit,
     "D5 the archive loses nothing": lambda record: _last(record, "export")["readings"].pop(0),
     "D9 every hour is shown": lambda record: _last(record, "export")["hours"].pop(1),
     "D9 a verdict is dated": _redate(-1, 0),
     "D10 a verdict lasts": _redate(0, 4),
     "D10 an hour stays complete": _unconfirm_the_oldest_of_the_last_flight,
+    "D24 a deadline is true": _put_the_deadline_off,
+    "D24 a flight over all puts the deadline off": _leave_the_deadline,
+    "D29 a missing reading is in a silence": _withhold(-60),
+    "D29 a sound source is not silent": _name_a_source("silent"),
+    "D29 an offer that was not taken is in a silence": _answer_otherwise(down=1),
+    "D30 a refusal is named, or in a silence": _answer_otherwise(refused="no room"),
+    "D30 no refusal is made up": _name_a_source("refused", "9999"),
+    "D30 refusals are counted": _answer_otherwise(refused="no room"),
+    "D31 a flight names the refusals of its window": _name_a_source("refused", "1"),
+    "D31 an hour shows its sources' troubles": _name_a_source("refused", "1"),
+    "D32 calm hours between flights are complete": _unconfirm(-2),
+    "D33 restarts in turn cost no verdict": _restart_in_turn,
+    "S22 another board exits, and says why": _run_a_stranger(status=None),
+    "S22 another board stores nothing": _run_a_stranger(has_written=True),
     "no crash or hang": lambda record: record.logs.update(planted="Traceback"),
 }
 

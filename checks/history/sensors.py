@@ -6,6 +6,7 @@ import time
 from collections import defaultdict
 
 _PAYLOAD_BYTES = 64, 64, 12, 8, 6
+_BURST_MISSES = 40  # at most
 _SETTLED_ASKED_AT_THE_END = 300  # at each mote
 
 
@@ -26,8 +27,20 @@ class Sensors:
         )
         while not self.is_over.is_set():
             bench.sleep_until(due := max(due, bench.hour() - step / 2) + step)
-            board = rng.choice(self._living()[: options.sources])
+            boards = self._living()[: options.sources]
+            weights = [place**-options.skew for place in range(1, len(boards) + 1)]
+            board = rng.choices(boards, weights)[0] if options.skew else rng.choice(boards)
             bench.go(self._submit, board, rng.randbytes(rng.choice(_PAYLOAD_BYTES)).hex())
+
+    def upload_until(self, end):
+        """Now and then one mote is offered readings as fast as it takes them, until it has refused some."""
+        bench, every = self._bench, self._bench.options.burst_every
+        rng = random.Random(f"{bench.options.seed} bursts")
+        while every and (due := bench.hour() + every * rng.uniform(0.3, 1.5)) < end:
+            bench.sleep_until(due)
+            board, misses = rng.choice(self._living()), rng.randint(1, _BURST_MISSES)
+            while misses and bench.hour() < end:
+                misses -= not self._submit(board, rng.randbytes(64).hex())
 
     def follow_fates(self, board):
         """Whenever its counts change, and at least once an hour. Two that have settled are asked for too."""
@@ -54,10 +67,14 @@ class Sensors:
 
     def _submit(self, board, payload):
         began = self._bench.now()
-        reply = board.ask(do="submit", payload=payload, uptime_s=time.clock_gettime(time.CLOCK_BOOTTIME))
-        self._bench.note("submit", began, mote=board.mote, payload=payload, reply=reply)
+        is_undated = self._bench.options.undated and board.is_paused
+        dating = {} if is_undated else {"uptime_s": time.clock_gettime(time.CLOCK_BOOTTIME)}
+        reply = board.ask(do="submit", payload=payload, **dating)
+        facts = {"payload": payload, "reply": reply, "is_undated": is_undated}
+        self._bench.note("submit", began, mote=board.mote, **facts)
         if reading := reply.get("reading"):
             self._open[board].append(reading)
+        return reading
 
     def _fate(self, board, reading):
         began = self._bench.now()

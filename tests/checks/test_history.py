@@ -26,17 +26,36 @@ LANDED = {
     "has_a_cover": True,
     "suspects": [],
     "has_old_record": False,
+    "remarks": [],
 }
+SILENT_SINCE_THE_VISIT = 0, "silent", 0.8, "", ""
 
 
 def event(hour: float, kind: str, **fields: object) -> dict[str, object]:
     return {"kind": kind, "t0": hour * 6, "t1": hour * 6, "h0": hour, "h1": hour, **fields}
 
 
+def offer(**reply: object) -> dict[str, object]:
+    return {"more": [event(0.3, "submit", mote=0, payload="cd", reply=reply)]}
+
+
+def stranger(status=2, accepted=()) -> dict[str, object]:
+    facts = {"status": status, "accepted": accepted, "has_written": False, "said": "give --moved-to"}
+    return {"more": [event(0.3, "stranger", mote=0, **facts)]}
+
+
 def breaches(
-    folder: Path, exported=(("r", 0, 0.1, PAYLOAD),), last_fate="sealed", verdicts=("complete",), as_of=0.8
+    folder: Path,
+    exported=(("r", 0, 0.1, PAYLOAD),),
+    last_fate="sealed",
+    verdicts=("complete",),
+    as_of=0.8,
+    due_at=12.8,
+    sources=(),
+    more=(),
 ) -> set[str]:
-    flight = {"options": [], "delivery": 1, "mishap": None, "status": 0, "errors": "", "facts": LANDED}
+    facts = LANDED | {"next_flight": {"due_at": due_at, "flash_until": 99}}
+    flight = {"options": [], "delivery": 1, "mishap": None, "status": 0, "errors": "", "facts": facts}
     events = [
         event(0, "survey", k=6, quorum=2, holders=2, window=12, speed=600, coprocessor=False),
         *(event(0, kind, mote=mote, status=None) for kind in ("board", "start") for mote in MOTES),
@@ -45,11 +64,14 @@ def breaches(
         event(0.8, "flight", visits=dict.fromkeys(MOTES, "current"), **flight),
         event(0.8, "export", folder=".", status=0, output=""),
         event(0.9, "fate", mote=0, reading="r", state=last_fate),
+        *more,
     ]
     (folder / EVENTS_FILE).write_text("".join(json.dumps(one) + "\n" for one in events))
     write_table(folder / "readings.csv", "reading,mote,at,payload", exported)
-    hours = [(hour, said, 0 if hour else len(exported), 0, as_of) for hour, said in enumerate(verdicts)]
-    write_table(folder / "hours.csv", "hour,verdict,readings,complete_until_flight,complete_as_of", hours)
+    hours = [(hour, said, 0 if hour else len(exported), 0, as_of, 0, 1) for hour, said in enumerate(verdicts)]
+    columns = "hour,verdict,readings,complete_until_flight,complete_as_of,refusing_sources,silent_sources"
+    write_table(folder / "hours.csv", columns, hours)
+    write_table(folder / "sources.csv", "mote,kind,from,until,readings", [SILENT_SINCE_THE_VISIT, *sources])
     return set(judge(read_record(folder))[1])
 
 
@@ -68,6 +90,18 @@ def test_a_sound_history_breaks_nothing(tmp_path: Path) -> None:
         ({"verdicts": []}, "D9 every hour is shown"),
         ({"verdicts": ["complete", "unconfirmed"]}, "D9 a later hour is shown only for its readings"),
         ({"last_fate": "pending"}, "C1 a fate is final"),
+        (offer(reading="unsealed"), "C32 a source gives all that it keeps, of the window"),
+        (offer(reading="unsealed"), "D29 a missing reading is in a silence"),
+        (offer(down=1), "D29 an offer that was not taken is in a silence"),
+        (offer(refused="no room"), "D30 a refusal is named, or in a silence"),
+        (offer(refused="no room"), "D30 refusals are counted"),
+        ({"sources": [(0, "refused", 0.3, 0.4, 1)]}, "D30 no refusal is made up"),
+        ({"sources": [(0, "refused", 0.3, 0.4, 1)]}, "D31 an hour shows its sources' troubles"),
+        ({"sources": [(0, "refused", 0.3, 0.4, 1)]}, "D31 a flight names the refusals of its window"),
+        ({"exported": []}, "D24 a deadline is true"),
+        ({"due_at": 12}, "D24 a flight over all puts the deadline off"),
+        (stranger(status=None), "S22 another board exits, and says why"),
+        (stranger(accepted=["s"]), "S22 another board stores nothing"),
     ],
 )
 def test_a_planted_breach_is_caught(tmp_path: Path, planted: dict[str, object], name: str) -> None:

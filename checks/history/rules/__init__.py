@@ -1,5 +1,6 @@
 """Each rule yields its cases: a name that starts with the promise's id, whether it holds, and where."""
 
-from checks.history.rules import archive, budgets, quorums, readings, sealing, values
+from checks.history.rules import archive, budgets, flying, quorums, readings, sealing, sources, values
 
-RULES = [rule for subject in (readings, values, archive, quorums, sealing, budgets) for rule in subject.RULES]
+_SUBJECTS = readings, values, archive, sources, flying, quorums, sealing, budgets
+RULES = [rule for subject in _SUBJECTS for rule in subject.RULES]

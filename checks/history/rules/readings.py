@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-_LONG_PAUSE_S = 50  # real (docs/deploy.md)
+_LONG_PAUSE_S = 50  # real, or of the survey's time if the offer has no uptime_s (docs/deploy.md)
 _PENDING_MIN = 64  # that any mote has room for
 
 
@@ -22,7 +22,8 @@ def _has_a_cause(history, submit):
     reply, mote = submit["reply"], submit["mote"]
     if reply.get("held_up"):
         pauses = history.faults("pause", mote, submit["t0"], submit["t1"])
-        return any(pause["t1"] - pause["t0"] > _LONG_PAUSE_S for pause in pauses)
+        least_s = _LONG_PAUSE_S / (history.survey.speed if submit.get("is_undated") else 1)
+        return any(pause["t1"] - pause["t0"] > least_s for pause in pauses)
     return "no room" in reply.get("refused", "") or history.at("disk", mote, until=submit["t1"])
 
 

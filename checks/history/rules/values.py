@@ -2,7 +2,7 @@
 
 from math import inf
 
-_SPOIL_A_VISIT = "disk flaky kill term pause cut blackout rolling"
+_SPOIL_A_VISIT = "disk flaky kill term pause cut blackout rolling move"
 _LOOSE_SETTING_S = 0.3  # real
 
 
