@@ -17,7 +17,7 @@ from frostline.formats.records import FinalStateRecord, ReadingState, SetBackRec
 from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.log import BLOCKS
-from frostline.mote.storage.retention import CAPACITY_BYTES
+from frostline.mote.storage.retention import CAPACITY_BYTES, ROUNDS_MAX
 from tests.mote.test_aged_store import write_blocks
 from tests.mote.test_eviction_order import ROW
 from tests.mote.test_source import held
@@ -131,6 +131,24 @@ def test_a_mote_off_the_route_takes_and_passes_on_the_word_that_its_own_clock_be
     store.note_outdated(RoundName(2, 0))
     assert len(store.protected()) == left
     assert store.last_outdated() == (RoundName(2, 0) if left == 1 else None)
+
+
+def test_the_word_is_given_and_taken_also_where_the_window_outlasts_the_index() -> None:
+    visited, other = MoteHost(), MoteHost()
+    for host in visited, other:
+        for tick in range(1, ROUNDS_MAX + 11):
+            host.jump(5)
+            assert host.mote.store.add_codeword(BatchName(tick, 0, 0, 0), host.mote.clock.timestamp(), ROW)
+            if tick == 6 and host is visited:
+                host.visit()
+        host.wait(WINDOW_S + 2 * HOUR_S)
+    visited.visit()
+    visited.wait(HOUR_S)
+    assert visited.mote.store.find(RoundName(6, 0)) is None, "it has evicted that"
+    other.mote.store.note_outdated(visited.mote.store.last_outdated() or RoundName(0, 0))
+    other.wait(HOUR_S)
+    assert min(name for name, _ in other.mote.store.all_rounds()) == RoundName(7, 0)
+    assert other.mote.store.last_outdated() == RoundName(6, 0)
 
 
 def test_a_light_load_and_a_fixed_route_never_stop_sealing(tmp_path: Path) -> None:

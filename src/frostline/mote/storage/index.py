@@ -35,7 +35,7 @@ from frostline.formats.records import (
 from frostline.formats.refusals import parse_spells
 from frostline.formats.survey import BLOCK_BYTES
 from frostline.mote.storage.log import BLOCKS, FlashLog, footprint
-from frostline.mote.storage.overflow import Overflow
+from frostline.mote.storage.overflow import NO_ROUND, Overflow
 from frostline.mote.storage.round_index import CODEWORD_HEAD_BYTES, RoundIndex, round_of
 from frostline.mote.time.clock import NEVER, Timestamp
 
@@ -90,6 +90,7 @@ class LogIndex:
         self.tally = 0  # retention.py
         self._uncounted_after = NEVER  # a reading with a later timestamp was accepted after the last vote
         self._newest_replayed = NEVER  # of any round on flash, evicted or not
+        self._last_evicted = NO_ROUND  # the newest since the boot that a seal may rest on, and its name
         self._owner_address = -1
         self._ids_address = -1
         self._refusals_address = -1
@@ -180,7 +181,11 @@ class LogIndex:
     def _evict(self, name: RoundName) -> None:
         index = self.rounds.pop(name)
         if index.is_counted_on:
-            self.lost_until = max(self.lost_until, index.created)
+            self._note_evicted((index.created, name))
+
+    def _note_evicted(self, evicted: tuple[Timestamp, RoundName]) -> None:
+        self.lost_until = max(self.lost_until, evicted[0])
+        self._last_evicted = max(self._last_evicted, evicted)
 
     def _enter(self, address: int, record: FlashRecord) -> None:
         match record:

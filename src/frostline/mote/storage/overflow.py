@@ -16,6 +16,7 @@ from frostline.formats.survey import BLOCK_BYTES
 from frostline.mote.storage.round_index import RoundIndex, RoundRecord, round_of
 from frostline.mote.time.clock import NEVER, Timestamp
 
+NO_ROUND = NEVER, RoundName(0, 0)
 _LOST = -1  # in place of the address of a damaged record
 
 
@@ -59,15 +60,15 @@ class Overflow:
             self.pinned_bytes -= index.pinned_bytes
         return index
 
-    def evict_before(self, until: Timestamp) -> Timestamp:
+    def evict_before(self, until: Timestamp) -> tuple[Timestamp, RoundName]:
         """Return the latest of the rounds that went. Nothing changes if a read fails."""
         if not self.addresses or until <= self._oldest:
-            return NEVER
+            return NO_ROUND
         kept: list[int] = []
-        pinned_bytes, oldest, evicted = 0, self.newest, NEVER
-        for _, index in self.rounds():
+        pinned_bytes, oldest, evicted = 0, self.newest, NO_ROUND
+        for name, index in self.rounds():
             if index.created < until:
-                evicted = max(evicted, index.created)
+                evicted = max(evicted, (index.created, name))
             else:
                 kept += index.pinned_records()
                 pinned_bytes += index.pinned_bytes

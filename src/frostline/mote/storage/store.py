@@ -604,6 +604,8 @@ class Store(LogIndex):
         """The newest of its own rounds that is known to have left the window, also on a neighbour's word."""
         until = max(self._protected_by_own_evidence(), self._outdated + 1)
         old = [(i.created, name) for name, i in self.rounds.items() if i.created < until and i.is_counted_on]
+        if NEVER < self._last_evicted[0] < until:  # in a long window or a full flash, none stays for long
+            old.append(self._last_evicted)
         return max(old)[1] if old else None
 
     def note_outdated(self, name: RoundName) -> None:
@@ -611,7 +613,10 @@ class Store(LogIndex):
 
         The hardware clock must agree, so that no neighbour's clock alone costs this mote a round.
         """
-        index = self.rounds.get(name)
+        try:
+            index = self.find(name)
+        except OSError:
+            return
         if self.state and index and not index.is_copy:
             down_s = self.down_s if index.created <= self.booted_s else 0
             by_clock = int(self.clock.monotonic_s + down_s - self.retention.period_s)
@@ -676,8 +681,7 @@ class Store(LogIndex):
     def evict_overflow(self) -> None:
         """It is only for rounds that are protected."""
         with suppress(OSError):
-            evicted = self.overflow.evict_before(self._protected_from())
-            self.lost_until = max(self.lost_until, evicted)
+            self._note_evicted(self.overflow.evict_before(self._protected_from()))
 
     def room_bytes(self) -> int:
         """How much more can be pinned, with no protected round evicted."""
