@@ -26,3 +26,24 @@ If a line is cut while the emulator lags the survey's clock, that mote's clock r
 That was tried, with the limit in survey seconds. At `--speed 900` six idle daemons refused none of 600 readings, but each must look at its socket 90 times a second, and any pause or sync of 55 ms refuses one.
 That breaks the rule of [the recorded history](../checks/README.md#a-recorded-history) that a daemon accepts unless it was paused for long, so it was not kept.
 The kernel was asked too: with `SO_TIMESTAMP` a Unix datagram comes with its time, and the bytes of a stream come with none. To mark such a reading `in doubt` would need the same looks, and leave its time as wrong.
+
+## Short pauses on a bench
+A pause need not be looked for: the process gets SIGCONT when it ends. So a request that does not say when it was made is now refused after any stop that may have made it 50 survey seconds late, at no cost to a daemon that was never stopped.
+For other holds, such as a slow disk, the limit is 50 survey seconds or one real second, whichever is longer, and the daemon looks five times in that. A request that says when it was made is dated by that and not refused, so `Sensor` no longer asks again.
+
+That leaves a daemon that is busy for under a second, at a speed over 50, with a sensor that gives no `uptime_s`. Nothing can date that request, and to refuse it is the option above that was not kept.
+
+## A clock with no battery
+Such a board starts again from 1970, or from a time that it saved, and the drone's correction was of the clock before. Its readings were stamped wrongly, with no mark.
+A daemon that boots with its clock over ten real seconds behind its last state, or before hour 0 under a correction, now puts it in doubt, and the next visit corrects the readings (`tests/device/test_fates.py`).
+A clock that resumes from the very time of a clean shutdown looks like a short outage, and stays behind by the outage until the next visit.
+
+## 1,512 frames in an hour
+A loaded run of daemons counted that many, by the times at which its relay read them. One daemon at `--speed 900` was asked for frames without end, and a reader was held up for up to 0.8 s at a time.
+
+| the daemon | frames | most in an hour, by the kernel's times | by the reader's |
+| --- | --: | --: | --: |
+| runs on | 34,318 | 1,480 | 1,669 |
+| is stopped 126 times for up to 0.5 s, and killed after about one in ten | 41,310 | 1,480 | 1,480 |
+
+So a reader's lag is enough to explain it. The recorded history now takes the kernel's times, and counts over the whole hour, where it had allowed 3% for its lag.

@@ -1,0 +1,46 @@
+# Time alone expires nothing
+
+## The problem
+Release 0.3.0 expired a pending reading once it was a window old. It then kept that reading from the drone, and erased it an hour later.
+
+- A mote that was cut off from a bench of 15 took 12 readings, with a window of 6 hours. The drone met it, and 7 did not come home, though they were on its flash.
+- A lone mote took 350 hourly readings, and erased the first 46 with 227 KB free.
+- Nine readings were `expired` at their sensor and `sealed` in the archive. That is what follows if a source misses the decision of a round that seals its reading, and can send it in no other within the window. That run was not traced.
+
+An expiry had to be neither early nor late, whatever the clock did. That took a record for each set-back, the clock's gaps at each visit, a checksum of the log's broken links, a state every six minutes, and the daemon's `lead.txt`. Four kinds of wrong expiry stayed open all the same.
+
+## The options
+| | what it gives | why not |
+| --- | --- | --- |
+| Give expired readings to the drone, and change nothing else | the 7 | The 46 are still erased, and no reading can seal after its window |
+| Never expire, and refuse when full | the fewest rules | A mote that stays cut off takes 960 readings and then none for good, however often the drone empties it |
+| Expire only what two visits a window apart have dated | no clock at all | A mote that is visited twice a year refuses every other half year |
+| Expire for room, but only what a visit has followed | nothing is lost unseen | With the longest window a mote has places for 64. One that is not visited would refuse the 65th beside an empty flash |
+| **Expire the oldest for a new one, and erase it only later** | all three mended | chosen |
+
+The three in the middle were weighed, and not built.
+
+## The rule
+[docs/time.md](../docs/time.md#expiry) has it. Lateness no longer matters, since a late expiry is only a refusal. So all that kept ages exact has gone. Against an early one, monotonic and wall time must agree: a clock that goes to and fro, and a log of two histories, advance only the first, and a jump only the second.
+
+- The index has 961 places for 960 pending readings. With 960, the new reading pushed out the one that had just expired, and after a power cut no boot could tell its sensor.
+- A batch's name has one byte for the age of its oldest reading, which could never pass 255 hours before. 255 now stands for any age, or a lost batch would leave an old hour `complete`.
+- Rounds from long before the window go before the mote's own sealed readings.
+
+## What it gives, and costs
+On real daemons all 12 readings come home. All 350 are kept, in `tests/mote/test_keeping.py`, which also opens a flash that 0.3.0 wrote and finds its expired reading.
+
+- A sensor that waits for a fate with no timeout now waits until the mesh can seal.
+- The daemon no longer holds its clock against the uptime for this. A system's clock that runs fast can expire a reading early, but only on a mote that has no place left, where one reading is lost either way.
+- A mote still refuses its 961st pending reading of the window beside free flash, since its index is in RAM.
+
+## The checks
+`frostline check` and `checks/` wanted each expiry within an hour or two of the window's end. They now want the opposite: none but for an offer a window later, to a source that is short of room.
+They also want every pending reading from a source that answers, of any age, and every other one while its flash has never been three quarters full.
+
+## Refusals
+A mote's count of refusals was in RAM and had no times, so six empty hours looked like quiet ones. It now keeps *spells* on flash, and tells them all at each visit, so nothing is acknowledged and a lost flight loses none.
+
+- One first and last time for the flash's whole life would put a season in doubt for two refusals. Eight spells took the tables 33 bytes over the 64 KB, so there are four, and the nearest two are joined.
+- Each refusal is synced before the reply. A sensor that insists would wear the flash out, so after 1,000 the count is saved every two minutes: 20,000 refusals then write under 8 blocks.
+- A logger's file that waits for room says that it will try again, and is not counted.
