@@ -32,7 +32,7 @@ On real daemons all 12 readings come home. All 350 are kept, in `tests/mote/test
 
 - A sensor that waits for a fate with no timeout now waits until the mesh can seal.
 - The daemon no longer holds its clock against the uptime for this. A system's clock that runs fast can expire a reading early, but only on a mote that has no place left, where one reading is lost either way.
-- A mote still refuses its 961st pending reading of the window beside free flash, since its index is in RAM.
+- The index is in RAM, so a mote still has only 960 places. A lone daemon that accepted 1,163 readings with no flight gave the drone 1,136, and had erased the rest beside free flash. That is what is left of L2.
 
 ## The checks
 `frostline check` and `checks/` wanted each expiry within an hour or two of the window's end. They now want the opposite: none but for an offer a window later, to a source that is short of room.
@@ -43,4 +43,5 @@ A mote's count of refusals was in RAM and had no times, so six empty hours looke
 
 - One first and last time for the flash's whole life would put a season in doubt for two refusals. Eight spells took the tables 33 bytes over the 64 KB, so there are four, and the nearest two are joined.
 - Each refusal is synced before the reply. A sensor that insists would wear the flash out, so after 1,000 the count is saved every two minutes: 20,000 refusals then write under 8 blocks.
+- A refusal after a hold-up was first dated by the waking. An independent test froze a daemon for two hours, and the hour in which that began passed for whole. Its spell now covers the hold-up.
 - A logger's file that waits for room says that it will try again, and is not counted.

@@ -394,8 +394,9 @@ def reply_after_a_hold(folder: Path, hold_s: float) -> tuple[dict[str, Any], flo
 
 
 def test_on_a_bench_a_reading_that_waits_out_a_short_hold_is_refused_and_counted(tmp_path: Path) -> None:
-    reply, _, held = reply_after_a_hold(tmp_path, 2)
-    assert reply["held_up"] and [count for *_, count in held._mote.store.refusals] == [1]
+    reply, offered_s, held = reply_after_a_hold(tmp_path, 2)
+    ((first_s, last_s, count),) = held._mote.store.refusals
+    assert reply["held_up"] and count == 1 and first_s - 20 <= offered_s <= last_s
 
 
 @pytest.mark.parametrize("says_when", [False, True])

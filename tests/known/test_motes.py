@@ -1,6 +1,7 @@
 """Open bugs of the mote and its daemon."""
 
-from frostline.formats.survey import HOUR_S
+from frostline.formats.reading import reading_id
+from frostline.formats.survey import FLASH_BYTES, HOUR_S
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import share_sealed, upgraded_at_hour_66
@@ -18,6 +19,17 @@ def test_a_fast_clock_expires_no_reading_within_its_window(host: MoteHost) -> No
     host.wait(1.7 * 30 * HOUR_S)
     with promised():
         assert reading not in host.expired_for_room()
+
+
+@known_bug("L2")
+def test_a_lone_mote_erases_no_reading_while_half_of_its_flash_is_free(host: MoteHost) -> None:
+    readings = set()
+    for _ in range(100):
+        readings |= {host.offer() for _ in range(10)}
+        host.wait(HOUR_S)
+    assert host.mote.store.room_bytes() > FLASH_BYTES / 2
+    with promised():
+        assert readings == {reading_id(own.raw) for own in host.pull().readings}
 
 
 @known_bug("A15")

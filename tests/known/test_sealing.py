@@ -82,11 +82,12 @@ def test_sleeping_motes_on_lossy_links_seal_in_time_after_a_long_partition(tmp_p
     radio = {"model": "cc2420", "neighbours": 3, "loss": 0.4}
     survey = {"motes": 24, "k": 56, "quorum": 10, "holders": 5, "window_hours": 24}
     partition = {"at": 0.5, "kind": "partition", "until": 26, "motes": list(range(12))}
-    play_mesh(tmp_path, **survey, seed=1, hours=46, radio=radio, fault=[partition])
-    found = breaches(tmp_path)
-    assert found.keys() <= {"7"}
-    with promised():
-        assert not found
+    for seed in 2, 4, 1, 3:  # about half of them show it, and any change to the mote draws anew which
+        play_mesh(tmp_path / str(seed), **survey, seed=seed, hours=46, radio=radio, fault=[partition])
+        found = breaches(tmp_path / str(seed))
+        assert found.keys() <= {"7"}
+        with promised():
+            assert not found
 
 
 class Stoppable(Mote):

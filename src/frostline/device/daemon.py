@@ -272,7 +272,7 @@ class Daemon:
             why = "the daemon was held up, and cannot tell when this was offered"
             if not will_retry:
                 self._mote.handle_timer(clock_s)  # by which it reads its clock
-                self._mote.source.note_refusal(why, 0.0)
+                self._mote.source.note_refusal(why, self._sensors.blind_real_s() * self._settings.clock.speed)
             return {"refused": f"{why}; offer it again", "held_up": True}
         ago_s = waited_s * self._settings.clock.speed
         if isinstance(self._clock, CoprocessorPort):  # an emulator's time may have stood still meanwhile

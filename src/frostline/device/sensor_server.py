@@ -83,7 +83,11 @@ class SensorServer:
             return waited_s
         was_stopped = self._continued_s > self._request_s
         most_s = _WAIT_S_MAX / self._speed if was_stopped else self._wait_real_s_max
-        return 0.0 if uptime_s() - self._request_s <= most_s else None
+        return 0.0 if self.blind_real_s() <= most_s else None
+
+    def blind_real_s(self) -> float:
+        """The longest that the request in hand can have waited."""
+        return uptime_s() - self._request_s
 
     def _look(self) -> None:
         self._host.later(min(_LOOK_EVERY_REAL_S, self._wait_real_s_max / _LOOKS_PER_WAIT), self._look)

@@ -12,10 +12,15 @@ from frostline.mote.time.clock import LAST_S
 _APART_S = HOUR_S + HOUR_S // 2  # so that a sensor which offers once an hour makes one spell
 
 
-def with_refusal(spells: list[tuple[int, int, int]], at_s: float) -> list[tuple[int, int, int]]:
-    """The time is the one that the reading would have had, so a wrong clock can make it any."""
-    second = int(min(max(at_s, 0), LAST_S))
-    spells = sorted(spells + [(second, second, 1)])
+def with_refusal(
+    spells: list[tuple[int, int, int]], at_s: float, within_s: float = 0
+) -> list[tuple[int, int, int]]:
+    """The time is the one that the reading would have had, so a wrong clock can make it any.
+
+    A reading that may have waited was offered then, or up to `within_s` later.
+    """
+    first_s, last_s = [int(min(max(end_s, 0), LAST_S)) for end_s in (at_s, at_s + within_s)]
+    spells = sorted(spells + [(first_s, last_s, 1)])
     while len(spells) > 1:
         apart_s, place = min([(spells[at + 1][0] - spells[at][1], at) for at in range(len(spells) - 1)])
         if apart_s > _APART_S and len(spells) <= SPELLS_MAX:

@@ -147,10 +147,10 @@ class Source:
         self._uncounted[stripe] = 0
 
     def note_refusal(self, reason: str, ago_s: float) -> None:
-        """Count the refusal of a reading that was offered so long ago, durably if the flash allows."""
+        """Count the refusal of a reading that was offered up to so long ago, durably if the flash allows."""
         store, now_s = self._store, int(self._clock.monotonic_s)
         self._telemetry.report(ReadingRefused(reason))
-        store.refusals = with_refusal(store.refusals, self._clock.wall_s - ago_s)
+        store.refusals = with_refusal(store.refusals, self._clock.wall_s - ago_s, ago_s)
         if self._refusal_writes.tokens(now_s) >= 1 and not (store.is_failing or self._refused):
             self._refusal_writes.spend(now_s, 1)
             self.save_refusals()
