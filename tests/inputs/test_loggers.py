@@ -378,3 +378,43 @@ def test_a_file_that_is_cut_anywhere_in_its_last_row_gives_no_wrong_value(tmp_pa
 def test_a_file_past_the_limit_is_refused(tmp_path: Path) -> None:
     with pytest.raises(UserError, match="over 600,000 lines, which is the limit"):
         read(tmp_path, "time,0\n" + "2026-01-01,1\n" * 600_000)
+
+
+@pytest.mark.parametrize(
+    ("text", "true"),
+    [
+        ("time,depth,temperature,unit\n{}Z,0,23,F\n", ("14:00", -5)),
+        ("time,0,units\n{}Z,268.15,K\n", ("14:00", -5)),
+        ("time,depth,temperature,timezone\n{},0,-5,America/Anchorage\n", ("22:00", -5)),
+        ("time,tz,0\n{},UTC+3,-5\n", ("11:00", -5)),
+        ("time,0m_avg,0m_std\n{}Z,-5,0.1\n", ("14:00", -5)),
+        ("time,0 m (°F)\n{}Z,-88.88\n", ("14:00", None)),
+    ],
+)
+def test_a_column_of_units_or_zones_is_heeded(tmp_path: Path, text: str, true: tuple) -> None:
+    [(time, value)] = read(tmp_path, text.format("2026-07-04T14:00"), depths_m=[0])
+    assert (time[-5:], value) == true
+
+
+@pytest.mark.parametrize(
+    ("text", "why"),
+    [
+        ("site,time,0\nA,{0}14:00Z,1\nB,{0}15:00Z,2\n", "line 3 is of another borehole"),
+        ("time,depth,value,unit\n{0}14:00Z,0,1,C\n{0}15:00Z,0,34,F\n", "line 3 is of another `unit`"),
+        ("time,depth,value,tz\n{0}14:00,0,1,AKST\n", "give --zone"),
+        ("time,depth,value,utc_offset\n{0}14:00,0,1,-9\n", "give --zone"),
+        ("Часовой пояс: Якутск\ntime,0\n{0}14:00,1\n", "give --zone"),
+        ("time,0m_std\n{0}14:00Z,0.1\n", "no column has temperatures"),
+        ("time,dT_0m\n{0}14:00Z,0.1\n", "names no depth"),
+    ],
+)
+def test_rows_that_would_be_misread_are_refused(tmp_path: Path, text: str, why: str) -> None:
+    with pytest.raises(UserError, match=why):
+        read(tmp_path, text.format("2026-07-04T"), depths_m=[0])
+
+
+@pytest.mark.parametrize("heading", ["time_AKST", "local time", "Date Time GMT-08:00", "time Europe/Oslo"])
+def test_a_times_own_offset_outweighs_its_heading(tmp_path: Path, heading: str) -> None:
+    assert read(tmp_path, f"{heading},0\n2026-08-01T06:30-08:00,1\n", depths_m=[0]) == [
+        ("2026-08-01 14:30", 1)
+    ]

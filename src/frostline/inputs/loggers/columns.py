@@ -7,12 +7,13 @@ from typing import NamedTuple
 from frostline.inputs.tables import number_in
 
 # Converted to °C, these would pass for measurements.
-_CODES = {"F": {-99, -99.9, -99.99, -99.999, -100, 99.99, 99.999}, "K": {327.67, 327.68}}
+_CODES = {"F": {99.99, 99.999}, "K": {327.67, 327.68}}
+_COLDEST_F = -88  # so HOBO's -88.88 is a code, as are -99 and -100
 _METRES = {"m": 1, "cm": 0.01, "mm": 0.001, "ft": 0.3048, "feet": 0.3048, "in": 0.0254, "inch": 0.0254}
 _LENGTH = r"(cm|mm|m|ft|feet|inch|in)(?:es)?(?![a-z])"
 _DEPTH = re.compile(rf"(?P<number>(?:(?<![a-z_])-)?\d*[.,]?\d+(?:e[-+]\d+)?)[ _(\[]*(?:{_LENGTH})?")
 _LENGTH_ALONE = re.compile(r"(?<![a-z\d])(?<!\d )(cm|centimet|mm|millimet|ft|feet|inch)(?:res?|ers?|es)?\b")
-_DEPTH_WORDS = re.compile(r"(soil|ground|temp(eratures?)?|t|s|g|depth|d|z|at|avg|mean|smp)*")
+_DEPTH_WORDS = re.compile(r"(soil|ground|temp(eratures?)?|t[sg]?|[sg]t|depth|[sgdz]$|at|avg|mean|smp)*")
 _DEGREES = (
     r"(?:[°º˚\ufffd] ?|(?<![a-z])(?:deg(?:rees?)?[ _.]?|o(?-i:(?=[CF]))))([cfk])(?![a-z])"
     r"|(?:deg(?:rees?)?[ _]?)?(cel[sc]ius|fahrenheit|kelvin)|([℃℉])"
@@ -31,6 +32,7 @@ _NO_TEMPERATURE = re.compile(
     r"( \(.*)?$"
     r"|^#?hk-|^bat|volt|^ptemp|^panel|coupler|host conn|^st(opp|art)ed|end of file|^button|^(good|bad) batt"
     r"|\brh\b|%|^dew|lux\b|^intensity|^(pres|cond)\b"
+    r"|(?<![a-z])(std?(ev|dev)|std|sd)(?![a-z])"
 )
 
 
@@ -96,6 +98,6 @@ def is_missing(cell: str) -> bool:
 def celsius(value: float, unit: str) -> float | None:
     if unit == "C":
         return value
-    if value in _CODES[unit]:
+    if value in _CODES[unit] or (unit == "F" and value <= _COLDEST_F):
         return None
     return (value - 32) / 1.8 if unit == "F" else value - 273.15

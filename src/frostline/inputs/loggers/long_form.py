@@ -11,7 +11,6 @@ from frostline.inputs.tables import Record, number_in
 _DEPTHS_MAX = 200
 _DEPTH = re.compile(r"(depth|tiefe)[ _(\[]*(m|cm|mm|ft)?[)\]]?", re.IGNORECASE)
 _TEMPERATURE = re.compile(r"((ground|soil)[ _])?temp|value$", re.IGNORECASE)
-_OF_A_BOREHOLE = re.compile(r"(borehole|site|station|dataset)([ _]?(id|name))?", re.IGNORECASE)
 
 
 def widened(table: Table, path: Path) -> Table:
@@ -44,6 +43,7 @@ def widened(table: Table, path: Path) -> Table:
         range(len(times)),
         (Record(line, [*time, *(by_depth.get(one, "") for one in depths)]) for line, time, by_depth in rows),
         unended,
+        [],
     )
 
 
@@ -54,8 +54,7 @@ def _by_time(table: Table, depth: int, value: int, path: Path) -> tuple[list[_Pr
     """A cell that may be wrong gets a row of its own, with its own line. So does a depth's second value."""
     rows: list[_Profile] = []
     latest: dict[tuple[str, ...], dict[float, str]] = {}
-    named = [place for place, heading in enumerate(table.headings) if _OF_A_BOREHOLE.fullmatch(heading)]
-    borehole, unended = None, 0
+    named, unended = table.of_the_whole, 0
     for line, cells in table.rows:
         if line == table.unended and len(cells) <= max(depth, value, table.time_columns[-1], *named) + 1:
             rows.append((unended := line, (), {}))
@@ -63,8 +62,6 @@ def _by_time(table: Table, depth: int, value: int, path: Path) -> tuple[list[_Pr
         width = len(table.headings)
         if len(cells) < width or any(cells[width:]) or (depth_m := number_in(cells[depth])) is None:
             raise UserError(f"{path}: line {line}: give a value for each column, and a number for the depth")
-        if (borehole := borehole or [cells[place] for place in named]) != [cells[place] for place in named]:
-            raise UserError(f"{path}: line {line} is of another borehole; give each mote a file of its own")
         time = tuple(cells[place] for place in table.time_columns)
         if value_in(cells[value]) is None and not is_missing(cells[value]):
             rows.append((line, time, {depth_m: cells[value]}))

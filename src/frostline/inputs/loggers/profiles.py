@@ -112,6 +112,8 @@ class _Reader:
             if place in table.time_columns or not heading:
                 continue
             column = headed.column_headed(place, heading, " ".join(row[place] for row in table.below), metres)
+            if place in table.of_the_whole:
+                column = None
             if column and (column.unit or column.depth_m is not None or not (has_units and units[place])):
                 columns.append(column)
             else:

@@ -18,6 +18,9 @@ HEADER = "`time` and then depths in metres, each deeper than the last, such as t
 _LINES_MAX = 600_000  # a survey's ten years, at a row every ten minutes
 _OF_TIME = re.compile("time|date|zeit|datum|heure|fecha|дата|время", re.IGNORECASE)
 _REMARK = re.compile(r"<.*>|\(.*\)|Delta Time.*|#(?![\d,]).*")  # as GeoPrecision's put between their rows
+_OF_A_BOREHOLE = re.compile(r"(borehole|site|station|dataset)([ _]?(id|name))?", re.IGNORECASE)
+_OF_UNITS_OR_ZONE = re.compile(r"(\w+[ _])?units?|zone", re.IGNORECASE)
+_OF_AN_OFFSET = re.compile(r"(utc|gmt|tz)[ _]?offset|time[ _]?zone|tz", re.IGNORECASE)
 _CLOCK = re.compile(r"\d\d?:\d\d")
 
 
@@ -30,6 +33,7 @@ class Table(NamedTuple):
     time_columns: range  # the date and the time of day may be apart
     rows: Iterator[Record]
     unended: int
+    of_the_whole: list[int]  # the columns that name the borehole, a unit or the zone
 
 
 def read_table(path: Path) -> Table:
@@ -58,14 +62,41 @@ def read_table(path: Path) -> Table:
     rows = _rows(chain(after[len(below) :], records), above, titles, path)
     if headings[-1].startswith("End Of File"):  # HOBOware may list the logger's details to the right of that
         rows = (Record(line, cells[: len(headings)]) for line, cells in rows if any(cells[: len(headings)]))
+    unended = len(lines) if lines[-1] else 0
+    of_the_whole = [
+        place
+        for place, heading in enumerate(headings)
+        if _is_of_the_whole(heading, "".join(first[place : place + 1]))
+    ]
+    for place in of_the_whole:
+        if not _OF_A_BOREHOLE.fullmatch(headings[place]) and any(first[place : place + 1]):
+            titles.append(f"{headings[place]}: {first[place]}")
     return Table(
         titles,
         headings,
         [(cells + [""] * len(headings))[: len(headings)] for cells in below],
         range(time, time + 1 + is_apart),
-        rows,
-        len(lines) if lines[-1] else 0,
+        _alike(rows, {place: headings[place] for place in of_the_whole}, unended, path),
+        unended,
+        of_the_whole,
     )
+
+
+def _is_of_the_whole(heading: str, cell: str) -> bool:
+    is_a_name = _OF_UNITS_OR_ZONE.fullmatch(heading) and number_in(cell) is None
+    return bool(is_a_name or _OF_AN_OFFSET.fullmatch(heading) or _OF_A_BOREHOLE.fullmatch(heading))
+
+
+def _alike(rows: Iterator[Record], headings: dict[int, str], unended: int, path: Path) -> Iterator[Record]:
+    """A file has one borehole, one zone and one unit of each kind, also if every row names them."""
+    firsts: dict[int, str] = {}
+    for line, cells in rows:
+        whole = cells[: -1 if line == unended else None]
+        for place, heading in headings.items():
+            if (cell := "".join(whole[place : place + 1])) and firsts.setdefault(place, cell) != cell:
+                what = "borehole" if _OF_A_BOREHOLE.fullmatch(heading) else f"`{heading:.50}`"
+                raise UserError(f"{path}: line {line} is of another {what}; give each a file of its own")
+        yield Record(line, cells)
 
 
 def _zone_beside(path: Path) -> list[str]:

@@ -31,6 +31,7 @@ _CLOCK = re.compile(r"\d:\d\d|\d[-/.]\d+[-/.]\d")
 _OF_A_ZONE = re.compile(
     r"(?<![A-Za-z])(?!MA[AG]S?T|GS?T\b)([A-Z]{1,4}T|MES?Z|MS[KD]|МСК)(?![A-Za-z])"
     r"|(?i:(?<![a-z])(time.?zone|zeitzone|fuseau|tz|local|daylight|standard time|summer time)(?![a-z]))|时区"
+    r"|(?i:часовой пояс|fuso orario|[hf]uso hor[aá]rio|zona horaria|tids[sz]one?|aikavyöhyke)"
 )
 _OF_TIMES = re.compile(
     r"(?<![a-z])(times?(?!.?(series|step|interval))|timestamps?|clock|heure|hora|tid|время)(?![a-z])"
