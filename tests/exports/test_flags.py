@@ -53,9 +53,19 @@ def test_an_error_code_is_missing_from_the_series_and_kept_as_a_flag(tmp_path: P
 def test_a_time_that_cannot_be_is_marked(tmp_path: Path, year: int, at_s: float) -> None:
     export, time = Export(tmp_path, [1, 2, 3], time=START.replace(year=year), at_s=at_s), f"{year}{AT[4:]}"
     assert f"# times_in_doubt={time}" in export.lines
-    assert export.flags == [f"1,{time},,,impossible_time,r0"]
+    assert export.lines[-1] == f"{time},,,"
+    assert export.flags == [
+        f"1,{time},{one},impossible_time,r0" for one in (",", "0.0,1.0", "0.5,2.0", "1.0,3.0")
+    ]
     assert f"IMPOSSIBLE TIME: mote 1 at {time}" in export.said
     assert export.dataset.time_in_doubt.values.tolist() == [1]
+
+
+def test_but_it_keeps_its_values_if_the_motes_clock_may_be_the_wrong_one(tmp_path: Path) -> None:
+    export = Export(tmp_path, [1, 2, 3], time=START + timedelta(days=30))
+    assert export.lines[-1] == "2026-03-31T00:00:00Z,1.0,2.0,3.0"
+    assert export.flags == ["1,2026-03-31T00:00:00Z,,,impossible_time,r0"]
+    assert "# times_in_doubt=2026-03-31T00:00:00Z" in export.lines
 
 
 @pytest.mark.parametrize("lead", [timedelta(hours=14), timedelta(days=-3_000)])

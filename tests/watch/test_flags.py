@@ -51,8 +51,9 @@ def test_load_has_them_as_flags_and_in_no_mean(path: Path) -> None:
     data = load(path)
     with pytest.warns(SurveyWarning, match="CONFLICT: mote 0 at 2026-08-01T02.*`flags`"):
         flags = data.flags
-    assert list(flags.flag) == ["error_code", "conflict", "conflict", "impossible_time"]
-    np.testing.assert_array_equal(flags.value_c, [-127, 5, 5.5, math.nan])
+    assert list(flags.flag) == ["error_code", "conflict", "conflict", *["impossible_time"] * 4]
+    np.testing.assert_array_equal(flags.value_c, [-127, 5, 5.5, math.nan, 30, 30, 30])
+    assert data.borehole(0).max().max() == 6
     flagged = ["", "error_code", "", "conflict", *[""] * 5, *["impossible_time"] * 3]
     assert list(data.temperatures.flag) == flagged
     assert data.to_xarray("1D").temperature_c.values.tolist() == [[[5, 1.5, -7 / 3]]]

@@ -29,7 +29,10 @@ _NAMED_MAX = 5
 _FLAG_WORDS = {
     "conflict": ("CONFLICT", "a depth has several values, and the series has the first"),
     "error_code": ("ERROR CODE", f"a value is beyond ±{MEASURED_C_MAX} °C, and is missing from the series"),
-    "impossible_time": ("IMPOSSIBLE TIME", "it does not fit its mote's clock, and is marked as in doubt"),
+    "impossible_time": (
+        "IMPOSSIBLE TIME",
+        "it does not fit its mote's clock, and is in doubt or has no values",
+    ),
 }
 
 
@@ -156,6 +159,14 @@ def _merged(
                     givers[reading] = its
     impossible = [one for one, its in givers.items() if its.time and not _is_possible(time, one, metadata)]
     flags += [Flag(mote, time, None, None, "impossible_time", one.reading) for one in impossible]
+    if impossible and not is_possible(time, datetime.now(UTC)):  # so it is not the mote's clock that is wrong
+        flags += [
+            Flag(mote, time, depth_m, value_c, "impossible_time", reading.reading)
+            for reading, its in givers.items()
+            for depth_m, value_c in zip(probe.depths_m, its.measured_c, strict=True)
+            if value_c is not None
+        ]
+        temperatures_c = (None,) * len(temperatures_c)
     is_in_doubt = bool(impossible) or any(one.is_in_doubt and not its.time for one, its in givers.items())
     return Measurement(time, temperatures_c, first, is_in_doubt, tuple(flags), tuple(givers)[1:])
 
