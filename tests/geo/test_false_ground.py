@@ -13,6 +13,7 @@ from frostline.csv_files import write_rows
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.geo.false_ground import false_cells, why_not_terrain
+from frostline.geo.terrain import load_terrain
 from frostline.plan.flights import Drone, Flights
 from frostline.plan.proposal import Options, read_proposal
 from tests.plan.made_up_terrain import write_model
@@ -136,12 +137,30 @@ def test_a_void_that_was_resampled_is_refused(tmp_path: Path, place: str) -> Non
         (lambda z: np.random.default_rng(1).normal(2_000, 300, z.shape), {"dtype": "uint16"}, "in an image"),
         (lambda z: z / 0.3048, {"tags": {"units": "ft"}}, "heights are in ft"),
         (lambda z: (z - 1_000) / 0.3048, {}, "or feet"),
+        (lambda z: (z - 2_900) / 20, {}, "changes in height"),
+        (lambda z: np.array([311, 322, 332, 335, 512])[(z // 60 % 5).astype(int)], {}, "a map of classes"),
         (lambda z: 10 * z, {}, "no elevation model in metres"),
     ],
 )
 def test_what_is_no_terrain_is_refused(tmp_path: Path, values, profile: dict, why: str) -> None:
     with pytest.raises(UserError, match=why):
         fly_over(tmp_path, lambda x, y: values(mountain(x, y)), **profile)
+
+
+@pytest.mark.parametrize("rows", [1, 2])
+def test_a_seam_from_edge_to_edge_is_refused(tmp_path: Path, rows: int) -> None:
+    with pytest.raises(UserError, match="has no height"):
+        fly_over(tmp_path, lambda x, y: mountain(x, y) - 300 * ((x > 440) & (x <= 440 + rows * CELL_M)))
+
+
+@pytest.mark.parametrize(("name", "band"), [("dem.tif", 0), ("dem.tif", 1), ("dem_ft.tif", None)])
+def test_feet_are_told_by_a_tag_or_the_files_name(tmp_path: Path, name: str, band: int | None) -> None:
+    model = write_model(tmp_path / name, HERE, mountain, 1_800, CELL_M)
+    if band is not None:
+        with rasterio.open(model, "r+") as file:
+            file.update_tags(band, UNITS="feet")
+    with pytest.raises(UserError, match=r"are in feet|says feet"):
+        load_terrain(model, HERE, (0, 0, 500, 500))
 
 
 def test_a_map_in_feet_leaves_the_heights_in_doubt(tmp_path: Path) -> None:

@@ -59,12 +59,22 @@ def glims(shape, line_type: str, date: str = "2015-08-26T00:00:00"):
         ([(ICE, {"class": "glacier"}), (ROCK, {"class": "Nunatak"})], 80),
         ([(ICE, {"name": "site"}), (ROCK, {"name": "rock glacier"})], 100),
         ([(ICE - ROCK, {})], 80),
+        ([(ICE - ROCK, {"class": "ice"}), (ROCK, {"class": "rock"})], 80),
+        ([(ICE, {"name": "site"}), (ROCK, {"name": "Nunatak 1"})], 80),
+        ([(ICE, {"exclude": 0}), (ROCK, {"exclude": 1})], 80),
+        ([(ICE, {"class": "ice"}), (LAKE, {"class": "lake"})], 99),
+        ([(ICE, {"name": "Toolik Lake"}), (LAKE, {"name": "rock"})], 102),
         ([(shapely.MultiPolygon([ICE, ROCK, ISLAND]), {})], 81),
     ],
 )
 def test_holes_are_no_ground(tmp_path: Path, features, hectares: int, suffix: str) -> None:
     ground = load_outline(saved(tmp_path, *features, suffix=suffix)).ground
     assert ground.area == pytest.approx(hectares * 10_000, rel=1e-3)
+
+
+def test_a_polygon_within_another_is_not_silently_ground(tmp_path: Path, caplog) -> None:
+    load_outline(saved(tmp_path, (ICE, {}), (ROCK, {"name": "Fels"})))
+    assert "1 of its 2 polygons count as ground, though within others" in caplog.text
 
 
 def test_no_mote_is_planned_on_the_rock(tmp_path: Path) -> None:

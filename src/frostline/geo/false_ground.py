@@ -25,6 +25,7 @@ _SUMMITS = (
 _DERIVED = -1, 360  # the values of a hillshade, a slope, an aspect, an index or a mask
 _SLOPE_MAX_DEGREES = 90
 _MASK_VALUES_MAX = 2
+_CLASSES_MAX, _CLASSES_APART = 44, 20  # as of land cover. Heights in whole metres or tens lie closer
 _SEA_SHARE_MIN = 0.01  # of a raster's cells
 _LOWLAND_GRADE = 0.1  # of the mean cell
 _GRADE_MAX = 1.5  # of the median cell. No site is mostly steeper than 56°
@@ -61,10 +62,14 @@ def why_not_terrain(cells_m: Cells, whole_m: Cells, cell_m: float) -> str | None
     if np.median(steps_m) > _GRADE_MAX * cell_m:
         return f"most cells are over {_GRADE_MAX * cell_m:,.0f} m above or below the next, as in an image"
     low, high = float(values.min()), float(values.max())
+    span, kinds = f"its values are from {low:.4g} to {high:.4g}", len(np.unique(values))
+    if _MASK_VALUES_MAX < kinds <= min(_CLASSES_MAX, (high - low) / _CLASSES_APART):
+        return f"{span}, and it has only {kinds}, as a map of classes has"
+    if low < _DERIVED[0] and 0 < high <= _SLOPE_MAX_DEGREES:
+        return f"{span}, as in a map of changes in height"
     if low < _DERIVED[0] or high > _DERIVED[1]:
         return None
-    span = f"its values are from {low:.4g} to {high:.4g}"
-    if high <= 1 or len(np.unique(values)) <= _MASK_VALUES_MAX:
+    if high <= 1 or kinds <= _MASK_VALUES_MAX:
         return f"{span}, as in a mask or an index"
     far_m = _steps_m(cells_m, _FAR_CELLS)
     is_smooth = far_m.size and far_m.mean() >= _SMOOTHNESS_MIN * steps_m.mean()
@@ -146,7 +151,10 @@ def _walled_in(cells_m: Cells, cell_m: float) -> FalseCells:
     is_open = np.isin(np.arange(count + 1), _on_the_edge(parts))
     is_small = sizes <= max(_SPIKE_MAX_CELLS, _SPIKE_MAX_M2 / cell_m**2)
     is_pit, is_spike = (below_m > 0) & (above_m == 0), (above_m > 0) & (below_m == 0)
-    is_false = (is_pit & (is_small | ~is_open)) | (is_spike & is_small)
+    # A seam between two tiles runs from edge to edge, and is too narrow for any gorge.
+    is_inner = ndimage.minimum_filter(parts, 3) == ndimage.maximum_filter(parts, 3)
+    is_seam = np.bincount(parts[is_inner], minlength=count + 1) == 0
+    is_false = (is_pit & (is_small | is_seam | ~is_open)) | (is_spike & is_small)
     # Of two sides that no cliff could join, the lesser is taken to be false.
     is_lesser = np.arange(count + 1) != 1 + sizes[1:].argmax()
     is_false |= is_lesser & (np.maximum(above_m, below_m) > _CLIFF_MAX_M)

@@ -1,7 +1,9 @@
 """The ground of a site, from a GIS's polygons: which of them are ground, which are holes, and in metres."""
 
 import json
+import logging
 import math
+import re
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -19,19 +21,10 @@ from frostline.geo.gdal import Feature
 _GLACIER = "glac_bound"
 _GLIMS_HOLES = {"intrnl_rock", "pro_lake", "supra_lake"}
 _GLIMS_OTHERS = {"debris_cov", "basin_bound", "snow_line", "snowline", "centerline"}
-# In any field, of a polygon that lies within another.
-_HOLES = {
-    *_GLIMS_HOLES,
-    "hole",
-    "inner",
-    "exclude",
-    "nunatak",
-    "rock",
-    "bare_rock",
-    "outcrop",
-    "lake",
-    "water",
-}
+_NO_GROUND = {"hole", "exclude", "lake", "water"}  # as the whole of a field, wherever the polygon lies
+# As a word in any field, of a polygon that lies within another. A rock glacier is ground.
+_HOLES = {*_NO_GROUND, "inner", "nunatak", "rock", "bedrock", "outcrop"}
+_TICKED = True, "1", "yes", "true"  # in a field that is named so
 _SAME_GLACIER_SHARE = 0.5  # of the smaller of two outlines, which the other covers
 
 _CORNERS_MAX = 20_000  # more only slow the plan, and swell its page
@@ -159,11 +152,7 @@ def _grounds_and_holes(
 ) -> tuple[list[shapely.Geometry], list[shapely.Geometry]]:
     kinds = [_word(one.attributes.get("line_type")) for one in features]
     if _GLACIER not in kinds:
-        grounds = [one.shape for one in features if _HOLES.isdisjoint(map(_word, one.attributes.values()))]
-        named = [one.shape for one in features if not _HOLES.isdisjoint(map(_word, one.attributes.values()))]
-        whole = shapely.union_all(grounds if named else [])
-        holes = [one for one in named if whole.covers(one)]
-        return [one.shape for one in features if not any(one.shape is hole for hole in holes)], holes
+        return _by_their_fields(features, path)
     if unknown := set(kinds) - {_GLACIER, "", *_GLIMS_HOLES, *_GLIMS_OTHERS}:
         raise UserError(
             f"{path}: a polygon's line_type is {min(unknown)!r:.40}, which may be ground or a hole; make it"
@@ -173,6 +162,39 @@ def _grounds_and_holes(
     _require_one_date(glaciers, path)
     holes = [one.shape for one, kind in zip(features, kinds, strict=True) if kind in _GLIMS_HOLES]
     return [one.shape for one in glaciers], holes
+
+
+def _by_their_fields(
+    features: Sequence[Feature], path: Path
+) -> tuple[list[shapely.Geometry], list[shapely.Geometry]]:
+    """A polygon within the rim of another adds no ground, or fills a hole. So it may be meant as one."""
+    shapes = [one.shape for one in features]
+    rims = [
+        shapely.union_all(shapely.polygons(shapely.get_exterior_ring(gdal.polygons_in(one))))
+        for one in shapes
+    ]
+    pairs = shapely.STRtree(rims).query(shapes, "covered_by").T if shapes else ()
+    inner = {one for one, other in pairs if rims[one].area < rims[other].area}
+    is_hole = []
+    for number, one in enumerate(features):
+        said = {_word(value) for value in one.attributes.values()}
+        said |= {key.lower() for key, value in one.attributes.items() if (_word(value) or value) in _TICKED}
+        named = {word for text in said if "glacier" not in text for word in re.findall("[a-z]+", text)}
+        is_hole.append(bool(said & _NO_GROUND or (number in inner and named & _HOLES)))
+    if all(is_hole):
+        return shapes, []
+    holes = [one for one, its in zip(shapes, is_hole, strict=True) if its]
+    for numbers, what in (
+        ([one for one, its in enumerate(is_hole) if its], "holes by their fields, and get no motes"),
+        (
+            [one for one in inner if not is_hole[one]],
+            "ground, though within others, as no field says `hole`",
+        ),
+    ):
+        if numbers:
+            words = f"{path}: {len(numbers):,} of its {len(shapes):,} polygons count as {what}"
+            logging.getLogger("frostline").warning("frostline: %s", words)
+    return [one for one, its in zip(shapes, is_hole, strict=True) if not its], holes
 
 
 def _word(value: object) -> str:

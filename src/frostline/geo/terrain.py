@@ -1,5 +1,6 @@
 """The height of the ground, from an elevation model in a GeoTIFF. rasterio is the extra `terrain`."""
 
+import re
 import warnings
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -25,6 +26,8 @@ _KNOTS = 17  # along each side of the bounds. Between them a spline follows any 
 _CELLS_MAX = 100_000_000  # which take 400 MB
 _SAMPLED_CELLS = 256  # along each side of the whole file
 _METRES = "m", "metre", "metres", "meter", "meters"
+_UNIT_TAG = re.compile(r"((vertical|elevation|z)_?)?unit(s|type)?", re.IGNORECASE)
+_NAMED_FEET = re.compile(r"(?<![a-z])(ft(us)?|feet)(?![a-z])", re.IGNORECASE)
 _USUAL_VOIDS = -32_768, -32_767, -9_999, 32_767, 65_535  # which a scale and an offset may turn into heights
 _COLOURS = "red", "green", "blue", "palette"
 _IMAGE_BANDS_MIN = 3
@@ -143,12 +146,15 @@ def _read(path: Path, model: Any, origin: Origin, bounds_m: Bounds) -> Terrain:
 
 def _says_metres(path: Path, model: Any) -> bool:
     """Few files name their unit. One that does not is refused if anything else that it says is amiss."""
-    if (unit := model.units[0] or "") and unit.lower() not in _METRES:
+    tagged = (value for key, value in (model.tags() | model.tags(1)).items() if _UNIT_TAG.fullmatch(key))
+    if (unit := model.units[0] or next(tagged, "")) and unit.lower() not in _METRES:
         raise UserError(f"{path}: its heights are in {unit}; give them in metres")
     if model.colorinterp[0].name in _COLOURS or model.dtypes[0].startswith("complex"):
         raise UserError(f"{path}: not an elevation model, but an image; give a GeoTIFF of heights")
     if unit:
         return True
+    if _NAMED_FEET.search(path.stem):
+        raise _in_doubt(path, "its name says feet")
     if model.count >= _IMAGE_BANDS_MIN:
         raise _in_doubt(path, f"it has {model.count} bands, as an image has")
     if model.dtypes[0].endswith("int8") and (model.scales[0], model.offsets[0]) == (1, 0):
