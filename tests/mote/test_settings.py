@@ -216,3 +216,9 @@ def test_a_window_of_a_week_outlasts_five_days_without_a_flight_and_a_landslide(
     assert not any(finding.breaches for finding in findings.values())
     assert figures_of(tmp_path).sealed > 168 * 8
     assert not [note for note in findings["2"].notes if "answered" in note], "a flight had no quorum"
+
+
+def test_a_k_that_is_too_much_for_one_stripe_is_told_of_the_next_that_is_carried() -> None:
+    with pytest.raises(UserError, match="1000 or less, or 1200, which takes one more stripe"):
+        check_settings(survey_of(3_000, 1_100, quorum=920))
+    check_settings(survey_of(3_000, 1_200, quorum=920))

@@ -166,9 +166,12 @@ def _too_many_readings(survey: Survey) -> str | None:
     k = survey.readings_per_hour
     lower = range(min(k, _CARRIED_BY_THE_LARGEST), 0, -1)  # no bisection, since more stripes carry more
     most = next(one for one in lower if _is_carried(replace(survey, readings_per_hour=one)))
+    higher = (one for one in range(k, _CARRIED + 1) if _is_carried(replace(survey, readings_per_hour=one)))
+    striped = next(higher, None)
     return (
         f"on rough ground the radios of {survey.deployed:,} motes cannot seal {k:,} readings an hour in time;"
         f" make `readings_per_hour` {most} or less"
+        + (f", or {striped}, which takes one more stripe" if striped else "")
     )
 
 
