@@ -74,6 +74,19 @@ def test_a_mote_whose_series_has_holes_is_not_called_all_sealed(
     )
 
 
+def test_nor_is_one_whose_pending_readings_went_with_a_wipe_called_pending(tmp_path: Path) -> None:
+    faults = [
+        {"kind": "partition", "at": 1, "until": 3, "motes": [0]},
+        {"kind": "wipe", "at": 2.9, "until": 3, "motes": [0]},
+    ]
+    settings = {"motes": 12, "neighbours": 11, "readings_per_hour": 12, "quorum": 5, "holders": 3}
+    play_mesh(tmp_path, fault=faults, hours=9, **settings)
+    history = Watched(tmp_path).watcher.view().mesh.history
+    sealed_at = max(row.sealed_at for row in history.record.ledger if row.mote == 0 and row.sealed_at < 9)
+    states = states_at(history, Readings(history.record), sealed_at + 1e-3)
+    assert STATES[states[0]].label == "some never sealed"
+
+
 def test_a_landslide_that_stops_sealing_calls_for_a_flight_before_any_reading_waits(tmp_path: Path) -> None:
     with live_mesh(tmp_path, hour_seconds=4, motes=16, k=4, neighbours=15, quorum=4, holders=3) as mesh:
         watched = Watched(mesh.run)

@@ -170,12 +170,17 @@ def _dead(history: History, hour: float) -> Mask:
 def states_at(history: History, readings: Readings, hour: float) -> NDArray[np.intp]:
     """The last of `STATES` that fits each mote."""
     interval = history.interval_at(hour)
-    pending = readings.pending(hour)
+    wiped_at = np.full(history.record.survey.motes, -np.inf)
+    for fault in history.record.faults:
+        if fault.kind == "wipe" and fault.at <= hour:
+            wiped_at[fault.motes] = np.maximum(wiped_at[fault.motes], fault.at)
+    lost = (readings.sealed_at == np.inf) & (readings.at < wiped_at[readings.mote])
+    pending = readings.pending(hour) & ~lost
     fits = np.array(
         [
             np.ones_like(history.up[interval]),
             readings.by_mote(readings.sealed_at <= hour) > 0,
-            readings.first_missed_at <= hour,
+            (readings.first_missed_at <= hour) | (readings.by_mote(lost) > 0),
             readings.by_mote(pending) > 0,
             readings.by_mote(pending & (readings.at < hour - FAST_TIER.hours)) > 0,
             ~history.joined[interval],
