@@ -185,7 +185,8 @@ def test_pymavlink_loads_each_mission_and_it_is_as_long_as_was_said(made) -> Non
         )
         assert (speed.command, speed.param2) == (MAVLINK.MAV_CMD_DO_CHANGE_SPEED, flight["speed_m_s"])
         assert {(one.frame, one.z) for one in waypoints} == {(MAVLINK.MAV_FRAME_GLOBAL_TERRAIN_ALT, 30)}
-        flown = [take_off, *waypoints, take_off]
+        assert (waypoints[-1].x, waypoints[-1].y) == (take_off.x, take_off.y)
+        flown = [take_off, *waypoints]
         length_m = Geod(ellps="WGS84").line_length([one.y for one in flown], [one.x for one in flown])
         assert flight["length_m"] == pytest.approx(length_m, rel=0.01)
         assert flight["time_s"] == pytest.approx(length_m / speed.param2 + 30 / 2.5 + 30 / 1.5, rel=0.02)
