@@ -15,6 +15,7 @@ from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
 from frostline.csv_files import rows_of
 from frostline.errors import UserError
+from frostline.record.processor import estimated_bytecodes
 from frostline.report.charts import SHARE, Axis, Chart, Curve
 from frostline.report.flights import summarise_flight
 from frostline.report.run_report import RunReport
@@ -67,10 +68,16 @@ def test_a_radio_that_sleeps_is_shown_by_purpose_with_its_duty_and_a_sleep_curre
     rows = rows_of(run / "radio.csv")
     on_s = np.array([float(row["tx_s"]) + float(row["rx_s"]) for row in rows]).reshape(3, -1)
     assert report.energy.duty()[:2] == pytest.approx((on_s.mean() / 3_600, on_s.mean(axis=0).max() / 3_600))
-    later_mj = np.array([float(row["energy_mj"]) for row in rows]).reshape(3, -1)[1:].mean(axis=0)
+    bytecodes = np.array([estimated_bytecodes(row) for row in report.record.radio])
+    spent_mj = np.array([float(row["energy_mj"]) for row in rows]) + 35 * bytecodes / 1e6
+    later_mj = spent_mj.reshape(3, -1)[1:].mean(axis=0)
     assert report.energy.lives().first_hours == pytest.approx(20e6 / (later_mj.max() + 55.08))
     page = report.write().read_text()
     assert "a sleep current of 5.1 µA" in page
+    assert "Its processor is included, estimated from the frames." in page
+    assert (
+        f"<b>{spent_mj.reshape(3, -1).mean(axis=0).max():.0f} mJ</b>" in page.partition("Busiest 1%")[2][:99]
+    )
     meanings = [report.energy.meaning_of(purpose) for purpose in report.energy.purposes()]
     assert all(meaning and meaning in unescape(page) for meaning in meanings)
     assert "idle listening" not in page.lower()

@@ -11,6 +11,7 @@ import pytest
 import frostline
 from frostline import compiled
 from frostline.audit.torture.draw import draw
+from frostline.csv_files import rows_of
 from frostline.testbed.scenario.schema import write_scenario
 from tests.support.small_mesh import contents
 from tests.support.stub_motes import write_toy
@@ -53,6 +54,16 @@ def test_the_board_gives_the_same_bytes_compiled_and_plain(
         pytest.skip("this source has not been compiled; `make compiled` does that")
     assert simulate(storm, tmp_path / "plain", *options, FROSTLINE_PLAIN="1") == ".py"
     assert contents(tmp_path / "compiled") == contents(tmp_path / "plain")
+
+
+def test_the_processors_of_a_compiled_run_with_a_visit_are_counted_on_the_source(tmp_path: Path) -> None:
+    toy = write_toy(tmp_path, motes=6, k=3, hours=2, flight=[{"at": 1.9}])
+    options = "--radio=board", "--processor"
+    if simulate(toy, tmp_path / "compiled", *options) == ".py":
+        pytest.skip("this source has not been compiled; `make compiled` does that")
+    assert simulate(toy, tmp_path / "plain", *options, FROSTLINE_PLAIN="1") == ".py"
+    assert contents(tmp_path / "compiled") == contents(tmp_path / "plain")
+    assert any(int(row["visit_bytecodes"]) for row in rows_of(tmp_path / "compiled" / "processor.csv"))
 
 
 def test_a_compiled_installation_runs_motes_on_processes(tmp_path: Path) -> None:

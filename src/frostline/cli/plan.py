@@ -222,6 +222,8 @@ def _print_plan(made: "SurveyPlan", flights: "Flights", remedies: "Remedies", fi
     for one in made.budgets:
         table.add_row(one.name, f"[{'green' if one.holds else 'bold red'}]{one.verdict}[/]: {one.detail}")
     table.add_row("Energy", f"mean {calm.figures.mean_mj:.0f} mJ, busiest 1% {calm.figures.busiest_mj:.0f}")
+    if calm.figures.has_processor:
+        table.add_row("With the processor", calm.figures.describe_total())
     if duty := calm.energy.duty():
         table.add_row("Radio on", f"mean {duty.mean:.3%}, busiest 1% {duty.busiest:.3%}")
     if lives := calm.energy.lives():

@@ -36,6 +36,17 @@ class Figures:
     def for_json(self) -> dict[str, float | None]:
         return {name: None if math.isnan(figure) else figure for name, figure in asdict(self).items()}
 
+    @property
+    def has_processor(self) -> bool:
+        return not math.isnan(self.mean_total_mj)
+
+    def describe_total(self) -> str:
+        """Only if it `has_processor`."""
+        return (
+            f"{method_of(self.counted_motes)}: mean {self.mean_total_mj:.1f} mJ,"
+            f" busiest 1% {self.busiest_total_mj:.1f} mJ, of which the radio {self.busiest_radio_part_mj:.1f}"
+        )
+
     def lines(self) -> list[str]:
         pending = self.accepted - self.sealed - self.expired
         asked = f"{self.offered:,} offered, {self.accepted:,} accepted"
@@ -51,12 +62,8 @@ class Figures:
             f"frames: {self.frames_per_mote_hour:.1f} a mote-hour, at most {self.peak_frames:,} in 60 min",
             f"energy: mean {self.mean_mj:.1f} mJ a mote-hour, busiest 1% {self.busiest_mj:.1f} mJ",
         ]
-        if not math.isnan(self.mean_total_mj):
-            lines.append(
-                f"with the processor, {method_of(self.counted_motes)}: mean {self.mean_total_mj:.1f} mJ,"
-                f" busiest 1% {self.busiest_total_mj:.1f} mJ,"
-                f" of which the radio {self.busiest_radio_part_mj:.1f}"
-            )
+        if self.has_processor:
+            lines.append(f"with the processor, {self.describe_total()}")
         return lines
 
 

@@ -16,6 +16,7 @@ from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
 from frostline.inputs.layouts import layout_of_run
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.record.events import KindRow
+from frostline.record.processor import method_of, processors_of
 from frostline.report.basin_map import Layer, Ramp, Style
 from frostline.report.charts import BLUE, GREY, ORANGE, SHARE, Axis, Chart, Curve, Limit, hours_axis
 from frostline.report.page import span, unit_for
@@ -94,7 +95,12 @@ class Energy:
         self.mean_mj = _mean(self.hourly_mj, axis=0)
         # Motes that sleep spend much of their first hour's energy on finding each other, and only once.
         self.counts_start_up_once = record.sleeps and len(self.hourly_mj) > 1
-        rate_mj = _mean(self.hourly_mj[1:], axis=0) if self.counts_start_up_once else self.mean_mj
+        total_mj = self.hourly_mj.copy()
+        self.processor_method = ""  # empty if the processor is left out
+        if processors := processors_of(record.path, record.radio):
+            total_mj[cells] += processors.energies_mj
+            self.processor_method = method_of(processors.counted_motes)
+        rate_mj = _mean(total_mj[1:] if self.counts_start_up_once else total_mj, axis=0)
         batteries_j = layout_of_run(record.path).batteries_j
         self._batteries_mj = 1_000 * np.array(batteries_j)
         self.life_hours: Amounts = self._batteries_mj / (rate_mj + self.standing.mj_per_hour)
@@ -194,7 +200,7 @@ class Energy:
             Curve(label, colour, np.append(0, np.repeat(np.sort(hours), 2)) / length, alive)
             for label, colour, hours in (
                 (f"{self.standing.name} alone", GREY, idling_hours),
-                ("with the vault's use of the radio", BLUE, self.life_hours[self._is_projected]),
+                ("with what the vault spends", BLUE, self.life_hours[self._is_projected]),
             )
         ]
         return Chart("Motes with charge left", Axis.holding(unit, idling_hours.max() / length), SHARE, lines)
