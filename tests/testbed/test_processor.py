@@ -47,8 +47,8 @@ def test_a_cache_spares_no_bytecodes():
 def test_the_sample_has_the_busiest_by_radio_and_by_processor():
     radio = [row(mote, 100 + mote / 100) for mote in range(1, 1_000)] + [row(0, 90, rx_frames=1_000)]
     busy, others = sample_of(radio)
-    assert busy == [0, *range(999, 983, -1)]
-    assert len({*others} - {*busy}) == 24 and min(others) < 50 and max(others) > 950
+    assert busy == [0, *range(999, 958, -1)]
+    assert len({*others} - {*busy}) == 24 and min(others) < 50 and max(others) > 930
 
 
 def test_the_meter_gives_what_counting_the_whole_run_does_and_the_estimate_is_near(tmp_path):

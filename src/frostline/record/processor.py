@@ -18,10 +18,10 @@ from frostline.record.events import RadioRow
 
 PROCESSOR_FILE = "processor.csv"
 MJ_PER_BYTECODE = 35e-6  # an estimate for MicroPython on an nRF52840
-# Fitted to exact counts of the default mote on the board. `python -m benchmarks.processor` fits them anew.
-HOURLY_BYTECODES = 130_000
-SENT_FRAME_BYTECODES = 1_200
-HEARD_FRAME_BYTECODES = 6_500
+# Fitted to exact counts of `guided` on the board (journal/processor.md). `benchmarks.processor` refits them.
+HOURLY_BYTECODES = 430_000
+SENT_BYTE_BYTECODES = 54
+HEARD_FRAME_BYTECODES = 5_150
 
 
 class ProcessorRow(NamedTuple):
@@ -35,7 +35,7 @@ class ProcessorRow(NamedTuple):
 
 
 def estimated_bytecodes(row: RadioRow) -> int:
-    return HOURLY_BYTECODES + SENT_FRAME_BYTECODES * row.tx_frames + HEARD_FRAME_BYTECODES * row.rx_frames
+    return HOURLY_BYTECODES + SENT_BYTE_BYTECODES * row.tx_bytes + HEARD_FRAME_BYTECODES * row.rx_frames
 
 
 class Processors(NamedTuple):

@@ -28,7 +28,7 @@ from frostline.testbed.traces.counting import Count, count_all
 from frostline.testbed.traces.recorder import Recorder
 from frostline.thin.mote import boot_mote
 
-_BUSY_SHARE = 0.015  # more than the 1% that are quoted, since they are picked by an estimate
+_BUSY_SHARE = 0.04  # they are picked by an estimate, which has put one of the true 1% as low as this
 _OTHERS = 24
 
 
