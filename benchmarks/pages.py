@@ -64,11 +64,11 @@ class Page:
         return pack_shares(self.plan.coding, self.plan.row_of(mote), 1, self.parts(mote), _SHARE_BYTES_MAX)
 
 
-def answer_file(
-    survey: Survey, mote: int, pages: list[tuple[bytes, bytes]], hour: float, is_sealed: bool = True
-) -> bytes:
-    """Of a current mote, from its pages' names and shares."""
+def answer_file(survey: Survey, mote: int, pages: list[tuple[bytes, bytes]], hour: float) -> bytes:
+    """Of a current mote, from the names and shares of pages that sealed."""
     marks = page_log.OPENS_SHARE | page_log.CLOSES_SHARE
-    items = b"".join(page_log.pack_item(page_log.share_record(*one, marks), is_sealed, 0) for one in pages)
+    items = b"".join(
+        page_log.pack_item(page_log.share_record(*one, marks), page_log.FLAGGED) for one in pages
+    )
     flight = FlightId(hour * HOUR_S, bytes(16))
     return pack_page_answer(survey, PageAnswer(flight, True, 0.0, mote, 0, int(flight.at_s), items, b""))

@@ -53,7 +53,8 @@ With one row a mote, a flight then fetches at most 2% more than it must. With tw
 | --- | --: |
 | 370 answers | 24.7 (21.2 to 25.1) |
 | 920 answers | 29.0 (27.5 to 30.7) |
-| raptorq, with the same payloads in memory and no checks | 2.7 (2.4 to 2.8) |
+| 370 answers, while 600 motes die (`--dead 600`) | 28.9 (28.0 to 32.7) |
+| raptorq, with as many payloads in memory and no checks | 2.7 (2.4 to 2.8) |
 
 Solving is about a quarter of that. The rest is Python for each share and each reading. Parsing a head only when it differs from the last took about a sixth off the time for 920 answers.
 

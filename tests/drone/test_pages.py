@@ -5,11 +5,12 @@ from random import Random
 
 import pytest
 
-from benchmarks.pages import Page
+from benchmarks.pages import Page, answer_file
 from frostline.coding import reference
 from frostline.coding.gf256 import PRODUCTS
 from frostline.coding.share_system import coefficients_of, eliminate
 from frostline.coding.shares import Coding, weights_of
+from frostline.drone.decode import decode
 from frostline.drone.pages import PageDecoder
 from frostline.formats.share import pack_share, pack_shares
 from frostline.formats.survey import Survey
@@ -220,3 +221,20 @@ def test_bytes_that_are_no_share_are_noted_and_spoil_nothing():
     decoder = PageDecoder(page.survey, page.name)
     assert decoder.add(9, b"\xff") == 0
     assert decoder.garbled == {9}
+
+
+def test_a_polluter_that_one_page_exposes_no_longer_spoils_an_earlier_one():
+    """Forty are too many to find in the first page. In the second, their coding gives them away."""
+    survey, rng = SURVEYS["valley"][0], Random(8)
+    pages = [Page(survey, 12, rng, hour) for hour in (1, 2)]
+    liars, files = range(0, 280, 7), []
+    for mote in range(300):
+        shares = [spoilt(one, mote, "noise", rng) if mote in liars else one.share(mote) for one in pages]
+        if mote in liars:
+            shares[1] = pack_share(Coding(3, 1, 2, 1), 0, 1, [b"odd"])
+        files.append(
+            answer_file(survey, mote, [(one.name, raw) for one, raw in zip(pages, shares, strict=True)], 3)
+        )
+    found = decode(survey, files)
+    assert (len(found.readings), found.complete) == (24, True)
+    assert [tuple(one) for one in found.suspects] == [(mote, 2, 0) for mote in liars]
