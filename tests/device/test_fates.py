@@ -3,7 +3,7 @@
 import resource
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import pytest
@@ -82,6 +82,14 @@ class Board:
         self.offer()
         self.wait(1)
 
+    def fate_for_room(self, reading: str) -> str:
+        """Once a new reading has found no place beside those that are pending."""
+        self.mote.source._pending_max = len(self.mote.store.pending)
+        with suppress(Refused):
+            self.offer()
+        self.wait(1)
+        return self.fate(reading)
+
     def seal(self) -> None:
         self.mote.source.seal(list(self.mote.store.pending.values()))
         self.wait(1)
@@ -96,6 +104,56 @@ def board(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Board]:
     board = Board(tmp_path, monkeypatch)
     with board.stack:
         yield board
+
+
+def early(*case: object) -> object:
+    return pytest.param(*case, marks=known_bug("M15"))
+
+
+@pytest.mark.parametrize("rate", [1, early(1.7)])
+def test_a_fast_system_clock_expires_no_reading_early(board: Board, rate: float) -> None:
+    board.rate, reading = rate, board.offer()
+    board.wait(CONFIG.window_s / 2)
+    board.restart()
+    board.wait(CONFIG.window_s / 2 - 120)
+    with promised():
+        assert board.fate_for_room(reading) == "pending"
+
+
+@pytest.mark.parametrize(
+    ("step_s", "restarts"),
+    [early(130, False), (200, False), (540, False), *(early(step_s, True) for step_s in (130, 200, 540))],
+)
+def test_steps_of_the_clock_expire_no_reading_early(board: Board, step_s: int, restarts: bool) -> None:
+    reading, ends_s = board.offer(), board.up_s + CONFIG.window_s
+    for _ in range(20):
+        board.wait(240)
+        board.pause(30)
+        board.offer()
+        board._clock_s += step_s
+        if restarts:
+            board.restart()
+    board.wait(ends_s - board.up_s - 60)
+    with promised():
+        assert board.fate_for_room(reading) == "pending"
+
+
+@pytest.mark.parametrize(("down_s", "step_s"), [(30, 0), early(30, 300), (900, 0), (900, 300)])
+@pytest.mark.parametrize("is_the_systems", [False, True])
+def test_restarts_expire_no_reading_early(
+    board: Board, down_s: int, step_s: int, is_the_systems: bool
+) -> None:
+    reading, ends_s = board.offer(), board._clock_s + CONFIG.window_s + 20 * step_s
+    for _ in range(20):
+        board.wait(240)
+        board.daemon._tend()
+        board.pause(down_s)
+        board._clock_s += step_s
+        board.up_s = 20.0 if is_the_systems else board.up_s
+        board.restart()
+    board.wait(ends_s - board._clock_s - 60)
+    with promised():
+        assert board.fate_for_room(reading) == "pending"
 
 
 @pytest.mark.parametrize("rate", [1, 1.7])
