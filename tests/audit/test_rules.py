@@ -213,6 +213,13 @@ def test_it_may_only_give_way_to_another(pending: int, offered_at: float, verdic
     assert judge(quiet(ledger=with_an_expiry(12, pending, offered_at)), NoLoss).verdict == verdict
 
 
+@pytest.mark.parametrize(("flash_bytes", "verdict"), [(FLASH_BYTES, "kept"), (4 * FLASH_BYTES, "BREACHED")])
+def test_or_for_a_flash_that_is_full_by_its_own_size(flash_bytes: int, verdict: str) -> None:
+    run = quiet(ledger=with_an_expiry(12, 50, 12), radio=[RadioRow(5, 0, 0, 0, 0, 0, 0, FLASH_BYTES, 0)])
+    run = replace(run, survey=replace(run.survey, flash_bytes=flash_bytes))
+    assert judge(run, NoLoss).verdict == verdict
+
+
 @pytest.mark.parametrize(
     ("faults", "frames", "verdict"),
     [

@@ -11,12 +11,11 @@ from frostline.audit.evidence import FlightEvidence
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import OUTAGES, LedgerRow
 from frostline.audit.values import TIME_GOOD_TO_HOURS
-from frostline.formats.survey import FLASH_BYTES
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.source import pending_max
 from frostline.mote.storage.index import PENDING_MAX
 
-_FULL_BYTES = 3 * FLASH_BYTES // 4  # a flash of which less was ever written has never been short of room
+_FULL_SHARE = 3 / 4  # a flash of which less was ever written has never been short of room
 
 
 class NoLoss(Checker):
@@ -113,7 +112,7 @@ class NoLoss(Checker):
         """By mote: the start of the first hour at whose end its flash was nearly full."""
         hours = defaultdict[int, float](lambda: math.inf)
         for row in self.record.radio:
-            if row.flash_bytes >= _FULL_BYTES:
+            if row.flash_bytes >= _FULL_SHARE * self.record.survey.flash_bytes:
                 hours[row.mote] = min(hours[row.mote], row.hour)
         return hours
 
