@@ -29,7 +29,7 @@ A list of codes would always lack one. Every code that was thought of lies beyon
 A payload keeps the value as given where it fits, because a fire can make 90 °C true, and `flags.csv` gives it back. In °F and kelvin a few codes convert into the range, such as −99.99 °F, and those are listed.
 A code inside the range, such as a stuck −40, cannot be told from the ground.
 
-A sensor's time is impossible if it is over two days after its mote took it, or over 20 years before, where clocks that lost their battery begin. The profile stays in the series, marked as in doubt, since the mote's clock may be the wrong one.
+A sensor's time is impossible if it is over two days after its mote took it, or over 20 years before, where clocks that lost their battery begin. The profile stays in the series, marked as in doubt, since the mote's clock may be the wrong one. [Later trials](breaking-the-mends.md) took its values out where the exporting machine's clock rules that out.
 
 Two values for one depth and time may be a correction, or the hour that summer time repeats. Nothing tells which. The series keeps the first, so that it never changes under a reader, and both are flagged.
 

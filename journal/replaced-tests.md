@@ -2,7 +2,7 @@
 
 A fault test's limits, timing, workload and seed may not be changed. One that is itself wrong is replaced by one as strict, and someone who did not
 write the change checks it. This page records the reviews of such edits, each made afterwards and apart from the edit, for everything since commit d994524. The promises changed then, so a test of the old wording was wrong.
-Later sections check [the restructuring](#the-restructuring) that followed, [the work on grafts, hints and daemons](#grafts-hints-and-daemons), [release 0.2.0](#release-020), [the field, the data and the co-processor](#the-field-the-data-and-the-co-processor), [everything since 31e1e7d](#everything-since-31e1e7d), [the mends since c4ef9a75](#the-mends-since-c4ef9a75), [those since 72743365](#the-mends-since-72743365), and last [those since 674ba182](#the-mends-since-674ba182).
+Later sections check [the restructuring](#the-restructuring) that followed, [the work on grafts, hints and daemons](#grafts-hints-and-daemons), [release 0.2.0](#release-020), [the field, the data and the co-processor](#the-field-the-data-and-the-co-processor), [everything since 31e1e7d](#everything-since-31e1e7d), [the mends since c4ef9a75](#the-mends-since-c4ef9a75), [those since 72743365](#the-mends-since-72743365), [those since 674ba182](#the-mends-since-674ba182), and last [those since release 0.3.0](#since-release-030).
 
 ## What did not change
 - The fifteen seasons of `tests/audit/cases.py` were compared, key by key, with the files in which the breaches were first reported. Faults, seeds, sizes, hours, flights
@@ -612,3 +612,40 @@ Every changed test, checker and rig was read again, also those that came and cha
 | `test_it_is_also_where_a_lane_or_a_sortie_ends` | Its six random layouts gave way to one that shows the bug. Those six pass too |
 | A second test of [an untold fate](bug-compaction-dropped-an-untold-fate.md) | It went with a second mend of that bug. Its kills lose no fate today either. It fails only in that the reading is dropped one call later |
 | `test_a_mote_that_is_met_before_any_that_has_the_key_…` | It compares with the new key, since the other mote may still hold the old one too |
+
+## Since release 0.3.0
+The diff of `tests/`, `checks/` and `audit/promises/` from a1ef43ab to 7b897782 was read, with the authors' own lists. That covers loggers' files, plans, the live page, expiry, verdicts, thin shares and the small board.
+New files were not reviewed, nor were changes to them. The checkers were read, and not run.
+
+### Looser
+| rule or test | verdict |
+| --- | --- |
+| three tests of `test_fates` on fast clocks, steps and restarts | They were deleted with the daemon's record of its clock's lead. But half of each said "never within its window", which promise 3 still says. **Restored** with the same times, and room made short. **7 of the 16 cases now fail,** and all passed in 0.3.0. They are expected failures of M15 |
+| `p3_no_loss`: a flash is short of room from 196,608 bytes | A scenario may have a flash of 16 MB, where both new rules lapsed at about 1% full. **Tightened** to three quarters of the survey's flash, with a test |
+| `test_pymavlink_loads_each_mission…`, `test_each_sortie_fits…` | With return to launch, one put the take-off at the path's end by itself, and the other skipped the last item. **Restored:** the last waypoint is the take-off, and the last item is the return |
+| `test_times_are_not_taken_for_utc_against_their_heading` | Its refusals are replaced. That a time's own offset outweighs the heading had gone. **Restored** |
+| `test_a_table_that_may_be_cut_within_its_last_place_is_refused` | A typed layout must now be accepted, and a cut one looks the same. The last value is named. Looser by that choice, and left so |
+| `test_nor_if_the_notes_of_its_set_backs_are_lost` and five more of `test_set_back` and `test_source` | The records that they damaged are gone. Their clock that goes to and fro was tried 20 and 200 times, and expires nothing early |
+| `p4_archive` does not judge thin shares, and `p2_quorum` attacks 160 of their groups at most | Each says so in a note. Runs with whole codewords are judged as before. **Open:** a thin run's pass says nothing of its archive |
+| S9's seed 1 became seeds 2, 4, 1 and 3 | **A seed was changed,** of an expected failure. Seed 1 stays, and a mend must pass all four. Until then only the first that fails is held to the other promises |
+
+### As strict, or stricter
+| rule or test | verdict |
+| --- | --- |
+| "neither sealed nor expired in time", in `audit/` and `checks/`, and the tests of late expiry | Promise 3 no longer says it. Each checker now refuses an expiry for time alone, and owes old pending readings. Those in `checks/` take 64 pending readings for no room, which is wider than need be |
+| the other tests of early expiry, by `expired_for_room` | The same times. They still show that the reading can expire afterwards, where they did before |
+| `complete` is judged by `complete_as_of`; gaps begin later; A23 and A24 assert dates | As promise 4 now says. "Stays complete" also demands that the date moves on. The new rules that a verdict lasts are widest in `bench/` and `history/`, where any missing reading excuses any change |
+| a first flight exits 0 and names no gap | As promise 4 now says. The page's alarm for a late one left `test_first_images`, and is in `watch/test_sources` |
+| `--give-key`, and a wiped mote that had the key | The contract changed. That a retired mote gets no key is now a passing test |
+| `test_a_radio_that_sleeps_is_in_reach_for_two_calls` | The new inequality implies the old for the sleeping radio. The control on the ideal one is a difference now |
+| `test_no_leg_comes_under_its_clearance`, `test_a_seal_keeps_its_spread…`, `test_the_try_works…` | The same limits and numbers |
+| hours as temperatures in `watch/test_archive`; reports in `exports/test_analysis` | Scaled exactly, or added as set-up. No expected `complete` changed |
+| `test_the_page_opens_on_…`, `test_the_page_and_the_metrics_agree…`, "not home yet" | Each gained an assertion or counts more |
+| -9999 in `live/test_commands` | It is a missing value now, and another bad row keeps the test's point |
+| `roots.py`, `ram_tables.py` | The same rule in the factory's order. A renamed table, two new ones and one gone, within the same 64 KB |
+| the checksum of `test_versions` | It changed several times under 7, which no release has had. The layouts were listed on both sides: only records and visits differ, and no frame between motes, so `between6` is right |
+| `p5_stale`'s junk file, `test_links`, `csl/test_frames`, `test_stability`, `test_drone_formats`, `test_flash_file` | The same values by other calls. `test_links` no longer passes through a `Hello`'s flags |
+| the battery's life in `test_report` | It includes the processor, at the same tolerance |
+| `history`: a budget's hour is 100%, not 97% | Stricter |
+
+The review itself changed `test_a_time_that_cannot_be_is_marked` and `test_load_has_them_as_flags_and_in_no_mean`, which now also want the values out of the series. Those two await another reader.
