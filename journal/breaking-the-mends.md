@@ -24,12 +24,12 @@ Loggers' files went through `submit`, `fly` and `export` on six live motes. The 
 | kind | cases | wrong at first | wrong now |
 | --- | --: | --: | --: |
 | loggers' files: zones, summer time, codes, units, dates | 157 | 10 | 1 |
-| rasters | 39 | 8 | 3 |
-| missions: commands, frames, jumps, `.plan` | 72 | 0 | 0 |
-| outlines with a polygon within or beside another | 21 | 13 | 5 |
+| rasters | 38 | 8 | 3 |
+| missions: commands, frames, jumps, `.plan` | 73 | 0 | 0 |
+| outlines with a polygon within or beside another | 21 | 14 | 5 |
 | clean files as spreadsheets and people save them | 217 | 0 | 0 |
 
-Nothing crashed. No zone in a heading was misread, in 46 forms.
+Nothing crashed. No zone in a heading was misread, in 46 forms. One ordinary form is not taken whole: a logger's last line with no line break is left out and named.
 
 | what was wrong | cause | mend |
 | --- | --- | --- |
@@ -76,5 +76,5 @@ They ran on its code, with the moved modules under their new names. 193 of 295 c
 The test of a planned flight cannot be imported there, so only the benchmark shows that fault. The test of k was not run, since 0.3.0 would simulate all 3,000 motes.
 
 ## What users of 0.3.0 typed
-All 89 distinct commands in its manual name a command and options that still exist. That was checked by their names. The README's steps 1 to 7 were run.
+All 89 distinct commands in its manual name a command and options that still exist. That was checked by their names. Ten were run, and the README's steps 1 to 7, with the page read in the same process and not in a browser.
 Of 7 imports one has moved, `read_profiles`, and of its scenarios `neck.toml` is refused for its k. Both need their step in the changelog.

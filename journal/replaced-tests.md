@@ -625,7 +625,7 @@ New files were not reviewed, nor were changes to them. The checkers were read, a
 | `test_pymavlink_loads_each_mission…`, `test_each_sortie_fits…` | With return to launch, one put the take-off at the path's end by itself, and the other skipped the last item. **Restored:** the last waypoint is the take-off, and the last item is the return |
 | `test_times_are_not_taken_for_utc_against_their_heading` | Its refusals are replaced. That a time's own offset outweighs the heading had gone. **Restored** |
 | `test_a_table_that_may_be_cut_within_its_last_place_is_refused` | A typed layout must now be accepted, and a cut one looks the same. The last value is named. Looser by that choice, and left so |
-| `test_nor_if_the_notes_of_its_set_backs_are_lost` and five more of `test_set_back` and `test_source` | The records that they damaged are gone. Their clock that goes to and fro was tried 20 and 200 times, and expires nothing early |
+| `test_nor_if_the_notes_of_its_set_backs_are_lost` and four more of `test_set_back` and `test_source` | The records that they damaged are gone. Their clock that goes to and fro was tried 20 and 200 times, and expires nothing early |
 | `p4_archive` does not judge thin shares, and `p2_quorum` attacks 160 of their groups at most | Each says so in a note. Runs with whole codewords are judged as before. **Open:** a thin run's pass says nothing of its archive |
 | S9's seed 1 became seeds 2, 4, 1 and 3 | **A seed was changed,** of an expected failure. Seed 1 stays, and a mend must pass all four. Until then only the first that fails is held to the other promises |
 
@@ -634,7 +634,7 @@ New files were not reviewed, nor were changes to them. The checkers were read, a
 | --- | --- |
 | "neither sealed nor expired in time", in `audit/` and `checks/`, and the tests of late expiry | Promise 3 no longer says it. Each checker now refuses an expiry for time alone, and owes old pending readings. Those in `checks/` take 64 pending readings for no room, which is wider than need be |
 | the other tests of early expiry, by `expired_for_room` | The same times. They still show that the reading can expire afterwards, where they did before |
-| `complete` is judged by `complete_as_of`; gaps begin later; A23 and A24 assert dates | As promise 4 now says. "Stays complete" also demands that the date moves on. The new rules that a verdict lasts are widest in `bench/` and `history/`, where any missing reading excuses any change |
+| `complete` is judged by `complete_as_of`; gaps begin later; A23 and A24 assert dates | As promise 4 now says. "Stays complete" also demands that the date moves on. The new rules that a verdict lasts were too wide in `bench/` and `history/`, where a missing reading excused any change. Only `undecodable` should be excused |
 | a first flight exits 0 and names no gap | As promise 4 now says. The page's alarm for a late one left `test_first_images`, and is in `watch/test_sources` |
 | `--give-key`, and a wiped mote that had the key | The contract changed. That a retired mote gets no key is now a passing test |
 | `test_a_radio_that_sleeps_is_in_reach_for_two_calls` | The new inequality implies the old for the sleeping radio. The control on the ideal one is a difference now |
@@ -646,6 +646,7 @@ New files were not reviewed, nor were changes to them. The checkers were read, a
 | the checksum of `test_versions` | It changed several times under 7, which no release has had. The layouts were listed on both sides: only records and visits differ, and no frame between motes, so `between6` is right |
 | `p5_stale`'s junk file, `test_links`, `csl/test_frames`, `test_stability`, `test_drone_formats`, `test_flash_file` | The same values by other calls. `test_links` no longer passes through a `Hello`'s flags |
 | the battery's life in `test_report` | It includes the processor, at the same tolerance |
+| four rows that left `checks/suspects.md` | Three have tests. The fourth was not played again, and is among what safety assumes |
 | `history`: a budget's hour is 100%, not 97% | Stricter |
 
 The review itself changed `test_a_time_that_cannot_be_is_marked` and `test_load_has_them_as_flags_and_in_no_mean`, which now also want the values out of the series. Those two await another reader.
