@@ -22,20 +22,71 @@ Room is made by erasing a whole segment. Each entry has one *flag* byte that can
 The store remembers no loss. Whoever reads the pages gets a *break* wherever the mote booted, or bytes cannot be read, or a block does not follow the one before.
 So a torn write, damage, a lost block, a block that went back, a rollback and a wipe are one case. `lost_until`, `missed_until`, `suspect_until`, `cleared_boot`, the sums of known damage and the witnesses of a round all go.
 
+[docs/store.md](../docs/store.md) has the rules and the bytes. The rest of this page is why they are so.
+
+## When may a page be erased?
+No clock can show that a page has left the window, and the contract wants the window kept whatever any clock said.
+
+| option | why it lost, or won |
+| --- | --- |
+| the mote's own clock | A fast clock erases sealed readings as soon as thick shares or a backlog have filled the flash. That was M2 |
+| the clock, and a tally of readings or the drone's word, as in 0.3.0 | A light load never reaches the tally, and a mote off the route never hears the drone. That was L3. Mending it takes gossip |
+| **the clock, and a flash that cannot fill within a window** | Fresh readings earn their bytes, and thick shares and backlogs get only what is to spare. It needs one counter, and one field in a block's header |
+
+What is left: rounds that fail and are repeated take bytes that nobody can refuse in advance. If they use up the spare *and* a mote's clock runs fast, that mote erases within the window.
+To stop sealing then would stop it for good on a mote that the drone never meets. A round that is never repeated, [as planned](page-round.md), removes this.
+
+The longest window at first left nothing to spare, and a backlog of four hours then never sealed, which is S9 again. It now leaves a tenth: 924 hours at k = 800, of the 1,017 that fit, and 179 at k = 3,200.
+A backlog that is larger than the spare still waits, since today's round stores it a second time.
+
 ## The verdict
-A mote's pages are a series of *runs*, from one break to the next. Within a run it has lost nothing that it voted for. Its last run reaches to the present visit. A visit leaves the drone's time in the run.
+| option | why it lost, or won |
+| --- | --- |
+| witnesses counted in each round, as in 0.3.0 | It needs five timestamps on each mote, and a vote that is saved twice. It works for no other round |
+| a quorum whose last runs all began before a time t | It holds for any round, but motes that restart in turn void everything up to the next flight |
+| **a chain of pages, with a quorum of runs over each stretch** | The mote keeps one bit a boot. It needs rounds in order, which today's are, and the planned round [gives by its prompt votes](page-round.md#the-verdict) |
 
-**Rule 1, for any round.** If a quorum's last runs all began before true time t, and those motes were on every roster that could seal after t, then they hold every page that has a reading accepted after t and that has sealed.
+A page's serial cannot give the order, since it comes back from the past with a rollback. Nor can any one sorting of all pages: two that no mote has both of may be sorted wrongly, and a stretch then hides between them. So only a chain is used.
 
-**Rule 2, for rounds in order.** Today a mote is in one round at a time, never returns to one, and votes only on an assignment that was made after its own report. So if any mote has voted for A and then for B,
-A was assigned before B. And a mote that votes for A, B and X, where X was assigned between the two, votes for X between the two.
+**A wrong guess.** The frontier was at first the chain's last page. But a mote's last run covers a stretch only for what has sealed *by now*: the mote may still be in an earlier round, and vote there after the flight.
+The next flight would then skip that page. Spin found this too. A frontier now rests on votes alone.
 
-1. Take any *chain* of pages, each of which some mote has voted for before the next, with no damage between. Any chain is sound. The drone takes the one with the most votes.
-2. A *stretch* is the time from one assignment of the chain to the next, with the latter. The first has no start, and the last ends now.
-3. A run *reaches* a stretch if it has a vote for its end or a later page of the chain, or is the mote's last. It then covers the stretch *since* time 0 if it also has a vote for its start or an earlier page, and otherwise since the first visit in that run.
-   That is put off to the time from which the mote was on every roster that could still seal.
-4. A stretch's *horizon* is the time since which a quorum covers it. It is no later than the first visit that any mote had after its vote for the stretch's end.
-5. The flight's horizon is the latest of those. No sealed page that was assigned after it can be missing from the answers, so the hours that begin after it are `complete` as of the take-off.
-6. The archive keeps the chain's last page and the horizon. The next flight need only judge the stretches after that page, whichever quorum it meets.
+**Another.** A twin's disowning was a record among the pages, so damage to that one record brought the earlier runs back. It is now a register.
 
-A mote is `current` if, for each stretch of the window that its own runs do not cover, the flight's quorum does, and the mote holds every page of it that may have sealed.
+`tests/store/test_runs.py` plays 200 random histories on real streams, in four groups. Five broken rules were planted, one at a time:
+
+| broken rule | groups of histories that caught it | stories that caught it |
+| --- | --: | --: |
+| a boot ends no run | 4 | 2 |
+| damage ends no run | 4 | 0 |
+| a mote that lacks a sealed page is cleared | 4 | 1 |
+| a quorum less one will do | 1 | 2 |
+| a frontier counts last runs | 0 | 1 |
+
+## Faults of the first version
+- Flipped bits in the blank end of the newest block made every write there fail. The place is now checked first, and such a block is closed.
+- A power cut while the last free segment was in use left none free. Pending readings could then not be moved, and expired while sealed ones stayed. The cut at every write of a full flash found it.
+- A seal whose flag was set, but whose sync failed, was never told to the sensor. `torture --protocol thin --aimed --wear --seeds 107` found it.
+
+## Measured
+Simulated on the ideal radio, with ten neighbours and 10% loss, at c59f0451. The window is 720 hours, and the flights are at hours 1, 720 and 760. `frostline check` found no breach in either month, but did not judge the archive.
+A month of 3,000 motes was not run: an hour of it takes 48 s of a core in plain Python on a busy machine. These have 300 motes at k = 80, whose shares take 217 bytes an hour by the plan, against 211 at full size.
+
+| up to hour 720 | a fifth die, evenly | 40% are lost on day 10, a quarter of the basin among them, and 8% more later |
+| --- | --: | --: |
+| offered | 57,600 | 57,600 |
+| refused by a living mote | 0 | 0 |
+| sealed, all within 90 minutes | 57,563 | 19,189 |
+| of those, lost to any of three random quorums | 0 | 0 |
+| came home from all survivors | 57,568 (99.9%) | 57,419 (99.7%) |
+| a plain logger would have kept | 51,529 (89.5%) | 45,996 (79.9%) |
+| accepted three hours before their source died, and came home | 5,991 of 5,991 | 11,314 of 11,446 |
+| fullest flash, bytes | 208,896 | 249,856 |
+
+The 132 that were lost are of two motes that the landslide had left in groups of four and of two. In the 40 hours after the roll call about 17,000 of the backlog sealed, and 21,406 readings were still pending.
+
+A survey of 12 motes that is flown after six months brings home all 8,760 readings (`test_a_flight_after_six_months`), where 0.3.0 brought home 593 of 8,762.
+The store takes about 10,000 bytecodes for an hour's page, reading and state. With its 256 KB of flash in the same heap, it runs in 370 KB under MicroPython.
+
+## What the upgrade will need
+A flash of 0.3.0 is nearly full of whole codewords, whose blocks are of the same size. They can stay in place as a fifth stream that is only read, and goes first once it has left the window. They are no votes in any run.
