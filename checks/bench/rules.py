@@ -122,7 +122,7 @@ def a_verdict_is_dated_and_lasts(record):
             holds = as_of >= min(flight.at, hour + SETTLED) - ROUNDING or not flight.facts
             yield holds and as_of <= flight.until, f"{flight.name} has hour {hour} complete as of {as_of}"
         for hour, as_of in before.as_of.items():
-            if as_of >= hour + SETTLED and not (is_lacking and flight.verdicts.get(hour) != "complete"):
+            if as_of >= hour + SETTLED and not (is_lacking and flight.verdicts.get(hour) == "undecodable"):
                 yield flight.as_of.get(hour, -1) >= as_of, f"{flight.name} takes back hour {hour}"
 
 

@@ -133,6 +133,13 @@ def test_it_is_replaced_while_a_later_seal_of_its_hour_is_known_to_be_missing(ar
     assert archive.judged()[1] == HourVerdict("complete", 1, 0, 10 * HOUR_S)
 
 
+def test_also_if_only_a_flight_that_was_killed_has_heard_of_it(archive: Archive) -> None:
+    fly(archive, 10, 0)
+    archive.begin_flight(SURVEY, PLACES, 20 * HOUR_S)
+    archive.note_lacking(NAME)
+    assert [one.verdict for one in archive.judged()[:3]] == ["undecodable", "undecodable", "complete"]
+
+
 def test_a_mote_that_falls_silent_keeps_its_last_health(archive: Archive) -> None:
     health = Health(7_200.0, 1, 20, 1_000, 9, 0.0, 0)
     archive.note_mote(1, "current", health)

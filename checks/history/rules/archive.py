@@ -51,7 +51,7 @@ def a_verdict_is_dated_and_lasts(history):
                 yield "D9 a verdict is dated", is_dated, f"{where}: hour {hour} as of {as_of}"
         is_lacking = any(one.id not in flight.rows for one in history.sealed_before(flight.t1))
         for hour, as_of in _as_of(flight.before).items() if flight.before else ():
-            if as_of >= hour + SETTLED and (hour in now or not is_lacking):
+            if as_of >= hour + SETTLED and not (is_lacking and flight.verdicts.get(hour) == "undecodable"):
                 yield "D10 a verdict lasts", now.get(hour, -1) >= as_of, f"{where}: hour {hour}"
 
 

@@ -387,7 +387,7 @@ class Archive:
             is_lacking = hour in due and until != last
             if until is not None and chain.stands(hour, until) and not is_lacking:
                 judged.append(HourVerdict("complete", until, 0, chain.covers[until].at_s))
-            elif ranks[hour]:
+            elif ranks[hour] or is_lacking:  # a flight that was killed has noted no rank
                 judged.append(HourVerdict("undecodable", until, ranks[hour]))
             else:
                 is_early = hour * HOUR_S < chain.unwatched_s and until is None
