@@ -133,6 +133,21 @@ def test_nor_is_one_that_may_have_lost_them_at_a_boot(desk: Desk, loss: str) -> 
     assert lost not in desk.export()[0] and whole_hours(desk, 4) == [4, 5]
 
 
+def test_a_long_visit_does_not_date_a_boot_too_early(desk: Desk, monkeypatch) -> None:
+    def slowly(client: VisitClient):
+        desk.wait(120)
+        return (yield from fetch_health(client))
+
+    fetch_health = VisitClient.fetch_health
+    desk.kill(4)
+    desk.until(3)
+    desk.start(4)
+    desk.until(4.5)
+    monkeypatch.setattr(VisitClient, "fetch_health", slowly)
+    desk.fly("--trust-clock", route=[4])
+    assert account_of(desk, 4).silences[-2][1] == pytest.approx(3 * HOUR_S, abs=2)
+
+
 @pytest.mark.parametrize("has_restarted", [False, True])
 def test_nor_one_that_was_frozen_at_a_time_that_it_cannot_tell(desk: Desk, has_restarted: bool) -> None:
     """Its sensor's offers went unanswered from hour 4 to hour 6."""

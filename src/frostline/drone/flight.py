@@ -718,6 +718,8 @@ class Flight:
 
     def _pull_health(self, client: VisitClient, opened_s: float) -> Dialogue[None]:
         vitals, battery = yield from client.fetch_health()
+        # The report is dated by the opening, and the mote's boot would seem earlier by the visit's length.
+        vitals = vitals._replace(up_s=max(vitals.up_s - max(floor(self._link.now_s() - opened_s), 0), 0))
         links = yield from client.fetch_links()
         self._keep_news(self.rosters.note_refusals(client.mote, (yield from client.fetch_refusals())))
         with self._archive.saving():
