@@ -211,6 +211,17 @@ def test_every_register_outlasts_the_loss_of_a_block(lost):
     assert saved.may_be_stale(registers.STATE) == bool(lost)
 
 
+@pytest.mark.parametrize("lost", [0, 1], ids=["older", "newest"])
+def test_a_value_that_was_copied_again_outlasts_the_loss_of_a_block_at_once(lost):
+    desk = Desk()
+    desk.store.registers.put(registers.STATE, b"the setting")
+    desk.store.registers.copy_again()
+    desk.flash.restore(
+        tuple(b"" if place == lost else held for place, held in enumerate(desk.flash.snapshot()))
+    )
+    assert desk.boot().registers.get(registers.STATE) == b"the setting"
+
+
 def test_a_boot_reads_and_keeps_no_more_for_a_year_than_for_a_month():
     def boot_of(flash_bytes, hours):
         desk = Desk(hours, CountingFlash(flash_bytes), flash_bytes)

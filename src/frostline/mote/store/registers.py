@@ -59,6 +59,14 @@ class Registers:
         self._values[kind] = value
         self.tidy()
 
+    def copy_again(self) -> None:
+        """Leave every value as it now is in two blocks, so that it outlasts the loss of either."""
+        self.tidy()
+        if not self._chip.free:
+            self._give_up_older()
+        self._stream.open_block(0)
+        self.tidy()
+
     def tidy(self) -> None:
         """Copy all into the newest block, and only then give up any segment beyond those that are kept."""
         while owed := [other for other in self._values if self._blocks.get(other) != self._newest]:
@@ -70,9 +78,13 @@ class Registers:
     def _newest(self) -> int:
         return self._stream.end // BLOCK_BYTES
 
+    def _give_up_older(self) -> None:
+        if len(self._stream.segments) > 1:
+            self._stream.drop(self._stream.segments[0])
+
     def _write(self, kind: int, value: bytes) -> None:
         stream = self._stream
-        if not self._chip.free and len(stream.segments) > 1 and stream.needs_segment(1 + len(value)):
-            stream.drop(stream.segments[0])
+        if not self._chip.free and stream.needs_segment(1 + len(value)):
+            self._give_up_older()
         stream.set_flag(stream.append(bytes((kind,)) + value, 0))
         self._blocks[kind] = self._newest
