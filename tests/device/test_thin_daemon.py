@@ -21,6 +21,7 @@ from frostline.formats.reading import is_marked_in_doubt, salt_of, stamp_s_of
 from frostline.formats.survey import Survey
 from frostline.mote.storage.index import OwnReading
 from tests.device.test_fates import Board
+from tests.support.known import known_bug, promised
 from tests.support.mote_host import _OneKey
 from tests.support.small_mesh import fail
 
@@ -112,14 +113,20 @@ def test_the_flash_alone_gives_the_fates_of_all_that_it_holds(board, monkeypatch
     assert (board.fate(pending), board.fate("0-000000-0")) == ("pending", "unknown")
 
 
-def test_a_fate_outlasts_its_readings_erasure(board):
+def erased_for_room(board):
     first = board.offer()
     for _ in range(15):
         board.seal()
         for _ in range(200):
             board.offer()
+    assert not board.mote.source.is_sealed(first)
+    return first
+
+
+def test_a_fate_outlasts_its_readings_erasure(board):
+    first = erased_for_room(board)
     board.restart()
-    assert not board.mote.source.is_sealed(first) and board.fate(first) == "sealed"
+    assert board.fate(first) == "sealed"
 
 
 def test_a_reading_expires_only_for_room_and_may_seal_after_a_rollback(board):
@@ -135,6 +142,26 @@ def test_a_reading_expires_only_for_room_and_may_seal_after_a_rollback(board):
     assert board.fate(first) == "pending"
     board.seal()
     assert board.fate(first) == "sealed"
+
+
+@known_bug("M15")
+def test_a_fast_clock_expires_no_reading_within_its_window(board):
+    board.rate = 1.7
+    first, *_ = board.fill()
+    board.wait(31 * HOUR_S)
+    board.fill()
+    with promised():
+        assert board.fate(first) == "pending"
+
+
+@known_bug("M15")
+def test_the_fate_of_an_erased_reading_outlasts_a_disk_that_takes_no_writes(board, monkeypatch):
+    with monkeypatch.context() as broken:
+        broken.setattr(fates.Fates, "_append", fail)
+        first = erased_for_room(board)
+    board.restart()
+    with promised():
+        assert board.fate(first) == "sealed"
 
 
 def test_a_refusal_is_counted_across_boots_unless_the_sensor_will_retry(board):
@@ -189,20 +216,37 @@ def test_no_reading_goes_into_a_flash_that_was_swapped(board, how):
     assert path.read_bytes() == before
 
 
-def test_with_a_block_that_cannot_be_read_it_boots_and_writes_nothing(board, monkeypatch):
+def restart_without(board, block, patch):
     def read(descriptor, size, offset):
-        return fail() if offset // BLOCK_BYTES == 1 else pread(descriptor, size, offset)
+        return fail() if offset // BLOCK_BYTES == block else pread(descriptor, size, offset)
 
     def check_first(flash, *arguments):
         make(flash, *arguments)
         flash.skip_bad_blocks()
 
+    pread, make = os.pread, FileFlash.__init__
+    patch.setattr(os, "pread", read)
+    patch.setattr(FileFlash, "__init__", check_first)
+    board.restart()
+
+
+@pytest.mark.parametrize(
+    ("block", "is_used"), [*((block, True) for block in range(5)), (5, False), (40, False)]
+)
+def test_only_a_bad_block_that_may_be_in_use_stops_it(board, monkeypatch, block, is_used):
+    board.visit(time.time())
+    for _ in range(100):
+        board.offer()
+    assert (board.folder.flash.read_bytes()[block * BLOCK_BYTES + 1] != 0xFF) == is_used
+    restart_without(board, block, monkeypatch)
+    assert ("refused" in board.submit()) == is_used
+
+
+def test_with_a_block_that_cannot_be_read_it_boots_and_writes_nothing(board, monkeypatch):
     readings = [board.offer() for _ in range(100)]
-    before, pread, make = board.folder.flash.read_bytes(), os.pread, FileFlash.__init__
+    before = board.folder.flash.read_bytes()
     with monkeypatch.context() as bad:
-        bad.setattr(os, "pread", read)
-        bad.setattr(FileFlash, "__init__", check_first)
-        board.restart()
+        restart_without(board, 1, bad)
         board.wait(HOUR_S)
         assert "block 1 cannot be read" in board.submit()["refused"]
         assert "error" in board.ask(do="fate", reading=readings[0]) and board.fate(readings[-1]) == "pending"

@@ -7,7 +7,7 @@ from functools import partial
 import click
 
 from frostline.audit.workers import cores, share_out
-from tests.fuzz import answers, coprocessor, csl, flash, frames, visits
+from tests.fuzz import answers, coprocessor, csl, flash, frames, thin, visits
 
 _FUZZERS = {
     "frames": frames.run,
@@ -17,6 +17,8 @@ _FUZZERS = {
     "visits": visits.run,
     "coprocessor": coprocessor.run,
     "csl": csl.run,
+    "thin-flash": thin.run_on_images,
+    "thin-requests": thin.run_on_requests,
 }
 _CASES_PER_SEED = 5_000
 

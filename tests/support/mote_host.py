@@ -25,6 +25,7 @@ from frostline.mote.ports import Flash, MoteFactory, ReadingEvent, Refused
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.time.clock import LAST_S
 from frostline.testbed.flash import MemoryFlash, deployed
+from frostline.thin.mote import boot_mote
 from tests.support.small_mesh import SURVEY
 
 PAYLOAD = bytes(range(64))
@@ -95,7 +96,7 @@ class MoteHost:
         self.flash = flash or MemoryFlash(deployed())
         self.clock_s = clock_s
         self.config = config or SURVEY.config_of(0)
-        self.mote = Mote(self.config, self.flash, rng or random.Random(clock_s), clock_s, protocol)
+        self.mote = boot_mote(self.config, self.flash, rng or random.Random(clock_s), clock_s, protocol)
         self.sent: list[bytes] = []
         self.notices: list[ReadingEvent] = []
         self._protocol = protocol

@@ -15,9 +15,9 @@ SPEED = 900  # at the most. The emulator's time waits for the daemons
 class SleepingBench(Bench):
     """As a context, it starts the radios, and kills them at its end too."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, *options: object) -> None:
         self.socket = folder / "radios.sock"
-        super().__init__(folder, (*SIX, "--radio", "coprocessor"), f"socket:{self.socket}", SPEED)
+        super().__init__(folder, (*SIX, *options, "--radio", "coprocessor"), f"socket:{self.socket}", SPEED)
 
     def __enter__(self) -> "SleepingBench":
         self.start_radios()

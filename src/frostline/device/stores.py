@@ -15,7 +15,7 @@ from frostline.mote.storage import store as ring
 from frostline.mote.store import registers
 from frostline.mote.store import store as segments
 from frostline.mote.store.chip import STORE_FORMAT, Chip
-from frostline.mote.store.stream import Stream
+from frostline.mote.store.stream import LOSS, Stream
 
 
 class StoreLayout(Protocol):
@@ -89,8 +89,14 @@ class _Segments:
         return set(_records_in(_by_blocks(_LoneBlock(block)), index))
 
     def may_include(self, image: bytes, blocks: Collection[int]) -> bool:
-        """Only its own header says whose a block is."""
-        return True
+        """Any may be, unless the pages and the readings are whole from their first block to their last."""
+        streams = segments.streams_on(Chip(ImageFlash(image), len(image), lambda _: None))
+        saved, pages, readings, _ = streams
+        return (
+            not (saved.segments and pages.segments and readings.segments)
+            or any(stream.has_lost_newest for stream in streams)
+            or any(one.before == LOSS for stream in (pages, readings) for one in stream.entries())
+        )
 
 
 class _LoneBlock(ImageFlash):

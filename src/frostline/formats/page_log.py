@@ -152,8 +152,9 @@ def cut_reading(raw: bytes) -> bytes:
 
 
 def whole_reading(cut: bytes) -> bytes:
-    payload = (cut[_PAYLOAD_START:] + bytes(PAYLOAD_BYTES))[:PAYLOAD_BYTES]
-    return cut[:_READING_HEAD_BYTES] + payload + cut[_READING_HEAD_BYTES:_PAYLOAD_START]
+    """It has a reading's size whatever `cut` is."""
+    cut = (cut + bytes(CUT_READING_BYTES_MAX))[:CUT_READING_BYTES_MAX]
+    return cut[:_READING_HEAD_BYTES] + cut[_PAYLOAD_START:] + cut[_READING_HEAD_BYTES:_PAYLOAD_START]
 
 
 def pack_item(record: bytes, marks: int) -> bytes:

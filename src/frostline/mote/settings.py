@@ -182,9 +182,15 @@ def _window_too_long(survey: Survey) -> str | None:
     if hours <= longest:
         return None
     fewer = _last(1, k, lambda one: hours <= _longest_window_hours(replace(survey, readings_per_hour=one)))
+    sizes = range(survey.flash_bytes, FLASH_BYTES_MAX + 1, FLASH_BYTES) if survey.protocol == THIN else ()
+    larger = next(
+        (one for one in sizes if hours <= _longest_window_hours(replace(survey, flash_bytes=one))), 0
+    )
     return (
         f"`window_hours` is {hours}, but at {k:,} readings an hour a mote has room for {longest};"
-        f" make it {longest} or less" + (f", or make `readings_per_hour` {fewer}" if fewer else "")
+        f" make it {longest} or less"
+        + (f", or make `readings_per_hour` {fewer}" if fewer else "")
+        + (f", or make `flash_bytes` {larger}" if larger else "")
     )
 
 

@@ -115,7 +115,7 @@ class ThinParticipant(Stake):
             source.seal(sealed)
             if decision.outcome != Outcome.SEALED:
                 members = self._roster.electorate(self.stripe).members
-                source.note_spread(self._sent, passed, max(members - decision.absent, 1))
+                source.note_spread(self._sent, passed, max(members - decision.absent, 1), neighbours)
             self._note_outcome(assignment, decision)
         self._maker = None
         self._report_end(decision, len(sealed))

@@ -131,10 +131,10 @@ class Source:
         self.stamps.count(salt)
 
     def note_refusal(self, reason: str, ago_s: float) -> None:
-        """Count the refusal of a reading that was offered so long ago, durably if the flash allows."""
+        """Count the refusal of a reading that was offered up to so long ago, durably if the flash allows."""
         self._telemetry.report(ReadingRefused(reason))
         self._has_refused = True
-        self.refusals = with_refusal(self.refusals, self._clock.wall_s - ago_s)
+        self.refusals = with_refusal(self.refusals, self._clock.wall_s - ago_s, ago_s)
         if self._refusal_writes.tokens(self._state.now_s) >= 1 and not self._state.is_failing:
             self._refusal_writes.spend(self._state.now_s, 1)
             succeeds(self._save_refusals, tries=1)
@@ -254,7 +254,9 @@ class Source:
         if sent:
             self._sent_until = max(self._sent_until, self._after(sent[-1]))
 
-    def note_spread(self, sent: list[OwnReading], passed: list[OwnReading], motes: int) -> None:
+    def note_spread(
+        self, sent: list[OwnReading], passed: list[OwnReading], motes: int, neighbours: list[int]
+    ) -> None:
         """So many motes have stored those that `passed`, in a round that could not seal."""
         spreading, stored = self._spreading, {reading.address for reading in passed}
         until = spreading.until
@@ -265,6 +267,8 @@ class Source:
         else:
             until = self._readings.stream.end if sent else until
         spreading.note_round(until, motes)
+        if motes > 1 and neighbours:
+            spreading.note_neighbours(neighbours, self._state.now_s)
         self._sent_until = spreading.until
         succeeds(spreading.save, tries=1)
 

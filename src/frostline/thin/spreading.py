@@ -3,6 +3,7 @@
 Each is stored once. It goes again only when the rounds have *grown*: to twice as many motes, or to a quorum,
 or by a quorum. A round's size is known only afterwards, so one round makes readings due and the next carries
 them. If that one is small again, twice as many grown rounds must come in a row before the next try.
+All go again, once a window at most, when most of the source's neighbours are not those that stored them.
 """
 
 from contextlib import suppress
@@ -17,9 +18,10 @@ _CLAIMS_MAX = 8
 
 
 class Spreading:
-    """Positions are those of the readings stream. A boot forgets nothing but its patience."""
+    """Positions are those of the readings stream. A boot forgets only its patience and its neighbours."""
 
     def __init__(self, store: Store, quorum: int) -> None:
+        self._store = store
         self._registers = store.registers
         self._quorum = quorum
         self.until = 0  # every pending reading before this has been stored by other motes
@@ -28,6 +30,8 @@ class Spreading:
         self._due_to = 0  # the size of the round that last made readings due
         self._grown = 0  # rounds in a row
         self._patience = 1
+        self._holders: list[int] = []  # the neighbours when the oldest claim was made, or after the boot
+        self._replaced_s = -store.room.kept_s  # when they were last found gone
         with suppress(Malformed, ValueError):
             until, *claims = unpack_integers(store.registers.get(registers.SPREAD))
             if until <= store.readings.stream.end and not store.registers.is_damaged:
@@ -48,10 +52,25 @@ class Spreading:
             del self._claims[outgrown[0] :]
             self._due_to, self._grown = motes, 0
 
+    def note_neighbours(self, neighbours: list[int], now_s: int) -> None:
+        """After a round that others were in. Copies may take only the first half of the room to spare."""
+        store = self._store
+        if not (self._claims and self._holders):
+            self._holders = neighbours
+            return
+        stayed = sum([mote in self._holders for mote in neighbours])
+        are_replaced = stayed < len(self._holders) and 2 * stayed < len(neighbours)
+        has_room = 2 * store.spare_bytes() > store.room.spare_bytes
+        if are_replaced and has_room and now_s - self._replaced_s >= store.room.kept_s:
+            self.until, self._claims = self._claims[0][0], []
+            self._holders, self._replaced_s = neighbours, now_s
+
     def forget_before(self, position: int) -> None:
         """No reading before it is pending."""
         while self._claims and (self._claims[1][0] if len(self._claims) > 1 else self.until) <= position:
             del self._claims[0]
+        if not self._claims:
+            self._holders = []
 
     def _claim(self, first: int, motes: int) -> None:
         if not self._claims or self._has_grown(motes, self._claims[-1][1]):

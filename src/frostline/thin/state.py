@@ -30,6 +30,7 @@ from frostline.mote.store.room import Room
 from frostline.mote.store.store import NoRoom, Store
 from frostline.mote.time.clock import LAST_S, NEVER, Clock, Visit
 
+_IDS_BYTES = 7  # as many as a request can give
 _STATE_FIELDS = 6  # before the budget's
 
 _Record = TypeVar("_Record", HintRecord, KeyRecord, OwnerRecord)
@@ -145,7 +146,7 @@ class State:
 
     def take_ids(self, ids: int) -> None:
         if ids > self.ids:
-            self._registers.put(registers.IDS, ids.to_bytes(4))
+            self._registers.put(registers.IDS, ids.to_bytes(_IDS_BYTES))
             self.ids = ids
 
     # The roster

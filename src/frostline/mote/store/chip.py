@@ -24,6 +24,8 @@ ROOM_START = _STAMP_BYTES + _HEADER_BYTES
 ROOM_END = BLOCK_BYTES - _HEADER_BYTES
 _HEADER_OFFSETS = (_STAMP_BYTES, ROOM_END)
 _TRIES = 10
+_BLOCKS_MAX = 1 << 27  # half of what a position's five bytes can tell
+_STAMP_S_MAX = (1 << 30) - 1  # 34 years
 
 
 class Header:
@@ -37,6 +39,10 @@ class Header:
 
     def pack(self) -> bytes:
         return pack(_HEADER, self.stream, self.block, self.link, self.stamp_s, self.note)
+
+    def is_plausible(self) -> bool:
+        """No mote gets so far, and to count on from there would overflow."""
+        return self.block < _BLOCKS_MAX and self.stamp_s < _STAMP_S_MAX
 
     def checksum(self) -> bytes:
         """What the next block links to, if this one has no entry."""
@@ -121,7 +127,7 @@ class Chip:
         each = self.blocks_each
         for block in sorted({0, 1 % each, each // 2, each - 1}):
             header = self.header_at(self.address_of(place, block))
-            if header and header.block % each == block:
+            if header and header.block % each == block and header.is_plausible():
                 return header
         return None
 

@@ -42,21 +42,27 @@ def deploy(flash: "Flash", flash_bytes: int, owner: bytes = b"") -> None:
         first.put(registers.OWNER, owner)
 
 
+def streams_on(chip: Chip) -> list[Stream]:
+    """The registers, pages, readings and roster. Nothing is written."""
+    streams = [Stream(chip, kind) for kind in (REGISTERS, _PAGES, _READINGS, _ROSTER)]
+    for place in range(SEGMENTS):
+        header = chip.header_in(place)
+        if header and header.stream < len(streams):
+            streams[header.stream].claim(place, header)
+        else:
+            chip.free.append(place)
+    for stream in streams:
+        stream.find_head()
+    return streams
+
+
 class Store:
     """`now_s` is always the mote's monotonic time. Any call may raise `OSError`, and so may a boot."""
 
     def __init__(self, flash: "Flash", room: Room, on_failure: Callable[[str], None]) -> None:
         self.room = room
         self.chip = chip = Chip(flash, room.flash_bytes, on_failure)
-        streams = [Stream(chip, kind) for kind in (REGISTERS, _PAGES, _READINGS, _ROSTER)]
-        for place in range(SEGMENTS):
-            header = chip.header_in(place)
-            if header and header.stream < len(streams):
-                streams[header.stream].claim(place, header)
-            else:
-                chip.free.append(place)
-        for stream in streams:
-            stream.find_head()
+        streams = streams_on(chip)
         self.registers = Registers(chip, streams[REGISTERS])
         self.pages = streams[_PAGES]
         self.roster = streams[_ROSTER]

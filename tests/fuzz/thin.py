@@ -1,0 +1,186 @@
+"""Seeded fuzzers for a mote with thin shares: its boot on hostile images, and the requests for its streams.
+
+It must boot, take a reading or refuse it aloud, answer the drone, and keep that reading through a reboot.
+"""
+
+import random
+from collections import Counter
+from contextlib import suppress
+from functools import cache, partial
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import NamedTuple
+
+from frostline.device.stores import SEGMENTS
+from frostline.drone.decode import decode
+from frostline.drone.page_dump import take_pages
+from frostline.drone.rosters import Rosters
+from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
+from frostline.formats import visit
+from frostline.formats.answer import NONCE_BYTES, FlightId
+from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, HOUR_S
+from frostline.formats.packing import pack_integers
+from frostline.formats.page_answer import pack_page_answer
+from frostline.formats.survey import FRAME_BYTES, Survey
+from frostline.formats.version import FORMAT
+from frostline.mote.ports import Refused
+from frostline.mote.protocols import room_of
+from frostline.mote.store.chip import Chip, Header
+from frostline.mote.store.entry import RECORD_BYTES_MAX
+from frostline.mote.store.store import Store
+from frostline.testbed.flash import BLANK, MemoryFlash, Snapshot
+from frostline.thin.mote import ThinMote
+from tests.fuzz.flash import _mutated, _random, _truncated
+from tests.fuzz.hostile import integer, invent, mutate, run_cases
+from tests.store.test_thin_mote import files_of, played
+
+_CASES_PER_SIEGE = 100
+_FLOWN_HOUR = 40
+
+
+class Season(NamedTuple):
+    survey: Survey
+    images: list[Snapshot]  # by mote
+    other_images: list[Snapshot]
+    files: list[bytes]
+    offered: set[tuple[int, bytes]]
+
+
+@cache
+def season() -> Season:
+    """Long enough for several blocks of each stream, with boots, a roll call and pending readings."""
+    faults = [
+        {"at": 5, "kind": "crash", "fraction": 0.3, "until": 5.2},
+        {"at": 9, "kind": "destroy", "motes": [14]},
+        {"at": 36, "kind": "partition", "motes": [0, 1], "until": 50},
+    ]
+    with TemporaryDirectory() as folder:
+        keys = {"k": 24, "fault": faults, "window_hours": 48}
+        other_run = played(Path(folder) / "other_run", hours=_FLOWN_HOUR, **keys, flight=[{"at": 12}])
+        run = played(
+            Path(folder) / "run", hours=_FLOWN_HOUR, **keys, flight=[{"at": 10}, {"at": _FLOWN_HOUR}]
+        )
+        files = list(files_of(run).values())
+    offered = {(entry.offer.mote, entry.offer.payload) for one in (other_run, run) for entry in one.ledger}
+    images, others = ([flash.snapshot() for flash in one.mesh.flashes[:14]] for one in (run, other_run))
+    return Season(run.survey, images, others, files, offered)
+
+
+def run_on_images(seed: int, cases: int) -> Counter[str]:
+    """Raise on a crash, a wrong value or a lost reading. Return how far the cases got."""
+    return run_cases(_try_image, seed, range(cases))
+
+
+def run_on_requests(seed: int, cases: int) -> Counter[str]:
+    """Raise on a crash, a long reply or a lost reading."""
+    return run_cases(_besiege, seed, range(0, cases, _CASES_PER_SIEGE))
+
+
+def _try_image(rng: random.Random, reached: Counter[str]) -> None:
+    real = season()
+    number = rng.randrange(len(real.images))
+    other = partial(_spliced, rng.choice([real.other_images[number], rng.choice(real.images)]))
+    ways = {way.__name__[1:]: way for way in (_random, _truncated, _mutated, _nonsense, _headers)}
+    name, way = rng.choice([*ways.items(), ("nonsense", _nonsense), ("spliced", other)])
+    flash, config = MemoryFlash(way(rng, real.images[number])), real.survey.config_of(number)
+    reached[name] += 1
+    SEGMENTS.owner_of(flash.read(0, FLASH_BYTES))
+    clock_s = rng.choice([0.0, _FLOWN_HOUR * HOUR_S, 1e9, -1e9])
+    mote, accepted = ThinMote(config, flash, rng, clock_s), None
+    with suppress(Refused):
+        accepted = mote.submit_reading(min(one for source, one in real.offered if source == number), clock_s)
+    clock_s = _wait(mote, clock_s, rng.choice([1, 1, 300, HOUR_S]))
+    _assert_no_wrong_value(mote, clock_s, rng)
+    if accepted:
+        reached["accepted"] += 1
+        assert ThinMote(config, flash, rng, clock_s + 1).source.is_pending(accepted)
+
+
+def _wait(mote: ThinMote, clock_s: float, seconds: float) -> float:
+    for _ in range(10_000):
+        if mote.wake_at_s > clock_s + seconds:
+            return clock_s + seconds
+        mote.handle_timer(max(mote.wake_at_s, clock_s) + 1e-6)
+        mote.notices.clear()
+        mote.outbox.clear()
+    raise AssertionError("its alarm rings for ever")
+
+
+def _assert_no_wrong_value(mote: ThinMote, clock_s: float, rng: random.Random) -> None:
+    real, now_s = season(), _FLOWN_HOUR * HOUR_S
+    context = VisitContext(real.survey, Rosters.at_deployment(real.survey.deployed), lambda: now_s, 0, 1)
+    take = partial(take_pages, FlightId(now_s, bytes(NONCE_BYTES)), context)
+    dialogue = visit_mote(context, mote.config.mote, take)
+    answer = run_dialogue(dialogue, lambda frame: list(mote.handle_request(frame, clock_s)))
+    assert answer, "the mote did not answer the drone"
+    files = [pack_page_answer(real.survey, answer), *rng.sample(real.files, rng.choice([0, 0, 0, 6]))]
+    assert {(one.mote, one.payload) for one in decode(real.survey, files).readings} <= real.offered
+
+
+def _spliced(other: Snapshot, rng: random.Random, real: Snapshot) -> Snapshot:
+    """Some blocks are blank, or are of another history or another mote."""
+    chance = rng.choice([0.1, 0.5])
+    return tuple(
+        rng.choice([b"", theirs]) if rng.random() < chance else own
+        for own, theirs in zip(real, other, strict=True)
+    )
+
+
+def _nonsense(rng: random.Random, real: Snapshot) -> Snapshot:
+    """Sound entries that hold unsound records."""
+    flash = MemoryFlash(rng.choice([real, real, BLANK]))
+    room = room_of(season().survey.config_of(0))
+    store, true = (Store(one, room, print) for one in (flash, MemoryFlash(real)))
+    for _ in range(rng.randint(1, 8)):
+        kind = rng.choice([0, 0, 1, 2, 3])
+        records = [one.record for one in true._streams[kind].entries() if one.record] or [b"\0"]
+        latest = list({record[0]: record for record in records}.values())
+        raw, likely = rng.choice(rng.choice([records, latest])), [0, store._streams[2].end]
+        numbers = pack_integers([integer(rng, likely) for _ in range(rng.choice([1, 3, 6, 7, 9, 20]))])
+        raw = rng.choice([mutate(rng, raw), mutate(rng, raw), bytes([rng.randrange(10)]) + numbers])
+        position = store._streams[kind].append(raw[:RECORD_BYTES_MAX] or b"\0", integer(rng, [0]) % 2**32)
+        if rng.random() < 0.5:
+            store._streams[kind].set_flag(position)
+    return flash.snapshot()
+
+
+def _headers(rng: random.Random, real: Snapshot) -> Snapshot:
+    """Sound headers that make unsound claims."""
+    flash = MemoryFlash(real)
+    chip = Chip(flash, FLASH_BYTES, print)
+    for block in rng.sample(range(len(real)), rng.choice([1, 1, 3, 3, 60, len(real)])):
+        number, stamp_s, note = (integer(rng, [0, 3]) % 2**31 for _ in range(3))
+        chip.open_block(block * BLOCK_BYTES, Header(rng.randrange(5), number, bytes(4), stamp_s, note))
+    return flash.snapshot()
+
+
+def _besiege(rng: random.Random, reached: Counter[str]) -> None:
+    real, clock_s = season(), _FLOWN_HOUR * HOUR_S
+    number = rng.randrange(len(real.images))
+    flash, config = MemoryFlash(real.images[number]), real.survey.config_of(number)
+    mote = ThinMote(config, flash, rng, clock_s)
+    store, key = mote.state.store, config.own_key
+    likely = [0, 1, 2, *(one.position for stream in store._streams for one in list(stream.entries())[::20])]
+    pending = mote.source.pending_count
+    for _ in range(_CASES_PER_SIEGE):
+        # No earlier than the last, as a drone's openings are, or it would be taken for a replay.
+        time = mote._visit_server._nonce.ljust(visit.NONCE_TIME_BYTES, b"\0")[: visit.NONCE_TIME_BYTES]
+        opening = visit.OpenRequest(FORMAT, time + rng.randbytes(8))
+        assert list(mote.handle_request(visit.Exchange(key, b"", opening).request_frame(0), clock_s))
+        kind = rng.choice([visit.LogRequest, rng.choice(visit.Request.__args__)])
+        request = invent(rng, kind, likely)
+        if kind is visit.LogRequest and rng.random() < 0.8:
+            request = request._replace(
+                stream=rng.randrange(2), form=rng.randrange(3), picked=request.picked[:64]
+            )
+            request = request._replace(
+                **rng.choice([{}, {"since_tick": 0}, {"since_tick": 0, "picked": b""}])
+            )
+        frame = visit.Exchange(key, mote._visit_server._challenge, request).request_frame(0)
+        if burst := list(mote.handle_request(rng.choices([frame, mutate(rng, frame)], [9, 1])[0], clock_s)):
+            assert len(burst) <= 64 and max(map(len, burst)) <= FRAME_BYTES
+            reached[kind.__name__] += 1
+        clock_s = _wait(mote, clock_s, rng.choice([0, 0, 1]))
+    rebooted = ThinMote(config, flash, rng, clock_s + 1)
+    assert rebooted.source.pending_count == pending
+    _assert_no_wrong_value(rebooted, clock_s + 1, rng)
