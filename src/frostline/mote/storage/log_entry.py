@@ -7,13 +7,14 @@ for an entry.
 
 from zlib import crc32
 
+from frostline.mote.store.entry import flipped_bit
+
 RECORD_BYTES_MAX = 200
 OVERHEAD_BYTES = 6
 COMMIT_MARKER = b"\x00"
 
 _CHECK_BYTES = 4
 _RESIDUE = 0x2144DF1C  # the CRC-32 of any message followed by its own CRC-32
-_POLYNOMIAL = 0xEDB88320  # of CRC-32, lowest power first. It is the syndrome of a flip in the very last bit
 
 
 def pack(record: bytes, position: int) -> bytes:
@@ -38,25 +39,11 @@ def unpack(data: bytes, start: int, position: int, repair: bool = True) -> bytes
         syndrome = crc32(data[start + 1 : end], seed) ^ _RESIDUE
         if not syndrome:
             return data[start + 2 : end - _CHECK_BYTES]
-        if repair and (bit := _flipped_bit(syndrome, length + _CHECK_BYTES)) is not None:
+        if repair and (bit := flipped_bit(syndrome, length + _CHECK_BYTES)) is not None:
             mended = bytearray(data[start + 2 : end])
             mended[bit >> 3] ^= 1 << (bit & 7)
             return bytes(mended[:length])
     return _unpack_with_other_length(data, start, seed) if repair else None
-
-
-def _flipped_bit(syndrome: int, size: int) -> int | None:
-    """Which one bit of the last `size` bytes would explain the syndrome, if any.
-
-    A CRC is linear, so a flip changes it by an amount that depends only on its distance from the end. A table
-    of those amounts would be quicker, but it would have 1,632 entries, and damage is rare.
-    """
-    change = _POLYNOMIAL
-    for bit in range(8 * size - 1, -1, -1):
-        if change == syndrome:
-            return bit
-        change = change >> 1 ^ _POLYNOMIAL if change & 1 else change >> 1
-    return None
 
 
 def _unpack_with_other_length(data: bytes, start: int, seed: int) -> bytes | None:
