@@ -90,11 +90,11 @@ def pack_batch(
 def _share_columns(bodies: list[bytes]) -> tuple[int, bytes]:
     """The mask of the places at which all that are so long agree. Then those bytes, and each one's own."""
     longest = max(map(len, bodies), default=0)
-    columns = [{body[at] for body in bodies if at < len(body)} for at in range(longest)]
-    shared = [at for at, column in enumerate(columns) if len(column) == 1]
-    own = [at for at, column in enumerate(columns) if len(column) > 1]
+    columns = [[body[at] for body in bodies if at < len(body)] for at in range(longest)]
+    shared = [at for at, column in enumerate(columns) if min(column) == max(column)]
+    own = [at for at, column in enumerate(columns) if min(column) < max(column)]
     rest = bytes([body[at] for body in bodies for at in own if at < len(body)])
-    return sum(1 << at for at in shared), bytes([min(columns[at]) for at in shared]) + rest
+    return sum(1 << at for at in shared), bytes([columns[at][0] for at in shared]) + rest
 
 
 def _trimmed(bodies: list[bytes]) -> bytes:
@@ -128,7 +128,7 @@ def _layout_of(content: bytes) -> _Layout:
     else:
         mask = content[start : (start := start + -(-longest // 8))]
         shared = _set_bits(int.from_bytes(mask) % (1 << longest))
-    sizes = {length: length - bisect_left(shared, length) for length in set(lengths)}
+    sizes = {length: length - bisect_left(shared, length) for length in sorted(set(lengths))}
     return _Layout(
         lengths, shared, start, list(accumulate(map(sizes.__getitem__, lengths), initial=start + len(shared)))
     )
