@@ -9,6 +9,7 @@ from typing import Any
 import pytest
 
 from frostline.errors import UserError
+from frostline.formats.board import Board
 from frostline.record.events import Drained
 from frostline.testbed.cluster import gateway, rpc
 from frostline.testbed.cluster.config import Cluster, ClusterConfig, digest_of, make_secret, read_secret
@@ -181,6 +182,10 @@ def test_a_scenario_has_the_digest_that_earlier_releases_gave_it() -> None:
     assert digest_of(every_field()) == "ad364a5304864e85ea298bea8268b30b"
     assert digest_of(every_field(), as_in_0_2_0=True) == "d226d7951ee3316e628bff118c3b4ea4"
     assert digest_of(replace(every_field(), may_grow=True)) != digest_of(every_field())
+    assert digest_of(replace(every_field(), flash_bytes=1 << 20)) != digest_of(every_field())
+    on_board = every_field().on_radio("board")
+    assert digest_of(on_board) == "141baa909740be0636d896c3bdd716b0"
+    assert digest_of(replace(on_board, board=Board(bytecode_us=1))) != digest_of(on_board)
 
 
 def every_field() -> ResolvedScenario:
