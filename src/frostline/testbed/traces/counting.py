@@ -1,7 +1,6 @@
 """Counts the bytecodes of traces, in processes that run the source, since compiled code has none."""
 
 import os
-import pickle
 import subprocess
 import sys
 from collections import Counter
@@ -9,13 +8,17 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from pkgutil import resolve_name
 from typing import Any, BinaryIO, NamedTuple
+
+from msgspec import msgpack
 
 from frostline.compiled import environment_of_the_source
 from frostline.formats.survey import MoteConfig
 from frostline.mote.link.timed_orders import Outcome
 from frostline.mote.ports import MoteFactory
 from frostline.testbed.bytecodes import Bytecodes
+from frostline.testbed.process.worker import name_of
 from frostline.testbed.traces.replayer import Replayer
 
 
@@ -56,18 +59,17 @@ def count_here(factory: MoteFactory, trace: Path) -> Count:
 
 
 def count_all(factory: MoteFactory, traces: Sequence[Path], jobs: int | None = None) -> list[Count]:
-    """The factory must be one that can be pickled, such as a class."""
+    """The factory must be a class or a function that another process can import."""
     with ThreadPoolExecutor(jobs or os.cpu_count()) as pool:
         return list(pool.map(partial(_count_apart, factory), traces))
 
 
 def _count_apart(factory: MoteFactory, trace: Path) -> Count:
-    command = [sys.executable, "-m", __name__]
-    given = pickle.dumps((factory, trace))
-    return Count(
-        *pickle.loads(subprocess.check_output(command, input=given, env=environment_of_the_source()))
-    )
+    command = [sys.executable, "-m", __name__, name_of(factory), str(trace)]
+    printed = subprocess.check_output(command, env=environment_of_the_source())
+    running, visits, replies, by_function = msgpack.decode(printed)
+    return Count(Counter(running), Counter(visits), replies, Counter(by_function))
 
 
 if __name__ == "__main__":
-    pickle.dump(tuple(count_here(*pickle.load(sys.stdin.buffer))), sys.stdout.buffer)
+    sys.stdout.buffer.write(msgpack.encode(count_here(resolve_name(sys.argv[1]), Path(sys.argv[2]))))
