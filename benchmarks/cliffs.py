@@ -1,7 +1,7 @@
 """Is there a cliff? Plays the default link layer on boards that are worse than `--radio board`.
 
-Replies come from 0 to 20 ms late, and each of the board's other effects is doubled in turn. It rewrites the
-table and the chart of docs/cliffs.md, and takes about an hour and a half of one core.
+Replies come from 0 to 20 ms late, and each of the board's other effects is doubled in turn. Last, bytecodes
+take time. It rewrites the table and the chart of docs/cliffs.md, and takes some hours of one core.
 """
 
 from collections.abc import Callable, Mapping, Sequence
@@ -42,7 +42,9 @@ _OTHERS = {
     **_DOUBLED,
     "all seven": {key: size for keys in _DOUBLED.values() for key, size in keys.items()},
 }
-BOARDS = _LATE | _OTHERS  # by name: the keys of [radio.board]
+# The board's bytecodes take no time, so there is nothing to double. Every mote of these runs must be counted.
+_SLOW = {"1 µs a bytecode": {"bytecode_us": 1.0}}
+BOARDS = _LATE | _OTHERS | _SLOW  # by name: the keys of [radio.board]
 _PROMISED_PERCENT = 99
 _MEDIAN_COLOUR, _SEED_COLOUR = "#08519c", "#6baed6"
 
@@ -73,7 +75,7 @@ def table(results: Results) -> str:
             energies = ", ".join(f"{run.busiest_mj:.0f}" for run in runs)
             shares = ", ".join(f"{100 * run.in_time:.1f}" for run in runs)
             breached = ", ".join(sorted({promise for run in runs for promise in run.breached}))
-            label = name if name in _LATE else f"{name} doubled"
+            label = f"{name} doubled" if name in _OTHERS else name
             lines.append(f"| {label} | {energies} | {shares} | {breached} |")
     return "\n".join(lines)
 
