@@ -23,7 +23,7 @@ from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.visit import VisitServer
 from frostline.testbed.replayed_motes import AnswerView
 from tests.drone.flights import fly, served_by
-from tests.fuzz import hostile
+from tests.fuzz import hostile, thin
 from tests.fuzz.hostile import Recording, assert_no_wrong_value, bend, integers_in, invent, mutate, recording
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 
@@ -33,7 +33,8 @@ _KEY_EPOCHS = [(0, 1), (1, 1), (1, 2)]  # in use and next: the drone hands out t
 
 def run(seed: int, cases: int) -> Counter[str]:
     """Raise on a crash, a table past its cap, a wrong value or a spoilt flight. Return how far cases got."""
-    return hostile.run_cases(_attack_both_sides, seed, range(0, cases, _CASES_PER_SIEGE))
+    reached = hostile.run_cases(_attack_both_sides, seed, range(0, cases, _CASES_PER_SIEGE))
+    return reached + thin.run_on_requests(seed, cases // 10)  # only those motes have streams to ask for
 
 
 def _attack_both_sides(rng: random.Random, reached: Counter[str]) -> None:
