@@ -202,7 +202,7 @@ def test_a_run_whose_flights_were_not_all_looked_at_is_not_called_free_of_troubl
 def test_nor_are_expired_readings_called_lost_before_a_flight_is_looked_at(
     tmp_path: Path, monkeypatch
 ) -> None:
-    monkeypatch.setattr("frostline.mote.source.pending_max", lambda _: 9)  # so that new ones need the room
+    monkeypatch.setattr("frostline.mote.source.pending_max", lambda _: 5)  # so that new ones need the room
     cut = {"kind": "partition", "at": 1, "until": 8, "motes": [0, 1, 2]}
     settings = {"motes": 12, "neighbours": 11, "readings_per_hour": 24, "quorum": 5, "holders": 3}
     play_mesh(tmp_path, fault=[cut], hours=8, window_hours=4, flight=[{"at": 7.9}], **settings)
