@@ -230,25 +230,27 @@ def restart_without(board, block, patch):
     board.restart()
 
 
-@pytest.mark.parametrize(
-    ("block", "is_used"), [*((block, True) for block in range(5)), (5, False), (40, False)]
-)
-def test_only_a_bad_block_that_may_be_in_use_stops_it(board, monkeypatch, block, is_used):
+@pytest.mark.parametrize("which", ["registers", "pages", "oldest", "middle", "newest", "next free", "free"])
+def test_only_a_bad_block_that_may_be_in_use_stops_it(board, monkeypatch, which):
     board.visit(time.time())
     for _ in range(100):
         board.offer()
-    assert (board.folder.flash.read_bytes()[block * BLOCK_BYTES + 1] != 0xFF) == is_used
-    restart_without(board, block, monkeypatch)
-    assert ("refused" in board.submit()) == is_used
+    store = board.mote.state.store
+    oldest, middle, newest = [one.place for one in store.readings.stream.segments]
+    blocks = {"oldest": oldest, "middle": middle, "newest": newest, "pages": store.pages.segments[0].place}
+    blocks |= {"registers": store.registers._stream.segments[-1].place, "next free": store.chip.free[0]}
+    restart_without(board, blocks.get(which, 40), monkeypatch)
+    assert ("refused" in board.submit()) == ("free" not in which)
 
 
 def test_with_a_block_that_cannot_be_read_it_boots_and_writes_nothing(board, monkeypatch):
     readings = [board.offer() for _ in range(100)]
     before = board.folder.flash.read_bytes()
     with monkeypatch.context() as bad:
-        restart_without(board, 1, bad)
+        block = board.mote.state.store.readings.stream.segments[0].place
+        restart_without(board, block, bad)
         board.wait(HOUR_S)
-        assert "block 1 cannot be read" in board.submit()["refused"]
+        assert f"block {block} cannot be read" in board.submit()["refused"]
         assert "error" in board.ask(do="fate", reading=readings[0]) and board.fate(readings[-1]) == "pending"
         assert board.folder.flash.read_bytes() == before
     board.restart()

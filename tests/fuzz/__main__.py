@@ -18,6 +18,7 @@ _FUZZERS = {
     "coprocessor": coprocessor.run,
     "csl": csl.run,
     "thin-flash": thin.run_on_images,
+    "thin-refills": thin.run_on_refills,
     "thin-requests": thin.run_on_requests,
 }
 _CASES_PER_SEED = 5_000

@@ -32,6 +32,11 @@ def test_hostile_requests_do_no_harm_to_a_mote_with_thin_shares():
     assert reached.keys() >= {"LogRequest", "ArchivedNotice", "IdsNotice", "TimeSync", "KeyGrant"}
 
 
+def test_hostile_frames_do_no_harm_to_a_refill_of_thin_shares():
+    reached = thin.run_on_refills(seed=1, cases=2_000)
+    assert (+reached).keys() == {"SummaryRequest", "Summary", "CopyRequest", "Copy", "copied"}
+
+
 def test_hostile_frames_at_every_state_do_no_harm():
     reached = frames.run(seed=1, cases=60_000)
     assert reached.keys() >= {"random", "mutated", "replayed", "between rounds", "Coded"}

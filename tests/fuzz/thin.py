@@ -1,4 +1,4 @@
-"""Seeded fuzzers for a mote with thin shares: its boot on hostile images, and the requests for its streams.
+"""Seeded fuzzers for a mote with thin shares: its boot, the drone's requests, and its refill.
 
 It must boot, take a reading or refuse it aloud, answer the drone, and keep that reading through a reboot.
 """
@@ -18,9 +18,19 @@ from frostline.drone.rosters import Rosters
 from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
 from frostline.formats import visit
 from frostline.formats.answer import NONCE_BYTES, FlightId
+from frostline.formats.frames import (
+    Copy,
+    CopyRequest,
+    Summary,
+    SummaryRequest,
+    kind_of,
+    open_frame,
+    pack_frame,
+)
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, HOUR_S
 from frostline.formats.packing import pack_integers
 from frostline.formats.page_answer import pack_page_answer
+from frostline.formats.page_log import is_copy
 from frostline.formats.survey import FRAME_BYTES, Survey
 from frostline.formats.version import FORMAT
 from frostline.mote.ports import Refused
@@ -31,7 +41,7 @@ from frostline.mote.store.store import Store
 from frostline.testbed.flash import BLANK, MemoryFlash, Snapshot
 from frostline.thin.mote import ThinMote
 from tests.fuzz.flash import _mutated, _random, _truncated
-from tests.fuzz.hostile import integer, invent, mutate, run_cases
+from tests.fuzz.hostile import bend, integer, integers_in, invent, mutate, run_cases
 from tests.store.test_thin_mote import files_of, played
 
 _CASES_PER_SIEGE = 100
@@ -74,6 +84,38 @@ def run_on_images(seed: int, cases: int) -> Counter[str]:
 def run_on_requests(seed: int, cases: int) -> Counter[str]:
     """Raise on a crash, a long reply or a lost reading."""
     return run_cases(_besiege, seed, range(0, cases, _CASES_PER_SIEGE))
+
+
+def run_on_refills(seed: int, cases: int) -> Counter[str]:
+    """A mote refills from a neighbour, and frames both ways are bent. Raise on a crash or a wrong value."""
+    return run_cases(_mislead_a_refill, seed, range(0, cases, _CASES_PER_SIEGE))
+
+
+def _mislead_a_refill(rng: random.Random, reached: Counter[str]) -> None:
+    real, clock_s = season(), _FLOWN_HOUR * HOUR_S
+    images = BLANK, real.images[3]
+    motes = [ThinMote(real.survey.config_of(2 + n), MemoryFlash(images[n]), rng, clock_s) for n in (0, 1)]
+    key, kinds = real.survey.mesh_key, (SummaryRequest, Summary, CopyRequest, Copy)
+    chance, left, until_s = rng.choice([0.02, 0.3]), _CASES_PER_SIEGE, clock_s + 2 * HOUR_S
+    while left > 0 and clock_s < until_s:
+        for sender, hearer in motes, motes[::-1]:
+            sent, sender.outbox[:] = sender.outbox[:], []
+            for frame in sent:
+                if kind_of(frame) in kinds and rng.random() < chance:
+                    message, _ = open_frame(key, b"", sender.config.mote, frame)
+                    likely = [0, *integers_in(message)]
+                    message = rng.choice([bend(rng, message, likely), invent(rng, rng.choice(kinds), likely)])
+                    with suppress(ValueError):  # it is too long
+                        frame = pack_frame(key, b"", sender.config.mote, 0, message)
+                    reached[type(message).__name__] += 1
+                    left -= 1
+                hearer.receive_frame(sender.config.mote, frame, clock_s)
+        if not any(mote.outbox for mote in motes):
+            clock_s = max(min(mote.wake_at_s for mote in motes), clock_s) + 1e-6
+            for mote in motes:
+                mote.handle_timer(clock_s)
+    reached["copied"] += any(map(is_copy, motes[0].state.pages.records_since(0)))
+    _assert_no_wrong_value(motes[0], clock_s, rng)
 
 
 def _try_image(rng: random.Random, reached: Counter[str]) -> None:

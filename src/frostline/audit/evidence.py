@@ -25,6 +25,7 @@ from frostline.errors import Malformed
 from frostline.formats.answer import BatchState, CodewordShape, FlightId, SourceReading, parse_answer_file
 from frostline.formats.batch import BatchName, places_in, unpack_batch
 from frostline.formats.page_answer import HeldShare, PageAnswer, is_page_answer, parse_page_answer
+from frostline.formats.page_log import name_in
 from frostline.formats.reading import reading_id
 from frostline.formats.survey import HOUR_S, Survey
 
@@ -135,6 +136,8 @@ class FlightEvidence:
         self.batches: list[Matrix] = []
         self.symbols: dict[str, dict[int, range]] = defaultdict(dict)  # by reading, then batch
         self.attempts: list[DecodeAttempt] = []
+        self.copiers: dict[int, list[int]] = {}  # by batch: the motes with copies of its page
+        self._copiers: dict[bytes, list[int]] = defaultdict(list)
         self._pages: dict[bytes, list[tuple[int, HeldShare]]] = defaultdict(list)  # until they are added
         for rows in self._read_rows():
             self._add_batch(rows)
@@ -205,6 +208,8 @@ class FlightEvidence:
         self._note(answer.flight, answer.readings)
         for held in shares:
             self._pages[held.name].append((mote, held))
+        for page in set(map(name_in, answer.copies)):
+            self._copiers[page].append(mote)
 
     def _add_page(self, page: bytes, given: list[tuple[int, HeldShare]]) -> None:
         for name, matrix, content in batches_of(self.record.survey, page, given):
@@ -212,6 +217,7 @@ class FlightEvidence:
             cut = coding.generation_size * coding.degree, coding.slices // coding.degree
             for reading, unknowns in symbols_of(self.record.survey, name, content, *cut) if content else ():
                 self.symbols[reading][len(self.batches)] = unknowns
+            self.copiers[len(self.batches)] = self._copiers[page]
             self.batches.append(matrix)
 
     def _add_batch(self, rows: _BatchRows) -> None:

@@ -140,6 +140,7 @@ class _Decoder:
     def take_pages(self, answer: PageAnswer) -> None:
         shares, readings = answer.shares, answer.readings  # either may be malformed
         self._pages.take(shares, self._note(answer.mote, answer, readings))
+        self._pages.copies.take(answer.copies)
 
     def _note(self, mote: int, file: AnswerFile | PageAnswer, own: list[SourceReading]) -> list[MoteReport]:
         """Take a mote's own readings, and return its report for each `BatchState`."""
@@ -170,6 +171,8 @@ class _Decoder:
             self._forged.update(batch.forgers)
             if failure:
                 failures[batch.name] = failure
+        for raw in self._pages.readings_by_copies(failures):
+            self._recover(raw, False, "")
         return failures
 
     def suspects(self) -> list[Suspect]:

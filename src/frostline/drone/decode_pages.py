@@ -1,14 +1,17 @@
 """The pages in answer files of thin shares: gathered file by file, and then decoded one at a time."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+from frostline.drone.copies import Copies
 from frostline.drone.pages import Batch, PageDecoder
 from frostline.drone.rebuild import MoteReport
 from frostline.drone.verdicts import Failure
 from frostline.formats.answer import BatchState
+from frostline.formats.batch import BatchName
 from frostline.formats.page_answer import HeldShare
+from frostline.formats.page_log import PAGE_NAME_BYTES
 from frostline.formats.survey import Survey
 
 _Given = tuple[list[MoteReport], HeldShare]  # its mote's report for each `BatchState`
@@ -32,6 +35,7 @@ class AnsweredPages:
     """`polluted` counts batches by mote. Those that it names are tried last from then on."""
 
     def __init__(self, survey: Survey, polluted: Counter[int]) -> None:
+        self.copies = Copies(survey)
         self._survey = survey
         self._polluted = polluted
         self._pages: dict[bytes, list[_Given]] = defaultdict(list)
@@ -53,6 +57,14 @@ class AnsweredPages:
                 yield from self._blame(outcomes)
         for name, (suspects, outcomes) in polluted.items():
             yield from self._blame(outcomes if suspects == len(self._polluted) else self._decode(name)[0])
+
+    def readings_by_copies(self, failed: Iterable[BatchName]) -> Iterator[bytes]:
+        """Of the pages of those batches, and of pages that only copies tell of."""
+        short = {name.pack()[:PAGE_NAME_BYTES] for name in failed}
+        for name in sorted(self.copies.pages):
+            if name in short or name not in self._pages:
+                own = [(reports[0].mote, held.share) for reports, held in self._pages.get(name, ())]
+                yield from self.copies.readings(name, own, self._polluted)
 
     def _blame(self, outcomes: list[Outcome]) -> list[Outcome]:
         for one in outcomes:

@@ -12,6 +12,7 @@ from math import inf
 from typing import NamedTuple
 
 from frostline.drone.archive import Archive
+from frostline.drone.copies import Copies
 from frostline.drone.decode import Recovered
 from frostline.drone.page_index import Item
 from frostline.drone.pages import PageDecoder
@@ -102,6 +103,7 @@ class PageHaul:
         self.suspects: set[int] = set()
         self._survey = survey
         self._archive = archive
+        self._copies = Copies(survey)
         self._pages: dict[bytes, _Page] = {}
         self._open: dict[bytes, _Page] = {}  # those that have a decoder
         for name, is_sealed in archive.batches().items():
@@ -135,6 +137,8 @@ class PageHaul:
                         sealed[head.page] |= head.held * bool(marks & FLAGGED)
             elif raw and raw[0] & KIND_BITS == OUTCOME and not marks & UNSURE:
                 outcomes[page_log.name_in(raw)] = page_log.sealed_in(raw)
+            elif page_log.is_copy(raw) and not self.is_finished(page_log.name_in(raw)):
+                self._copies.take([raw])
         for name, batches in held.items():
             page, told = self._pages[name], outcomes.get(name, sealed.get(name))
             is_news = batches & ~(page.said_sealed.twice | page.said_unsealed.twice)
@@ -172,6 +176,12 @@ class PageHaul:
             suspects = len(self.suspects)
             for page in list(self._open.values()):
                 self._solve(page, at_any_cost=True)
+        for name in list(self._copies.pages):
+            if name in self._open or name not in self._pages:
+                found = self._copies.readings(name, self._archive.codewords(_key_of(name)), self.suspects)
+                self._archive.add_readings(
+                    Recovered(*describe_reading(raw), "pending", "") for raw in list(found)
+                )
 
     def lacks_a_sealed_batch(self) -> bool:
         return any(page.short & page.said_sealed.twice for page in self._open.values())

@@ -63,6 +63,11 @@ class PageAnswer:
         ]
 
     @cached_property
+    def copies(self) -> list[bytes]:
+        """The records, which are of other motes' shares."""
+        return [record for record, _ in page_log.parse_items(self.page_items) if page_log.is_copy(record)]
+
+    @cached_property
     def readings(self) -> list[SourceReading]:
         return [
             SourceReading(raw, bool(marks & FLAGGED))

@@ -4,6 +4,7 @@ A record's first byte has its kind and its marks. The same bytes are on flash, o
 
     share      the page's name, and a share of some of its batches (share.py). Its flag says that they sealed
     outcome    the page's name, and the bitmap of its batches that sealed, where a flag cannot say that
+    copy       the page's name, another mote's id, and that mote's share. It is no vote
     visit      the latest true time of the drone's visit. The first boot after a deployment writes time 0
 
 An item is a byte of marks, a length, and the record. The drone may ask for less than the records:
@@ -22,7 +23,8 @@ from frostline.formats.malformed import Malformed
 from frostline.formats.share import parse_share, row_place
 
 SHARE, OUTCOME, VISIT, SECTION = range(4)  # the last is only in an outline
-KIND_BITS = 0x03
+COPY = 4
+KIND_BITS = 0x07
 OPENS_SHARE = (
     0x10  # a mote's share of a page is the records from the one that opens it to the one that closes
 )
@@ -31,6 +33,7 @@ CANNOT_SEAL = 0x40  # the page's round only stored
 AFTER_BOOT = 0x80  # it is the first record of its boot
 PAGE_NAME_BYTES = 7
 NAMED_BYTES = 1 + PAGE_NAME_BYTES
+COPY_HEAD_BYTES = NAMED_BYTES + 3
 _TIME_BYTES = 4
 _OUTCOME_BYTES = 16
 
@@ -59,6 +62,24 @@ UNSURE = 0x08  # its bytes may be of use, but it vouches for nothing
 
 def share_record(name: bytes, share: bytes, marks: int) -> bytes:
     return bytes((SHARE | marks,)) + name + share
+
+
+def copy_record(mote: int, record: bytes) -> bytes:
+    """Of that mote's share."""
+    marks = record[0] & (OPENS_SHARE | CLOSES_SHARE)
+    owner = mote.to_bytes(COPY_HEAD_BYTES - NAMED_BYTES, "big")
+    return bytes((COPY | marks,)) + name_in(record) + owner + record[NAMED_BYTES:]
+
+
+def is_copy(record: bytes) -> bool:
+    return len(record) > COPY_HEAD_BYTES and record[0] & KIND_BITS == COPY
+
+
+def parse_copy(copy: bytes) -> tuple[int, bytes]:
+    """The mote whose share it is, and the record of that."""
+    marks = copy[0] & (OPENS_SHARE | CLOSES_SHARE)
+    mote = int.from_bytes(copy[NAMED_BYTES:COPY_HEAD_BYTES], "big")
+    return mote, share_record(name_in(copy), copy[COPY_HEAD_BYTES:], marks)
 
 
 def outcome_record(name: bytes, sealed: int) -> bytes:

@@ -4,6 +4,7 @@ state.py         its clock, keys, hint and roster, in the store's registers
 source.py        its own readings, until they are sealed
 spreading.py     when a reading that cannot seal is stored again
 participant.py   what a round takes from the store, and puts there
+refill.py        copies of the neighbours' shares of pages that it lacks
 visit.py         answering the drone
 mote.py          the whole
 

@@ -5,6 +5,7 @@ from contextlib import suppress
 from functools import partial
 from random import Random
 
+from frostline.formats import frames
 from frostline.formats.frames import Decision, SubtreeReport, TreeBeacon
 from frostline.formats.survey import MoteConfig
 from frostline.mote.disseminate.thin import Thin
@@ -18,6 +19,7 @@ from frostline.mote.round.round import Round
 from frostline.mote.round.thin_root import ThinRoot
 from frostline.mote.storage.flash import succeeds
 from frostline.thin.participant import ThinParticipant, Votes
+from frostline.thin.refill import Refill
 from frostline.thin.source import Source
 from frostline.thin.state import Standing, State
 from frostline.thin.visit import PageServer, PageView
@@ -37,6 +39,14 @@ class ThinMote(Node):
         self._votes = Votes()
         self._failures_made_good = 0
         self._join(parts, source, self._new_round)
+        announce = partial(self._discovery.say_hello, 2, frames.HELLO_REPAIRED)
+        self._refill = refill = Refill(config, state, self._timers, self.radio, telemetry, announce)
+        self._handlers |= {
+            frames.SummaryRequest: refill.on_summary_request,
+            frames.Summary: refill.on_summary,
+            frames.CopyRequest: refill.on_copy_request,
+            frames.Copy: refill.on_copy,
+        }
         take_part = self._roster_gossip.take_part
         view = PageView(shape, state, parts.roster, source, self.keys, self.radio, take_part, telemetry)
         self._boot(view, PageServer(config.own_key, view, rng), rng, clock_s)
@@ -55,7 +65,7 @@ class ThinMote(Node):
         """The host may have set it wrong. Readings are marked until the drone has set it."""
         self.clock.is_in_doubt = True
         self.source.stamps.end_run()
-        succeeds(self.state.save_state, tries=1)  # or else a heartbeat does
+        succeeds(self.state.save_setting, tries=1)  # or else a heartbeat does
 
     def _new_round(self, beacon: TreeBeacon, last: Decision | None, expected: Iterable[int]) -> Round:
         parts, state, source = self._parts, self.state, self.source
@@ -79,6 +89,14 @@ class ThinMote(Node):
         room_bytes = store.page_room_bytes(self.state.now_s)
         return ThinRoot(nonce, self._votes.last, rule, pacing, self.telemetry, most_bytes, room_bytes)
 
+    def _on_hello(self, sender: int, hello: frames.Hello) -> None:
+        super()._on_hello(sender, hello)
+        if hello.flags & frames.HELLO_REPAIRED:
+            self._refill.on_neighbour_gained(sender)
+
+    def _start_repair(self, after_s: float) -> None:
+        self._refill.start(after_s)
+
     def _begin_call(self) -> None:
         self.source.drop_expired()
 
@@ -93,7 +111,7 @@ class ThinMote(Node):
             self.source.tidy()
             if (failures := self.state.store.chip.failures) > self._failures_made_good:
                 self.keys.save()
-                self.state.save_state()
+                self.state.save_setting()
                 self._failures_made_good = failures
 
 

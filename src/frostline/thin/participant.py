@@ -76,6 +76,8 @@ class ThinParticipant(Stake):
         self._fresh = min(self._source.note_assignment(self._sent), ACCEPTED_MAX)
         if self.role is Role.MEMBER and not self._is_member():
             self.role = Role.NON_VOTING
+        if assignment.previous not in (0, self._votes.last):
+            self.missed_something = all(name.nonce != assignment.previous for name in self._own.rounds)
         if self.role is not Role.RELAY_ONLY:
             self._maker = ShareMaker(self.config, self._shape, self.name, assignment)
 
@@ -117,8 +119,15 @@ class ThinParticipant(Stake):
                 members = self._roster.electorate(self.stripe).members
                 source.note_spread(self._sent, passed, max(members - decision.absent, 1), neighbours)
             self._note_outcome(assignment, decision)
+        self.missed_something |= self._may_lack_a_page(decision)
         self._maker = None
         self._report_end(decision, len(sealed))
+
+    def _may_lack_a_page(self, decision: Decision) -> bool:
+        """Of this round, or of those that others had while its own could not seal."""
+        was_apart = self._last is not None and self._last.outcome != Outcome.SEALED
+        lacks_this = not self._held and (bool(decision.sealed) or not decision.follows_votes)
+        return lacks_this or (was_apart and decision.outcome == Outcome.SEALED)
 
     def _note_outcome(self, assignment: Assignment, decision: Decision) -> None:
         own = self._own

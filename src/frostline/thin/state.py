@@ -68,6 +68,7 @@ class State:
         self.keys = self._saved(registers.KEYS, KeyRecord) or KeyRecord(0, 0, NEVER, b"")
         self.owner = self._saved(registers.OWNER, OwnerRecord)  # only a real device has one
         self.ids = int.from_bytes(saved.get(registers.IDS))
+        self._copied = self._lasting() if fields else (self.clock.setting, *self._lasting()[1:])
         self.doubted_until = NEVER
         self.roster_parts: dict[tuple[int, int], int] = {}
         for one in store.roster.entries():
@@ -117,7 +118,17 @@ class State:
         self.saved_correction_s, self.saved_setting = clock.correction_s, clock.setting
 
     def save_setting(self) -> None:
+        """As `save_state`, and leave what only a wipe may undo in two blocks, so that it outlasts either."""
         self.save_state()
+        self._copy_lasting()
+
+    def _lasting(self) -> tuple[object, ...]:
+        return self.saved_setting, self._is_disowned, self.keys, self.owner
+
+    def _copy_lasting(self) -> None:
+        if (lasting := self._lasting()) != self._copied:
+            self._registers.copy_again()
+            self._copied = lasting
 
     def room_bytes(self) -> int:
         return self.store.page_room_bytes(self.now_s)
@@ -140,9 +151,11 @@ class State:
         elif isinstance(record, KeyRecord):
             self._registers.put(registers.KEYS, RECORDS.pack(record))
             self.keys = record
+            self._copy_lasting()
         else:
             self._registers.put(registers.OWNER, RECORDS.pack(record))
             self.owner = record
+            self._copy_lasting()
 
     def take_ids(self, ids: int) -> None:
         if ids > self.ids:
@@ -197,6 +210,7 @@ class State:
         self._is_disowned |= for_good
         self.save_state()
         self.pages.disown()
+        self._copy_lasting()
         if self.owner and self.owner.life:
             self.write(self.owner._replace(life=0))
 

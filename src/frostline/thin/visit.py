@@ -114,7 +114,7 @@ class PageView(View):
             if step_s := clock.correction_s - correction_s:
                 self._telemetry.report(ClockSet(step_s))
             with suppress(OSError, NoRoom):
-                state.save_state()
+                state.save_setting()
                 # A page may have been stored since the opening, and that is all that the drone has dated.
                 state.pages.note_visit(sync.latest_s + int(self.open_for_s()) + 1, state.now_s)
         if sync.newest:

@@ -18,10 +18,12 @@ from frostline.audit.evidence import FlightEvidence
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import BOOTS, DATA_LOSSES, Mask
 from frostline.formats.answer import BatchState
+from frostline.formats.limits import THIN
 from frostline.mote.storage.retention import ROUNDS_MAX
 
 _LOSSES = {*BOOTS, *DATA_LOSSES}
 _REFILL_HOURS = 3
+_REFILLED_HOURS = 48  # the newest, of a longer window
 _FULL = 0.85  # of the flash, or of the index of rounds
 
 
@@ -131,9 +133,11 @@ class CatchingUp(Checker):
         if self.record.survey.stripes > 1:  # a neighbour may fetch from its own
             graph = graph + graph @ graph
         holding = np.zeros((len(evidence.groups), self.record.survey.motes), dtype=np.bool_)
+        copied = holding.copy()  # a copy of a thin share refills a mote, but never makes it current
         for place, group in enumerate(evidence.groups):
             for number in group.batches:
                 holding[place, evidence.batches[number].holders] = True
+                copied[place, evidence.copiers.get(number, [])] = True
         owing = self._owing(evidence)
         sealed_at = np.array([min(row.sealed_at for row in group.readings) for group in evidence.groups])
 
@@ -148,6 +152,7 @@ class CatchingUp(Checker):
         ]
         # A mote that came late to a key offers its neighbours nothing from before then.
         was_late = history.keys.late_at(at) >= evidence.window_start - 1
+        owed_from = at - _REFILLED_HOURS if self.record.survey.protocol == THIN else -math.inf
         unearned = []
         unfilled = []
         for mote in current:
@@ -171,7 +176,8 @@ class CatchingUp(Checker):
                 if current[mote] and one.kind in BOOTS and not self._was_corrupted(mote, one, at):
                     unearned.append(case)
                 elif is_due and (not current[mote] or one.kind == "corrupt"):
-                    unfilled.append(case)
+                    is_unfilled = lacking & sealed_during(one) & ~copied[:, mote]
+                    unfilled += [case] * bool((is_unfilled & (sealed_at >= owed_from)).any())
         self.finding.breach(f"{evidence.name}: current after a boot without having caught up", unearned)
         self.finding.breach(
             f"{evidence.name}: alone, yet not refilled within {_REFILL_HOURS} hours", unfilled

@@ -9,12 +9,12 @@ from collections.abc import Iterator
 from frostline.formats import page_log
 from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.page_log import AFTER_BOOT, CANNOT_SEAL, CLOSES_SHARE, KIND_BITS, OPENS_SHARE
-from frostline.mote.store.entry import RECORD_BYTES_MAX
+from frostline.mote.store.entry import OVERHEAD_BYTES, RECORD_BYTES_MAX
 from frostline.mote.store.registers import DISOWNED
-from frostline.mote.store.store import Store
+from frostline.mote.store.store import NoRoom, Store
 from frostline.mote.store.stream import UNFLAGGED, Entry
 
-SHARE_BYTES_MAX = RECORD_BYTES_MAX - page_log.NAMED_BYTES
+SHARE_BYTES_MAX = RECORD_BYTES_MAX - page_log.COPY_HEAD_BYTES  # so that a copy of it fits too
 _RECENT_MAX = 16
 _POSITION_BYTES = 5
 
@@ -53,6 +53,18 @@ class Pages:
             record = page_log.share_record(name, share, marks | CANNOT_SEAL * (not can_seal))
             positions.append(self._add(record, now_s))
         return positions
+
+    def add_copy(self, copy: bytes, now_s: int) -> None:
+        """It takes only room that is to spare."""
+        if len(copy) > RECORD_BYTES_MAX or len(copy) + OVERHEAD_BYTES > self._store.spare_bytes():
+            raise NoRoom
+        self._add(page_log.copy_record(*page_log.parse_copy(copy)), now_s)
+
+    def records_since(self, since_s: int) -> Iterator[bytes]:
+        """The sure ones, from a block that was opened by then."""
+        for one in self._stream.entries(self._stream.start_by(since_s), skips_unread=True):
+            if one.record and one.is_sure:
+                yield one.record
 
     def note_outcome(self, name: bytes, positions: list[int], held: int, sealed: int, now_s: int) -> None:
         """`held` and `sealed` are bitmaps of batches."""

@@ -113,6 +113,17 @@ class Stream:
         later = self.segments.index(segment) + 1
         return now_s - self.segments[later].stamp_s if later < len(self.segments) else 0
 
+    def start_by(self, at_s: int) -> int:
+        """Of the last block that was opened by then, or else of the first."""
+        first = self.start_of(self.segments[0]) // BLOCK_BYTES if self.segments else 0
+        later = [one.number for one in self.segments if one.stamp_s > at_s]
+        last = min(later[0] * self._chip.blocks_each, self._block) if later else self._block
+        for block in range(last, max(first, last - self._chip.blocks_each - 1), -1):
+            header = self._header_of(block)
+            if header and header.stamp_s <= at_s:
+                return block * BLOCK_BYTES
+        return first * BLOCK_BYTES
+
     def _segment(self, number: int) -> Segment | None:
         for at in range(len(self.segments) - 1, -1, -1):
             if self.segments[at].number == number:

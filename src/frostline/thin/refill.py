@@ -1,0 +1,239 @@
+"""Copying the neighbours' shares of the newest pages that this mote lacks (docs/store.md, "Refilling").
+
+A copy is no vote, and makes no mote `current`: it adds rank only when its owner's share is not to be had.
+The mote lists a few neighbours' pages in turn, and fetches each that it lacks as a series of items.
+"""
+
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from functools import partial
+from zlib import crc32
+
+from frostline.formats import page_log
+from frostline.formats.frames import Copy, CopyRequest, RoundName, Summary, SummaryRequest, in_groups
+from frostline.formats.limits import HOUR_S
+from frostline.formats.page_log import CANNOT_SEAL, CLOSES_SHARE, KIND_BITS, OPENS_SHARE, SHARE
+from frostline.formats.reading import LAST_TICK, TICK_S, tick_of
+from frostline.formats.survey import MoteConfig
+from frostline.mote.events import RepairEnded, RepairStarted, Telemetry
+from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
+from frostline.mote.link.transceiver import Transceiver
+from frostline.mote.repair.server import has_frames_to_spare
+from frostline.mote.store.store import NoRoom
+from frostline.mote.time.timers import STEP_S, Timers
+from frostline.thin.state import State
+
+_REFILLED_S = 50 * HOUR_S  # the newest 48 hours, and the time that their first readings took to seal
+_PEERS = 2  # that must have nothing more, since one may lack the same
+_TRIED_MAX = 5  # neighbours in one refill
+_LISTED_MAX = 9  # names, so that they fit a frame
+_PIECE_BYTES = 90
+_PIECES_AT_ONCE = 8
+_RETRIES = RetryPolicy(12, 2 * STEP_S)
+_GAP_S = 8  # between requests, so that rounds have the air
+_NEWS_DELAY_S = 100
+_RETRY_S = 20 * 60
+_RETRIES_IN_VAIN = 6  # after which it waits for a reason to try again
+_AFTER_ALL = RoundName(LAST_TICK, (1 << 32) - 1)
+
+
+class Refill:
+    """Refills this mote, and serves its neighbours. `announce` tells them of a gain."""
+
+    def __init__(
+        self,
+        config: MoteConfig,
+        state: State,
+        timers: Timers,
+        radio: Transceiver,
+        telemetry: Telemetry,
+        announce: Callable[[], None],
+    ) -> None:
+        self._config = config
+        self._state = state
+        self._timers = timers
+        self._radio = radio
+        self._telemetry = telemetry
+        self._announce = announce
+        self._retransmitter = Retransmitter(timers)
+        self._heeds_news_until_s = 0  # in monotonic time
+        self._retries_left = 0
+        self._newcomer = -1  # the last neighbour to tell of a gain
+        self._peers: list[int] = []  # the first is being asked. There are none between refills
+        self._finished = 0  # peers that had nothing more
+        self._copies = 0
+        self._before: RoundName | None = None  # where the peer's list goes on
+        self._lacking: list[RoundName] = []  # the first is being fetched
+        self._piece = 0
+        self._asked_piece = 0  # the first of the burst
+        self._checksum = 0
+        self._unstored = b""  # the start of an item
+
+    def start(self, after_s: float) -> None:
+        self._heeds_news_until_s = self._state.now_s + _REFILLED_S
+        self._retries_left = _RETRIES_IN_VAIN
+        self._timers.within(after_s, self._begin)
+
+    def on_neighbour_gained(self, sender: int) -> None:
+        """So a region refills from its edge inwards."""
+        if self._state.now_s < self._heeds_news_until_s:
+            self._newcomer = sender
+            self._timers.within(_NEWS_DELAY_S, self._begin)
+
+    # What it holds
+
+    def _recent(self) -> Iterator[bytes]:
+        """Its own shares and its copies, all as copies, of pages that may have sealed."""
+        for record in self._state.pages.records_since(self._state.now_s - 2 * _REFILLED_S):
+            if page_log.is_copy(record):
+                yield page_log.copy_record(*page_log.parse_copy(record))
+            elif record[0] & (KIND_BITS | CANNOT_SEAL) == SHARE:
+                yield page_log.copy_record(self._config.mote, record)
+
+    def _held(self) -> set[RoundName]:
+        held, opened = set(), b""
+        for record in self._recent():
+            name = page_log.name_in(record)
+            opened = name if record[0] & OPENS_SHARE else opened
+            if record[0] & CLOSES_SHARE and opened == name:
+                held.add(RoundName(page_log.tick_in(name), int.from_bytes(name[3:])))
+        return held
+
+    # Serving
+
+    def _serves(self, sender: int, to: int) -> bool:
+        if to == self._config.mote and not has_frames_to_spare(self._radio):
+            self._radio.send(Summary(sender, self._config.stripe, is_busy=1), (sender,))
+            return False
+        return to == self._config.mote
+
+    def on_summary_request(self, sender: int, request: SummaryRequest) -> None:
+        """Each entry of the reply is only a page's name."""
+        if self._serves(sender, request.to):
+            held = self._held()
+            newest = min(max(held, default=_AFTER_ALL).start_tick, tick_of(self._state.clock.wall_s))
+            since, before = (newest - _REFILLED_S // TICK_S, 0), (request.before_tick, request.before_nonce)
+            names = sorted([name for name in held if since <= name < before], reverse=True)
+            listed = tuple([field for name in names[:_LISTED_MAX] for field in name])
+            older = int(len(names) > _LISTED_MAX)
+            summary = Summary(sender, self._config.stripe, 0, request.before_tick, older, entries=listed)
+            self._radio.send(summary, (sender,))
+
+    def on_copy_request(self, sender: int, request: CopyRequest) -> None:
+        """`firsts` is the first piece that is wanted. In the reply `half` is the count of all."""
+        name = RoundName(request.start_tick, request.nonce)
+        if name.is_valid() and self._serves(sender, request.to):
+            records = [record for record in self._recent() if page_log.name_in(record) == name.pack()]
+            items = b"".join([page_log.pack_item(record, 0) for record in dict.fromkeys(records)])
+            pieces = max(-(-len(items) // _PIECE_BYTES), 1)
+            for piece in range(request.firsts, min(request.firsts + _PIECES_AT_ONCE, pieces)):
+                data = items[piece * _PIECE_BYTES : (piece + 1) * _PIECE_BYTES]
+                self._radio.send(Copy(name.nonce, piece, crc32(items), pieces, data), (sender,))
+
+    # Asking
+
+    def _begin(self) -> None:
+        if self._peers or not self._state.works():
+            self._timers.after(_RETRY_S, self._begin)
+            return
+        config, neighbours = self._config, self._radio.neighbours
+        peers = [
+            one for one in neighbours.usable() or neighbours.table if config.stripe_of(one) == config.stripe
+        ]
+        peers.sort(key=lambda one: (one != self._newcomer, neighbours.link_cost(one)))
+        self._telemetry.report(RepairStarted(self._retries_left < _RETRIES_IN_VAIN))
+        self._peers, self._finished, self._copies = [config.mote, *peers[:_TRIED_MAX]], 0, 0
+        self._next_peer()
+
+    def _next_peer(self) -> None:
+        self._retransmitter.stop()
+        self._timers.cancel(self._ask)
+        del self._peers[0]
+        self._before, self._lacking, self._piece, self._unstored = _AFTER_ALL, [], 0, b""
+        if self._peers and self._finished < _PEERS:
+            self._ask()
+        else:
+            self._end(will_retry=self._finished < _PEERS)
+
+    def _end(self, will_retry: bool) -> None:
+        self._retransmitter.stop()
+        self._timers.cancel(self._ask)
+        self._peers = []
+        self._retries_left -= not self._copies
+        if will_retry := will_retry and self._retries_left > 0:
+            self._timers.within(_RETRY_S, self._begin)
+        self._telemetry.report(RepairEnded(self._copies, will_retry))
+        if self._copies:
+            self._announce()
+
+    def _ask(self) -> None:
+        peer = self._peers[0]
+        request: CopyRequest | SummaryRequest
+        if self._lacking:
+            self._asked_piece = self._piece
+            request = CopyRequest(peer, *self._lacking[0], self._piece, 0)
+        elif self._before:
+            request = SummaryRequest(peer, self._config.stripe, *self._before)
+        else:
+            self._finished += 1
+            self._next_peer()
+            return
+        if has_frames_to_spare(self._radio, is_asking=True):
+            send = partial(self._radio.send, request, (peer,))
+            self._retransmitter.start(send, self._radio.paced(_RETRIES, peer), self._next_peer)
+        else:
+            self._end(will_retry=True)
+
+    def _ask_soon(self) -> None:
+        self._retransmitter.stop()
+        self._timers.after(_GAP_S, self._ask)
+
+    def on_summary(self, sender: int, summary: Summary) -> None:
+        if self._peers[:1] != [sender] or summary.to != self._config.mote:
+            return
+        if summary.is_busy:
+            self._next_peer()
+        elif (before := self._before) and summary.before_tick == before.start_tick and not self._lacking:
+            listed = [RoundName(*fields) for fields in in_groups(summary.entries, 2)]
+            names = [name for name in listed if name.is_valid() and name < before]
+            self._lacking = sorted(set(names) - self._held())
+            self._before = min(names) if names and summary.older else None
+            self._ask_soon()
+
+    def on_copy(self, sender: int, copy: Copy) -> None:
+        if self._peers[:1] != [sender] or not self._lacking:
+            return
+        if (copy.nonce, copy.number) != (self._lacking[0].nonce, self._piece):
+            return
+        if self._piece and copy.checksum != self._checksum:  # it has lost or gained some of the page
+            self._next_peer()
+            return
+        self._checksum, self._piece = copy.checksum, self._piece + 1
+        if not self._store(self._unstored + copy.data):
+            self._end(will_retry=self._state.is_failing)
+        elif self._piece >= copy.half:
+            del self._lacking[0]
+            self._piece, self._unstored = 0, b""
+            self._ask_soon()
+        elif self._piece == self._asked_piece + _PIECES_AT_ONCE:
+            self._ask_soon()
+        else:
+            self._ask_later()
+
+    def _ask_later(self) -> None:
+        """More of the burst is on its way, or was lost."""
+        self._retransmitter.stop()
+        self._timers.after(self._radio.paced(_RETRIES, self._peers[0]).first_wait_s + _GAP_S, self._ask)
+
+    def _store(self, items: bytes) -> bool:
+        """Each whole one. Return False if the flash will take no more."""
+        name = self._lacking[0].pack()
+        with suppress(OSError, NoRoom):
+            while len(items) > 1 and len(items) >= (end := 2 + items[1]):
+                record, items = items[2:end], items[end:]
+                if page_log.is_copy(record) and page_log.name_in(record) == name:
+                    self._state.pages.add_copy(record, self._state.now_s)
+                    self._copies += 1
+            self._unstored = items
+            return True
+        return False

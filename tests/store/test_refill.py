@@ -1,0 +1,98 @@
+"""A mote with thin shares that lacks pages copies its neighbours' shares, which count for no vote."""
+
+import pytest
+
+from frostline.drone.decode import decode
+from frostline.formats import page_log
+from frostline.formats.limits import HOUR_S
+from frostline.formats.page_answer import parse_page_answer
+from frostline.formats.reading import TICK_S
+from frostline.mote.store.store import Store
+from tests.store.test_thin_mote import accepted, files_of, played
+from tests.support.bench import SIX
+from tests.support.seasons_on_a_desk import started
+from tests.support.small_mesh import breaches
+
+KEYS = {"k": 12, "window_hours": 96}
+WIPE = {"at": 8, "kind": "wipe", "motes": [3], "until": 8.1}
+
+
+def answer_of(run, mote):
+    return parse_page_answer(run.survey, files_of(run)[mote])
+
+
+def own_pages(run, mote):
+    return {held.name for held in answer_of(run, mote).shares if held.sealed}
+
+
+def copied_pages(run, mote):
+    return set(map(page_log.name_in, answer_of(run, mote).copies))
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        WIPE,
+        WIPE | {"kind": "rollback", "to": 2},
+        WIPE | {"kind": "crash", "at": 3},
+        WIPE | {"kind": "partition", "at": 3},
+        WIPE | {"kind": "freeze", "at": 3},
+    ],
+    ids=lambda fault: fault["kind"],
+)
+def test_a_lone_mote_refills_within_three_hours_and_does_not_count_for_that(tmp_path, fault):
+    run = played(tmp_path, **KEYS, hours=11.2, fault=[fault], flight=[{"at": 11.1}])
+    assert len(copied_pages(run, 3)) >= 4 and copied_pages(run, 3).isdisjoint(own_pages(run, 3))
+    assert own_pages(run, 0) <= copied_pages(run, 3) | own_pages(run, 3)
+    assert answer_of(run, 3).current == (fault["kind"] in ("partition", "freeze"))
+    assert not any(copied_pages(run, mote) for mote in range(15) if mote != 3)
+    assert not breaches(tmp_path)
+
+
+def test_it_does_so_on_radios_that_sleep(tmp_path):
+    radio = {"model": "cc2420", "neighbours": 8, "loss": 0.1}
+    run = played(tmp_path, **KEYS, hours=11.2, radio=radio, fault=[WIPE], flight=[{"at": 11.1}])
+    assert own_pages(run, 0) <= copied_pages(run, 3) | own_pages(run, 3)
+
+
+def test_of_a_longer_window_it_takes_the_newest_two_days(tmp_path):
+    wipe = WIPE | {"at": 70, "until": 70.1}
+    run = played(tmp_path, **KEYS, loss=0.3, hours=73.2, fault=[wipe], flight=[{"at": 73.1}])
+    hours = {page: page_log.tick_in(page) * TICK_S / HOUR_S for page in own_pages(run, 0)}
+    assert {page for page, hour in hours.items() if 22 < hour < 70} <= copied_pages(run, 3)
+    assert min(hours[page] for page in copied_pages(run, 3)) > 18
+
+
+def test_a_region_refills_from_its_edge(tmp_path):
+    wipe = {"at": 8, "kind": "wipe", "disc": {"x": 0, "y": 0, "fraction": 0.3}, "until": 8.1}
+    run = played(tmp_path, **KEYS, motes=64, quorum=14, hours=11.2, fault=[wipe], flight=[{"at": 11.1}])
+    wiped = run.scenario.faults[0].motes
+    pages = own_pages(run, min(set(range(64)) - set(wiped)))
+    assert len(wiped) > 15 and all(pages <= copied_pages(run, one) | own_pages(run, one) for one in wiped)
+
+
+def test_copies_take_no_room_that_is_not_to_spare(tmp_path, monkeypatch):
+    monkeypatch.setattr(Store, "spare_bytes", lambda _: 0)
+    run = played(tmp_path, **KEYS, hours=11.2, fault=[WIPE], flight=[{"at": 11.1}])
+    assert own_pages(run, 3) and not copied_pages(run, 3)
+
+
+def test_copies_alone_give_readings_and_no_verdict(tmp_path):
+    """With a quorum of three, one mote's share is all of a batch."""
+    keys = KEYS | {"motes": 6, "neighbours": 5, "quorum": 3, "k": 6}
+    run = played(tmp_path, **keys, hours=11.2, fault=[WIPE], flight=[{"at": 11.1}])
+    decoded = decode(run.survey, [files_of(run)[3]])
+    assert accepted(run, 6).items() <= {one.reading: one.payload for one in decoded.readings}.items()
+    assert "complete" not in {hour.verdict for hour in decoded.hours} and not decoded.suspects
+
+
+def test_a_real_flight_brings_them_home_too(tmp_path, monkeypatch):
+    desk = started(tmp_path, monkeypatch, *SIX, "--protocol", "thin")
+    readings = {desk.seal(mote) for mote in (0, 1, 2)}
+    desk.kill(5)
+    desk.wipe(5)
+    desk.start(5)
+    desk.wait(HOUR_S)
+    desk.kill(*range(5))
+    desk.fly("--trust-clock")
+    assert desk.export()[0] == readings and desk.verdicts() == {"unconfirmed"}
