@@ -224,10 +224,10 @@ def test_bytes_that_are_no_share_are_noted_and_spoil_nothing():
 
 
 def test_a_polluter_that_one_page_exposes_no_longer_spoils_an_earlier_one():
-    """Forty are too many to find in the first page. In the second, their coding gives them away."""
+    """A hundred are too many to find in the first page. In the second, their coding gives them away."""
     survey, rng = SURVEYS["valley"][0], Random(8)
     pages = [Page(survey, 12, rng, hour) for hour in (1, 2)]
-    liars, files = range(0, 280, 7), []
+    liars, files = range(0, 300, 3), []
     for mote in range(300):
         shares = [spoilt(one, mote, "noise", rng) if mote in liars else one.share(mote) for one in pages]
         if mote in liars:
@@ -235,6 +235,11 @@ def test_a_polluter_that_one_page_exposes_no_longer_spoils_an_earlier_one():
         files.append(
             answer_file(survey, mote, [(one.name, raw) for one, raw in zip(pages, shares, strict=True)], 3)
         )
+    alone = [
+        (mote, spoilt(pages[0], mote, "noise", rng) if mote in liars else pages[0].share(mote))
+        for mote in range(300)
+    ]
+    assert not decoded(pages[0], alone)[0].is_decoded
     found = decode(survey, files)
     assert (len(found.readings), found.complete) == (24, True)
     assert [tuple(one) for one in found.suspects] == [(mote, 2, 0) for mote in liars]
