@@ -158,11 +158,8 @@ class SurveyData:
 
     @cached_property
     def sources(self) -> pd.DataFrame:
-        """When each mote `refused` readings, and when it was `silent` about those that had not sealed."""
-        rows: list[tuple[int, str, float, float, int | None]] = []
-        for mote, account in self._accounts.items():
-            rows += [(mote, "refused", *one) for one in account.refusals]
-            rows += [(mote, "silent", *span, None) for span in account.silences_in_service]
+        """When each mote took readings that are `missing`, `refused` some, or was `silent` about some."""
+        rows = [(mote, *row[:-1]) for mote, account in self._accounts.items() for row in account.rows()]
         table = pd.DataFrame(rows, columns=["mote", "kind", "from", "until", "readings"])
         times = {key: self._times(table[key].replace(np.inf, np.nan)) for key in ("from", "until")}
         return table.assign(**times).astype({"mote": int, "readings": "Int64"})
@@ -256,7 +253,7 @@ class SurveyData:
 
         Those go by the time at which the mote took a reading. A sensor with a clock may hand its rows over at
         any later time, so for it they count up to the last take-off, and from as much before the period as
-        the mote's stamps are seen to be behind its times.
+        the mote's stamps are seen to be behind its times. A gap hides nothing where the numbers leave no hole.
         """
         mote, hour_0 = series[0].reading.mote, self._metadata.start
         if mote in self._measurements.lacking:
@@ -275,8 +272,10 @@ class SurveyData:
             if steps := [later.time - earlier.time for earlier, later in pairwise(series)]:
                 is_whole &= ends <= series[-1].time + median_low(steps)  # or the logger still has the rest
         is_gap = (self.hours["verdict"] != "complete").to_numpy()[: int(self._flown_s // HOUR_S) + 1]
-        is_whole &= np.floor(from_s / HOUR_S) > max(np.flatnonzero(is_gap), default=-np.inf)
-        return is_whole & np.fromiter(map(self._accounts[mote].is_whole, from_s, until_s), bool)
+        account = self._accounts[mote]
+        is_confirmed = np.floor(from_s / HOUR_S) > max(np.flatnonzero(is_gap), default=-np.inf)
+        is_whole &= is_confirmed | np.fromiter(map(account.is_proved, from_s, until_s), bool)
+        return is_whole & np.fromiter(map(account.is_whole, from_s, until_s), bool)
 
     @property
     def _probe(self) -> ProbeLayout:

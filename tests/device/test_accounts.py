@@ -86,7 +86,7 @@ def test_refusals_are_named_beside_hours_that_are_complete(desk: Desk, monkeypat
     hours = range(1, 6) if then == "tells only its counter" else [3]
     assert column(desk, "refusing_sources") == [hour in hours for hour in range(7)]
     assert desk.verdicts() == {"complete"} and not set(whole_hours(desk, 2)).intersection(hours)
-    rows = [row for row in rows_of(desk.folder / "out/sources.csv") if row["kind"] == "refused"]
+    rows = [row for row in rows_of(desk.folder / "out/missing.csv") if row["kind"] == "refused"]
     assert [(row["mote"], row["readings"]) for row in rows] == [("2", str(refused))]
 
 

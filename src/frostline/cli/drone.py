@@ -427,7 +427,9 @@ def _summary(exported: Exported, out: Path, calendar: Calendar) -> Iterator[str]
     yield from exported.remarks
     yield f"{out / 'motes.geojson'}: {exported.motes:,} motes"
     if exported.motes_with_health:
-        yield f"{out / 'health.csv'}, links.csv and sources.csv: of {exported.motes_with_health:,} motes"
+        yield f"{out / 'health.csv'} and links.csv: of {exported.motes_with_health:,} motes"
+    if exported.sources:
+        yield f"{out / 'missing.csv'}: the losses and silences of {exported.sources:,} sources"
     if exported.boreholes:
         motes = "mote" if exported.boreholes == 1 else "motes"
         yield f"{out / 'boreholes'}: {exported.profiles:,} profiles from {exported.boreholes:,} {motes}"

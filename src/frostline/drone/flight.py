@@ -183,6 +183,7 @@ class Flight:
         self._date_once_trusted()
         self.decoder: IncrementalDecoder | PageCollector
         if survey.protocol == THIN:
+            self._note_numbering()
             self.decoder = PageCollector(survey, self.rosters, archive, self.number, self.at_s)
         else:
             size = PROTOCOLS[survey.protocol].shape(survey.config_of(0)).coefficient_bytes
@@ -426,6 +427,14 @@ class Flight:
         return FlightResult(
             verdicts, ranks, max(short, default=0), gaps, open_gaps, cover.since_s < inf, awaited
         )
+
+    def _note_numbering(self) -> None:
+        """Readings that came home before, in another format, have salts that only look like numbers."""
+        kept = self._archive.rosters()
+        since_s = kept.numbered_s if kept else None
+        if since_s is None:
+            since_s = date_of(self.at_s) if self._archive.reading_counts() else 0
+        self.rosters.numbered_s = since_s
 
     def _uphold(self) -> bool:
         """Whether the record may be relied on, as far as a missed flight goes."""

@@ -3,7 +3,8 @@
 A verdict speaks only of sealed readings. One that was refused, or was still pending when its source was lost,
 is in no verdict. A visit takes all that a source keeps, and ends with its health report. So two reports of
 one boot, at most a window apart, account for all that it accepted between them. Any other time is a
-*silence*. Times are survey seconds at which the mote took a reading.
+*silence*, unless the readings' numbers say what it held (numbered.py). Times are survey seconds at which the
+mote took a reading.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -13,14 +14,13 @@ from typing import NamedTuple
 
 from frostline.drone.archive import Archive, HealthRow, with_the_one_before
 from frostline.drone.coverage import name_spans
+from frostline.drone.numbered import Hole, Proof, Span, proof_of, without
 from frostline.drone.rosters import Rosters, Spell
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
 
 _NAMED_MAX = 8
 _CLOCK_ERROR_S = 60  # of a mote's, as promised
-
-Span = tuple[float, float]
 
 
 class Refusal(NamedTuple):
@@ -38,9 +38,21 @@ class Account(NamedTuple):
     heard_s: float | None  # its last report that has a date
     refusals: list[Refusal]
     silences: list[Span]  # in order. The last has no end
+    holes: Sequence[Hole] = ()
+    proved: Sequence[Span] = ()  # whole by the numbers, whatever the hours' verdicts
 
     def is_whole(self, from_s: float, until_s: float) -> bool:
-        return not any(one[0] < until_s and from_s <= one[1] for one in (*self.refusals, *self.silences))
+        doubts = *self.refusals, *self.silences, *self.holes
+        return not any(one[0] < until_s and from_s <= one[1] for one in doubts)
+
+    def is_proved(self, from_s: float, until_s: float) -> bool:
+        return any(first_s <= from_s and until_s <= last_s for first_s, last_s in self.proved)
+
+    def rows(self) -> Iterator[tuple[str, float, float, int | None, int | None]]:
+        """Each stretch: its kind, its ends, how many readings, and the number of the first."""
+        yield from (("missing", *one) for one in self.holes)
+        yield from (("refused", *one, None) for one in self.refusals)
+        yield from (("silent", *one, None, None) for one in self.silences_in_service)
 
     @property
     def silences_in_service(self) -> list[Span]:
@@ -53,25 +65,43 @@ class HourDoubts(NamedTuple):
 
     refusing_sources: int
     silent_sources: int
+    lacking_sources: int = 0  # their numbers show readings to be missing
 
 
 def accounts_of(archive: Archive) -> dict[int, Account]:
     """By mote, for each that has given a report or a reading."""
     firsts_s = archive.first_stamps_s()
     window_s = archive.window_s()
-    told = (archive.rosters() or Rosters.at_deployment(0)).refusals
+    rosters = archive.rosters() or Rosters.at_deployment(0)
     accounts = {mote: Account(first_s, None, [], [(0, inf)]) for mote, first_s in firsts_s.items()}
     for mote, rows in groupby(archive.health(), lambda row: row.mote):
         accounts[mote] = _account_of(list(rows), firsts_s.get(mote, inf), window_s)
-    for mote, spells in told.items():
+    for mote, spells in rosters.refusals.items():
         account = accounts.get(mote) or Account(spells[0][0], None, [], [(0, inf)])
         # Its counter spans all the time between two reports, and is needed only where the mote tells no more.
         counted = [one for one in account.refusals if not any(_meet(one, spell) for spell in spells)]
         accounts[mote] = account._replace(refusals=sorted([*counted, *starmap(Refusal, spells)]))
+    if (since_s := rosters.numbered_s) is not None:
+        for mote in firsts_s:
+            numbered = (one for one in archive.readings_of(mote) if one.stamp_s >= since_s)
+            accounts[mote] = _with_proof(accounts[mote], proof_of(numbered))
     return dict(sorted(accounts.items()))
 
 
-def _meet(counted: Refusal, spell: Spell) -> bool:
+def _with_proof(account: Account, proof: Proof) -> Account:
+    """The source has told its last visit of no later number, so its last run reaches to there."""
+    proved = proof.whole
+    holes = [one._replace(from_s=max(one.from_s, min(account.first_s, one.until_s))) for one in proof.holes]
+    untold = [span for span in proof.refusals if not any(_meet(one, span) for one in account.refusals)]
+    refusals = sorted([*account.refusals, *(Refusal(*span, 1) for span in untold)])
+    silences = without(account.silences, proved)
+    account = account._replace(refusals=refusals, silences=silences, holes=holes)
+    if proved and account.heard_s and account.is_whole(proved[-1][1], account.heard_s):
+        proved = [*proved[:-1], (proved[-1][0], max(proved[-1][1], account.heard_s))]
+    return account._replace(proved=proved)
+
+
+def _meet(counted: Refusal, spell: Spell | Span) -> bool:
     return spell[0] - _CLOCK_ERROR_S <= counted.until_s and counted.from_s <= spell[1] + _CLOCK_ERROR_S
 
 
@@ -112,10 +142,11 @@ def doubts_by_hour(accounts: Mapping[int, Account], hours: int) -> list[HourDoub
     """From hour 0."""
     refusing = _count_by_hour((one.refusals for one in accounts.values()), hours)
     silent = _count_by_hour((one.silences_in_service for one in accounts.values()), hours)
-    return list(map(HourDoubts, refusing, silent))
+    lacking = _count_by_hour((one.holes for one in accounts.values()), hours)
+    return list(map(HourDoubts, refusing, silent, lacking))
 
 
-def _count_by_hour(by_source: Iterable[Sequence[Span | Refusal]], hours: int) -> list[int]:
+def _count_by_hour(by_source: Iterable[Sequence[Span | Refusal | Hole]], hours: int) -> list[int]:
     counts = [0] * hours
     for spans in by_source:
         for hour in {hour for span in spans for hour in _hours_of(span, hours)}:
@@ -123,7 +154,7 @@ def _count_by_hour(by_source: Iterable[Sequence[Span | Refusal]], hours: int) ->
     return counts
 
 
-def _hours_of(span: Span | Refusal, hours: int) -> range:
+def _hours_of(span: Span | Refusal | Hole, hours: int) -> range:
     first = floor(span[0] / HOUR_S)
     return range(first, min(max(ceil(min(span[1] / HOUR_S, hours)), first + 1), hours))
 
@@ -131,12 +162,13 @@ def _hours_of(span: Span | Refusal, hours: int) -> range:
 def source_lines(accounts: Mapping[int, Account], archive: Archive, since_s: float = 0) -> list[str]:
     """For the user, of what has come to light since that time. A finished run's record has no reports."""
     take_offs_s = [one.at_s for one in archive.flights()]
-    if not take_offs_s or not archive.last_health():
+    if not take_offs_s:
         return []
+    has_reports = bool(archive.last_health())
     hours, geography = floor(take_offs_s[-1] / HOUR_S) + 1, archive.geography()
     calendar = Calendar(archive.start())
 
-    def name(spans: Mapping[int, Sequence[Span | Refusal]]) -> tuple[str, str]:
+    def name(spans: Mapping[int, Sequence[Span | Refusal | Hole]]) -> tuple[str, str]:
         motes = [geography.label(mote) for mote in spans]
         more = f" and {len(motes) - _NAMED_MAX:,} more" if len(motes) > _NAMED_MAX else ""
         first_s = min(one[0] for some in spans.values() for one in some)
@@ -144,16 +176,25 @@ def source_lines(accounts: Mapping[int, Account], archive: Archive, since_s: flo
         return ", ".join(motes[:_NAMED_MAX]) + more, name_spans([(touched.start, touched.stop - 1)], calendar)
 
     retired = {row.mote for row in archive.motes() if row.state == "retired"}
-    refused, broken, unheard = {}, {}, {}
+    lacking, refused, broken, unheard = {}, {}, {}, {}
     for mote, account in accounts.items():
         *closed, last = account.silences_in_service
+        if holes := [one for one in account.holes if one.until_s >= since_s]:
+            lacking[mote] = holes
         if refusals := [one for one in account.refusals if one.until_s >= since_s]:
             refused[mote] = refusals
-        if silences := [one for one in closed if one[1] >= since_s]:
+        if has_reports and (silences := [one for one in closed if one[1] >= since_s]):
             broken[mote] = silences
-        if last[0] < take_offs_s[-1] and not (since_s and mote in retired):
+        if has_reports and last[0] < take_offs_s[-1] and not (since_s and mote in retired):
             unheard[mote] = [last]
     lines = []
+    if lacking:
+        motes, when = name(lacking)
+        readings = sum(one.readings for some in lacking.values() for one in some)
+        lines.append(
+            f"MISSING: motes {motes} took {readings:,} readings within {when} that the archive lacks;"
+            " a visit brings those that they still keep"
+        )
     if refused:
         motes, when = name(refused)
         readings = sum(one.readings for some in refused.values() for one in some)

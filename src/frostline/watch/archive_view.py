@@ -69,6 +69,7 @@ class ArchiveView:
         self.accounts = accounts_of(archive)
         self.doubts = doubts_by_hour(self.accounts, len(self.judged))
         self.source_lines = source_lines(self.accounts, archive)
+        self.lacking = sum(one.readings for account in self.accounts.values() for one in account.holes)
         self.refused = sum(one.readings for account in self.accounts.values() for one in account.refusals)
         self.chain = archive.chain()
         self.damaged_hours = archive.damaged_hours()

@@ -117,6 +117,7 @@ def _words_of(view: View, hour: Hour) -> str:
     if hour.verdict == "complete" and hour.complete_until is not None:
         verdict += f"<br>as of {view.calendar.when(hour.complete_until)}"
     sources = {"refusing": hour.refusing_sources, "silent": hour.silent_sources}
+    sources["incomplete"] = hour.lacking_sources
     doubts = (counted(count, f"{word} source") for word, count in sources.items() if count)
     return "<br>".join([verdict, *counts, *doubts])
 

@@ -38,6 +38,7 @@ class Hour(NamedTuple):
     complete_until: float | None = None  # the hour of the last flight as of which it lacked nothing
     refusing_sources: int = 0
     silent_sources: int = 0
+    lacking_sources: int = 0
 
     @property
     def label(self) -> str:
@@ -203,6 +204,7 @@ class View:
                     complete_until=None if flight is None else archive.flights[flight].at_s / HOUR_S,
                     refusing_sources=doubts.refusing_sources,
                     silent_sources=doubts.silent_sources,
+                    lacking_sources=doubts.lacking_sources,
                 )
             hours.append(hour)
         return hours

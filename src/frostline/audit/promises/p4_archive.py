@@ -19,7 +19,6 @@ from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.exports.tables import write_hours, write_readings
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
-from frostline.mote.protocols import THIN
 from frostline.testbed.replayed_motes import fly_again
 
 _SETTLED_HOURS = 3  # after an hour's end, from when a flight's `complete` outlasts later flights
@@ -61,9 +60,6 @@ class ArchiveIntegrity(Checker):
 
     def examine(self, evidence: FlightEvidence) -> None:
         if self._is_given:
-            return
-        if self.record.survey.protocol == THIN:
-            self.finding.notes[:] = ["not judged, since `fly` cannot yet make an archive of thin shares"]
             return
         path = Path(self._scratch.name) / "archive.sqlite"
         label = f"the archive after {evidence.name}"

@@ -24,8 +24,8 @@ from frostline.drone.exports.tables import (
     write_health,
     write_hours,
     write_links,
+    write_missing,
     write_readings,
-    write_sources,
 )
 from frostline.drone.sources import accounts_of, source_lines
 from frostline.errors import UserError
@@ -40,11 +40,11 @@ _OPENINGS = {
     "health.csv": rb"mote,flight,at,time,",
     "links.csv": rb"mote,neighbour,percent_in,percent_out\b",
     "flags.csv": rb"mote,time,depth_m,value_c,flag,",
-    "sources.csv": rb"mote,kind,from,until,",
+    "missing.csv": rb"mote,kind,from,until,",
     ".csv": rb"# indexing_variable=depth\n# site_id=",
     ".nc": rb"CDF.*frostline export",
 }
-_NOT_ALWAYS = "health", "links", "sources", "flags"  # tables that an export leaves out if they would be empty
+_NOT_ALWAYS = "health", "links", "missing", "flags"  # tables that an export leaves out if they would be empty
 
 
 class Exported(NamedTuple):
@@ -63,6 +63,7 @@ class Exported(NamedTuple):
     undated: int  # in readings.csv alone, as neither their sensor nor their mote's clock gave a time
     times_in_doubt: int
     motes_with_health: int
+    sources: int  # of which missing.csv gives an account
     damage: list[str]
     removed: list[str]  # files of an earlier export that this one has no successor to
     flagged: list[str]  # in words; flags.csv has each
@@ -120,7 +121,8 @@ def write_exports(
         if reporting := len(archive.last_health()):
             write_health(archive, metadata, draft(folder / "health.csv"))
             write_links(archive, draft(folder / "links.csv"))
-            write_sources(accounts, metadata, draft(folder / "sources.csv"))
+        if has_accounts := bool(reporting) or any(one.proved or one.holes for one in accounts.values()):
+            write_missing(accounts, metadata, draft(folder / "missing.csv"))
         return Exported(
             readings=sum(archive.reading_counts().values()),
             motes=len(motes),
@@ -135,6 +137,7 @@ def write_exports(
             undated=left_out["undated"],
             times_in_doubt=archive.counts_in_doubt().total(),
             motes_with_health=reporting,
+            sources=len(accounts) * has_accounts,
             damage=archive.damage(),
             removed=_remove_stale(folder, written),
             flagged=list(name_flags(flags)),

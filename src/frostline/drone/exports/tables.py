@@ -51,17 +51,14 @@ def write_hours(archive: Archive, metadata: SurveyMetadata, path: Path) -> None:
     write_rows(path, ",".join([header, *HourDoubts._fields]), rows)
 
 
-def write_sources(accounts: Mapping[int, Account], metadata: SurveyMetadata, path: Path) -> None:
-    def row(mote: int, kind: str, from_s: float, until_s: float, readings: int | None = None) -> list[object]:
-        ends_s = from_s, until_s if until_s < inf else None
-        times = (None if at_s is None else iso(metadata.time_of(at_s)) for at_s in ends_s)
-        return [mote, kind, *map(in_hours, ends_s), *times, readings]
-
+def write_missing(accounts: Mapping[int, Account], metadata: SurveyMetadata, path: Path) -> None:
     rows = []
     for mote, account in accounts.items():
-        rows += [row(mote, "refused", *one) for one in account.refusals]
-        rows += [row(mote, "silent", *one) for one in account.silences_in_service]
-    write_rows(path, "mote,kind,from,until,from_time,until_time,readings", rows)
+        for kind, from_s, until_s, *readings in account.rows():
+            ends_s = from_s, until_s if until_s < inf else None
+            times = (None if at_s is None else iso(metadata.time_of(at_s)) for at_s in ends_s)
+            rows.append([mote, kind, *map(in_hours, ends_s), *times, *readings])
+    write_rows(path, "mote,kind,from,until,from_time,until_time,readings,first_number", rows)
 
 
 def write_health(archive: Archive, metadata: SurveyMetadata, path: Path) -> None:
