@@ -253,7 +253,7 @@ class SurveyData:
 
         Those go by the time at which the mote took a reading. A sensor with a clock may hand its rows over at
         any later time, so for it they count up to the last take-off, and from as much before the period as
-        the mote's stamps are seen to be behind its times. A gap hides nothing where the numbers leave no hole.
+        the mote's stamps are seen to be behind its times. Where its numbers leave no hole, no gap counts.
         """
         mote, hour_0 = series[0].reading.mote, self._metadata.start
         if mote in self._measurements.lacking:

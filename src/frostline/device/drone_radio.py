@@ -6,6 +6,9 @@ long the drone waits, and only as often as that request was sent.
 The drone repeats a request when the mote has been quiet for a while. Silence cannot tell a loss from a slow
 mote, but a reply that comes twice can: the request was repeated too soon. So can one that comes after its
 request was given up, as from a slow disk. Only those lengthen the wait, so a lossy link does not.
+
+Most silences are losses, though. So a first repeat comes after twice the time that replies have lately taken,
+and only further ones work up to the whole wait.
 """
 
 import heapq
@@ -26,6 +29,9 @@ from frostline.formats.visit import Exchange
 # These are real seconds, or a co-processor's.
 _QUIET_S_MIN = 0.1  # a mote reads and perhaps syncs its flash before it replies
 _QUIET_S_MAX = 2.0
+_HASTY_S_MIN = 0.005  # a full frame on the air
+_BURST_GAP_S = 0.015  # in which two frames of a reply may be lost
+_CALL_GAP_S = 0.03  # between two answers, with their back-offs
 _CALL_S = 0.25  # in which 50 answers have time on the air, with their back-offs
 _PROBE_S = 0.002  # on the air
 _PROBING_S = 0.4  # of waiting for the probes of those that answered one call, unless one try takes longer
@@ -34,6 +40,7 @@ _REMEMBERED_S = 30.0  # a request, in case its reply is late
 
 _QUIET_GROWTH = 1.5  # at each try that meets a duplicate
 _QUIET_KEPT = 0.97  # at any other
+_HASTY_KEPT = 0.9  # at each reply that is quicker
 _UNHEARD_AT_ONCE = 32
 _REQUESTS_REMEMBERED = 32  # of one mote
 _FRAMES_PER_TRY_MAX = 256  # so that a mote that never stops sending cannot keep the drone
@@ -57,6 +64,7 @@ class _Request:
     tries: int = 0
     sent_s: float = -inf  # at its last try
     is_overdue: bool = False  # that try brought nothing in time
+    silences: int = 0  # tries in a row that brought nothing
     copies: Counter[bytes] = field(default_factory=Counter)  # by frame of its reply
 
 
@@ -68,10 +76,12 @@ class DroneTraffic(ABC):
     """
 
     _outages_real_s_max = 3.0  # in all. The drone may be over a mote for no longer
+    _may_hurry = True  # or else every wait is the whole one
 
     def __init__(self, clock: SurveyClock) -> None:
         self.traffic: dict[int, Traffic] = defaultdict(Traffic)  # by mote
-        self.quiet_s = _QUIET_S_MIN
+        self.quiet_s = self._hasty_s = _QUIET_S_MIN
+        self._called_s = -inf
         self.trouble = ""  # why the radio was last down
         self.is_down = False  # for good
         self._must_land: Callable[[], bool] = lambda: False
@@ -123,8 +133,17 @@ class DroneTraffic(ABC):
         old_s = self._link_s() - _REMEMBERED_S
         for mote in [mote for mote, requests in self._requests.items() if requests[-1].sent_s < old_s]:
             del self._requests[mote]
+        # It may stop listening early, but must not call more often for that, since answers cost budget.
+        early_s = self._called_s + _CALL_S - self._link_s()
+        heard = set(self._listen(early_s) if early_s > 0 else ())
         self._use(lambda: self._send(pack_call(excused), BROADCAST))
-        return set(self._listen(max(_CALL_S, self.quiet_s)))
+        self._called_s = self._link_s()
+        until_s = latest_s = self._called_s + max(_CALL_S, self.quiet_s)
+        while received := self._hear(until_s):
+            heard.add(self._note_frame(*received))
+            if self._may_hurry:
+                until_s = min(self._link_s() + max(3 * self._hasty_s, _CALL_GAP_S), latest_s)
+        return heard
 
     def verify(
         self, probe_for: Callable[[int], Exchange], heard: Collection[int], unheard: Iterable[int]
@@ -137,9 +156,11 @@ class DroneTraffic(ABC):
         for asked_s, mote in heapq.nsmallest(_UNHEARD_AT_ONCE, turns):
             if asked_s <= due_s:
                 self._probe(mote, probe_for(mote))
-        for _ in range(max(round(_PROBING_S / self.quiet_s), 1)):
+        tries = max(round(_PROBING_S / self.quiet_s), 1)
+        for silences in range(tries):
+            wait_s = self._wait_s(silences) if silences + 1 < tries else self.quiet_s
             probes = {mote: self._probe(mote, probe_for(mote)) for mote in sorted({*heard} - self._verified)}
-            for _sender in self._listen(self.quiet_s) if probes.keys() - self._verified else ():
+            for _sender in self._listen(wait_s) if probes.keys() - self._verified else ():
                 if probes.keys() <= self._verified:
                     break
             for probe in probes.values():
@@ -156,12 +177,21 @@ class DroneTraffic(ABC):
         request = self._try(mote, frame)
         self._longer_s = min(self.quiet_s * _QUIET_GROWTH, _QUIET_S_MAX)
         self.quiet_s = max(self.quiet_s * _QUIET_KEPT, _QUIET_S_MIN)
-        heard_s, frames = request.sent_s, 0
-        while frames < _FRAMES_PER_TRY_MAX and (received := self._hear(heard_s + self.quiet_s)):
+        heard_s, frames, gap_s = request.sent_s, 0, 0.0
+        while frames < _FRAMES_PER_TRY_MAX and (
+            received := self._hear(heard_s + max(self._wait_s(request.silences), gap_s))
+        ):
             if self._take(*received) is request:
-                heard_s, frames = self._link_s(), frames + 1
+                if request.tries == 1 and not frames:  # or it may be the reply to an earlier try
+                    took_s = self._link_s() - heard_s
+                    self._hasty_s = max(2 * took_s, self._hasty_s * _HASTY_KEPT, _HASTY_S_MIN)
+                heard_s, frames, gap_s, request.silences = self._link_s(), frames + 1, _BURST_GAP_S, 0
                 yield received[1]
         request.is_overdue = not frames
+        request.silences += not frames
+
+    def _wait_s(self, silences: int) -> float:
+        return min(self._hasty_s * 2.0**silences, self.quiet_s) if self._may_hurry else self.quiet_s
 
     def _asked_s(self, mote: int) -> float:
         requests = self._requests.get(mote)
@@ -184,9 +214,12 @@ class DroneTraffic(ABC):
         """The sender of each frame."""
         until_s = self._link_s() + seconds
         while received := self._hear(until_s):
-            if self._take(*received):
-                self._verified.add(received[0])
-            yield received[0]
+            yield self._note_frame(*received)
+
+    def _note_frame(self, sender: int, frame: bytes) -> int:
+        if self._take(sender, frame):
+            self._verified.add(sender)
+        return sender
 
     def _take(self, sender: int, frame: bytes) -> _Request | None:
         """The request that it answers, if it is new. It may lengthen the wait, whatever the drone is at."""
@@ -201,6 +234,7 @@ class DroneTraffic(ABC):
         if request.copies[frame] == 1:
             return request
         self.quiet_s = max(self.quiet_s, self._longer_s)
+        self._hasty_s = min(2 * self._hasty_s, self.quiet_s)
         return None
 
     def _hear(self, until_s: float) -> tuple[int, bytes] | None:

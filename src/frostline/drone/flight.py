@@ -678,7 +678,8 @@ class Flight:
         if is_report_due:
             with suppress(Malformed):  # which says nothing of its codewords
                 yield from self._pull_health(client, opened_s)
-        yield from client.close()
+        if isinstance(decoder, IncrementalDecoder):  # an index of thin shares shows its own losses
+            yield from client.close()
         end = VisitEnd(
             opened_s, client.horizon_s, client.in_round_s, client.open_round, client.claimed_horizon_s
         )

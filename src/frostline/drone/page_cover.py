@@ -1,17 +1,20 @@
 """How far back a flight over thin shares covers, and where the next may begin to read (docs/store.md).
 
 The archive keeps each flight's frontier as a few pages, and their horizon is that flight's. So whatever voids
-or moves a flight's cover does the same to its frontier. Covers join only through frontiers.
+or moves a flight's cover does the same to its frontier.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
+from heapq import nlargest
 from math import inf
 from typing import NamedTuple
 
 from frostline.drone.archive import Archive
+from frostline.drone.coverage import date_of
 from frostline.drone.runs import Coverage, Frontier, MoteLog
 from frostline.drone.slow_clocks import SlowClocks
+from frostline.drone.verdicts import WITNESSES_OF_A_SEAL
 from frostline.formats import page_log
 from frostline.formats.reading import tick_of
 from frostline.formats.survey import HOUR_S, Survey
@@ -35,13 +38,33 @@ def coverages(
     return [Coverage(some, on_rosters_s, survey.stripe_quorum, now_s, frontiers) for some in stripes]
 
 
-def frontier_pages(stripes: Sequence[Coverage]) -> list[bytes]:
+def frontier_pages(coverage: Coverage) -> list[bytes]:
     """What the archive is to keep. A frontier holds for the pages of the chain before it too."""
-    pages = []
-    for coverage in stripes:
-        if frontier := coverage.frontier():
-            pages += coverage.chain[: coverage.chain.index(frontier.page) + 1][-_FRONTIER_PAGES:]
-    return pages
+    frontier = coverage.frontier()
+    return coverage.chain[: coverage.chain.index(frontier.page) + 1][-_FRONTIER_PAGES:] if frontier else []
+
+
+def assigned_after_s(page: bytes, logs: Mapping[int, MoteLog], visited_s: Mapping[int, float]) -> int:
+    """The latest of the motes' earlier visits that, by the word of two, came before the page was assigned.
+
+    A mote is in one round at a time. So that is so of the second page that it stores after a visit.
+    """
+    times_s = []
+    for mote in logs.keys() & visited_s.keys():
+        log, at_s = logs[mote], date_of(visited_s[mote])
+        series = next((series for series in log.series if page in series), [page])
+        dates_s = [log.dates_s.get(one, inf) for one in series[: series.index(page)]]
+        if any(at_s <= date_s < dates_s[-1] for date_s in dates_s):
+            times_s.append(at_s)
+    return min(nlargest(WITNESSES_OF_A_SEAL, times_s)) if len(times_s) >= WITNESSES_OF_A_SEAL else 0
+
+
+def needed_s(archive: Archive, flight: int) -> float:
+    """How far back a flight must cover to leave no new gap, and to confirm all that the last one did."""
+    chain = archive.chain()
+    earlier = zip(chain.covers[:flight], chain.backs_s, strict=False)
+    joins_s = [max(back_s, cover.until_s) for cover, back_s in earlier if back_s < inf]
+    return min([archive.needed_s(), *joins_s[-1:]])
 
 
 def undated_s(at_s: float, clocks: SlowClocks) -> float:
@@ -80,9 +103,10 @@ class Starts:
     So every share of every mote is offered to some flight, whether or not its page can seal.
     """
 
-    def __init__(self, survey: Survey, archive: Archive, flight: int, needed_s: float) -> None:
+    def __init__(self, survey: Survey, archive: Archive, flight: int) -> None:
         self._survey = survey
-        enough = [one for one in earlier_frontiers(archive, flight) if one.horizon_s <= needed_s]
+        enough_s = archive.needed_s()
+        enough = [one for one in earlier_frontiers(archive, flight) if one.horizon_s <= enough_s]
         self._pages = set(enough[-1].pages if enough else ())
         self._tick = min(map(page_log.tick_in, self._pages), default=0)
         self._whole = Counter[int]()  # by stripe

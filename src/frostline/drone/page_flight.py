@@ -16,7 +16,15 @@ from frostline.drone.coverage import Cover, date_of
 from frostline.drone.decode import Recovered
 from frostline.drone.incremental import HeardSoFar, VisitEnd
 from frostline.drone.next_flight import unfetched_since_s
-from frostline.drone.page_cover import Starts, coverages, earlier_frontiers, frontier_pages, undated_s
+from frostline.drone.page_cover import (
+    Starts,
+    assigned_after_s,
+    coverages,
+    earlier_frontiers,
+    frontier_pages,
+    needed_s,
+    undated_s,
+)
 from frostline.drone.page_haul import PageHaul
 from frostline.drone.page_index import Item, Sections, read_listings, read_records
 from frostline.drone.rosters import Rosters
@@ -43,7 +51,7 @@ class PageCollector:
         self.heard: dict[int, VisitEnd | None] = {}  # by mote that was asked for its index, as it ended
         self.reaching: set[int] = set()  # the motes that the rosters let count for all that is needed
         self.window_start_s = window_start_s(survey, at_s)
-        self.needed_s = archive.needed_s()  # how far back it should cover
+        self.needed_s = needed_s(archive, flight)
         self._survey = survey
         self._rosters = rosters
         self._archive = archive
@@ -52,7 +60,7 @@ class PageCollector:
         self._haul = PageHaul(survey, archive)
         self.suspects = self._haul.suspects
         self._sections = Sections(survey.flash_bytes, self._haul.is_finished)
-        self._starts = Starts(survey, archive, flight, self.needed_s)
+        self._starts = Starts(survey, archive, flight)
         self._indexes: dict[int, tuple[bytes, int, bool]] = {}  # by mote: items, when read, and if all
         self._logs: dict[int, MoteLog] = {}
         self._left: dict[int, set[bytes]] = {}  # by mote: short ids of sealed readings that were not fetched
@@ -199,7 +207,7 @@ class PageCollector:
         return is_sure
 
     def cover(self) -> Cover:
-        """It ends at hour 0 as far as later covers go, which join it only through its frontier."""
+        """Later covers join it through its frontier, or at a time that is surely before that."""
         ends = {mote: end for mote, end in self.heard.items() if end}
         frontiers = [
             Frontier(page, one.horizon_s)
@@ -208,8 +216,13 @@ class PageCollector:
         ]
         on_rosters_s = {mote: end.horizon_s for mote, end in ends.items()}
         self._stripes, since_s = self._judge(self._logs, on_rosters_s, frontiers)
-        self._frontier = frontier_pages(self._stripes) if since_s < inf else []
-        return Cover(self._at_s, since_s, date_of(self._at_s))
+        by_stripe = [frontier_pages(one) if since_s < inf else [] for one in self._stripes]
+        self._frontier = [page for pages in by_stripe for page in pages]
+        visited_s = self._starts.visited_s
+        until_s = min(
+            assigned_after_s(pages[-1], self._logs, visited_s) if pages else 0 for pages in by_stripe
+        )
+        return Cover(self._at_s, since_s, max(date_of(self._at_s) - until_s, 0))
 
     def _judge(
         self, logs: dict[int, MoteLog], on_rosters_s: dict[int, float], frontiers: Sequence[Frontier]

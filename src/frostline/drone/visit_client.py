@@ -529,6 +529,8 @@ class VisitClient:
                     fruitless = 0
                     if (reply := exchange.join(parts)) is not None:
                         return reply
+                    if visit.is_last_to_come(place, parts):  # so the others were lost
+                        break
 
 
 def _nonce_at(now_s: float) -> bytes:

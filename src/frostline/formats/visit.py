@@ -442,6 +442,12 @@ def parse_request_frame(own_key: bytes, challenge: bytes, frame: bytes) -> tuple
     return exchange, had, stamp
 
 
+def is_last_to_come(place: int, parts: Mapping[int, bytes]) -> bool:
+    """Whether the mote has no more to send after this fragment, since it sends those not had in order."""
+    last = max(parts)
+    return bool(parts[last][0] & _LAST) and all(later in parts for later in range(place, last))
+
+
 class Exchange:
     """One request and the fragments of its reply, under a key of their own."""
 

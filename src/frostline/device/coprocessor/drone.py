@@ -21,6 +21,7 @@ class CoprocessorDrone(DroneTraffic):
     """Between its calls it is the host's turn, so an emulated radio's time waits while the drone decodes."""
 
     _outages_real_s_max = DRONE_CALL_S + 2  # a reset costs the call that is under way
+    _may_hurry = False  # a repeat is a train of wake-up frames, which would drown a late reply
 
     def __init__(self, open_line: Callable[[], Line], system_clock: SurveyClock) -> None:
         super().__init__(system_clock)
