@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import partial
 from math import inf
+from typing import NamedTuple
 
 import msgspec
 
@@ -36,12 +37,20 @@ from frostline.formats.frames import RoundName
 from frostline.formats.page_log import BEFORE_BITS, FLAGGED, HEADS, READINGS
 from frostline.formats.reading import TICK_S, describe_reading, is_authentic, raw_of, source_of
 from frostline.formats.survey import HOUR_S, Survey
-from frostline.formats.visit import ArchivedNotice, LogRequest
+from frostline.formats.visit import IS_FIRST_BOOT, ArchivedNotice, LogRequest
 
 _JUDGED_AGAIN_AFTER = 1 / 16  # of the motes heard: so many more, since a judgement reads every index
 _ROUND_ENDS_WITHIN_S = 3 * HOUR_S  # a round that began longer before the take-off had sealed by then
 _OPENING_S_MAX = 20
 _SINCE_THE_NOTICE = 1  # any tick will do
+
+
+class _Read(NamedTuple):
+    """One mote's index."""
+
+    items: bytes
+    at_s: int
+    is_from_birth: bool  # it is all that the mote has written, and the mote has booted only once
 
 
 class PageCollector:
@@ -61,7 +70,7 @@ class PageCollector:
         self.suspects = self._haul.suspects
         self._sections = Sections(survey.flash_bytes, self._haul.is_finished)
         self._starts = Starts(survey, archive, flight)
-        self._indexes: dict[int, tuple[bytes, int, bool]] = {}  # by mote: items, when read, and if all
+        self._indexes: dict[int, _Read] = {}
         self._logs: dict[int, MoteLog] = {}
         self._left: dict[int, set[bytes]] = {}  # by mote: short ids of sealed readings that were not fetched
         self._judged_at = 0  # so many motes that reach
@@ -82,7 +91,10 @@ class PageCollector:
             pages = [page for series in log.series for page in series]
             if self._starts.is_far_enough(mote, tick, pages):
                 break
-        self._indexes[mote], self._logs[mote] = (index.items, read_s, not tick), log
+        is_from_birth = bool(client.freshness.marks & IS_FIRST_BOOT) and not (
+            tick or index.items[0] & BEFORE_BITS
+        )
+        self._indexes[mote], self._logs[mote] = _Read(index.items, read_s, is_from_birth), log
         wanted: list[list[int]] = []
         if index.listings:
             with archive.saving():
@@ -177,9 +189,7 @@ class PageCollector:
     def recall(self, heard: HeardSoFar) -> None:
         self.suspects |= heard.suspects
         self.heard |= heard.ends
-        self._indexes = msgspec.msgpack.decode(
-            zlib.decompress(heard.indexes), type=dict[int, tuple[bytes, int, bool]]
-        )
+        self._indexes = msgspec.msgpack.decode(zlib.decompress(heard.indexes), type=dict[int, _Read])
         with self._archive.saving():
             for mote, (items, read_s, _) in self._indexes.items():
                 self._logs[mote] = MoteLog.of(items, read_s)
@@ -227,7 +237,7 @@ class PageCollector:
     def _judge(
         self, logs: dict[int, MoteLog], on_rosters_s: dict[int, float], frontiers: Sequence[Frontier]
     ) -> tuple[list[Coverage], float]:
-        now_s = max((self._indexes[mote][1] for mote in on_rosters_s), default=0)
+        now_s = max((self._indexes[mote].at_s for mote in on_rosters_s), default=0)
         logs = {mote: logs[mote] for mote in on_rosters_s}
         stripes = coverages(self._survey, logs, on_rosters_s, now_s, frontiers)
         if not self._survey.is_quorum([mote for mote, since_s in on_rosters_s.items() if since_s < inf]):
@@ -241,7 +251,7 @@ class PageCollector:
         return {mote for mote, at_s in horizons_s.items() if undated_s(at_s, clocks) <= self.window_start_s}
 
     def claimed_since_s(self) -> float:
-        """How far back it has fetched all, if a stream that has lost nothing began with the survey.
+        """How far back it has fetched all, if a mote's first boot was the survey's.
 
         It may be that of a copy of a first image, so this bears only on the deadline.
         """
@@ -257,11 +267,13 @@ class PageCollector:
         return self._judge(logs, claimed_s, frontiers)[1]
 
     def _log_as_claimed(self, mote: int) -> MoteLog:
-        items, _, is_all = self._indexes[mote]
+        """Boards that were set up again, and are too few to seal, must not pass for the survey."""
         log = self._logs[mote]
-        if not is_all or items[0] & BEFORE_BITS:
+        if not self._indexes[mote].is_from_birth or len(log.runs) < 2:
             return log
-        _, first, *later = log.runs if len(log.runs) > 1 else [*log.runs] * 2  # a first boot opens the second
+        _, first, *later = log.runs  # the boot's first record opens the second
+        if not any(map(self._haul.has_sealed, first.pages)):
+            return log
         return replace(log, runs=[replace(first, since_s=0), *later])
 
     def frontier(self) -> list[RoundName]:

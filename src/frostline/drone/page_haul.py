@@ -122,6 +122,10 @@ class PageHaul:
             page.rebuilt & (page.marked_sealed | page.said_unsealed.twice)
         )
 
+    def has_sealed(self, name: bytes) -> bool:
+        page = self._pages.get(name)
+        return page is not None and bool(page.marked_sealed | page.said_sealed.twice)
+
     def note(self, mote: int, heads: Iterable[Item], now_s: float) -> None:
         """What a mote holds, and what it has heard of the outcomes."""
         held, sealed, outcomes = defaultdict[bytes, int](int), defaultdict[bytes, int](int), {}

@@ -259,6 +259,7 @@ IS_TWIN = 1  # it is sure that another device has its id, and so only relays
 HAS_LOST_NOTHING = 2  # it has never evicted a round, nor found damage
 IS_SET_IN_RAM = 4  # its flash has not taken the drone's setting of its clock
 HAS_REFUSED = 8  # it has something to say to a `RefusalsRequest`
+IS_FIRST_BOOT = 16  # of a first image. Only a mote with thin shares says so
 
 
 class FreshnessReport(NamedTuple):

@@ -101,6 +101,7 @@ class PageView(View):
             run_readings=run_readings,
             run_stamp_s=run_stamp_s,
             marks=IS_TWIN * state.is_disowned
+            + visit.IS_FIRST_BOOT * state.is_first_boot
             + HAS_REFUSED * bool(source.refusals)
             + IS_SET_IN_RAM * (state.saved_correction_s != state.clock.correction_s),
         )
