@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Iterable, Iterator
-from itertools import count, islice, repeat
+from itertools import count, islice, pairwise, repeat
 from types import SimpleNamespace
 
 import pytest
@@ -115,6 +115,34 @@ def test_a_mote_that_replied_after_it_was_given_up_is_waited_for_the_next_time()
     while link.replies:
         link.call(())
     assert link.is_answered(7, b"second")
+
+
+class QuickMote(SlowMote):
+    """It replies within 4 ms, unless the request is one of the `lost`."""
+
+    def __init__(self, lost: Iterable[int]) -> None:
+        super().__init__()
+        self.sent_s: list[float] = []
+        self._lost = set(lost)
+
+    def _send(self, payload: bytes, to: int) -> None:
+        if len(self.sent_s) not in self._lost:
+            self.replies.append((self.at_s + 0.004, payload))
+        self.sent_s.append(self.at_s)
+
+
+def test_a_lost_frame_costs_twice_what_replies_take_and_only_many_in_a_row_the_whole_wait() -> None:
+    link = QuickMote(lost=range(40, 46))
+    assert all(link.is_answered(7, b"request %d" % number) for number in range(41))
+    waits_s = [later_s - at_s for at_s, later_s in pairwise(link.sent_s[40:])]
+    assert waits_s == pytest.approx([0.008, 0.016, 0.032, 0.064, 0.1, 0.1])
+
+
+def test_a_call_ends_with_its_answers_but_the_next_comes_no_sooner_for_that() -> None:
+    link = QuickMote(lost=())
+    assert all(link.is_answered(7, b"request %d" % number) for number in range(40))
+    assert link.call(()) == {7} and link.now_s() - link.sent_s[-1] < 0.05
+    assert link.call(()) == {7} and link.sent_s[-1] - link.sent_s[-2] == pytest.approx(0.25)
 
 
 def test_silence_alone_does_not_lengthen_the_wait() -> None:

@@ -9,6 +9,7 @@ from copy import copy
 import msgspec
 import pytest
 
+from benchmarks import thin_flight
 from frostline.drone.archive import open_archive
 from frostline.drone.encounters import Encounters
 from frostline.drone.flight import Flight, PausedFlight
@@ -228,6 +229,17 @@ def test_a_mote_that_missed_the_frontier_still_counts_in_a_bare_quorum(tmp_path)
     assert as_of(tmp_path) == dict.fromkeys(range(31), 30.5)
 
 
+def test_motes_that_rejoined_the_roster_before_the_frontier_carry_the_verdicts_on(tmp_path):
+    """Motes 0 to 3 are written off at hour 3, and are back on the roster since hour 6."""
+    run = play(tmp_path, 0, window_hours=8)
+    fly_at(run, 3, tmp_path, range(4, 15), roll_call=True)
+    for hour in 6, 15:
+        fly_at(run, hour, tmp_path, roll_call=True)
+    assert run.drone.rosters.off_until_s[0] == 6 * HOUR_S
+    fly_at(run, 16.5, tmp_path, range(6))
+    assert as_of(tmp_path) == dict.fromkeys(range(17), 16.5)
+
+
 def test_the_visits_and_the_frontier_of_a_clock_that_proved_slow_date_nothing(tmp_path):
     run = play(tmp_path, 0, fault=[restart(4.3)])
     fly_at(run, 6.5, tmp_path)
@@ -340,6 +352,13 @@ def test_no_history_makes_a_verdict_false_or_takes_one_back(tmp_path, seed):
         assert lasting <= complete.keys() | lacking
         lasting = {hour for hour, at in complete.items() if at >= hour + 4}
     assert lasting
+
+
+def test_waits_are_under_a_third_of_a_lossy_flight():
+    """A tenth of the basin, over the drone's own radio code. The benchmark checks every reading."""
+    link = thin_flight.fly(thin_flight.Basin(300, 80, 40), 0.1, is_real=True)
+    waited_s = sum(seconds for what, seconds in link.spent_s.items() if what.startswith("wait"))
+    assert waited_s < link.at_s / 3
 
 
 def test_check_judges_the_archive_of_a_run_with_faults(tmp_path):

@@ -381,12 +381,12 @@ class Flight:
         self._is_dated &= not self.has_two_clocks
         is_upheld = self._is_dated and self._uphold()
         self._revise_horizons()
-        decoder, certain_s = self.decoder, inf
+        decoder = self.decoder
+        certain_s = decoder.certain_since_s(self._survey)
         if isinstance(decoder, PageCollector):
             cover = decoder.cover() if is_upheld else Cover(self.at_s)
             self._note_current(decoder.current())
         else:
-            certain_s = decoder.certain_since_s(self._survey)
             self._hear_witnesses(decoder)
             cover = decoder.cover(self._context.take_off.named_s)
         missing = decoder.missing(cover)

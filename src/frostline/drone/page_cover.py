@@ -38,6 +38,22 @@ def coverages(
     return [Coverage(some, on_rosters_s, survey.stripe_quorum, now_s, frontiers) for some in stripes]
 
 
+def certain_since_s(
+    survey: Survey, logs: Mapping[int, MoteLog], on_rosters_s: Mapping[int, float], now_s: float
+) -> float:
+    """The horizon of all motes but half a quorum, one of which has whatever sealed under any roster.
+
+    No frontier helps it, since a frontier rests on the rosters.
+    """
+    horizons_s = []
+    for stripe, size in Counter(map(survey.stripe_of, range(survey.motes))).items():
+        some = {mote: logs[mote] for mote in on_rosters_s if survey.stripe_of(mote) == stripe}
+        if len(some) < (enough := size - survey.stripe_quorum // 2):
+            return inf
+        horizons_s.append(Coverage(some, on_rosters_s, enough, now_s).horizon_s)
+    return max(horizons_s)
+
+
 def frontier_pages(coverage: Coverage) -> list[bytes]:
     """What the archive is to keep. A frontier holds for the pages of the chain before it too."""
     frontier = coverage.frontier()

@@ -20,6 +20,7 @@ from frostline.drone.next_flight import unfetched_since_s
 from frostline.drone.page_cover import (
     Starts,
     assigned_after_s,
+    certain_since_s,
     coverages,
     earlier_frontiers,
     frontier_pages,
@@ -243,6 +244,14 @@ class PageCollector:
         if not self._survey.is_quorum([mote for mote, since_s in on_rosters_s.items() if since_s < inf]):
             return stripes, inf
         return stripes, undated_s(max(one.horizon_s for one in stripes), self._rosters.slow_clocks)
+
+    def certain_since_s(self, survey: Survey) -> float:
+        """How far back it covers whatever rosters there were. `survey` has the ids that it has learnt of."""
+        if any(self._haul.short_batches()):
+            return inf
+        on_rosters_s = {mote: end.horizon_s for mote, end in self.heard.items() if end}
+        now_s = max((self._indexes[mote].at_s for mote in on_rosters_s), default=0)
+        return undated_s(certain_since_s(survey, self._logs, on_rosters_s, now_s), self._rosters.slow_clocks)
 
     def current(self) -> set[int]:
         """As of `cover`: the motes that count for all of the window that earlier flights have not fetched."""
