@@ -181,7 +181,9 @@ class VirtualRadio(DroneTraffic):
 
 def _kind_of(request: visit.Request) -> str:
     if isinstance(request, visit.LogRequest):
-        return ("shares", "heads", "outline", "own readings", "own index")[3 * request.stream + request.form]
+        return ("shares", "heads", "outline", "rows", "own readings", "own index")[
+            4 * request.stream + request.form
+        ]
     return "probes" if isinstance(request, visit.OpenRequest) and request.is_probe else "other"
 
 

@@ -182,6 +182,9 @@ class SurveyData:
         flags = [{flag.flag for flag in one.flags} for one in self._measurements.found]
         profiles = profiles.assign(is_plain=np.array([not its for its in flags], bool))
         if every:  # such a profile is of no period
+            profiles = profiles.assign(
+                is_proved=np.fromiter(map(self._is_proved, self._measurements.found), bool)
+            )
             is_kept = np.array(["impossible_time" not in its for its in flags], bool)
             profiles, values_c = profiles[is_kept], values_c[is_kept]
         times = profiles.index.tz_localize(None)  # NetCDF has no zones
@@ -206,6 +209,7 @@ class SurveyData:
         counts = by_cell.count().reindex(cells, fill_value=0).to_numpy(np.int32).reshape(shape)
         is_sure = profiles["verdict"] == "complete"
         if every:
+            is_sure |= profiles["is_proved"]
             is_sure &= profiles["is_plain"] & ~np.isnan(values_c).all(axis=1)
         complete = is_sure.groupby(keys).all().reindex(cells, fill_value=False)
         complete = complete.to_numpy(bool, copy=True).reshape(shape[:2])
@@ -244,6 +248,12 @@ class SurveyData:
                 **{key: ("mote", places[key].to_numpy(float)) for key in _OF_A_MOTE[1:]},
             },
             {"survey": self.name, "time_zone": "UTC", "gaps": self._gaps},
+        )
+
+    def _is_proved(self, measurement: Measurement) -> bool:
+        account = self._accounts[measurement.reading.mote]
+        return all(
+            account.is_proved(one.at_s, one.at_s) for one in (measurement.reading, *measurement.merged)
         )
 
     def _lack_nothing(

@@ -281,7 +281,7 @@ def _key_of(page: bytes) -> BatchName:
 
 
 def _form_of(head: bytes) -> bytes:
-    return page_log.without_row(head)[NAMED_BYTES:]
+    return page_log.with_row(head, b"")[NAMED_BYTES:]
 
 
 def _recovered(readings: Iterable[bytes], name: BatchName, is_sealed: bool) -> list[Recovered]:

@@ -5,18 +5,30 @@ Every dialogue raises `Malformed` at nonsense, and `VisitFailed` if the stream c
 
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from itertools import islice
 from typing import NamedTuple
 
 from frostline.drone.visit_client import Dialogue, VisitClient, VisitFailed
 from frostline.errors import Malformed
 from frostline.formats import page_log
-from frostline.formats.page_log import BEFORE_BITS, FLAGGED, HEADS, KIND_BITS, OUTLINE, PAGES, SECTION, WHOLE
+from frostline.formats.page_log import (
+    BEFORE_BITS,
+    FLAGGED,
+    HEADS,
+    KIND_BITS,
+    OUTLINE,
+    PAGES,
+    ROWS,
+    SECTION,
+    WHOLE,
+)
 from frostline.formats.visit import POSITION_BYTES, LogRequest
 from frostline.mote.store.stream import LOSS
 
 _REPLY_STANDS_FOR_BYTES_MIN = 2_048  # of flash, so that a captured mote cannot keep the drone for ever
 
 Item = tuple[bytes, int]  # a record or its head, and the marks
+_Span = tuple[int, int, int]  # of an outline: its first item, the one after its last, and a form
 
 
 class Listing(NamedTuple):
@@ -131,16 +143,15 @@ class Sections:
         outline = yield from read_stream(client, LogRequest(PAGES, 0, OUTLINE, since_tick), self._flash_bytes)
         parts = [self._heads_if_finished(*item) for item in outline]
         listings = []
-        for first, stop in _spans_to_list(outline, parts):
+        for first, stop, form in self._spans_to_list(outline, parts):
             sections = [page_log.parse_section(record) for record, _ in outline[first:stop]]
-            listing = Listing(LogRequest(PAGES, sections[0][0], HEADS), [])
+            origin, given = LogRequest(PAGES, sections[0][0], form), list[Item]()
             places = range(sum(entries for _, entries, _ in sections))
-            yield from read_picked(client, listing.origin, places, partial(_extend, listing.heads))
-            listings.append(listing)
-            start = 0
+            yield from read_picked(client, origin, places, partial(_extend, given))
+            left = iter(given)
             for at, (_, entries, digest) in enumerate(sections, first):
-                parts[at] = listing.heads[start : (start := start + entries)]
-                self._learn(parts[at], digest)
+                parts[at] = self._heads_of(list(islice(left, entries)), form, digest)
+            listings.append(Listing(origin, [item for part in parts[first:stop] for item in part]))
         # Only the outline has seen what stands before a section.
         items = [
             item
@@ -156,9 +167,28 @@ class Sections:
         known = self._known.get(page_log.parse_section(record)[2])
         return known.heads if known and all(map(self._is_finished, known.pages)) else []
 
-    def _learn(self, heads: list[Item], digest: bytes) -> None:
+    def _spans_to_list(self, outline: Sequence[Item], parts: Sequence[list[Item]]) -> list[_Span]:
+        """Of the sections that have no heads yet, as many together as one request can pick."""
+        spans: list[_Span] = []
+        total = 0
+        for at, (record, _) in enumerate(outline):
+            if not parts[at]:
+                _, entries, digest = page_log.parse_section(record)
+                form = ROWS if digest in self._known else HEADS
+                if spans and spans[-1][1:] == (at, form) and total + entries <= page_log.ENTRIES_MAX:
+                    spans[-1], total = (spans[-1][0], at + 1, form), total + entries
+                else:
+                    spans.append((at, at + 1, form))
+                    total = entries
+        return spans
+
+    def _heads_of(self, heads: list[Item], form: int, digest: bytes) -> list[Item]:
+        """From what the mote gave of the section with that digest."""
         if not all(head for head, _ in heads) or any(marks & BEFORE_BITS for _, marks in heads[1:]):
             raise VisitFailed
+        if form == ROWS:
+            pairs = zip(self._known[digest].heads, heads, strict=False)
+            heads = [(page_log.with_row(head, row), marks) for (head, _), (row, marks) in pairs]
         section = page_log.Section(0, 0)
         for item in heads:
             section.add(*item)
@@ -167,6 +197,7 @@ class Sections:
         if digest not in self._known:
             pages = {page_log.name_in(head) for head, _ in heads}
             self._known[digest] = _Known([(head, marks & ~FLAGGED) for head, marks in heads], pages)
+        return heads
 
 
 def _extend(heads: list[Item], _places: Sequence[int], items: list[Item]) -> None:
@@ -175,18 +206,3 @@ def _extend(heads: list[Item], _places: Sequence[int], items: list[Item]) -> Non
 
 def _is_section(record: bytes) -> bool:
     return bool(record) and record[0] & KIND_BITS == SECTION
-
-
-def _spans_to_list(outline: Sequence[Item], parts: Sequence[list[Item]]) -> list[tuple[int, int]]:
-    """Of the sections that have no heads yet, as many together as one request can pick."""
-    spans: list[tuple[int, int]] = []
-    total = 0
-    for at, (record, _) in enumerate(outline):
-        if not parts[at]:
-            entries = page_log.parse_section(record)[1]
-            if spans and spans[-1][1] == at and total + entries <= page_log.ENTRIES_MAX:
-                spans[-1], total = (spans[-1][0], at + 1), total + entries
-            else:
-                spans.append((at, at + 1))
-                total = entries
-    return spans

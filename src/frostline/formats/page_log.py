@@ -11,8 +11,9 @@ An item is a byte of marks, a length, and the record. The drone may ask for less
 
     heads      a share has the length of its sums in place of those, and a reading only its MAC and some time
     outline    each *section* of shares and outcomes is its position, its length and a digest of its heads
+    rows       a share's row, and a byte for any other record
 
-Most motes have the same sections, so the drone seldom needs their heads.
+Most motes have the same sections, so the drone seldom needs their heads, and rows only while it lacks rank.
 """
 
 from collections.abc import Iterator
@@ -41,7 +42,7 @@ _OUTCOME_BYTES = 16
 PAGES = 0
 READINGS = 1
 
-WHOLE, HEADS, OUTLINE = range(3)
+WHOLE, HEADS, OUTLINE, ROWS = range(4)
 ENTRIES_MAX = 512  # that one reply stands for, so that a bitmap of them fits a request
 SECTION_ENTRIES_MAX = 64
 _SECTION_PAGES = 16  # on average. Names decide where one ends, so a page that a mote lacks changes no other
@@ -123,12 +124,19 @@ def blank_share(head: bytes) -> bytes:
     return head[NAMED_BYTES + 1 :] + bytes(sum(head[NAMED_BYTES : NAMED_BYTES + 1]))
 
 
-def without_row(head: bytes) -> bytes:
-    """What is alike on all motes that stored the whole page."""
-    if head[0] & KIND_BITS != SHARE:
+def row_in(record: bytes) -> bytes:
+    if not record or record[0] & KIND_BITS != SHARE:
+        return record[:1]
+    start, end = row_place(record[NAMED_BYTES:])
+    return record[NAMED_BYTES + start : NAMED_BYTES + end] or record[:1]
+
+
+def with_row(head: bytes, row: bytes) -> bytes:
+    """With none, it is what is alike on all motes that stored the whole page."""
+    if head[0] & KIND_BITS != SHARE or len(head) <= NAMED_BYTES + 1:
         return head
     start, end = row_place(head[NAMED_BYTES + 1 :])
-    return head[: NAMED_BYTES + 1 + start] + head[NAMED_BYTES + 1 + end :]
+    return head[: NAMED_BYTES + 1 + start] + row + head[NAMED_BYTES + 1 + end :]
 
 
 def short_id_in(cut: bytes) -> bytes:
@@ -147,7 +155,7 @@ class Section:
         self._digest = blake2s(b"", person=b"section")
 
     def add(self, head: bytes, marks: int) -> None:
-        self._digest.update(pack_item(without_row(head), marks & UNSURE))
+        self._digest.update(pack_item(with_row(head, b""), marks & UNSURE))
         self.entries += 1
         ends_page = head[0] & CLOSES_SHARE and sum(head[NAMED_BYTES - 1 : NAMED_BYTES]) % _SECTION_PAGES == 0
         self.is_full = bool(ends_page) or self.entries == SECTION_ENTRIES_MAX

@@ -170,7 +170,7 @@ class LogRequest(NamedTuple):
 
     stream: int
     start: int
-    form: int = 0  # of the items: `WHOLE`, `HEADS` or `OUTLINE`
+    form: int = 0  # of the items: `WHOLE`, `HEADS`, `OUTLINE` or `ROWS`
     since_tick: int = 0
     picked: bytes = b""  # if not empty, a bitmap of the entries that are wanted, lowest bit first
 

@@ -14,7 +14,7 @@ from frostline.formats import page_log, visit
 from frostline.formats.answer import SourceReading
 from frostline.formats.frames import RosterPart, RoundName
 from frostline.formats.limits import BLOCK_BYTES
-from frostline.formats.page_log import BEFORE_BITS, KIND_BITS, OPENS_SHARE, OUTLINE, WHOLE
+from frostline.formats.page_log import BEFORE_BITS, HEADS, KIND_BITS, OPENS_SHARE, OUTLINE, ROWS, WHOLE
 from frostline.formats.visit import (
     HAS_REFUSED,
     IS_SET_IN_RAM,
@@ -38,6 +38,16 @@ from frostline.mote.time.clock import LAST_S
 from frostline.mote.visit import NO_TIME_S, StoreView, View, VisitServer
 from frostline.thin.source import Source
 from frostline.thin.state import State
+
+# What is given of each record, by stream and form.
+_PARTS: dict[tuple[int, int], Callable[[bytes], bytes]] = {
+    (page_log.PAGES, WHOLE): bytes,
+    (page_log.PAGES, HEADS): page_log.head_of,
+    (page_log.PAGES, OUTLINE): page_log.head_of,
+    (page_log.PAGES, ROWS): page_log.row_in,
+    (page_log.READINGS, WHOLE): bytes,
+    (page_log.READINGS, HEADS): page_log.short_id_in,
+}
 
 
 class LogView(StoreView, Protocol):
@@ -180,7 +190,7 @@ class PageServer(VisitServer):
 
     def _reply(self, request: visit.Request) -> Iterator[bytes]:
         if isinstance(request, visit.LogRequest):
-            if request.stream > page_log.READINGS or request.form > OUTLINE - request.stream:
+            if (request.stream, request.form) not in _PARTS:
                 raise Malformed("there is no such stream, or it has no such form")
             return visit.pack_data(self._page(request))
         if isinstance(request, visit.ArchivedNotice):
@@ -194,8 +204,7 @@ class PageServer(VisitServer):
             stream, self._log.start_since(stream, since_tick) if since_tick else start
         )
         entries = _picked(entries, picked) if picked else islice(entries, page_log.ENTRIES_MAX)
-        if form != WHOLE:
-            entries = _cut(entries, page_log.head_of if stream == page_log.PAGES else page_log.short_id_in)
+        entries = _cut(entries, _PARTS[stream, form])
         size = position = 0
         for one in _outline(entries) if form == OUTLINE else entries:
             item = page_log.pack_item(one.record, one.marks)
