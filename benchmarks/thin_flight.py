@@ -1,8 +1,8 @@
 """How long a real flight over thin shares takes, with all its waits: python -m benchmarks.thin_flight HOURS
 
-The drone's code is the real one, and so is each mote's server. Their stores are filled at a desk. The radio is
-a virtual one of 250 kbit/s that loses frames at random, with no back-off and no collisions. The pilot hovers
-over the next ten motes, in the order of their rows, which gives rank as late as any route does.
+The drone's code is the real one, and so is each mote's server. Their stores are filled at a desk. The radio
+is a virtual one of 250 kbit/s that loses frames at random, with no back-off and no collisions. The pilot
+hovers over the next ten motes, in the order of their rows, which gives rank as late as any route does.
 """
 
 import argparse
