@@ -372,7 +372,8 @@ def test_check_judges_the_archive_of_a_run_with_faults(tmp_path):
     play(tmp_path, 0, hours=20, fault=faults, flight=flights).run()
     report = frostline("check", tmp_path / "run", "--json").stdout
     (finding,) = (one for one in msgspec.json.decode(report)["promises"] if one["promise"] == "A")
-    assert (finding["breaches"], finding["figures"]["complete_hours"]) == ([], 7 + 6)  # hours 0 to 6, and 15 to 20
+    assert finding["breaches"] == []
+    assert finding["figures"]["complete_hours"] == 7 + 6  # hours 0 to 6, and 15 to 20
 
 
 def test_a_late_flight_takes_from_their_sources_the_sealed_readings_that_no_page_gives(tmp_path):

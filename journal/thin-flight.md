@@ -1,0 +1,46 @@
+# A flight over thin shares
+
+## The problem
+Motes with thin shares could be dumped, but not flown into an archive. A dump of a month is 150 KB from each of 3,000 motes, which is over five hours on the air.
+The shares that decode it are 333 a page, or about 2,100 s with a tenth of the frames lost. The targets were 450 s for 48 hours and 3,600 s for a month, so all else had to fit in 0.1 s and 0.5 s a mote.
+
+## What each change gains
+`python -m benchmarks.thin_flight 48`, one run each, since the benchmark is seeded. Each row has the changes above it. Release 0.3.0 was reported at 5,490 s on a simulated basin under the same radio model, and was not measured again.
+
+| | seconds | on the air | waiting |
+| --- | --: | --: | --: |
+| an outline, heads, and only the shares that add rank | 1,556 | 362 | 1,194 |
+| repeat at once when a reply's last fragment shows others lost; no closing request | 1,295 | 354 | 939 |
+| wait twice what replies take, and end a call with its answers | 480 | 356 | 123 |
+| rows in place of heads, for a section that another mote has listed | 444 | 329 | 115 |
+
+The last took a month from 3,999 s to MONTH s. The benchmark's route meets motes row by row, so rank comes only after 890 of them.
+
+Options that were only weighed:
+
+- **Heads from every mote.** At 16 bytes a page they cost 523 s for the 890 motes that gave them, and so 1,760 s for all. An outline costs 130 s.
+- **One digest of the whole index.** A mote that missed one round would give all its heads. Sections end at pages that their names pick, so it gives one section's.
+- **Skipping sealed readings that pages will probably give.** That would save 585 s of a month. But a real flight cannot go back, and may be cut short of rank. Only the testbed's flight over a finished run leaves them, and goes back for those that no page gave.
+
+## Where to begin reading
+The frontier alone is not enough. It speaks of sealed pages, so a page that a cut-off group stored before it would never be seen. Reading from the mote's own last whole visit too gives one rule: every share is offered to some flight.
+
+A mote that missed the frontier's pages has its last vote before them. That page is in the chain only if two motes show what followed it. So the first three motes give their whole outlines.
+
+The mote remembers one position for its readings, and cannot know whose archive told it. A token for the archive would need a register. The time of its last visit does as well: if that was a whole visit for this archive, the position is this archive's.
+
+## The frontier in the archive
+A frontier is a few pages, in the table that held open rounds, so no archive needs a migration. Its own horizon is not stored. The flight's is used, which is never earlier.
+So a roster that opens again, a lost date and damage each void a frontier by the code that voids a cover.
+
+A horizon is picked from dates by their order. So to withdraw a slow clock's dates it is enough to move the result to the end of that clock's spell, and no visit need be found again.
+
+## What went wrong
+- **Heads were cut in place.** A stream checks a block's link against the last entry that it gave, so every new block looked like a loss, and no hour was confirmed once a mote had 4 KB of pages. The first tests had one block.
+- **Covers joined only by frontiers.** Aimed torture seed 4 then failed: a mote that had rejoined the roster at hour 10 held a quorum's horizon there, though the frontier was of hour 20. Rosters are dated by time and pages by order.
+  The second page that a mote stores after a visit was assigned after that visit, which gives a frontier a time at which later covers can join. This rule is argued, and is not in the Spin model.
+- **A blank stream passed for the survey's beginning,** so three wiped motes put a first flight's deadline off. Now only a mote in its first boot, which holds a sealed page, can.
+
+## Numbers
+A hole between two numbers of a boot is exact. Numbers over 65,536 apart are taken for two boots, which makes a longer hole a silence and never a wrong count.
+Silences are still those of the health reports, less what the numbers prove. A hole does not shorten one, since the hole before a boot's first known reading says nothing of the boot before.
