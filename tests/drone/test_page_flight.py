@@ -14,7 +14,9 @@ from frostline.drone.archive import open_archive
 from frostline.drone.encounters import Encounters
 from frostline.drone.flight import Flight, PausedFlight
 from frostline.drone.next_flight import next_flight
+from frostline.drone.page_index import Sections
 from frostline.drone.slow_clocks import SlowClocks, Spell
+from frostline.drone.visit_client import VisitFailed
 from frostline.formats import page_log
 from frostline.formats.limits import HOUR_S
 from frostline.formats.share import parse_share
@@ -152,6 +154,30 @@ def test_a_flight_cut_off_at_any_request_loses_nothing(camp, tmp_path, cut):
     resumed = fly(real(camp), tmp_path, range(64), loss=0)
     assert (ids(resumed), ids(resumed, "sealed")) == (ids(whole), ids(whole, "sealed"))
     assert resumed.verdicts == {"complete"}
+
+
+def test_an_index_that_broke_off_does_not_make_its_pages_pass_for_finished(tmp_path, monkeypatch):
+    """The archive has pages of unknown outcome. The first mote falls silent once it has listed them."""
+    run, entries = play(tmp_path, 2.9, CAMP), PageView.entries
+
+    def without_flags(view, stream, start):
+        for one in entries(view, stream, start):
+            one.is_flagged = False
+            yield one
+
+    with monkeypatch.context() as patch:
+        patch.setattr(PageView, "entries", without_flags)
+        assert not ids(fly(real(run), tmp_path, range(40, 60)), "sealed")
+    read_index = Sections.read_index
+
+    def breaking_off(sections, client, tick):
+        index = yield from read_index(sections, client, tick)
+        if client.mote == 0:
+            raise VisitFailed
+        return index
+
+    monkeypatch.setattr(Sections, "read_index", breaking_off)
+    assert ids(fly(real(run), tmp_path, range(30)), "sealed") == sealed(run)
 
 
 def test_a_mote_is_told_only_of_readings_that_are_on_the_archives_disk(tmp_path):

@@ -102,6 +102,7 @@ class PageCollector:
                 haul.note(mote, (head for one in index.listings for head in one.heads), read_s)
                 for _, heads in index.listings:
                     wanted.append([place for place, (head, _) in enumerate(heads) if haul.wants(mote, head)])
+        self._sections.remember(index)
         for listing, places in zip(index.listings, wanted, strict=True):
             yield from read_records(client, listing, places, partial(self._take_shares, mote))
         return len(pages), sum(map(len, wanted))
@@ -138,8 +139,8 @@ class PageCollector:
     def _sent_its_last_notice(self, client: VisitClient) -> bool:
         """Whether its last visit was a whole one for this archive. Pages tell what has sealed since."""
         visited_s = self._starts.visited_s.get(client.mote, -inf)
-        is_recent = visited_s >= self._at_s - self._survey.window_s and client.report.has_health
-        return bool(is_recent) and 0 <= date_of(visited_s) - client.freshness.visited_s <= _OPENING_S_MAX
+        is_recent = visited_s >= self._at_s - self._survey.window_s and client.was_told_time
+        return is_recent and 0 <= date_of(visited_s) - client.freshness.visited_s <= _OPENING_S_MAX
 
     def _own_in_archive(self, mote: int) -> dict[bytes, bool]:
         """By short id: whether it is known to have sealed."""

@@ -19,7 +19,6 @@ from frostline.drone.pages import PageDecoder
 from frostline.errors import Malformed
 from frostline.formats import page_log
 from frostline.formats.batch import BatchName
-from frostline.formats.frames import batches_in
 from frostline.formats.page_log import CANNOT_SEAL, FLAGGED, KIND_BITS, NAMED_BYTES, OUTCOME, SHARE, UNSURE
 from frostline.formats.reading import describe_reading
 from frostline.formats.share import parse_share
@@ -133,7 +132,7 @@ class PageHaul:
             if head := head_in(raw):
                 page = self._page(head.page)
                 if new := head.held & ~page.held:
-                    page.ages = dict.fromkeys(batches_in(new), head.max_age_hours) | page.ages
+                    page.ages = dict.fromkeys(_numbers_in(new), head.max_age_hours) | page.ages
                     page.held, page.unknowns = page.held | new, head.unknowns
                 if not marks & UNSURE:
                     held[head.page] |= head.held
@@ -194,7 +193,7 @@ class PageHaul:
         for page in self._open.values():
             if page.short and (decoder := page.decoder):
                 batches = decoder.batches()
-                for number in batches_in(page.short):
+                for number in _numbers_in(page.short):
                     batch = batches.get(number)
                     rank = decoder.missing_rank(number) if batch else page.unknowns
                     sealed_by_s = page.sealed_by_s if page.said_sealed.twice >> number & 1 else inf
@@ -212,7 +211,7 @@ class PageHaul:
         """By hour: the rank in hand and the rank in all, of the known pages that may hold its readings."""
         needed, missing = Counter[int](), Counter[int]()
         for page in self._pages.values():
-            number = max(batches_in(page.held & ~page.rebuilt) or page.ages, default=None)
+            number = max(_numbers_in(page.held & ~page.rebuilt) or page.ages, default=None)
             for hour in () if number is None else page.name_of(number).hours():
                 needed[hour] += page.unknowns or 1
                 missing[hour] += page.decoder.missing_rank(number or 0) if page.decoder else 0
@@ -234,7 +233,7 @@ class PageHaul:
         page.given.add((mote, raw[NAMED_BYTES:]))
         page.forms.add(_form_of(raw))
         if new := page.decoder.add(mote, share) & ~page.held:
-            page.ages = dict.fromkeys(batches_in(new), parse_share(share).max_age_hours) | page.ages
+            page.ages = dict.fromkeys(_numbers_in(new), parse_share(share).max_age_hours) | page.ages
             page.held |= new
 
     def _solve(self, page: _Page, at_any_cost: bool = False) -> None:
@@ -268,12 +267,17 @@ class PageHaul:
     def _mark(self, page: _Page) -> None:
         """Tell the archive what has sealed, so that no later flight is complete without it."""
         sealed = page.said_sealed.twice
-        for number in batches_in(sealed & page.rebuilt & ~page.marked_sealed):
+        for number in _numbers_in(sealed & page.rebuilt & ~page.marked_sealed):
             self._archive.seal_batch(page.name_of(number))
             page.marked_sealed |= 1 << number
-        for number in batches_in(sealed & ~page.decoded & ~page.awaited):
+        for number in _numbers_in(sealed & ~page.decoded & ~page.awaited):
             self._archive.note_lacking(page.name_of(number))
             page.awaited |= 1 << number
+
+
+def _numbers_in(batches: int) -> list[int]:
+    """A page may have more batches than a round's frames can name."""
+    return [number for number in range(batches.bit_length()) if batches >> number & 1]
 
 
 def _key_of(page: bytes) -> BatchName:

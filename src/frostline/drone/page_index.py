@@ -23,6 +23,7 @@ from frostline.formats.page_log import (
     WHOLE,
 )
 from frostline.formats.visit import POSITION_BYTES, LogRequest
+from frostline.mote.store.entry import OVERHEAD_BYTES
 from frostline.mote.store.stream import LOSS
 
 _REPLY_STANDS_FOR_BYTES_MIN = 2_048  # of flash, so that a captured mote cannot keep the drone for ever
@@ -43,6 +44,7 @@ class Index(NamedTuple):
 
     items: bytes  # heads. Those that are in no listing may have another mote's rows, and have no flags
     listings: list[Listing]
+    sections: dict[bytes, list[Item]]  # by digest: the heads of those in the listings
 
 
 def pack_items(items: Iterable[Item]) -> bytes:
@@ -141,8 +143,11 @@ class Sections:
 
     def read_index(self, client: VisitClient, since_tick: int) -> Dialogue[Index]:
         outline = yield from read_stream(client, LogRequest(PAGES, 0, OUTLINE, since_tick), self._flash_bytes)
+        counts = (page_log.parse_section(record)[1] for record, _ in outline if _is_section(record))
+        if sum(counts) > self._flash_bytes // OVERHEAD_BYTES:
+            raise Malformed("an outline has more entries than a flash")
         parts = [self._heads_if_finished(*item) for item in outline]
-        listings = []
+        listings, listed = [], {}
         for first, stop, form in self._spans_to_list(outline, parts):
             sections = [page_log.parse_section(record) for record, _ in outline[first:stop]]
             origin, given = LogRequest(PAGES, sections[0][0], form), list[Item]()
@@ -150,7 +155,7 @@ class Sections:
             yield from read_picked(client, origin, places, partial(_extend, given))
             left = iter(given)
             for at, (_, entries, digest) in enumerate(sections, first):
-                parts[at] = self._heads_of(list(islice(left, entries)), form, digest)
+                parts[at] = listed[digest] = self._heads_of(list(islice(left, entries)), form, digest)
             listings.append(Listing(origin, [item for part in parts[first:stop] for item in part]))
         # Only the outline has seen what stands before a section.
         items = [
@@ -158,7 +163,13 @@ class Sections:
             for (_, marks), ((first_head, own), *others) in zip(outline, parts, strict=True)
             for item in ((first_head, own & ~BEFORE_BITS | marks & BEFORE_BITS), *others)
         ]
-        return Index(pack_items(items), listings)
+        return Index(pack_items(items), listings, listed)
+
+    def remember(self, index: Index) -> None:
+        """Only once its listings have been noted, or a page might pass for finished with a batch unseen."""
+        for digest in index.sections.keys() - self._known.keys():
+            heads = [(head, marks & ~FLAGGED) for head, marks in index.sections[digest]]
+            self._known[digest] = _Known(heads, {page_log.name_in(head) for head, _ in heads})
 
     def _heads_if_finished(self, record: bytes, marks: int) -> list[Item]:
         """Nothing, if the mote must be asked for them."""
@@ -194,9 +205,6 @@ class Sections:
             section.add(*item)
         if section.digest() != digest:
             raise VisitFailed
-        if digest not in self._known:
-            pages = {page_log.name_in(head) for head, _ in heads}
-            self._known[digest] = _Known([(head, marks & ~FLAGGED) for head, marks in heads], pages)
         return heads
 
 
