@@ -14,7 +14,7 @@ The shares that decode it are 333 a page, or about 2,100 s with a tenth of the f
 | wait twice what replies take, and end a call with its answers | 480 | 356 | 123 |
 | rows in place of heads, for a section that another mote has listed | 444 | 329 | 115 |
 
-The last took a month from 3,999 s to MONTH s. The benchmark's route meets motes row by row, so rank comes only after 890 of them.
+The last took a month from 3,999 s to 3,555 s. The benchmark's route meets motes row by row, so rank comes only after 890 of them.
 
 Options that were only weighed:
 
