@@ -213,7 +213,7 @@ def _besiege(rng: random.Random, reached: Counter[str]) -> None:
         request = invent(rng, kind, likely)
         if kind is visit.LogRequest and rng.random() < 0.8:
             request = request._replace(
-                stream=rng.randrange(2), form=rng.randrange(3), picked=request.picked[:64]
+                stream=rng.randrange(2), form=rng.randrange(4), picked=request.picked[:64]
             )
             request = request._replace(
                 **rng.choice([{}, {"since_tick": 0}, {"since_tick": 0, "picked": b""}])
