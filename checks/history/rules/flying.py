@@ -5,7 +5,7 @@ from math import floor
 _TENTH = 0.1  # of an hour, to which a deadline is rounded
 _HARMLESS = {"pause", "cut", "split", "lossy"}
 _RESTARTS = {"kill", "term"}
-_UPKEEP = {"--retire", "--recover", "--roll-call", "--new-key"}
+_CALL_THE_ROLL = {"--roll-call", "--new-key"}
 
 
 def a_deadline_is_true(history):
@@ -49,12 +49,13 @@ def hours_between_flights_are_complete(history):
 
 
 def _may_be_off_the_roster(history, flight):
-    """A roll call has changed the roster, or the archive is not the one that the motes know."""
-    calls = [one for one in history.launched if one.t0 < flight.t0 and _UPKEEP & set(one.options)]
-    has_changed = any(
-        "--retire" in one.options or not one.has_landed or one.facts["motes"]["silent"] for one in calls
-    )
-    return has_changed or any(event["t0"] < flight.t0 for event in history.of["archive"])
+    """Less than a quorum of its motes have answered every roll call, or the archive was lost or restored."""
+    members = {mote for mote in map(int, flight.visits) if mote < history.survey.motes}
+    for call in history.launched:
+        if call.t0 < flight.t0 and _CALL_THE_ROLL & set(call.options) and call.has_landed:
+            members = {mote for mote in members if call.state_of(mote) != "silent"}
+    has_changed = any(event["t0"] < flight.t0 for event in history.of["archive"])
+    return len(members) < history.survey.quorum or has_changed
 
 
 def _were_in_turn(history, restarts, flight):
