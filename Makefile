@@ -122,6 +122,8 @@ blackbox: setup
 history: .venv/program
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history $(WITH)
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history --coprocessor --motes 6 --quorum 3 --speed 300 $(WITH)
+	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history --motes 15 --quorum 10 --holders 8 --k 30 --skew 1.2 --burst-every 25 --undated \
+		--faults kill,pause,cut,wipe,rollback,blackout,pause_all,cut_all,wipe_all,rollback_all,copy,move $(WITH)
 
 # Release 0.2.0, which is taken from the history.
 .venv/0.2.0: | .venv/ready

@@ -19,8 +19,14 @@ def a_deadline_is_true(history):
                 text = f"{flight.where} says hour {due}, and lacks {one.id}, sealed by {one.sealed_h}"
                 yield "D24 a deadline is true", due <= one.sealed_h + window + _TENTH, text
         if history.met_all(flight):
-            is_put_off = due >= flight.facts["at"] + window - _TENTH
+            is_put_off = due >= flight.facts["at"] + window - _TENTH or _awaits_a_flash(history, flight)
             yield "D24 a flight over all puts the deadline off", is_put_off, f"{flight.where} says hour {due}"
+
+
+def _awaits_a_flash(history, flight):
+    """It names only motes whose flash has failed since the flight before, and so may not have given all."""
+    since, awaited = flight.before.t0 if flight.before else 0, flight.facts.get("awaited")
+    return awaited and all(history.faults("disk flaky", mote, since, flight.t1) for mote in awaited)
 
 
 def _is_held(history, one, flight):

@@ -1,5 +1,6 @@
 """Promises 3 and 4: a source gives all that it keeps, and the archive names what each may lack."""
 
+import re
 from collections import Counter, defaultdict
 from math import floor, inf
 
@@ -132,10 +133,16 @@ def a_sound_source_is_not_silent(history):
             is_met = history.is_calm_visit(flight, mote) and history.is_calm_visit(before, mote)
             troubles = [fault["fault"] for fault in history.at("fault", mote, before.t0, flight.t1)]
             is_sound = set(troubles) <= {"cut", "split", "lossy"} and not history.at("loss", mote)
+            is_sound &= not any(before.h0 <= hour <= flight.h1 for hour in _stalls(history, mote))
             inner = before.h1 + 2 * _MINUTE, flight.h0 - 2 * _MINUTE
             if is_met and is_sound and inner[0] < inner[1] and flight.h1 - before.h0 < history.survey.window:
                 text = f"{flight.where}: mote {mote} has {silences[mote]}"
                 yield "D29 a sound source is not silent", not _touches(silences[mote], *inner), text
+
+
+def _stalls(history, mote):
+    """The hours at which its daemon logged that it had been held up, as a busy machine may do to it."""
+    return map(float, re.findall(r"hour ([\d.]+): ClockGap", history.record.logs.get(f"{mote}.log", "")))
 
 
 def an_id_is_bound_to_its_radio(history):

@@ -1,0 +1,72 @@
+# Recorded histories of the new promises
+
+Promises 3, 4 and 7 changed after 0.3.0, and [the recorded history](../checks/README.md#a-recorded-history) had no rule for most of what was new. Its default bench of 8 motes hardly codes a batch, its load is even, and only a restart could strike all motes.
+This check was made apart from the mends, from the promises and the manual. The code was read only to trace two breaches.
+
+## The rules
+[The list](../checks/promises.md) gained C32 to C37, S22 to S24, D29 to D35 and X23. C32, S22, D24 and D29 to D33 have 16 named cases in `checks/history/rules/`.
+
+| promise | what is held against the record | why so |
+| --- | --- | --- |
+| a source gives all that it keeps | after a calm visit, each of its readings is in the export, of any age or fate | a loss of flash excuses it. So do over 960 readings or a flash that may be full, unless the reading is still pending |
+| silences and refusals | each missing reading, refusal and untaken offer lies in a stretch that `sources.csv` names, and the counts are right | an archive that called all time silent would pass, so a sound source must not be silent |
+| a true deadline | it is at most a window after the seal of any reading that is not home | a flash outlasts its window, so waiting for a loss would seldom show a false one. A deadline that never moved would pass, so a flight over all must move it |
+| a verdict between flights | the hours between two flights over all are complete, also after restarts in turn | the older rule owed a verdict only to a `current` quorum, and after most faults there is none |
+| one id, one board | a folder that is started on another radio exits, accepts nothing and writes nothing | |
+
+`--mutate` spoils a clean record in 37 ways, 16 of them new. On run 10 all were caught. On run 2 four of the older ones were missed, since that record has no `current` quorum.
+
+## Every run
+Each has 15 daemons, a quorum of 10, 8 holders and k = 30. From run 3 on, the nth mote takes readings as n to the power of −1.2. The machine's other load was 20 to 40 on 32 cores.
+"All" and "in turn" are faults of every mote. Only the faults that were drawn are listed.
+
+| run | commit | seed | protocol, radio | faults | hours | readings | sealed | flights | result |
+| --: | --- | --: | --- | --- | --: | --: | --: | --: | --- |
+| 1 | 57245219 | 4101 | default, UDP | 12 of ten kinds | 37 | 958 | 929 | 8 | clean by the older rules. **D24** once by the new |
+| 2 | 57245219 | 4102 | default, co-processor | two restarts of all | 23 | 484 | 478 | 6 | clean |
+| 3 | b3d10f0b | 4103 | default, UDP | all paused, cut, wiped and rolled back; moves; uploads | 53 | 3,277 | 2,269 | 12 | **S14** 68 times |
+| 4 | e0c2c2d0 | 4104 | default, UDP | killed and paused in turn; a copy; no `uptime_s` | 63 | 1,625 | 1,608 | 15 | **D29, D30** for 75 offers |
+| 5 | e0c2c2d0 | 4105 | default, co-processor | pauses, wipes, a cut, kills; an upload | 37 | 1,303 | 1,295 | 8 | clean |
+| 6 | 9cfb49b3 | 4106 | thin, UDP | 17 of nine kinds; an upload | 44 | 3,642 | 2,720 | 10 | clean at first. **D32** once that rule was made stricter |
+| 7 | 3943fb78 | 4107 | default, UDP | killed in turn, four times round | 74 | 1,921 | 1,918 | 7 | clean. It lost 4 hours' verdicts where no rule owed them |
+| 8 | 3943fb78 | 4108 | default, UDP, a grid | cut in turn; damage, clocks, a rollback | 73 | 1,998 | 1,951 | 12 | clean |
+| 9 | 40b8c6a1 | 4106 | thin, UDP | as run 6, to trace it | 46 | 3,732 | 2,668 | 10 | **D29**, a silent source, once |
+| 10 | 7b897782 | 4109 | thin, UDP | lossy links, a split, a cut, a pause | 32 | 865 | 850 | 6 | clean |
+| 11 | 40b8c6a1 | 4110 | thin, co-processor | rollbacks, also of all; kills | 36 | 690 | 679 | 7 | clean |
+| 12 | 6e15e7a7 | 4111 | default, UDP | 20 of nine kinds; an upload; no `uptime_s` | 57 | 1,782 | 1,049 | 16 | clean |
+| 13 | 66dee865 | 4112 | thin, UDP | rolled back in turn, three times round | 70 | 1,837 | 1,795 | 5 | clean |
+| 14 | 66dee865 | 4113 | default, co-processor | rollbacks, wipes, cuts, a pause, the emulator | 33 | 515 | 481 | 11 | clean |
+| 15 | 66dee865 | 4114 | thin, UDP | 32 of eleven kinds | 53 | 1,331 | 1,243 | 13 | **D24** once |
+| 16 | 8999f46b | 4115 | thin, UDP | wiped in turn, twice round | 41 | 1,024 | 952 | 7 | clean |
+| 17 | 8999f46b | 4116 | thin, UDP | killed in turn | 26 | 657 | 631 | 3 | clean |
+| 18 | 8999f46b | 4117 | default, UDP | killed in turn | 26 | 665 | 663 | 3 | **D33**: 17 hours have no verdict |
+
+No run had a wrong value, a false `complete`, or a sealed reading that a quorum owed and lacked.
+
+| breach | cause | outcome |
+| --- | --- | --- |
+| run 4 | A frozen daemon dated its refusals by its waking, and the drone took the freeze for a late boot. `to_xarray` called an hour whole with 3 of 6 values, and a mean of 1.0 for 2.5 | mended in 876ebf74 and 7b897782. The first history now passes on both protocols |
+| run 6 | Every new block of a thin mote's pages looked like a loss, so no hour was ever complete | 3943fb78 had just mended it, as the same flashes showed before and after. The rule had been waived by any roll call that missed a mote, and now needs only a quorum that was never missed |
+| run 18 | A23: on the default protocol no two motes stayed up | open. Run 17 is the same history on thin shares |
+| run 3 | The sensors gave no `uptime_s`, and that commit refuses such offers after a short pause, as its manual says | the check was out of date. Such offers are now `--undated`, and are held to the manual's 50 s |
+| run 9 | The daemon, with 1,500 readings waiting, was held up twice for over half a real second, and the archive said so | the rule was wrong. A source is not sound while its log has a gap of its clock |
+| runs 1, 15 | A mote's flash had failed since the flight before. The drone kept the earlier deadline, and named that mote | the rule was wrong, since that deadline is true. It now allows just this, if no other mote is named |
+
+## Histories written by hand
+| mend | tried on daemons | result |
+| --- | --- | --- |
+| L1, A23, A26, A27 | a survey of 0.3.0 with 24 expired readings, an upload of 712 and a missed change of key was upgraded | all came home, and the verdicts up to three hours before its last flight stayed |
+| L2 | a lone mote took 400 readings each window | **41 of 1,707 were lost with 136 KB free,** to the cap of 960. Open. Thin shares kept all of 2,400 |
+| L3 | simulated: 16 motes, 5 neighbours, a route over three, flights every 50 hours | 1,996 of 1,996 sealed |
+| L4 | the first flight met only motes that were rolled back, added, or set up again from their first images | true on the default protocol. **On thin shares wiped motes and first images put the deadline at hour 22.7 for 12.** Mended since, and tried again |
+| W3 | the drone was paused over and over in each of 8 flights, while its motes took readings | nothing was missing outside a silence |
+| A24, A27 | a restore with three of seven wiped, a rollback of all, and a recovery | the older verdicts lasted, and each flight moved the deadline |
+| A26 | wiped, out of reach, retired and unknown motes, and a restore | only the mote that was named got the key |
+| A28 | daemons of 0.2.0 were upgraded, and four rolled back to its roll call | no missed flight was claimed |
+| M4 | copies on radios with another EUI-64, a local one and none | refused. **A folder that was copied before its first start, or made by `provision --again`, binds anew,** and the first of those sealed as that mote after a visit. A bound copy takes readings while its radio is missing. Open |
+| M7 | nine kinds of `uptime_s`, and four pauses | dated by the offer, or refused |
+
+The five reported histories of L1, L3, L4 and W8 each pass at 6e15e7a7, with and without their trigger. At 1463b16f both of W8 still failed.
+
+## Not tried
+A29. A binding on co-processors or on a kernel's radio. The order of erasure (C33), readings whose source died while nothing sealed (C34), a month's window (C35), overload (C37), and the numbers of readings (D34) have no rule in the recorded history.
