@@ -45,7 +45,7 @@ class _LastVote(NamedTuple):
 
     membership: Membership
     follows_previous: bool  # the vote before it was in the round that the assignment names
-    missed_until: Timestamp  # as it stood before this vote
+    missed_until: Timestamp  # as a proof would leave it
 
 
 class Freshness:
@@ -159,7 +159,7 @@ class Freshness:
 
     def _stays_on(self, roster: Roster) -> bool:
         """Whether it is still on every roster. Not if it may have held this one before a rollback."""
-        is_news = self._store.is_first_boot or self._is_admitted
+        is_news = self._is_admitted or (self._store.is_first_boot and not self._store.owner)  # or a copy
         is_next = roster.version == self.roster.version + 1
         return is_news and is_next and self.roster.is_member and self._config.mote in roster
 
@@ -198,12 +198,14 @@ class Freshness:
         store = self._store
         follows_previous = store.last_vote == previous
         is_witness = self.is_on_every_roster and follows_previous
-        self._vote = _LastVote(membership, follows_previous, self._missed_until)
-        self._missed_until = self._clock.timestamp()
+        missed_until, self._missed_until = self._missed_until, self._clock.timestamp()
         store.lost_until = max(store.lost_until, store.suspect_until)  # no decision cleared it
-        if not previous and store.owner and not store.is_first_boot:
+        if not previous and store.owner:
             # Copies of first images can make any round pass for the survey's first.
-            store.lost_until = max(store.lost_until, self._booted)
+            missed_until = self._missed_until
+            if not store.is_first_boot:
+                store.lost_until = max(store.lost_until, self._booted)
+        self._vote = _LastVote(membership, follows_previous, missed_until)
         store.suspect_until = self._booted
         self._booted = NEVER
         store.last_vote = membership.nonce
