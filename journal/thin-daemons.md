@@ -7,6 +7,7 @@ The store for a month ran only in the testbed. The daemon, its co-processor's po
 - `device/hosted.py` says what a daemon asks of a running mote. Both motes have it, so the daemon has no branch on the protocol.
 - `device/stores.py` says what it asks of a flash before any mote has booted on it: which store, whose, which records a block has, and whether a bad block may be in use.
   It reads a thin flash one block at a time, since an entry's checksum depends on its stream and not on the size of a segment. So it knows the owner of a flash that was made for another size.
+- A block that cannot be read stops all writing only if the pages or the readings are not whole without it. At first any did, which a blank one does not do to the other store.
 - A first image is always 256 KB. At the flash's own size, 3,000 images of 16 MB would have been 48 GB.
 
 ## The files beside the flash
@@ -46,6 +47,21 @@ Each history is in `tests/device/test_thin_histories.py` or `test_thin_daemon.py
 | M1, M2, M3, M6, M8, M9, M10, M12, M16, M19, S9, L5 | do not show |
 | M15 | A fast clock with a full flash still expires a reading early. A disk that takes no writes loses only the fates of erased readings, some 2,700 on a lone mote where it was 960 |
 | M21 | It showed even where the old store passes, when all holders were replaced. Readings now go again, once a window at most, when most neighbours are new, which also mends the old open case of holders replaced in turn. It stays if the source restarts meanwhile, since RAM has the neighbours |
+
+## Refilling
+A mote cannot make its own share again without decoding the page, so it copies a neighbour's. Three ways to tell what it lacks were weighed, and only the last was built.
+
+| way | why it lost, or won |
+| --- | --- |
+| read the neighbour's stream, as the drone does | Each restart would cost an exchange for each record, though nothing is lacking |
+| send a Bloom filter of the pages held | One exchange when nothing is lacking. But it misses pages by chance, and a new kind of frame renumbers all that follow it |
+| **list names, in the frames of the old repair** | Nine names to a frame, and no new format |
+
+Among 64 motes at k = 40 with 10% loss, 52 calm hours sent no such frame. A wiped mote then had 53 pages, of 9,980 bytes, 17 minutes after its boot, for 295 frames in all. That was one seed.
+
+The first plan gave copies to the flight's decoder under their owners' ids. But a batch is settled once three motes agree, and one captured mote could then be all three, and leave readings out for good.
+So copies go into a decoder of their own, from which only readings are taken.
+A mote that was cut off did not refill at first: it had used up its tries while alone, and the rounds after the healing gave no sign. Now the first sealing round after one that could not seal is a sign too.
 
 ## What the fuzzers found
 In 800 images and 40 sieges, four crashes, all behind a sound checksum: a reading's record that is too short, a header whose block or whose time would overflow, and a count of ids over 32 bits.
