@@ -45,8 +45,8 @@ Each history is in `tests/device/test_thin_histories.py` or `test_thin_daemon.py
 | bug | on thin |
 | --- | --- |
 | M1, M2, M3, M6, M8, M9, M10, M12, M16, M19, S9, L5 | do not show |
-| M15 | A fast clock with a full flash still expires a reading early. A disk that takes no writes loses only the fates of erased readings, some 2,700 on a lone mote where it was 960 |
-| M21 | It showed even where the old store passes, when all holders were replaced. Readings now go again, once a window at most, when most neighbours are new, which also mends the old open case of holders replaced in turn. It stays if the source restarts meanwhile, since RAM has the neighbours |
+| M15 | A fast clock with a full flash still expires a reading early. A disk that takes no writes loses only the fates of erased readings, and a lone mote holds over 2,000 where it held 960 |
+| M21 | It showed even where the old store passes, when all holders were replaced. Readings now go again, once a window at most, when most neighbours are new, which also mends the old open case of holders replaced in turn. The neighbours are on flash, since in RAM a restart lost the reading. It stays if only distant holders are replaced, which no source can see, or the flash has used half of its spare room |
 
 ## Refilling
 A mote cannot make its own share again without decoding the page, so it copies a neighbour's. Three ways to tell what it lacks were weighed, and only the last was built.
@@ -74,5 +74,5 @@ After the mends, 2,400 images and 12,000 requests found none.
 - A first image's mark of deployment must not be written, or the next boot passes for a first one.
 - Pending readings have their MACs, so they can be copied as they are. Their salts are no numbers, and the drone must not read gaps into them.
 - `protocol` and `flash_bytes` are under the survey's MAC and each mote's checksum, so both files must be made anew. The file of a flash must grow only after the move.
-- A survey of under some 30 motes gains little: six motes at k = 28 hold 56 hours, where the old store holds 58.
+- A survey with a quorum of three gains nothing: six motes at k = 28 hold 56 hours, where the old store holds 58.
 - Release 0.3.0 looks for a newer format only in the first 256 KB. On a larger chip that part may be blank, so only the format of `mote.toml` then stops it.

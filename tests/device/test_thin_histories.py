@@ -9,7 +9,6 @@ from frostline.mote.ports import Refused
 from frostline.mote.store.stream import LOSS
 from tests.device.test_lost_setting import dating_of, offer
 from tests.support.bench import SIX
-from tests.support.known import known_bug, promised
 from tests.support.seasons_on_a_desk import fates, offer_steadily, share_sealed, started
 from tests.support.small_mesh import fail
 
@@ -188,7 +187,6 @@ def test_a_reading_goes_again_when_others_have_taken_the_place_of_its_holders(be
     assert reading in desk.export()[0]
 
 
-@known_bug("M21")
 def test_so_it_does_when_the_source_has_restarted_meanwhile(begin):
     desk = begin("--motes", 14, motes=range(3))
     reading = desk.hosts[0].offer()
@@ -198,8 +196,7 @@ def test_so_it_does_when_the_source_has_restarted_meanwhile(begin):
     desk.wait(10 * HOUR_S)
     desk.kill(0)
     desk.fly("--trust-clock")
-    with promised():
-        assert reading in desk.export()[0]
+    assert reading in desk.export()[0]
 
 
 def test_a_flight_after_three_weeks_with_a_window_of_one_brings_all_home(begin):

@@ -15,10 +15,11 @@ from frostline.mote.store import registers
 from frostline.mote.store.store import Store
 
 _CLAIMS_MAX = 8
+_HOLDERS_MAX = 40  # so that they fit a register with the claims
 
 
 class Spreading:
-    """Positions are those of the readings stream. A boot forgets only its patience and its neighbours."""
+    """Positions are those of the readings stream. A boot forgets only its patience and its times."""
 
     def __init__(self, store: Store, quorum: int) -> None:
         self._store = store
@@ -30,12 +31,14 @@ class Spreading:
         self._due_to = 0  # the size of the round that last made readings due
         self._grown = 0  # rounds in a row
         self._patience = 1
-        self._holders: list[int] = []  # the neighbours when the oldest claim was made, or after the boot
+        self._holders: list[int] = []  # the neighbours when the oldest claim was made
         self._replaced_s = -store.room.kept_s  # when they were last found gone
         with suppress(Malformed, ValueError):
-            until, *claims = unpack_integers(store.registers.get(registers.SPREAD))
+            until, count, *rest = unpack_integers(store.registers.get(registers.SPREAD))
+            holders, claims = rest[:count], rest[count:]
             if until <= store.readings.stream.end and not store.registers.is_damaged:
                 self.until, self._claims = until, [(at, motes) for at, motes in in_groups(tuple(claims), 2)]
+                self._holders = holders[:_HOLDERS_MAX]
 
     def note_round(self, until: int, motes: int) -> None:
         """So many motes stored a round that could not seal. It had all that was due before this position."""
@@ -54,7 +57,7 @@ class Spreading:
 
     def note_neighbours(self, neighbours: list[int], now_s: int) -> None:
         """After a round that others were in. Copies may take only the first half of the room to spare."""
-        store = self._store
+        store, neighbours = self._store, neighbours[:_HOLDERS_MAX]
         if not (self._claims and self._holders):
             self._holders = neighbours
             return
@@ -83,6 +86,8 @@ class Spreading:
         return motes >= (min(2 * fewest, quorum) if fewest < quorum else fewest + quorum)
 
     def save(self) -> None:
-        packed = pack_integers([self.until, *(field for claim in self._claims for field in claim)])
+        holders = sorted(self._holders) if self._claims else []
+        claims = [field for claim in self._claims for field in claim]
+        packed = pack_integers([self.until, len(holders), *holders, *claims])
         if packed != self._registers.get(registers.SPREAD):
             self._registers.put(registers.SPREAD, packed)
