@@ -56,6 +56,15 @@ def test_the_board_gives_the_same_bytes_compiled_and_plain(
     assert contents(tmp_path / "compiled") == contents(tmp_path / "plain")
 
 
+@pytest.mark.parametrize("radio", ["ideal", "board"])
+def test_thin_shares_give_the_same_bytes_compiled_and_plain(storm: Path, tmp_path: Path, radio: str) -> None:
+    options = "--protocol=thin", f"--radio={radio}", *["--hours=1"] * (radio == "board")
+    if simulate(storm, tmp_path / "compiled", *options) == ".py":
+        pytest.skip("this source has not been compiled; `make compiled` does that")
+    assert simulate(storm, tmp_path / "plain", *options, FROSTLINE_PLAIN="1") == ".py"
+    assert contents(tmp_path / "compiled") == contents(tmp_path / "plain")
+
+
 def test_the_processors_of_a_compiled_run_with_a_visit_are_counted_on_the_source(tmp_path: Path) -> None:
     toy = write_toy(tmp_path, motes=6, k=3, hours=2, flight=[{"at": 1.9}])
     options = "--radio=board", "--processor"
