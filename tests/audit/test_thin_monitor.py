@@ -1,5 +1,6 @@
 """The monitor on motes with thin shares, and the faults that know their store."""
 
+import json
 from random import Random
 
 import pytest
@@ -14,6 +15,7 @@ from frostline.mote.store.stream import Stream
 from frostline.testbed.flash import MemoryFlash
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
+from frostline.thin.refill import Refill
 from tests.audit.test_planted_bugs import plant
 from tests.audit.test_thin_runs import CAMP, VALLEY, few_seeds
 from tests.support.commands import frostline
@@ -29,14 +31,25 @@ def monitored(out, season, meanwhile=lambda _: None):
     return monitor.finding()
 
 
-def test_a_sound_run_passes_and_check_says_that_no_archive_was_judged(tmp_path):
+def test_a_sound_run_passes_and_check_judges_its_archive(tmp_path):
     finding = monitored(tmp_path, CAMP | {"flight": [{"at": 2}]})
     assert (finding.breaches, finding.figures["fewest_holders"]) == ([], 63)
     assert finding.figures["seals"] > 10
     assert 6 <= 19 - finding.figures["margin"] <= 10  # what fourteen slices allow for certain, and the bound
-    checked = frostline("check", tmp_path, "--jobs", "1")
+    checked = frostline("check", tmp_path, "--jobs", "1", "--json")
     assert checked.exit_code == 0
-    assert "not judged" in checked.output
+    (archive,) = (one for one in json.loads(checked.stdout)["promises"] if one["promise"] == "A")
+    assert archive["figures"]["complete_hours"] == 3  # 0 to 2
+
+
+@pytest.mark.parametrize("refills", [True, False])
+def test_check_catches_a_wiped_mote_that_copies_no_shares(tmp_path, monkeypatch, refills):
+    if not refills:
+        monkeypatch.setattr(Refill, "_begin", lambda _: None)
+    wipe = {"at": 1.5, "kind": "wipe", "motes": [7], "until": 1.6}
+    monitored(tmp_path, CAMP | {"hours": 5, "fault": [wipe], "flight": [{"at": 4.9}]})
+    checked = frostline("check", tmp_path, "--jobs", "1")
+    assert (checked.exit_code, "not refilled" in checked.output) == ((0, False) if refills else (1, True))
 
 
 def test_votes_for_shares_that_were_never_written(tmp_path, monkeypatch):

@@ -1,6 +1,7 @@
 """Runs with thin shares: the commands that read their answers, and the adversary on their coefficients."""
 
 import json
+from contextlib import nullcontext
 from random import Random
 
 import numpy as np
@@ -169,6 +170,6 @@ def test_a_flash_that_cannot_be_used_is_refused(protocol, flash_bytes, said):
 def test_the_windows_that_are_promised_are_accepted_with_no_stripes(k, hours, flash_bytes):
     survey = Survey("window", 3_000, k, "thin", b"", hours, 920, flash_bytes=flash_bytes)
     assert not _flash_unfit(survey) and not _window_too_long(survey)
-    if k == 800:  # the radios are not known to carry more
+    with nullcontext() if k == 800 else pytest.raises(UserError, match="cannot seal 3,200 readings"):
         check_settings(survey)
     assert survey.stripes == 1

@@ -71,7 +71,7 @@ def breaches(
     hours = [(hour, said, 0 if hour else len(exported), 0, as_of, 0, 1) for hour, said in enumerate(verdicts)]
     columns = "hour,verdict,readings,complete_until_flight,complete_as_of,refusing_sources,silent_sources"
     write_table(folder / "hours.csv", columns, hours)
-    write_table(folder / "sources.csv", "mote,kind,from,until,readings", [SILENT_SINCE_THE_VISIT, *sources])
+    write_table(folder / "missing.csv", "mote,kind,from,until,readings", [SILENT_SINCE_THE_VISIT, *sources])
     return set(judge(read_record(folder))[1])
 
 
