@@ -9,7 +9,7 @@ This check was made apart from the mends, from the promises and the manual. The 
 | promise | what is held against the record | why so |
 | --- | --- | --- |
 | a source gives all that it keeps | after a calm visit, each of its readings is in the export, of any age or fate | a loss of flash excuses it. So do over 960 readings or a flash that may be full, unless the reading is still pending |
-| silences and refusals | each missing reading, refusal and untaken offer lies in a stretch that `sources.csv` names, and the counts are right | an archive that called all time silent would pass, so a sound source must not be silent |
+| silences and refusals | each missing reading, refusal and untaken offer lies in a stretch that `missing.csv` names, and the counts are right | an archive that called all time silent would pass, so a sound source must not be silent |
 | a true deadline | it is at most a window after the seal of any reading that is not home | a flash outlasts its window, so waiting for a loss would seldom show a false one. A deadline that never moved would pass, so a flight over all must move it |
 | a verdict between flights | the hours between two flights over all are complete, also after restarts in turn | the older rule owed a verdict only to a `current` quorum, and after most faults there is none |
 | one id, one board | a folder that is started on another radio exits, accepts nothing and writes nothing | |
@@ -40,6 +40,8 @@ Each has 15 daemons, a quorum of 10, 8 holders and k = 30. From run 3 on, the nt
 | 16 | 8999f46b | 4115 | thin, UDP | wiped in turn, twice round | 41 | 1,024 | 952 | 7 | clean |
 | 17 | 8999f46b | 4116 | thin, UDP | killed in turn | 26 | 657 | 631 | 3 | clean |
 | 18 | 8999f46b | 4117 | default, UDP | killed in turn | 26 | 665 | 663 | 3 | **D33**: 17 hours have no verdict |
+| 19 | 5de9199a | 1 | default, UDP | the third run of `make history`: all cut and wiped, and others | 45 | 1,110 | 1,039 | 9 | **C13**: 34 of 374 sealed late |
+| 20 | 5f62009b | 4118 | thin, UDP | 14 of six kinds | 30 | 755 | 735 | 6 | **D29, D30** 51 times. Clean when judged by the right file |
 
 No run had a wrong value, a false `complete`, or a sealed reading that a quorum owed and lacked.
 
@@ -48,6 +50,8 @@ No run had a wrong value, a false `complete`, or a sealed reading that a quorum 
 | run 4 | A frozen daemon dated its refusals by its waking, and the drone took the freeze for a late boot. `to_xarray` called an hour whole with 3 of 6 values, and a mean of 1.0 for 2.5 | mended in 876ebf74 and 7b897782. The first history now passes on both protocols |
 | run 6 | Every new block of a thin mote's pages looked like a loss, so no hour was ever complete | 3943fb78 had just mended it, as the same flashes showed before and after. The rule had been waived by any roll call that missed a mote, and now needs only a quorum that was never missed |
 | run 18 | A23: on the default protocol no two motes stayed up | open. Run 17 is the same history on thin shares |
+| run 19 | S8: every mote was wiped at hour 16, and nothing sealed until the drone met them at hour 19 | open. The run's faults and seed stay, so `make history` can fail on it |
+| run 20 | The export's `sources.csv` had become `missing.csv`, so the check read no account at all | the check now reads that file |
 | run 3 | The sensors gave no `uptime_s`, and that commit refuses such offers after a short pause, as its manual says | the check was out of date. Such offers are now `--undated`, and are held to the manual's 50 s |
 | run 9 | The daemon, with 1,500 readings waiting, was held up twice for over half a real second, and the archive said so | the rule was wrong. A source is not sound while its log has a gap of its clock |
 | runs 1, 15 | A mote's flash had failed since the flight before. The drone kept the earlier deadline, and named that mote | the rule was wrong, since that deadline is true. It now allows just this, if no other mote is named |
@@ -70,3 +74,4 @@ The five reported histories of L1, L3, L4 and W8 each pass at 6e15e7a7, with and
 
 ## Not tried
 A29. A binding on co-processors or on a kernel's radio. The order of erasure (C33), readings whose source died while nothing sealed (C34), a month's window (C35), overload (C37), and the numbers of readings (D34) have no rule in the recorded history.
+No run left a gap in a source's numbers. D29 takes only a silence as naming a missing reading, so it would call such a gap a breach.
