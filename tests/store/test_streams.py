@@ -92,6 +92,14 @@ def test_one_flipped_bit_costs_no_record():
         assert desk.pages() == list(range(30))
 
 
+def test_a_flipped_bit_where_nothing_was_written_yet_ends_no_run():
+    desk = filled(5)
+    desk.flash.program(3_000, b"\xef")
+    for number in range(5, 30):
+        desk.add_page(number)
+    assert desk.runs() == [list(range(30))]
+
+
 def test_a_block_of_another_history_does_not_follow():
     desk = filled(10)
     before = desk.flash.snapshot()

@@ -174,26 +174,29 @@ class Stream:
         """
         first = start // BLOCK_BYTES
         last = self._block if stop < 0 else min(stop // BLOCK_BYTES - 1, self._block)
-        before, link, previous = NOTHING, b"", first - 1
+        before, after_last, link, previous = NOTHING, NOTHING, b"", first - 1
         for block in self._blocks(first, last):
             offset = max(start - block * BLOCK_BYTES, ROOM_START)
             try:
                 header = self._header_of(block)
                 if not header or block != previous + 1 or link not in (b"", header.link):
                     before = LOSS
+                elif link:  # so whatever cannot be read at the end of the block before was never an entry
+                    before = after_last
+                after_last = before
                 link, previous = header.checksum() if header and offset == ROOM_START else b"", block
                 latest = None
                 for one in self._entries_in(block, offset, self._written_in(block)):
                     before = max(before, one.before)
                     if one.record:
                         one.before, before = before, NOTHING if one.is_sure else UNFLAGGED
-                        latest = one
+                        latest, after_last = one, before
                         yield one
                 link = self._checksum_of(latest) if latest else link
             except OSError:
                 if not skips_unread:
                     raise
-                before = LOSS
+                before = after_last = LOSS
         has_other_end = previous != last or (last == self._block and link not in (b"", self._link))
         yield Entry(self.end, b"", False, LOSS if has_other_end and first <= last else before)
 
