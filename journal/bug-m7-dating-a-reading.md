@@ -31,7 +31,21 @@ The kernel was asked too: with `SO_TIMESTAMP` a Unix datagram comes with its tim
 A pause need not be looked for: the process gets SIGCONT when it ends. So a request that does not say when it was made is now refused after any stop that may have made it 50 survey seconds late, at no cost to a daemon that was never stopped.
 For other holds, such as a slow disk, the limit is 50 survey seconds or one real second, whichever is longer, and the daemon looks five times in that. A request that says when it was made is dated by that and not refused, so `Sensor` no longer asks again.
 
-That leaves a daemon that is busy for under a second, at a speed over 50, with a sensor that gives no `uptime_s`. Nothing can date that request, and to refuse it is the option above that was not kept.
+That left a daemon that is busy for under a second, at a speed over 50, with a sensor that gives no `uptime_s`: 50 ms at `--speed 3600` put a reading three minutes late.
+
+## One limit for every hold
+Nothing can date that request, so the only answer that is never false is to refuse it. That was not kept at first because it refused the readings of ordinary sensors. But those now give `uptime_s`, and are never held to the limit. So the floor of one real second and the handler of SIGCONT are gone, and the limit is 50 survey seconds whatever held the daemon.
+
+- Waking from `select` was weighed as the time of arrival, since it needs no looks. It fails for a process that waits for a core, or is frozen with no signal.
+- A datagram's time from the kernel would need another kind of socket, which every sensor's program would have to change for.
+
+One lone daemon was sent 200 requests with no `uptime_s`, once at each speed, on a machine with more work than cores:
+
+| speed | refused | latest date, in survey seconds | of a core when idle, looks included |
+| --: | --: | --: | --: |
+| 120 | 0 | 0 | 0.4% |
+| 900 | 0 | 4 | 2.1% |
+| 3,600 | 6 | 8 | 4.6% |
 
 ## A clock with no battery
 Such a board starts again from 1970, or from a time that it saved, and the drone's correction was of the clock before. Its readings were stamped wrongly, with no mark.

@@ -31,8 +31,22 @@ The three in the middle were weighed, and not built.
 On real daemons all 12 readings come home. All 350 are kept, in `tests/mote/test_keeping.py`, which also opens a flash that 0.3.0 wrote and finds its expired reading.
 
 - A sensor that waits for a fate with no timeout now waits until the mesh can seal.
-- The daemon no longer holds its clock against the uptime for this. A system's clock that runs fast can expire a reading early, but only on a mote that has no place left, where one reading is lost either way.
 - The index is in RAM, so a mote still has only 960 places. A lone daemon that accepted 1,163 readings with no flight gave the drone 1,136, and had erased the rest beside free flash. That is what is left of L2.
+
+## The uptime is a third witness
+`lead.txt` was deleted with the rest, which was wrong. A clock that runs fast, or steps forward by less than a gap, moves monotonic and wall time alike. Of 16 cases that 0.3.0 passed, 7 then expired a reading within its window once room was short: a rate of 1.7, and steps of 130 to 540 s, most with restarts.
+
+| | why not |
+| --- | --- |
+| Bring back `lead.txt` | It corrected ages, so it needed a record for each set-back in each store, and an account of each boot |
+| Make each step a gap, by the uptime | A step across a restart still passes for a short outage, and a bench's jitter would move the mote's timers |
+| Count the uptime since the daemon's start, in RAM | A full mote that restarts once a window would refuse for good |
+| **Note the monotonic time at 128 steps of uptime in a window** | chosen |
+
+The others were weighed, and not built. The oldest note is a window old, and only what was stamped before it may expire. No age is corrected, so each store needs one comparison. All 16 cases pass, and `tests/device/test_aging.py` has larger ones on both stores.
+
+It can only be late: by a step, by another for each restart, and by a whole window after an upgrade or the loss of `ages.txt`. A full mote refuses meanwhile, and a daemon that never stays up for a step (23 minutes of a 48-hour window) expires nothing.
+It guards a mote's own pending readings alone. A fast clock can still make a full flash give up others' shares early. A board with one crystal has no second clock, and that is what is left of M15's first half.
 
 ## The checks
 `frostline check` and `checks/` wanted each expiry within an hour or two of the window's end. They now want the opposite: none but for an offer a window later, to a source that is short of room.

@@ -7,7 +7,7 @@ A seal counts a copy of a mote, the drone meets only the original, and a quorum 
 | question | chosen | the other way |
 | --- | --- | --- |
 | Where is the binding kept? | In `mote.toml`, under its checksum | On the flash a wipe or a rollback would free the id, and each store would need a record for it |
-| When is it taken, if provisioning gave none? | At the daemon's first start on a radio, which no visit can precede. That covers the folders of 0.2.0 and 0.3.0 | At the first visit, a copy made between the start and the flight would be free |
+| When is it taken, if provisioning gave none? | At the daemon's first start on a radio, which no visit can precede. That covers the folders of 0.2.0 and 0.3.0 | At the first visit alone, a copy made between the start and the flight would be free |
 | What does a daemon on another board do? | It exits before the mote boots | If it relayed or answered the drone, it would speak under the id |
 | What is the operator's word? | `--moved-to`, with the new radio's address | A bare flag that stayed in a unit's file would bless every later copy |
 
@@ -17,11 +17,34 @@ A seal counts a copy of a mote, the drone meets only the original, and a quorum 
 
 `tests/device/test_binding.py` has each, with real daemons on UDP and on emulated co-processors. The kernel's reply is a mock there: no real 802.15.4 interface was asked.
 
-## What no device can tell
-- **Two boards that are started from one new folder,** with no EUI-64 in it. Each is the first radio that its copy has seen. Only `provision --eui64s` settles it. The drone names them once it has met both, but does not stop either.
-  If it meets only one, it could help only by keeping every mote out of seals until it had been met, and nothing would seal before the first flight. The same holds for copies of an earlier release's folder that were made before the upgrade.
-- **Two radios with one address,** and radios that have none.
-- **A false word:** `--moved-to` or `provision --again`, while the old board runs on.
-- **A copy whose radio is missing** takes readings, since a mote whose radio has failed must. It votes in no round, and exits when a radio comes. Its readings are on its flash, and reach the drone only if it is then said to have moved.
+## The drone keeps the radio too
+The daemon's own binding was not enough. An independent test copied a folder before its first start, flew, and started the copy on a second board. It bound itself, and sealed as that mote. So would any backup of a 0.3.0 folder, and any folder made `--again`.
 
-The first three are what is left of M4.
+A real drone now sends each mote the EUI-64 that it has for it, and keeps the first that it is told. A board with another is *dismissed*.
+
+| question | chosen | the other way |
+| --- | --- | --- |
+| Who decides? | The board, before it replies | If the drone asked and then told, the second request could be lost. It would know of a copy that votes on, and could never count the original again |
+| What does the board do? | It only relays, as a twin does, until the drone has been silent for ten seconds. Then it exits, with the first radio in its `mote.toml` | If it exited at once, the readings that it had accepted would be stranded |
+| Is the flash marked? | No | A twin's mark lasts until an erasure, so `--moved-to` could not undo it |
+| And the original? | It vouches for nothing before the dismissal | A seal may have counted the copy |
+| How does the drone learn of a move? | The board tells it, so the operator gives one word in one place | With a second word to `fly`, forgetting it would stop a mote that had really moved |
+| A word that stays in a unit's file? | It is good for one visit. If the board is dismissed later, it is void until one start without it | The old board would take the id back at its next restart |
+| An archive that is a backup? | The board remembers the radios that it was moved from, and none of those dismisses it | The drone would stop the true mote |
+
+A simulated drone does not ask, so seeded runs are as they were. `tests/device/test_other_boards.py` has real daemons and flights on both protocols.
+
+**A missing radio.** A copy with no radio cannot be told from the original with none. So a bound daemon takes no reading until it has seen its radio since its start. This costs the original its readings if it restarts with a dead radio. They are refused and counted, where a copy's were accepted and then stranded.
+The system's machine id would be copied with its disk, and its boot id would not outlast the power cut that is the usual cause, so neither was used.
+
+## What no device can tell
+This is what is left of M4. Each case needs two boards that no round has heard together.
+
+- **A copy that the drone has not yet met,** of a folder that was not yet bound. A seal may count it while the drone meets only the first board, which looks like a mote that was cut off.
+  Before the first flight nothing in the basin knows better, and to keep new boards out of seals until then would seal nothing. `provision --eui64s` rules it out. A verdict that was given before the copy was met stands.
+  After a flight it is not impossible, only not built: the drone could hand the motes a table of radios, and a parent could refuse a child with another. That changes the mesh's messages, and still misses a copy among motes that the table has not reached.
+- **Which of two is the original.** The drone keeps the one that it meets first, also after its archive was lost. That costs no answer, since only one goes on.
+- **Two radios with one address,** and two that have none.
+- **A false word:** `--moved-to`, while the old board runs on. That one is dismissed when the drone meets it, unless it was once moved from the new radio itself. Then each change between the two makes the id vouch for nothing earlier.
+
+A board whose disk will not take its dismissal exits too, but runs again after a restart, until its next visit.

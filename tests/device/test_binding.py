@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from frostline.device import binding, daemon, radio
+from frostline.device.clock import uptime_s
 from frostline.device.eui64 import parse_eui64
 from frostline.device.radio import RadioDown
 from frostline.device.settings_file import read_settings
@@ -172,7 +173,8 @@ def test_one_that_is_missing_at_the_start_is_checked_when_it_comes(
     tmp_path: Path, start, monkeypatch
 ) -> None:
     def run(made: daemon.Daemon) -> None:
-        assert "reading" in made._answer_sensor({"do": "submit", "payload": "00"})
+        assert f"{FIRST} is missing" in made._answer_sensor({"do": "submit", "payload": "00"})["refused"]
+        assert f"{FIRST} is missing" in made._status()["troubles"][-1] and not made._status()["pending"]
         kernel.eui64 = SECOND
         made._radio._check()
 
@@ -181,6 +183,21 @@ def test_one_that_is_missing_at_the_start_is_checked_when_it_comes(
     kernel.eui64 = ""
     monkeypatch.setattr(daemon.Daemon, "run", run)
     assert "another board" in start(folder, "wpan:wpan0")
+
+
+def test_a_radio_that_fails_once_it_has_been_seen_stops_no_reading(tmp_path, start, monkeypatch) -> None:
+    def run(made: daemon.Daemon) -> None:
+        for kernel.eui64 in FIRST, "":
+            made._radio._check()
+        submit = {"do": "submit", "payload": "00", "uptime_s": uptime_s()}
+        assert "reading" in made._answer_sensor(submit)
+        raise Booted
+
+    folder, kernel = Bench(tmp_path).folder(0), Kernel(monkeypatch, FIRST)
+    start(folder, "wpan:wpan0")
+    kernel.eui64 = ""
+    monkeypatch.setattr(daemon.Daemon, "run", run)
+    assert not start(folder, "wpan:wpan0")
 
 
 def test_an_address_that_the_kernel_draws_at_each_boot_binds_nothing(

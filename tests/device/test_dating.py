@@ -399,6 +399,12 @@ def test_on_a_bench_a_reading_that_waits_out_a_short_hold_is_refused_and_counted
     assert reply["held_up"] and count == 1 and first_s - 20 <= offered_s <= last_s
 
 
+@pytest.mark.parametrize(("speed", "hold_s"), [(120, 0.6), (900, 0.1), (3_600, 0.05)])
+def test_and_so_is_one_behind_a_daemon_that_is_busy_for_under_a_second(tmp_path, monkeypatch, speed, hold_s):
+    monkeypatch.setattr("tests.device.test_dating.SPEED", speed)
+    assert reply_after_a_hold(tmp_path, hold_s)[0]["held_up"]
+
+
 @pytest.mark.parametrize("says_when", [False, True])
 def test_and_so_is_one_that_waits_out_the_shortest_pause(tmp_path: Path, says_when: bool) -> None:
     with Bench(tmp_path, speed=900) as bench:

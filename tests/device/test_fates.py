@@ -106,23 +106,18 @@ def board(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Board]:
         yield board
 
 
-def early(*case: object) -> object:
-    return pytest.param(*case, marks=known_bug("M15"))
-
-
-@pytest.mark.parametrize("rate", [1, early(1.7)])
+@pytest.mark.parametrize("rate", [1, 1.7])
 def test_a_fast_system_clock_expires_no_reading_early(board: Board, rate: float) -> None:
     board.rate, reading = rate, board.offer()
     board.wait(CONFIG.window_s / 2)
     board.restart()
     board.wait(CONFIG.window_s / 2 - 120)
-    with promised():
-        assert board.fate_for_room(reading) == "pending"
+    assert board.fate_for_room(reading) == "pending"
 
 
 @pytest.mark.parametrize(
     ("step_s", "restarts"),
-    [early(130, False), (200, False), (540, False), *(early(step_s, True) for step_s in (130, 200, 540))],
+    [(step_s, restarts) for restarts in (False, True) for step_s in (130, 200, 540)],
 )
 def test_steps_of_the_clock_expire_no_reading_early(board: Board, step_s: int, restarts: bool) -> None:
     reading, ends_s = board.offer(), board.up_s + CONFIG.window_s
@@ -134,11 +129,10 @@ def test_steps_of_the_clock_expire_no_reading_early(board: Board, step_s: int, r
         if restarts:
             board.restart()
     board.wait(ends_s - board.up_s - 60)
-    with promised():
-        assert board.fate_for_room(reading) == "pending"
+    assert board.fate_for_room(reading) == "pending"
 
 
-@pytest.mark.parametrize(("down_s", "step_s"), [(30, 0), early(30, 300), (900, 0), (900, 300)])
+@pytest.mark.parametrize(("down_s", "step_s"), [(30, 0), (30, 300), (900, 0), (900, 300)])
 @pytest.mark.parametrize("is_the_systems", [False, True])
 def test_restarts_expire_no_reading_early(
     board: Board, down_s: int, step_s: int, is_the_systems: bool
@@ -152,8 +146,7 @@ def test_restarts_expire_no_reading_early(
         board.up_s = 20.0 if is_the_systems else board.up_s
         board.restart()
     board.wait(ends_s - board._clock_s - 60)
-    with promised():
-        assert board.fate_for_room(reading) == "pending"
+    assert board.fate_for_room(reading) == "pending"
 
 
 @pytest.mark.parametrize("rate", [1, 1.7])
@@ -165,7 +158,12 @@ def test_no_clock_and_no_restart_expires_a_reading(board: Board, rate: float, st
         board._clock_s += step_s
         board.restart()
     assert board.fate(reading) == "pending"
-    assert {path.name for path in board.folder.path.iterdir()} == {"flash", "fates.txt", "sensor.sock"}
+    assert {path.name for path in board.folder.path.iterdir()} == {
+        "flash",
+        "fates.txt",
+        "ages.txt",
+        "sensor.sock",
+    }
 
 
 @pytest.mark.parametrize("slip_s", [0, -HOUR_S, 200], ids=["steady", "stops", "steps"])

@@ -144,14 +144,12 @@ def test_a_reading_expires_only_for_room_and_may_seal_after_a_rollback(board):
     assert board.fate(first) == "sealed"
 
 
-@known_bug("M15")
 def test_a_fast_clock_expires_no_reading_within_its_window(board):
     board.rate = 1.7
     first, *_ = board.fill()
     board.wait(31 * HOUR_S)
     board.fill()
-    with promised():
-        assert board.fate(first) == "pending"
+    assert board.fate(first) == "pending"
 
 
 @known_bug("M15")

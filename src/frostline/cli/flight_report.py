@@ -97,7 +97,11 @@ def facts_of(
         "yet_to_meet": sorted(flight.rosters.yet_to_uphold(survey)),
         "newer_rosters": sorted(flight.newer_rosters),
         "replaced": sorted(flight.replaced),
-        "twins": sorted(flight.twins),
+        "twins": sorted(flight.twins - flight.other_boards.keys()),
+        "other_boards": [
+            {"mote": mote, "eui64": eui64.hex(":"), "own_eui64": flight.rosters.boards_of(mote).own.hex(":")}
+            for mote, eui64 in sorted(flight.other_boards.items())
+        ],
         "newcomers": sorted(flight.newcomers),
         "retired": len(flight.rosters.retired),
         "retired_but_heard": sorted(flight.rosters.retired.intersection(flight.decoder.heard)),
@@ -153,6 +157,12 @@ def lines_of(
         motes = some_motes(facts["newer_rosters"], geography)
         why = f"motes {motes} have shown a roster or a key that it never made" if motes else why_old(())
         yield f"OLD ARCHIVE: {why}, so no mote counts; {WAY_ON}"
+    for board in facts["other_boards"]:
+        yield (
+            f"ANOTHER BOARD: mote {some_motes([board['mote']], geography)} has the radio"
+            f" {board['own_eui64']}, and {board['eui64'] or 'one with no EUI-64'} answered for it. That board"
+            " does not count, and has been stopped; if the mote has moved to it, start it with --moved-to"
+        )
     if facts["twins"]:
         yield (
             f"TWINS: motes {some_motes(facts['twins'], geography)} share an id with another device, so they"

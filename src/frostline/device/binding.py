@@ -2,13 +2,17 @@
 
 No protocol can tell a perfect copy from its original, and a seal that counted one would be missing from the
 other. The binding is in the settings and not on the flash, so it outlasts a wipe and a rollback.
+
+A folder that was copied before it was bound binds itself anew. So the drone keeps the radio too, and tells it
+to each board that it meets. One with another radio is *dismissed*, unless it is said to have moved.
 """
 
 import logging
 from dataclasses import replace
 from pathlib import Path
+from typing import NoReturn
 
-from frostline.device.eui64 import is_from_a_maker
+from frostline.device.eui64 import EUI64_BYTES, is_from_a_maker, name_eui64, pack_eui64
 from frostline.device.settings_file import MoteSettings, write_settings
 from frostline.errors import UserError
 
@@ -23,40 +27,87 @@ class Binding:
         self._settings = settings
         self._moved_to = moved_to
         self._unbound_on = ""  # the EUI-64 for which that was last logged
+        self._found: str | None = None  # the radio's, once this process has seen one
+        self.is_dismissed = False
+
+    @property
+    def trouble(self) -> str:
+        """Why the mote may take no reading, if so."""
+        if self.is_dismissed:
+            return self._refusal()
+        if self._found is None and self._settings.eui64:
+            return f"the radio {self._settings.eui64} is missing, so this may be a copy on another board"
+        return ""
 
     def check(self, eui64: str) -> None:
         """Call it before the radio is used. Raises `UserError` if the id is another's. It may have none."""
-        bound = self._settings.eui64
-        if eui64 == bound:
+        self._found = eui64
+        if self.is_dismissed:
+            self.leave()
+        if self._settings.word == "stale" and eui64 != self._moved_to:
+            self._keep(replace(self._settings, word="none"))
+        settings, bound = self._settings, self._settings.eui64
+        is_taken = eui64 == bound and eui64 in settings.moved_between  # a word may stay in a unit's file
+        if eui64 == self._moved_to and settings.word != "stale" and not is_taken:
+            self._bind(replace(self._having_had(bound, eui64), eui64=eui64, word="given"))
+        elif eui64 == bound:
             return
-        if eui64 == self._moved_to:
-            self._bind(eui64)
         elif bound:
-            raise UserError(self._refusal(eui64))
+            self.leave()
         elif not is_from_a_maker(eui64):
             self._note_unbound(eui64, "it is no maker's, and the radio may draw another at each boot")
         else:
             try:
-                self._bind(eui64)
+                self._bind(replace(settings, eui64=eui64))
             except (OSError, UserError) as error:  # or a disk that fails would stop the readings
                 self._note_unbound(eui64, str(error))
 
-    def _bind(self, eui64: str) -> None:
-        settings = replace(self._settings, eui64=eui64)
+    def answer_drone(self, raw: bytes) -> bytes:
+        """The reply to a `BoardRequest`. To ask again changes nothing."""
+        settings, found = self._settings, self._found or ""
+        own = found if found == settings.eui64 or is_from_a_maker(found) else ""
+        known = name_eui64(raw) if len(raw) == EUI64_BYTES else ""
+        if settings.word == "given":
+            self._keep(replace(self._having_had(known), word="none"))
+        elif known not in ("", own, *settings.moved_between) and not self.is_dismissed:
+            self.is_dismissed = True
+            self._keep(replace(settings, eui64=known, word="stale" if self._moved_to == found else "none"))
+            _log.error("the drone has met this mote on the radio %s, so this board is not it", known)
+        return bytes([self.is_dismissed]) + pack_eui64(own)
+
+    def leave(self) -> NoReturn:
+        raise UserError(self._refusal())
+
+    def _having_had(self, *eui64s: str) -> MoteSettings:
+        """A drone whose archive is a backup may still have one of these, and must not dismiss the mote."""
+        had = {*self._settings.moved_between, *eui64s} - {""}
+        return replace(self._settings, moved_between=tuple(sorted(had)))
+
+    def _bind(self, settings: MoteSettings) -> None:
         write_settings(self._path, settings)
         self._settings = settings
-        _log.info("mote %d is now bound to the radio %s", settings.config.mote, eui64)
+        _log.info("mote %d is now bound to the radio %s", settings.config.mote, settings.eui64)
+
+    def _keep(self, settings: MoteSettings) -> None:
+        self._settings = settings
+        try:
+            write_settings(self._path, settings)
+        except (OSError, UserError) as error:
+            _log.error("a restart would undo what is known of this mote's radio: %s", error)
 
     def _note_unbound(self, eui64: str, why: str) -> None:
         if eui64 != self._unbound_on:
             self._unbound_on = eui64
             _log.warning("this mote is not bound to the radio %s, so a copy of it could run: %s", eui64, why)
 
-    def _refusal(self, eui64: str) -> str:
+    def _refusal(self) -> str:
+        settings, eui64 = self._settings, self._found
         found = f"this one is {eui64}" if eui64 else "this one has no EUI-64"
         word = f"--moved-to {eui64}" if eui64 else "--radio udp:PORT@EUI64 and --moved-to EUI64"
+        if settings.word == "stale":
+            word += " anew, after one start without it, since the drone has overruled it"
         return (
-            f"another board: mote {self._settings.config.mote} is bound to the radio {self._settings.eui64},"
+            f"another board: mote {settings.config.mote} is bound to the radio {settings.eui64},"
             f" and {found}. Two devices under one id make false seals. If the mote has moved here, and will"
             f" never run on its old board again, give {word}; if not, provision this board with --add"
         )

@@ -2,7 +2,6 @@
 
 import logging
 import os
-import signal
 import sys
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -11,6 +10,7 @@ from pathlib import Path
 from socket import socket
 from typing import Any, NoReturn
 
+from frostline.device.aging import Aging
 from frostline.device.battery import check_battery, read_battery
 from frostline.device.binding import Binding
 from frostline.device.clock import Pace, Standstill, uptime_s
@@ -51,6 +51,7 @@ from frostline.thin.mote import boot_mote
 
 _WARNED_OF = ClockGap, DamageFound, ReadingRefused, ReadingsExpired, TwinFound
 _TEND_EVERY_REAL_S = 10.0
+_LEAVE_AFTER_REAL_S = 10.0  # the drone's last frame, so that a dismissed board first gives it all that it has
 _SET_BACK_REAL_S_MAX = 10.0  # that leaves a reading's time good to a minute
 
 _log = logging.getLogger("frostline.mote")
@@ -72,7 +73,7 @@ def run_daemon(
     if battery:
         check_battery(battery)
     socket_path = socket_path or folder.socket
-    deleted = folder.first_image, folder.fates, folder.clock_setting, folder.radio_lead
+    deleted = folder.first_image, folder.fates, folder.clock_setting, folder.radio_lead, folder.ages
     if flash_path and flash_path.resolve() in map(Path.resolve, deleted):
         raise UserError(
             f"{flash_path} cannot be the flash, as the daemon deletes that file; leave --flash out"
@@ -95,9 +96,7 @@ def run_daemon(
             prepare_flash(flash, settings.config, folder.first_image)
             if not flash.is_partial:
                 flash.check()
-            daemon = Daemon(
-                settings, flash, open_radio, listener, folder, battery, listening_s, binding.check
-            )
+            daemon = Daemon(settings, flash, open_radio, listener, folder, battery, listening_s, binding)
         except OSError as error:
             if not flash.last_error:
                 raise
@@ -105,7 +104,6 @@ def run_daemon(
         _log.info(
             "mote %d of %s is up, on %s and %s", settings.config.mote, settings.survey, radio, flash.path
         )
-        signal.signal(signal.SIGCONT, daemon.note_continued)
         daemon.run()
 
 
@@ -127,7 +125,6 @@ class Daemon:
     """Boots the mote when it is made, and is its host's `Outputs`.
 
     `open_radio` gives the `Line` to a co-processor, unless the survey's radios are always on.
-    `check_eui64` is for that co-processor's.
     `listening_s` is the uptime since which requests may have been waiting at `listener`.
     """
 
@@ -140,16 +137,17 @@ class Daemon:
         folder: MoteFolder,
         battery: Path | None = None,
         listening_s: float | None = None,
-        check_eui64: Callable[[str], object] = bool,
+        binding: Binding | None = None,
     ) -> None:
         self._battery = battery
+        self._binding = binding = binding or Binding(folder.settings, settings)
         self._settings = settings
         self._flash = flash
         self._fates = Fates(folder.fates)
         config = settings.config
         sleeps = config.link_layer != DIRECT
         coprocessor = (
-            CoprocessorPort(open_radio, config.mote, settings.clock, folder.radio_lead, check_eui64)
+            CoprocessorPort(open_radio, config.mote, settings.clock, folder.radio_lead, binding.check)
             if sleeps
             else None
         )
@@ -159,10 +157,13 @@ class Daemon:
         self._keeps_pace = not sleeps or settings.clock.speed == 1
         self._host: Host[HostedMote] = Host(boot_mote, config, settings.protocol, flash, self._clock)
         self._mote = self._host.mote
+        self._aging = Aging(folder.ages, self._mote.clock, config.window_s / settings.clock.speed)
+        self.note_timer()
         self._setting = ClockSetting(folder.clock_setting, self._mote.state)
         if self._has_lost_time():
             self._mote.doubt_clock()
             self._setting.note()
+        self._mote.attach_board(self._answer_for_board)
         self._keys = KeyWatch()
         self._pace = Pace(settings.clock.speed, has_own_crystal=sleeps)
         self._standstill = None if sleeps else Standstill(settings.clock)
@@ -186,9 +187,6 @@ class Daemon:
     def run(self) -> NoReturn:
         self._host.run(self)
 
-    def note_continued(self, *_: object) -> None:
-        self._sensors.note_continued()
-
     def broadcast(self, frames: list[bytes]) -> None:
         if not self._is_clock_stopped():
             self._radio.send(frames)
@@ -210,7 +208,7 @@ class Daemon:
             _log.log(level, "hour %.3f: %s: %s", self._clock.now_s() / HOUR_S, type(event).__name__, fields)
 
     def note_timer(self) -> None:
-        pass
+        self._mote.source.expire_only_before(self._aging.old_before())
 
     def _tend(self) -> None:
         self._host.later(_TEND_EVERY_REAL_S, self._tend)
@@ -243,10 +241,17 @@ class Daemon:
             self._setting.note()
             self._keys.note_request(frame, mote.config.own_key)
             self._radio.send(reply, DRONE)
+            if self._binding.is_dismissed:
+                self._host.later(_LEAVE_AFTER_REAL_S, self._binding.leave)
         elif not self._is_clock_stopped():
             opened = mote.radio.opened
             mote.receive_frame(sender, frame, self._clock.now_s())
             self._keys.note_frame(frame, mote.radio.opened > opened)
+
+    def _answer_for_board(self, known: bytes) -> bytes:
+        reply = self._binding.answer_drone(known)
+        self._mote.state.is_on_another_board = self._binding.is_dismissed
+        return reply
 
     # The sensor's requests
 
@@ -268,6 +273,11 @@ class Daemon:
         if len(payload) > PAYLOAD_BYTES:
             return {"error": f"a reading has {PAYLOAD_BYTES} bytes at most, and this has {len(payload)}"}
         clock_s = self._checked_s(self._fresh_s)
+        if why := self._binding.trouble:
+            if not (will_retry or self._binding.is_dismissed):
+                self._mote.handle_timer(clock_s)
+                self._mote.source.note_refusal(why, 0.0)
+            return {"refused": why}
         if (waited_s := self._sensors.waited_real_s(told_uptime_s)) is None:
             why = "the daemon was held up, and cannot tell when this was offered"
             if not will_retry:
@@ -321,7 +331,8 @@ class Daemon:
         hour = (self._fresh_s() + mote.clock.correction_s) / HOUR_S
         fates = list(self._fates.states.values())
         troubles = [self._radio.trouble, self._flash_trouble(), self._fates.trouble, *self._keys.troubles()]
-        if mote.state.is_disowned:
+        troubles.append(self._binding.trouble)
+        if mote.state.is_disowned and not self._binding.is_dismissed:
             troubles.append(
                 "another device has its id, so it only relays; switch that off, and erase this flash"
             )

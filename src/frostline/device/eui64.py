@@ -10,6 +10,10 @@ def name_eui64(raw: bytes) -> str:
     return raw.hex(":")
 
 
+def pack_eui64(eui64: str) -> bytes:
+    return bytes.fromhex(eui64.replace(":", ""))
+
+
 def parse_eui64(text: str, where: str = "") -> str:
     """From 16 hex digits, with colons, hyphens or spaces between the bytes, or with none."""
     try:
@@ -23,5 +27,5 @@ def parse_eui64(text: str, where: str = "") -> str:
 
 def is_from_a_maker(eui64: str) -> bool:
     """Linux gives a radio that has none a random address at each boot, which it marks as local."""
-    raw = bytes.fromhex(eui64.replace(":", ""))
+    raw = pack_eui64(eui64)
     return any(raw) and not raw[0] & _LOCAL_OR_GROUP

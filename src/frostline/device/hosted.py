@@ -1,5 +1,6 @@
 """What a daemon asks of its mote, beyond the calls of `mote.ports`. It is the same on either store."""
 
+from collections.abc import Callable
 from typing import Protocol
 
 from frostline.formats.records import OwnerRecord
@@ -18,6 +19,7 @@ class HostedState(Protocol):
     clock: Clock
     down_s: float  # before this boot, by the hardware clock. It is negative if that has gone back
     roster_version: int
+    is_on_another_board: bool  # then it is disowned for this boot, and its flash does not say so
 
     @property
     def owner(self) -> OwnerRecord | None: ...
@@ -44,6 +46,7 @@ class HostedSource(Protocol):
         """As far as the flash still has it."""
 
     def note_refusal(self, reason: str, ago_s: float) -> None: ...
+    def expire_only_before(self, timestamp: int) -> None: ...
 
 
 class HostedMote(SleepingMote, Protocol):
@@ -63,4 +66,5 @@ class HostedMote(SleepingMote, Protocol):
         self, payload: bytes, clock_s: float, ago_s: float = 0.0, will_retry: bool = False
     ) -> str: ...
     def doubt_clock(self) -> None: ...
+    def attach_board(self, answer: Callable[[bytes], bytes]) -> None: ...
     def attach_to_health(self, attachment: bytes) -> None: ...

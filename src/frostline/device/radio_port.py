@@ -15,7 +15,7 @@ _log = logging.getLogger("frostline.mote")
 def note_trouble(before: str, now: str) -> str:
     """Log a change in why the radio is down, and return `now`. Either is empty if it is up."""
     if now and now != before:
-        _log.error("the radio is down: %s. Readings are still accepted, and seal once it is back", now)
+        _log.error("the radio is down: %s. No reading seals until it is back", now)
     elif before and not now:
         _log.warning("the radio is up again")
     return now

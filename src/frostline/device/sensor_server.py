@@ -23,8 +23,8 @@ _NO_LINE = {"error": f"a request is one line of up to {_REQUEST_BYTES_MAX} bytes
 _OWNER_AND_GROUP = 0o660
 _LOOK_EVERY_REAL_S = 10.0
 _WAIT_S_MAX = 50.0  # a reading's time must be right to a minute
-_BUSY_REAL_S = 1.0  # a daemon may be so busy in the ordinary way, so no bench refuses a reading for less
 _LOOKS_PER_WAIT = 5
+_LOOK_EVERY_REAL_S_MIN = 0.005  # however fast a bench is
 
 
 def listen_at(path: Path) -> socket.socket:
@@ -61,9 +61,7 @@ class SensorServer:
         self._host = host
         self._listener = listener
         self._answer = answer
-        self._speed = speed
-        self._wait_real_s_max = max(_WAIT_S_MAX / speed, _BUSY_REAL_S)
-        self._continued_s = -inf  # when this process last went on after it was stopped
+        self._wait_real_s_max = _WAIT_S_MAX / speed
         self._received: dict[socket.socket, bytes] = {}
         self._read_s: dict[socket.socket, float] = {}  # when the last part of an unended request came
         # Nothing tells when a request was written, but it was after its socket was last found idle.
@@ -72,25 +70,20 @@ class SensorServer:
         host.watch(listener.fileno(), self._accept)
         host.later(0, self._look)
 
-    def note_continued(self) -> None:
-        """For SIGCONT, which tells of a pause however short."""
-        self._continued_s = uptime_s()
-
     def waited_real_s(self, told_uptime_s: object) -> float | None:
         """Of the request in hand, which may say when it was made. None if it cannot be dated."""
         waited_s = uptime_s() - told_uptime_s if isinstance(told_uptime_s, float) else inf
         if 0 <= waited_s <= _WAIT_S_MAX:
             return waited_s
-        was_stopped = self._continued_s > self._request_s
-        most_s = _WAIT_S_MAX / self._speed if was_stopped else self._wait_real_s_max
-        return 0.0 if self.blind_real_s() <= most_s else None
+        return 0.0 if self.blind_real_s() <= self._wait_real_s_max else None
 
     def blind_real_s(self) -> float:
         """The longest that the request in hand can have waited."""
         return uptime_s() - self._request_s
 
     def _look(self) -> None:
-        self._host.later(min(_LOOK_EVERY_REAL_S, self._wait_real_s_max / _LOOKS_PER_WAIT), self._look)
+        every_s = max(self._wait_real_s_max / _LOOKS_PER_WAIT, _LOOK_EVERY_REAL_S_MIN)
+        self._host.later(min(every_s, _LOOK_EVERY_REAL_S), self._look)
         now_s = uptime_s()
         ready = select.select(self._idle_s, (), (), 0)[0]
         self._idle_s |= {one: now_s for one in self._idle_s if one not in ready}

@@ -4,7 +4,7 @@ import json
 from dataclasses import dataclass
 from hashlib import blake2s
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 
@@ -29,6 +29,9 @@ class MoteSettings:
     config: MoteConfig
     depths_m: tuple[float, ...] = ()  # only for its sensor to ask: to a mote a payload is just bytes
     eui64: str = ""  # of the radio that its id is bound to, if any (binding.py)
+    moved_between: tuple[str, ...] = ()  # the radios that the operator's word has moved it from and to
+    # That word is given until a drone has heard it, and stale if a drone has dismissed the board despite it.
+    word: Literal["none", "given", "stale"] = "none"
 
     @property
     def clock(self) -> SurveyClock:

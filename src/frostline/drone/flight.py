@@ -247,6 +247,12 @@ class Flight:
         return self._context.twins
 
     @property
+    def other_boards(self) -> dict[int, bytes]:
+        """By mote whose id answered from another radio than its own: that radio's EUI-64, if it has one."""
+        others = {mote: self.rosters.boards_of(mote).other for mote in self.answered}
+        return {mote: eui64 for mote, eui64 in others.items() if eui64 is not None}
+
+    @property
     def newcomers(self) -> set[int]:
         """Their ids were new to it in mid-flight. On a roster they could be overlooked by a recovery."""
         return {mote for mote in self.answered if mote >= self._told_ids} - self.rosters.retired

@@ -19,6 +19,8 @@ from dataclasses import dataclass, field, replace
 from math import inf
 from typing import NamedTuple
 
+from msgspec import UNSET, UnsetType
+
 from frostline.drone.corrections import Correction, Doubt
 from frostline.drone.coverage import date_of, whole_hour_s
 from frostline.drone.slow_clocks import SlowClocks
@@ -49,6 +51,14 @@ class RollCall(NamedTuple):
     members: int  # of the roster before it, less the retired
     members_heard: int
     heard: int  # in all, less the retired
+
+
+class Boards(NamedTuple):
+    """The EUI-64s of the radios that have answered for one mote."""
+
+    own: bytes = b""
+    left: tuple[bytes, ...] = ()  # on the operator's word
+    other: bytes | None = None  # that of its last visit, if that board was not the mote
 
 
 @dataclass(slots=True)
@@ -102,6 +112,7 @@ class Rosters:
     numbered_s: int | None = None  # readings from this time on have numbers (numbered.py)
     reflashed: set[int] = field(default_factory=set)  # that flash is not the first that it was met with
     twins: set[int] = field(default_factory=set)  # at their last visit they only relayed
+    boards: dict[int, Boards] | UnsetType = UNSET  # a testbed has none, and its record leaves this out
     steps: dict[int, tuple[int, int]] = field(default_factory=dict)  # its last large setting: when, and lead
     digests: dict[int, bytes] = field(default_factory=dict)  # by version, of the rosters that were replaced
     slow_clocks: SlowClocks = field(default_factory=SlowClocks)
@@ -634,6 +645,22 @@ class Rosters:
                 merged = min(ends_s), max(ends_s), max(count, counted + 1)
                 known = self.refusals[mote] = sorted({*known, merged}.difference(within))
         return known != before
+
+    def boards_of(self, mote: int) -> Boards:
+        return Boards() if self.boards is UNSET else self.boards.get(mote, Boards())
+
+    def note_board(self, mote: int, eui64: bytes, is_another: bool, now_s: float | None) -> bool:
+        """Return whether it is news. A seal may have counted another board, or one that the id had left."""
+        before = self.boards_of(mote)
+        if is_another or eui64 in before.left:
+            self.doubted_s[mote] = LAST_S if now_s is None else date_of(now_s)
+        after = before._replace(other=eui64 if is_another else None)
+        if eui64 and not is_another:
+            after = Boards(eui64, tuple(sorted({*before.left, before.own} - {eui64, b""})))
+        if after != before:
+            self.boards = {} if self.boards is UNSET else self.boards
+            self.boards[mote] = after
+        return is_another or after != before
 
     def note_twin(self, mote: int, is_twin: bool) -> bool:
         """Return whether it is news."""

@@ -279,10 +279,11 @@ class VisitClient:
         if check and self._is_of_another_flight(visited_s := (yield from self._last_visit_s())):
             context.keep_news(rosters.note_missed_flight(visited_s, context.took_off_by_s))
         yield from self._check_record(check)
+        is_another = context.backup_check is not None and (yield from self._is_another_board())
         yield from self._hand_roster(self.report.roster_version)
         # From an old record, a key would make the mote drop its true roster, and an admission may be false.
         must_wait = context.has_old_record or (check is not None and check.must_wait_for_key(self.mote))
-        if self.mote not in rosters.retired and not must_wait:
+        if self.mote not in rosters.retired and not must_wait and not is_another:
             self.has_newest_key = not rosters.key_epoch or (yield from self._hand_key(rosters.key_epoch))
             if self.has_newest_key and rosters.newest_key_epoch > rosters.key_epoch:
                 rosters.given_next_key.add(self.mote)
@@ -292,7 +293,7 @@ class VisitClient:
                 yield from self._ask(visit.IdsNotice(context.survey.motes), Data)
         if check:
             context.keep_news(rosters.note_missed_ids(context.survey, check.ids))
-        is_strange = check is not None and self.mote not in check.sound
+        is_strange = is_another or (check is not None and self.mote not in check.sound)
         is_in_doubt = context.has_old_record or is_strange or rosters.upholders is not None
         newest = 0 if is_in_doubt or self.mote in rosters.retired else rosters.standing.version + 1
         admitted = newest if rosters.may_admit(self.mote) else 0
@@ -333,6 +334,14 @@ class VisitClient:
         # One that is yet to be dated was met by now, and no cover rests on a clock that stays in doubt.
         self._met_s = min(rosters.replaced_s.get(self.mote, 0), date_of(context.now_s()))
         self._own_horizon_s = inf if is_strange else rosters.horizon_s(self.mote, self.freshness)
+
+    def _is_another_board(self) -> Dialogue[bool]:
+        """The first radio that is met is the mote's, until the operator has told another that it moved."""
+        context, rosters = self._context, self._context.rosters
+        told = (yield from self._ask(visit.BoardRequest(rosters.boards_of(self.mote).own), Data)).raw
+        is_another = any(told[:1])
+        context.keep_news(rosters.note_board(self.mote, told[1:], is_another, context.trusted_now_s()))
+        return is_another
 
     def _has_missed_a_visit(self, visited_s: int) -> bool:
         return visited_s + _PROMPT_S < self._context.rosters.set_s.get(self.mote, 0)

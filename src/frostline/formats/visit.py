@@ -206,6 +206,16 @@ class IdsNotice(NamedTuple):
     ids: int
 
 
+class BoardRequest(NamedTuple):
+    """The drone has this id on the radio with that EUI-64, or on none if it is empty. The reply is `Data`:
+    a byte that is 1 if this board is not that mote, and then its own EUI-64, if it has one.
+
+    Such a board has ceased to act as the mote before it replies, so no drone knows of one that goes on.
+    """
+
+    eui64: bytes
+
+
 def wrap_key(own_key: bytes, epoch: int, key: bytes) -> bytes:
     """Encrypt a mesh key for one mote, or decrypt it. An epoch has one key, so no pad ever hides two."""
     if len(key) != MESH_KEY_BYTES:
@@ -232,6 +242,7 @@ Request = (
     | RefusalsRequest
     | LogRequest
     | ArchivedNotice
+    | BoardRequest
 )
 
 

@@ -219,6 +219,10 @@ class Node:
         """The host's own figures for the drone, such as the battery's. They are passed on, and never read."""
         self._view.attachment = attachment
 
+    def attach_board(self, answer: Callable[[bytes], bytes]) -> None:
+        """The host knows its radio, and so makes the reply to a `BoardRequest`."""
+        self._visit_server.answer_for_board = answer
+
     def _read_clock(self, clock_s: float, is_jump: bool = False) -> bool:
         """Begin a call. Return False if the clock had a gap."""
         self._begin_call()

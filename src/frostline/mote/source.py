@@ -68,6 +68,7 @@ class Source:
         self.age_min_s = 0.0  # younger readings stay out of the next round
         self.stamps = Stamps(store.clock, rng, store.is_first_boot, config.window_s)
         self._pending_max = pending_max(store.retention)
+        self._old_before: float = inf
         for reading in store.readings.values():
             if reading.state != ReadingState.PENDING:  # the power may have gone between that and its notice
                 self._notify(self._id_of(reading), reading.state)
@@ -120,10 +121,15 @@ class Source:
             self._telemetry.report(ReadingsExpired(len(old), sum(reading.was_sent for reading in old)))
         return len(old) == excess
 
+    def expire_only_before(self, timestamp: Timestamp) -> None:
+        """For a host that has a second clock, by which no later reading is a window old."""
+        self._old_before = timestamp
+
     def _may_expire(self, reading: OwnReading) -> bool:
         """By both times: the monotonic runs ahead if the clock goes to and fro, and the wall if it jumps."""
         expiry_s = self._config.window_s + _EXPIRY_MARGIN_S
-        if reading.has_passed or self._clock.age_s(reading.created) < expiry_s:
+        is_young = self._clock.age_s(reading.created) < expiry_s or reading.created >= self._old_before
+        if reading.has_passed or is_young:
             return False
         raw = self._store.readable(reading)
         return raw is not None and self._clock.wall_s - describe_reading(raw)[2] >= expiry_s

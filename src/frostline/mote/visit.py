@@ -117,6 +117,7 @@ class VisitServer:
         self._stamp = 0  # of the last request of this visit
         self._goes_on_until_s = 0.0  # from its opening
         self._unproven = 0  # replies to its opening
+        self.answer_for_board: Callable[[bytes], bytes] = lambda _: b""  # only a real device has one
 
     def serve(self, frame: bytes) -> Iterator[bytes]:
         """The frames that answer this one. Raises `Malformed` if it deserves none."""
@@ -178,6 +179,8 @@ class VisitServer:
                 return visit.pack_data([pack_integers(self._view.last_rounds())])
             case visit.RefusalsRequest():
                 return visit.pack_data([pack_spells(self._view.refusals())])
+            case visit.BoardRequest(eui64):
+                return visit.pack_data([self.answer_for_board(eui64)])
             case visit.HealthRequest():
                 return visit.pack_data([self._view.health()])
             case visit.LinksRequest():

@@ -52,6 +52,7 @@ class State:
         ]
         self.frames = fields[_STATE_FIELDS:]
         self._is_disowned = bool(is_disowned)
+        self.is_on_another_board = False  # than its id's, as its host has been told
         self.down_s = hardware_s - to_signed(then_s)
         self.clock = self._resume_clock(monotonic_s, self.down_s, hardware_s, setting)
         self.saved_setting = setting if fields else None
@@ -200,7 +201,7 @@ class State:
 
     @property
     def is_disowned(self) -> bool:
-        return self._is_disowned
+        return self.is_on_another_board or self._is_disowned
 
     def disown(self, for_good: bool = True) -> None:
         """Seals may have counted another device under this id, so this flash vouches for nothing so far.

@@ -141,7 +141,8 @@ class AntiEntropy:
         if self._machine.state is not RepairState.IDLE:
             self._timers.after(_POSTPONE_S, self._begin)
             return
-        if not self._store.works():  # copies would cost the neighbours frames, and be lost
+        # Copies would cost the neighbours frames, and be lost.
+        if self._store.is_on_another_board or not self._store.works():
             self._timers.after(_POSTPONE_S, self._begin)
             return
         self._machine.fire(RepairTrigger.REPAIR_DUE)
@@ -337,7 +338,7 @@ class AntiEntropy:
             return True  # a copy must never replace a backed codeword that has arrived meanwhile
         name = BatchName(*_name(entry), number, entry.max_age_hours)
         fits = self._shape.coefficient_bytes < len(row) <= self._shape.row_bytes
-        return fits and self._store.add_copy(name, self._created, row)
+        return fits and not self._store.is_on_another_board and self._store.add_copy(name, self._created, row)
 
     def _is_known_sealed(self, entry: SummaryEntry) -> bool:
         """Only such a gain is news. If a root dies all lack part of its round, and would wake one another."""

@@ -109,6 +109,7 @@ class Store(LogIndex):
         self.clock = self._resume_clock(state, hardware_s)
         self.booted_s = self.clock.monotonic_s
         self.remembers_since_s = self.booted_s  # every round that it has been in
+        self.is_on_another_board = False  # than its id's, as its host has been told
         self.named_in: int | None = None  # the last live round that named it as a twin, unsurely
         is_in_doubt = self._may_lack_last_state(self._log) and not self.is_first_boot
         is_in_doubt |= self._has_former_state and self._may_have_lost_data(state)
@@ -258,7 +259,7 @@ class Store(LogIndex):
 
     @property
     def is_disowned(self) -> bool:
-        return self.lost_until == _MONOTONIC_S_MAX
+        return self.is_on_another_board or self.lost_until == _MONOTONIC_S_MAX
 
     def sync(self) -> None:
         self._log.sync()

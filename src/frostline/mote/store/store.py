@@ -71,6 +71,7 @@ class Store:
         self.readings = Readings(streams[_READINGS], settled, expired, fetched)
         self.newest_stamp_s = max([0] + [one.stamp_s for stream in streams for one in stream.segments[-1:]])
         self._streams = streams
+        self.old_before_s: int | None = None  # by a host's second clock, if any. No later reading expires
         self.has_data = any(stream.segments for stream in streams[_PAGES:])
 
     def _saved_marks(self) -> tuple[int, ...]:
@@ -177,6 +178,8 @@ class Store:
             return True
         if self._drop_sealed(old, now_s):
             return True
+        if self.old_before_s is not None:
+            old = [one for one in old if stream.age_s(one, self.old_before_s) > 0]
         if old and not self._expired() and not any(readings.has_sealed(one) for one in old):
             readings.expire(old[0])
             return True

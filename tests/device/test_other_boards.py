@@ -1,0 +1,116 @@
+"""The drone keeps each mote's radio, and a board with another is stopped until it is said to have moved."""
+
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from frostline.csv_files import rows_of
+from frostline.device.binding import Binding
+from frostline.device.eui64 import pack_eui64
+from frostline.device.sensor import NotAccepted
+from frostline.device.settings_file import read_settings
+from frostline.drone.rosters import Rosters
+from frostline.errors import UserError
+from tests.support.bench import PATIENCE_S, SIX, Bench, free_radio
+from tests.support.commands import PROGRAM, frostline
+from tests.support.desk import Desk
+
+FIRST, SECOND, THIRD = (f"00:12:4b:00:00:00:00:0{number}" for number in (1, 2, 3))
+
+
+@pytest.mark.parametrize("protocol", ["guided", "thin"])
+def test_a_folder_that_was_copied_before_its_first_start_is_stopped(tmp_path: Path, protocol: str) -> None:
+    def fly(*options: str) -> str:
+        words = "--radio", air, "--wait", 2, "--trust-clock", "--out", tmp_path / "drone"
+        return frostline("fly", bench.survey, *words, *options).stdout
+
+    air = free_radio()
+    with Bench(tmp_path, (*SIX, "--protocol", protocol), f"{air}@{FIRST}") as bench:
+        shutil.copytree(bench.folder(0), tmp_path / "copy")
+        bench.start(0)
+        assert json.loads(fly("--json"))["other_boards"] == []
+        bench.kill(0)
+        shutil.rmtree(bench.folder(0))
+        (tmp_path / "copy").rename(bench.folder(0))
+        bench.radio = f"{air}@{SECOND}"
+        bench.start(0)
+        reading = bench.sensor(0).submit(b"before the drone came")
+        assert f"ANOTHER BOARD: mote 0 has the radio {FIRST}, and {SECOND} answered" in fly()
+        with pytest.raises(NotAccepted):
+            bench.sensor(0).submit(b"after it")
+        assert bench.daemons[0].wait(PATIENCE_S) == 2
+        frostline("export", tmp_path / "drone/archive.sqlite", "--out", tmp_path / "exports")
+        assert [row["reading"] for row in rows_of(tmp_path / "exports/readings.csv")] == [reading]
+        command = [PROGRAM, "mote", bench.folder(0), "--radio", bench.radio]
+        again = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+        assert again.returncode == 2 and f"--moved-to {SECOND};" in again.stderr
+        started(bench.folder(0), SECOND, SECOND)
+        bench.start(0)
+        assert json.loads(fly("--json"))["other_boards"] == [] and bench.sensor(0).submit(b"moved")
+
+
+def started(folder: Path, eui64: str, moved_to: str | None = None) -> Binding:
+    binding = Binding(folder / "mote.toml", read_settings(folder / "mote.toml"), moved_to)
+    binding.check(eui64)
+    return binding
+
+
+def is_dismissed(binding: Binding, known: str) -> bool:
+    first, second = (binding.answer_drone(pack_eui64(known)) for _ in range(2))
+    assert first == second
+    return bool(first[0])
+
+
+@pytest.fixture
+def folders(tmp_path: Path) -> tuple[Path, Path]:
+    folder = Bench(tmp_path).folder(0)
+    return folder, shutil.copytree(folder, tmp_path / "copy")
+
+
+@pytest.mark.parametrize("protocol", ["guided", "thin"])
+def test_a_perfect_copy_is_not_current_and_nor_then_is_its_original(tmp_path, monkeypatch, protocol) -> None:
+    """Only its radio tells it from the mote that the drone last met."""
+
+    def current_on(folder: Path, eui64: str) -> int:
+        desk.hosts[0].mote.attach_board(started(folder, eui64).answer_drone)
+        desk.seal(1)
+        return desk.facts("--trust-clock")["motes"]["current"]
+
+    desk = Desk(tmp_path, monkeypatch, (*SIX, "--protocol", protocol, "--window-hours", 6))
+    desk.provision()
+    copy = shutil.copytree(tmp_path / "motes/0", tmp_path / "copy")
+    desk.start(*range(6))
+    desk.fly("--trust-clock")
+    desk.until(8)
+    boards = (tmp_path / "motes/0", FIRST), (copy, SECOND), (tmp_path / "motes/0", FIRST)
+    assert [current_on(*board) for board in boards] == [6, 5, 5]
+
+
+def test_a_board_with_no_address_is_another_too(folders) -> None:
+    assert not is_dismissed(started(folders[0], ""), "") and is_dismissed(started(folders[1], ""), FIRST)
+
+
+def test_a_word_is_good_for_a_drone_whose_archive_is_a_backup_and_for_no_later_move(folders) -> None:
+    assert not is_dismissed(started(folders[0], SECOND, SECOND), FIRST)
+    for known in SECOND, FIRST:
+        assert not is_dismissed(started(folders[0], SECOND, SECOND), known)
+    assert is_dismissed(started(folders[0], SECOND, SECOND), THIRD)
+
+
+def test_a_word_that_stays_in_a_units_file_does_not_undo_a_dismissal(folders) -> None:
+    assert not is_dismissed(started(folders[0], FIRST, FIRST), "")
+    assert is_dismissed(started(folders[0], FIRST, FIRST), SECOND)
+    for moved_to, words in (FIRST, "after one start without it"), (None, f"--moved-to {FIRST};"):
+        with pytest.raises(UserError, match=words):
+            started(folders[0], FIRST, moved_to)
+    assert not is_dismissed(started(folders[0], FIRST, FIRST), SECOND)
+
+
+def test_an_id_that_returns_to_a_board_that_it_left_vouches_for_nothing_before() -> None:
+    rosters = Rosters.at_deployment(6)
+    for now_s, eui64, doubted_s in (10, FIRST, 0), (20, SECOND, 0), (30, FIRST, 30):
+        assert rosters.note_board(0, pack_eui64(eui64), False, now_s)
+        assert (rosters.boards_of(0).own, rosters.doubted_until_s(0)) == (pack_eui64(eui64), doubted_s)
