@@ -61,4 +61,30 @@ A28 is mended by taking a visit for the archive's own if it is older than both t
 
 ## The check
 `python -m tests.device.test_random_seasons 0 99` plays 100 seasons of six motes, with restarts, rollbacks, wipes, partitions, roll calls and partial routes. In 1,288 flights, 146 of them with a sealed reading lost, no verdict was false or taken back without cause, no lost reading lay in a whole period, and no deadline had passed over a reading that a later flight brought.
-Witnesses moved the cover in only 7 of those flights, so their evidence is mostly the argument and the aimed tests. They have not been put through the model.
+Witnesses moved the cover in only 7 of those flights, so their evidence is mostly the argument and the aimed tests.
+
+## A second reading of the witnesses: two false verdicts
+Someone who had not written the rule tried to break it. It gave a false `complete` in two histories. Both were found by argument, played on a desk (`tests/device/test_witnesses.py`), and found again by Spin.
+They have one cause. A witness takes *others'* word that nothing sealed without it, and a copy of a first image could give that word. The drone guards against a copy only by not counting that mote, which was enough while each mote spoke for itself.
+
+| history | mend, in `mote/repair/freshness.py` | its price |
+| --- | --- | --- |
+| Two of six motes are cut off before their first vote. The others seal, and are set up again from copies. All then vote in what passes for the survey's first round, which proves that nothing sealed before it | On a real device, a round that names no `previous` leaves `missed` at that vote | Witnesses vouch only from the first visit after the first round |
+| Two of nine miss a roll call's news, and are cut off with the two that it wrote off. The other five seal, and are set up again from copies. The four prove continuity under the old roster. The copies then take the new one for news, and make up the quorum with the same last vote | On a real device, a first boot does not make a roster news. Only the drone's admission does | Next to none: the drone has met every member of a new roster |
+
+The second also needs what [safety assumes](../docs/freshness.md#what-this-assumes) away, but it takes less than that page says, and promise 4 allows no exception for rollbacks.
+**Rejected:** the drone could count from its first meeting with the newest flash of the quorum. But it need never meet a copy, since that mote may get its own flash back, as in the test's second case. A copy that still runs 0.3.0 lacks the second mend.
+
+`model/witnesses.pml` has three motes, a quorum of two and three rounds, unless more are named. Every mote may reboot, be rolled back or be a copy, any number of times, and miss any round or decision.
+
+| search | result | states |
+| --- | --- | --: |
+| overlapping rounds, with late votes and decisions | holds | 9,109,255 |
+| four rounds | holds | 1,606,394 |
+| a roll call among four motes, of which two are faulty | holds | 26,308,516 |
+| without the first mend | a false `complete` | 207,407 |
+| without the second | a false `complete` | 22,724,836 |
+| a boot keeps a mote's standing; a vote from before a boot counts; last votes may differ; a proof takes one witness fewer | a false `complete`, each | 249,377 at most |
+| the witness vouches though both others have restarted | it can | 1,118,554 |
+
+Only argued: a second roll call, at which motes rejoin; erasure, which raises `lost` as for any mote; and stripes, for which the rule is off. A twin that nobody hears with the other defeats this rule as it does the old one.
