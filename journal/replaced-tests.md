@@ -650,3 +650,35 @@ New files were not reviewed, nor were changes to them. The checkers were read, a
 | `history`: a budget's hour is 100%, not 97% | Stricter |
 
 The review itself changed `test_a_time_that_cannot_be_is_marked` and `test_load_has_them_as_flags_and_in_no_mean`, which now also want the values out of the series. Those two await another reader.
+
+## Since 7b897782
+Every change to an existing test, rig or checker rule up to 1c661ac5 was read, by someone who made none of them. No limit, timing or seed of a fault test was eased.
+
+### Looser, or broken
+| rule or test | verdict |
+| --- | --- |
+| `test_the_windows_that_are_promised…` at k = 3,200 | It had come to ask only the flash's checks. That k is now refused for the radios, as promise 7 asks. **Tightened:** it must be refused for that and nothing else. So a week at k = 3,200 fits the flash, but no thin survey may ask for it |
+| `catching_up`: with thin shares a copy refills, and only 48 hours are owed | As the promise now says, and other protocols are judged as before. Nothing showed that it could still fail. **Added:** a wiped mote that copies nothing is caught, and a sound one passes |
+| `history`: a sound source is not silent, unless it logged a gap of its clock | **Eased after it had failed.** The rule was wrong, since a busy machine does hold a daemon up, and the archive must then say so. But the excuse is the daemon's own word, so one that logged false gaps would pass. **Open:** the recorder has no measure of its own of a daemon's stall |
+| `history`: a flight over all puts the deadline off, unless it awaits only motes whose flash was made to fail | **Eased after it had failed.** Sound: such a mote may not have given all, the fault is in the recorder's own record, and the deadline then errs early. The rule that a deadline is true has no such excuse |
+| `history`: a pause of 50 survey seconds is a cause of `held_up` | Only for an offer with no `uptime_s`, which only a new option makes, and as deploy.md says. Others are held as before |
+| `test_one_that_is_missing_at_the_start…` wanted a reading accepted with no radio, and now wants it refused | Reversed on purpose, so that a second board takes no reading under the id. It is as exact, and a new test keeps the old demand for a radio that fails later. **The price:** a mote whose radio is dead when it starts logs nothing |
+| `sources.csv` became `missing.csv` | The recorded history and its test's fixture both kept the old name, so that test passed while `make history` could read no export. **Mended,** and a history of 18 hours then passed |
+| `test_a_sound_run_passes_and_check_says_that_no_archive_was_judged` | It failed once thin archives were judged. **Replaced:** it demands the complete hours |
+
+### As strict, or stricter
+| rule or test | verdict |
+| --- | --- |
+| `test_a_time_that_cannot_be_is_marked`, `test_load_has_them_as_flags_and_in_no_mean` | Stricter. The flags are still compared whole, and the values must now be there and not in the series. A new test has the time that keeps its values |
+| `p4_archive` judges thin runs; only `undecodable` excuses a lapsed verdict; `p3_no_loss` by the survey's flash; hours between flights after a roll call | Each excuses only a part of what it did |
+| `test_nor_are_expired_readings_called_lost…`: room for 5 readings, not 9 | With 9 nothing expired, and it failed. Its scenario and demands are the same |
+| `test_with_a_block_that_cannot_be_read…` | It names a block of readings where it named block 1, since a bad block that is free no longer stops a mote. Seven new cases tell the two apart |
+| `test_a_polluter_that_one_page_exposes…`: 100 liars, not 40 | Stricter, and it now shows that the first page fails alone |
+| `test_check_judges_the_archive_of_a_run_with_faults`: 13 complete hours, not 12 | Hour 15 begins with the flight after the restart, so it is owed. No breach is allowed, as before |
+| `test_so_it_does_when_the_source_has_restarted_meanwhile`, and eight cases of early expiry | Expected failures that must now pass, with the same times |
+| `known/test_benches` was deleted | Its case is in `test_dating` with two more, and must now be refused as `held_up` |
+| the checksum of `test_versions` | New fields and a new request of visits, under 7, which no release has had |
+| `test_the_sample_has_the_busiest…`, the battery's life in `test_report` | A larger sample, and the processor's share at the same tolerance |
+| `local_cluster`'s toys, `desk`, `mote_host`, `sleeping_bench`, `test_export`'s columns, `micro/test_replay`, the fuzzers | Other seams, one more column or more cases, and the same demands |
+
+What this review tightened, added, mended and replaced awaits another reader.
