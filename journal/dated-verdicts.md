@@ -87,4 +87,6 @@ The second also needs what [safety assumes](../docs/freshness.md#what-this-assum
 | a boot keeps a mote's standing; a vote from before a boot counts; last votes may differ; a proof takes one witness fewer | a false `complete`, each | 249,377 at most |
 | the witness vouches though both others have restarted | it can | 1,118,554 |
 
+After the mends, 71 random seasons were played in which two motes stayed up, though often cut off or frozen, while the other four were rolled back, wiped or set up from copies. In 918 flights, 199 of them with a sealed reading lost, witnesses moved 24 covers and no verdict was false.
+
 Only argued: a second roll call, at which motes rejoin; erasure, which raises `lost` as for any mote; and stripes, for which the rule is off. A twin that nobody hears with the other defeats this rule as it does the old one.
