@@ -123,7 +123,7 @@ class Source:
 
     def expire_only_before(self, timestamp: Timestamp) -> None:
         """For a host that has a second clock, by which no later reading is a window old."""
-        self._old_before = timestamp
+        self._old_before = float(timestamp)
 
     def _may_expire(self, reading: OwnReading) -> bool:
         """By both times: the monotonic runs ahead if the clock goes to and fro, and the wall if it jumps."""
