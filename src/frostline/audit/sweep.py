@@ -37,6 +37,8 @@ def sweep(
         workers = min(jobs or cores(), len(items))
         with multiprocessing.get_context("fork").Pool(workers, _leave_ctrl_c_to_the_parent) as pool:
             yield from pool.imap_unordered(work, items)
+            pool.close()  # since an idle worker can miss a signal that comes just as it begins to wait
+            pool.join()
 
 
 def _leave_ctrl_c_to_the_parent() -> None:
