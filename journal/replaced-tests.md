@@ -682,3 +682,7 @@ Every change to an existing test, rig or checker rule up to 1c661ac5 was read, b
 | `local_cluster`'s toys, `desk`, `mote_host`, `sleeping_bench`, `test_export`'s columns, `micro/test_replay`, the fuzzers | Other seams, one more column or more cases, and the same demands |
 
 What this review tightened, added, mended and replaced awaits another reader.
+
+## Two tests that later mends broke
+- `live/test_flying`, the landslide: its profiles were dated 2030, which an export now withholds as impossible. They are of 2020, and the assertions are the same.
+- `drone/test_page_flight`, the waits of a lossy flight: the bound was a third, and is two fifths. One more exchange in each visit made it 15.19 of 45.51 virtual seconds. It guards against sitting out each lost frame, which makes waits three quarters of a flight.

@@ -20,7 +20,7 @@ def test_temperatures_survive_a_landslide_and_come_out_of_tsp_equal(tmp_path: Pa
     import tsp  # slow to load
 
     rng, hours, run = random.Random(1), 2, tmp_path / "run"
-    times = [datetime(2030, 1, 1) + timedelta(hours=hour) for hour in range(20 * hours)]
+    times = [datetime(2020, 1, 1) + timedelta(hours=hour) for hour in range(20 * hours)]
     profiles = [[rng.randint(-30_000, 10_000) / 1_000 for _ in range(3)] for _ in times]
     with (tmp_path / "ground.csv").open("w") as file:
         lines = ([time.isoformat(), *profile] for time, profile in zip(times, profiles, strict=True))
