@@ -72,6 +72,51 @@ No run had a wrong value, a false `complete`, or a sealed reading that a quorum 
 
 The five reported histories of L1, L3, L4 and W8 each pass at 6e15e7a7, with and without their trigger. At 1463b16f both of W8 still failed.
 
+## The repeat after the last mends
+Since run 20 came the refill of thin shares, `ages.txt`, the drone's record of EUI-64s, `held_up`, quick repeats in a visit, and the store's runs. The bench and the uneven load are as above. The machine's load was 5 to 72 on 32 cores.
+Runs 21 to 24 have `--undated --faults kill,term,pause,cut,lossy,wipe,rollback,blocks,clock,disk,copy,move`, and all but run 23 `--burst-every 25`.
+Run 25 has `--hours 16 --faults kill,pause,cut,wipe,rollback,move` on one core, and run 26 `--undated --fault-every 1.5 --faults wipe,rollback,blocks,flip,pause,disk,clock`.
+
+| run | commit | seed | protocol, radio | faults | hours | readings | sealed | flights | result |
+| --: | --- | --: | --- | --- | --: | --: | --: | --: | --- |
+| 21 | a35df0ad | 5201 | thin, UDP | copies, a move, kills, a wipe, a rollback | 67 | 3,727 | 1,744 | 10 | **stopped** before its last flight ended. The record so far is clean |
+| 22 | a35df0ad | 5202 | default, UDP | 10 of six kinds | 60 | 2,281 | 1,706 | 7 | **stopped** likewise. The record so far is clean |
+| 23 | 6b22e5a1 | 5203 | thin, UDP | 12 of seven kinds | 42 | 1,154 | 1,149 | 10 | clean |
+| 24 | 6b22e5a1 | 5202 | default, UDP | as run 22 | 53 | 2,189 | 2,075 | 8 | clean |
+| 25 | 6b22e5a1 | 5204 | thin, co-processor | cuts, wipes, rollbacks, a kill | 56 | 638 | 627 | 11 | **D29** twice |
+| 26 | 6b22e5a1 | 5205 | thin, UDP | 20 of seven kinds | 46 | 1,194 | 1,172 | 10 | **D29** once, and **a daemon died** |
+
+Runs 21 and 22 took more processor time than had been set aside, so in mid-run they were pinned to three cores, with the scripts below that were then running. That was a mistake: other work shared those cores, and no visit could finish.
+They show nothing about the end of a history. Run 21 was not played again, so no thin run with uploads was finished.
+
+| breach | cause | outcome |
+| --- | --- | --- |
+| D29 in runs 25, 26 | A clock was ahead, by 4.5 hours and by one, while its mote took a reading. The mote's open silence then began at that reading's stamp, which was after the mote's last visit. By the code, `_with_proof` in `drone/sources.py` cuts a proof from the silences up to its latest stamp. In run 25 the jump came from a cut line to a lagging emulator | **a real fault, open.** The three readings came home later. The history below loses some |
+| the death in run 26 | Mote 6 was paused just as the shell that had begun the run exited, and got SIGHUP. A paused `sleep` that is begun in the same way does too | not the vault's fault. That mote was down from hour 11 |
+
+### The five reported histories
+| history | with its trigger | without |
+| --- | --- | --- |
+| L1, a35df0ad | passes: 12 of 12 came home. None expired, so it no longer reaches that case | passes |
+| L3, 6b22e5a1 | passes: 1,696 of 1,696 sealed | passes |
+| L4 | passes at a35df0ad | **its set-up failed** at a35df0ad, while pinned: the first flight ended at hour 51, for 41. Played once more at 6b22e5a1, it passed |
+| W8, restarts, a35df0ad | passes | passes |
+| W8, a landslide | **fails** at a35df0ad, pinned from about hour 68: hours 86 to 99 stayed `unconfirmed`, and four of them had been `complete`. All 2,004 earlier readings were home. Played once more at 6b22e5a1, not pinned, it passed with 2,374 | passes. It began at a35df0ad, and the checkout moved to 6b22e5a1 under it |
+
+The four hours were the last before a flight, whose verdict does not yet last. The daemons stalled and the next flight was late, but why no quorum vouched was not traced.
+
+### Histories written by hand
+All are at 6b22e5a1, but for the first of M4 on the default protocol.
+
+| mend | tried on daemons | result |
+| --- | --- | --- |
+| W3 | a mote's clock is 48 hours ahead for one reading. The mote is visited at hour 2.5, is cut off, takes five readings and dies | **on thin shares the five are lost unnamed:** their hour is `complete` with no silent source, and the silence begins at hour 49.27. Open. With a right clock, and on the default protocol, it begins at the visit |
+| M4 | a folder that was copied before its first start takes 20 readings on a second board. The drone loses the link just after it has dismissed that board | **none of the 20 comes home, on either protocol.** The board exits and will not start, and no message says that it holds readings. The stretch is named as silent. `--moved-to` brings all 20, but is false if the first board runs on. Open. With a whole visit all 20 come home |
+| M7 | 48 offers in six forms, through pauses of up to 400 survey seconds, at speed 300 on the default protocol and 900 on thin shares | each time 26 were accepted, at worst 43 s off, and 22 were `held_up`. A first try ended in an error of its own script |
+| M15 | full lone motes, three of which restart with an `ages.txt` that is garbage, a directory or another mote's. The clocks are right | with a window of 6 hours, the first reading expired after 6.2 to 6.8, and on thin shares after 8.4 to 12.7. A first try never filled the motes, and showed nothing |
+
+The default protocol was not run on co-processors this time, and no daemon had a clock that runs fast.
+
 ## Not tried
 A29. A binding on co-processors or on a kernel's radio. The order of erasure (C33), readings whose source died while nothing sealed (C34), a month's window (C35), overload (C37), and the numbers of readings (D34) have no rule in the recorded history.
 No run left a gap in a source's numbers. D29 takes only a silence as naming a missing reading, so it would call such a gap a breach.
