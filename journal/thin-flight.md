@@ -45,3 +45,7 @@ A horizon is picked from dates by their order. So to withdraw a slow clock's dat
 ## Numbers
 A hole between two numbers of a boot is exact. Numbers over 65,536 apart are taken for two boots, which makes a longer hole a silence and never a wrong count.
 Silences are still those of the health reports, less what the numbers prove. A hole does not shorten one, since the hole before a boot's first known reading says nothing of the boot before.
+
+## A stamp in the future
+Two recorded histories showed that one reading from a clock that was ahead "proved" its source whole up to that stamp, and so hid a later silence in which readings were lost.
+A stamp now bounds nothing if it is later than the flight that fetched its reading, and ends no whole span if a later reading of its boot has an earlier one.

@@ -50,6 +50,13 @@ def test_what_numbers_prove(readings, proof):
     assert proof_of(reading(*one) for one in readings) == proof
 
 
+def test_a_stamp_that_was_ahead_proves_nothing_up_to_it():
+    set_back = [reading(BOOT + count, at_s) for count, at_s in enumerate([100, 9_000, 200, 300])]
+    assert proof_of(set_back).whole == [(200, 300)]
+    ahead = [reading(BOOT + count, at_s) for count, at_s in enumerate([100, 200, 9_000])]
+    assert proof_of(ahead, lambda _: 400).whole == [(100, 200)]
+
+
 def test_a_silence_is_cut_by_what_is_proved():
     assert without([(0, 10), (20, inf)], [(2, 4), (8, 25), (30, 31)]) == [(0, 2), (4, 8), (25, 30), (31, inf)]
 

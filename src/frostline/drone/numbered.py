@@ -1,10 +1,12 @@
 """What the numbers of one source's readings prove, with no quorum and no report (formats/numbers.py).
 
 Times are the readings' own. One whose time is in doubt still has its number, but bounds nothing.
+Nor does one that is stamped after the drone fetched it.
 """
 
 from bisect import bisect_left
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import accumulate
 from math import inf
 from typing import NamedTuple
 
@@ -13,6 +15,7 @@ from frostline.formats import numbers
 from frostline.formats.reading import salt_of
 
 _HOLE_MAX = 1 << 16  # two boots are so near once in 250,000 times. A longer hole is taken for a restart
+_RIGHT_TO_S = 60  # a sound clock's stamps
 
 Span = tuple[float, float]
 
@@ -40,14 +43,13 @@ class _Numbered(NamedTuple):
     at_s: float | None
 
 
-def proof_of(readings: Iterable[Recovered]) -> Proof:
-    numbered = [
-        _Numbered(
-            numbers.number_in(salt), numbers.follows_refusal(salt), None if one.is_in_doubt else one.at_s
-        )
-        for one in readings
-        for salt in [salt_of(one.reading)]
-    ]
+def proof_of(readings: Iterable[Recovered], fetched_by_s: Callable[[str], float] = lambda _: inf) -> Proof:
+    numbered = []
+    for one in readings:
+        salt = salt_of(one.reading)
+        is_dated = not one.is_in_doubt and one.at_s <= fetched_by_s(one.reading) + _RIGHT_TO_S
+        at_s = one.at_s if is_dated else None
+        numbered.append(_Numbered(numbers.number_in(salt), numbers.follows_refusal(salt), at_s))
     numbered.sort(key=lambda one: one.number)
     times_s = sorted(one.at_s for one in numbered if one.at_s is not None)
     proof = Proof([], [], [])
@@ -71,7 +73,10 @@ def _add_boot(proof: Proof, boot: Sequence[_Numbered], after_s: float) -> None:
     expected = boot[0].number - numbers.surely_before(boot[0].number)
     holes: list[tuple[int, int]] = []  # since the last reading that has a time
     has_refused, is_joined, is_run = False, False, False
+    # A clock that was later set back may have been ahead, so its stamps end no whole span.
+    least_s = [*accumulate((inf if one.at_s is None else one.at_s for one in reversed(boot)), min)]
     for number, follows_refusal, at_s in (*boot, (boot[-1].number + 1, False, inf)):
+        is_set_back = at_s != (least_s.pop() if least_s else inf)
         if number > expected:
             holes.append((number - expected, expected))
         expected, has_refused = number + 1, has_refused or follows_refusal
@@ -82,7 +87,10 @@ def _add_boot(proof: Proof, boot: Sequence[_Numbered], after_s: float) -> None:
         proof.holes.extend(Hole(*span, *hole) for hole in holes)
         if has_refused:
             proof.refusals.append(span)
-        was_run, is_run = is_run, is_joined and not (holes or has_refused) and after_s <= at_s < inf
+        was_run, is_run = (
+            is_run,
+            is_joined and not (holes or has_refused or is_set_back) and after_s <= at_s < inf,
+        )
         if is_run:
             proof.whole.append((proof.whole.pop()[0] if was_run else after_s, at_s))
         holes, has_refused, is_joined, after_s = [], False, True, at_s

@@ -82,9 +82,11 @@ def accounts_of(archive: Archive) -> dict[int, Account]:
         counted = [one for one in account.refusals if not any(_meet(one, spell) for spell in spells)]
         accounts[mote] = account._replace(refusals=sorted([*counted, *starmap(Refusal, spells)]))
     if (since_s := rosters.numbered_s) is not None:
+        landings_s = archive.landings_s()
         for mote in firsts_s:
+            fetched_s = {one: landings_s.get(by, inf) for one, by in archive.fetching_flights(mote).items()}
             numbered = (one for one in archive.readings_of(mote) if one.stamp_s >= since_s)
-            accounts[mote] = _with_proof(accounts[mote], proof_of(numbered))
+            accounts[mote] = _with_proof(accounts[mote], proof_of(numbered, fetched_s.__getitem__))
     return dict(sorted(accounts.items()))
 
 
