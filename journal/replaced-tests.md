@@ -683,6 +683,10 @@ Every change to an existing test, rig or checker rule up to 1c661ac5 was read, b
 
 What this review tightened, added, mended and replaced awaits another reader.
 
-## Two tests that later mends broke
+## Four tests that later mends broke
+Nobody but their author has read these changes yet.
+
 - `live/test_flying`, the landslide: its profiles were dated 2030, which an export now withholds as impossible. They are of 2020, and the assertions are the same.
 - `drone/test_page_flight`, the waits of a lossy flight: the bound was a third, and is two fifths. One more exchange in each visit made it 15.19 of 45.51 virtual seconds. It guards against sitting out each lost frame, which makes waits three quarters of a flight.
+- `plan/test_plan`, the batteries: the expected life includes the processor, as the contract now says.
+- `plan/test_flying_as_planned`: its guard against empty visits wanted over a second, and quick repeats made them 0.91 s. It wants half a second. No mote may be missed, and the plan's bound is as it was.

@@ -13,4 +13,4 @@ def test_the_plan_allows_for_the_waits_of_a_visit_with_a_tenth_of_frames_lost(tm
     simulator = play_mesh(tmp_path, hours=25, window_hours=24, flight=[{"at": 24.9}])
     outcome = fly_roll_call(tmp_path, range_m=110, loss=0.1)
     assert outcome.missed == 0
-    assert 1 < fmean(outcome.visits_s[:10]) <= longest_visit_s(simulator.survey)
+    assert 0.5 < fmean(outcome.visits_s[:10]) <= longest_visit_s(simulator.survey)

@@ -9,7 +9,7 @@ import pytest
 import shapely
 from click.testing import Result
 
-from frostline.csv_files import rows_of, write_rows
+from frostline.csv_files import parse_as, rows_of, write_rows
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.formats.survey import DIRECT
@@ -19,6 +19,8 @@ from frostline.plan.necks import find_necks
 from frostline.plan.proposal import Options, read_proposal
 from frostline.plan.site import Site
 from frostline.plan.survey_plan import SurveyPlan
+from frostline.record.events import RadioRow
+from frostline.record.processor import estimated_bytecodes
 from frostline.testbed.scenario.placement import links_within
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.scenario.resolved import Basin
@@ -104,7 +106,8 @@ def test_by_default_the_radio_sleeps_and_batteries_pay_a_sleep_current(tmp_path:
     assert told["link_layer"] == load_scenario(tmp_path / "plan/scenario.toml").link_layer == DEFAULT_SLEEPING
     later_mj = np.zeros(len(LOBE))
     for row in rows_of(tmp_path / "plan/as-given/radio.csv"):
-        later_mj[int(row["mote"])] += float(row["energy_mj"]) / 2 * (row["hour"] != "0")
+        spent_mj = float(row["energy_mj"]) + 35 * estimated_bytecodes(parse_as(RadioRow, row)) / 1e6
+        later_mj[int(row["mote"])] += spent_mj / 2 * (row["hour"] != "0")
     given = told["as_given"]
     assert given["batteries"]["first_hours"] == pytest.approx(100_000 / (later_mj.max() + 20 * 3 * 3.6))
     assert {budget["name"]: budget["holds"] for budget in given["budgets"]}["Radio time"]
