@@ -89,7 +89,7 @@ def _measure(hours: float | None, season: ResolvedScenario) -> Row:
     with tempfile.TemporaryDirectory() as folder:
         simulator = Simulator(season, Path(folder), DEFAULT_PROTOCOL)
         simulator.run(hours)
-        shape = PROTOCOLS[DEFAULT_PROTOCOL].shape(simulator.survey.config_of(0))
+        shape = PROTOCOLS["ring"].shape(simulator.survey.config_of(0))
         return Row(season.quorum, shape, figures_of(Path(folder)))
 
 

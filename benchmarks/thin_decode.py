@@ -37,7 +37,7 @@ def main() -> None:
 @click.option("--repeats", default=3, show_default=True)
 def speed(hours: int, pages_an_hour: int, dead: int, counts: tuple[int, ...], repeats: int) -> None:
     """The command is timed as a whole process. raptorq has its symbols in memory, and checks nothing."""
-    rng, survey = random.Random(1), Survey("month", 3_000, K, "thin", bytes(32), window_hours=hours)
+    rng, survey = random.Random(1), Survey("month", 3_000, K, "guided", bytes(32), window_hours=hours)
     shares: dict[int, list[tuple[bytes, bytes]]] = {
         mote: [] for mote in rng.sample(range(3_000 - dead), max(counts))
     }
@@ -88,7 +88,7 @@ def _polluted(page: Page, mote: int, kind: str, rng: random.Random) -> bytes:
 @click.option("--seeds", default=10, show_default=True)
 def pollution(seeds: int) -> None:
     """One page, the polluters' shares first, and no suspects known beforehand."""
-    survey = Survey("polluted", 3_000, K, "thin", bytes(32))
+    survey = Survey("polluted", 3_000, K, "guided", bytes(32))
     kinds = {
         "whole shares": (1, 30, 90, 140),
         "one batch": (1, 4, 8, 16),

@@ -23,7 +23,7 @@ from tests.support.stub_motes import scenario
 
 
 def monitored(out, season, meanwhile=lambda _: None):
-    simulator = Simulator(resolve_scenario(scenario(**season), protocol="thin"), out, "thin")
+    simulator = Simulator(resolve_scenario(scenario(**season), protocol="guided"), out, "guided")
     monitor = Monitor.attached_to(simulator)
     simulator.run_until(season["hours"] - 0.1)
     meanwhile(simulator)
@@ -84,4 +84,4 @@ def test_blocks_are_lost_by_their_place_in_a_stream(place, lost):
 
 
 def test_windows_of_a_month_are_drawn():
-    assert max(draw_settings(seed, 300, 80, protocol="thin")["window_hours"] for seed in range(40)) == 720
+    assert max(draw_settings(seed, 300, 80, protocol="guided")["window_hours"] for seed in range(40)) == 720

@@ -39,7 +39,7 @@ CAMP = VALLEY | {"motes": 64, "k": 16}
 
 def play(out, season, **settings):
     table = scenario(**season, flight=[{"at": season["hours"]}]) | settings
-    simulator = Simulator(resolve_scenario(table, protocol="thin"), out, "thin")
+    simulator = Simulator(resolve_scenario(table, protocol="guided"), out, "guided")
     simulator.run()
     return simulator
 
@@ -56,7 +56,7 @@ def findings_of(out):
 
 @pytest.fixture(scope="module")
 def valley(tmp_path_factory):
-    play(out := tmp_path_factory.mktemp("thin") / "run", VALLEY)
+    play(out := tmp_path_factory.mktemp("guided") / "run", VALLEY)
     return out
 
 
@@ -129,7 +129,7 @@ def test_a_share_of_the_wrong_row_is_left_out_and_its_mote_named(tmp_path, monke
     ("absent", "quorum", "by_design"), [(0, 920, 36 * 24), (613, 920, 25 * 10), (0, 300, 37 * 7)]
 )
 def test_at_full_size_the_adversary_takes_whole_rows_and_stays_within_the_bound(absent, quorum, by_design):
-    survey = Survey("full", 3_000, 800, "thin", bytes(32), chosen_quorum=quorum)
+    survey = Survey("full", 3_000, 800, "guided", bytes(32), chosen_quorum=quorum)
     page = Page(survey, 3, Random(1), absent=absent)
     given = [(mote, HeldShare(page.name, page.share(mote), 1)) for mote in range(page.motes)]
     [(_, batch, content)] = batches_of(survey, page.name, given)
@@ -155,8 +155,8 @@ def test_a_larger_flash_holds_a_longer_window_and_is_what_the_motes_get(tmp_path
     ("protocol", "flash_bytes", "said"),
     [
         ("guided", 1 << 20, "only --protocol thin"),
-        ("thin", 1_000_000, "make it 786432"),
-        ("thin", 32 << 20, "make it 16777216"),
+        ("guided", 1_000_000, "make it 786432"),
+        ("guided", 32 << 20, "make it 16777216"),
     ],
 )
 def test_a_flash_that_cannot_be_used_is_refused(protocol, flash_bytes, said):
@@ -168,7 +168,7 @@ def test_a_flash_that_cannot_be_used_is_refused(protocol, flash_bytes, said):
     ("k", "hours", "flash_bytes"), [(800, 720, 1 << 18), (3_200, 168, 1 << 18), (800, 8_784, 4 << 20)]
 )
 def test_the_windows_that_are_promised_are_accepted_with_no_stripes(k, hours, flash_bytes):
-    survey = Survey("window", 3_000, k, "thin", b"", hours, 920, flash_bytes=flash_bytes)
+    survey = Survey("window", 3_000, k, "guided", b"", hours, 920, flash_bytes=flash_bytes)
     assert not _flash_unfit(survey) and not _window_too_long(survey)
     with nullcontext() if k == 800 else pytest.raises(UserError, match="cannot seal 3,200 readings"):
         check_settings(survey)

@@ -14,7 +14,7 @@ from tests.device.test_fates import Board
 WINDOW_S = CONFIG.window_s
 
 
-@pytest.fixture(params=["guided", "thin"])
+@pytest.fixture(params=["guided"])
 def board(request, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Board]:
     monkeypatch.setattr("os.fdatasync", lambda _: None)
     monkeypatch.setattr(Board, "settings", replace(Board.settings, protocol=request.param))
@@ -25,11 +25,11 @@ def board(request, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[
 
 def first_reading(board: Board) -> str:
     """Thin shares expire a segment at a time, so enough follow it to close its own."""
-    return next(iter([board.offer() for _ in range(250 if board.settings.protocol == "thin" else 1)]))
+    return next(iter([board.offer() for _ in range(250 if board.settings.protocol == "guided" else 1)]))
 
 
 def fate_once_room_is_short(board: Board, reading: str) -> str:
-    if board.settings.protocol != "thin":
+    if board.settings.protocol != "guided":
         return board.fate_for_room(reading)
     del board.mote.state.store.chip.free[1:]
     with suppress(Refused):

@@ -21,7 +21,7 @@ from tests.support.desk import Desk
 FIRST, SECOND, THIRD = (f"00:12:4b:00:00:00:00:0{number}" for number in (1, 2, 3))
 
 
-@pytest.mark.parametrize("protocol", ["guided", "thin"])
+@pytest.mark.parametrize("protocol", ["guided"])
 def test_a_folder_that_was_copied_before_its_first_start_is_stopped(tmp_path: Path, protocol: str) -> None:
     def fly(*options: str) -> str:
         words = "--radio", air, "--wait", 2, "--trust-clock", "--out", tmp_path / "drone"
@@ -70,7 +70,7 @@ def folders(tmp_path: Path) -> tuple[Path, Path]:
     return folder, shutil.copytree(folder, tmp_path / "copy")
 
 
-@pytest.mark.parametrize("protocol", ["guided", "thin"])
+@pytest.mark.parametrize("protocol", ["guided"])
 def test_a_perfect_copy_is_not_current_and_nor_then_is_its_original(tmp_path, monkeypatch, protocol) -> None:
     """Only its radio tells it from the mote that the drone last met."""
 

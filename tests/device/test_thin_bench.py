@@ -12,7 +12,7 @@ from tests.support.bench import SIX, Bench
 from tests.support.commands import frostline, program
 from tests.support.sleeping_bench import SleepingBench
 
-MONTH = "--protocol", "thin", "--window-hours", 720
+MONTH = "--protocol", "guided", "--window-hours", 720
 CODED = "--motes", 16, "--readings-per-hour", 12, "--quorum", 10, "--holders", 6
 
 pytestmark = pytest.mark.usefixtures("met_at_once")

@@ -12,7 +12,7 @@ from tests.support.bench import SIX
 from tests.support.seasons_on_a_desk import fates, offer_steadily, share_sealed, started
 from tests.support.small_mesh import fail
 
-THIN = *SIX, "--protocol", "thin"
+THIN = *SIX, "--protocol", "guided"
 ALL = range(6)
 
 

@@ -63,7 +63,7 @@ def test_a_silence_is_cut_by_what_is_proved():
 
 @pytest.fixture
 def desk(tmp_path, monkeypatch):
-    desk = Desk(tmp_path, monkeypatch, (*SIX, *DEPTHS, "--protocol", "thin"), is_met_at_once=False)
+    desk = Desk(tmp_path, monkeypatch, (*SIX, *DEPTHS, "--protocol", "guided"), is_met_at_once=False)
     desk.provision()
     desk.start(*range(6))
     assert desk.fly().exit_code == 0
@@ -153,7 +153,7 @@ def test_a_refusal_shows_in_the_next_reading_though_its_source_is_never_met_agai
 
 @pytest.mark.parametrize("loss", ["wiped", "set up again", None])
 def test_a_first_flight_puts_the_next_off_only_if_it_has_what_sealed(tmp_path, monkeypatch, loss):
-    desk = Desk(tmp_path, monkeypatch, (*SIX, "--protocol", "thin"), is_met_at_once=False)
+    desk = Desk(tmp_path, monkeypatch, (*SIX, "--protocol", "guided"), is_met_at_once=False)
     desk.provision()
     shutil.copytree(tmp_path / "motes", tmp_path / "copies")
     desk.start(*range(6))

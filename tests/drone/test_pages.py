@@ -16,12 +16,12 @@ from frostline.formats.share import pack_share, pack_shares
 from frostline.formats.survey import Survey
 
 SURVEYS = {
-    "full": (Survey("full", 3_000, 800, "thin", bytes(32)), 120, 0),
-    "many silent": (Survey("full", 3_000, 800, "thin", bytes(32)), 60, 613),
-    "wide field": (Survey("wide", 3_000, 800, "thin", bytes(32), chosen_quorum=300), 60, 0),
-    "valley": (Survey("valley", 300, 80, "thin", bytes(32)), 40, 0),
-    "camp": (Survey("camp", 64, 16, "thin", bytes(32)), 5, 0),
-    "bench": (Survey("bench", 6, 2, "thin", bytes(32)), 2, 0),
+    "full": (Survey("full", 3_000, 800, "guided", bytes(32)), 120, 0),
+    "many silent": (Survey("full", 3_000, 800, "guided", bytes(32)), 60, 613),
+    "wide field": (Survey("wide", 3_000, 800, "guided", bytes(32), chosen_quorum=300), 60, 0),
+    "valley": (Survey("valley", 300, 80, "guided", bytes(32)), 40, 0),
+    "camp": (Survey("camp", 64, 16, "guided", bytes(32)), 5, 0),
+    "bench": (Survey("bench", 6, 2, "guided", bytes(32)), 2, 0),
 }
 
 

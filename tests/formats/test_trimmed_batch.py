@@ -10,7 +10,7 @@ from frostline.formats.batch import BatchName, pack_batch, places_in, unpack_bat
 from frostline.formats.reading import SALTS, sign_reading
 from frostline.formats.survey import Survey, mac
 
-SURVEY = Survey("trimmed", 3_000, 800, "thin", bytes(32))
+SURVEY = Survey("trimmed", 3_000, 800, "guided", bytes(32))
 NAME = BatchName(1, 2, 3, 4)
 
 

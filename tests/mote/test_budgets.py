@@ -61,7 +61,7 @@ def test_the_caps_add_up_in_small_surveys_too(link_layer: str, window_hours: int
     """Their batches are narrow, so the flash holds the most codewords."""
     for k in 2, 10, 20, 40, 80, 120, 200, 400:
         config = Survey("small", 4 * k, k, "", bytes(32), window_hours, link_layer=link_layer).config_of(0)
-        assert sum(packed_bytes(config, PROTOCOLS[DEFAULT_PROTOCOL].shape(config)).values()) <= 64 * 1024, k
+        assert sum(packed_bytes(config, PROTOCOLS["ring"].shape(config)).values()) <= 64 * 1024, k
 
 
 @pytest.mark.parametrize("radio", [{}, {"model": "cc2420"}], ids=["ideal", "cc2420"])

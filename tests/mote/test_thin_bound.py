@@ -89,7 +89,7 @@ def test_on_a_bench_every_set_above_the_bound_has_full_rank():
     ],
 )
 def test_every_size_seals_with_two_thirds_of_a_quorum_silent(motes, k, quorum):
-    shape = Thin.shape(Survey("size", motes, k, "thin", bytes(32), chosen_quorum=quorum).config_of(0))
+    shape = Thin.shape(Survey("size", motes, k, "guided", bytes(32), chosen_quorum=quorum).config_of(0))
     costs = []
     for silent in sorted({most_silent(quorum) * step // 8 for step in range(9)}):
         plan = thin_bound.choose_with_slack(motes - silent, silent, shape, quorum, PART_BYTES_MAX)

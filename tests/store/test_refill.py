@@ -87,7 +87,7 @@ def test_copies_alone_give_readings_and_no_verdict(tmp_path):
 
 
 def test_a_real_flight_brings_them_home_too(tmp_path, monkeypatch):
-    desk = started(tmp_path, monkeypatch, *SIX, "--protocol", "thin")
+    desk = started(tmp_path, monkeypatch, *SIX, "--protocol", "guided")
     readings = {desk.seal(mote) for mote in (0, 1, 2)}
     desk.kill(5)
     desk.wipe(5)

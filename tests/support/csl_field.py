@@ -19,13 +19,13 @@ from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.link.orders import Result
 from frostline.mote.link.timed_orders import TimedOrder
 from frostline.mote.link_layers.round_link import RoundLink
-from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
+from frostline.mote.protocols import PROTOCOLS, RING
 from frostline.mote.storage.store import Store
 from frostline.testbed.event_queue import Priority
 from frostline.testbed.flash import MemoryFlash, deployed
 from tests.support.scripted_radios import Radios
 
-SURVEY = Survey("field", 64, 40, DEFAULT_PROTOCOL, bytes(32), link_layer="csl")
+SURVEY = Survey("field", 64, 40, RING, bytes(32), link_layer="csl")
 KEY = SURVEY.mesh_key
 RADIOS = {"cc2420": None, "board": Board()}
 SETTLED_S = 300  # by then motes that were switched on together have measured their links
@@ -61,9 +61,7 @@ class Node:
 
     def __init__(self, mote: int, flash: MemoryFlash, rng: random.Random, clock_s: float) -> None:
         config, telemetry = SURVEY.config_of(mote), Telemetry()
-        self.store = Store(
-            flash, clock_s, PROTOCOLS[DEFAULT_PROTOCOL].shape(config).retention(config), telemetry
-        )
+        self.store = Store(flash, clock_s, PROTOCOLS[RING].shape(config).retention(config), telemetry)
         self.budget = TxBudget(self.store, 0, telemetry)
         self.budget.recall()
         self.links = NeighbourTable(mote)

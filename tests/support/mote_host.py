@@ -22,7 +22,7 @@ from frostline.formats.survey import FRAME_BYTES, MoteConfig
 from frostline.formats.visit import in_pieces
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, MoteFactory, ReadingEvent, Refused
-from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.protocols import RING
 from frostline.mote.time.clock import LAST_S
 from frostline.testbed.flash import MemoryFlash, deployed
 from frostline.thin.mote import boot_mote
@@ -90,7 +90,7 @@ class MoteHost:
         flash: Flash | None = None,
         clock_s: float = 0.0,
         config: MoteConfig | None = None,
-        protocol: str = DEFAULT_PROTOCOL,
+        protocol: str = RING,
         rng: random.Random | None = None,
     ) -> None:
         self.flash = flash or MemoryFlash(deployed())

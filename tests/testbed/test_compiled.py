@@ -58,7 +58,7 @@ def test_the_board_gives_the_same_bytes_compiled_and_plain(
 
 @pytest.mark.parametrize("radio", ["ideal", "board"])
 def test_thin_shares_give_the_same_bytes_compiled_and_plain(storm: Path, tmp_path: Path, radio: str) -> None:
-    options = "--protocol=thin", f"--radio={radio}", *["--hours=1"] * (radio == "board")
+    options = "--protocol=guided", f"--radio={radio}", *["--hours=1"] * (radio == "board")
     if simulate(storm, tmp_path / "compiled", *options) == ".py":
         pytest.skip("this source has not been compiled; `make compiled` does that")
     assert simulate(storm, tmp_path / "plain", *options, FROSTLINE_PLAIN="1") == ".py"

@@ -83,7 +83,7 @@ def survey() -> None:
 )
 @click.option(
     "--protocol",
-    type=click.Choice(["guided", THIN]),
+    type=click.Choice([THIN, "ring"]),
     default="guided",
     show_default=True,
     help="With thin, the motes store thin shares, and a window may be a month or more.",

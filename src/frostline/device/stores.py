@@ -9,7 +9,7 @@ from frostline.errors import Malformed
 from frostline.formats.records import RECORDS, OwnerRecord
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.formats.version import FORMAT
-from frostline.mote.protocols import DEFAULT_PROTOCOL, THIN
+from frostline.mote.protocols import RING, THIN
 from frostline.mote.storage import log
 from frostline.mote.storage import store as ring
 from frostline.mote.store import registers
@@ -38,7 +38,7 @@ class StoreLayout(Protocol):
 class _Ring:
     """mote/storage."""
 
-    protocol = DEFAULT_PROTOCOL
+    protocol = RING
     format = FORMAT
 
     def first_image(self, owner: OwnerRecord, flash_bytes: int) -> bytes:

@@ -35,7 +35,7 @@ from frostline.mote.link.timed_orders import Outcome
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.link_layers.table import LINK_LAYERS
 from frostline.mote.ports import Flash
-from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
+from frostline.mote.protocols import PROTOCOLS, RING
 from frostline.mote.repair.anti_entropy import AntiEntropy
 from frostline.mote.repair.freshness import Freshness
 from frostline.mote.roster_gossip import RosterGossip
@@ -338,7 +338,7 @@ class Mote(Node):
     """One that stores a whole codeword of each batch. While its flash is failing, it asks for no copies."""
 
     def __init__(
-        self, config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str = DEFAULT_PROTOCOL
+        self, config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str = RING
     ) -> None:
         strategy = PROTOCOLS[protocol]
         shape, telemetry = strategy.shape(config), Telemetry()

@@ -12,7 +12,7 @@ from frostline.mote.store.room import Room
 
 PROTOCOLS: Designs[type[Disseminator]] = Designs(
     "protocol",
-    {"guided": Guided},
+    {"ring": Guided},
     rivals={
         "gossip": "gossip:Gossip",
         "whole": "ablations:Whole",
@@ -21,7 +21,8 @@ PROTOCOLS: Designs[type[Disseminator]] = Designs(
         "beacons": "ablations:BeaconsOnly",
     },
 )
-DEFAULT_PROTOCOL = "guided"
+DEFAULT_PROTOCOL = limits.THIN
+RING = "ring"  # whole codewords on the store of release 0.3.0
 THIN = limits.THIN  # it has a store, a mote and a visit of its own (frostline.thin)
 
 

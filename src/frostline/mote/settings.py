@@ -14,7 +14,7 @@ from frostline.formats.limits import FLASH_BYTES, FLASH_BYTES_MAX
 from frostline.formats.stripes import STRIPE_MOTES_MIN
 from frostline.formats.survey import DEFAULT_HOLDERS, Survey
 from frostline.mote.disseminate.guided import Guided, has_room_for_silent
-from frostline.mote.protocols import DEFAULT_PROTOCOL, THIN, longest_window_hours
+from frostline.mote.protocols import RING, THIN, longest_window_hours
 from frostline.mote.seal_bound import fewest_holders, most_silent
 
 _SEARCHED_QUORUM_MAX = 2_000  # of a stripe. A million motes need 580, and higher ones are slow to work out
@@ -52,7 +52,7 @@ def shaped_to_grow(survey: Survey) -> Survey:
     A larger basin has larger blind sets. The usual shape stays if it will do, or if no other holds a window.
     """
     survey, grown = replace(survey, shape=None), most_in_service(survey.deployed)
-    if survey.protocol != DEFAULT_PROTOCOL or _has_room(survey, grown):
+    if survey.protocol != RING or _has_room(survey, grown):
         return survey
     shape = Guided.choose_shape(replace(survey.config_of(0), deployed=grown))
     narrower = (replace(shape, generation_size=size) for size in range(shape.generation_size, 0, -1))
@@ -64,7 +64,7 @@ def shaped_to_grow(survey: Survey) -> Survey:
 def most_suited(survey: Survey) -> int:
     """The most motes in service that this survey's batches suit."""
     grown = most_in_service(survey.deployed)
-    if survey.protocol != DEFAULT_PROTOCOL or not _has_room(survey):
+    if survey.protocol != RING or not _has_room(survey):
         return grown
     return _last(survey.deployed, grown, lambda motes: _has_room(survey, motes))
 
@@ -195,7 +195,7 @@ def _window_too_long(survey: Survey) -> str | None:
 
 
 def _longest_window_hours(survey: Survey) -> int:
-    return longest_window_hours(survey.config_of(0), THIN if survey.protocol == THIN else DEFAULT_PROTOCOL)
+    return longest_window_hours(survey.config_of(0), THIN if survey.protocol == THIN else RING)
 
 
 def _last(first: int, last: int, holds: Callable[[int], bool]) -> int:

@@ -97,7 +97,7 @@ class CalmRun:
         """
         survey = self.record.survey
         config = survey.config_of(0)
-        retention = PROTOCOLS[DEFAULT_PROTOCOL].shape(config).retention(config)
+        retention = PROTOCOLS["ring"].shape(config).retention(config)
         own_bytes = READING_FOOTPRINT * retention.readings / survey.deployed
         own_bytes += _OTHER_BYTES_AN_HOUR * survey.window_hours
         needed_bytes = max(retention.flash_bytes + own_bytes, self._metered_window_bytes())

@@ -358,7 +358,7 @@ def longest_visit_s(survey: Survey) -> float:
 def _held_bytes(survey: Survey) -> int:
     """By one mote, of a window. That hardly shrinks with k, since a small survey has narrow batches."""
     config = survey.config_of(0)
-    return PROTOCOLS[DEFAULT_PROTOCOL].shape(config).retention(config).flash_bytes
+    return PROTOCOLS["ring"].shape(config).retention(config).flash_bytes
 
 
 def _most_central(points: Points) -> Point:
