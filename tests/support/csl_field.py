@@ -19,13 +19,13 @@ from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.link.orders import Result
 from frostline.mote.link.timed_orders import TimedOrder
 from frostline.mote.link_layers.round_link import RoundLink
-from frostline.mote.protocols import PROTOCOLS, RING
-from frostline.mote.storage.store import Store
+from frostline.mote.protocols import DEFAULT_PROTOCOL, room_of
 from frostline.testbed.event_queue import Priority
 from frostline.testbed.flash import MemoryFlash, deployed
+from frostline.thin.state import State
 from tests.support.scripted_radios import Radios
 
-SURVEY = Survey("field", 64, 40, RING, bytes(32), link_layer="csl")
+SURVEY = Survey("field", 64, 40, DEFAULT_PROTOCOL, bytes(32), link_layer="csl")
 KEY = SURVEY.mesh_key
 RADIOS = {"cc2420": None, "board": Board()}
 SETTLED_S = 300  # by then motes that were switched on together have measured their links
@@ -61,11 +61,11 @@ class Node:
 
     def __init__(self, mote: int, flash: MemoryFlash, rng: random.Random, clock_s: float) -> None:
         config, telemetry = SURVEY.config_of(mote), Telemetry()
-        self.store = Store(flash, clock_s, PROTOCOLS[RING].shape(config).retention(config), telemetry)
-        self.budget = TxBudget(self.store, 0, telemetry)
+        self.state = State(config, flash, room_of(config), clock_s, telemetry)
+        self.budget = TxBudget(self.state, 0, telemetry)
         self.budget.recall()
         self.links = NeighbourTable(mote)
-        is_first = self.store.is_first_boot
+        is_first = self.state.is_first_boot
         self.layer = RoundLink(
             LinkContext(
                 config, rng, self.budget, self.links, is_first, lambda _: True, lambda: SURVEY.deployed
@@ -214,7 +214,7 @@ class Field(Radios):
     def _begin_call(self, mote: int) -> Node:
         node = self.nodes[mote]
         node.layer.read_clock(self.clock_s(mote))
-        node.store.clock.advance(self.clock_s(mote))
+        node.state.clock.advance(self.clock_s(mote))
         return node
 
     def _end_call(self, mote: int) -> None:

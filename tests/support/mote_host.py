@@ -11,24 +11,25 @@ from functools import partial
 from typing import Any, NamedTuple
 
 from frostline.drone.coverage import date_of
-from frostline.drone.dump import take_all
-from frostline.drone.index_cache import IndexCache
+from frostline.drone.page_dump import judged, take_pages
 from frostline.drone.rosters import Rosters
 from frostline.drone.verdicts import window_start_s
 from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
-from frostline.formats.answer import NONCE_BYTES, Answer, AnswerFile, FlightId
+from frostline.formats.answer import NONCE_BYTES, FlightId
 from frostline.formats.frames import Message, open_frame, pack_frame
+from frostline.formats.page_answer import PageAnswer
 from frostline.formats.survey import FRAME_BYTES, MoteConfig
-from frostline.formats.visit import in_pieces
-from frostline.mote.mote import Mote
+from frostline.formats.visit import TimeSync, in_pieces
 from frostline.mote.ports import Flash, MoteFactory, ReadingEvent, Refused
-from frostline.mote.protocols import RING
+from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.time.clock import LAST_S
 from frostline.testbed.flash import MemoryFlash, deployed
+from frostline.thin.mote import ThinMote as Mote
 from frostline.thin.mote import boot_mote
 from tests.support.small_mesh import SURVEY
 
 PAYLOAD = bytes(range(64))
+SEGMENT_READINGS = 46  # of that payload, in one segment of the usual flash
 TESTBED_PACE = 360  # so that a test may let a mote's time run in mid-visit,
 TESTBED_VALID_S = 5 * TESTBED_PACE  # for so long
 
@@ -48,6 +49,10 @@ class _OneKey(NamedTuple):
     def __getattr__(self, name: str) -> Any:
         return getattr(self.config, name)
 
+    @property
+    def stripe_quorum(self) -> int:
+        return self.config.quorum
+
     def key_of(self, mote: int) -> bytes:
         return self.config.own_key
 
@@ -60,7 +65,7 @@ def call_on(
     tries: int = 1,
     is_real: bool = False,
 ) -> Any:
-    """A visit at that true time. It takes all, and returns the `AnswerFile` if the mote answers."""
+    """A visit at that true time. If the mote answers, it returns the `PageAnswer`, judged by itself."""
     survey: Any = _OneKey(config, 0 if is_real else None)
     rosters = rosters or Rosters.at_deployment(config.deployed)
     context = VisitContext(
@@ -71,15 +76,16 @@ def call_on(
         tries,
         pace=1 if is_real else TESTBED_PACE,
     )
-    business = partial(take_all, FlightId(now_s, bytes(NONCE_BYTES)), IndexCache())
-    return run_dialogue(visit_mote(context, config.mote, business), ask)
+    business = partial(take_pages, FlightId(now_s, bytes(NONCE_BYTES)), context)
+    answer = run_dialogue(visit_mote(context, config.mote, business), ask)
+    return answer and next(judged(context, [answer]))
 
 
-def pull(mote: Mote, config: MoteConfig, clock_s: float) -> Answer:
+def pull(mote: Mote, config: MoteConfig, clock_s: float) -> PageAnswer:
     """Like any visit it tells the time, which is taken to be the mote's own."""
-    file = call_on(lambda frame: list(mote.handle_request(frame, clock_s)), config, max(clock_s, 0))
-    assert file, "the mote did not answer the drone"
-    return file.body.unpack()
+    answer = call_on(lambda frame: list(mote.handle_request(frame, clock_s)), config, max(clock_s, 0))
+    assert answer, "the mote did not answer the drone"
+    return answer
 
 
 class MoteHost:
@@ -90,7 +96,7 @@ class MoteHost:
         flash: Flash | None = None,
         clock_s: float = 0.0,
         config: MoteConfig | None = None,
-        protocol: str = RING,
+        protocol: str = DEFAULT_PROTOCOL,
         rng: random.Random | None = None,
     ) -> None:
         self.flash = flash or MemoryFlash(deployed())
@@ -139,12 +145,12 @@ class MoteHost:
         return self.call("submit_reading", payload)
 
     def expired_for_room(self) -> list[str]:
-        """What gives way to one more reading, if the mote has no place for more than are pending."""
-        source, told = self.mote.source, len(self.notices)
-        places, source._pending_max = source._pending_max, len(self.mote.store.pending)
+        """What gives way to more readings, once no segment is free. Only a full segment can."""
+        told = len(self.notices)
+        del self.mote.state.store.chip.free[1:]
         with suppress(Refused):
-            self.offer()
-        source._pending_max = places
+            for _ in range(SEGMENT_READINGS):
+                self.offer()
         return [reading for reading, state in self.notices[told:] if state == "expired"]
 
     def hear(self, sender: int, message: Message) -> None:
@@ -158,20 +164,21 @@ class MoteHost:
     def ask(self, frame: bytes) -> list[bytes]:
         return in_pieces(self.call("handle_request", frame) or b"", FRAME_BYTES)
 
-    def visit(self, now_s: float | None = None, rosters: Rosters | None = None) -> AnswerFile:
+    def visit(self, now_s: float | None = None, rosters: Rosters | None = None) -> PageAnswer:
         """All that it has, as the drone judges it. True time is the host's clock, unless it is given."""
         now_s = min(max(self.clock_s, 0), LAST_S - 1) if now_s is None else now_s
-        file = call_on(self.ask, self.config, now_s, rosters)
-        assert file, "the mote did not answer the drone"
-        return file
+        answer = call_on(self.ask, self.config, now_s, rosters)
+        assert answer, "the mote did not answer the drone"
+        return answer
 
-    def pull(self) -> Answer:
-        return self.visit().body.unpack()
+    def pull(self) -> PageAnswer:
+        return self.visit()
 
     def tell_time(self, now_s: float) -> None:
         """What a visit does to the clock, without the visit."""
         self.call("handle_timer")
-        self.mote.freshness.synchronise(self.mote.clock.sample(), date_of(now_s), date_of(now_s))
+        self.mote._view.begin_visit()
+        self.mote._view.take_time_sync(blank(TimeSync, earliest_s=date_of(now_s), latest_s=date_of(now_s)))
 
     @property
     def round_name(self) -> bytes:

@@ -30,7 +30,6 @@ from frostline.mote.link_layers.csl.layer import ORDERS_MAX, Csl
 from frostline.mote.link_layers.csl.peers import PEERS_MAX
 from frostline.mote.link_layers.csl.timing import REPLY_WAITS
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING, LINK_LAYERS
-from frostline.mote.mote import Mote
 from frostline.mote.repair import anti_entropy, freshness, proxy
 from frostline.mote.repair.server import COPIES_PER_REQUEST
 from frostline.mote.round import detour, election, parent_selection, query
@@ -47,6 +46,7 @@ from frostline.mote.storage.retention import READING_FOOTPRINT, ROUNDS_MAX, rete
 from frostline.mote.storage.roster import parts_max
 from frostline.mote.storage.round_index import OUTCOME_FOOTPRINT
 from frostline.mote.time import clock
+from frostline.thin.mote import ThinMote as Mote
 
 _TIMED_METHODS = 40  # that are ever handed to the mote's timers or its round's, with some to spare
 _SHORTEST_SUMMARY_ENTRY = len(SummaryEntry._fields)  # in bytes. A page is kept as its frame had it

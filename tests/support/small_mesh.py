@@ -13,12 +13,12 @@ from frostline.csv_files import rows_of
 from frostline.formats.frames import kind_of
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.events import StartReason
-from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, MoteFactory, ReadingEvent
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.mesh import Tap
 from frostline.testbed.sim.simulator import Simulator
+from frostline.thin.mote import ThinMote as Mote
 from tests.support.stub_motes import scenario
 
 MOTES = 64
@@ -130,7 +130,7 @@ def storing_nothing(motes: Container[int]) -> type[Mote]:
         def __init__(self, *arguments: Any) -> None:
             super().__init__(*arguments)
             if self.config.mote in motes:
-                self.store.add_codeword = self.store.add_copy = lambda *_: False
+                self.state.pages.add_share = self.state.pages.add_copy = fail
 
     return Empty
 

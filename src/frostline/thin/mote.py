@@ -28,7 +28,9 @@ _USUAL_HOURS = 2  # of traffic, which a round may take on when there is nothing 
 
 
 class ThinMote(Node):
-    def __init__(self, config: MoteConfig, flash: Flash, rng: Random, clock_s: float) -> None:
+    def __init__(
+        self, config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str = THIN
+    ) -> None:
         shape, telemetry = Thin.shape(config), Telemetry()
         self.state = state = State(config, flash, room_of(config), clock_s, telemetry)
         super().__init__(config, shape, state, telemetry)
