@@ -16,7 +16,8 @@ _SECTIONS = {
     "Keep a mesh live": dict.fromkeys(
         ["up", "status", "submit", "reading", "fault", "snapshot", "down"], "live"
     ),
-    "Deploy a survey": dict.fromkeys(["survey", "provision", "mote"], "device")
+    "Deploy a survey": {"survey": "survey"}
+    | dict.fromkeys(["provision", "mote"], "device")
     | {"sensor": "sensor", "radios": "radios"},
     "Bring the readings home": dict.fromkeys(["fly", "export", "health"], "drone")
     | dict.fromkeys(["decode", "inspect"], "decode"),
