@@ -30,10 +30,9 @@ from frostline.testbed.scenario.resolved import choose_link_layer
 _METHODS = {
     "discs": Method(partial(play.in_simulator, protocol="guided")),
     "shadowed": Method(partial(play.in_simulator, protocol="guided"), partial(draw, shadowed=True)),
-    "gossip": Method(partial(play.in_simulator, protocol="gossip")),
     "aimed": Method(partial(play.as_written, protocol="guided"), draw_aimed),
 }
-_SEEDS = {"discs": (1, 2, 3), "shadowed": (1, 2), "gossip": (1,), "aimed": (1, 2, 3, 4, 5, 6)}
+_SEEDS = {"discs": (1, 2, 3), "shadowed": (1, 2), "aimed": (1, 2, 3, 4, 5, 6)}
 _COLUMNS = "ledger.csv", "radio.csv", "faults.csv", "flights/*/*"
 
 

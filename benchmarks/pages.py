@@ -5,10 +5,9 @@ import random
 from frostline.coding.share_system import Encoder
 from frostline.coding.shares import weights_of
 from frostline.formats import page_log
-from frostline.formats.answer import FlightId
+from frostline.formats.answer import Answer, FlightId, pack_answer
 from frostline.formats.batch import BatchName, pack_batch
 from frostline.formats.limits import HOUR_S, PAYLOAD_BYTES
-from frostline.formats.page_answer import PageAnswer, pack_page_answer
 from frostline.formats.reading import SALTS, sign_reading, tick_of
 from frostline.formats.share import pack_share, pack_shares
 from frostline.formats.survey import Survey
@@ -71,4 +70,4 @@ def answer_file(survey: Survey, mote: int, pages: list[tuple[bytes, bytes]], hou
         page_log.pack_item(page_log.share_record(*one, marks), page_log.FLAGGED) for one in pages
     )
     flight = FlightId(hour * HOUR_S, bytes(16))
-    return pack_page_answer(survey, PageAnswer(flight, True, 0.0, mote, 0, int(flight.at_s), items, b""))
+    return pack_answer(survey, Answer(flight, True, 0.0, mote, 0, int(flight.at_s), items, b""))

@@ -1,4 +1,4 @@
-"""What the drone's flights cost, by route and by thrift: `python benchmarks/pulling.py RUN`.
+"""What the drone's flights cost, by route: `python benchmarks/pulling.py RUN`.
 
 Every flight of the finished run is flown again, one after another into one archive. Each is held
 against the run's ledger: no value may be wrong, and no sealed reading of a complete hour missing.
@@ -13,7 +13,6 @@ import click
 
 from frostline.csv_files import rows_of
 from frostline.drone.archive import Archive, open_archive
-from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL, NULL_VECTORS_ONLY, FetchPolicy
 from frostline.drone.flight import Flight
 from frostline.drone.routes import lawnmower, met_along
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
@@ -21,14 +20,8 @@ from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.replayed_motes import ReplayedMotes
 
 REACH_M = 100
-THRIFTS = {
-    "both": DEFAULT_POLICY,
-    "checks": NULL_VECTORS_ONLY,
-    "rests": FetchPolicy(null_vectors=False, skips=True),
-    "neither": FETCH_ALL,
-}
 COLUMNS = (
-    "route | thrift | seed | hour | new readings | received MB | **× readings** | sent MB | air s"
+    "route | seed | hour | new readings | received MB | **× readings** | sent MB | air s"
     " | motes pulled | last pulled | motes heard | all motes' J | busiest mJ | complete hours"
 )
 
@@ -43,7 +36,7 @@ def assert_true_to_ledger(run: Path, archive: Archive, at_s: float) -> None:
     assert not found, "some readings are not in the ledger"
 
 
-def measure(run: Path, route_name: str, policy: str, loss: float, seed: int) -> Iterator[list[object]]:
+def measure(run: Path, route_name: str, loss: float, seed: int) -> Iterator[list[object]]:
     rng = random.Random(seed)
     with TemporaryDirectory() as folder, open_archive(Path(folder, "archive"), create=True) as archive:
         for flight, _ in enumerate(rows_of(run / "flights.csv")):
@@ -54,14 +47,14 @@ def measure(run: Path, route_name: str, policy: str, loss: float, seed: int) -> 
                 route = list(met_along(lawnmower(places, REACH_M), places, REACH_M))
             link = DroneLink(motes.serve, motes.now_s, loss, rng)
             flight = Flight(motes.setup, link, archive)
-            for _ in flight.fly(route, policy=THRIFTS[policy]):
+            for _ in flight.fly(route):
                 pass
             verdicts = list(flight.land().verdicts.values())
             assert_true_to_ledger(run, archive, flight.at_s)
             bill, new = link.total(), archive.flights()[-1].new_readings
             pulled = [place for place, visit in enumerate(flight.visits.values(), 1) if visit.useful]
             yield [
-                *(route_name, policy, seed, f"{flight.at_s / HOUR_S:g}", f"{new:,}"),
+                *(route_name, seed, f"{flight.at_s / HOUR_S:g}", f"{new:,}"),
                 f"{bill.received_bytes / 1e6:.2f}",
                 f"**{bill.received_bytes / max(new * PAYLOAD_BYTES, 1):.2f}**",
                 f"{bill.sent_bytes / 1e6:.2f}",
@@ -75,17 +68,15 @@ def measure(run: Path, route_name: str, policy: str, loss: float, seed: int) -> 
 @click.command()
 @click.argument("run", type=Path)
 @click.option("--route", "routes", type=click.Choice(["random", "lawnmower"]), multiple=True)
-@click.option("--thrift", "thrifts", type=click.Choice(list(THRIFTS)), multiple=True, default=["both"])
 @click.option("--loss", default=0.1, show_default=True)
 @click.option("--seeds", default=1, show_default=True)
-def main(run: Path, routes: tuple[str, ...], thrifts: tuple[str, ...], loss: float, seeds: int) -> None:
+def main(run: Path, routes: tuple[str, ...], loss: float, seeds: int) -> None:
     """Print a Markdown table with a row for each flight."""
     click.echo(f"| {COLUMNS} |\n| --- | --- |{' --: |' * (COLUMNS.count('|') - 1)}")
     for route in routes or ("random", "lawnmower"):
-        for policy in thrifts:
-            for seed in range(1, seeds + 1):
-                for row in measure(run, route, policy, loss, seed):
-                    click.echo(f"| {' | '.join(map(str, row))} |")
+        for seed in range(1, seeds + 1):
+            for row in measure(run, route, loss, seed):
+                click.echo(f"| {' | '.join(map(str, row))} |")
 
 
 if __name__ == "__main__":

@@ -28,7 +28,6 @@ from frostline.drone.rosters import Rosters
 from frostline.drone.visit_client import probe_for
 from frostline.errors import Malformed
 from frostline.formats import page_log, visit
-from frostline.formats.answer import Answer
 from frostline.formats.cc2420 import OVERHEAD_BYTES
 from frostline.formats.health import Link, Vitals, pack_health
 from frostline.formats.limits import FRAME_BYTES, HOUR_S
@@ -70,7 +69,7 @@ class DeskMote(AnswerView):
     """A `LogView`. It makes sums only for the shares that are picked."""
 
     def __init__(self, basin: Basin, mote: int, is_real: bool) -> None:
-        super().__init__(Answer(mote, 0, [], []), 0)
+        super().__init__(0, b"", b"")
         self.picked = 0
         self._basin, self._mote, self._is_real = basin, mote, is_real
 
@@ -92,9 +91,6 @@ class DeskMote(AnswerView):
 
     def start_since(self, stream: int, tick: int) -> int:
         return 0
-
-    def take_archived(self, position: int) -> None:
-        pass
 
     def report(self) -> visit.OpenReply:
         told = super().report()

@@ -11,12 +11,12 @@ from benchmarks.board.trace import Sent, Trace
 from frostline.formats.survey import MoteConfig
 from frostline.mote.events import RoundDecided
 from frostline.mote.link.orders import Order, Result
-from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
-from frostline.mote.repair.server import RepairServer
 from frostline.record.mote_events import read_mote_events
 from frostline.testbed.scenario.resolved import ResolvedScenario
 from frostline.testbed.sim.simulator import Simulator
+from frostline.thin.mote import boot_mote
+from frostline.thin.refill import Refill
 
 
 class _Recorded:
@@ -25,7 +25,7 @@ class _Recorded:
     def __init__(self, config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str) -> None:
         self.trace = Trace(None, config.mote, rng.getstate(), clock_s)  # the survey is not known yet
         self.sent = Sent()
-        self._mote = mote = Mote(config, flash, rng, clock_s, protocol)
+        self._mote = mote = boot_mote(config, flash, rng, clock_s, protocol)
         self.outbox, self.notices, self.events = mote.outbox, mote.notices, mote.events
         self._note_outputs()
 
@@ -63,16 +63,16 @@ class _Recorded:
 def record(scenario: ResolvedScenario, protocol: str, hours: float) -> dict[str, tuple[Trace, Sent]]:
     """By role. Faults and flights are left out.
 
-    So is a mote that listed its rounds for a repair. It would list the made-up rounds of a replay too, and
+    So is a mote that listed its pages for a refill. It would list the made-up pages of a replay too, and
     its neighbour's recorded frames would no longer answer its own.
     """
-    listing = patch.object(RepairServer, "digest", autospec=True, side_effect=RepairServer.digest)
-    with tempfile.TemporaryDirectory() as folder, listing as digest:
+    listing = patch.object(Refill, "_recent", autospec=True, side_effect=Refill._recent)
+    with tempfile.TemporaryDirectory() as folder, listing as recent:
         simulator = Simulator(replace(scenario, faults=[], flights=[]), Path(folder), protocol, _Recorded)
         simulator.run(hours)
         events = read_mote_events(Path(folder))
         sealed = [(event.sealed, mote) for _, mote, event in events if isinstance(event, RoundDecided)]
-    listed = {call.args[0]._config.mote for call in digest.call_args_list}
+    listed = {call.args[0]._config.mote for call in recent.call_args_list}
     cores: dict[int, Any] = {mote: core for mote, core in simulator.mesh.cores.items() if mote not in listed}
     _, root = max((count, mote) for count, mote in sealed if mote in cores)
     relay = max(cores.values(), key=lambda core: core.sent.frames)

@@ -3,29 +3,27 @@
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
-from math import ceil
 from random import Random
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
 from benchmarks.board.trace import Call, Sent, Trace
+from frostline.coding.shares import Coding
 from frostline.drone.dump import take_all
-from frostline.drone.index_cache import IndexCache
 from frostline.drone.rosters import Rosters
 from frostline.drone.verdicts import window_start_s
 from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
 from frostline.formats.answer import NONCE_BYTES, FlightId
-from frostline.formats.batch import BatchName
 from frostline.formats.frames import RoundName
-from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S
+from frostline.formats.share import pack_share
+from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.link.orders import Result
-from frostline.mote.mote import Mote
 from frostline.mote.protocols import with_shape
-from frostline.mote.storage.store import deploy
+from frostline.mote.store.store import deploy
 from frostline.testbed.bytecodes import caches
+from frostline.thin.mote import boot_mote
 
-_LAPS_FILLED = 1.5  # of the log, so that it has wrapped and compaction is at work
-# A new mote can date nothing from before its window. These seconds are room for the older rounds' dates.
+_LAPS_FILLED = 1.5  # of the flash, so that pages are being erased for room
 _FILLED_AFTER_S = 200
 
 
@@ -73,7 +71,7 @@ class Replay:
         self._rng = Random()
         self._rng.setstate(trace.rng_state)
         self._clock_s = trace.boot_clock_s
-        deploy(self.flash)
+        deploy(self.flash, FLASH_BYTES)
 
     def steps(self) -> Iterator[Step]:
         """The caller plays each before it takes the next."""
@@ -82,8 +80,6 @@ class Replay:
             yield Step("visit", self._clock_s, partial(self._serve, request))
         self.mote = None
         yield Step("boot", self._clock_s, self._boot)
-        # Only the opening of a visit needs no challenge. It is the one that looks for damage.
-        yield Step("visit", self._clock_s, partial(self._serve, self._requests[0]))
 
     def life(self) -> Iterator[Step]:
         self._boot()
@@ -101,22 +97,18 @@ class Replay:
         return list(self.mote.handle_request(request, self._clock_s))
 
     def _boot(self) -> None:
-        self.mote = Mote(self._config, self.flash, self._rng, self._clock_s, self._trace.survey.protocol)
+        self.mote = boot_mote(self._config, self.flash, self._rng, self._clock_s, self._trace.survey.protocol)
         self._take_outputs()
 
     def _fill_flash(self) -> None:
-        """With a sealed round for each hour of the past, since to simulate those hours would take long."""
-        store, shape = self.mote.store, self.mote.shape
-        batches = ceil(self._config.stripe_readings_per_hour / shape.readings) + 1  # and a part batch
-        rounds = int(_LAPS_FILLED * FLASH_BYTES / shape.footprint / batches)
-        for place in range(rounds):
-            name = RoundName(0, (1 << 31) + place)
-            created = max(store.clock.timestamp((rounds - place) * HOUR_S), min(place, _FILLED_AFTER_S))
-            for number in range(batches):
-                store.add_codeword(BatchName(*name, number, 0), created, bytes(range(shape.row_bytes)))
-            store.set_outcome(name, (1 << batches) - 1, accepted=self._config.readings_per_hour)
-        store.sync()
-        store.scrub()  # as it would have done every few hours
+        """With sealed pages from before the window, since to simulate their hours would take long."""
+        pages, store = self.mote.state.pages, self.mote.state.store
+        store.room.kept_s = -1  # a new mote can date nothing from before its window
+        share = pack_share(Coding(1, 1, 1, 1), 0, 0, [bytes(range(200))])
+        for place in range(int(_LAPS_FILLED * FLASH_BYTES / len(share))):
+            name = RoundName(0, (1 << 31) + place).pack()
+            pages.note_outcome(name, pages.add_share(name, [share], True, 0), 1, 1, 0)
+            store.pages.note = 0
 
     def _make(self, call: Call) -> None:
         method, arguments, clock_s = call
@@ -147,7 +139,7 @@ def requests_of_a_visit(trace: Trace, sent: Sent) -> list[bytes]:
     survey, now_s = trace.survey, step.clock_s
     rosters = Rosters.at_deployment(survey.deployed)
     context = VisitContext(survey, rosters, lambda: now_s, window_start_s(survey, now_s), 1)
-    work = partial(take_all, FlightId(now_s, bytes(NONCE_BYTES)), IndexCache())
+    work = partial(take_all, FlightId(now_s, bytes(NONCE_BYTES)), context)
     if not run_dialogue(visit_mote(context, trace.mote, work), replay.ask):
         raise RuntimeError(f"mote {trace.mote} did not answer the drone")
     return requests

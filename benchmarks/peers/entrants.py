@@ -20,7 +20,6 @@ from frostline.formats.survey import MoteConfig
 _COPIES = 40
 _ROUNDS = 16  # at 14 an adversary finds a quorum that fails
 _VAULT_HOURS = 24  # its roots move from round to round, so its busiest motes take long to even out
-_SLOW_VAULT_HOURS = {"gossip": 5}
 _TREES = "load-balanced Steiner trees and acknowledgements from an oracle"
 _PATHS = "positions, load-balanced routes and acknowledgements from an oracle; rounds tuned on seed 1"
 
@@ -56,8 +55,5 @@ ENTRANTS = {
         f"{_PATHS}; coefficients take no airtime",
         Design(partial(SpatialGossip, rounds=_ROUNDS, free_coefficients=True), Coded),
     ),
-    **{
-        name: Entrant(f"Vault: {name}", _SLOW_VAULT_HOURS.get(name, _VAULT_HOURS))
-        for name in ("gossip", "guided")
-    },
+    "guided": Entrant("Vault: guided", _VAULT_HOURS),
 }

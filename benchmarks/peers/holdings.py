@@ -15,8 +15,8 @@ from numpy.typing import NDArray
 from benchmarks.peers.codeword import unpack
 from benchmarks.peers.oracle import NAME
 from benchmarks.peers.peer import PLAIN_BYTES
-from frostline.audit.adversary import blind_set
-from frostline.audit.evidence import BatchMatrix, FlightEvidence
+from frostline.audit.adversary import blind_set, blind_to_vectors
+from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.record import Motes, Record
 from frostline.coding.basis import combine
@@ -80,11 +80,12 @@ class Coded:
     def blind(self) -> int:
         """Those with no trace of one reading, or those that the checker's greedy adversary finds."""
         everyone, rng, most = np.ones(len(self._positions_m), np.bool_), random.Random(0), 0
-        for epoch, rows in self._epochs.items():
+        for rows in self._epochs.values():
             vectors = np.frombuffer(b"".join(rows.values()), np.uint8).reshape(len(rows), -1)
-            batch = BatchMatrix(str(epoch), np.array(list(rows)), vectors[:, : self._width])
-            untouched = len(everyone) - int(np.count_nonzero(batch.vectors, axis=0).min())
-            most = max(most, untouched, int(blind_set(batch, everyone, self._positions_m, rng).sum()))
+            vectors = vectors[:, : self._width]
+            untouched = len(everyone) - int(np.count_nonzero(vectors, axis=0).min())
+            blind = blind_to_vectors(np.array(list(rows)), vectors, everyone, self._positions_m, rng)
+            most = max(most, untouched, int(blind.sum()))
         return most
 
     def recover(self, motes: Motes) -> dict[str, bytes]:

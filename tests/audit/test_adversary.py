@@ -1,23 +1,31 @@
 """The adversary against weaknesses planted in otherwise ideal coefficients."""
 
 import random
+from typing import NamedTuple
 
 import numpy as np
 import pytest
 
-from frostline.audit.adversary import blind_set
-from frostline.audit.evidence import BatchMatrix
+from frostline.audit.adversary import blind_to_vectors
+from frostline.audit.share_matrix import ShareMatrix, sums_of_page
 from frostline.audit.subsets import distances_m
 from frostline.coding.basis import Basis, combine
+from frostline.coding.shares import Coding
+from frostline.formats.answer import BatchState
 
 MOTES, WIDTH = 1_000, 24
 POSITIONS_M = np.random.default_rng(0).random((MOTES, 2)) * 1_000
 EVERYONE = np.ones(MOTES, dtype=np.bool_)
 
 
+class BatchMatrix(NamedTuple):
+    holders: np.ndarray
+    vectors: np.ndarray
+
+
 def batch_of(rows: list[tuple[int, bytes]]) -> BatchMatrix:
     vectors = np.frombuffer(b"".join(vector for _, vector in rows), dtype=np.uint8).reshape(-1, WIDTH)
-    return BatchMatrix("test", np.array([mote for mote, _ in rows]), vectors)
+    return BatchMatrix(np.array([mote for mote, _ in rows]), vectors)
 
 
 def planted(rng: random.Random, families: list[tuple[int, int]], scattered: bool = False) -> BatchMatrix:
@@ -33,7 +41,7 @@ def planted(rng: random.Random, families: list[tuple[int, int]], scattered: bool
 
 
 def attack(batch: BatchMatrix, swaps: int) -> int:
-    blind = blind_set(batch, EVERYONE, POSITIONS_M, random.Random(1), swaps)
+    blind = blind_to_vectors(*batch, EVERYONE, POSITIONS_M, random.Random(1), swaps)
     assert Basis(WIDTH).rank_deficit(batch.vectors[blind[batch.holders]].tobytes()) < WIDTH
     return int(blind.sum())
 
@@ -57,14 +65,15 @@ def test_the_empty_handed_are_blind_and_a_mote_with_the_whole_batch_is_not() -> 
     rng = random.Random(2)
     whole = [(0, bytes(place == symbol for place in range(WIDTH))) for symbol in range(WIDTH)]
     batch = batch_of(whole + [(mote, rng.randbytes(WIDTH)) for mote in range(1, 100)])
-    blind = blind_set(batch, EVERYONE, POSITIONS_M, rng, swaps=5)
+    blind = blind_to_vectors(*batch, EVERYONE, POSITIONS_M, rng, swaps=5)
     assert blind[100:].all()
     assert not blind[0]
 
 
 def test_motes_needed_in_an_order() -> None:
-    rng = random.Random(3)
-    same = rng.randbytes(WIDTH)
-    batch = batch_of([(mote, same if mote < 100 else rng.randbytes(WIDTH)) for mote in range(50, MOTES)])
+    rows = [(mote, max(mote - 99, 0) % 255) for mote in range(50, MOTES)]
+    batch = ShareMatrix(
+        "test", sums_of_page(Coding(WIDTH, 1, 1, 1), rows, lambda *_: [b"\1"]), BatchState.OPEN
+    )
     assert batch.needed(np.arange(MOTES), MOTES) == 100 + WIDTH - 1
     assert batch.needed(np.arange(MOTES), 110) == 111

@@ -22,7 +22,7 @@ from frostline.coding import shares
 from frostline.coding.share_system import eliminate
 from frostline.csv_files import rows_of
 from frostline.errors import UserError
-from frostline.formats.page_answer import HeldShare
+from frostline.formats.answer import HeldShare
 from frostline.formats.survey import Survey
 from frostline.mote import thin_bound
 from frostline.mote.disseminate.thin import ShareMaker

@@ -11,18 +11,19 @@ from frostline.drone.decode import Recovered
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed
-from frostline.formats.answer import Answer, StoredCodeword
+from frostline.formats.page_log import PAGES, WHOLE
 from frostline.formats.survey import HOUR_S, Survey
-from frostline.formats.visit import REQUESTS
-from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
-from frostline.mote.visit import VisitServer
+from frostline.formats.visit import REQUESTS, LogRequest, Request
+from frostline.mote.disseminate.thin import Thin
+from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.drone_link import DroneLink, Serve
 from frostline.testbed.replayed_motes import AnswerView
 from frostline.testbed.sim.simulator import Simulator
+from frostline.thin.visit import PageServer
 from tests.drone import synthetic
 
 SURVEY = replace(synthetic.SURVEY, protocol=DEFAULT_PROTOCOL, readings_per_hour=200)
-WIDTH = PROTOCOLS[SURVEY.protocol].shape(SURVEY.config_of(0)).coefficient_bytes
+WIDTH = Thin.shape(SURVEY.config_of(0)).coefficient_bytes
 EARLIER = Path(__file__).with_name("earlier")  # archives of one flight, as those releases wrote them
 
 
@@ -32,8 +33,17 @@ class Basin(NamedTuple):
     now_s: Any
 
 
+def request_in(frame: bytes) -> Request:
+    return REQUESTS.unpack(frame[1 + frame[0] : -8])
+
+
 def kind_of_request(frame: bytes) -> type:
-    return type(REQUESTS.unpack(frame[1 + frame[0] : -8]))
+    return type(request_in(frame))
+
+
+def is_for_shares(frame: bytes) -> bool:
+    request = request_in(frame)
+    return isinstance(request, LogRequest) and (request.stream, request.form) == (PAGES, WHOLE)
 
 
 def real(simulator: Simulator) -> Basin:
@@ -49,20 +59,23 @@ def real(simulator: Simulator) -> Basin:
 
 
 def made_up(
-    holdings: Mapping[int, Iterable[StoredCodeword]],
+    holdings: Mapping[int, Iterable[synthetic.Held]],
     hour: float = 3.0,
     horizon_hour: float = 0.0,
-    **more: Any,
 ) -> Basin:
-    """Motes that hold these codewords, with `more` of an `Answer`. All others are silent."""
+    """Motes that hold these shares, in one run since that hour. All others are silent."""
     servings = {}
     for mote, held in holdings.items():
-        stock = AnswerView(Answer(mote, 0, list(held), [], **more), horizon_hour * HOUR_S)
-        servings[mote] = VisitServer(SURVEY.key_of(mote), stock, random.Random(mote))
+        stock = view_of(mote, held, horizon_hour)
+        servings[mote] = PageServer(SURVEY.key_of(mote), stock, random.Random(mote))
     return served_by(servings, SURVEY, Rosters.at_deployment(SURVEY.deployed), hour * HOUR_S)
 
 
-def served_by(servers: Mapping[int, VisitServer], survey: Survey, rosters: Rosters, now_s: float) -> Basin:
+def view_of(mote: int, held: Iterable[synthetic.Held], horizon_hour: float = 0) -> AnswerView:
+    return AnswerView(0, synthetic.page_items(mote, held, horizon_hour * HOUR_S), synthetic.END)
+
+
+def served_by(servers: Mapping[int, PageServer], survey: Survey, rosters: Rosters, now_s: float) -> Basin:
     def serve(mote: int, frame: bytes) -> bytes | None:
         try:
             return b"".join(servers[mote].serve(frame)) if mote in servers else None

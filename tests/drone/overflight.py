@@ -121,12 +121,11 @@ def judge(simulator: Simulator, flight: Flight, folder: Path) -> Counter[str]:
         assert_true_to_ledger(simulator, archive)
         verdicts = {hour.verdict for hour in archive.hours()[flight.hours.start :]}
     assert verdicts == {"complete"} or not has_quorum, verdicts
-    decoder = flight.decoder
     return Counter(
         flights=1,
         with_a_quorum=has_quorum,
         with_a_seal_beneath=simulator.ledger.last_seal_s > flight.at_s,
-        with_a_sealed_batch_left_short=any(decoder.reports[one.name].has_outcome for one in decoder.wanted()),
+        with_a_sealed_batch_left_short=flight.decoder._haul.lacks_a_sealed_batch(),
         roll_calls_that_stood=bool(flight.roll_call and flight.roll_call.stands),
     )
 

@@ -112,9 +112,9 @@ def test_motes_that_are_behind_spoil_no_quorum(rng):
 
 def test_rank_that_comes_with_the_last_of_many_answers_is_found(rng):
     batch = draw_batch(rng, 0.25)
-    files = [answer_file(mote, 1.5, [batch.codeword(rng.randbytes(7) + b"\0")]) for mote in range(500)]
+    files = [answer_file(mote, 1.5, [batch.at_row(mote % 7)]) for mote in range(500)]
     assert decode(SURVEY, files).readings == []
-    files.append(answer_file(500, 1.5, [batch.codeword(b"\1" * 8)]))
+    files.append(answer_file(500, 1.5, [batch.at_row(7)]))
     assert len(decode(SURVEY, files).readings) == 8
 
 

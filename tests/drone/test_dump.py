@@ -6,7 +6,7 @@ from collections.abc import Callable
 import pytest
 
 from frostline.drone.dump import Drone
-from frostline.formats.answer import parse_answer_file
+from frostline.formats.answer import parse_answer
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from tests.support.mote_host import MoteHost
@@ -29,7 +29,7 @@ class Basin:
         return {pulled.mote: pulled.current for pulled in self.drone.fly(motes, self, roll_call, briefs)}
 
     def versions(self) -> list[int]:
-        return [host.mote.freshness.roster.version for host in self.hosts]
+        return [host.mote._view.report().roster_version for host in self.hosts]
 
     def now_s(self) -> float:
         return self.clock_s
@@ -50,8 +50,8 @@ def basin() -> Basin:
 
 def test_files_bear_the_flights_start_and_a_slow_flight_sets_no_clock_wrong(basin):
     basin.step_s, basin.drone = 2, Drone(SURVEY, random.Random(1), pace=360)  # as on many hosts
-    files = [parse_answer_file(SURVEY, pulled.file) for pulled in basin.drone.fly(EVERYONE, basin, False)]
-    assert [(file.body.mote, file.flight.at_s) for file in files] == [(mote, 100.0) for mote in EVERYONE]
+    files = [parse_answer(SURVEY, pulled.file) for pulled in basin.drone.fly(EVERYONE, basin, False)]
+    assert [(file.mote, file.flight.at_s) for file in files] == [(mote, 100.0) for mote in EVERYONE]
     assert {host.mote.clock.correction_s for host in basin.hosts} == {0}
 
 
@@ -62,7 +62,7 @@ def test_a_roll_call_writes_off_the_silent_who_rejoin_at_the_next(basin):
     assert basin.fly([0, 60], roll_call=False) == {0: True, 60: False}
     basin.clock_s = HOUR_S
     assert basin.fly([60, *MOST])[60] is False
-    assert basin.hosts[60].mote.freshness._is_admitted
+    assert basin.drone.rosters.is_on_every_roster(60)
     basin.clock_s = HOUR_S + SURVEY.window_s - 1
     assert basin.fly([0, 60], roll_call=False) == {0: True, 60: False}
     basin.clock_s += 1

@@ -11,13 +11,11 @@ from frostline.drone.coverage import Cover
 from frostline.drone.encounters import Encounters
 from frostline.drone.flight import Flight
 from frostline.drone.rosters import Rosters
-from frostline.formats.answer import Answer
 from frostline.formats.call import EXCUSED_MAX, is_call, is_excused, pack_call
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
-from frostline.formats.visit import FetchRequest, OpenRequest, in_pieces
-from frostline.mote.visit import VisitServer
-from frostline.testbed.replayed_motes import AnswerView
-from tests.drone.flights import SURVEY, WIDTH, kind_of_request, served_by
+from frostline.formats.visit import in_pieces
+from frostline.thin.visit import PageServer
+from tests.drone.flights import SURVEY, WIDTH, is_for_shares, served_by, view_of
 from tests.drone.synthetic import draw_batch
 
 QUORUM = range(SURVEY.quorum)
@@ -101,15 +99,13 @@ def test_a_call_fits_a_frame_and_excuses_only_those_that_it_names() -> None:
 class Link:
     """Made-up motes. Each request takes a second, and mote 0 evicts all as its first fetch is asked for."""
 
-    def __init__(self, rng, *, leaves_reach: bool, evicted_hour: float = 0.0, in_round_s: int = 0) -> None:
+    def __init__(self, rng, *, leaves_reach: bool, evicted_hour: float = 0.0) -> None:
         self.batch = draw_batch(rng, 1, WIDTH)
         same = self.batch.mix(rng)  # so that the batch stays short of rank
-        answers = [Answer(mote, 0, [same], [], in_round_s * (mote == QUORUM[-1])) for mote in QUORUM]
         self._servers = {
-            one.mote: VisitServer(SURVEY.key_of(one.mote), AnswerView(one, 2 * HOUR_S), rng)
-            for one in answers
+            mote: PageServer(SURVEY.key_of(mote), view_of(mote, [same], 2), rng) for mote in QUORUM
         }
-        self._evicted = AnswerView(Answer(0, 0, [], []), evicted_hour * HOUR_S) if evicted_hour else None
+        self._evicted = view_of(0, [], evicted_hour) if evicted_hour else None
         self._basin = served_by(self._servers, SURVEY, Rosters.at_deployment(SURVEY.deployed), 0)
         self._leaves_reach = leaves_reach
         self._is_in_reach = True
@@ -125,10 +121,8 @@ class Link:
 
     def ask(self, mote: int, frame: bytes) -> list[bytes]:
         self._now_s += 1
-        if kind_of_request(frame) is OpenRequest:
-            self.last_opened_s = self._now_s
-        if self._evicted and kind_of_request(frame) is FetchRequest:
-            self._servers[mote]._view, self._evicted = self._evicted, None
+        if self._evicted and is_for_shares(frame):
+            self._servers[mote]._view._items, self._evicted = self._evicted._items, None
             self._is_in_reach = not self._leaves_reach
         return in_pieces(self._basin.serve(mote, frame) or b"", FRAME_BYTES) if self._is_in_reach else []
 
@@ -144,13 +138,3 @@ def test_a_mote_that_evicts_after_giving_its_index_counts_only_from_its_new_hori
     rng, tmp_path: Path, leaves_reach: bool
 ) -> None:
     assert Link(rng, leaves_reach=leaves_reach, evicted_hour=5).cover(tmp_path).since_s == 5 * HOUR_S
-
-
-@pytest.mark.parametrize(("in_round_s", "is_early"), [(500, False), (1_500, True)])
-def test_a_round_ends_the_cover_early_only_if_it_was_joined_before_the_take_off(
-    rng, tmp_path: Path, in_round_s: int, is_early: bool
-) -> None:
-    link = Link(rng, leaves_reach=False, in_round_s=in_round_s)
-    cover = link.cover(tmp_path)
-    assert cover.at_s == 60 * HOUR_S
-    assert cover.until_s == (link.last_opened_s - in_round_s if is_early else cover.at_s) <= cover.at_s

@@ -14,8 +14,8 @@ from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.formats.visit import in_pieces
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.disseminate.guided import Guided
-from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
+from frostline.mote.disseminate.thin import Thin
+from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.storage.roster import parts_of
 from frostline.testbed.replayed_motes import ReplayedMotes
 from frostline.testbed.sim.simulator import Simulator
@@ -58,15 +58,9 @@ def test_a_flight_brings_all_that_is_sealed_and_stops_at_a_quorum(
             assert states == ["pending" if entry.sealed_at_s is None else "sealed"]
 
 
-@pytest.mark.parametrize("protocol", sorted(PROTOCOLS.keys() - {DEFAULT_PROTOCOL}))
-def test_it_flies_over_every_protocol(tmp_path: Path, protocol: str) -> None:
-    simulator = play(tmp_path, 2.5, protocol)
-    assert_true_to_ledger(fly(real(simulator), tmp_path, EVERYONE), simulator)
-
-
 @pytest.mark.parametrize("shape", [BatchShape(1, 108), BatchShape(2, 108), BatchShape(5, 106, degree=2)])
 def test_it_flies_over_narrow_batches_and_the_larger_field(tmp_path: Path, monkeypatch, shape: BatchShape):
-    monkeypatch.setattr(Guided, "shape", lambda config: shape)
+    monkeypatch.setattr(Thin, "shape", lambda config: shape)
     simulator = play(tmp_path, 2.5, window_hours=24)
     assert_true_to_ledger(fly(real(simulator), tmp_path, EVERYONE), simulator)
 
@@ -162,7 +156,7 @@ def test_a_roll_call_writes_off_the_dead_and_sealing_resumes(tmp_path: Path) -> 
     fly(real(simulator), tmp_path, range(120), roll_call=True)
     called = Roster.of(1, simulator.mesh.cores, 120)
     assert simulator.drone.rosters.standing == called
-    assert all(core.freshness.roster.parts() == parts_of(called) for core in simulator.mesh.cores.values())
+    assert all(core._parts.roster.parts() == parts_of(called) for core in simulator.mesh.cores.values())
     simulator.run_until(6.0)
     assert_true_to_ledger(fly(real(simulator), tmp_path, range(120)), simulator)
     forgetful = real(simulator)

@@ -5,17 +5,10 @@ from random import Random
 
 import pytest
 
-from frostline.drone import flight
-from frostline.formats.batch import BatchName
-from frostline.formats.frames import SubtreeReport
 from frostline.formats.survey import HOUR_S
-from frostline.formats.visit import ANY_ROUND, TimeSync
-from frostline.mote.time.clock import LAST_S
 from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
-from tests.support.mote_host import MoteHost
-from tests.support.scripted_round import assign, joined, wait_for
 from tests.support.seasons_on_a_desk import offer_steadily, started
 
 OTHERS, WIPED = list(range(6)), [6, 7, 8]
@@ -43,58 +36,6 @@ def test_covers_join_though_the_flash_holds_less_than_two_intervals(tmp_path, mo
         gaps = desk.facts("--trust-clock", route=OTHERS)["gaps"]
         assert all(last_hour < 3 for _, last_hour in gaps)
     assert not any(host.mote.store.lost_until < 100 * HOUR_S for host in desk.hosts.values())
-
-
-def test_a_take_off_dates_only_what_came_before_the_round_that_it_names(host: MoteHost) -> None:
-    store, created = host.mote.store, []
-    for nonce in 1, 2, 3, 4:
-        host.wait(100)
-        created.append(store.clock.timestamp())
-        assert store.add_codeword(BatchName(0, nonce, 0, 0), created[-1], bytes(50))
-    host.wait(100)
-    host.mote._view.begin_visit()
-    host.mote._view.take_time_sync(TimeSync(900, 900, 0, take_off_s=800, earlier_round=3))
-    assert [host.reboot().mote.clock.latest_s(one) for one in created] == [800, 900, 900, 900]
-
-
-def test_a_round_is_open_only_from_the_report_on(host: MoteHost) -> None:
-    assert not joined(host).pull().in_round_s
-    host.wait(1)
-    wait_for(host, lambda: host.said(SubtreeReport))
-    assert host.pull().in_round_s
-
-
-@pytest.mark.parametrize(("abstain_from", "abstains"), [(0, False), (ANY_ROUND, True), (8, True), (9, False)])
-def test_a_mote_that_tells_the_drone_of_no_open_round_is_not_counted_in_it(
-    host: MoteHost, abstain_from: int, abstains: bool
-) -> None:
-    wait_for(joined(host), lambda: host.said(SubtreeReport))
-    host.mote._view.take_time_sync(TimeSync(0, LAST_S - 1, 0, abstain_from=abstain_from))
-    assert (host.mote._view.freshness().in_round_s == 0) == abstains
-    assign(host, batches=1)
-    participant = host.mote.election.round.participant
-    participant.store_codeword(0, bytes(50))
-    assert participant.vote().short == abstains
-
-
-def test_one_motes_false_name_of_a_round_spoils_no_later_visit(tmp_path, monkeypatch) -> None:
-    desk = started(tmp_path, monkeypatch, *SIX)
-    desk.seal(0)
-    view = desk.hosts[0].mote._view
-    monkeypatch.setattr(view, "freshness", lambda told=view.freshness: told()._replace(open_nonce=2**49 - 1))
-    assert desk.facts("--trust-clock", route=OTHERS)["motes"]["current"] == len(OTHERS)
-
-
-def test_a_retired_mote_names_no_rounds(tmp_path, monkeypatch) -> None:
-    """The first mote knows of none."""
-    desk = started(tmp_path, monkeypatch, *SIX, "--motes", 9, motes=range(9))
-    desk.apart = {0}
-    desk.seal(1)
-    monkeypatch.setattr(desk.hosts[1].mote._view, "last_rounds", lambda: [77])
-    told: list[TimeSync] = []
-    monkeypatch.setattr(desk.hosts[8].mote._view, "take_time_sync", told.append)
-    desk.fly("--trust-clock", "--retire", 1, route=range(9))
-    assert [told[0].earlier_round] == desk.hosts[2].mote._view.last_rounds()
 
 
 def freeze_root(desk: Desk, motes: Sequence[int] = OTHERS) -> None:
@@ -182,7 +123,6 @@ def gaps_of_a_full_flash(folder, patch, apart: set[int], sorties, is_in_mid_roun
             desk.until(number / k)
             desk.awake()[sound[number % len(sound)]].offer(rng.randbytes(64))
         if last == 40 and is_in_mid_round:
-            patch.setattr(flight, "_ABSTAINING_QUORUM_MAX", 0)  # as if the quorum were large
             freeze_root(desk, sound)
         routes = sorties if last == 40 else [sound]
         for number, route in enumerate(routes, 1):

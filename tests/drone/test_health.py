@@ -13,7 +13,7 @@ from frostline.formats.packing import pack_integers
 from frostline.formats.survey import MOTES_MAX
 from frostline.formats.visit import Exchange, HealthRequest, pack_data
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
-from frostline.mote.storage.log import BLOCKS
+from frostline.testbed.flash import BLOCKS
 from tests.drone.flights import fly, real
 from tests.support.commands import frostline, told_in_json
 from tests.support.small_mesh import MOTES, small_mesh
@@ -31,11 +31,12 @@ def flown(tmp_path_factory: pytest.TempPathFactory):
         for stranger in range(NEIGHBOURS_MAX - len(core.radio.neighbours.table) if hour > 1 else 0):
             core.radio.neighbours.meet(MOTES_MAX - 1 - stranger)
         fly(real(simulator), folder, range(MOTES), loss=0.3, roll_call=True)
-    return folder / "archive.sqlite", simulator.mesh.cores
+    return folder / "archive.sqlite", simulator.mesh
 
 
 def test_the_archive_has_what_each_mote_knows_of_itself(flown) -> None:
-    path, cores = flown
+    path, mesh = flown
+    cores = mesh.cores
     with open_archive(path) as archive:
         reports, links = archive.last_health(), list(archive.links())
     assert reports.keys() == set(range(MOTES)) - {1}
@@ -44,7 +45,7 @@ def test_the_archive_has_what_each_mote_knows_of_itself(flown) -> None:
         assert report.battery == (Battery() if mote else Battery(3_450, None))
         assert report.vitals.up_s == 5_400 and report.flight == 1
         assert report.vitals.rounds_joined == core.telemetry.counters.get("RoundJoined", 0)
-        written = sum(core.store._flash.read(block * 4_096 + 1, 1) != b"\xff" for block in range(BLOCKS))
+        written = sum(mesh.flashes[mote].read(block * 4_096, 1) != b"\xff" for block in range(BLOCKS))
         assert report.vitals.blocks_written == written
         told = {link.neighbour: link.percent_in for whose, link in links if whose == mote}
         table = core.radio.neighbours.table

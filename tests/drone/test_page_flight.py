@@ -14,8 +14,8 @@ from frostline.drone.archive import open_archive
 from frostline.drone.encounters import Encounters
 from frostline.drone.flight import Flight, PausedFlight
 from frostline.drone.next_flight import next_flight
-from frostline.drone.page_index import Sections
 from frostline.drone.slow_clocks import SlowClocks, Spell
+from frostline.drone.streams import Sections
 from frostline.drone.visit_client import VisitFailed
 from frostline.formats import page_log
 from frostline.formats.limits import HOUR_S

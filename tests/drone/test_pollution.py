@@ -46,9 +46,9 @@ def test_a_liar_is_named_wherever_its_file_comes(rng):
 
 def test_a_liar_with_many_rows_is_passed_when_the_rest_have_no_rank_to_spare(rng):
     batch = draw_batch(rng, 0.25, 28)
-    units = [(bytes(place) + b"\1").ljust(28, b"\0") for place in range(28)]
-    units += [units[0]] * rng.randrange(2000, 2900)  # these use up the draws of the random orders
-    files = [answer_file(mote, HOUR, [batch.codeword(unit)]) for mote, unit in enumerate(units)]
+    rows = list(range(28))
+    rows += [0] * rng.randrange(2000, 2900)  # these use up the draws of the random orders
+    files = [answer_file(mote, HOUR, [batch.at_row(row)]) for mote, row in enumerate(rows)]
     lie = answer_file(LIAR, HOUR, [scramble(batch.mix(rng), rng) for _ in range(200)])
     assert_survived(decode(SURVEY, [lie, *files]), [batch], [LIAR])
 
@@ -79,9 +79,9 @@ def test_rows_of_a_wrong_length_or_width_are_kept_apart(rng):
     batch = draw_batch(rng, 0.25)
     held = batch.mix(rng)
     lies = [
-        held._replace(row=held.row[:-1]),
-        held._replace(row=held.row + b"\0"),
-        held._replace(generation_size=7),
+        held._replace(falsify=lambda raw: raw[:-1]),
+        held._replace(falsify=lambda raw: raw + b"\0"),
+        held._replace(falsify=lambda raw: bytes([raw[0] - 4]) + raw[1:]),  # one symbol fewer
     ]
     files = [answer_file(mote, HOUR, [lie]) for mote, lie in enumerate(lies)]
     assert_survived(decode(SURVEY, files + honest_files(rng, range(3, 30), HOUR, [batch])), [batch], range(3))
@@ -108,7 +108,7 @@ def test_readings_forged_for_others_are_never_returned(rng):
     overheard = take_reading(rng, 6, 0.1)
     invented = close_batch(draw_batch(rng, 0.5).name, [forged], 1)
     lie = answer_file(
-        LIAR, HOUR, [invented.codeword(b"\1")], [SourceReading(forged, True), SourceReading(overheard, True)]
+        LIAR, HOUR, [invented.at_row(0)], [SourceReading(forged, True), SourceReading(overheard, True)]
     )
     decoded = decode(SURVEY, [lie])
     assert decoded.readings == []

@@ -11,8 +11,6 @@ from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import Survey
-from frostline.formats.visit import FreshnessReport
-from frostline.mote.time.clock import LAST_S
 from tests.drone.synthetic import SURVEY
 
 SMALL = replace(SURVEY, deployed=60)  # its quorum is 23
@@ -28,8 +26,8 @@ def brief(rosters: Rosters, motes: Iterable[int], now_s: float, survey: Survey =
         rosters.note_version(survey, mote, rosters.standing.version, now_s)
 
 
-def horizon_s(rosters: Rosters, mote: int, lost_s: int = 0, missed_s: int = LAST_S) -> float:
-    return rosters.horizon_s(mote, FreshnessReport(rosters.standing.version, lost_s, missed_s, 0, 0, 0, 0))
+def horizon_s(rosters: Rosters, mote: int) -> float:
+    return rosters.horizon_s(mote, rosters.standing.version)
 
 
 def test_a_roll_call_needs_more_than_half_of_the_roster_and_a_quorum_in_all(rosters):
@@ -72,16 +70,16 @@ def test_a_roll_call_stands_on_a_quorum_when_every_member_is_retired(rosters):
 def test_a_mote_that_rejoins_counts_only_from_when_the_roster_without_it_closed(rosters):
     rosters.call_roll(SMALL, range(40), 100)
     brief(rosters, range(40), 100)
-    assert (horizon_s(rosters, 0), horizon_s(rosters, 50, missed_s=0)) == (0, inf)
+    assert (horizon_s(rosters, 0), horizon_s(rosters, 50)) == (0, inf)
     rosters.call_roll(SMALL, range(60), 200)
     brief(rosters, [*range(19), *range(19), *range(40, 60)], 200)
     rosters.note_version(SMALL, 19, 1, 200)
-    assert horizon_s(rosters, 50) == inf and horizon_s(rosters, 50, missed_s=150) == 150
-    assert rosters.may_admit(0) and not rosters.may_admit(50)
+    assert horizon_s(rosters, 50) == inf
+    assert rosters.is_on_every_roster(0) and not rosters.is_on_every_roster(50)
     rosters = msgspec.json.decode(msgspec.json.encode(rosters), type=Rosters)
     brief(rosters, [19], 299.5)
-    assert rosters.may_admit(50) and not rosters.open
-    assert [horizon_s(rosters, 50), horizon_s(rosters, 50, 400), horizon_s(rosters, 0)] == [300, 400, 0]
+    assert rosters.is_on_every_roster(50) and not rosters.open
+    assert [horizon_s(rosters, 50), horizon_s(rosters, 0)] == [300, 0]
 
 
 def test_an_older_roster_stays_open_though_a_later_one_has_closed(rosters):
@@ -108,5 +106,4 @@ def test_a_roster_closes_only_when_it_has_in_every_stripe():
 @pytest.mark.parametrize("version", [0, 2])
 def test_a_mote_of_another_version_does_not_count(rosters, version):
     rosters.call_roll(SMALL, range(40), 0)
-    assert rosters.horizon_s(0, FreshnessReport(version, 0, 0, 0, 0, 0, 0)) == inf
-    assert horizon_s(rosters, 0, lost_s=LAST_S) == inf
+    assert rosters.horizon_s(0, version) == inf

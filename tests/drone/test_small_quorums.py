@@ -7,20 +7,17 @@ from pathlib import Path
 import pytest
 
 from frostline.drone.rosters import Rosters
-from frostline.formats.answer import Answer, BatchState
-from frostline.formats.frames import RoundName
+from frostline.formats.answer import BatchState
 from frostline.formats.reading import reading_id
 from frostline.formats.survey import HOUR_S, WINDOW_S
-from frostline.mote.protocols import PROTOCOLS
-from frostline.mote.visit import VisitServer
-from frostline.testbed.replayed_motes import AnswerView
-from tests.drone.flights import SURVEY, Flown, fly, served_by
+from frostline.mote.disseminate.thin import Thin
+from frostline.thin.visit import PageServer
+from tests.drone.flights import SURVEY, Flown, fly, served_by, view_of
 from tests.drone.synthetic import Batch, close_batch, draw_batch
 from tests.support.small_mesh import breaches, play_mesh
 
 SMALL = replace(SURVEY, deployed=6, readings_per_hour=6, chosen_quorum=3, holders=3)
-WIDTH = PROTOCOLS[SMALL.protocol].shape(SMALL.config_of(0)).coefficient_bytes
-UNITS = [bytes(place) + b"\1" + bytes(WIDTH - place - 1) for place in range(WIDTH)]
+WIDTH = Thin.shape(SMALL.config_of(0)).coefficient_bytes
 
 
 def fly_over(
@@ -32,10 +29,10 @@ def fly_over(
     """
     servers = {}
     for mote in range(SMALL.deployed):
-        held = [batch.codeword(unit, state) for batch, state in holdings[mote : mote + 1] for unit in UNITS]
-        servers[mote] = VisitServer(
-            SMALL.key_of(mote), AnswerView(Answer(mote, 0, held, []), hour * HOUR_S), rng
-        )
+        held = [
+            batch.at_row(row, state) for batch, state in holdings[mote : mote + 1] for row in range(WIDTH)
+        ]
+        servers[mote] = PageServer(SMALL.key_of(mote), view_of(mote, held, hour), rng)
     at_s = hour * HOUR_S + WINDOW_S if hour else 3 * HOUR_S
     return fly(served_by(servers, SMALL, Rosters.at_deployment(6), at_s), folder, range(6))
 
@@ -69,14 +66,6 @@ def test_a_forged_batch_hides_none_of_the_readings_that_other_holders_gave(
     flown = fly_over(tmp_path, rng, holdings, horizon_hour)
     lacking = set(map(reading_id, batch.readings)) - {one.reading for one in flown.readings}
     assert "undecodable" in flown.verdicts or not lacking
-
-
-def test_two_holders_settle_a_round_that_was_left_open(rng: random.Random, tmp_path: Path) -> None:
-    batch = draw_batch(rng, 9.9, WIDTH)
-    in_round = (Answer(mote, 0, [], [], 5 * HOUR_S, RoundName(*batch.name[:2])) for mote in range(6))
-    servers = {one.mote: VisitServer(SMALL.key_of(one.mote), AnswerView(one, 0), rng) for one in in_round}
-    fly(served_by(servers, SMALL, Rosters.at_deployment(6), 10 * HOUR_S), tmp_path, range(6))
-    assert not fly_over(tmp_path, rng, [(batch, BatchState.SEALED)] * 2, hour=10).outcome.gaps
 
 
 @pytest.mark.parametrize("quorum", [1, 2])

@@ -13,11 +13,11 @@ from typing import NamedTuple
 
 from frostline.device.stores import SEGMENTS
 from frostline.drone.decode import decode
-from frostline.drone.page_dump import take_pages
+from frostline.drone.dump import take_all
 from frostline.drone.rosters import Rosters
 from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
 from frostline.formats import visit
-from frostline.formats.answer import NONCE_BYTES, FlightId
+from frostline.formats.answer import NONCE_BYTES, FlightId, pack_answer
 from frostline.formats.frames import (
     Copy,
     CopyRequest,
@@ -29,7 +29,6 @@ from frostline.formats.frames import (
 )
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, HOUR_S
 from frostline.formats.packing import pack_integers
-from frostline.formats.page_answer import pack_page_answer
 from frostline.formats.page_log import is_copy
 from frostline.formats.survey import FRAME_BYTES, Survey
 from frostline.formats.version import FORMAT
@@ -151,11 +150,11 @@ def _wait(mote: ThinMote, clock_s: float, seconds: float) -> float:
 def _assert_no_wrong_value(mote: ThinMote, clock_s: float, rng: random.Random) -> None:
     real, now_s = season(), _FLOWN_HOUR * HOUR_S
     context = VisitContext(real.survey, Rosters.at_deployment(real.survey.deployed), lambda: now_s, 0, 1)
-    take = partial(take_pages, FlightId(now_s, bytes(NONCE_BYTES)), context)
+    take = partial(take_all, FlightId(now_s, bytes(NONCE_BYTES)), context)
     dialogue = visit_mote(context, mote.config.mote, take)
     answer = run_dialogue(dialogue, lambda frame: list(mote.handle_request(frame, clock_s)))
     assert answer, "the mote did not answer the drone"
-    files = [pack_page_answer(real.survey, answer), *rng.sample(real.files, rng.choice([0, 0, 0, 6]))]
+    files = [pack_answer(real.survey, answer), *rng.sample(real.files, rng.choice([0, 0, 0, 6]))]
     assert {(one.mote, one.payload) for one in decode(real.survey, files).readings} <= real.offered
 
 

@@ -4,8 +4,8 @@ import pytest
 
 from frostline.drone.decode import decode
 from frostline.formats import page_log
+from frostline.formats.answer import parse_answer
 from frostline.formats.limits import HOUR_S
-from frostline.formats.page_answer import parse_page_answer
 from frostline.formats.reading import TICK_S
 from frostline.mote.store.store import Store
 from tests.store.test_thin_mote import accepted, files_of, played
@@ -18,7 +18,7 @@ WIPE = {"at": 8, "kind": "wipe", "motes": [3], "until": 8.1}
 
 
 def answer_of(run, mote):
-    return parse_page_answer(run.survey, files_of(run)[mote])
+    return parse_answer(run.survey, files_of(run)[mote])
 
 
 def own_pages(run, mote):

@@ -8,8 +8,8 @@ import pytest
 
 from frostline.drone.decode import decode
 from frostline.formats import numbers
+from frostline.formats.answer import parse_answer
 from frostline.formats.limits import HOUR_S
-from frostline.formats.page_answer import parse_page_answer
 from frostline.formats.reading import salt_of
 from frostline.formats.survey import Survey
 from frostline.mote.ports import Refused
@@ -51,7 +51,7 @@ def accepted(run, until_hour=1e9, motes=None):
 
 
 def stored_bytes(run, mote):
-    return len(parse_page_answer(run.survey, files_of(run)[mote]).page_items)
+    return len(parse_answer(run.survey, files_of(run)[mote]).page_items)
 
 
 def test_a_flight_after_six_months_brings_home_every_reading(tmp_path):
@@ -111,7 +111,7 @@ def test_after_a_restart_of_all_no_mote_vouches_for_the_time_before_the_next_fli
     run = played(
         tmp_path, k=15, hours=11, window_hours=2, fault=[kind | {"at": 6, "until": 6.2}], flight=flights
     )
-    after, later = ([parse_page_answer(run.survey, raw) for raw in files_of(run, n).values()] for n in (1, 2))
+    after, later = ([parse_answer(run.survey, raw) for raw in files_of(run, n).values()] for n in (1, 2))
     assert not any(answer.current for answer in after)
     assert all(answer.current and 6.2 * HOUR_S < answer.horizon_s < 8.01 * HOUR_S for answer in later)
 

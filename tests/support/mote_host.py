@@ -11,13 +11,12 @@ from functools import partial
 from typing import Any, NamedTuple
 
 from frostline.drone.coverage import date_of
-from frostline.drone.page_dump import judged, take_pages
+from frostline.drone.dump import judged, take_all
 from frostline.drone.rosters import Rosters
 from frostline.drone.verdicts import window_start_s
 from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
-from frostline.formats.answer import NONCE_BYTES, FlightId
+from frostline.formats.answer import NONCE_BYTES, Answer, FlightId
 from frostline.formats.frames import Message, open_frame, pack_frame
-from frostline.formats.page_answer import PageAnswer
 from frostline.formats.survey import FRAME_BYTES, MoteConfig
 from frostline.formats.visit import TimeSync, in_pieces
 from frostline.mote.ports import Flash, MoteFactory, ReadingEvent, Refused
@@ -65,7 +64,7 @@ def call_on(
     tries: int = 1,
     is_real: bool = False,
 ) -> Any:
-    """A visit at that true time. If the mote answers, it returns the `PageAnswer`, judged by itself."""
+    """A visit at that true time. If the mote answers, it returns the `Answer`, judged by itself."""
     survey: Any = _OneKey(config, 0 if is_real else None)
     rosters = rosters or Rosters.at_deployment(config.deployed)
     context = VisitContext(
@@ -76,12 +75,12 @@ def call_on(
         tries,
         pace=1 if is_real else TESTBED_PACE,
     )
-    business = partial(take_pages, FlightId(now_s, bytes(NONCE_BYTES)), context)
+    business = partial(take_all, FlightId(now_s, bytes(NONCE_BYTES)), context)
     answer = run_dialogue(visit_mote(context, config.mote, business), ask)
     return answer and next(judged(context, [answer]))
 
 
-def pull(mote: Mote, config: MoteConfig, clock_s: float) -> PageAnswer:
+def pull(mote: Mote, config: MoteConfig, clock_s: float) -> Answer:
     """Like any visit it tells the time, which is taken to be the mote's own."""
     answer = call_on(lambda frame: list(mote.handle_request(frame, clock_s)), config, max(clock_s, 0))
     assert answer, "the mote did not answer the drone"
@@ -164,14 +163,14 @@ class MoteHost:
     def ask(self, frame: bytes) -> list[bytes]:
         return in_pieces(self.call("handle_request", frame) or b"", FRAME_BYTES)
 
-    def visit(self, now_s: float | None = None, rosters: Rosters | None = None) -> PageAnswer:
+    def visit(self, now_s: float | None = None, rosters: Rosters | None = None) -> Answer:
         """All that it has, as the drone judges it. True time is the host's clock, unless it is given."""
         now_s = min(max(self.clock_s, 0), LAST_S - 1) if now_s is None else now_s
         answer = call_on(self.ask, self.config, now_s, rosters)
         assert answer, "the mote did not answer the drone"
         return answer
 
-    def pull(self) -> PageAnswer:
+    def pull(self) -> Answer:
         return self.visit()
 
     def tell_time(self, now_s: float) -> None:

@@ -18,7 +18,6 @@ import random
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.audit.evidence import BatchMatrix, Matrix
 from frostline.audit.record import Mask, Motes, Points
 from frostline.audit.share_matrix import TIMES, ShareMatrix
 from frostline.audit.subsets import distances_m
@@ -32,7 +31,7 @@ _SKETCH_ROWS = 4  # parallel codewords are told by this many random sums of the 
 
 
 def blind_set(
-    batch: Matrix,
+    batch: ShareMatrix,
     pool: Mask,
     positions_m: Points,
     rng: random.Random,
@@ -40,13 +39,40 @@ def blind_set(
     start: Motes | None = None,
 ) -> Mask:
     """A large set within `pool` that cannot decode `batch`. It grows from the motes of `start`, if any."""
-    in_pool = pool[batch.holders]
-    holders = batch.holders[in_pool]
-    if not len(holders):
+    if not pool[batch.holders].any():
         return pool
-    if isinstance(batch, ShareMatrix):
-        return _blind_to_shares(batch, pool, positions_m, rng, swaps, start)
-    search = _Search(batch.vectors[in_pool], holders, positions_m[holders], rng)
+    sums, coding = batch.sums, batch.sums.coding
+    favoured = pool[sums.holders] if start is None else np.isin(sums.holders, start)
+    size = coding.generation_size * coding.degree
+    span, lone = Basis(size), Coding(coding.generation_size, coding.degree, coding.slices, coding.sums)
+    for row in _fullest_rows(coding, sums.rows[favoured])[0]:
+        for vector in outer_vectors(lone, row):
+            span.absorb(vector)
+    functionals = [
+        list(span.null_vector(bytes(at) + b"\1" + bytes(size - 1 - at))) for at in span.free_columns()
+    ]
+    vectors = sums.through(np.array(functionals, dtype=np.uint8))
+    rest = sums.holders.repeat(coding.sums), vectors.reshape(-1, vectors.shape[2])
+    # Bundles show weights that repeat. Without those, it pays to take all the sums of each mote in turn.
+    starts = None, np.array(rng.sample(sums.holders.tolist(), min(len(sums.holders), 4 * coding.slices)))
+    return max(
+        (blind_to_vectors(*rest, pool, positions_m, rng, swaps, one) for one in starts), key=np.count_nonzero
+    )
+
+
+def blind_to_vectors(
+    holders: Motes,
+    vectors: NDArray[np.uint8],
+    pool: Mask,
+    positions_m: Points,
+    rng: random.Random,
+    swaps: int = 0,
+    start: Motes | None = None,
+) -> Mask:
+    """The same for coefficients that are written out, a row each. Some holder must be in the pool."""
+    in_pool = pool[holders]
+    holders = holders[in_pool]
+    search = _Search(vectors[in_pool], holders, positions_m[holders], rng)
     if start is not None:
         search.take_in_order(np.flatnonzero(np.isin(holders, start)), leave=1)
     search.take_heaviest()
@@ -73,26 +99,6 @@ def _fullest_rows(coding: Coding, firsts: Motes) -> tuple[list[int], int]:
         (np.roll(counts, -step) for step in range(held - coding.rows_each + 1)), np.zeros_like(counts)
     )
     return [(int(covered.argmax()) + step) % coding.rows for step in range(held)], int(covered.max())
-
-
-def _blind_to_shares(
-    batch: ShareMatrix, pool: Mask, positions_m: Points, rng: random.Random, swaps: int, start: Motes | None
-) -> Mask:
-    sums, coding = batch.sums, batch.sums.coding
-    favoured = pool[sums.holders] if start is None else np.isin(sums.holders, start)
-    size = coding.generation_size * coding.degree
-    span, lone = Basis(size), Coding(coding.generation_size, coding.degree, coding.slices, coding.sums)
-    for row in _fullest_rows(coding, sums.rows[favoured])[0]:
-        for vector in outer_vectors(lone, row):
-            span.absorb(vector)
-    functionals = [
-        list(span.null_vector(bytes(at) + b"\1" + bytes(size - 1 - at))) for at in span.free_columns()
-    ]
-    vectors = sums.through(np.array(functionals, dtype=np.uint8))
-    rest = BatchMatrix(batch.name, sums.holders.repeat(coding.sums), vectors.reshape(-1, vectors.shape[2]))
-    # Bundles show weights that repeat. Without those, it pays to take all the sums of each mote in turn.
-    starts = None, np.array(rng.sample(sums.holders.tolist(), min(len(sums.holders), 4 * coding.slices)))
-    return max((blind_set(rest, pool, positions_m, rng, swaps, one) for one in starts), key=np.count_nonzero)
 
 
 class _Search:

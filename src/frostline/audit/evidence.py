@@ -5,7 +5,6 @@ them is enough, so owed readings are sorted into groups by the set of batches th
 """
 
 import random
-from array import array
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
@@ -14,70 +13,18 @@ from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from frostline.audit.history import History
 from frostline.audit.record import FlightRow, LedgerRow, Motes
-from frostline.audit.share_matrix import ShareMatrix, batches_of, bits_of
-from frostline.coding.basis import Basis
+from frostline.audit.share_matrix import ShareMatrix, batches_of
+from frostline.coding.shares import Coding
 from frostline.drone.decode import Decoded, decode
 from frostline.errors import Malformed
-from frostline.formats.answer import BatchState, CodewordShape, FlightId, SourceReading, parse_answer_file
+from frostline.formats.answer import Answer, HeldShare, parse_answer
 from frostline.formats.batch import BatchName, places_in, unpack_batch
-from frostline.formats.page_answer import HeldShare, PageAnswer, is_page_answer, parse_page_answer
 from frostline.formats.page_log import name_in
 from frostline.formats.reading import reading_id
 from frostline.formats.survey import HOUR_S, Survey
-
-_ROWS_AT_A_TIME = 32  # enough to skip quickly over motes that add nothing
-
-
-class BatchMatrix(NamedTuple):
-    """The coefficients of a batch's codewords, a row each, and the mote that gave each."""
-
-    name: str
-    holders: Motes
-    vectors: NDArray[np.uint8]
-    state: BatchState = BatchState.OPEN  # by its holders' word, where a seal outweighs a failure
-
-    @property
-    def unknowns(self) -> int:
-        return int(self.vectors.shape[1])
-
-    def mixers(self, motes: int) -> list[int]:
-        """For each unknown, the motes with a codeword in which it has some weight, a bit a mote."""
-        masks = np.zeros((self.unknowns, motes), dtype=np.bool_)
-        rows, symbols = self.vectors.nonzero()
-        masks[symbols, self.holders[rows]] = True
-        return [bits_of(mask) for mask in masks]
-
-    def needed(self, places: Motes, pool: int) -> int:
-        """How many motes give full rank when taken by `places`, or more than `pool` if those never do."""
-        gains = self.gains(places)
-        return (min(gains[-1], pool) if len(gains) == self.vectors.shape[1] else pool) + 1
-
-    def gains(self, places: Motes) -> list[int]:
-        """When motes are taken by `places`, the place at which each unit of rank is gained."""
-        row_places = places[self.holders]
-        order = np.argsort(row_places)
-        generation_size = self.vectors.shape[1]
-        basis = Basis(generation_size)
-        rows = self.vectors.take(order, axis=0).tobytes()
-        innovative: list[int] = []
-        for first in range(0, len(order), _ROWS_AT_A_TIME):
-            some = rows[first * generation_size : (first + _ROWS_AT_A_TIME) * generation_size]
-            if basis.rank_deficit(some):
-                starts = enumerate(range(0, len(some), generation_size), first)
-                innovative += [
-                    row for row, start in starts if basis.absorb(some[start : start + generation_size])
-                ]
-                if basis.rank == generation_size:
-                    break
-        gains: list[int] = row_places[order[innovative]].tolist()
-        return gains
-
-
-Matrix = BatchMatrix | ShareMatrix
 
 
 class DueReadings(NamedTuple):
@@ -97,27 +44,15 @@ class DecodeAttempt(NamedTuple):
 
 
 def symbols_of(
-    survey: Survey, name: BatchName, content: bytes, generation_size: int, slices: int = 1
+    survey: Survey, name: BatchName, content: bytes, coding: Coding
 ) -> Iterator[tuple[str, range]]:
-    """Each reading of a batch, and the symbols or slices in which it lies. May raise `Malformed`."""
-    size = len(content) // generation_size
+    """Each reading of a batch, and the slices in which it lies. May raise `Malformed`."""
+    size, slices = len(content) // (coding.generation_size * coding.degree), coding.slices // coding.degree
     width = -(-size // slices)
     for raw, place in zip(unpack_batch(survey, name, content), places_in(content), strict=True):
         if raw:
             first, last = (at // size * slices + at % size // width for at in (place[0], place[-1]))
             yield reading_id(raw), range(first, last + 1)
-
-
-class _BatchRows:
-    """The codewords of one shape, while they are being read."""
-
-    def __init__(self, shape: CodewordShape) -> None:
-        self.shape = shape
-        self.generation_size = shape.generation_size
-        self.basis = Basis(shape.generation_size)
-        self.holders = array("q")
-        self.vectors = bytearray()
-        self.states: set[int] = set()
 
 
 class FlightEvidence:
@@ -133,14 +68,15 @@ class FlightEvidence:
         self.counted = [mote for mote, current in flight.current.items() if current or not excused[mote]]
         self.drone_at = flight.at  # on real processes the drone may be a little late
         self.own_sealed: dict[str, bool] = {}  # what sources say of their own readings
-        self.batches: list[Matrix] = []
+        self.batches: list[ShareMatrix] = []
         self.symbols: dict[str, dict[int, range]] = defaultdict(dict)  # by reading, then batch
         self.attempts: list[DecodeAttempt] = []
         self.copiers: dict[int, list[int]] = {}  # by batch: the motes with copies of its page
         self._copiers: dict[bytes, list[int]] = defaultdict(list)
         self._pages: dict[bytes, list[tuple[int, HeldShare]]] = defaultdict(list)  # until they are added
-        for rows in self._read_rows():
-            self._add_batch(rows)
+        for mote in flight.current:
+            with suppress(Malformed):  # the mote then holds nothing, as the decoder will find too
+                self._read_shares(mote, parse_answer(self.record.survey, self.record.answer(flight, mote)))
         for page in sorted(self._pages):
             self._add_page(page, self._pages.pop(page))
         self.everyone = self.decode("all answers", flight.current)
@@ -176,36 +112,10 @@ class FlightEvidence:
         places[motes] = np.arange(len(motes))
         return places
 
-    def _read_rows(self) -> Iterable[_BatchRows]:
-        by_shape: dict[bytes, _BatchRows] = {}
-        for mote in self.flight.current:
-            raw = self.record.answer(self.flight, mote)
-            try:
-                if is_page_answer(raw):
-                    self._read_shares(mote, parse_page_answer(self.record.survey, raw))
-                    continue
-                file = parse_answer_file(self.record.survey, raw)
-            except Malformed:
-                continue  # the mote then holds nothing, as the decoder will find too
-            self._note(file.flight, file.body.readings())
-            for shape, state, row in file.body.codewords():
-                rows = by_shape.get(shape) or by_shape.setdefault(
-                    shape, _BatchRows(CodewordShape.unpack(shape))
-                )
-                rows.holders.append(mote)
-                rows.states.add(state)
-                rows.vectors += row[: rows.generation_size]
-                if rows.basis.rank < rows.generation_size:
-                    rows.basis.absorb(row)
-        return by_shape.values()
-
-    def _note(self, flight: FlightId, own: list[SourceReading]) -> None:
-        self.drone_at = max(flight.at_s / HOUR_S, self.flight.at)  # not even by a rounding
-        self.own_sealed.update((reading_id(raw), sealed) for raw, sealed in own)
-
-    def _read_shares(self, mote: int, answer: PageAnswer) -> None:
+    def _read_shares(self, mote: int, answer: Answer) -> None:
         shares = answer.shares
-        self._note(answer.flight, answer.readings)
+        self.drone_at = max(answer.flight.at_s / HOUR_S, self.flight.at)  # not even by a rounding
+        self.own_sealed.update((reading_id(raw), sealed) for raw, sealed in answer.readings)
         for held in shares:
             self._pages[held.name].append((mote, held))
         for page in set(map(name_in, answer.copies)):
@@ -214,23 +124,10 @@ class FlightEvidence:
     def _add_page(self, page: bytes, given: list[tuple[int, HeldShare]]) -> None:
         for name, matrix, content in batches_of(self.record.survey, page, given):
             coding = matrix.sums.coding
-            cut = coding.generation_size * coding.degree, coding.slices // coding.degree
-            for reading, unknowns in symbols_of(self.record.survey, name, content, *cut) if content else ():
+            for reading, unknowns in symbols_of(self.record.survey, name, content, coding) if content else ():
                 self.symbols[reading][len(self.batches)] = unknowns
             self.copiers[len(self.batches)] = self._copiers[page]
             self.batches.append(matrix)
-
-    def _add_batch(self, rows: _BatchRows) -> None:
-        name, generation_size, _ = rows.shape
-        with suppress(Malformed):
-            for reading, symbols in symbols_of(
-                self.record.survey, name, rows.basis.solve() or b"", generation_size
-            ):
-                self.symbols[reading][len(self.batches)] = symbols
-        vectors = np.frombuffer(rows.vectors, dtype=np.uint8).reshape(-1, generation_size)
-        said = (state for state in (BatchState.SEALED, BatchState.UNSEALED) if state in rows.states)
-        holders = np.array(rows.holders, dtype=np.intp)
-        self.batches.append(BatchMatrix(str(name), holders, vectors, next(said, BatchState.OPEN)))
 
     def _place_the_rest(self) -> None:
         """A batch with a polluted codeword does not solve plainly, but the decoder may still know it."""

@@ -16,12 +16,10 @@ from frostline.audit.record import Mask, Motes
 from frostline.coding.gf256 import PRODUCTS
 from frostline.coding.share_system import ShareSystem, outer_vectors
 from frostline.coding.shares import Coding, weights_of
-from frostline.drone.decode_pages import state_of
 from frostline.drone.pages import PageDecoder
 from frostline.errors import Malformed
-from frostline.formats.answer import BatchState
+from frostline.formats.answer import BatchState, HeldShare, state_of
 from frostline.formats.batch import BatchName
-from frostline.formats.page_answer import HeldShare
 from frostline.formats.share import parse_share
 from frostline.formats.survey import Survey
 
@@ -70,7 +68,7 @@ class Sums:
         return self._mixers
 
     def gains(self, places: Motes, pool: int) -> list[int]:
-        """As `BatchMatrix.gains`, among the first `pool` places. Short of full rank there may be too many."""
+        """As `ShareMatrix.gains`, among the first `pool` places. Short of full rank there may be too many."""
         if self._last is None or self._last[0] is not places or self._last[1] != pool:
             self._last = places, pool, self._find_gains(places[self.holders], pool)
         return self._last[2]
@@ -105,11 +103,11 @@ def sums_of_page(
 
 
 class ShareMatrix(NamedTuple):
-    """What `BatchMatrix` (evidence.py) is for whole codewords."""
+    """The coefficients of a batch's shares, and the mote that gave each."""
 
     name: str
     sums: Sums
-    state: BatchState
+    state: BatchState  # by its holders' word, where a seal outweighs a failure
 
     @property
     def holders(self) -> Motes:
@@ -120,14 +118,17 @@ class ShareMatrix(NamedTuple):
         return self.sums.coding.unknowns
 
     def mixers(self, motes: int) -> list[int]:
+        """For each unknown, the motes with a sum in which it has some weight, a bit a mote."""
         return self.sums.mixers(motes)
 
     def needed(self, places: Motes, pool: int) -> int:
+        """How many motes give full rank when taken by `places`, or more than `pool` if those never do."""
         is_hopeless = pool * self.sums.coding.sums < self.unknowns
         gains = [] if is_hopeless else self.sums.gains(places, pool)
         return (gains[-1] if len(gains) == self.unknowns else pool) + 1
 
     def gains(self, places: Motes) -> list[int]:
+        """When motes are taken by `places`, the place at which each unit of rank is gained."""
         return self.sums.gains(places, len(places) + 1)
 
 

@@ -6,7 +6,6 @@ This module imports no heavy library, because start-up is a large part of a deco
 import sys
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
-from functools import cache
 from pathlib import Path
 
 import click
@@ -19,11 +18,9 @@ from frostline.coding.shares import weights_of
 from frostline.drone.decode import Decoded
 from frostline.drone.decode import decode as decode_answers
 from frostline.drone.decode_folder import write_decoded
-from frostline.drone.decode_pages import state_of
 from frostline.errors import Malformed, UserError
-from frostline.formats.answer import AnswerBody, BatchState, CodewordShape, parse_answer_file
+from frostline.formats.answer import HeldShare, parse_answer, state_of
 from frostline.formats.batch import BatchName
-from frostline.formats.page_answer import HeldShare, is_page_answer, parse_page_answer
 from frostline.formats.share import parse_share
 from frostline.formats.survey import Survey
 from frostline.formats.survey_file import read_survey
@@ -107,30 +104,13 @@ def inspect(survey_path: Path, hour: int | None, paths: tuple[Path, ...]) -> Non
 
     For example: frostline inspect --survey RUN/survey.toml --hour 2 RUN/flights/0/17.bin
     """
-
-    @cache
-    def describe(packed: bytes, state: int) -> tuple[int, dict[str, str]] | None:
-        name, generation_size, _ = CodewordShape.unpack(packed)
-        if hour is not None and hour not in name.hours():
-            return None
-        return generation_size, {"batch": str(name), "state": BatchState(state).name.lower()}
-
-    def lines_of(body: AnswerBody) -> Iterator[dict[str, object]]:
-        for packed, state, row in body.codewords():
-            if described := describe(packed, state):
-                generation_size, batch = described
-                yield {"mote": body.mote, **batch, "coefficients": list(row[:generation_size])}
-
     survey = read_survey(survey_path)
     encoder = msgspec.json.Encoder()
     answers = 0
     for path, raw in _read_files(paths):
         try:
-            if is_page_answer(raw):
-                answer = parse_page_answer(survey, raw)
-                lines = _lines_of_shares(survey, answer.mote, answer.shares, hour)
-            else:
-                lines = lines_of(parse_answer_file(survey, raw).body)
+            answer = parse_answer(survey, raw)
+            lines = _lines_of_shares(survey, answer.mote, answer.shares, hour)
         except Malformed as error:
             _warn_ignored(path, str(error))
             continue

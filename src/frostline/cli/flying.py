@@ -15,7 +15,7 @@ from frostline.cli.flight_report import (
 )
 from frostline.cli.next_route import NEXT_CSV, advice_of, write_next_route
 from frostline.drone.archive import ARCHIVE, open_for_flight
-from frostline.drone.flight import Flight, FlightSetup, ask_for_rounds
+from frostline.drone.flight import Flight, FlightSetup
 from frostline.drone.routes import lawnmower, length_of, met_along
 from frostline.errors import UserError
 from frostline.geo.geography import Geography, Point
@@ -79,8 +79,7 @@ def fly_and_file(
         told = Places(setup.positions_m, setup.geography)
         positions_m, geography = add_layout(archive.places(), told, layout, trust_layout)
         setup = setup._replace(positions_m=positions_m, geography=geography)
-        rounds_before = ask_for_rounds(setup, link, route.motes[0]) if route.motes else None
-        flight = Flight(setup._replace(rounds_before=rounds_before or ()), link, archive)
+        flight = Flight(setup, link, archive)
         if home:
             keep_note(home, setup.survey, out)
         flight.retire(retire)

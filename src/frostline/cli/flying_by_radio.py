@@ -182,7 +182,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             "before_upgrade": old_file and str(old_file),
             "folder": str(out),
         }
-        if (rounds_before := find_a_mote(setup, link, encounters, motes, other_formats)) is None:
+        if not find_a_mote(setup, link, encounters, motes, other_formats):
             if link.is_down:
                 raise RadioDown(link.trouble)
             return nothing | _unvisited(setup, encounters, set(motes) - other_formats.keys())
@@ -190,7 +190,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             link.traffic.update(paused.traffic)
             encounters.answered |= paused.answered
             encounters.verified |= paused.flight.answered
-        flight = Flight(setup._replace(rounds_before=rounds_before), link, archive, paused and paused.flight)
+        flight = Flight(setup, link, archive, paused and paused.flight)
         flight.other_formats.update(other_formats)
         keep_note(survey_path.parent, survey, out)
         take_off_s = flight.at_s  # which it loses if it lands undated

@@ -60,13 +60,6 @@ def quorum_horizon_s(survey: Survey, horizons_s: Mapping[int, float]) -> float:
     return max(_passed_s(group, count) for group, count in _by_stripe(survey, horizons_s))
 
 
-def certain_horizon_s(survey: Survey, horizons_s: Mapping[int, float]) -> float:
-    """Likewise of all the survey's motes but half a quorum. A roster has a quorum, and most of it votes for a
-    seal. So one of these motes holds whatever has sealed since, even under a roster that nobody knows of."""
-    of_all = {mote: horizons_s.get(mote, inf) for mote in range(survey.motes)}
-    return max(_passed_s(group, len(group) - count // 2) for group, count in _by_stripe(survey, of_all))
-
-
 def _by_stripe(survey: Survey, horizons_s: Mapping[int, float]) -> list[tuple[list[float], int]]:
     """The whole survey's, and each stripe's, with the quorum of each."""
     groups = [(list(horizons_s.values()), survey.quorum)]
@@ -80,23 +73,6 @@ def _by_stripe(survey: Survey, horizons_s: Mapping[int, float]) -> list[tuple[li
 
 def _passed_s(horizons_s: Sequence[float], count: int) -> float:
     return sorted(horizons_s)[count - 1] if len(horizons_s) >= count > 0 else inf
-
-
-def best_cover(
-    survey: Survey,
-    at_s: float,
-    horizons_s: Mapping[int, float],
-    in_round_s: Mapping[int, int],
-    needed_s: float,
-) -> Cover:
-    """Of the quorums that reach back as far as is needed, or as any does, the one whose cover ends last."""
-    since_s = quorum_horizon_s(survey, horizons_s)
-    if since_s == inf:
-        return Cover(at_s)
-    motes = [mote for mote, horizon_s in horizons_s.items() if horizon_s <= max(since_s, needed_s)]
-    longest_s = quorum_horizon_s(survey, {mote: in_round_s[mote] for mote in motes})
-    chosen = {mote: horizons_s[mote] for mote in motes if in_round_s[mote] <= longest_s}
-    return Cover(at_s, quorum_horizon_s(survey, chosen), int(longest_s))
 
 
 class CoverChain:

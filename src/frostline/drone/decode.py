@@ -1,23 +1,22 @@
 """The decoder: answer files in; readings, a verdict for each hour and suspect motes out.
 
-Files are read one at a time and their codewords sorted into sets by shape. Each batch is then rebuilt by
-itself. A reading is returned only if its source's tag verifies, and it came in a batch whose digest
+Files are read one at a time and their shares sorted by page. Each page is then decoded by itself, as in a
+flight. A reading is returned only if its source's tag verifies, and it came in a batch whose digest
 verifies or in its source's own answer. Its stamp does not matter: its source's clock may have been wrong.
 """
 
-import random
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from operator import attrgetter
 from typing import Literal, NamedTuple
 
-from frostline.drone.decode_pages import AnsweredPages
-from frostline.drone.rebuild import Candidate, CodewordSet, MoteReport, rebuild
-from frostline.drone.verdicts import Failure, Verdict, judge_hours
+from frostline.drone.copies import Copies
+from frostline.drone.pages import Batch, PageDecoder
+from frostline.drone.verdicts import Failure, MoteReport, Verdict, judge_hours
 from frostline.errors import Malformed
-from frostline.formats.answer import AnswerFile, BatchState, CodewordShape, SourceReading, parse_answer_file
+from frostline.formats.answer import Answer, BatchState, HeldShare, parse_answer, state_of
 from frostline.formats.batch import BatchName
-from frostline.formats.page_answer import PageAnswer, is_page_answer, parse_page_answer
+from frostline.formats.page_log import PAGE_NAME_BYTES
 from frostline.formats.reading import (
     describe_reading,
     is_authentic,
@@ -96,10 +95,7 @@ def decode(survey: Survey, files: Iterable[bytes]) -> Decoded:
     ignored = []
     for place, raw in enumerate(files):
         try:
-            if is_page_answer(raw):
-                decoder.take_pages(parse_page_answer(survey, raw))
-            else:
-                decoder.take(parse_answer_file(survey, raw))
+            decoder.take(parse_answer(survey, raw))
         except Malformed as error:
             ignored.append(Ignored(place, str(error)))
     verdicts = judge_hours(survey, decoder.answered, decoder.rebuild_all())
@@ -114,38 +110,32 @@ def decode(survey: Survey, files: Iterable[bytes]) -> Decoded:
     return Decoded(readings, hours, decoder.suspects(), ignored)
 
 
+class _Outcome(NamedTuple):
+    """What came of one batch."""
+
+    batch: Batch
+    is_sealed: bool  # by the word of a mote whose share agrees with it
+    failure: Failure | None
+
+
 class _Decoder:
-    """Gathers the codewords of answer files, and then rebuilds each batch."""
+    """Gathers the shares of answer files, and then decodes each page."""
 
     def __init__(self, survey: Survey) -> None:
         self.answered: list[MoteReport] = []
         self.readings: dict[str, Recovered] = {}
         self._survey = survey
-        self._sets: dict[bytes, CodewordSet] = {}
-        self._polluted: Counter[int] = Counter()
+        # By page: each share, with its mote's report for each `BatchState`.
+        self._pages: dict[bytes, list[tuple[list[MoteReport], HeldShare]]] = defaultdict(list)
+        self._copies = Copies(survey)
+        self._polluted: Counter[int] = Counter()  # batches by mote. Those motes are tried last from then on
         self._forged: Counter[int] = Counter()
-        self._pages = AnsweredPages(survey, self._polluted)
-        # The same answers always decode alike, yet no mote can foresee the search.
-        self._rng = random.Random(survey.master_key)
 
-    def take(self, file: AnswerFile) -> None:
-        reports = self._note(file.body.mote, file, file.body.readings())
-        for shape, state, row in file.body.codewords():
-            one = self._sets.get(shape)
-            if one is None:
-                one = self._sets[shape] = CodewordSet(CodewordShape.unpack(shape))
-            one.rows.append(row)
-            one.reports.append(reports[state])
-
-    def take_pages(self, answer: PageAnswer) -> None:
-        shares, readings = answer.shares, answer.readings  # either may be malformed
-        self._pages.take(shares, self._note(answer.mote, answer, readings))
-        self._pages.copies.take(answer.copies)
-
-    def _note(self, mote: int, file: AnswerFile | PageAnswer, own: list[SourceReading]) -> list[MoteReport]:
-        """Take a mote's own readings, and return its report for each `BatchState`."""
+    def take(self, answer: Answer) -> None:
+        mote, shares, own = answer.mote, answer.shares, answer.readings  # either may be malformed
         reports = [
-            MoteReport(mote, file.flight, file.current, state, file.horizon_s == 0) for state in BatchState
+            MoteReport(mote, answer.flight, answer.current, state, answer.horizon_s == 0)
+            for state in BatchState
         ]
         self.answered.append(reports[BatchState.OPEN])
         for raw, sealed in own:
@@ -153,25 +143,21 @@ class _Decoder:
                 self._recover(raw, sealed, "")
             else:
                 self._forged[mote] += 1
-        return reports
+        for held in shares:
+            self._pages[held.name].append((reports, held))
+        self._copies.take(answer.copies)
 
     def rebuild_all(self) -> dict[BatchName, Failure]:
         """Recover what can be, and return what was said of each batch that cannot."""
-        batches: dict[BatchName, list[CodewordSet]] = defaultdict(list)
-        for one in self._sets.values():
-            batches[one.shape.name].append(one)
-        failed = [name for name in sorted(batches) if not self._rebuild(name, batches[name])]
-        if self._polluted:  # a polluter caught late may be what stood in the way of an earlier batch
-            failed = [name for name in failed if not self._rebuild(name, batches[name])]
-        failures = {name: _failure_of(batches[name]) for name in failed}
-        for batch, is_sealed, failure in self._pages.outcomes():
+        failures = {}
+        for batch, is_sealed, failure in self._outcomes():
             label = str(batch.name)
             for raw in batch.readings:
                 self._recover(raw, is_sealed, label)
             self._forged.update(batch.forgers)
             if failure:
                 failures[batch.name] = failure
-        for raw in self._pages.readings_by_copies(failures):
+        for raw in self._readings_by_copies(failures):
             self._recover(raw, False, "")
         return failures
 
@@ -179,21 +165,54 @@ class _Decoder:
         motes = sorted(self._polluted.keys() | self._forged.keys())
         return [Suspect(mote, self._polluted[mote], self._forged[mote]) for mote in motes]
 
-    def _rebuild(self, name: BatchName, sets: list[CodewordSet]) -> bool:
-        rebuilt = rebuild(self._survey, sets, self._polluted, self._rng)
-        self._polluted.update(rebuilt.polluters)
-        sealed = BatchState.SEALED
-        for candidate in rebuilt.candidates:
-            witnesses = (report.mote for one in sets for report in one.reports if report.state is sealed)
-            self._recover_candidate(str(name), candidate, not candidate.holders.isdisjoint(witnesses))
-        return rebuilt.decoded
+    def _outcomes(self) -> Iterator[_Outcome]:
+        """A polluter caught late may be what stood in the way of an earlier page, which is tried again."""
+        polluted = {}
+        for name in sorted(self._pages):
+            suspects = len(self._polluted)
+            outcomes, garbled = self._decode(name)
+            self._polluted.update(garbled)
+            if any(one.batch.is_polluted for one in outcomes):
+                polluted[name] = suspects, outcomes
+            else:
+                yield from self._blame(outcomes)
+        for name, (suspects, outcomes) in polluted.items():
+            yield from self._blame(outcomes if suspects == len(self._polluted) else self._decode(name)[0])
 
-    def _recover_candidate(self, batch: str, candidate: Candidate, sealed: bool) -> None:
-        for raw in candidate.readings:
-            if raw:
-                self._recover(raw, sealed, batch)
-            elif len(candidate.holders) == 1:  # any more, and the forger cannot be told from those it fooled
-                self._forged.update(candidate.holders)
+    def _readings_by_copies(self, failed: Iterable[BatchName]) -> Iterator[bytes]:
+        """Of the pages of those batches, and of pages that only copies tell of."""
+        short = {name.pack()[:PAGE_NAME_BYTES] for name in failed}
+        for name in sorted(self._copies.pages):
+            if name in short or name not in self._pages:
+                own = [(reports[0].mote, held.share) for reports, held in self._pages.get(name, ())]
+                yield from self._copies.readings(name, own, self._polluted)
+
+    def _blame(self, outcomes: list[_Outcome]) -> list[_Outcome]:
+        for one in outcomes:
+            self._polluted.update(one.batch.polluters)
+        return outcomes
+
+    def _decode(self, name: bytes) -> tuple[list[_Outcome], set[int]]:
+        page = PageDecoder(self._survey, name, self._polluted)
+        said: dict[tuple[int, int | None], list[list[MoteReport]]] = defaultdict(list)
+        for reports, (_, raw, sealed) in self._pages[name]:
+            said[page.add(reports[0].mote, raw), sealed].append(reports)
+        page.solve(at_any_cost=True)
+        outcomes = []
+        for number, batch in page.batches().items():
+            states = [
+                (state_of(sealed, number), some)
+                for (held, sealed), some in said.items()
+                if held >> number & 1
+            ]
+            sealing = (one[0].mote for state, some in states if state is BatchState.SEALED for one in some)
+            failure = None
+            if not batch.is_decoded:
+                heard = {one[state] for state, some in states for one in some}
+                current = {report.mote for report in heard if report.current}
+                failure = Failure(heard, batch.is_polluted and page.has_full_rank(number, current))
+            outcomes.append(_Outcome(batch, not batch.holders.isdisjoint(sealing), failure))
+        return outcomes, page.garbled
 
     def _recover(self, raw: bytes, sealed: bool, batch: str) -> None:
         """Keep a reading once: sealed if anyone says so, and with a sealed batch's name if it has one."""
@@ -205,8 +224,3 @@ class _Decoder:
             self.readings[key] = known._replace(state="sealed", batch=batch or known.batch)
         elif not known.batch:
             self.readings[key] = known._replace(batch=batch)
-
-
-def _failure_of(sets: list[CodewordSet]) -> Failure:
-    reports = {report for one in sets for report in one.reports}
-    return Failure(reports, is_polluted=any(one.is_of_full_rank() for one in sets))

@@ -5,44 +5,31 @@ flight bears the instant at which it began, so a quorum of them must decode all 
 """
 
 import random
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
 from frostline.drone.concurrent import MeshLink, visit_all
+from frostline.drone.coverage import date_of
 from frostline.drone.decode import decode
-from frostline.drone.index_cache import IndexCache
-from frostline.drone.page_dump import judged, take_pages
+from frostline.drone.page_cover import coverages
 from frostline.drone.rosters import Rosters
+from frostline.drone.runs import MoteLog
+from frostline.drone.streams import pack_items, read_stream
 from frostline.drone.verdicts import window_start_s
 from frostline.drone.visit_client import (
-    PAGES_MAX,
     Dialogue,
     VisitClient,
     VisitContext,
-    VisitFailed,
     visit_mote,
 )
-from frostline.formats import visit
-from frostline.formats.answer import (
-    GENERATION_SIZE_MAX,
-    NONCE_BYTES,
-    Answer,
-    AnswerBody,
-    AnswerFile,
-    FlightId,
-    StoredCodeword,
-    pack_answer_file,
-    pack_body,
-    parse_answer_file,
-)
-from frostline.formats.page_answer import pack_page_answer, parse_page_answer
+from frostline.formats.answer import NONCE_BYTES, Answer, FlightId, pack_answer, parse_answer
+from frostline.formats.page_log import PAGES, READINGS
 from frostline.formats.survey import Survey
-from frostline.formats.visit import PAGE_BYTES, DumpRequest, IndexEntry
-from frostline.mote.protocols import THIN
+from frostline.formats.visit import LogRequest
 
 _TRIES = 1  # a testbed's link loses nothing
-_COUNT_MAX = (1 << 16) - 1  # that the head of an answer can count
 
 
 class MoteDump(NamedTuple):
@@ -52,20 +39,12 @@ class MoteDump(NamedTuple):
     file: bytes
     current: bool
     horizon_s: float
-    in_round_s: int
-
-    @classmethod
-    def of(cls, file: AnswerFile, packed: bytes) -> "MoteDump":
-        return cls(file.body.mote, packed, file.current, file.horizon_s, file.body.in_round_s)
 
 
 def read_dump(survey: Survey, packed: bytes) -> tuple[MoteDump, int]:
     """From its file, with the version of its mote's roster."""
-    if survey.protocol == THIN:
-        one = parse_page_answer(survey, packed)
-        return MoteDump(one.mote, packed, one.current, one.horizon_s, 0), one.roster_version
-    file = parse_answer_file(survey, packed)
-    return MoteDump.of(file, packed), file.body.roster_version
+    one = parse_answer(survey, packed)
+    return MoteDump(one.mote, packed, one.current, one.horizon_s), one.roster_version
 
 
 class Drone:
@@ -114,16 +93,14 @@ class Drone:
         self, answered: Collection[int], link: MeshLink, briefs: Collection[int] | None = None
     ) -> None:
         """The second half. With `briefs`, the drone falls once it has handed the new roster to those."""
-        old, news = self.rosters.standing, self.rosters.news
+        news = self.rosters.news
         self.rosters.call_roll(self._survey, answered, link.now_s())
         if self.rosters.news == news:
             return
         context = self._context(link.now_s(), link)
         told = sorted(answered if briefs is None else set(answered).intersection(briefs))
-        # The old roster closes as its members move on, and only then can the others be admitted.
-        for motes in [mote for mote in told if mote in old], [mote for mote in told if mote not in old]:
-            for _ in visit_all(link, motes, lambda mote: visit_mote(context, mote, VisitClient.synchronise)):
-                pass
+        for _ in visit_all(link, told, lambda mote: visit_mote(context, mote, VisitClient.synchronise)):
+            pass
 
     def _take_off(self, link: MeshLink) -> FlightId:
         return FlightId(link.now_s(), self._rng.randbytes(NONCE_BYTES))
@@ -135,45 +112,28 @@ class Drone:
     def _pull(self, flight: FlightId, motes: Sequence[int], link: MeshLink) -> Iterator[MoteDump]:
         context = self._context(flight.at_s, link)
         trusted = [mote for mote in motes if not self.rosters.is_shut_out(mote)]
-        if self._survey.protocol == THIN:
-            take = partial(take_pages, flight, context)
-            for one in judged(
-                context, visit_all(link, trusted, lambda mote: visit_mote(context, mote, take))
-            ):
-                yield MoteDump(one.mote, pack_page_answer(self._survey, one), one.current, one.horizon_s, 0)
-            return
-        work = partial(take_all, flight, IndexCache())
-        for file in visit_all(link, trusted, lambda mote: visit_mote(context, mote, work)):
-            yield MoteDump.of(file, pack_answer_file(self._survey, file))
+        take = partial(take_all, flight, context)
+        for one in judged(context, visit_all(link, trusted, lambda mote: visit_mote(context, mote, take))):
+            yield MoteDump(one.mote, pack_answer(self._survey, one), one.current, one.horizon_s)
 
 
-def take_all(flight: FlightId, index_cache: IndexCache, client: VisitClient) -> Dialogue[AnswerFile]:
-    """A visit that takes all that the mote has to give."""
-    index = yield from index_cache.read_index(client)
-    codewords = yield from _dump_codewords(client, index)
-    readings = yield from client.fetch_readings((yield from client.fetch_short_ids(sealed_too=True)))
-    yield from client.close()
-    version = client.freshness.roster_version
-    untold = (entry for entry in index if entry.sealed & ~entry.held or (entry.outcome and not entry.held))
-    outcomes = tuple((*entry[:2], entry.sealed) for entry in untold)
-    if max(version, len(codewords), len(readings), len(outcomes)) > _COUNT_MAX:
-        raise VisitFailed
-    answer = Answer(client.mote, version, codewords, readings, client.in_round_s, client.open_round, outcomes)
-    return AnswerFile(flight, client.is_current, AnswerBody(pack_body(answer)), client.horizon_s)
+def take_all(flight: FlightId, context: VisitContext, client: VisitClient) -> Dialogue[Answer]:
+    """A visit that takes all that the mote has to give. Its answer is yet to be `judged`."""
+    yield from client.synchronise()
+    flash_bytes = context.survey.flash_bytes
+    pages = yield from read_stream(client, LogRequest(PAGES, 0), flash_bytes)
+    readings = yield from read_stream(client, LogRequest(READINGS, 0), flash_bytes)
+    told = client.mote, min(client.freshness.roster_version, 0xFFFF), date_of(context.now_s())
+    horizon_s = client.horizon_s
+    return Answer(flight, False, horizon_s, *told, pack_items(pages), pack_items(readings), horizon_s)
 
 
-def _dump_codewords(client: VisitClient, index: list[IndexEntry]) -> Dialogue[list[StoredCodeword]]:
-    """A codeword that is not in the index came after the flight began, and is left out."""
-    entries = {entry[:2]: entry for entry in index}
-    codewords: list[StoredCodeword] = []
-    first = DumpRequest(0, 0, 0)
-    size = min(client.report.generation_size, GENERATION_SIZE_MAX + 1)
-    for _ in range(PAGES_MAX):
-        page = yield from client.fetch(first)
-        for start_tick, nonce, number, row in visit.parse_dump(page):
-            if entry := entries.get((start_tick, nonce)):
-                codewords.append(StoredCodeword(entry.name_of(number), size, row, entry.state_of(number)))
-        if len(page.raw) < PAGE_BYTES:
-            return codewords
-        first = DumpRequest(start_tick, nonce, number + 1)
-    raise VisitFailed
+def judged(context: VisitContext, answers: Iterable[Answer]) -> Iterator[Answer]:
+    """A mote that has booted is judged by what the others hold, so this takes them all first."""
+    by_mote = {answer.mote: answer for answer in answers}
+    logs = {mote: MoteLog.of(answer.page_items, answer.visited_s) for mote, answer in by_mote.items()}
+    on_rosters_s = {mote: answer.on_rosters_s for mote, answer in by_mote.items()}
+    now_s = max((answer.visited_s for answer in by_mote.values()), default=0)
+    for stripe in coverages(context.survey, logs, on_rosters_s, now_s):
+        for mote, horizon_s in stripe.horizons_s().items():
+            yield replace(by_mote[mote], horizon_s=horizon_s, current=horizon_s <= context.window_start_s)

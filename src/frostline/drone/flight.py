@@ -5,7 +5,6 @@ sent, so it can be killed at any instant. The mesh's time may run on meanwhile (
 runs on"). A testbed's flight (`dump.py`) makes the same visits.
 """
 
-import random
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -15,45 +14,35 @@ from typing import NamedTuple, Protocol, TypeVar
 
 from frostline.drone.archive import Archive, Health, HealthRow, MoteState
 from frostline.drone.clock_check import ClockCheck
+from frostline.drone.collector import Collector, HeardSoFar, VisitEnd
 from frostline.drone.coverage import Cover, date_of, whole_hour_s
 from frostline.drone.encounters import Encounters, Meet, in_turn
-from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL, NULL_VECTORS_ONLY, Fetcher, FetchPolicy
-from frostline.drone.incremental import HeardSoFar, IncrementalDecoder, VisitEnd
-from frostline.drone.index_cache import IndexCache
 from frostline.drone.next_flight import leaves_nothing, unfetched_since_s
-from frostline.drone.page_flight import PageCollector
-from frostline.drone.partial_batch import PartialBatch
 from frostline.drone.rosters import RollCall, Rosters
 from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_window
 from frostline.drone.visit_client import (
     BackupCheck,
     Dialogue,
     Expect,
-    TakeOff,
     VisitClient,
     VisitContext,
     VisitFailed,
     run_dialogue,
     visit_mote,
 )
-from frostline.drone.witnesses import witnessed_since_s
 from frostline.errors import Malformed, UserError
-from frostline.formats.answer import FlightId
 from frostline.formats.survey import HOUR_S, Survey, ids_max
-from frostline.formats.visit import ANY_ROUND, IndexEntry, parse_fetched, short_id_of
 from frostline.geo.geography import UNKNOWN, Geography, Point
-from frostline.mote.protocols import PROTOCOLS, THIN, protocol_names
+from frostline.mote.protocols import protocol_names
 
 # With a third of all frames lost, this takes a living mote for silent once in ten thousand times.
 TRIES_PER_REQUEST = 16
 _OPENINGS = 3  # of one visit, if the drone is paused or the link is slow while it opens
-_ABSTAINING_QUORUM_MAX = 64  # a flight that must meet more outlasts a round, so abstaining would gain nothing
 WAY_ON = (
     "fly with the survey's newest archive, or if that is lost, with --recover and the ids of all your motes"
 )
 
 _Result = TypeVar("_Result")
-_Whom = Callable[[PartialBatch], set[int]]  # the motes that are to be asked for a batch
 
 
 class RadioLink(Protocol):
@@ -78,7 +67,6 @@ class FlightSetup(NamedTuple):
     roster_witnesses: float = WITNESSES_OF_A_SEAL  # so many motes with a newer roster prove `rosters` old
     may_be_a_backup: bool = False  # as a real archive may. Then one mote proves it, by a roster or a key
     expect: Expect = lambda _mote, _exchange: None
-    rounds_before: tuple[int, ...] = ()  # as a mote named them before the take-off
     is_recovery: bool = False  # `rosters` was recovered for this very sortie, so no copy of it has flown
     vouched_for: Collection[int] = ()  # the operator's word that these may be given the key in use
 
@@ -108,14 +96,11 @@ class PausedFlight(NamedTuple):
     other_formats: dict[int, int]
     newer_rosters: set[int]
     replaced: set[int]
-    without_key: frozenset[int] = frozenset()
-    was_overruled: bool = False  # most motes of some sortie disagreed with its confirmed clock
-    twins: frozenset[int] = frozenset()
-    rounds_before: tuple[int, ...] = ()
-    told_ids: int = 0  # or 0, from an earlier release
-    rounds_named_s: int = 0  # or 0, likewise
-    has_met_the_key: bool = False  # unused. It keeps its place, so that an earlier record can be read
-    keyless: frozenset[int] = frozenset()  # as in a `BackupCheck`
+    without_key: frozenset[int]
+    was_overruled: bool  # most motes of some sortie disagreed with its confirmed clock
+    twins: frozenset[int]
+    told_ids: int
+    keyless: frozenset[int]  # as in a `BackupCheck`
 
 
 class FlightResult(NamedTuple):
@@ -159,13 +144,10 @@ class Flight:
         self._began_s = date_of(link.now_s() if paused else self.at_s)  # this sortie
         self._slow_before = self.rosters.slow_clocks
         self._survey = survey
-        self._told_ids = (paused and paused.told_ids) or survey.motes  # to every mote that it has met
+        self._told_ids = paused.told_ids if paused else survey.motes  # to every mote that it has met
         self._link = link
         self._archive = archive
         self._keep_copy = setup.keep
-        # The same flight always goes alike, yet no mote can foresee its null vectors and searches.
-        self._rng = random.Random(survey.master_key + self.at_s.hex().encode())
-        self._index_cache = IndexCache()
         self._has_reported: set[int] = set()  # their health
         unplaced = [None] * (survey.motes - len(setup.positions_m))
         places_m = [*setup.positions_m, *unplaced]
@@ -181,18 +163,8 @@ class Flight:
             for at_s, heard_s in archive.times_in_the_air():
                 self.rosters.note_in_the_air(date_of(at_s), date_of(heard_s))
         self._date_once_trusted()
-        self.decoder: IncrementalDecoder | PageCollector
-        if survey.protocol == THIN:
-            self._note_numbering()
-            self.decoder = PageCollector(survey, self.rosters, archive, self.number, self.at_s)
-        else:
-            size = PROTOCOLS[survey.protocol].shape(survey.config_of(0)).coefficient_bytes
-            self.decoder = IncrementalDecoder(survey, size, archive, FlightId(self.at_s, b""), self._rng)
-        rounds_before, named_s = setup.rounds_before, date_of(self.at_s)
-        if paused:
-            rounds_before = () if paused.was_overruled else paused.rounds_before
-            named_s = max(named_s, paused.rounds_named_s)
-        abstain_from = ANY_ROUND if survey.quorum <= _ABSTAINING_QUORUM_MAX else 0
+        self._note_numbering()
+        self.decoder = Collector(survey, self.rosters, archive, self.number, self.at_s)
         check = BackupCheck(survey, self.rosters, self._keep, setup.is_recovery, setup.vouched_for)
         self._context = VisitContext(
             survey,
@@ -206,7 +178,7 @@ class Flight:
             backup_check=check if setup.may_be_a_backup else None,
             keep_news=self._keep_news,
             expect=setup.expect,
-            take_off=TakeOff(date_of(self.at_s), rounds_before, abstain_from, named_s),
+            take_off_s=date_of(self.at_s),
             flight=self.number,
         )
         if paused:
@@ -273,37 +245,18 @@ class Flight:
         self.rosters.note_emptied(self._survey, self._archive.emptied_s(), has_left_nothing=False)
         self._keep(self.rosters)
 
-    def fly(
-        self, route: Sequence[int], to_the_end: bool = False, policy: FetchPolicy = DEFAULT_POLICY
-    ) -> Iterator[VisitSummary]:
-        """Meet these motes in turn."""
+    def fly(self, route: Sequence[int], to_the_end: bool = False) -> Iterator[VisitSummary]:
+        """Meet these motes in turn, and go back for their own readings that no page has given."""
         decoder = self.decoder
-        quorum = self._survey.quorum
-        for place, mote in enumerate(route, 1):
-            motes_to_come = min(len(route) - place, max(quorum - len(decoder.reaching), 0))
-            yield self._visit(mote, policy, motes_to_come)
+        for mote in route:
+            self._visit(mote, sealed_too=False)
+            yield self.visits[mote]
             if not to_the_end and decoder.is_sure():
                 break
-        else:
-            if isinstance(decoder, IncrementalDecoder):
-                yield from self._go_back_for_codewords(decoder)
-        if isinstance(decoder, PageCollector):
-            self._finish_decoding()
-            for mote in decoder.with_readings_left():
-                self._call_on(mote, partial(decoder.pull_own, sealed_too=True))
-                yield self.visits[mote]
-
-    def _go_back_for_codewords(self, decoder: IncrementalDecoder) -> Iterator[VisitSummary]:
-        yield from self._go_back(decoder, NULL_VECTORS_ONLY, lambda batch: batch.skipped_motes)
-        # A null vector can err. A mote counts towards a quorum only with nothing left to fetch. Short of a
-        # quorum, the error matters only to a batch that lacks a single rank.
-        most_missing = decoder.generation_size if decoder.has_heard_a_quorum() else 1
-        yield from self._go_back(decoder, FETCH_ALL, partial(decoder.unfetched, most_missing=most_missing))
-        self._finish_decoding()
-        if not decoder.is_sure():  # so a source's own copy may be the only one
-            for mote in decoder.heard:
-                self._call_on(mote, partial(self._pull_own, decoder, sealed_too=True))
-                yield self.visits[mote]
+        decoder.finish_decoding()
+        for mote in decoder.with_readings_left():
+            self._call_on(mote, partial(decoder.pull_own, sealed_too=True))
+            yield self.visits[mote]
 
     def fly_past(
         self, encounters: Encounters, is_last_sortie: Callable[[], bool] = lambda: True
@@ -354,13 +307,13 @@ class Flight:
             return
         self._keep(self.rosters)
         self.briefed = briefed = set[int]()
-        # The old roster closes as its members move on, and only then can the others be admitted.
+        # The old roster closes as its members move on, and only then do the others count.
         motes = [mote for mote in self.visits if mote in self.answered]
         yield from meet(sorted(motes, key=lambda mote: mote not in old), partial(self._brief, briefed))
 
     def pause(self) -> PausedFlight:
         """Until it lands it covers nothing, like one that was killed."""
-        self._finish_decoding()
+        self.decoder.finish_decoding()
         self._uphold()
         self._keep(self.rosters)
         return PausedFlight(
@@ -375,26 +328,20 @@ class Flight:
             frozenset(self._without_key),
             self.clock.has_overruled or bool(self._paused and self._paused.was_overruled),
             frozenset(self.twins),
-            tuple(self._context.take_off.rounds_before),
             self._told_ids,
-            self._context.take_off.named_s,
-            keyless=frozenset(self.keyless),
+            frozenset(self.keyless),
         )
 
     def land(self) -> FlightResult:
-        self._finish_decoding()  # however the flight ended, since its cover counts on all that its rows give
+        self.decoder.finish_decoding()  # however the flight ended, since its cover counts on that
         archive = self._archive
         self._is_dated &= not self.has_two_clocks
         is_upheld = self._is_dated and self._uphold()
         self._revise_horizons()
         decoder = self.decoder
         certain_s = decoder.certain_since_s(self._survey)
-        if isinstance(decoder, PageCollector):
-            cover = decoder.cover() if is_upheld else Cover(self.at_s)
-            self._note_current(decoder.current())
-        else:
-            self._hear_witnesses(decoder)
-            cover = decoder.cover(self._context.take_off.named_s)
+        cover = decoder.cover() if is_upheld else Cover(self.at_s)
+        self._note_current(decoder.current() if is_upheld else ())
         missing = decoder.missing(cover)
         tried_all = self.rosters.in_service(self._survey) <= self.visits.keys()
         given_up_s = archive.given_up_s()
@@ -406,14 +353,9 @@ class Flight:
                 self.rosters.date_recovery(self._link.now_s() - max(self.clock.median_lead_s, 0))
             if not is_upheld:
                 # What it found sealed stays as it was noted. Its clock and its horizons can add nothing.
-                cover = Cover(self.at_s)
                 missing = [one._replace(spoils=False, due_in_flights=None) for one in missing]
-                self._count_nobody()
             archive.end_flight(cover, missing, self.decoder.window_start_s, tried_all)
-            if isinstance(decoder, PageCollector):
-                archive.note_rounds(decoder.frontier() if is_upheld else (), ())
-            else:
-                archive.note_rounds(decoder.open_rounds(cover), decoder.settled_rounds())
+            archive.note_rounds(decoder.frontier() if is_upheld else (), ())
         if self._is_dated and self.rosters.unwatched_s is None:
             self._note_first_flight()
         self.rosters.note_ids(self._survey)
@@ -521,39 +463,17 @@ class Flight:
         rosters = self.rosters
         for mote, end in self.decoder.heard.items():
             if end:
-                horizon_s, claimed_s = (
-                    max(rosters.slow_clocks.latest_s(at_s), rosters.doubted_until_s(mote))
-                    for at_s in (end.horizon_s, end.claimed_horizon_s)
-                )
-                self.decoder.end_visit(mote, end._replace(horizon_s=horizon_s, claimed_horizon_s=claimed_s))
-                if horizon_s > max(end.horizon_s, self.decoder.window_start_s):
-                    self.visits[mote].state = "behind"
-                    with self._archive.saving():
-                        self._archive.note_mote(mote, "behind", None)
-
-    def _hear_witnesses(self, decoder: IncrementalDecoder) -> None:
-        """Any mote may have proved the continuity that they heard of, so every doubt of the record counts."""
-        rosters = self.rosters
-        ends = {mote: end for mote, end in decoder.heard.items() if end}
-        doubted_s = max(map(rosters.doubted_until_s, range(self._survey.motes)))
-        for mote, since_s in witnessed_since_s(self._survey, ends, decoder.holding_what_is_wanted()).items():
-            since_s = max(rosters.slow_clocks.latest_s(since_s), doubted_s)
-            decoder.end_visit(mote, ends[mote]._replace(horizon_s=min(since_s, ends[mote].horizon_s)))
+                doubted_s = rosters.doubted_until_s(mote)
+                revised = (max(rosters.slow_clocks.latest_s(at_s), doubted_s) for at_s in end)
+                self.decoder.end_visit(mote, VisitEnd(*revised))
 
     def _note_current(self, motes: Collection[int]) -> None:
-        """With thin shares, a mote that has booted is judged by what all the others hold."""
+        """A mote that has booted is judged by what all the others hold."""
         with self._archive.saving():
             for mote, visit in self.visits.items():
                 if visit.state != "silent" and (visit.state == "current") != (mote in motes):
                     visit.state = "current" if mote in motes else "behind"
                     self._archive.note_mote(mote, visit.state, None)
-
-    def _count_nobody(self) -> None:
-        """Who is current was judged by a clock or a record that has proved doubtful."""
-        for visit in self.visits.values():
-            if visit.state == "current":
-                visit.state = "behind"
-                self._archive.note_mote(visit.mote, visit.state, None)
 
     def _keep(self, rosters: Rosters) -> None:
         rosters.note_ids(self._survey)
@@ -577,30 +497,15 @@ class Flight:
         self._call_on(mote, synchronise)
         return mote in briefed
 
-    def _finish_decoding(self) -> None:
-        with self._archive.saving():
-            self.decoder.after_visit(at_any_cost=True)
-            if isinstance(self.decoder, IncrementalDecoder):
-                self.decoder.salvage()
-
     def _visit_for_good(self, mote: int) -> bool:
         """A mote that an earlier sortie found current only compares clocks. It would cease to count if a
         second pull broke off."""
         if mote in self.visits and self.visits[mote].state == "current":
             has_ended = self._brief(set(), mote)
         else:
-            before = self.decoder.heard.get(mote)
-            self._visit(mote, FETCH_ALL, 0, sealed_too=True)
-            has_ended = self.decoder.heard.get(mote) not in (None, before)
+            has_ended = self._visit(mote, sealed_too=True)
         self._date_once_trusted()
         return has_ended
-
-    def _go_back(
-        self, decoder: IncrementalDecoder, policy: FetchPolicy, passed_over: _Whom
-    ) -> Iterator[VisitSummary]:
-        for mote in reversed(list(decoder.heard)):
-            if any(mote in passed_over(batch) for batch in decoder.wanted()) and not decoder.is_sure():
-                yield self._visit(mote, policy, 0, passed_over if policy == FETCH_ALL else None)
 
     def _call_on(self, mote: int, work: Callable[[VisitClient], Dialogue[_Result]]) -> _Result | None:
         result = run_dialogue(visit_mote(self._context, mote, work), partial(self._link.ask, mote))
@@ -608,22 +513,16 @@ class Flight:
             self._note_speaking([mote])
         return result
 
-    def _visit(
-        self,
-        mote: int,
-        policy: FetchPolicy,
-        motes_to_come: int,
-        only: _Whom | None = None,
-        sealed_too: bool = False,
-    ) -> VisitSummary:
+    def _visit(self, mote: int, sealed_too: bool) -> bool:
+        """Return whether it came to its end."""
         visit = self.visits.setdefault(mote, VisitSummary(mote))
-        health = self._call_on(mote, partial(self._pull, policy, motes_to_come, only, sealed_too))
+        health = self._call_on(mote, partial(self._pull, sealed_too))
         if mote >= self._survey.motes:  # it did not answer under its own key, so there may be no such mote
-            return self.visits.pop(mote)
-        with self._archive.saving():
-            self._archive.note_mote(mote, visit.state, health)
-            self.decoder.after_visit()
-        return visit
+            del self.visits[mote]
+        else:
+            with self._archive.saving():
+                self._archive.note_mote(mote, visit.state, health)
+        return health is not None
 
     def _note_answer(self, mote: int) -> None:
         """It has answered under its own key, which outranks what the survey's file and the record say."""
@@ -651,49 +550,27 @@ class Flight:
             self.rosters.note_speaking(self._survey, mote)
             self._keep(self.rosters)
 
-    def _pull(
-        self,
-        policy: FetchPolicy,
-        motes_to_come: int,
-        only: _Whom | None,
-        sealed_too: bool,
-        client: VisitClient,
-    ) -> Dialogue[Health]:
+    def _pull(self, sealed_too: bool, client: VisitClient) -> Dialogue[Health]:
         opened_s = client.opened_s
         self._note_answer(client.mote)
         visit = self.visits[client.mote]
         visit.state = "behind"  # until the visit's end shows better
         decoder = self.decoder
-        if isinstance(decoder, PageCollector):
-            yield from client.synchronise()
-            self._note_briefing(client)
-            codewords, fetched = yield from decoder.pull_shares(client)
-            visit.codewords, visit.useful = visit.codewords + fetched, visit.useful + fetched
-        else:
-            fetcher = Fetcher(decoder, client.mote, policy, motes_to_come, self._rng)
-            codewords = yield from self._pull_codewords(fetcher, only, client)
+        yield from client.synchronise()
+        self._note_briefing(client)
+        codewords, fetched = yield from decoder.pull_shares(client)
+        visit.codewords, visit.useful = visit.codewords + fetched, visit.useful + fetched
         # A pending reading may be in no batch yet, and a retired mote's seals may be on no mote that counts.
         sealed_too |= client.mote in self.rosters.retired
         # A report stands for all that its source kept (sources.py), whatever the verdicts are.
         is_report_due = bool(client.report.has_health) and client.mote not in self._has_reported
         sealed_too |= is_report_due
-        if isinstance(decoder, PageCollector):
-            yield from decoder.pull_own(client, sealed_too)
-        elif client.freshness.pending or sealed_too:
-            yield from self._pull_own(decoder, client, sealed_too)
+        yield from decoder.pull_own(client, sealed_too)
         if is_report_due:
             with suppress(Malformed):  # which says nothing of its codewords
                 yield from self._pull_health(client, opened_s)
-        if isinstance(decoder, IncrementalDecoder):  # an index of thin shares shows its own losses
-            yield from client.close()
-        end = VisitEnd(
-            opened_s, client.horizon_s, client.in_round_s, client.open_round, client.claimed_horizon_s
-        )
-        end = end._replace(last_vote=client.last_vote, missed_s=client.freshness.missed_s)
-        self.decoder.end_visit(client.mote, end)
-        if client.is_current and (
-            isinstance(decoder, IncrementalDecoder) or decoder.is_unbroken(client.mote)
-        ):
+        decoder.end_visit(client.mote, VisitEnd(client.horizon_s, client.claimed_horizon_s))
+        if client.horizon_s <= decoder.window_start_s and decoder.is_unbroken(client.mote):
             visit.state = "current"
         return _health_of(client, opened_s, codewords)
 
@@ -703,34 +580,6 @@ class Flight:
             self.without_time.discard(client.mote)
         else:
             self.without_time.add(client.mote)
-
-    def _pull_codewords(self, fetcher: Fetcher, only: _Whom | None, client: VisitClient) -> Dialogue[int]:
-        """Returns how many the mote holds."""
-        visit = self.visits[client.mote]
-        index = yield from self._index_cache.read_index(client)
-        self._note_briefing(client)
-        yield from self._name_later_rounds(client, index)
-        with self._archive.saving():
-            rounds = fetcher.decoder.take_index(client, index, self._link.now_s())
-        for batches in rounds:
-            wanted = [batch for batch in batches if not only or client.mote in only(batch)]
-            for some, request in fetcher.requests(wanted):
-                rows = list(parse_fetched((yield from client.fetch(request))))
-                with self._archive.saving():
-                    gains = fetcher.take(some, request, rows)
-                visit.codewords += len(gains)
-                visit.useful += sum(gains)
-        return sum(entry.held.bit_count() for entry in index)
-
-    def _name_later_rounds(self, client: VisitClient, index: Sequence[IndexEntry]) -> Dialogue[None]:
-        """The first mote may have been cut off or wiped. The cover must then reach to this visit, so a
-        quorum has to be yet to come."""
-        take_off = self._context.take_off
-        is_early = len(self.answered) + self._survey.quorum <= self.clock.motes and not self._paused
-        may_name = is_early and client.mote not in self.rosters.retired
-        if may_name and take_off.is_outdone_by(index, self._link.now_s()):
-            take_off.rounds_before = yield from client.fetch_last_rounds()
-            take_off.named_s = date_of(self._link.now_s())
 
     def _pull_health(self, client: VisitClient, opened_s: float) -> Dialogue[None]:
         vitals, battery = yield from client.fetch_health()
@@ -742,19 +591,6 @@ class Flight:
             self._archive.note_health(HealthRow(client.mote, self.number, opened_s, battery, vitals), links)
         self._has_reported.add(client.mote)
 
-    def _pull_own(self, decoder: IncrementalDecoder, client: VisitClient, sealed_too: bool) -> Dialogue[None]:
-        """The mote's own readings that the archive lacks, or does not know to have sealed."""
-        known = {short_id_of(found.reading): found.state for found in self._archive.readings_of(client.mote)}
-        short_ids = yield from client.fetch_short_ids(sealed_too)
-        wanted = [short_id for short_id in short_ids if short_id not in known]
-        unsure = {short_id for short_id in short_ids if known.get(short_id) == "pending"}
-        if self._is_real and sealed_too and unsure:
-            pending = (yield from client.fetch_short_ids(False)) if client.freshness.pending else []
-            wanted += sorted(unsure.difference(pending))
-        readings = yield from client.fetch_readings(wanted)
-        with self._archive.saving():
-            decoder.take_own(client.mote, readings)
-
 
 def find_a_mote(
     setup: FlightSetup,
@@ -762,41 +598,26 @@ def find_a_mote(
     encounters: Encounters,
     motes: Sequence[int],
     other_formats: dict[int, int],
-) -> tuple[int, ...] | None:
-    """Wait until a mote opens a visit, and return the `rounds_before` that it names.
+) -> bool:
+    """Wait until a mote opens a visit, and return whether one did.
 
     Until then there is no flight to record, and motes that refuse go into `other_formats`. That a retired
     mote has replied at all must be recorded too.
     """
-    found: dict[int, tuple[int, ...] | None] = {}
+    survey, rosters, opened = setup.survey, setup.rosters, set[int]()
+    context = VisitContext(
+        survey, rosters, link.now_s, 0, TRIES_PER_REQUEST, other_formats=other_formats, expect=setup.expect
+    )
 
-    def opens(mote: int) -> bool:
-        rounds_before = ask_for_rounds(setup, link, mote, refusal := dict[int, int]())
-        other_formats.update(refusal)
-        found[mote] = None if refusal and mote not in setup.rosters.retired else rounds_before
-        return rounds_before is not None
+    def replies(mote: int) -> bool:
+        with suppress(VisitFailed):
+            run_dialogue(VisitClient(context, mote).open(), partial(link.ask, mote))
+            opened.add(mote)
+        return mote in opened or mote in other_formats
 
-    met = encounters.meet(motes, opens, partial(_is_an_id, setup.survey))
-    rounds_before = next((found[mote] for mote in met if found.get(mote) is not None), None)
-    return () if rounds_before is None and encounters.verified & setup.rosters.retired else rounds_before
-
-
-def ask_for_rounds(
-    setup: FlightSetup, link: RadioLink, mote: int, other_formats: dict[int, int] | None = None
-) -> tuple[int, ...] | None:
-    """The `rounds_before` by this mote's word, or None if it does not answer. A refusal is an answer too."""
-    context = VisitContext(setup.survey, setup.rosters, link.now_s, 0, TRIES_PER_REQUEST, expect=setup.expect)
-    client, ask = VisitClient(context, mote), partial(link.ask, mote)
-    try:
-        run_dialogue(client.open(), ask)
-    except VisitFailed:
-        if other_formats is not None:
-            other_formats.update(context.other_formats)
-        return () if context.other_formats else None
-    with suppress(VisitFailed, Malformed):
-        if mote not in setup.rosters.retired:
-            return run_dialogue(client.fetch_last_rounds(), ask)
-    return ()
+    met = encounters.meet(motes, replies, partial(_is_an_id, survey))
+    is_found = any(opened or rosters.retired & other_formats.keys() for _ in met)
+    return is_found or bool(encounters.verified & rosters.retired)
 
 
 def why_old(motes: Collection[int]) -> str:

@@ -14,9 +14,9 @@ from frostline.drone.verdicts import window_start_s
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.protocols import longest_window_hours
-from frostline.mote.storage import retention
 
 _DAY_HOURS = 24
+_BETWEEN_FLIGHTS_HOURS = 12  # a page that was erased is dated only by the next visit after it
 
 
 class HoldingTime(NamedTuple):
@@ -33,19 +33,14 @@ class HoldingTime(NamedTuple):
     def caution(self) -> str | None:
         """What a survey must be told before it starts, if the flash has too little to spare."""
         spare_hours = self.flash_hours - self.promised_hours
-        needed_hours = retention.spare_hours(self.promised_hours)
-        if spare_hours >= needed_hours:
+        if spare_hours >= _BETWEEN_FLIGHTS_HOURS:
             return None
-        fitting = (
-            hours
-            for hours in range(self.flash_hours)
-            if hours + retention.spare_hours(hours) <= self.flash_hours
-        )
+        fitting_hours = max(self.flash_hours - _BETWEEN_FLIGHTS_HOURS, 1)
         room = f"only {spare_hours} hours" if spare_hours else "no room"
         return (
             f"The motes' flash has {room} to spare beyond the window, and two flights a day need"
-            f" {needed_hours} hours. Once it is full, hours may come home `unconfirmed`, though no sealed"
-            f" reading is lost. A window of {max(fitting, default=1)} hours or less avoids that."
+            f" {_BETWEEN_FLIGHTS_HOURS} hours. Once it is full, hours may come home `unconfirmed`, though"
+            f" no sealed reading is lost. A window of {fitting_hours} hours or less avoids that."
         )
 
     def describe(self) -> str:

@@ -28,7 +28,7 @@ from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.stripes import stripe_sizes
 from frostline.formats.survey import HOUR_S, Survey, ids_max
-from frostline.formats.visit import FreshnessReport, KeyReport
+from frostline.formats.visit import KeyReport
 from frostline.mote.storage.roster import digest_of, parts_of
 from frostline.mote.time.clock import LAST_S
 
@@ -624,7 +624,7 @@ class Rosters:
             if one.closed_s is not None and one.closed_s > now_s:  # so it is not known when
                 one.closed_s = 0
 
-    def may_admit(self, mote: int) -> bool:
+    def is_on_every_roster(self, mote: int) -> bool:
         """Whether the mote is on every roster that can still seal."""
         is_member = mote in self.standing and mote not in self.retired
         return is_member and not any(one.may_lack(mote) for one in self.open)
@@ -672,12 +672,11 @@ class Rosters:
         if abs(its_clock_s - now_s) > _STEP_S_MIN:
             self.steps[mote] = now_s, its_clock_s - now_s
 
-    def horizon_s(self, mote: int, told: FreshnessReport) -> float:
-        """The mote counts towards the quorum for every round that was planned after this."""
-        if told.roster_version != self.standing.version or mote not in self.standing or mote in self.retired:
+    def horizon_s(self, mote: int, its_version: int) -> float:
+        """The rosters let the mote count towards the quorum for every page that was assigned after this."""
+        if its_version != self.standing.version or not self.is_on_every_roster(mote):
             return inf
-        off_until_s = self.off_until_s.get(mote, 0) if self.may_admit(mote) else inf
-        horizon_s = max(told.lost_s, min(off_until_s, told.missed_s), self.doubted_until_s(mote))
+        horizon_s = max(self.off_until_s.get(mote, 0), self.doubted_until_s(mote))
         return horizon_s if horizon_s < LAST_S else inf
 
     def _roster_of(self, survey: Survey, version: int, members: Iterable[int]) -> Roster:

@@ -13,7 +13,6 @@ from collections.abc import Collection, Iterable, Mapping
 from math import floor
 from typing import Literal, NamedTuple
 
-from frostline.drone.rebuild import MoteReport
 from frostline.formats.answer import BatchState, FlightId
 from frostline.formats.batch import BatchName
 from frostline.formats.survey import HOUR_S, Survey
@@ -22,6 +21,16 @@ Verdict = Literal["complete", "unconfirmed", "undecodable"]
 
 # Against a quorum, one mote's word that a batch was sealed is not enough: that mote may be captured.
 WITNESSES_OF_A_SEAL = 2
+
+
+class MoteReport(NamedTuple):
+    """Who gave a codeword, and what it said of the batch."""
+
+    mote: int
+    flight: FlightId
+    current: bool
+    state: BatchState
+    lacks_nothing: bool = False  # its horizon is the survey's start
 
 
 class Failure(NamedTuple):

@@ -2,7 +2,7 @@
 sent the frames that came back. So it serves both a drone with one radio and a testbed with many sockets."""
 
 import secrets
-from collections.abc import Callable, Collection, Generator, Iterable, Sequence
+from collections.abc import Callable, Collection, Generator, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import count
@@ -15,20 +15,15 @@ from frostline.drone.coverage import date_of
 from frostline.drone.rosters import Rosters, Spell
 from frostline.errors import Malformed
 from frostline.formats import visit
-from frostline.formats.answer import SourceReading
-from frostline.formats.frames import RoundName
 from frostline.formats.health import LINKS_PER_REPLY, Battery, Link, Vitals, parse_health, parse_links
-from frostline.formats.packing import unpack_integers
-from frostline.formats.reading import IN_DOUBT, TICK_S
+from frostline.formats.reading import IN_DOUBT
 from frostline.formats.refusals import parse_spells
-from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.survey import Survey
 from frostline.formats.version import FORMAT, NewerFormat
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
-    SHORT_ID_BYTES,
     STAMP_MAX,
     STAMP_S,
-    TAIL_BYTES,
     Data,
     Exchange,
     FreshnessReport,
@@ -36,7 +31,6 @@ from frostline.formats.visit import (
     KeyReport,
     OpenReply,
     Request,
-    in_pieces,
 )
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.storage.roster import digest_of, parts_of
@@ -44,11 +38,9 @@ from frostline.mote.time.clock import LAST_S
 from frostline.mote.visit import NO_TIME_S
 
 ATTEMPTS_PER_VISIT = 3  # a mote may reboot in mid-visit, or hear an old `OpenRequest` replayed
-PAGES_MAX = 128  # more than a flash can fill, so that a captured mote cannot keep the drone for ever
 _VALID_REAL_S = 5  # more than twice the longest that the drone waits for a reply
 _BAD_REPLIES_MAX = 3
 _PROMPT_S = 20  # an opening that takes longer may leave the mote's readings more than a minute out
-_OLD_ROUND_S = 6 * HOUR_S  # half of what a flash should spare beyond its window
 _WHICH_KEY = KeyGrant(0, 0, 0, b"")  # epoch 0 is new to no mote, so it only tells its newest
 
 _OPENINGS = count()  # which orders those of one second
@@ -107,36 +99,6 @@ class BackupCheck:
             self.sound.add(mote)
 
 
-@dataclass(slots=True)
-class TakeOff:
-    """What ties a flight's take-off to the order of the rounds, so that covers join (docs/drone.md)."""
-
-    at_s: int = 0
-    rounds_before: Sequence[int] = ()  # by stripe, the nonce of one that had been assigned by `named_s`
-    abstain_from: int = 0  # as in a `TimeSync`. Only the first round that the flight meets is spoilt
-    named_s: int = 0  # the take-off, unless the first mote knew only old rounds and a later one named them
-    began_s: float = -inf  # the latest of them, by its root's clock. That bears only on which are of use
-
-    def is_outdone_by(self, index: Sequence[visit.IndexEntry], now_s: float) -> bool:
-        """Whether this mote could name far later rounds."""
-        sealed_s = {entry.nonce: entry.start_tick * TICK_S for entry in index if entry.sealed}
-        self.began_s = max([self.began_s, *(sealed_s[one] for one in sealed_s.keys() & self.rounds_before)])
-        latest_s = max(sealed_s.values(), default=-inf)
-        if is_outdone := latest_s > self.began_s + _OLD_ROUND_S + now_s - self.named_s:
-            self.began_s = latest_s
-        return is_outdone
-
-    def told_to(self, mote: int, survey: Survey) -> tuple[int, int, int]:
-        stripe = survey.stripe_of(mote) if self.rounds_before else 0
-        nonce = self.rounds_before[stripe] if stripe < len(self.rounds_before) else 0
-        return self.named_s if nonce else 0, nonce, self.abstain_from
-
-    def hear(self, told: FreshnessReport) -> None:
-        is_a_round = told.open_nonce and RoundName(told.open_tick, told.open_nonce).is_valid()
-        if self.abstain_from == visit.ANY_ROUND and is_a_round:
-            self.abstain_from = told.open_nonce + 1
-
-
 @dataclass(frozen=True, slots=True)
 class VisitContext:
     """What all the visits of one flight share."""
@@ -156,7 +118,7 @@ class VisitContext:
     keep_news: Callable[[bool], None] = lambda _: None  # of the clocks' votes, and of `rosters` if it has any
     expect: Expect = lambda _mote, _exchange: None
     twins: set[int] = field(default_factory=set)  # the motes that are sure that another device has their id
-    take_off: TakeOff = field(default_factory=TakeOff)
+    take_off_s: int = 0
     flight: int = 0  # its number in the archive
     pace: float = 1  # survey seconds to a real one, in a testbed whose clock is not held for a flight
 
@@ -177,23 +139,22 @@ class VisitContext:
     @property
     def took_off_by_s(self) -> int:
         """A clock that is in doubt dates nothing."""
-        return self.take_off.at_s if self.clock.is_trusted else LAST_S
+        return self.take_off_s if self.clock.is_trusted else LAST_S
 
     def trusted_now_s(self) -> float | None:
         return self.now_s() if self.clock.is_trusted else None
 
 
 class VisitClient:
-    """One visit to one mote, from `open` to `close`. Every dialogue may raise `VisitFailed`."""
+    """One visit to one mote, from `open` on. Every dialogue may raise `VisitFailed`."""
 
     report: OpenReply
     freshness: FreshnessReport
 
     def __init__(self, context: VisitContext, mote: int) -> None:
         self.mote = mote
-        self._own_horizon_s = inf  # by its own word and the rosters
+        self._own_horizon_s = inf  # by the rosters
         self._met_s = 0  # when the drone first met this flash, if it is a real one
-        self.last_vote = 0  # to be relied on only after `close`
         self.was_told_time = False
         self.has_newest_key = False
         self.opened_s = 0.0  # when the mote's reply to the opening came
@@ -202,7 +163,6 @@ class VisitClient:
         self._challenge = b""
         self._bracket_s = 0, 0
         self._visited_s: int | None = None  # its last visit before this one, once it has been asked
-        self._has_data = False
         self._began_s = 0.0
         self._stamp = 0
 
@@ -211,33 +171,13 @@ class VisitClient:
 
     @property
     def horizon_s(self) -> float:
-        """To be relied on only after `close`."""
+        """Since when the drone's record lets it count. Only its pages can show what it has lost."""
         return max(self._own_horizon_s, self._met_s)
 
     @property
     def claimed_horizon_s(self) -> float:
         """As if the first flash that the drone meets at a mote could not be a copy of a first image."""
         return self.horizon_s if self.mote in self._context.rosters.reflashed else self._own_horizon_s
-
-    @property
-    def is_witness(self) -> bool:
-        """Whether its word that a batch has sealed is worth a current mote's."""
-        return self._own_horizon_s <= self._context.window_start_s
-
-    @property
-    def is_current(self) -> bool:
-        return self.horizon_s <= self._context.window_start_s
-
-    @property
-    def in_round_s(self) -> int:
-        # The mote counts up to the latest time that it was told.
-        excess_s = 0 if self.was_told_time else NO_TIME_S[1] - self._bracket_s[1]
-        return min(max(self.freshness.in_round_s - excess_s, 0), LAST_S) if self.freshness.in_round_s else 0
-
-    @property
-    def open_round(self) -> RoundName:
-        name = RoundName(self.freshness.open_tick, self.freshness.open_nonce)
-        return name if name.is_valid() else RoundName(0, 0)
 
     def open(self) -> Dialogue[None]:
         """All that the mote will learn of the time is that it lay within the last opening."""
@@ -264,7 +204,7 @@ class VisitClient:
         self._bracket_s = date_of(self._began_s), date_of(self.opened_s)
         self._challenge = self.report.challenge
 
-    def synchronise(self, expected: bytes = b"") -> Dialogue[None]:
+    def synchronise(self) -> Dialogue[None]:
         """Hand over the standing roster if the mote lacks it, any change of key, and the time."""
         context = self._context
         rosters = self._context.rosters
@@ -296,7 +236,6 @@ class VisitClient:
         is_strange = is_another or (check is not None and self.mote not in check.sound)
         is_in_doubt = context.has_old_record or is_strange or rosters.upholders is not None
         newest = 0 if is_in_doubt or self.mote in rosters.retired else rosters.standing.version + 1
-        admitted = newest if rosters.may_admit(self.mote) else 0
         bracket_s = self._bracket_s if context.tells_time else NO_TIME_S
         is_same_flash = rosters.lives.get(self.mote) == self.report.life
         # Setting the clock wipes out its vote, and starts the window after which a new flash must count.
@@ -307,17 +246,14 @@ class VisitClient:
         was_set = self.mote in rosters.set_s or self.mote in rosters.set_in_ram_s
         if context.tells_time and was_set and self.report.life and is_out(self.report.wall_s, *bracket_s):
             # Now, since the setting wipes out the signs, and the reply to it may never come.
-            told = yield from self._ask(visit.FreshnessRequest(is_early=True), FreshnessReport)
+            told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)
             self._note_lost_setting(told, is_same_flash)
-        sync = visit.TimeSync(
-            *bracket_s, admitted, *context.take_off.told_to(self.mote, context.survey), newest, expected
-        )
+        sync = visit.TimeSync(*bracket_s, newest=newest)
         self.freshness = yield from self._ask(sync, FreshnessReport)
-        context.take_off.hear(self.freshness)
         self.was_told_time = bracket_s != NO_TIME_S
-        if self.freshness.marks & visit.IS_TWIN:
+        if is_twin := bool(self.freshness.marks & visit.IS_TWIN):
             context.twins.add(self.mote)
-        context.keep_news(rosters.note_twin(self.mote, bool(self.freshness.marks & visit.IS_TWIN)))
+        context.keep_news(rosters.note_twin(self.mote, is_twin))
         if self.was_told_time and self.report.life and self.report.has_health:
             rosters.note_setting(self.mote, self.report.wall_s, sync.earliest_s)
         if has_missed_a_visit := self._has_missed_a_visit(self.freshness.visited_s):
@@ -333,7 +269,8 @@ class VisitClient:
             self._note_another_device()  # which saves this visit too, so that the other device has missed one
         # One that is yet to be dated was met by now, and no cover rests on a clock that stays in doubt.
         self._met_s = min(rosters.replaced_s.get(self.mote, 0), date_of(context.now_s()))
-        self._own_horizon_s = inf if is_strange else rosters.horizon_s(self.mote, self.freshness)
+        if not (is_strange or is_twin):
+            self._own_horizon_s = rosters.horizon_s(self.mote, self.freshness.roster_version)
 
     def _is_another_board(self) -> Dialogue[bool]:
         """The first radio that is met is the mote's, until the operator has told another that it moved."""
@@ -383,7 +320,7 @@ class VisitClient:
 
     def _last_visit_s(self) -> Dialogue[int]:
         if self._visited_s is None:
-            told = yield from self._ask(visit.FreshnessRequest(is_early=True), FreshnessReport)
+            told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)
             self._visited_s = told.visited_s
         return self._visited_s
 
@@ -450,20 +387,7 @@ class VisitClient:
         return told.epoch >= epoch
 
     def fetch(self, request: Request) -> Dialogue[Data]:
-        self._has_data = True
         return (yield from self._ask(request, Data))
-
-    def fetch_short_ids(self, sealed_too: bool) -> Dialogue[list[bytes]]:
-        return in_pieces((yield from self.fetch(visit.ShortIdsRequest(sealed_too))).raw, SHORT_ID_BYTES)
-
-    def fetch_readings(self, short_ids: list[bytes]) -> Dialogue[list[SourceReading]]:
-        """Raises `Malformed` at nonsense."""
-        readings = []
-        for some in in_pieces(b"".join(dict.fromkeys(short_ids)), TAIL_BYTES - TAIL_BYTES % SHORT_ID_BYTES):
-            given = visit.parse_readings((yield from self.fetch(visit.ReadingsRequest(some))))
-            wanted = in_pieces(some, SHORT_ID_BYTES)  # on a damaged flash, several readings may share one
-            readings += [reading for reading in given if reading.short_id in wanted]
-        return readings
 
     def fetch_health(self) -> Dialogue[tuple[Vitals, Battery]]:
         """Raises `Malformed` at nonsense."""
@@ -475,11 +399,6 @@ class VisitClient:
             return []
         return parse_spells((yield from self._ask(visit.RefusalsRequest(), Data)).raw)
 
-    def fetch_last_rounds(self) -> Dialogue[tuple[int, ...]]:
-        """Raises `Malformed` at nonsense."""
-        nonces = unpack_integers((yield from self._ask(visit.LastRoundsRequest(), Data)).raw)
-        return nonces[: self._context.survey.stripes]
-
     def fetch_links(self) -> Dialogue[list[Link]]:
         """Raises `Malformed` at nonsense."""
         links: list[Link] = []
@@ -490,18 +409,6 @@ class VisitClient:
             if len(some) < LINKS_PER_REPLY:
                 break
         return links[:NEIGHBOURS_MAX]
-
-    def close(self) -> Dialogue[None]:
-        """Ask again how fresh it is, since reading may have found damage. After a reboot it is silent."""
-        if self._has_data:
-            told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)
-            self._own_horizon_s = max(self._own_horizon_s, self._context.rosters.horizon_s(self.mote, told))
-            is_as_before = (told.last_vote, told.missed_s) == (
-                self.freshness.last_vote,
-                self.freshness.missed_s,
-            )
-            # Only a mote that knows itself to be on every roster can show that nothing else has sealed.
-            self.last_vote = told.last_vote if is_as_before and told.missed_s < LAST_S else 0
 
     def _ask(self, request: Request, kind: type[_Reply]) -> Dialogue[_Reply]:
         exchange = Exchange(self._own_key, self._challenge, request)

@@ -81,7 +81,7 @@ class TimeSync(NamedTuple):
 
     earliest_s: int
     latest_s: int
-    admitted: int  # 0, or 1 more than the roster version for which the drone admits the mote
+    admitted: int = 0  # 0, or 1 more than the roster version for which the drone admits the mote
     take_off_s: int = 0  # if not 0, the round with the next field's nonce was assigned before then
     earlier_round: int = 0
     abstain_from: int = 0  # `ANY_ROUND`, or 1 more than the nonce of a round, or 0 for none
@@ -277,12 +277,12 @@ class FreshnessReport(NamedTuple):
     """What the drone needs to judge a mote (drone/rosters.py). Digests that it expects are left out."""
 
     roster_version: int
-    lost_s: int  # it may lack what it voted for in rounds assigned by then
-    missed_s: int  # and what sealed by then without its vote
-    in_round_s: int  # at most how long it had been in a round in which it has yet to vote, at the opening
-    open_tick: int  # with the nonce, that round's name
-    open_nonce: int
-    pending: int  # its own readings that have not sealed, with the expired ones that it still has
+    lost_s: int = 0  # it may lack what it voted for in rounds assigned by then
+    missed_s: int = 0  # and what sealed by then without its vote
+    in_round_s: int = 0  # at most how long it had been in a round in which it has yet to vote, at the opening
+    open_tick: int = 0  # with the nonce, that round's name
+    open_nonce: int = 0
+    pending: int = 0  # its own readings that have not sealed, with the expired ones that it still has
     visited_s: int = 0  # the earliest true time of its last visit before this one
     run_salt: int = 0  # the first of a run of its readings (mote/time/stamps.py)
     run_readings: int = 0

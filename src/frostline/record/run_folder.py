@@ -45,7 +45,7 @@ COVERED = "covered.csv"  # there too on a radio that sleeps, unless it was a rol
 NEW_KEY = "new_key"  # an empty file there, if the flight set out with a new mesh key
 _LEDGER_HEADER = "at,mote,payload,outcome,reading,sealed_at,expired_at"
 _FAULTS_HEADER = "at,until,kind,mote,fault"
-_ANSWERS_HEADER = "mote,bytes,state,horizon,in_round_s"
+_ANSWERS_HEADER = "mote,bytes,state,horizon"
 _GROWING_VIEWS = {
     "radio.csv": ",".join(RadioRow._fields),
     "kinds.csv": ",".join(KindRow._fields),
@@ -106,11 +106,11 @@ class RunFolder:
             if flight.new_key:
                 (folder / NEW_KEY).touch()
         answers = []
-        for mote, file, current, horizon_s, in_round_s in pulled:
+        for mote, file, current, horizon_s in pulled:
             with writing(folder / f"{mote}.bin"):
                 (folder / f"{mote}.bin").write_bytes(file)
             horizon = _hours(horizon_s) if isfinite(horizon_s) else ""
-            answers.append((mote, len(file), "current" if current else "behind", horizon, in_round_s))
+            answers.append((mote, len(file), "current" if current else "behind", horizon))
         write_rows(folder / "answers.csv", _ANSWERS_HEADER, sorted(answers))
         self.add(flight)
 

@@ -10,8 +10,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.audit.evidence import FlightEvidence, Matrix
+from frostline.audit.evidence import FlightEvidence
 from frostline.audit.record import FlightRow, Motes
+from frostline.audit.share_matrix import ShareMatrix
 from frostline.audit.subsets import corners_of, distances_m
 from frostline.csv_files import rows_of
 from frostline.report.charts import BLUE, ORANGE, SHARE, TEAL, Axis, Chart, Curve, Limit
@@ -89,7 +90,7 @@ def motes_pulled(visits: Path, flights: Sequence[FlightRow]) -> dict[int, int]:
     return counts
 
 
-def _owed_batches(evidence: FlightEvidence) -> list[Matrix]:
+def _owed_batches(evidence: FlightEvidence) -> list[ShareMatrix]:
     """The most widely held batch of each reading. One that did not decode may be in any that did not."""
     numbers = {
         max(group.batches, key=lambda number: len(evidence.batches[number].holders))
@@ -102,7 +103,7 @@ def _owed_batches(evidence: FlightEvidence) -> list[Matrix]:
     return [evidence.batches[number] for number in sorted(numbers)]
 
 
-def _rank_shares(batches: Iterable[Matrix], places: Motes, motes: int) -> NDArray[np.float64]:
+def _rank_shares(batches: Iterable[ShareMatrix], places: Motes, motes: int) -> NDArray[np.float64]:
     """The share of full rank after each mote."""
     gains = np.zeros(motes)
     full = 0

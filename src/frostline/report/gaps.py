@@ -9,8 +9,7 @@ from tempfile import TemporaryDirectory
 from frostline.audit.record import FlightRow, Record
 from frostline.csv_files import read_table
 from frostline.drone.archive import ARCHIVE, open_archive
-from frostline.drone.coverage import Cover, CoverChain, best_cover, name_spans, spans_of
-from frostline.drone.verdicts import window_start_s
+from frostline.drone.coverage import Cover, CoverChain, name_spans, quorum_horizon_s, spans_of
 from frostline.drone.whereabouts import archive_at
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
@@ -33,15 +32,13 @@ def gaps_of_flights(record: Record) -> list[tuple[int, int]]:
 
 
 def chain_of(record: Record) -> CoverChain:
-    """A flight in mid-round covers less until a later one has settled that round, and only an archive works
-    that out. Making one means decoding every flight, so it is done only where it could close a gap."""
-    covers: list[Cover] = []
-    for flight in record.flights:
-        covers.append(_cover_of(record, flight, covers[-1].until_s if covers else 0))
+    """Only an archive works out whether covers join. Making one means decoding every flight, so it is done
+    only if some cover does not reach the survey's start by itself."""
+    covers = [_cover_of(record, flight) for flight in record.flights]
     chain = CoverChain(covers)
     if record.flights_by_recovery is not None:  # that flight's answers were recorded under the old rosters
         return chain.without_those_before(record.flights_by_recovery)
-    if _gaps_in(chain) == _gaps_in(CoverChain([cover._replace(in_round_s=0) for cover in covers])):
+    if all(cover.since_s in (0, inf) for cover in covers):
         return chain
     return _chain_of_an_archive(record.path, tuple(covers))
 
@@ -60,14 +57,11 @@ def _gaps_in(chain: CoverChain) -> list[tuple[int, int]]:
     return spans_of([hour for hour in chain.hours if not chain.is_complete(hour)])
 
 
-def _cover_of(record: Record, flight: FlightRow, covered_until_s: float) -> Cover:
+def _cover_of(record: Record, flight: FlightRow) -> Cover:
     """A run's flight takes all that each mote has, so the motes' horizons are enough to tell."""
     path = record.path / "flights" / str(flight.number) / "answers.csv"
     horizons_s = dict(read_table(path, lambda row: (int(row["mote"]), _seconds(row["horizon"]))))
-    in_round_s = dict(read_table(path, lambda row: (int(row["mote"]), int(row["in_round_s"]))))
-    at_s = round(flight.at * HOUR_S, 5)
-    needed_s = min(covered_until_s, window_start_s(record.survey, at_s))
-    return best_cover(record.survey, at_s, horizons_s, in_round_s, needed_s)
+    return Cover(round(flight.at * HOUR_S, 5), quorum_horizon_s(record.survey, horizons_s))
 
 
 def _seconds(hours: str) -> float:

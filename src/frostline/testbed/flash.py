@@ -12,11 +12,9 @@ from itertools import accumulate
 from typing import Literal
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
-from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS, THIN
-from frostline.mote.storage.log import number_in_header
-from frostline.mote.storage.store import deploy
-from frostline.mote.store import store as thin_store
+from frostline.mote.protocols import DEFAULT_PROTOCOL, protocol_names
 from frostline.mote.store.chip import Chip
+from frostline.mote.store.store import deploy
 
 Snapshot = tuple[bytes, ...]
 Access = Literal["read", "write"]  # to write is to program, erase or sync
@@ -43,10 +41,8 @@ def blank(flash_bytes: int) -> Snapshot:
 def deployed(protocol: str = DEFAULT_PROTOCOL, flash_bytes: int = FLASH_BYTES) -> Snapshot:
     """The flash of a new mote. A design that is not the vault's, such as a peer, starts on a blank one."""
     flash = MemoryFlash(blank(flash_bytes))
-    if protocol == THIN:
-        thin_store.deploy(flash, flash_bytes)
-    elif protocol in PROTOCOLS:
-        deploy(flash)
+    if protocol in protocol_names():
+        deploy(flash, flash_bytes)
     return flash.snapshot()
 
 
@@ -173,23 +169,19 @@ class MemoryFlash:
 
     def lose_blocks(self, blocks: int, place: float | None, rng: random.Random) -> None:
         """That many written blocks read as erased, or all if there are fewer. They are drawn at random, or
-        follow each other at a `place` in the log, from 0 for its oldest end to 1 for its newest."""
+        follow each other at a `place` in a stream, from 0 for its oldest end to 1 for its newest."""
         written = [block for block, held in enumerate(self._blocks) if held]
         blocks = min(blocks, len(written))
         if place is None:
             lost = rng.sample(written, blocks)
         else:
-            in_log = self._stream_in_order(written, rng) or self._log_in_order(written)
+            in_log = self._stream_in_order(written, rng)
             first = round(place * max(len(in_log) - blocks, 0))
             lost = [block for _, block in in_log[first : first + blocks]]
         self._put_back(lost, blank(len(self._blocks) * BLOCK_BYTES))
 
-    def _log_in_order(self, written: list[int]) -> list[tuple[int, int]]:
-        numbers = {block: number_in_header(self._blocks[block], block) for block in written}
-        return sorted((number, block) for block, number in numbers.items() if number is not None)
-
     def _stream_in_order(self, written: list[int], rng: random.Random) -> list[tuple[int, int]]:
-        """The store of thin shares has several logs, of which it takes one."""
+        """The store has several streams, of which it takes one."""
         chip = Chip(MemoryFlash(tuple(self._blocks)), len(self._blocks) * BLOCK_BYTES, lambda _: None)
         headers = [(header, block) for block in written if (header := chip.header_at(block * BLOCK_BYTES))]
         stream = rng.choice(sorted({header.stream for header, _ in headers})) if headers else None

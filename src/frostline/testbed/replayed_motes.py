@@ -6,7 +6,6 @@ Time stands still, a mote that gave no answer is silent, and what the drone tell
 """
 
 import random
-from collections import defaultdict
 from collections.abc import Iterator
 from functools import lru_cache
 from pathlib import Path
@@ -19,10 +18,9 @@ from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed, UserError
 from frostline.formats import page_log
-from frostline.formats.answer import Answer, BatchState, SourceReading, parse_answer_file
+from frostline.formats.answer import SourceReading, parse_answer
 from frostline.formats.frames import RosterPart, RoundName
 from frostline.formats.health import Link
-from frostline.formats.page_answer import PageAnswer, is_page_answer, parse_page_answer
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
 from frostline.formats.version import FORMAT
@@ -82,7 +80,7 @@ class ReplayedMotes:
                 raise ValueError("its files disagree")
         except (KeyError, IndexError, TypeError, ValueError, FileNotFoundError, msgspec.DecodeError) as error:
             raise UserError(f"{run} is damaged ({error!r}); run its scenario again") from error
-        # The horizons already allow for the older rosters.
+        # What the older rosters meant for each mote is in its answer.
         rosters = Rosters(found.standing, found.retired, added=found.added)
         self.setup = FlightSetup(survey, positions_m, rosters, lambda _: None, geography)
         self._serving = lru_cache(maxsize=1)(self._load)  # the drone talks to one mote at a time
@@ -99,60 +97,53 @@ class ReplayedMotes:
 
     def _load(self, mote: int) -> VisitServer | None:
         try:
-            raw = (self._folder / f"{mote}.bin").read_bytes()
-            if is_page_answer(raw):
-                answer = parse_page_answer(self._survey, raw)
-                rng = random.Random(answer.flight.nonce)
-                return PageServer(self._survey.key_of(answer.mote), PageAnswerView(answer), rng)
-            file = parse_answer_file(self._survey, raw)
+            answer = parse_answer(self._survey, (self._folder / f"{mote}.bin").read_bytes())
+            view = AnswerView(answer.roster_version, answer.page_items, answer.reading_items)
         except (Malformed, FileNotFoundError):
             return None
-        view = AnswerView(file.body.unpack(), file.horizon_s)
-        return VisitServer(self._survey.key_of(file.body.mote), view, random.Random(file.flight.nonce))
+        if answer.on_rosters_s:
+            self.setup.rosters.off_until_s[mote] = int(min(answer.on_rosters_s, LAST_S))
+        return PageServer(self._survey.key_of(answer.mote), view, random.Random(answer.flight.nonce))
 
 
 class AnswerView:
-    """The view of a mote's store that its answer gives."""
+    """The view of a mote's store that its answer gives. A position is an item's number."""
 
-    def __init__(self, answer: Answer, horizon_s: float) -> None:
-        self._answer = answer
-        self._lost_s = int(min(horizon_s, LAST_S))
-        self._rows: dict[tuple[int, ...], tuple[bytes, ...]] = defaultdict(tuple)  # by round and number
-        held: dict[tuple[int, int, int], int] = defaultdict(int)
-        sealed: dict[tuple[int, int, int], int] = {}
-        for (start_tick, nonce, number, max_age_hours), _, row, state in answer.codewords:
-            self._rows[start_tick, nonce, number] += (row,)
-            key = start_tick, nonce, max_age_hours
-            held[key] |= 1 << number
-            if state != BatchState.OPEN:
-                sealed[key] = sealed.get(key, 0) | (state == BatchState.SEALED) << number
-        lacking = {(start_tick, nonce): batches for start_tick, nonce, batches in answer.outcomes}
-        sealed = {key: batches | lacking.get(key[:2], 0) for key, batches in sealed.items()}
-        entries = {key[:2]: IndexEntry(*key, held[key], sealed.get(key, -1) + 1) for key in held}
-        empty = {name: IndexEntry(*name, 0, 0, 1) for name, batches in lacking.items() if not batches}
-        self._entries = sorted((empty | entries).values())
+    def __init__(self, roster_version: int, page_items: bytes, reading_items: bytes) -> None:
+        self._roster_version = roster_version
+        self._items = [list(page_log.parse_items(raw)) for raw in (page_items, reading_items)]
 
     def report(self) -> OpenReply:
-        generation_size = self._answer.codewords[0].generation_size if self._answer.codewords else 0
-        return OpenReply(FORMAT, self._answer.roster_version, generation_size, False, 0, 0, 0, 0, b"")
+        return OpenReply(FORMAT, self._roster_version, 0, False, 0, 0, 0, 0, b"")
 
     def freshness(self) -> FreshnessReport:
-        answer = self._answer
-        pending = sum(not own.sealed for own in answer.readings)
-        version = answer.roster_version
-        return FreshnessReport(version, self._lost_s, 0, answer.in_round_s, *answer.open_round, pending)
+        own = self._items[page_log.READINGS]
+        pending = sum(not marks & page_log.FLAGGED for record, marks in own if record)
+        return FreshnessReport(self._roster_version, pending=pending)
+
+    def entries(self, stream: int, start: int) -> Iterator[Entry]:
+        for position, (record, marks) in enumerate(self._items[stream][start:], start):
+            one = Entry(position, record, bool(marks & page_log.FLAGGED), marks & page_log.BEFORE_BITS)
+            one.is_sure = not marks & page_log.UNSURE
+            yield one
+
+    def start_since(self, stream: int, tick: int) -> int:
+        return last_page_by(self.entries(stream, 0), tick) if stream == page_log.PAGES else 0
+
+    def take_archived(self, position: int) -> None:
+        pass
 
     def index(self) -> Iterator[IndexEntry]:
-        return iter(self._entries)
+        return iter(())
 
     def rows(self, name: RoundName, number: int) -> tuple[bytes, ...]:
-        return self._rows.get((*name, number), ())
+        return ()
 
     def refusals(self) -> list[tuple[int, int, int]]:
         return []
 
     def readings(self, sealed_too: bool) -> Iterator[SourceReading]:
-        return (own for own in self._answer.readings if sealed_too or not own.sealed)
+        return iter(())
 
     def health(self) -> bytes:
         return b""
@@ -188,24 +179,4 @@ class AnswerView:
         pass
 
     def take_key_grant(self, grant: KeyGrant) -> KeyReport:
-        return KeyReport(grant.epoch, self._answer.roster_version)
-
-
-class PageAnswerView(AnswerView):
-    """The same of a mote with thin shares: a `LogView`, in which a position is an item's number."""
-
-    def __init__(self, answer: PageAnswer) -> None:
-        super().__init__(Answer(answer.mote, answer.roster_version, [], []), answer.on_rosters_s)
-        self._items = [list(page_log.parse_items(raw)) for raw in (answer.page_items, answer.reading_items)]
-
-    def entries(self, stream: int, start: int) -> Iterator[Entry]:
-        for position, (record, marks) in enumerate(self._items[stream][start:], start):
-            one = Entry(position, record, bool(marks & page_log.FLAGGED), marks & page_log.BEFORE_BITS)
-            one.is_sure = not marks & page_log.UNSURE
-            yield one
-
-    def start_since(self, stream: int, tick: int) -> int:
-        return last_page_by(self.entries(stream, 0), tick) if stream == page_log.PAGES else 0
-
-    def take_archived(self, position: int) -> None:
-        pass
+        return KeyReport(grant.epoch, self._roster_version)

@@ -16,8 +16,7 @@ from frostline.audit.history import History
 from frostline.audit.monitor.blind_search import BlindSetSearch, WatchedReadings
 from frostline.audit.monitor.erasures import Erasures
 from frostline.audit.monitor.holdings import Holdings, StoredBatch
-from frostline.audit.monitor.probe import is_full, last_vote, rounds_listed, would_be_current
-from frostline.audit.monitor.share_holdings import ShareHoldings
+from frostline.audit.monitor.probe import is_full, last_vote, would_be_current
 from frostline.audit.promises.p1_durability import Quarters
 from frostline.audit.record import (
     BOOTS,
@@ -30,14 +29,13 @@ from frostline.audit.record import (
 )
 from frostline.audit.share_matrix import bits_of
 from frostline.formats.survey import HOUR_S
-from frostline.mote.protocols import THIN
 from frostline.record.ledger import LedgerEntry
 from frostline.testbed.sim.simulator import Simulator
 
 _LOOKS_PER_HOUR = 50
 _JUST_AFTER_HOURS = 1e-9
 _JUST_BEFORE_HOURS = 4 * _JUST_AFTER_HOURS
-_STRUCK = (-1, 0)  # what was last seen of a flash that a fault has just hit
+_STRUCK = -1  # what was last seen of a flash that a fault has just hit
 _FEW = "promise 1: sealed on fewer than {holders} other motes"
 _CONCENTRATED = "promise 1: holders concentrated in one quarter of the basin"
 _BLIND = "promise 2: a quorum could not decode"
@@ -53,7 +51,7 @@ class Monitor:
         self._survey = simulator.survey
         self._record = replace(planned_record(simulator.scenario, self._survey), path=simulator.folder.path)
         self._see_flights()
-        self._holdings = (ShareHoldings if self._survey.protocol == THIN else Holdings)(self._survey)
+        self._holdings = Holdings(self._survey)
         self._blind_sets = BlindSetSearch(self._survey, self._record.positions_m, self._holdings)
         self._erasures = Erasures(self._holdings)
         times = {at for fault in self._record.faults for at in (fault.at, fault.until)}
@@ -61,7 +59,7 @@ class Monitor:
         just_before = (fault.at - _JUST_BEFORE_HOURS for fault in self._losses)
         self._stops = sorted([*(at + _JUST_AFTER_HOURS for at in {math.inf, *times}), *just_before])
         self._faults = self._record.faults[::-1]  # those to come, the next one last
-        self._seen = [_STRUCK] * self._survey.motes  # by mote: its flash's operations, and rounds listed
+        self._seen = [_STRUCK] * self._survey.motes  # by mote: its flash's operations
         self._corrupted: set[int] = set()
         self._unscrubbed: set[int] = set()  # those of them that the drone has not visited since
         self._pool = 0
@@ -150,11 +148,10 @@ class Monitor:
         mesh = self._simulator.mesh
         seen = self._seen
         for mote, flash in enumerate(mesh.flashes):
-            listed = rounds_listed(self._simulator, mote)
-            if seen[mote] != (now := (flash.operations, -1 if listed is None else len(listed))):
-                if given_up := self._holdings.update(mote, flash.snapshot(), listed):
+            if seen[mote] != flash.operations:
+                if given_up := self._holdings.update(mote, flash.snapshot()):
                     self._see_losses(mote, given_up)
-                seen[mote] = now
+                seen[mote] = flash.operations
 
     def _see_losses(self, mote: int, given_up: list[StoredBatch]) -> None:
         if self._seen[mote] != _STRUCK and mote not in self._corrupted:

@@ -18,13 +18,11 @@ from frostline.audit.evidence import FlightEvidence
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import BOOTS, DATA_LOSSES, Mask
 from frostline.formats.answer import BatchState
-from frostline.formats.limits import THIN
-from frostline.mote.storage.retention import ROUNDS_MAX
 
 _LOSSES = {*BOOTS, *DATA_LOSSES}
 _REFILL_HOURS = 3
 _REFILLED_HOURS = 48  # the newest, of a longer window
-_FULL = 0.85  # of the flash, or of the index of rounds
+_FULL = 0.85  # of the flash
 
 
 class _Disruption(NamedTuple):
@@ -109,9 +107,8 @@ class CatchingUp(Checker):
     def _erased_until(self, evidence: FlightEvidence, mote: int) -> float:
         """If the mote is full, and something sealed before all that it holds: when its oldest did."""
         held = [number for number, batch in enumerate(evidence.batches) if mote in batch.holders]
-        rounds = {evidence.batches[number].name.rsplit("-", 2)[0] for number in held}
         is_full = self._full_from.get(mote, math.inf) <= evidence.flight.at
-        if not is_full and len(rounds) <= _FULL * ROUNDS_MAX:
+        if not is_full:
             return -math.inf
         seals = evidence.first_seals
         oldest = min((seals[number] for number in held if number in seals), default=-math.inf)
@@ -152,7 +149,7 @@ class CatchingUp(Checker):
         ]
         # A mote that came late to a key offers its neighbours nothing from before then.
         was_late = history.keys.late_at(at) >= evidence.window_start - 1
-        owed_from = at - _REFILLED_HOURS if self.record.survey.protocol == THIN else -math.inf
+        owed_from = at - _REFILLED_HOURS
         unearned = []
         unfilled = []
         for mote in current:

@@ -11,9 +11,6 @@ from frostline.audit.evidence import FlightEvidence
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import OUTAGES, LedgerRow
 from frostline.audit.values import TIME_GOOD_TO_HOURS
-from frostline.mote.protocols import PROTOCOLS
-from frostline.mote.source import pending_max
-from frostline.mote.storage.index import PENDING_MAX
 
 _FULL_SHARE = 3 / 4  # a flash of which less was ever written has never been short of room
 
@@ -83,15 +80,10 @@ class NoLoss(Checker):
         latest = max(one.at for one in offers if one.at <= told or one is row)
         if latest == row.at or self._is_early(row._replace(expired_at=min(latest, row.expired_at))):
             return False
-        since = latest - self.record.lag_hours
-        waiting = sum(
-            one.outcome != "refused" and one.at <= told and min(one.sealed_at, one.expired_at) >= since
-            for one in offers
-        )
-        return waiting >= self._pending_max or self._full_from[row.mote] <= told
+        return self._full_from[row.mote] <= told
 
     def _has_room_for_all(self, mote: int, at: float) -> bool:
-        return len(self._offers[mote]) <= PENDING_MAX and at < self._full_from[mote]
+        return at < self._full_from[mote]
 
     def _is_untold(self, row: LedgerRow, at: float) -> bool:
         """A source that goes down may not have had the time to tell."""
@@ -115,11 +107,6 @@ class NoLoss(Checker):
             if row.flash_bytes >= _FULL_SHARE * self.record.survey.flash_bytes:
                 hours[row.mote] = min(hours[row.mote], row.hour)
         return hours
-
-    @cached_property
-    def _pending_max(self) -> int:
-        config = self.record.survey.config_of(0)
-        return pending_max(PROTOCOLS[self.record.survey.protocol].shape(config).retention(config))
 
 
 def _name(row: LedgerRow) -> str:

@@ -8,15 +8,14 @@ from contextlib import suppress
 from frostline.audit.torture.fault_schedule import Table
 from frostline.errors import UserError
 from frostline.formats.survey import Survey
-from frostline.mote.protocols import DEFAULT_PROTOCOL, THIN
+from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.settings import check_settings
 from frostline.testbed.random_streams import stream
 
 _QUORUM_PER_READING = (0.25, 0.375, 0.375, 0.5, 0.75, 1.5, 2)  # of k; 0.375 is 300 at 800
 _QUORUM_SHARE_MAX = 0.55  # of the motes, so that a quorum is left when 40% have died
 _HOLDERS_SHARES = (0.01, 0.03, 0.1, 0.2, 0.3)  # of the motes
-_WINDOWS_HOURS = (6, 12, 24, 48, 96, 168)
-_THIN_WINDOWS_HOURS = (336, 720)
+_WINDOWS_HOURS = (6, 12, 24, 48, 96, 168, 336, 720)
 
 
 def draw_settings(
@@ -28,9 +27,7 @@ def draw_settings(
         (min(round(per_reading * k), int(_QUORUM_SHARE_MAX * motes)), max(round(share * motes), 1), window)
         for per_reading in _QUORUM_PER_READING
         for share in _HOLDERS_SHARES
-        for window in (
-            (window_hours,) if window_hours else _WINDOWS_HOURS + _THIN_WINDOWS_HOURS * (protocol == THIN)
-        )
+        for window in ((window_hours,) if window_hours else _WINDOWS_HOURS)
     ]
     rng.shuffle(choices)
     for quorum, holders, window in choices:

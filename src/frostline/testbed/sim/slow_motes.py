@@ -8,7 +8,7 @@ from typing import Any
 
 from frostline.formats.survey import MoteConfig
 from frostline.mote.ports import Flash, MoteFactory, MoteProtocol
-from frostline.mote.protocols import PROTOCOLS, with_shape
+from frostline.mote.protocols import protocol_names, with_shape
 from frostline.testbed.bytecodes import Bytecodes
 
 _CALLS = "handle_radio", "handle_timer", "submit_reading"
@@ -18,7 +18,7 @@ def provisioned(factory: MoteFactory) -> MoteFactory:
     """A deployed mote is told the shape of its batches, and spends no bytecodes on searching for it."""
 
     def boot(config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str) -> MoteProtocol:
-        config = with_shape(config, protocol) if protocol in PROTOCOLS else config
+        config = with_shape(config, protocol) if protocol in protocol_names() else config
         return factory(config, flash, rng, clock_s, protocol)
 
     return boot

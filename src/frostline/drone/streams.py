@@ -1,4 +1,4 @@
-"""Reading the streams of a mote with thin shares: all of one, or its index and then the entries picked.
+"""Reading a mote's streams: all of one, or its index and then the entries picked.
 
 Every dialogue raises `Malformed` at nonsense, and `VisitFailed` if the stream changes under it.
 """

@@ -14,8 +14,8 @@ from typing import NamedTuple
 from frostline.drone.archive import Archive
 from frostline.drone.copies import Copies
 from frostline.drone.decode import Recovered
-from frostline.drone.page_index import Item
 from frostline.drone.pages import PageDecoder
+from frostline.drone.streams import Item
 from frostline.errors import Malformed
 from frostline.formats import page_log
 from frostline.formats.batch import BatchName
@@ -97,7 +97,7 @@ def head_in(raw: bytes) -> Head | None:
     return None
 
 
-class PageHaul:
+class Haul:
     def __init__(self, survey: Survey, archive: Archive) -> None:
         self.suspects: set[int] = set()
         self._survey = survey

@@ -1,26 +1,25 @@
 """Promises 4 and 5 for a flight in frames, on made-up motes that hold exactly what would trip it."""
 
 import random
-from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
 from frostline.drone.archive import open_archive
-from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL
 from frostline.drone.flight import Flight
-from frostline.drone.rosters import Rosters
-from frostline.formats.answer import Answer, BatchState, StoredCodeword
-from frostline.formats.frames import BATCHES_MAX, RoundName
+from frostline.formats.answer import BatchState
+from frostline.formats.frames import BATCHES_MAX
 from frostline.formats.reading import reading_id
-from frostline.formats.visit import FetchRequest
-from frostline.mote.batch_shape import BatchShape
-from frostline.mote.disseminate.guided import Guided
-from frostline.mote.visit import VisitServer
 from frostline.testbed.drone_link import DroneLink
-from frostline.testbed.replayed_motes import AnswerView
-from tests.drone.flights import SURVEY, WIDTH, Basin, Flown, fly, kind_of_request, made_up, served_by
-from tests.drone.synthetic import Batch, close_batch, draw_batch, scramble, take_reading
+from tests.drone.flights import (
+    SURVEY,
+    WIDTH,
+    Flown,
+    fly,
+    is_for_shares,
+    made_up,
+)
+from tests.drone.synthetic import ROWS, Batch, Held, close_batch, draw_batch, scramble, take_reading
 
 QUORUM = range(SURVEY.quorum)
 MORE = range(SURVEY.quorum + 40)
@@ -34,10 +33,8 @@ def found(flown: Flown) -> set[str]:
     return {reading.reading for reading in flown.readings}
 
 
-def blind(
-    batch: Batch, rng: random.Random, state: BatchState = BatchState.SEALED, lacking: int = 1
-) -> StoredCodeword:
-    return batch.codeword(rng.randbytes(WIDTH - lacking) + bytes(lacking), state)
+def blind(batch: Batch, rng: random.Random, state: BatchState = BatchState.SEALED, lacking: int = 1) -> Held:
+    return batch.at_row(rng.randrange(WIDTH - lacking), state)
 
 
 def test_a_batch_that_only_the_last_of_a_quorum_hold_is_not_missed(
@@ -71,11 +68,12 @@ def test_no_rank_is_lost_to_a_rest_short_of_a_quorum(rng: random.Random, tmp_pat
 def test_a_mote_whose_codeword_never_came_does_not_count(rng: random.Random, tmp_path: Path) -> None:
     """Nobody here knows that the batch sealed, so only every row of a quorum can show that it did not."""
     batch = draw_batch(rng, 2.2, WIDTH)
-    basin = made_up({mote: [blind(batch, rng, BatchState.OPEN)] for mote in QUORUM})
+    holdings = {mote: [blind(batch, rng, BatchState.OPEN, lacking=2)] for mote in QUORUM}
+    basin = made_up(holdings | {30: [batch.at_row(WIDTH - 2, BatchState.OPEN)]})
     assert fly(basin, tmp_path / "all", QUORUM).verdicts == {"complete"}
 
     def serve(mote: int, frame: bytes) -> bytes | None:
-        return None if mote == 30 and kind_of_request(frame) is FetchRequest else basin.serve(mote, frame)
+        return None if mote == 30 and is_for_shares(frame) else basin.serve(mote, frame)
 
     assert "complete" not in fly(basin._replace(serve=serve), tmp_path / "cut", QUORUM).verdicts
 
@@ -125,68 +123,22 @@ def test_it_flies_on_past_a_current_quorum_until_it_joins_the_last_flight(tmp_pa
     assert not flown.outcome.gaps and len(flown.flight.visits) == SURVEY.quorum + 30
 
 
-@pytest.mark.parametrize(("in_round_s", "gaps"), [(0, []), (300, [(7, 9)])])
-def test_a_round_that_straddled_a_flight_is_owed_by_the_next(tmp_path: Path, in_round_s: int, gaps) -> None:
-    holdings = {mote: [] for mote in QUORUM}
-    fly(made_up(holdings, 10, in_round_s=in_round_s), tmp_path, QUORUM)
-    assert fly(made_up(holdings, 58, 10), tmp_path, QUORUM).outcome.gaps == gaps
-
-
-@pytest.mark.parametrize(("route", "gaps"), [(MORE, []), (QUORUM, [(7, 8)])])
-def test_one_mote_that_slept_in_a_round_leaves_no_gap_if_a_quorum_can_do_without_it(
-    tmp_path: Path, route: range, gaps
-) -> None:
-    holdings = {mote: [] for mote in MORE}
-    others, sleeper = made_up(holdings, 10), made_up(holdings, 10, in_round_s=5 * 3_600)
-    mixed = others._replace(serve=lambda mote, frame: (others if mote else sleeper).serve(mote, frame))
-    assert fly(mixed, tmp_path, route).verdicts == {"complete"}
-    assert fly(made_up(holdings, 57, 9), tmp_path, MORE).outcome.gaps == gaps
-
-
-@pytest.mark.parametrize("is_all_there", [False, True])
-@pytest.mark.parametrize("witnesses", [1, 2])
-def test_a_round_that_was_left_open_is_settled_once_all_that_it_sealed_is_archived(
-    rng: random.Random, tmp_path: Path, witnesses: int, is_all_there: bool
-) -> None:
-    """The second flight's motes have lost what came before hour 10, perhaps a batch of the round too."""
-    batch = draw_batch(rng, 9.9, WIDTH)
-    name = RoundName(*batch.name[:2])
-
-    def basin(hour: float, horizon_hour: float, answer_of: Callable[[int], Answer]) -> Basin:
-        views = {mote: AnswerView(answer_of(mote), horizon_hour * 3_600) for mote in QUORUM}
-        servers = {mote: VisitServer(SURVEY.key_of(mote), view, rng) for mote, view in views.items()}
-        return served_by(servers, SURVEY, Rosters.at_deployment(SURVEY.deployed), hour * 3_600)
-
-    def afterwards(mote: int) -> Answer:
-        state = BatchState.SEALED if mote < witnesses else BatchState.OPEN
-        lacking = () if is_all_there or mote else ((*name, 2 << batch.name.number),)
-        return Answer(mote, 0, [batch.mix(rng)._replace(state=state)], [], outcomes=lacking)
-
-    fly(basin(10, 0, lambda mote: Answer(mote, 0, [], [], 5 * 3_600, name)), tmp_path, QUORUM)
-    gaps = fly(basin(58, 10, afterwards), tmp_path, QUORUM).outcome.gaps
-    assert gaps == ([] if is_all_there and witnesses == 2 else [(7, 9)])
-
-
-def test_every_check_of_a_round_of_many_narrow_batches_is_heeded(
-    rng: random.Random, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(Guided, "shape", lambda config: BatchShape(2, 108))
+def test_every_batch_of_a_page_of_many_narrow_ones_is_fetched(rng: random.Random, tmp_path: Path) -> None:
     first = draw_batch(rng, 2.2, 2).name
     batches = [
         close_batch(first._replace(number=number), [take_reading(rng, number, 2.2)], 2)
         for number in range(BATCHES_MAX)
     ]
-    rows = b"\1\0", b"\2\0", b"\0\1"  # the second adds nothing, so the third is asked for with checks
-    holdings = {mote: [batch.codeword(row) for batch in batches] for mote, row in enumerate(rows)}
+    rows = 0, 0, 1  # the second adds nothing
+    holdings = {mote: [batch.at_row(row) for batch in batches] for mote, row in enumerate(rows)}
     assert found(fly(made_up(holdings), tmp_path, holdings)) == ids(*batches)
 
 
 def test_the_readings_of_a_batch_that_only_two_motes_hold_are_kept(
-    rng: random.Random, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    rng: random.Random, tmp_path: Path
 ) -> None:
-    monkeypatch.setattr(Guided, "shape", lambda config: BatchShape(2, 108))
     batch = draw_batch(rng, 2.2, 2)
-    flown = fly(made_up({0: [batch.codeword(b"\1\0")], 1: [batch.codeword(b"\0\1")]}), tmp_path, range(2))
+    flown = fly(made_up({0: [batch.at_row(0)], 1: [batch.at_row(1)]}), tmp_path, range(2))
     assert found(flown) == ids(batch) and "complete" not in flown.verdicts
 
 
@@ -201,8 +153,7 @@ def test_rank_adds_up_across_flights(rng: random.Random, tmp_path: Path) -> None
 def test_thrift_spares_the_codewords_that_would_add_nothing(rng: random.Random, tmp_path: Path) -> None:
     batch = draw_batch(rng, 2.2, WIDTH)
     basin = made_up({mote: [blind(batch, rng) if mote < 150 else batch.mix(rng)] for mote in QUORUM})
-    assert fly(basin, tmp_path / "outright", QUORUM, policy=FETCH_ALL).codewords == 151
-    assert fly(basin, tmp_path / "thrifty", QUORUM, policy=DEFAULT_POLICY).codewords == WIDTH + 1
+    assert fly(basin, tmp_path, QUORUM).codewords == WIDTH
 
 
 @pytest.mark.parametrize("liars", [[0], [0, 1, 2], [1, 3, 5, 7, 9, 11], [WIDTH - 1]])
@@ -210,12 +161,12 @@ def test_thrift_spares_the_codewords_that_would_add_nothing(rng: random.Random, 
 def test_liars_change_no_value_and_spoil_nothing(
     rng: random.Random, tmp_path: Path, lie: str, liars: list[int]
 ):
-    def falsify(held: StoredCodeword) -> list[StoredCodeword]:
+    def falsify(held: Held) -> list[Held]:
         return {
             "data": [scramble(held, rng)],
-            "coefficients": [held._replace(row=rng.randbytes(WIDTH) + held.row[WIDTH:])],
-            "length": [held._replace(row=held.row[:-1])],
-            "flood": [held._replace(row=rng.randbytes(len(held.row))) for _ in range(WIDTH)],
+            "coefficients": [held._replace(falsify=lambda raw: raw[:2] + bytes([raw[2] + 100]) + raw[3:])],
+            "length": [held._replace(falsify=lambda raw: raw[:-1])],
+            "flood": [scramble(held._replace(row=rng.randrange(ROWS)), rng) for _ in range(WIDTH)],
         }[lie]
 
     batches = [draw_batch(rng, hour, WIDTH) for hour in (0.2, 1.2, 1.3, 2.2, 2.3)]
@@ -242,7 +193,7 @@ def test_a_captured_mote_cannot_pass_off_a_batch_with_readings_left_out(rng: ran
     holdings = {mote: [batch.mix(rng)] for mote in QUORUM} | {0: [forged.mix(rng) for _ in range(2 * WIDTH)]}
     for _ in range(WIDTH):  # the archive gathers its rows from flight to flight
         rng.shuffle(holdings[0])
-        fly(made_up(holdings), tmp_path, [0], policy=FETCH_ALL)
+        fly(made_up(holdings), tmp_path, [0])
     flown = fly(made_up(holdings), tmp_path, QUORUM)
     assert flown.verdicts == {"complete"} and found(flown) == ids(batch)
 
@@ -266,7 +217,7 @@ def test_a_flight_that_covers_nothing_still_tells_the_next_what_is_missing(
     rng: random.Random, tmp_path: Path, end: str
 ) -> None:
     batch = draw_batch(rng, 20.2, WIDTH)
-    nothing: dict[int, list[StoredCodeword]] = {mote: [] for mote in MORE}
+    nothing: dict[int, list[Held]] = {mote: [] for mote in MORE}
     fly(made_up(nothing, 19), tmp_path, QUORUM)
     setup, serve, now_s = made_up(nothing | {mote: [batch.mix(rng)] for mote in range(2)}, 60)
     with open_archive(tmp_path / "archive.sqlite", create=True) as archive:
@@ -289,7 +240,7 @@ def test_an_hour_is_not_complete_while_a_sealed_batch_of_it_is_known_to_be_missi
 ) -> None:
     """Two motes hold it, and the others have lost it unawares. Their horizons are not hour 0."""
     batch = draw_batch(rng, 20.2, WIDTH)
-    nothing: dict[int, list[StoredCodeword]] = {mote: [] for mote in MORE}
+    nothing: dict[int, list[Held]] = {mote: [] for mote in MORE}
     fly(made_up(nothing, 19), tmp_path, QUORUM)
     two = nothing | {mote: [batch.mix(rng)] for mote in range(2)}
     assert fly(made_up(two, 60, 5), tmp_path, first_route).outcome.verdicts[20] == "undecodable"

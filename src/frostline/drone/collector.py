@@ -1,4 +1,4 @@
-"""What a `Flight` takes from motes with thin shares, and what it can then say (docs/store.md, "A flight").
+"""What a `Flight` takes from the motes, and what it can then say (docs/store.md, "A flight").
 
 A visit fetches each share that adds rank, so a mote that has ended its visit has nothing more to give.
 """
@@ -15,7 +15,7 @@ import msgspec
 from frostline.drone.archive import Archive, MissingBatch
 from frostline.drone.coverage import Cover, date_of
 from frostline.drone.decode import Recovered
-from frostline.drone.incremental import HeardSoFar, VisitEnd
+from frostline.drone.haul import Haul
 from frostline.drone.next_flight import unfetched_since_s
 from frostline.drone.page_cover import (
     Starts,
@@ -27,10 +27,9 @@ from frostline.drone.page_cover import (
     needed_s,
     undated_s,
 )
-from frostline.drone.page_haul import PageHaul
-from frostline.drone.page_index import Item, Sections, read_listings, read_records
 from frostline.drone.rosters import Rosters
 from frostline.drone.runs import Coverage, Frontier, MoteLog
+from frostline.drone.streams import Item, Sections, read_listings, read_records
 from frostline.drone.verdicts import hours_affected, hours_in_window, window_start_s
 from frostline.drone.visit_client import Dialogue, VisitClient
 from frostline.formats import page_log
@@ -46,6 +45,21 @@ _OPENING_S_MAX = 20
 _SINCE_THE_NOTICE = 1  # any tick will do
 
 
+class VisitEnd(NamedTuple):
+    """Since when the drone's record lets a mote count, as of the end of its visit."""
+
+    horizon_s: float
+    claimed_horizon_s: float  # as in a `VisitClient`
+
+
+class HeardSoFar(NamedTuple):
+    """What a collector must remember from one sortie to the next."""
+
+    ends: dict[int, VisitEnd | None]
+    suspects: set[int]
+    indexes: bytes
+
+
 class _Read(NamedTuple):
     """One mote's index."""
 
@@ -54,8 +68,8 @@ class _Read(NamedTuple):
     is_from_birth: bool  # it is all that the mote has written, and the mote has booted only once
 
 
-class PageCollector:
-    """A `Flight` uses it as it does an `IncrementalDecoder`, but leaves it the middle of each visit."""
+class Collector:
+    """The middle of each visit of a `Flight`, and what those visits prove together."""
 
     def __init__(self, survey: Survey, rosters: Rosters, archive: Archive, flight: int, at_s: float) -> None:
         self.heard: dict[int, VisitEnd | None] = {}  # by mote that was asked for its index, as it ended
@@ -67,7 +81,7 @@ class PageCollector:
         self._archive = archive
         self._flight = flight
         self._at_s = at_s
-        self._haul = PageHaul(survey, archive)
+        self._haul = Haul(survey, archive)
         self.suspects = self._haul.suspects
         self._sections = Sections(survey.flash_bytes, self._haul.is_finished)
         self._starts = Starts(survey, archive, flight)
@@ -177,16 +191,14 @@ class PageCollector:
         *earlier, _ = self._logs[mote].runs
         return not any(run.pages for run in earlier)
 
-    def after_visit(self, at_any_cost: bool = False) -> None:
-        if at_any_cost:
+    def finish_decoding(self) -> None:
+        with self._archive.saving():
             self._haul.finish()
 
     # Between sorties
 
     def heard_so_far(self) -> HeardSoFar:
-        return HeardSoFar(
-            self.heard, [], self.suspects, [], zlib.compress(msgspec.msgpack.encode(self._indexes))
-        )
+        return HeardSoFar(self.heard, self.suspects, zlib.compress(msgspec.msgpack.encode(self._indexes)))
 
     def recall(self, heard: HeardSoFar) -> None:
         self.suspects |= heard.suspects
