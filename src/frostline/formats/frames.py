@@ -334,6 +334,7 @@ class Vote(NamedTuple):
     # Motes off the roster that have a codeword of every batch on flash, or members if the round cannot seal.
     non_voting: int = 0
     accepted: int = 0  # readings that its motes have accepted since the `previous` round
+    sample: int = 0  # of the motes that have stored a round that cannot seal (mote/store/spreading.py)
     short: int = 0
     shortfalls: tuple[int, ...] = ()
 
@@ -375,6 +376,7 @@ class Decision(NamedTuple):
     time_step: int = 0
     serial: int = 0  # higher than that of any round before it, whatever the clocks say
     accepted: int = 0  # as the votes counted them
+    sample: int = 0  # as the votes gave it
     children: tuple[int, ...] = ()  # twice each join nonce, plus one if all that child's readings passed
 
     @property

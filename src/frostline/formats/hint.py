@@ -51,6 +51,6 @@ class Hint(NamedTuple):
         return cls(
             tuple(map(to_signed, fields[:time_fields])),
             RoundHint._make(map(to_signed, fields[time_fields:decision_at])),
-            Decision._make((*fields[decision_at:links_at], 0, 0, ())),
+            Decision._make((*fields[decision_at:links_at], 0, 0, 0, ())),
             links,
         )

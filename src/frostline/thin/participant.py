@@ -15,6 +15,7 @@ from frostline.mote.round.participant import Role, Stake
 from frostline.mote.storage.index import OwnReading
 from frostline.mote.storage.roster import RosterStore
 from frostline.mote.store.pages import SHARE_BYTES_MAX
+from frostline.mote.store.spreading import sample_of
 from frostline.mote.store.store import NoRoom
 from frostline.thin.source import Source
 from frostline.thin.state import State
@@ -99,10 +100,13 @@ class ThinParticipant(Stake):
         assert self._assignment
         self._store_share()
         lacking = self._assignment.every_batch & ~self._held
+        if not self._assignment.can_seal:  # sources will not send their readings to these motes again
+            is_served = not lacking or self.stripe != self.config.stripe
+            sample = sample_of(self.config.mote, self.config.deployed) * is_served
+            holds = int(not lacking and self.role is Role.MEMBER and not self._own.is_disowned)
+            return Vote(non_voting=holds, accepted=self._fresh, sample=sample)
         if self.role is Role.RELAY_ONLY or self._own.is_disowned:
             return Vote(accepted=self._fresh)
-        if not self._assignment.can_seal:  # sources will not send their readings to these motes again
-            return Vote(non_voting=int(not lacking and self.role is Role.MEMBER), accepted=self._fresh)
         self._votes.last = self.name.nonce
         if self.role is Role.NON_VOTING:
             return Vote(non_voting=int(not lacking), accepted=self._fresh)
@@ -117,7 +121,7 @@ class ThinParticipant(Stake):
             source.seal(sealed)
             if decision.outcome != Outcome.SEALED:
                 members = self._roster.electorate(self.stripe).members
-                source.note_spread(self._sent, passed, max(members - decision.absent, 1), neighbours)
+                source.note_spread(passed, max(members - decision.absent, 1), decision.sample)
             self._note_outcome(assignment, decision)
         self.missed_something |= self._may_lack_a_page(decision)
         self._maker = None

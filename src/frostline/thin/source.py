@@ -23,11 +23,11 @@ from frostline.mote.storage.flash import succeeds
 from frostline.mote.storage.index import OwnReading
 from frostline.mote.store import registers
 from frostline.mote.store.readings import age_s, reading_in
+from frostline.mote.store.spreading import Spreading
 from frostline.mote.store.store import NoRoom
 from frostline.mote.store.stream import Entry
 from frostline.mote.time.clock import HEARTBEAT_S, LAST_S
 from frostline.mote.time.stamps import Stamper
-from frostline.thin.spreading import Spreading
 from frostline.thin.state import State
 
 CHOSEN_MAX = 960  # readings in one round, which is as many as it can take on in the best case
@@ -187,7 +187,6 @@ class Source:
         has_told_all = not self.notices and self._retold_until >= self._boot_end
         if has_told_all and not (self._is_settled or self._store.has_expired):
             self._readings.advance_settled()
-            self._spreading.forget_before(self._readings.settled)
             self._store.save_marks()
             self._is_settled = True
 
@@ -196,16 +195,16 @@ class Source:
     def choose(self, can_seal: bool, backlog_share: float) -> tuple[list[OwnReading], int]:
         """The readings to put in a round, and how many are backlog.
 
-        A reading is spread once whatever the prospects. It goes again only when the mesh can seal, and
-        once it is old, only as the round has room, so that a backlog does not delay new readings.
+        A reading is spread once whatever the prospects. It goes again to be sealed, or to reach other motes,
+        and once it is old only as the round has room, so that a backlog does not delay new readings.
         Nor does it go again while no decision reaches this mote, or the others would store it in each round.
         """
         now_s = self._clock.monotonic_s
         is_deaf = self._unanswered >= _UNANSWERED_MIN and now_s - self._unanswered_s >= _URGENT_S_MAX
-        if can_seal and not is_deaf:
-            wanted = self._for_a_seal(backlog_share)
+        if is_deaf:
+            wanted = self._readings.pending(self._sent_until)
         else:
-            wanted = self._readings.pending(self._sent_until if is_deaf else self._spreading.until)
+            wanted = self._for_a_seal(backlog_share) if can_seal else self._for_storing(backlog_share)
         chosen = [
             OwnReading(b"", int(now_s) - self._age_s(one), one.position)
             for one in islice(wanted, CHOSEN_MAX)
@@ -227,6 +226,11 @@ class Source:
             is_fresh = one.position >= self._sent_until or self._age_s(one) < urgent_s
             if is_fresh or self._rng.random() < backlog_share:
                 yield one
+
+    def _for_storing(self, backlog_share: float) -> Iterator[Entry]:
+        if due := sum(1 for _ in islice(self._spreading.due(), CHOSEN_MAX // 2)):
+            yield from islice(self._spreading.due(), int(due * backlog_share + self._rng.random()))
+        yield from self._readings.pending(self._spreading.until)
 
     def age_max_s(self, reading: OwnReading) -> float:
         """Its own time shows what monotonic time leaves out, for as long as the mote was down."""
@@ -258,23 +262,11 @@ class Source:
         if sent:
             self._sent_until = max(self._sent_until, self._after(sent[-1]))
 
-    def note_spread(
-        self, sent: list[OwnReading], passed: list[OwnReading], motes: int, neighbours: list[int]
-    ) -> None:
-        """So many motes have stored those that `passed`, in a round that could not seal."""
-        spreading, stored = self._spreading, {reading.address for reading in passed}
-        until = spreading.until
-        for one in self._readings.pending(until) if sent else ():
-            if one.position not in stored:
-                until = one.position
-                break
-        else:
-            until = self._readings.stream.end if sent else until
-        spreading.note_round(until, motes)
-        if motes > 1 and neighbours:
-            spreading.note_neighbours(neighbours, self._state.now_s)
-        self._sent_until = spreading.until
-        succeeds(spreading.save, tries=1)
+    def note_spread(self, passed: list[OwnReading], motes: int, sample: int) -> None:
+        """That company has stored those that `passed`, in a round that could not seal."""
+        self._spreading.note_round({reading.address for reading in passed}, motes, sample)
+        self._sent_until = self._spreading.until
+        succeeds(self._spreading.save, tries=1)
 
     def seal(self, passed: Sequence[OwnReading] = ()) -> None:
         """Seal these readings durably, and any whose seal the flash would not take, and tell the sensor."""

@@ -68,6 +68,7 @@ class VoteCount(NamedTuple):
     witnesses: int
     non_voting: int
     accepted: int = 0
+    sample: int = 0
 
     def as_vote(self, join_nonce: int) -> Vote:
         best = max(self.backed, default=0)
@@ -78,14 +79,16 @@ class VoteCount(NamedTuple):
             witnesses=self.witnesses,
             non_voting=self.non_voting,
             accepted=self.accepted,
+            sample=self.sample,
             short=sum(1 << number for number in short),
             shortfalls=tuple(best - self.backed[number] for number in short[:_SHORTFALLS_MAX]),
         )
 
 
 def add_votes(batches: int, votes: list[Vote]) -> VoteCount:
-    backed = [0] * batches
+    backed, sample = [0] * batches, 0
     for vote in votes:
+        sample |= vote.sample
         shortfalls = dict(zip(batches_in(vote.short), vote.shortfalls, strict=False))
         for number in range(batches):
             shortfall = shortfalls.get(number, vote.backed) if vote.short >> number & 1 else 0
@@ -95,4 +98,5 @@ def add_votes(batches: int, votes: list[Vote]) -> VoteCount:
         witnesses=sum(vote.witnesses for vote in votes),
         non_voting=sum(vote.non_voting for vote in votes),
         accepted=min(sum(vote.accepted for vote in votes), ACCEPTED_MAX),
+        sample=0 if any(backed) else sample,  # a frame has no room for both
     )

@@ -132,6 +132,7 @@ class Pacing:
         backlog_share = 0
         if decision.outcome != Outcome.SEALED:
             period_s = max(self._period_unsealed_s(soonest_s), soonest_s)
+            backlog_share = self._share_stored_again(assignment)
         elif decision.passed != assignment.every_batch:
             period_s = soonest_s
         else:
@@ -249,6 +250,13 @@ class Pacing:
         before_s = self.last.due_ticks * TICK_S if self.last.outcome == Outcome.STORED_UNSEALED else 0
         soon_s = max(2 * before_s, soonest_s) + self._rng.uniform(0, _YIELD_S / 2)
         return min(soon_s, self._rng.uniform(*_UNSEALED_PERIOD_S) / self._config.stripes)
+
+    def _share_stored_again(self, assignment: Assignment) -> int:
+        """Of the readings that are due to reach more motes. No report counts them, so it feels its way."""
+        share = self.last.backlog_share if self.last.outcome == Outcome.STORED_UNSEALED else FULL_SHARE
+        if self._turned_away(assignment):
+            return share * assignment.batches // (2 * self.report.batches)
+        return min(share + share // 2 + 1, FULL_SHARE)
 
     def _period_sealed_s(self, assignment: Assignment, backed: list[int], took_s: float) -> float:
         report = self.report

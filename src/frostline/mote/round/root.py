@@ -17,6 +17,7 @@ from frostline.mote.round.aggregate import VoteCount
 from frostline.mote.round.pacing import Pacing
 from frostline.mote.seal_bound import backed_needed, fewest_holders, usual_slack
 from frostline.mote.storage.roster import Electorate
+from frostline.mote.store.spreading import has_grown
 
 _SLACK_IN_TROUBLE = 0.2  # of a quorum, besides the usual
 
@@ -86,6 +87,9 @@ class Root:
         if self._last.outcome == Outcome.SEALED and (is_suddenly_costly or not can_seal):
             return None
         if not can_seal:
+            had = rule.electorate.members - self._last.absent
+            if self._last.outcome == Outcome.STORED_UNSEALED and has_grown(indexed, had, rule.quorum):
+                return None  # it may have readings that are meant for those who have gone
             motes_per_row = self._motes_per_row_unsealed(indexed)
         room = self._flash_batches(indexed, motes_per_row)
         return Assignment(
@@ -165,6 +169,7 @@ class Root:
             absent=self._absent,
             serial=self._report.serial + 1,
             accepted=count.accepted,
+            sample=count.sample,
         )
         if assignment.can_seal:
             spare = self._rule.spare_holders(assignment.indexed, assignment.motes_per_row)

@@ -8,13 +8,12 @@ import pytest
 
 from frostline.formats.survey import HOUR_S
 from frostline.mote.round.commit import Disseminating
-from frostline.mote.round.participant import Participant
-from frostline.mote.storage.store import Store
-from tests.mote.test_store import store_round
+from frostline.mote.store.spreading import sample_of
+from frostline.mote.store.store import Store
+from tests.store.test_thin_mote import Lone, accepted, home, played
 from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
-from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import offer_steadily, started
 
 
@@ -100,25 +99,6 @@ def test_a_round_whose_codewords_reached_nobody_has_spread_nothing(desk: Desk, m
     assert comes_home_without(desk, reading, roots[0])
 
 
-@pytest.mark.parametrize("at_the_vote", [True, False])
-def test_its_codewords_are_durable_by_the_vote_and_its_outcome_by_the_end(desk: Desk, at_the_vote: bool):
-    """A daemon keeps all that is not synced in its RAM."""
-    take_decision, seen = Participant.take_decision, set()
-    desk.awake()[0].offer()
-
-    def look(self: Participant, *arguments) -> None:
-        was_synced = not self._store._log._uncommitted
-        take_decision(self, *arguments)
-        if self._stored:
-            seen.add(self.config.mote)
-            assert was_synced if at_the_vote else not self._store._log._uncommitted
-
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(Participant, "take_decision", look)
-        desk.wait(2 * HOUR_S)
-    assert len(seen) == len(desk.hosts)
-
-
 def test_sources_that_keep_restarting_do_not_crowd_out_a_dead_motes_readings(tmp_path, monkeypatch) -> None:
     desk = started(tmp_path, monkeypatch, *SIX, "--motes", 14, "--readings-per-hour", 20, motes=range(7))
     rng = Random(1)
@@ -135,22 +115,10 @@ def test_sources_that_keep_restarting_do_not_crowd_out_a_dead_motes_readings(tmp
     assert set(readings) <= set(desk.export()[0])
 
 
-@pytest.mark.parametrize(("rounds", "has_sealed", "sent"), [(5, False, 2), (20, False, 1), (20, True, 2)])
-def test_a_boot_holds_old_readings_back_only_in_a_stall_with_little_room(
-    host: MoteHost, rounds: int, has_sealed: bool, sent: int
-) -> None:
-    host.offer()
-    for tick in range(1, rounds + 1):
-        host.jump(2)
-        store_round(host.mote.store, tick, int(has_sealed and tick == rounds))
-    host.offer()
-    assert len(host.reboot().mote.source.choose(False, 0)[0]) == sent
-
-
 def test_rounds_in_which_a_source_was_alone_do_not_pass_for_having_spread_its_readings(
     tmp_path, monkeypatch
 ) -> None:
-    monkeypatch.setattr(Store, "has_room_to_spread_again", lambda _: False)
+    monkeypatch.setattr(Store, "spare_bytes", lambda _: 0)
     desk = started(tmp_path, monkeypatch, *SIX, "--motes", 14, motes=range(7))
     for mote in range(1, 7):
         desk.kill(mote)
@@ -168,13 +136,11 @@ def test_rounds_in_which_a_source_was_alone_do_not_pass_for_having_spread_its_re
     assert set(readings) <= set(desk.export()[0])
 
 
-@pytest.mark.parametrize(
-    "hours_apart", [2, pytest.param(0, marks=known_bug("M21"))], ids=["while cut off", "as they rejoin"]
-)
+@pytest.mark.parametrize("hours_apart", [2, 0], ids=["while cut off", "as they rejoin"])
 def test_what_two_motes_took_while_cut_off_is_spread_though_its_source_restarts_with_little_room(
     tmp_path, monkeypatch, hours_apart: int
 ) -> None:
-    monkeypatch.setattr(Store, "has_room_to_spread_again", lambda _: False)
+    monkeypatch.setattr(Store, "spare_bytes", lambda _: 0)
     desk = started(tmp_path, monkeypatch, *SIX, "--motes", 14, motes=range(7))
     desk.until(2)
     readings = []
@@ -187,31 +153,13 @@ def test_what_two_motes_took_while_cut_off_is_spread_though_its_source_restarts_
     part(desk, 8)
     desk.kill(0, 1)
     desk.fly("--trust-clock")
-    with promised():
-        assert set(readings) <= set(desk.export()[0])
+    assert set(readings) <= set(desk.export()[0])
 
 
-@pytest.mark.parametrize("first", [1, pytest.param(2, marks=known_bug("M19"))])
-def test_a_small_first_round_after_a_boot_does_not_send_all_again_where_there_is_no_room(
-    host: MoteHost, first: int
-) -> None:
-    host.offer()
-    [old] = host.mote.store.pending
-    for tick in range(1, 21):
-        host.jump(2)
-        store_round(host.mote.store, tick, 0)
-    booted = host.reboot()
-    booted.mote.source.note_spread([], first, [])
-    sent = rounds_of(booted, [6] * 4, [[1]])
-    with promised():
-        assert old not in sent
-
-
-@known_bug("M21")
 def test_a_source_that_restarts_after_its_only_partner_has_died_spreads_what_the_two_held(
     tmp_path, monkeypatch
 ) -> None:
-    monkeypatch.setattr(Store, "has_room_to_spread_again", lambda _: False)
+    monkeypatch.setattr(Store, "spare_bytes", lambda _: 0)
     desk = started(tmp_path, monkeypatch, *SIX, "--motes", 14, motes=range(7))
     desk.until(2)
     readings = []
@@ -222,39 +170,100 @@ def test_a_source_that_restarts_after_its_only_partner_has_died_spreads_what_the
     desk.start(0)
     part(desk, 3, 0)
     part(desk, 8)
-    with promised():
-        assert comes_home_without(desk, readings[0], 0)
+    assert comes_home_without(desk, readings[0], 0)
 
 
-def rounds_of(host: MoteHost, sizes: list[int], heard: list[list[int]]) -> Counter[bytes]:
-    """How often each reading is sent, of one that is taken before each round."""
-    source, sent = host.mote.source, Counter[bytes]()
-    for motes, neighbours in zip(sizes, cycle(heard)):
-        host.mote.clock.monotonic_s += HOUR_S / 2  # a wait would let it lead a round of its own
-        host.offer()
-        readings, _ = source.choose(False, 0)
-        source.note_spread(readings, motes, neighbours)
-        sent.update(reading.key for reading in readings)
+def test_however_often_a_link_has_blinked_two_rounds_in_a_row_carry_a_reading(desk: Desk) -> None:
+    part(desk, 2, 0, 1)
+    reading = desk.awake()[0].offer()
+    part(desk, 2, 0, 1)
+    stored = desk.hosts[1].mote.state.store.pages.end
+    for _ in range(5):
+        share_one_round(desk)
+        part(desk, 2, 0, 1)
+    assert desk.hosts[1].mote.state.store.pages.end == stored
+    share_one_round(desk)
+    part(desk, 1)
+    assert comes_home_without(desk, reading, 0, 1)
+
+
+def test_a_reading_outlives_three_sets_of_holders_within_a_window(tmp_path, monkeypatch) -> None:
+    desk = started(tmp_path, monkeypatch, *SIX, "--motes", 14, motes=range(3))
+    reading = desk.hosts[0].offer()
+    for first in 1, 3, 5:
+        desk.wait(3 * HOUR_S)
+        desk.kill(first, first + 1)
+        desk.start(first + 2, first + 3)
+    desk.wait(3 * HOUR_S)
+    assert comes_home_without(desk, reading, 0)
+
+
+def test_a_reading_goes_again_when_only_distant_holders_are_replaced(tmp_path) -> None:
+    """Each of a file of 60 hears two on either side. Those of one end go, and those of the other come."""
+    ids = range(60)
+    (tmp_path / "motes.csv").write_text("id,x,y\n" + "".join(f"{n},{50 * n},0\n" for n in ids))
+    links = [f"{a},{b},1\n" for a in ids for b in ids if 0 < abs(a - b) <= 2]
+    (tmp_path / "links.csv").write_text("src,dst,delivery\n" + "".join(links))
+    (tmp_path / "readings.csv").write_text(f"at,mote,payload\n1,30,{'ab' * 64}\n")
+    faults = [
+        {"at": 0, "kind": "destroy", "motes": [*range(10), *range(51, 60)]},
+        {"at": 0, "kind": "crash", "until": 5, "motes": [*range(34, 51)]},
+        {"at": 5, "kind": "destroy", "motes": [*range(10, 27)]},
+        {"at": 9, "kind": "destroy", "motes": [*range(27, 34)]},
+    ]
+    files = {
+        "basin": {"layout": str(tmp_path / "motes.csv")},
+        "radio": {"links": str(tmp_path / "links.csv")},
+        "traffic": {"readings": str(tmp_path / "readings.csv")},
+    }
+    run = played(tmp_path / "run", k=10, quorum=15, hours=10, fault=faults, flight=[{"at": 10}], **files)
+    assert home(run) == accepted(run) and len(accepted(run)) == 1
+
+
+def test_new_readings_are_spread_while_days_of_old_ones_go_again(tmp_path, monkeypatch) -> None:
+    options = *SIX, "--motes", 16, "--quorum", 5, "--readings-per-hour", 28, "--flash-bytes", 1 << 20
+    desk, rng = started(tmp_path, monkeypatch, *options, "--window-hours", 168, motes=range(4)), Random(1)
+    old = offer_steadily(desk, 28, range(1, 100), 0, rng)
+    desk.start(4, 5, 6, 7)
+    new = []
+    for _ in range(16):
+        desk.wait(HOUR_S / 4)
+        new.append(desk.awake()[0].offer(rng.randbytes(64)))
+    desk.wait(3 * HOUR_S)
+    desk.kill(0)
+    desk.fly("--trust-clock")
+    assert {*old, *new} <= desk.export()[0]
+
+
+def rounds_of(companies: list[range | list[int]]) -> Counter[int]:
+    """How often each reading is stored, of one that is taken before each round. No root spares a round."""
+    lone, sent = Lone(), Counter[int]()
+    source = lone.mote.source
+    for company in companies:
+        lone.offer()
+        readings, _ = source.choose(False, 1)
+        source.note_spread(readings, len(company), sum(sample_of(mote, 49) for mote in company))
+        sent.update(reading.address for reading in readings)
     return sent
 
 
 @pytest.mark.parametrize("up", [[1], [2], [1, 3], [1, 4], [1, 3, 6], [1, 3, 6, 12, 24]])
-def test_no_rhythm_of_a_link_sends_a_reading_often(host: MoteHost, up: list[int]) -> None:
-    half = host.config.quorum
-    rhythm = [motes for rounds in up for motes in (half, *[2 * half] * rounds)]
-    sent = rounds_of(host, list(islice(cycle(rhythm), 90)), [[1]])
+def test_no_rhythm_of_a_link_sends_a_reading_often(up: list[int]) -> None:
+    rhythm = [range(motes) for rounds in up for motes in (2, *[4] * rounds)]
+    sent = rounds_of(list(islice(cycle(rhythm), 90)))
     assert max(sent.values()) <= 6 and sent.total() <= 3 * len(sent)  # with 4 more turns in 90 rounds
 
 
-def test_nor_do_neighbours_that_come_and_go(host: MoteHost) -> None:
-    assert max(rounds_of(host, [3] * 90, [[1, 2], [3, 4], [5, 6]]).values()) == 2
+@pytest.mark.parametrize(("rounds", "times"), [(1, 5), (2, 3), (5, 3)])
+def test_nor_do_neighbours_that_come_and_go(rounds: int, times: int) -> None:
+    """Each of three pairs gets it once, unless none stays for a second round."""
+    turns = [[0, first, first + 1] for first in (1, 3, 5) for _ in range(rounds)]
+    sent = rounds_of(list(islice(cycle(turns), 90)))
+    assert 3 <= max(sent.values()) <= times and sent.total() <= 3 * len(sent)
 
 
-@pytest.mark.parametrize(("sizes", "heard"), [([1, 2, 1, 2, 2, 2, 2], [[1]]), ([3] * 4, [[1], [2]])])
-def test_a_turn_that_was_missed_and_new_neighbours_wait_for_room(sizes: list[int], heard) -> None:
-    roomy, full = MoteHost(), MoteHost()
-    tick = 0
-    while full.mote.store.has_room_to_spread_again():
-        store_round(full.mote.store, tick := tick + 1, 0)
-    assert full.mote.store._has_slack()
-    assert max(rounds_of(roomy, sizes, heard).values()) == 1 + max(rounds_of(full, sizes, heard).values())
+def test_a_change_of_holders_waits_for_room_and_growth_does_not(monkeypatch) -> None:
+    changed, grown = [[0, 1], *[[0, 2]] * 3], [[0, 1], *[range(4)] * 3]
+    assert max(rounds_of(changed).values()) == 2
+    monkeypatch.setattr(Store, "spare_bytes", lambda _: 0)
+    assert (max(rounds_of(changed).values()), max(rounds_of(grown).values())) == (1, 2)
