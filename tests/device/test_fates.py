@@ -16,7 +16,6 @@ from frostline.device.folder import MoteFolder
 from frostline.device.radio import DRONE, radio_opener
 from frostline.device.sensor import Sensor
 from frostline.device.settings_file import MoteSettings
-from frostline.device.stores import layout_of
 from frostline.drone.corrections import correction_of
 from frostline.drone.rosters import Rosters
 from frostline.drone.visit_client import VisitClient, VisitContext, run_dialogue, visit_mote
@@ -54,7 +53,7 @@ class Board:
         if image:
             self.folder.flash.write_bytes(image)
         settings = self.settings
-        flash = open_flash(self.folder.flash, settings.config.flash_bytes, layout_of(settings.protocol))
+        flash = open_flash(self.folder.flash, settings.config.flash_bytes)
         self.stack.callback(flash.close)
         listener = self.stack.enter_context(sensor_server.listen_at(self.folder.socket))
         radio = self.stack.enter_context(closing(radio_opener(free_radio(), CONFIG.mote)()))

@@ -73,7 +73,7 @@ class ThinBoard(Board):
 @pytest.fixture
 def board(tmp_path, monkeypatch):
     monkeypatch.setattr("os.fdatasync", lambda _: None)
-    (tmp_path / "flash").write_bytes(first_image(CONFIG, THIN))
+    (tmp_path / "flash").write_bytes(first_image(CONFIG))
     board = ThinBoard(tmp_path, monkeypatch)
     with board.stack:
         yield board
@@ -283,7 +283,7 @@ def test_a_clock_that_starts_again_at_a_reboot_costs_no_reading_its_time(board, 
 
 def test_nor_does_a_first_boot_at_1970_with_a_flight_after_the_window(board):
     board._clock_s = -1e9
-    board.restart(first_image(CONFIG, THIN))
+    board.restart(first_image(CONFIG))
     reading = board.offer()
     board.wait(2 * CONFIG.window_s)
     for later_s in 0, HOUR_S:  # in case the first flight is killed

@@ -11,7 +11,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
-from frostline.device.stores import SEGMENTS
+from frostline.device.flash_contents import owner_of
 from frostline.drone.decode import decode
 from frostline.drone.dump import take_all
 from frostline.drone.rosters import Rosters
@@ -125,7 +125,7 @@ def _try_image(rng: random.Random, reached: Counter[str]) -> None:
     name, way = rng.choice([*ways.items(), ("nonsense", _nonsense), ("spliced", other)])
     flash, config = MemoryFlash(way(rng, real.images[number])), real.survey.config_of(number)
     reached[name] += 1
-    SEGMENTS.owner_of(flash.read(0, FLASH_BYTES))
+    owner_of(flash.read(0, FLASH_BYTES))
     clock_s = rng.choice([0.0, _FLOWN_HOUR * HOUR_S, 1e9, -1e9])
     mote, accepted = ThinMote(config, flash, rng, clock_s), None
     with suppress(Refused):

@@ -23,7 +23,6 @@ from frostline.device.first_image import begin_life, prepare_flash
 from frostline.device.flash import ImageFlash, open_flash
 from frostline.device.folder import MoteFolder
 from frostline.device.settings_file import read_settings
-from frostline.device.stores import layout_of
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
 from frostline.formats.visit import Exchange
@@ -68,7 +67,7 @@ class Desk:
             folder = MoteFolder(self.folder / out / str(mote))
             settings = read_settings(folder.settings)
             config, protocol = settings.config, settings.protocol
-            with closing(open_flash(folder.flash, config.flash_bytes, layout_of(protocol))) as flash:
+            with closing(open_flash(folder.flash, config.flash_bytes)) as flash:
                 prepare_flash(flash, config, folder.first_image)
             self._flash_paths[mote], self._leads_s[mote] = folder.flash, lead_hours * HOUR_S
             image, rng = ImageFlash(folder.flash.read_bytes()), random.Random(f"{mote} {self.now_s}")

@@ -29,7 +29,6 @@ from frostline.device.radio import DRONE, Radio, RadioDown, eui64_of, radio_open
 from frostline.device.radio_port import RadioPort
 from frostline.device.sensor_server import SensorServer, listen_at
 from frostline.device.settings_file import MoteSettings, read_settings
-from frostline.device.stores import layout_of
 from frostline.errors import UserError
 from frostline.formats.health import pack_battery
 from frostline.formats.records import LOST_ROSTER
@@ -83,9 +82,7 @@ def run_daemon(
         if settings.config.link_layer == DIRECT:
             with suppress(RadioDown):  # then it is checked when it comes up
                 binding.check(eui64_of(radio))
-        flash = open_flash(
-            flash_path or folder.flash, settings.config.flash_bytes, layout_of(settings.protocol)
-        )
+        flash = open_flash(flash_path or folder.flash, settings.config.flash_bytes)
         stack.callback(flash.close)
         listening_s = uptime_s()
         listener = stack.enter_context(listen_at(socket_path))

@@ -11,15 +11,16 @@ from pathlib import Path
 
 from frostline.device.files import sync_folder
 from frostline.device.flash import DeviceFlash
+from frostline.device.flash_contents import has_store, newest_format, owner_of
 from frostline.device.hosted import HostedState
-from frostline.device.image_flash import ERASED
+from frostline.device.image_flash import ERASED, ImageFlash
 from frostline.device.randomness import BootRandom
-from frostline.device.stores import LAYOUTS, layout_of, newest_format
 from frostline.errors import UserError
-from frostline.formats.records import OwnerRecord
+from frostline.formats.records import RECORDS, OwnerRecord
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, MoteConfig, mac
 from frostline.formats.version import NewerFormat
-from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.store.chip import STORE_FORMAT
+from frostline.mote.store.store import deploy
 
 _FINGERPRINT_BYTES = 8
 _LEFT = "It was left as it is; give it its own settings, or erase it once the drone has what it holds"
@@ -38,12 +39,15 @@ def begin_life(store: HostedState, config: MoteConfig) -> None:
         store.write(owner_record(config)._replace(life=BootRandom().randrange(1, _LIVES)), sync=True)
 
 
-def first_image(config: MoteConfig, protocol: str = DEFAULT_PROTOCOL) -> bytes:
-    return layout_of(protocol).first_image(owner_record(config), config.flash_bytes)
+def first_image(config: MoteConfig) -> bytes:
+    """The first 256 KB of a new mote's flash. The rest is blank."""
+    flash = ImageFlash()
+    deploy(flash, config.flash_bytes, RECORDS.pack(owner_record(config)))
+    return bytes(flash.image)
 
 
 def prepare_flash(flash: DeviceFlash, config: MoteConfig, image_path: Path) -> None:
-    """Refuse the flash of another mote, store or release without writing. Move any first image onto it."""
+    """Refuse the flash of another mote or release without writing. Move any first image onto it."""
     held = flash.read(0, flash.size)
     owner = _owner_of(flash, held) or _owner_of(flash, held + flash.beyond())
     if owner is not None and owner != owner_record(config):
@@ -57,7 +61,7 @@ def prepare_flash(flash: DeviceFlash, config: MoteConfig, image_path: Path) -> N
             _log.warning("the flash is blank, so this mote is behind until it has caught up")
         return
     image = image_path.read_bytes()
-    if len(image) != FLASH_BYTES or flash.layout.owner_of(image) != owner_record(config):
+    if len(image) != FLASH_BYTES or owner_of(image) != owner_record(config):
         raise UserError(f"{image_path} is damaged, or is another mote's; delete it")
     bits = int.from_bytes(image.ljust(flash.size, ERASED))
     if int.from_bytes(held) & bits == bits:  # blank, or a part of the image
@@ -72,17 +76,12 @@ def prepare_flash(flash: DeviceFlash, config: MoteConfig, image_path: Path) -> N
 
 
 def _owner_of(flash: DeviceFlash, image: bytes) -> OwnerRecord | None:
-    """Raises `UserError` if it is not of this mote's store."""
-    own = flash.layout
-    for other in LAYOUTS:
-        if other is not own and other.is_on(image):
-            raise UserError(
-                f"the flash {flash.path} has the store of protocol {other.protocol}, and these settings are"
-                f" for {own.protocol}. {_LEFT}"
-            )
-    if (found := newest_format(image)) > own.format:
-        raise NewerFormat(f"the flash {flash.path}", found, own.format)
-    return own.owner_of(image)
+    """Raises `UserError` if it is of another release, whose blocks this store would take for free ones."""
+    if (found := newest_format(image)) > STORE_FORMAT:
+        raise NewerFormat(f"the flash {flash.path}", found, STORE_FORMAT)
+    if 0 < found < STORE_FORMAT and not has_store(image):
+        raise UserError(f"the flash {flash.path} has format {found}, and could not be upgraded. {_LEFT}")
+    return owner_of(image)
 
 
 def _install(flash: DeviceFlash, image: bytes) -> None:

@@ -14,8 +14,8 @@ from math import inf
 from pathlib import Path
 
 from frostline.device.files import OWNER_ONLY, is_private, open_locked, sync_folder
+from frostline.device.flash_contents import has_store, may_be_in_use, records_in
 from frostline.device.image_flash import ERASED, ImageFlash, programmed
-from frostline.device.stores import RING, StoreLayout
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, FLASH_BYTES_MAX
 from frostline.mote.storage.flash import succeeds
@@ -35,10 +35,9 @@ _log = logging.getLogger("frostline.mote")
 class _Device:
     """What the two kinds share: the locked descriptor, saying so when it fails, and bad blocks."""
 
-    def __init__(self, path: Path, descriptor: int, size: int, layout: StoreLayout) -> None:
+    def __init__(self, path: Path, descriptor: int, size: int) -> None:
         self.path = path
         self.size = size  # that the mote uses
-        self.layout = layout
         self._device_bytes = size
         self.last_error = ""  # since the daemon started
         self.is_partial = False  # a part of the log may be in `_bad_blocks`, so nothing may be written
@@ -67,9 +66,9 @@ class _Device:
         """
         self._bad_blocks = {block for block in range(self.size // BLOCK_BYTES) if not self._can_read(block)}
         if self._bad_blocks:
-            if not self.layout.is_on(image := self._read(0, self.size)):
+            if not has_store(image := self._read(0, self.size)):
                 raise OSError(errno.EIO, self.last_error)
-            self.is_partial = self.layout.may_include(image, self._bad_blocks)
+            self.is_partial = may_be_in_use(image)
 
     def beyond(self) -> bytes:
         """The rest of a chip that is larger than this mote needs, which another may have used."""
@@ -128,10 +127,8 @@ class MtdFlash(_Device):
     Worn NOR may fail without a word, so each is read back.
     """
 
-    def __init__(
-        self, path: Path, descriptor: int, size: int = FLASH_BYTES, layout: StoreLayout = RING
-    ) -> None:
-        super().__init__(path, descriptor, size, layout)
+    def __init__(self, path: Path, descriptor: int, size: int = FLASH_BYTES) -> None:
+        super().__init__(path, descriptor, size)
         try:
             info = fcntl.ioctl(descriptor, _MEMGETINFO, bytes(_MTD_INFO.size))
         except OSError as error:
@@ -182,10 +179,8 @@ class FileFlash(_Device):
     has records that this process did not write, as a restored backup may. To lose records is only damage.
     """
 
-    def __init__(
-        self, path: Path, descriptor: int, size: int = FLASH_BYTES, layout: StoreLayout = RING
-    ) -> None:
-        super().__init__(path, descriptor, size, layout)
+    def __init__(self, path: Path, descriptor: int, size: int = FLASH_BYTES) -> None:
+        super().__init__(path, descriptor, size)
         self._unsynced: dict[int, bytes] = {}  # by block
         self._known: list[bytes] = []  # each block, as it was at the first `check` or was last written
         self._half_written: set[int] = set()  # by a `sync` that failed, so they may hold the old or the new
@@ -269,7 +264,7 @@ class FileFlash(_Device):
         for number, (block, known) in enumerate(zip(blocks, self._known, strict=True)):
             if block == known or number in self._half_written:
                 continue
-            if not self.layout.records_in(block, number) <= self.layout.records_in(known, number):
+            if not records_in(block, number) <= records_in(known, number):
                 raise OSError(errno.ESTALE, "another flash has been copied over it; restart the daemon")
 
     def _block(self, number: int) -> bytes:
@@ -279,7 +274,7 @@ class FileFlash(_Device):
 DeviceFlash = MtdFlash | FileFlash
 
 
-def open_flash(path: Path, size: int = FLASH_BYTES, layout: StoreLayout = RING) -> DeviceFlash:
+def open_flash(path: Path, size: int = FLASH_BYTES) -> DeviceFlash:
     """It is this process's alone until it is closed. A file that does not exist is made, and is blank."""
     # A mistyped device must not become a file in memory, which the next boot would find gone.
     flags = os.O_RDWR if path.resolve().is_relative_to("/dev") else os.O_RDWR | os.O_CREAT
@@ -288,7 +283,7 @@ def open_flash(path: Path, size: int = FLASH_BYTES, layout: StoreLayout = RING) 
         mode = os.fstat(descriptor).st_mode
         if not stat.S_ISCHR(mode) and not stat.S_ISREG(mode):
             raise UserError(f"{path} cannot be a flash; give a file, or a device such as /dev/mtd0")
-        return (MtdFlash if stat.S_ISCHR(mode) else FileFlash)(path, descriptor, size, layout)
+        return (MtdFlash if stat.S_ISCHR(mode) else FileFlash)(path, descriptor, size)
     except BaseException:
         os.close(descriptor)
         raise

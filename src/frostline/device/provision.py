@@ -198,7 +198,7 @@ def _draft_folders(
         config = with_shape(survey.config_of(mote), survey.protocol)
         make_private_folder(folder.path)
         if mote in new:
-            write_private(draft(folder.first_image), first_image(config, survey.protocol))
+            write_private(draft(folder.first_image), first_image(config))
         settings = MoteSettings(
             survey.name, survey.protocol, *clock, config, survey.depths_m, eui64s.get(mote, "")
         )

@@ -110,6 +110,11 @@ class Chip:
 
     # Blocks
 
+    def format_at(self, address: int) -> int:
+        """Of a block of any release, or 0."""
+        stamp = entry.unpack(self.read(address, _STAMP_BYTES), _seed_at(address))
+        return stamp[0] + 1 if stamp else 0
+
     def header_at(self, address: int) -> Header | None:
         for offset in _HEADER_OFFSETS:
             data = self.read(address + offset, _HEADER_BYTES)

@@ -11,23 +11,22 @@ import pytest
 
 from frostline.device.first_image import first_image, owner_record, prepare_flash
 from frostline.device.flash import MtdFlash, open_flash
+from frostline.device.flash_contents import newest_format
 from frostline.device.image_flash import ERASED, ImageFlash
-from frostline.device.stores import RING, SEGMENTS
 from frostline.errors import UserError
-from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, THIN
+from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES
 from frostline.formats.survey import Survey
-from frostline.mote.storage.log import newest_format
 from frostline.mote.store import chip
 from frostline.thin.mote import ThinMote
 
-SURVEY = Survey("", 4, 4, THIN, bytes(32), 48, 3, 2)
+SURVEY = Survey("", 4, 4, "guided", bytes(32), 48, 3, 2)
 SMALL = SURVEY.config_of(0)
 LARGE = replace(SURVEY, master_key=b"another", flash_bytes=4 * FLASH_BYTES).config_of(0)
 
 
 def used(config, saves=0):
     """After enough `saves`, the registers have left the place where the first image had them."""
-    flash = ImageFlash(first_image(config, THIN).ljust(config.flash_bytes, ERASED))
+    flash = ImageFlash(first_image(config).ljust(config.flash_bytes, ERASED))
     mote = ThinMote(config, flash, Random(1), 0.0)
     for _ in range(saves):
         mote.state.save_state()
@@ -35,42 +34,33 @@ def used(config, saves=0):
     return bytes(flash.image)
 
 
-def refusal(tmp_path, held, config, layout):
+def refusal(tmp_path, held, config):
     path = tmp_path / "flash"
     path.write_bytes(held)
-    with pytest.raises(UserError) as raised, closing(open_flash(path, config.flash_bytes, layout)) as flash:
+    with pytest.raises(UserError) as raised, closing(open_flash(path, config.flash_bytes)) as flash:
         prepare_flash(flash, config, tmp_path / "no image")
     assert path.read_bytes() == held
     return str(raised.value)
 
 
-def test_each_store_refuses_the_other_by_name(tmp_path):
-    said = refusal(tmp_path, first_image(SMALL), SMALL, SEGMENTS)
-    assert "has the store of protocol guided, and these settings are for thin" in said
-    said = refusal(tmp_path, used(SMALL, 2_000), SMALL, RING)
-    assert "has the store of protocol thin, and these settings are for guided" in said
-
-
 def test_earlier_releases_find_a_format_that_they_refuse():
-    assert newest_format(ImageFlash(used(SMALL, 2_000))) == 8
+    assert newest_format(used(SMALL, 2_000)) == 8
 
 
 def test_a_later_format_is_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(chip, "STORE_FORMAT", 9)
-    assert "has format 9, and this program knows only up to 8" in refusal(
-        tmp_path, used(SMALL), SMALL, SEGMENTS
-    )
+    assert "has format 9, and this program knows only up to 8" in refusal(tmp_path, used(SMALL), SMALL)
 
 
 def test_another_motes_flash_is_refused(tmp_path):
-    assert "belongs to mote 1," in refusal(tmp_path, used(SURVEY.config_of(1), 2_000), SMALL, SEGMENTS)
+    assert "belongs to mote 1," in refusal(tmp_path, used(SURVEY.config_of(1), 2_000), SMALL)
 
 
 def test_a_file_of_another_size_is_refused_and_nobody_is_told_to_cut_it(tmp_path):
-    said = refusal(tmp_path, used(LARGE), SMALL, SEGMENTS)
+    said = refusal(tmp_path, used(LARGE), SMALL)
     assert "has 1,048,576 bytes, and a mote's flash has 262,144" in said and "truncate" not in said
     grown = used(SMALL).ljust(LARGE.flash_bytes, b"\0")
-    assert "belongs to mote 0 under another key" in refusal(tmp_path, grown, LARGE, SEGMENTS)
+    assert "belongs to mote 0 under another key" in refusal(tmp_path, grown, LARGE)
 
 
 def test_a_chip_is_refused_if_another_mote_has_used_only_its_far_end(tmp_path, monkeypatch):
@@ -81,11 +71,11 @@ def test_a_chip_is_refused_if_another_mote_has_used_only_its_far_end(tmp_path, m
     path = tmp_path / "chip"
     path.write_bytes(held)
     path.chmod(0o600)
-    with closing(MtdFlash(path, os.open(path, os.O_RDWR), FLASH_BYTES, SEGMENTS)) as flash:
+    with closing(MtdFlash(path, os.open(path, os.O_RDWR), FLASH_BYTES)) as flash:
         with pytest.raises(UserError, match="belongs to mote 0 under another key"):
             prepare_flash(flash, SMALL, tmp_path / "no image")
         with pytest.raises(UserError, match="a mote needs 2,097,152"):
-            MtdFlash(path, flash._descriptor, 8 * FLASH_BYTES, SEGMENTS)
+            MtdFlash(path, flash._descriptor, 8 * FLASH_BYTES)
     assert path.read_bytes() == held
 
 
@@ -93,9 +83,9 @@ def test_a_chip_is_refused_if_another_mote_has_used_only_its_far_end(tmp_path, m
 def test_a_first_image_is_small_and_gives_one_first_boot(tmp_path, config):
     image, boots = tmp_path / "image", []
     for _ in range(2):
-        image.write_bytes(first_image(config, THIN))
+        image.write_bytes(first_image(config))
         assert image.stat().st_size == FLASH_BYTES
-        with closing(open_flash(tmp_path / "flash", config.flash_bytes, SEGMENTS)) as flash:
+        with closing(open_flash(tmp_path / "flash", config.flash_bytes)) as flash:
             prepare_flash(flash, config, image)
             state = ThinMote(config, flash, Random(1), 0.0).state
         assert state.owner == owner_record(config) and not image.exists()
