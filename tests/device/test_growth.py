@@ -7,7 +7,7 @@ import pytest
 
 from frostline.formats.survey_file import pack_survey, read_survey
 from frostline.mote.seal_bound import most_silent
-from frostline.plan.sizing import is_enough
+from frostline.mote.settings import is_enough
 from tests.support.desk import Desk
 
 THIRTY = "--motes", 30, "--readings-per-hour", 30

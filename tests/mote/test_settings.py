@@ -13,17 +13,17 @@ from frostline.csv_files import rows_of
 from frostline.errors import UserError
 from frostline.formats.survey import DEFAULT_HOLDERS, DIRECT, Survey, quorum_of
 from frostline.formats.survey_file import read_survey, write_survey
-from frostline.mote.disseminate.guided import Guided
+from frostline.mote import thin_bound
+from frostline.mote.disseminate.thin import Thin
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
-from frostline.mote.mote import Mote
 from frostline.mote.ports import MoteFactory
-from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.seal_bound import backed_needed, spare_holders
-from frostline.mote.settings import check_settings
-from frostline.mote.storage.retention import CAPACITY_BYTES
+from frostline.mote.protocols import DEFAULT_PROTOCOL, room_of
+from frostline.mote.seal_bound import backed_needed, spare_for_zeros
+from frostline.mote.settings import check_settings, shaped
 from frostline.record.figures import figures_of
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
+from frostline.thin.mote import ThinMote as Mote
 from tests.support.commands import frostline
 from tests.support.ram_tables import packed_bytes
 from tests.support.small_mesh import breaches, play_mesh
@@ -31,7 +31,7 @@ from tests.support.stub_motes import write_toy
 
 BENCH = Path(__file__).parents[2] / "scenarios" / "bench.toml"
 FULL_SIZE = Survey("full", 3_000, 800, DEFAULT_PROTOCOL, bytes(32))
-CARRIED = 2_100
+CARRIED = 1_000
 FIELDS = {"quorum": "chosen_quorum"}  # where a survey's field is not named as the scenario's key
 
 
@@ -51,18 +51,24 @@ def is_accepted(survey: Survey) -> bool:
 @pytest.mark.parametrize(
     ("motes", "k", "settings", "mends"),
     [
-        (3_000, 800, {"quorum": 100}, {"quorum": 154, "readings_per_hour": 487}),
+        (3_000, 800, {"quorum": 100}, {"quorum": 154, "readings_per_hour": 519}),
         (3_000, 800, {"quorum": 2_500}, {"quorum": 2_249}),
-        (12_000, 3_200, {"quorum": 300}, {"quorum": 847, "readings_per_hour": 1_000}),
+        (12_000, 3_200, {"quorum": 300}, {"quorum": 847, "readings_per_hour": 1_132}),
         (1_000, 3_200, {"quorum": 700}, {"readings_per_hour": 1_199}),
-        (3_000, 800, {"quorum": 300, "window_hours": 168}, {"window_hours": 66, "readings_per_hour": 288}),
+        (
+            3_000,
+            800,
+            {"quorum": 300, "window_hours": 720},
+            {"window_hours": 306, "readings_per_hour": 361, "flash_bytes": 786_432},
+        ),
         (3_000, 800, {"holders": 2_000}, {"holders": 1_908}),
         (3_000, 3_599, {"quorum": 920}, {"readings_per_hour": CARRIED}),
         (3_000, 1_199, {}, {"readings_per_hour": 1_000}),
         (30_000, 8_000, {}, {"readings_per_hour": 5_333}),
         (6, 6, {"holders": 3}, {"quorum": 4}),
         (6, 6, {"quorum": 3}, {"holders": 5}),
-        (6, 36, {"quorum": 3, "holders": 3}, {"readings_per_hour": 28}),
+        (6, 90, {"quorum": 3, "holders": 3, "window_hours": 12}, {"quorum": 4, "readings_per_hour": 72}),
+        (600, 1_500, {"quorum": 300}, {"readings_per_hour": 1_199}),
     ],
 )
 def test_a_refusal_offers_mends_that_are_each_accepted(
@@ -102,7 +108,7 @@ def test_each_command_refuses_a_k_that_the_radio_cannot_carry(tmp_path: Path) ->
 
 def test_a_survey_that_was_made_with_such_a_k_still_opens(tmp_path: Path, monkeypatch) -> None:
     with monkeypatch.context() as before:
-        before.setattr("frostline.mote.settings._CARRIED", 3_599)
+        before.setattr("frostline.mote.settings._is_carried", lambda _: True)
         frostline("survey", "new", tmp_path, "--motes", 3_000, "--readings-per-hour", 3_599, "--quorum", 920)
     assert read_survey(tmp_path / "survey.toml").readings_per_hour == 3_599
     provisioned = frostline("provision", tmp_path / "survey.toml", "--motes", 0, "--out", tmp_path / "motes")
@@ -128,32 +134,33 @@ def test_every_accepted_setting_fits_and_seals_with_two_thirds_of_a_quorum_silen
     accepted = list(filter(is_accepted, surveys))
     assert len(accepted) >= 10
     for survey in accepted:
-        config = survey.config_of(0)
-        shape = Guided.shape(config)
+        config = shaped(survey).config_of(0)
+        shape = Thin.shape(config)
         roster = config.stripe_motes
         silent = 2 * config.quorum // 3
-        motes_per_row = Guided.motes_per_row(roster - silent, shape, config.quorum - 1 - silent)
-        blind = Guided.blind_max(roster - silent, shape, motes_per_row)
-        spare = shape.spare_holders(config.holders)
+        plan = thin_bound.choose_with_slack(
+            roster - silent, silent, shape, config.quorum, thin_bound.PART_BYTES_MAX
+        )
+        blind, spare = plan.blind_max(), thin_bound.spare_holders(config.holders, plan.coding)
         assert backed_needed(roster, roster, config.quorum, blind, config.holders, spare) <= roster - silent
-        assert shape.retention(config).flash_bytes < CAPACITY_BYTES
+        assert (survey.window_hours + 2) * room_of(config).hour_bytes < 56 * 4_040
         for link_layer in DIRECT, DEFAULT_SLEEPING:
             assert sum(packed_bytes(replace(config, link_layer=link_layer), shape).values()) <= 64 * 1024
 
 
 @pytest.mark.parametrize("holders", [1, 4, 40, 41, 100, 1_000])
 def test_zero_coefficients_all_but_never_use_up_the_spare_holders(holders: int) -> None:
-    spare = spare_holders(holders, 37, 1)
+    spare = spare_for_zeros(holders)
     assert comb(holders + spare, spare + 1) * 2**50 < 256 ** (spare + 1)
 
 
-def test_the_larger_field_is_taken_where_its_wider_batches_are_needed_or_cost_less() -> None:
+def test_the_larger_field_is_taken_where_the_smaller_has_too_few_rows() -> None:
     def degree(motes: int, k: int, **settings: int) -> int:
-        return Guided.shape(survey_of(motes, k, **settings).config_of(0)).degree
+        return Thin.shape(survey_of(motes, k, **settings).config_of(0)).degree
 
     assert degree(3_000, 800) == degree(3_000, 800, quorum=1_400) == 1
-    assert degree(3_000, 800, quorum=300) == degree(300, 80, quorum=60) == 2
-    assert (degree(3_000, 200), degree(3_000, 200, window_hours=168)) == (1, 2)
+    assert (degree(3_000, 800, quorum=300), degree(300, 80, quorum=60)) == (2, 1)
+    assert degree(3_000, 200) == degree(3_000, 200, window_hours=168)
 
 
 def test_the_survey_file_carries_the_settings(tmp_path: Path) -> None:
@@ -220,5 +227,5 @@ def test_a_window_of_a_week_outlasts_five_days_without_a_flight_and_a_landslide(
 
 def test_a_k_that_is_too_much_for_one_stripe_is_told_of_the_next_that_is_carried() -> None:
     with pytest.raises(UserError, match="1000 or less, or 1200, which takes one more stripe"):
-        check_settings(survey_of(3_000, 1_100, quorum=920))
-    check_settings(survey_of(3_000, 1_200, quorum=920))
+        check_settings(survey_of(3_001, 1_100, quorum=920))
+    check_settings(survey_of(3_001, 1_200, quorum=920))

@@ -4,7 +4,7 @@ from pathlib import Path
 from statistics import fmean
 
 from benchmarks.planned_flight import fly_roll_call
-from frostline.plan.flights import longest_visit_s
+from frostline.plan.visits import longest_visit_s
 from tests.support.small_mesh import play_mesh
 
 

@@ -12,7 +12,6 @@ import shapely
 from pyproj import Geod
 
 from frostline.audit.record import read_record
-from frostline.drone.missions import VISIT_S
 from frostline.drone.next_flight import HoldingTime
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
@@ -159,7 +158,7 @@ def test_it_is_also_where_a_lane_or_a_sortie_ends(tmp_path: Path, endurance_s: i
 
 def test_the_batches_are_those_of_the_survey_that_is_made_from_it(tmp_path: Path) -> None:
     site = table(tmp_path, "id,x,y", [(mote, 10 * (mote // 5), 10 * (mote % 5)) for mote in range(30)])
-    options = "-k", 30, "--window-hours", 100, "--range-m", 140, "--hours", 2, "--radio", "ideal"
+    options = "-k", 120, "--window-hours", 60, "--range-m", 140, "--hours", 2, "--radio", "ideal"
     told = told_in_json("plan", site, *options, "--jobs", 1, "--tries", 0, "--out", tmp_path / "plan")
     frostline("survey", "new", tmp_path / "survey", "--scenario", tmp_path / "plan/scenario.toml")
     made = read_survey(tmp_path / "survey/survey.toml")
@@ -186,7 +185,9 @@ def test_the_drone_is_slow_enough_for_the_densest_part_of_its_route(tmp_path: Pa
     site = table(tmp_path, "id,x,y", [(mote, *place_m) for mote, place_m in enumerate(places_m)])
     proposal = read_proposal(site, Options(readings_per_hour=800, range_m=140, quorum=180), "ideal")
     (sortie,) = Flights(proposal, Drone()).all[-1].sorties
-    assert (2 * 140 + 30) / sortie.speed_m_s >= 200 * VISIT_S
+    assert (
+        2 * 140 + 30
+    ) / sortie.speed_m_s >= 200 * 4  # each holds 50 KB of its window, which is 1.6 s of bare air
 
 
 def test_a_small_surveys_window_takes_time_to_fetch_too(tmp_path: Path) -> None:

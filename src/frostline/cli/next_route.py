@@ -12,17 +12,18 @@ from frostline.cli.flight_report import some
 from frostline.csv_files import write_rows
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.mission_files import PLAN, TEXT
-from frostline.drone.missions import VISIT_S, Mission, mission_text
+from frostline.drone.missions import Mission, mission_text
 from frostline.drone.routes import where_next
 from frostline.errors import UserError, writing
-from frostline.formats.origin import Origin
 from frostline.geo.geography import Geography, Point
+from frostline.plan.visits import longest_visit_s
 
 NEXT_CSV = "next.csv"
 NEXT_MISSIONS = f"next{TEXT}", f"next{PLAN}"
 NEXT_DIGESTS = ".next-digests"  # of those as a flight wrote them, since a team's own look the same
 _SPARE_WAYPOINTS = 3
-_HOLD_S = 3 * VISIT_S  # over each waypoint, so that a visit that breaks off can be begun afresh
+_VISITS_HELD = 3  # over each waypoint, so that a visit that breaks off can be begun afresh
+_HOLD_MIN_S = 42  # for the calls that wake its motes, however little those hold
 
 
 def require_own_next_route(folder: Path) -> None:
@@ -58,15 +59,16 @@ def write_next_route(
         click.echo(f"frostline: {foreign[0]} is not this drone's, so no route was written", err=True)
     elif waypoints:
         try:
-            figures = _write_route(folder, waypoints, setup.geography.origin)
+            figures = _write_route(folder, waypoints, setup)
         except UserError as error:  # the flight's verdicts and warnings must still be told
             click.echo(f"frostline: {error}; no route was written, but the archive has all", err=True)
     return {"next_waypoints": waypoints, "next_mission": figures}
 
 
-def _write_route(folder: Path, waypoints: Sequence[Point], origin: Origin | None) -> dict[str, Any] | None:
+def _write_route(folder: Path, waypoints: Sequence[Point], setup: FlightSetup) -> dict[str, Any] | None:
     """Returns the mission's figures. No file has its name until its digest is on disk."""
-    mission = Mission(waypoints, hold_s=_HOLD_S)
+    hold_s = max(round(_VISITS_HELD * longest_visit_s(setup.survey)), _HOLD_MIN_S)
+    mission, origin = Mission(waypoints, hold_s=hold_s), setup.geography.origin
     with writing(folder), atomic_writes() as draft:
         drafts = [draft(folder / NEXT_CSV)]
         if origin:
@@ -80,7 +82,7 @@ def _write_route(folder: Path, waypoints: Sequence[Point], origin: Origin | None
         (folder / NEXT_DIGESTS).write_bytes(b"\n".join(map(_digest_of, drafts)))
         for path in *drafts, folder / NEXT_DIGESTS, folder:
             sync(path)
-    return mission.figures() if origin else None
+    return mission.figures() | {"hold_s": hold_s} if origin else None
 
 
 def advice_of(facts: Mapping[str, Any], geography: Geography, how: str = "") -> str | None:
@@ -91,7 +93,7 @@ def advice_of(facts: Mapping[str, Any], geography: Geography, how: str = "") -> 
     if not facts["next_mission"]:
         return f"fly over {some(words)}{how}"
     text, plan = NEXT_MISSIONS
-    flown = Mission(waypoints, hold_s=_HOLD_S).describe()
+    flown = Mission(waypoints, hold_s=facts["next_mission"]["hold_s"]).describe()
     return (
         f"fly over {some([f'({place})' for place in words])}{how}\n"
         f"as a mission from the first of them: {Path(facts['folder']) / text}, {flown}"

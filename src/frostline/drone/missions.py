@@ -27,9 +27,6 @@ if TYPE_CHECKING:
 
 HEIGHT_M = 30.0  # clear of seracs and masts, and low enough for a short-range radio
 SPEED_M_S = 10.0  # a multirotor's usual cruise
-# With 48 hours of 800 readings to fetch, and a tenth of all frames lost. Three quarters of it is waiting for
-# those. Later visits are quicker, but the first may be anywhere (journal/waits-in-a-visit.md).
-VISIT_S = 14.0
 
 _CLIMB_M_S, _DESCENT_M_S = 2.5, 1.5  # ArduCopter's defaults
 _GROUND_SPEED = 1  # the kind of speed that is changed

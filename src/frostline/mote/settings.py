@@ -2,20 +2,23 @@
 
 A seal is safe under any settings, since each root works out the bound for its own round. What a poor setting
 costs is that nothing seals, or seals late, or that the flash fills. So it is refused beforehand, with one
-that would do. docs/settings.md has the limits. They are those of the default protocol.
+that would do. docs/settings.md has the limits.
 """
 
 from bisect import bisect_left
 from collections.abc import Callable
 from dataclasses import astuple, replace
+from functools import lru_cache
 
 from frostline.errors import UserError
 from frostline.formats.limits import FLASH_BYTES, FLASH_BYTES_MAX
 from frostline.formats.stripes import STRIPE_MOTES_MIN
 from frostline.formats.survey import DEFAULT_HOLDERS, Survey
-from frostline.mote.disseminate.guided import Guided, has_room_for_silent
-from frostline.mote.protocols import RING, THIN, longest_window_hours
-from frostline.mote.seal_bound import fewest_holders, most_silent
+from frostline.mote import thin_bound
+from frostline.mote.batch_shape import BatchShape
+from frostline.mote.disseminate.thin import Thin
+from frostline.mote.protocols import room_of
+from frostline.mote.seal_bound import backed_needed, fewest_holders, most_silent
 
 _SEARCHED_QUORUM_MAX = 2_000  # of a stripe. A million motes need 580, and higher ones are slow to work out
 
@@ -23,7 +26,13 @@ _SEARCHED_QUORUM_MAX = 2_000  # of a stripe. A million motes need 580, and highe
 # journal/capacity.md has its rows. They belong to the round, so measure again when that changes.
 _CARRIED = 2_100
 _CARRIED_BY_A_STRIPE = 1_000
-_SMALL_MOTES = 1_000  # so few carried all that one stripe can hold
+_CARRIED_BY_THE_SMALL, _SMALL_MOTES = 1_199, 1_000
+# Batches an hour, which each cost frames however narrow they are, by the most motes that carried them.
+_CARRIED_BATCHES = (12, 72), (40, 48)
+_USUAL_BATCHES = 28  # which the usual shapes may come to
+# A lower quorum asks more rank of every link. Beyond small basins, it takes this one to carry so many.
+_LOWEST_QUORUM, _CARRIED_AT_THE_LOWEST = 154, 800
+_CARRIED_AT_ANY_QUORUM = 487
 # Larger surveys have been measured only on open ground, by `make scale`, with k in proportion.
 _CARRIED_BY_THE_LARGEST, _LARGEST_MOTES = 5_333, 20_000
 
@@ -34,8 +43,7 @@ def check_settings(survey: Survey, where: str = "") -> None:
     The default quorum and holders are not checked, though a basin may be too small to seal with them.
     """
     survey = replace(survey, shape=None)  # as other settings would have another
-    is_default = survey.chosen_quorum is None and survey.holders == DEFAULT_HOLDERS
-    checks = [] if is_default else [_quorum_too_high, _stripes_too_small, _quorum_too_low, _too_many_holders]
+    checks = [_quorum_too_high, _stripes_too_small, _quorum_too_low, _too_many_holders] * _is_chosen(survey)
     for check in (_flash_unfit, *checks, _too_many_readings, _window_too_long):
         if refusal := check(survey):
             raise UserError(where + refusal)
@@ -46,27 +54,95 @@ def most_in_service(deployed: int) -> int:
     return deployed + -(-deployed // 2)
 
 
-def shaped_to_grow(survey: Survey) -> Survey:
-    """With batches that still seal, through the deaths of promise 7, in a basin that has grown so far.
+def shaped(survey: Survey) -> Survey:
+    """With narrower batches, if its own quorum or holders would not seal through the deaths of promise 7."""
+    survey = replace(survey, shape=None)
+    return (_is_chosen(survey) and _narrowed(survey, survey.deployed)) or survey
 
-    A larger basin has larger blind sets. The usual shape stays if it will do, or if no other holds a window.
+
+def shaped_to_grow(survey: Survey) -> Survey:
+    """Likewise for a basin that has grown as far as it may, and so has larger blind sets.
+
+    It gets no room to grow if the rounds or the flash could not take such batches.
     """
-    survey, grown = replace(survey, shape=None), most_in_service(survey.deployed)
-    if survey.protocol != RING or _has_room(survey, grown):
-        return survey
-    shape = Guided.choose_shape(replace(survey.config_of(0), deployed=grown))
-    narrower = (replace(shape, generation_size=size) for size in range(shape.generation_size, 0, -1))
-    others = (replace(survey, shape=astuple(one)) for one in narrower)
-    other = next((one for one in others if _has_room(one, grown)), survey)
-    return other if survey.window_hours <= _longest_window_hours(other) else survey
+    grown = _narrowed(replace(survey, shape=None), most_in_service(survey.deployed))
+    is_sound = grown and _has_room(grown) and survey.window_hours <= longest_window_hours(grown)
+    return grown if grown and is_sound else shaped(survey)
 
 
 def most_suited(survey: Survey) -> int:
     """The most motes in service that this survey's batches suit."""
     grown = most_in_service(survey.deployed)
-    if survey.protocol != RING or not _has_room(survey):
+    if not _has_room(survey):
         return grown
     return _last(survey.deployed, grown, lambda motes: _has_room(survey, motes))
+
+
+def is_enough(survey: Survey, roster: int, joined: int) -> bool:
+    """Whether so many members in one piece can seal, while the rest of the roster is silent."""
+    if roster < survey.quorum:  # no roll call makes such a roster
+        return False
+    config = survey.config_of(0)
+    members, voters = roster // survey.stripes, joined // survey.stripes
+    if not (plan := _plan(voters, members - voters, Thin.shape(config), config.quorum)):
+        return False
+    spare = thin_bound.spare_holders(survey.holders, plan.coding)
+    in_service = config.spread_against(survey.deployed)
+    return voters >= backed_needed(
+        in_service, members, config.quorum, plan.blind_max(), survey.holders, spare
+    )
+
+
+def longest_window_hours(survey: Survey) -> int:
+    return room_of(survey.config_of(0)).longest_window_hours()
+
+
+def _is_chosen(survey: Survey) -> bool:
+    return survey.chosen_quorum is not None or survey.holders != DEFAULT_HOLDERS
+
+
+@lru_cache(maxsize=1024)
+def _plan(heard: int, silent: int, shape: BatchShape, quorum: int) -> thin_bound.Plan | None:
+    """What a root would choose that has flash to spare."""
+    return thin_bound.choose_with_slack(max(heard, 1), silent, shape, quorum, thin_bound.PART_BYTES_MAX)
+
+
+def _narrowed(survey: Survey, motes: int) -> Survey | None:
+    """With the widest batches that suit so many in service. None if the rounds cannot carry those."""
+    if _has_room(survey, motes):
+        return survey
+    config = survey.config_of(0)
+    widest = Thin.shape(replace(config, deployed=motes))
+    for size in range(widest.generation_size, 0, -1):
+        narrower = replace(survey, shape=astuple(replace(widest, generation_size=size)))
+        if not _has_few_batches(narrower):
+            break
+        if _has_room(narrower, motes):
+            return narrower
+    return None
+
+
+def _has_few_batches(survey: Survey) -> bool:
+    config = survey.config_of(0)
+    most = next((batches for motes, batches in _CARRIED_BATCHES if survey.deployed <= motes), _USUAL_BATCHES)
+    return config.stripe_readings_per_hour <= most * Thin.shape(config).readings
+
+
+def _has_room(survey: Survey, motes: int = 0) -> bool:
+    """For as many silent as promise 7 allows, with so many in service, or those deployed.
+
+    Wide batches then take several rows on each mote, and so spare holders, which a small basin lacks.
+    """
+    config, motes = survey.config_of(0), motes or survey.deployed
+    shape, quorum, members = Thin.shape(config), config.quorum, -(-motes // survey.stripes)
+    holders, in_service = min(survey.holders, DEFAULT_HOLDERS), config.spread_against(motes)
+    silent = most_silent(quorum)
+    if not _plan(members - silent, silent, shape, quorum):
+        return False
+    silent = min(silent, members - fewest_holders(in_service, 0, holders))  # more excuse a wait
+    plan = _plan(members - silent, silent, shape, quorum) if silent >= 0 else None
+    spare = thin_bound.spare_holders(holders, plan.coding) if plan else 0
+    return not spare or fewest_holders(in_service, 0, holders, spare) <= members - silent
 
 
 def _highest_quorum(survey: Survey) -> int:
@@ -101,36 +177,36 @@ def _stripes_too_small(survey: Survey) -> str | None:
 
 
 def _quorum_too_low(survey: Survey) -> str | None:
-    if survey.chosen_quorum is None or _has_room(survey):
-        return None
+    def has_room(quorum: int, k: int) -> bool:
+        other = replace(survey, chosen_quorum=quorum, readings_per_hour=k)
+        most = max(_CARRIED_AT_THE_LOWEST * other.stripe_quorum // _LOWEST_QUORUM, _CARRIED_AT_ANY_QUORUM)
+        is_carried = other.deployed <= _SMALL_MOTES or k <= most * other.stripes
+        return is_carried and bool(_narrowed(other, other.deployed))
+
     k = survey.readings_per_hour
+    if survey.chosen_quorum is None or has_room(survey.quorum, k):
+        return None
     highest = min(_highest_quorum(survey), _SEARCHED_QUORUM_MAX * survey.stripes)
-    lowest = 1 + _last(survey.quorum, highest, lambda one: not _has_room(replace(survey, chosen_quorum=one)))
-    most_readings = _last(1, k, lambda one: _has_room(replace(survey, readings_per_hour=one)))
+    lowest = 1 + _last(survey.quorum, highest, lambda one: not has_room(one, k))
+    most_readings = _last(1, k, lambda one: has_room(survey.quorum, one))
     higher = f"make it {lowest} or more, or " if lowest <= highest else ""
     return (
-        f"`quorum` is {survey.quorum}, which is too few to be sure of decoding {k:,} readings an hour;"
+        f"`quorum` is {survey.quorum}, which is too few for {k:,} readings an hour;"
         f" {higher}make `readings_per_hour` {most_readings} or less"
     )
 
 
-def _has_room(survey: Survey, motes: int = 0) -> bool:
-    """With so many in service, or those deployed."""
-    config = survey.config_of(0)
-    stripe_motes = replace(config, deployed=motes or survey.deployed).stripe_motes
-    return has_room_for_silent(stripe_motes, config.quorum, Guided.shape(config))
-
-
 def _too_many_holders(survey: Survey) -> str | None:
     config = survey.config_of(0)
-    shape = Guided.shape(config)
-    motes = survey.deployed // survey.stripes
+    motes, silent = survey.deployed // survey.stripes, most_silent(config.quorum)
     in_service = config.spread_against(survey.deployed)
 
     def can_be_found(holders: int) -> bool:
         """Too few motes for promise 1 excuse a wait, but too few for the spare holders do not."""
-        spare = shape.spare_holders(holders)
-        heard = motes - most_silent(config.quorum) if spare else motes
+        shape = Thin.shape(shaped(replace(survey, holders=holders)).config_of(0))
+        plan = _plan(motes - silent, silent, shape, config.quorum)
+        spare = thin_bound.spare_holders(holders, plan.coding) if plan else 0
+        heard = motes - silent if spare else motes
         return fewest_holders(in_service, 0, holders, spare) <= heard
 
     if can_be_found(survey.holders):
@@ -142,8 +218,6 @@ def _too_many_holders(survey: Survey) -> str | None:
 
 def _flash_unfit(survey: Survey) -> str | None:
     size = survey.flash_bytes
-    if size != FLASH_BYTES and survey.protocol != THIN:
-        return f"`flash_bytes` is {size:,}, but only --protocol {THIN} uses more than {FLASH_BYTES:,}"
     if size % FLASH_BYTES or not 0 < size <= FLASH_BYTES_MAX:
         fitting = min(max(size - size % FLASH_BYTES, FLASH_BYTES), FLASH_BYTES_MAX)
         return (
@@ -156,8 +230,8 @@ def _flash_unfit(survey: Survey) -> str | None:
 def _is_carried(survey: Survey) -> bool:
     k, motes = survey.readings_per_hour, survey.deployed
     in_proportion = -(-_CARRIED_BY_THE_LARGEST * min(motes, _LARGEST_MOTES) // _LARGEST_MOTES)
-    fits_its_stripes = motes <= _SMALL_MOTES or k <= _CARRIED_BY_A_STRIPE * survey.stripes
-    return k <= max(_CARRIED, in_proportion) and fits_its_stripes
+    by_its_stripes = _CARRIED_BY_THE_SMALL if motes <= _SMALL_MOTES else _CARRIED_BY_A_STRIPE * survey.stripes
+    return k <= min(max(_CARRIED, in_proportion), by_its_stripes)
 
 
 def _too_many_readings(survey: Survey) -> str | None:
@@ -176,26 +250,22 @@ def _too_many_readings(survey: Survey) -> str | None:
 
 
 def _window_too_long(survey: Survey) -> str | None:
-    hours = survey.window_hours
-    k = survey.readings_per_hour
-    longest = _longest_window_hours(survey)
-    if hours <= longest:
+    def fits(other: Survey) -> bool:
+        return hours <= longest_window_hours(shaped(other))
+
+    hours, k = survey.window_hours, survey.readings_per_hour
+    if fits(survey):
         return None
-    fewer = _last(1, k, lambda one: hours <= _longest_window_hours(replace(survey, readings_per_hour=one)))
-    sizes = range(survey.flash_bytes, FLASH_BYTES_MAX + 1, FLASH_BYTES) if survey.protocol == THIN else ()
-    larger = next(
-        (one for one in sizes if hours <= _longest_window_hours(replace(survey, flash_bytes=one))), 0
-    )
+    longest = longest_window_hours(shaped(survey))
+    fewer = _last(1, k, lambda one: fits(replace(survey, readings_per_hour=one)))
+    sizes = range(survey.flash_bytes, FLASH_BYTES_MAX + 1, FLASH_BYTES)
+    larger = next((one for one in sizes if fits(replace(survey, flash_bytes=one))), 0)
     return (
         f"`window_hours` is {hours}, but at {k:,} readings an hour a mote has room for {longest};"
         f" make it {longest} or less"
         + (f", or make `readings_per_hour` {fewer}" if fewer else "")
         + (f", or make `flash_bytes` {larger}" if larger else "")
     )
-
-
-def _longest_window_hours(survey: Survey) -> int:
-    return longest_window_hours(survey.config_of(0), THIN if survey.protocol == THIN else RING)
 
 
 def _last(first: int, last: int, holds: Callable[[int], bool]) -> int:

@@ -6,16 +6,14 @@ from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
-import numpy as np
-
 from frostline.audit.promises.p7_liveness import FAST_TIER, PERCENT_IN_TIME
 from frostline.audit.record import read_record
 from frostline.errors import UserError
 from frostline.formats.cc2420 import ON_S_PER_HOUR
-from frostline.formats.survey import BLOCK_BYTES, FRAMES_PER_HOUR
+from frostline.formats.survey import FRAMES_PER_HOUR
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
-from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
-from frostline.mote.storage.retention import CAPACITY_BYTES, READING_FOOTPRINT
+from frostline.mote.protocols import DEFAULT_PROTOCOL, room_of
+from frostline.mote.settings import longest_window_hours
 from frostline.plan.site import Site
 from frostline.plan.sizing import survivors_of
 from frostline.record.figures import figures_of
@@ -25,7 +23,6 @@ from frostline.report.standing_cost import SLEEP_UA
 from frostline.testbed.scenario.resolved import ResolvedScenario
 from frostline.testbed.sim.simulator import Simulator
 
-_OTHER_BYTES_AN_HOUR = 280  # of flash, in records of state and the like, as runs of a whole window show
 _NEAR_THE_BUDGET = 0.9  # a mote stops somewhat short of it
 _NEAR_THE_TIME_BUDGET = 0.75  # and further short of this one, since it can only estimate its own time
 
@@ -90,31 +87,14 @@ class CalmRun:
         return Budget("Radio time", holds, detail, "widen the necks, or lower k")
 
     def _flash(self) -> Budget:
-        """A window's codewords by the batches' shape, and the usual mote's own readings and records.
-
-        Flash is metered in whole blocks, so a few hours of it cannot be scaled up. A run that lasts a window
-        shows what that took.
-        """
+        """A window's shares, as the motes reckon them. Their own readings make way, and so do not count."""
         survey = self.record.survey
-        config = survey.config_of(0)
-        retention = PROTOCOLS["ring"].shape(config).retention(config)
-        own_bytes = READING_FOOTPRINT * retention.readings / survey.deployed
-        own_bytes += _OTHER_BYTES_AN_HOUR * survey.window_hours
-        needed_bytes = max(retention.flash_bytes + own_bytes, self._metered_window_bytes())
+        hour_kb = room_of(survey.config_of(0)).hour_bytes / 1024
+        hours, longest = survey.window_hours, longest_window_hours(survey)
         detail = (
-            f"{survey.window_hours} hours take {needed_bytes / 1024:,.0f} of {CAPACITY_BYTES / 1024:,.0f} KB"
+            f"{hours:,} hours take {hours * hour_kb:,.0f} of the {longest * hour_kb:,.0f} KB that they may"
         )
-        return Budget("Flash", needed_bytes <= CAPACITY_BYTES, detail, "lower k, or shorten the window")
-
-    def _metered_window_bytes(self) -> float:
-        """By the first window, since later the log erases. Its last block may be all but empty."""
-        hours = self.record.survey.window_hours
-        used_bytes = [row.flash_bytes for row in self.record.radio if row.hour == hours - 1]
-        sealed = sum(row.sealed_at <= hours for row in self.record.ledger)
-        if not (used_bytes and sealed):
-            return 0
-        window = (hours + 1) * self.record.survey.readings_per_hour
-        return float(np.median(used_bytes) - BLOCK_BYTES) / sealed * window + BLOCK_BYTES
+        return Budget("Flash", hours <= longest, detail, "raise --flash-bytes, or shorten the window")
 
     def _sealing(self) -> Budget:
         due = [row for row in self.record.ledger if row.at + FAST_TIER.hours <= self.record.hours]

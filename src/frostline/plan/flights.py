@@ -12,7 +12,7 @@ from scipy.spatial import KDTree
 
 from frostline.audit.record import Points
 from frostline.drone.clearance import is_ground_known
-from frostline.drone.missions import HEIGHT_M, SPEED_M_S, VISIT_S, Mission
+from frostline.drone.missions import HEIGHT_M, SPEED_M_S, Mission
 from frostline.drone.routes import length_of, longest_passes_m, met_along, stretch, sweep
 from frostline.errors import UserError
 from frostline.formats.cc2420 import DRONE_CALL_S
@@ -20,10 +20,11 @@ from frostline.formats.survey import DIRECT, Survey
 from frostline.geo.degrees import map_scales
 from frostline.geo.geography import Geography, Point
 from frostline.geo.terrain import Terrain, bounds_around, load_terrain
-from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
+from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.plan.diffraction import terrain_loss_db
 from frostline.plan.proposal import Proposal
 from frostline.plan.radio import shortened_by
+from frostline.plan.visits import longest_visit_s
 from frostline.report.page import counted
 
 _ANSWERING_SHARE = 0.85  # a pull still hears a quorum after the promised loss of 15% of the motes at random
@@ -33,8 +34,6 @@ _LANE_SHARE = 0.8
 _IN_REACH_SHARE = 2 * math.sqrt(1 - _LANE_SHARE**2)
 _NARROWINGS = 6  # by that share again, while the terrain hides a mote. The last lanes are a quarter as wide
 _LOOKS_PER_RANGE = 8  # places along a route from which a mote is looked for
-_USUAL = Survey("", 3_000, 800, DEFAULT_PROTOCOL, b"")  # in which a visit takes `VISIT_S`
-_BY_THE_ROUND_SHARE = 0.2  # of that goes on asking for each hour's round, however little is in it
 _SPEED_MIN_M_S = 0.1
 _MAP_ERROR_MIN = 0.01  # a sortie allows for at least this share more than the site's flat map says
 _CUT_WITHIN_M = 10  # a sortie ends so near to the farthest place that it could
@@ -347,18 +346,6 @@ class Flights:
         lasts = sorted((mote, look) for mote, look in heard if (mote, look + 1) not in heard)
         spells = zip(firsts, lasts, strict=True)
         return [(mote, looks[first, 3], looks[last, 3]) for (mote, first), (_, last) in spells]
-
-
-def longest_visit_s(survey: Survey) -> float:
-    """With the waits for lost frames, while the drone still lacks a whole window."""
-    of_bytes, of_hours = _held_bytes(survey) / _held_bytes(_USUAL), survey.window_hours / _USUAL.window_hours
-    return VISIT_S * ((1 - _BY_THE_ROUND_SHARE) * of_bytes + _BY_THE_ROUND_SHARE * of_hours)
-
-
-def _held_bytes(survey: Survey) -> int:
-    """By one mote, of a window. That hardly shrinks with k, since a small survey has narrow batches."""
-    config = survey.config_of(0)
-    return PROTOCOLS["ring"].shape(config).retention(config).flash_bytes
 
 
 def _most_central(points: Points) -> Point:

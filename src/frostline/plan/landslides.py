@@ -19,9 +19,10 @@ from frostline.drone.routes import far_apart
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.geo.geography import Point
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.settings import is_enough
 from frostline.plan.calm_run import Budget
 from frostline.plan.site import Site
-from frostline.plan.sizing import better_settings, fewest_motes, is_enough, survivors_of
+from frostline.plan.sizing import better_settings, fewest_motes, survivors_of
 from frostline.testbed.faults import Destroy
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario

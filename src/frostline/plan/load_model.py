@@ -27,7 +27,7 @@ _STEEPNESS = 6  # a mote with twice the load costs 2⁶ times as much
 _RELAY_COST_MIN = 0.02  # of the mean cost, so that no path wanders for nothing
 _CONTROL = 0.006  # what every mote sends besides codewords
 _EDGE_RELAY = 0.03  # one row of each batch, which is the least that a relay sends
-_WHOLE_AT_QUORUMS = 0.8  # so many motes beyond a link need every row (mote/disseminate/guided.py)
+_WHOLE_AT_QUORUMS = 0.8  # so many motes beyond a link need every row
 # Under an addressed link layer, a neighbour pays for this share of what is sent (journal/planning.md).
 _OVERHEARD_IF_ADDRESSED = 0.1
 

@@ -4,9 +4,8 @@ from dataclasses import replace
 
 from frostline.errors import UserError
 from frostline.formats.survey import DEFAULT_HOLDERS, Survey, quorum_of
-from frostline.mote.disseminate.guided import FULL_RANK, Guided
-from frostline.mote.seal_bound import backed_needed, fewest_holders, most_silent, usual_slack
-from frostline.mote.settings import check_settings, most_in_service, most_suited
+from frostline.mote.seal_bound import fewest_holders, most_silent, usual_slack
+from frostline.mote.settings import check_settings, is_enough, most_in_service, most_suited, shaped_to_grow
 
 LOST_PERCENT = 40  # promise 2
 
@@ -14,24 +13,6 @@ LOST_PERCENT = 40  # promise 2
 def survivors_of(motes: int) -> int:
     """After no more than the promised loss. So they are more than half, as a roll call needs."""
     return motes - motes * LOST_PERCENT // 100
-
-
-def is_enough(survey: Survey, roster: int, joined: int) -> bool:
-    """Whether so many members in one piece can seal, while the rest of the roster is silent."""
-    if roster < survey.quorum:  # no roll call makes such a roster
-        return False
-    config = survey.config_of(0)
-    shape = Guided.shape(config)
-    voters = joined // survey.stripes
-    needed = backed_needed(
-        config.spread_against(survey.deployed),
-        roster // survey.stripes,
-        config.quorum,
-        Guided.blind_max(voters, shape, FULL_RANK),
-        survey.holders,
-        shape.spare_holders(survey.holders),
-    )
-    return voters >= needed
 
 
 def fewest_motes(survey: Survey, at_least: int = 1) -> int:
@@ -76,7 +57,7 @@ def _fits(survey: Survey) -> bool:
         check_settings(survey)
     except UserError:
         return False
-    return _outlasts_the_loss(survey)
+    return _outlasts_the_loss(shaped_to_grow(survey))
 
 
 def _outlasts_the_loss(survey: Survey) -> bool:

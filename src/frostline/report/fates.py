@@ -27,7 +27,7 @@ class Fate(Enum):
     ORPHANED = "doubt", "Their mote died or lost data", "They had not sealed, so they may be lost."
     UNANSWERED = "doubt", "Offered, with no reply", "The mote went down just then, and may have kept them."
     EXPIRED_UNOPENED = "doubt", "Expired, unless a flight took them", "What it brought was not looked at."
-    EXPIRED = "lost", "Never sealed", "They waited for a whole window, and their motes gave them up."
+    EXPIRED = "lost", "Never sealed", "They waited for over a window, and their motes needed the room."
     REFUSED = "lost", "Never stored", "The mote was down, dead or full, and did not take them."
 
     def __init__(self, whereabouts: Whereabouts, label: str, remark: str) -> None:

@@ -25,7 +25,7 @@ from frostline.formats.survey import (
 )
 from frostline.geo.geography import UNKNOWN, Geography
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING, LINK_LAYERS
-from frostline.mote.settings import shaped_to_grow
+from frostline.mote.settings import shaped, shaped_to_grow
 from frostline.record.ledger import Offer
 from frostline.testbed.faults import Fault
 from frostline.testbed.random_streams import stream
@@ -151,7 +151,7 @@ class ResolvedScenario:
         survey = replace(
             survey, added=len(self.added_at_s), depths_m=self.depths_m, testbed_start_unix_s=self.start_unix_s
         )
-        return shaped_to_grow(survey) if survey.added or self.may_grow else survey
+        return shaped_to_grow(survey) if survey.added or self.may_grow else shaped(survey)
 
     @property
     def deployed(self) -> int:

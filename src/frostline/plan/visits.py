@@ -1,0 +1,16 @@
+"""How long the drone needs over one mote. journal/waits-in-a-visit.md has the measurements."""
+
+from frostline.formats.survey import Survey
+from frostline.mote.protocols import room_of
+from frostline.mote.store.readings import READING_FOOTPRINT
+
+# With a tenth of all frames lost, and each frame's back-off and each wait for a lost one.
+_OPENING_S = 0.5
+_BYTES_PER_S = 12_000
+
+
+def longest_visit_s(survey: Survey) -> float:
+    """While the drone still lacks a whole window: a mote's share of that, and the usual mote's readings."""
+    own_bytes = READING_FOOTPRINT * survey.readings_per_hour / survey.deployed
+    hour_bytes = room_of(survey.config_of(0)).hour_bytes + own_bytes
+    return _OPENING_S + survey.window_hours * hour_bytes / _BYTES_PER_S
