@@ -34,6 +34,9 @@ from frostline.errors import UserError, how_to_install
 from frostline.formats.dates import checked_start
 from frostline.formats.probe import ProbeLayout, own_time_s, probe_at
 from frostline.formats.survey import HOUR_S
+from frostline.sites.history import Holdings
+from frostline.sites.site_file import site_at
+from frostline.sites.stations import Site
 
 try:
     import pandas as pd
@@ -42,6 +45,8 @@ except ImportError as error:
 
 if TYPE_CHECKING:
     import xarray
+
+    from frostline.sites.frames import SiteData
 
 _VERDICTS = pd.CategoricalDtype(get_args(Verdict))
 _FLAGS = pd.CategoricalDtype(["", *get_args(Flag.__annotations__["flag"])])
@@ -56,16 +61,18 @@ def load(
     motes: Iterable[int | str] | None = None,
     depths: Sequence[float] = (),
     start: str | datetime | None = None,
+    site: str | Path | None = None,
 ) -> "SurveyData":
     """Open what the drone has brought home.
 
     `path` is an archive, the drone's folder, or a survey's or a run's. `motes` are the ids or names of those
     whose readings are wanted; all by default. `depths` in metres, and `start`, the time of hour 0, are needed
-    only if the survey does not declare them.
+    only if the survey does not declare them. `site` is the site file, by default `site.toml` beside it.
     """
     motes = [motes] if isinstance(motes, str) else motes  # one name, and not its letters
     hour_0 = None if start is None else checked_start(start, "start")
-    return SurveyData(archive_at(Path(path)), SurveyMetadata(hour_0, probe=probe_at(list(depths))), motes)
+    archive, given = archive_at(Path(path)), SurveyMetadata(hour_0, probe=probe_at(list(depths)))
+    return SurveyData(archive, given, motes, site_at(site, Path(path), archive))
 
 
 class SurveyWarning(UserWarning):
@@ -85,9 +92,17 @@ class SurveyData:
     `temperatures` has a row for each value, `readings` for each payload, `hours` for each survey hour and
     `motes` for each mote. `flags` has what is no plain measurement, and `sources` what no verdict counts.
     `borehole` gives one mote's temperatures by time and depth, and `to_xarray` all.
+    `site` has the boreholes and other sensors of a site file.
     """
 
-    def __init__(self, path: Path, given: SurveyMetadata, motes: Iterable[int | str] | None = None) -> None:
+    def __init__(
+        self,
+        path: Path,
+        given: SurveyMetadata,
+        motes: Iterable[int | str] | None = None,
+        site: Site | None = None,
+    ) -> None:
+        motes = site.as_motes(motes) if site and motes else motes
         with open_archive(path) as archive, archive.snapshot():
             self._metadata = given.or_else(archive.start(), archive.depths_m())
             self.name = archive.survey_name()
@@ -114,6 +129,24 @@ class SurveyData:
             warnings.warn(
                 f"{name_times_in_doubt(in_doubt)}; see `time_in_doubt`", SurveyWarning, stacklevel=3
             )
+        self._site = self._site_data(site) if site else None
+
+    def _site_data(self, site: Site) -> "SiteData":
+        from frostline.sites.frames import SiteData  # it needs pandas
+
+        sources = set(self.motes.index[self.motes["readings"] > 0])
+        holdings = Holdings(
+            lambda mote: self._readings.get(mote, ()), sources, self._accounts, self._flown_s, self._metadata
+        )
+        return SiteData(
+            site, holdings, self._readings, lambda line: warnings.warn(line, SurveyWarning, stacklevel=3)
+        )
+
+    @property
+    def site(self) -> "SiteData":
+        if self._site is None:
+            raise UserError('this survey has no site.toml beside it; name one, as in site="site.toml"')
+        return self._site
 
     def __repr__(self) -> str:
         counts = [len(readings) for readings in self._readings.values() if readings]
@@ -165,7 +198,12 @@ class SurveyData:
         return table.assign(**times).astype({"mote": int, "readings": "Int64"})
 
     def borehole(self, mote: int | str) -> pd.DataFrame:
-        """The °C of the mote with this id or name: a row for each time, and a column for each depth."""
+        """The °C of the mote with this id or name: a row for each time, and a column for each depth.
+
+        The name may also be a borehole's in the site file.
+        """
+        if self._site and mote in self._site:
+            return self._site.series(str(mote))
         profiles, values_c, depths_m = self._profiles
         if (number := self._id_of(mote)) not in self._readings:
             raise UserError(f"mote {mote} was not loaded; add it to `motes`")
@@ -289,6 +327,10 @@ class SurveyData:
 
     @property
     def _probe(self) -> ProbeLayout:
+        if self._site and not self._metadata.probe:
+            raise UserError(
+                "this survey's depths are in its site file; use `site`, or `borehole` with a name from that"
+            )
         if not self._metadata.probe:
             raise UserError("this survey declares no depths; give them, as in depths=[0, 0.2, 0.5]")
         return self._metadata.probe

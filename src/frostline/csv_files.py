@@ -19,6 +19,11 @@ def write_rows(path: Path, header: str, rows: Iterable[Cells]) -> None:
         csv.writer(file, lineterminator="\n").writerows(rows)
 
 
+def as_text(words: str) -> str:
+    """A person's words as a cell. A spreadsheet would run one that begins as a formula does."""
+    return f"'{words}" if words.lstrip().startswith(("=", "+", "-", "@")) else words
+
+
 def append_rows(path: Path, rows: Iterable[Cells]) -> None:
     with writing(path), path.open("a", newline="") as file:
         csv.writer(file, lineterminator="\n").writerows(rows)

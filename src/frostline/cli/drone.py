@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from contextlib import nullcontext
 from datetime import datetime
+from functools import partial
 from itertools import zip_longest
 from pathlib import Path
 from typing import Any
@@ -20,6 +21,7 @@ from frostline.cli.options import (
     parse_origin,
     print_result,
     refuse_options,
+    site_option,
     start_option,
 )
 from frostline.cli.progress import status_line
@@ -38,6 +40,9 @@ from frostline.formats.probe import probe_at
 from frostline.formats.survey import HOUR_S
 from frostline.geo.geography import Point
 from frostline.geo.places import SAME_PLACE_M, Places, add_layout
+from frostline.sites.export import SiteExport
+from frostline.sites.history import Holdings
+from frostline.sites.site_file import site_at
 
 _TESTBED_OPTIONS = {"flight", "route", "reach_m", "loss", "seed"}
 _RADIO_OPTIONS = {
@@ -328,8 +333,10 @@ def _health_cells(told: Mapping[str, Any], calendar: Calendar) -> list[object]:
 
 
 @click.command()
-@click.argument("path", type=archive_at, metavar="RUN|SURVEY|ARCHIVE")
+@click.argument("source", type=Path, metavar="RUN|SURVEY|ARCHIVE")
 @click.option("--out", required=True, type=Path, metavar="DIR", help="The folder for the files.")
+@site_option
+@click.option("--gtnp", is_flag=True, help="Write the site file's boreholes as GTN-P's CSV too.")
 @start_option
 @click.option("--places", type=Path, metavar="FILE", help="A layout, if the archive lacks the motes' places.")
 @click.option("--trust-layout", is_flag=True, help="Your word that it is right, where the archive differs.")
@@ -344,8 +351,10 @@ def _health_cells(told: Mapping[str, Any], calendar: Calendar) -> list[object]:
 @click.option("--outline", type=Path, metavar="FILE", help="Or the outline that the basin was made from.")
 @json_option
 def export(
-    path: Path,
+    source: Path,
     out: Path,
+    site_file: Path | None,
+    gtnp: bool,
     start: datetime | None,
     places: Path | None,
     trust_layout: bool,
@@ -367,18 +376,26 @@ def export(
     """
     if outline and origin is not None:
         raise UserError("--origin and --outline both say where the basin is; give one")
+    site = site_at(site_file, source, path := archive_at(source))
+    if gtnp and not site:
+        raise UserError("--gtnp writes a site file's boreholes; give --site too")
+    of_site = SiteExport(site, out, netcdf, gtnp)
     with open_archive(path) as archive, status_line() as say:
         positions_m, known = _places(archive.places(), places, trust_layout)
         places_m = list(filter(None, positions_m))
         placed = _origin_of(outline, known.origin, places_m) if outline else _origin(origin, known.origin)
         metadata = SurveyMetadata(start, placed, probe_at(depths or ()), positions_m, known.names)
         metadata = metadata.or_else(archive.start(), archive.depths_m())
-        if netcdf and not metadata.probe:
+        if netcdf and not (metadata.probe or site):
             raise UserError(
                 "--netcdf writes ground temperatures; give --depths too, as in --depths 0,0.2,0.5"
             )
-        exported = write_exports(archive, metadata, out, netcdf, say)
-    print_result(exported._asdict(), _summary(exported, out, metadata.calendar), as_json)
+        also = partial(of_site.write, partial(Holdings.of, archive, metadata), say=say)
+        exported = write_exports(archive, metadata, out, netcdf, say, also)
+    if site:  # it names the payloads that neither has read
+        exported = exported._replace(other_payloads=0)
+    lines = [*_summary(exported, out, metadata.calendar), *of_site.lines]
+    print_result(exported._asdict() | ({"site": of_site.lines} if of_site.lines else {}), lines, as_json)
     if not places_m and not as_json:
         click.echo("the motes have no places; --places gives them")
     elif metadata.origin is None and not as_json:

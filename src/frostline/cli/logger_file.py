@@ -13,7 +13,7 @@ import click
 from frostline.cli.options import limit_s, print_result
 from frostline.cli.progress import status_line
 from frostline.errors import UserError
-from frostline.inputs.loggers.profiles import UNTOLD, LoggedRow, Told, read_logged
+from frostline.inputs.loggers.profiles import UNTOLD, Logged, LoggedRow, Told, read_logged
 from frostline.inputs.loggers.taken import Taken
 
 _LOOK_EVERY_S = 0.5  # at a file that is followed, or a mote that is down
@@ -35,6 +35,7 @@ class Source(NamedTuple):
 
 class LoggerFile:
     """The whole file is checked before any row is offered. `depths_m` are the survey's, if it has any.
+    A site file has its own way to `read` it.
 
     Rows are offered from the earliest on, whatever their order, so that one time tells which are left.
     """
@@ -47,15 +48,17 @@ class LoggerFile:
         taken: Taken | None = None,
         skip_bad_rows: bool = False,
         follow: bool = False,
+        read: Callable[[Path], Logged] | None = None,
     ) -> None:
-        self._path, self._depths_m, self._told, self._follows = path, depths_m, told, follow
+        self._path, self._follows = path, follow
+        self._read = read or (lambda path: read_logged(path, depths_m, told))
         self._taken = taken or Taken()
         self._said: set[str] = set()
         self._new = 0
         self._has_waited = False
         self._told_s = -_TELL_EVERY_S
         self._version = self._version_now()
-        self._logged = read_logged(path, depths_m, told)
+        self._logged = self._read(path)
         if (faults := self._logged.faults) and not skip_bad_rows:
             others = f" (and {len(faults) - 1:,} more)" if len(faults) > 1 else ""
             rest = ". --skip-bad-rows takes the other rows" if self._logged.rows else ""
@@ -74,17 +77,18 @@ class LoggerFile:
         return [reading for reading, _ in self._known()]
 
     def submit(self, submit_one: Callable[[bytes], str]) -> list[str]:
-        """Returns each row's id. If a row is not accepted, `describe_taken` says how far it got."""
+        """Returns each reading's id. If a row is not accepted, `describe_taken` says how far it got."""
         for row in self._due():
-            if not self._taken.get(row.payload):  # a file may have a row twice
-                self._taken.add(row.payload, submit_one(row.payload))
+            if lacking := self._lacking(row):  # a file may have a row twice
+                for payload in lacking:
+                    self._taken.add(payload, submit_one(payload))
                 self._new += 1
         return self.ids
 
     def upload(self, source: Source, timeout_s: float | None) -> list[str]:
-        """Waits for room, and with a `timeout_s` for the seals too. Returns each row's state."""
+        """Waits for room, and with a `timeout_s` for the seals too. Returns each reading's state."""
         give_up_s = time.monotonic() + limit_s(timeout_s)
-        self._taken.check((row.payload for row in self._logged.rows), lambda one: source.wait(one, 0))
+        self._taken.check(self._payloads(), lambda one: source.wait(one, 0))
         self._offer(source, give_up_s)
         if timeout_s is None:  # the rows are on flash, so a daemon that stops now must not make this fail
             return [state for _, state in self._known()]
@@ -107,7 +111,7 @@ class LoggerFile:
             if self._version != (version := self._version_now()):
                 self._version = version
                 try:
-                    self._logged = read_logged(self._path, self._depths_m, self._told)
+                    self._logged = self._read(self._path)
                 except UserError as error:
                     self._tell(f"{error}. It is still followed")
                     continue
@@ -119,7 +123,7 @@ class LoggerFile:
             return "it had taken every row"
         rows, first = self._logged.rows, due[0].time
         taken = len(rows) - len(due)
-        is_in_order = all(self._taken.get(row.payload) for row in rows[:taken])
+        is_in_order = not any(map(self._lacking, rows[:taken]))
         as_written = f", which the file has as {first.isoformat()}" if first.utcoffset() else ""
         return (
             f"it took {'the first ' if is_in_order else ''}{taken:,} of {len(rows):,} rows, so offer it the"
@@ -130,14 +134,22 @@ class LoggerFile:
     def describe(self, mote: int, states: Sequence[str]) -> str:
         counts = ", ".join(f"{count:,} {state}" for state, count in Counter(states).items())
         which = "every sound row" if self._logged.faults or self.is_cut else "every row"
-        new = f" ({self._new:,} new)" if self._new < len(states) else ""
-        return f"mote {mote} took {which} of {self._path.name}{new}: {counts}"
+        rows, its_own = len(self._logged.rows), " in its deployment" if self._logged.elsewhere else ""
+        new = f" ({self._new:,} new)" if self._new < rows else ""
+        split = f", {rows:,} rows as {len(states):,} readings" if len(states) > rows else ""
+        return f"mote {mote} took {which} of {self._path.name}{its_own}{new}{split}: {counts}"
 
     def _known(self) -> list[tuple[str, str]]:
-        return [known for row in self._logged.rows if (known := self._taken.get(row.payload))]
+        return list(filter(None, map(self._taken.get, self._payloads())))
+
+    def _payloads(self) -> list[bytes]:
+        return [payload for row in self._logged.rows for payload in row.payloads]
+
+    def _lacking(self, row: LoggedRow) -> list[bytes]:
+        return [payload for payload in row.payloads if not self._taken.get(payload)]
 
     def _due(self) -> list[LoggedRow]:
-        due = (row for row in self._logged.rows if not self._taken.get(row.payload))
+        due = (row for row in self._logged.rows if self._lacking(row))
         return sorted(due, key=lambda row: row.time.timestamp())
 
     def _offer(self, source: Source, give_up_s: float) -> None:

@@ -1,6 +1,7 @@
 """The options of `--csv`. Its work is apart, so that a single reading does not wait for that to load."""
 
 from collections.abc import Sequence
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
@@ -11,7 +12,7 @@ from frostline.errors import UserError
 if TYPE_CHECKING:
     from frostline.cli.logger_file import LoggerFile
 
-_NAMES = {"zone", "dates", "depths", "unit", "skip_bad_rows", "again", "follow"}
+_NAMES = {"zone", "dates", "depths", "unit", "skip_bad_rows", "again", "follow", "site", "station"}
 
 csv_options = all_of(
     click.option(
@@ -20,6 +21,12 @@ csv_options = all_of(
         is_flag=True,
         help="PAYLOAD is a logger's file: a maker's, or a table such as time,0,0.2,0.5 for depths in metres."
         " Each new row becomes a reading, as the mote has room.",
+    ),
+    click.option(
+        "--site", type=Path, metavar="FILE", help="The site file, which says what this mote's logger has."
+    ),
+    click.option(
+        "--for", "station", metavar="NAME", help="Its borehole, sensor or logger, if the mote has several."
     ),
     click.option("--zone", metavar="ZONE", help="Of the file's times, as UTC-9 or America/Anchorage."),
     click.option(
@@ -40,14 +47,18 @@ def check_csv_options(is_csv: bool, in_hex: bool, of_csv: dict[str, Any]) -> Non
         refuse_options(_NAMES, "without --csv")
     elif in_hex:
         raise UserError("a logger's file is not hex; leave --hex out")
-    elif of_csv["follow"]:
+    elif of_csv["site"]:
+        refuse_options({"depths"}, "with --site")
+    else:
+        refuse_options({"station"}, "without --site")
+    if of_csv["follow"]:
         refuse_options({"wait", "timeout"}, "with --follow")
 
 
 def logger_file(
-    path: str, depths_m: Sequence[float], mote: Sequence[object], of_csv: dict[str, Any]
+    path: str, depths_m: Sequence[float], mote: Sequence[Any], of_csv: dict[str, Any]
 ) -> "LoggerFile":
-    """`mote` is whatever tells it from all others, and `depths_m` are its survey's."""
+    """`mote` is whatever tells it from all others, and ends in its id. `depths_m` are its survey's."""
     from frostline.cli.logger_file import LoggerFile
     from frostline.inputs.loggers.profiles import Told
     from frostline.inputs.loggers.taken import Taken, record_for
@@ -64,8 +75,14 @@ def logger_file(
         raise UserError("--depths leaves every column out; give a depth for one at least")
     told = Told(zone, of_csv["dates"], depths, of_csv["unit"])
     taken = Taken(record_for(*mote), afresh=of_csv["again"])
+    read = None
+    if of_csv["site"]:
+        from frostline.sites.logger_rows import SiteLogger
+        from frostline.sites.site_file import read_site
+
+        read = SiteLogger(read_site(of_csv["site"]), mote[-1], of_csv["station"], told).read
     return LoggerFile(
-        given_or_shipped(path), depths_m, told, taken, of_csv["skip_bad_rows"], of_csv["follow"]
+        given_or_shipped(path), depths_m, told, taken, of_csv["skip_bad_rows"], of_csv["follow"], read
     )
 
 

@@ -18,7 +18,7 @@ _SECTIONS = {
     ),
     "Deploy a survey": {"survey": "survey"}
     | dict.fromkeys(["provision", "mote"], "device")
-    | {"sensor": "sensor", "radios": "radios"},
+    | {"site": "site", "sensor": "sensor", "radios": "radios"},
     "Bring the readings home": dict.fromkeys(["fly", "export", "health"], "drone")
     | dict.fromkeys(["decode", "inspect"], "decode"),
     "Watch a survey": {"watch": "watch"},

@@ -104,6 +104,13 @@ scheduler_option = click.option(
     "--scheduler", metavar="ADDRESS", help="Run on this Dask cluster, as in tcp://HOST:8786, and not here."
 )
 jobs_option = click.option("--jobs", type=click.IntRange(min=1), help="Cores to use; all by default.")
+site_option = click.option(
+    "--site",
+    "site_file",
+    type=Path,
+    metavar="FILE",
+    help="The site file.  [default: site.toml beside the survey]",
+)
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, for a script.")
 
 

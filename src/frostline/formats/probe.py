@@ -71,7 +71,7 @@ class ProbeLayout:
         if len(temperatures_c) != len(self.depths_m):
             raise ValueError(f"{len(temperatures_c)} temperatures were given for {len(self.depths_m)} depths")
         values = b"".join(_steps(value).to_bytes(_VALUE_BYTES, signed=True) for value in temperatures_c)
-        body = (_seconds(time).to_bytes(_TIME_BYTES) + values).ljust(PAYLOAD_BYTES - _CHECK_BYTES, b"\0")
+        body = (seconds_of(time).to_bytes(_TIME_BYTES) + values).ljust(PAYLOAD_BYTES - _CHECK_BYTES, b"\0")
         return self._check(body) + body
 
     def unpack(self, payload: bytes) -> Profile:
@@ -114,7 +114,7 @@ def _steps(temperature_c: float | None) -> int:
     return round(temperature_c * _STEPS_PER_DEGREE)
 
 
-def _seconds(time: datetime | None) -> int:
+def seconds_of(time: datetime | None) -> int:
     if time is None:
         return 0
     if time.utcoffset() is None:

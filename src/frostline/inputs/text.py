@@ -5,19 +5,21 @@ from pathlib import Path
 
 from frostline.errors import UserError
 
-_MEGABYTES_MAX = 128
+MEGABYTES_MAX = 128
 _LINE_LENGTH_MAX = 100_000
 
 
-def read_text(path: Path, named_by: str = "", errors: str = "strict") -> str:
+def read_text(
+    path: Path, named_by: str = "", errors: str = "strict", megabytes_max: int = MEGABYTES_MAX
+) -> str:
     """Its lines end in "\\n", whichever system saved it."""
     try:
         with path.open("rb") as file:
-            raw = file.read((_MEGABYTES_MAX << 20) + 1)
+            raw = file.read((megabytes_max << 20) + 1)
     except OSError as error:
         raise UserError(f"{named_by}{path}: {error.strerror}; mend the path") from error
-    if len(raw) > _MEGABYTES_MAX << 20:
-        raise UserError(f"{named_by}{path}: over {_MEGABYTES_MAX} MB, which is the limit; give a part")
+    if len(raw) > megabytes_max << 20:
+        raise UserError(f"{named_by}{path}: over {megabytes_max} MB, which is the limit; give a part")
     try:
         return io.TextIOWrapper(io.BytesIO(raw), "utf-8-sig", errors).read()
     except ValueError as error:

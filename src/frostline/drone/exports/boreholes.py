@@ -157,7 +157,7 @@ def _merged(
                     flags.append(Flag(mote, time, depth_m, value_c, "conflict", reading.reading))
                 if value_c == temperatures_c[column]:
                     givers[reading] = its
-    impossible = [one for one, its in givers.items() if its.time and not _is_possible(time, one, metadata)]
+    impossible = [one for one, its in givers.items() if its.time and not is_possible_for(time, one, metadata)]
     flags += [Flag(mote, time, None, None, "impossible_time", one.reading) for one in impossible]
     if impossible and not is_possible(time, datetime.now(UTC)):  # so it is not the mote's clock that is wrong
         flags += [
@@ -171,7 +171,7 @@ def _merged(
     return Measurement(time, temperatures_c, first, is_in_doubt, tuple(flags), tuple(givers)[1:])
 
 
-def _is_possible(own_time: datetime, reading: Recovered, metadata: SurveyMetadata) -> bool:
+def is_possible_for(own_time: datetime, reading: Recovered, metadata: SurveyMetadata) -> bool:
     """Where its mote's clock cannot say when it was taken, that was no later than now."""
     is_stamp_sound = not reading.is_in_doubt and not is_clamped(reading.at_s)
     taken = metadata.time_of(reading.at_s)

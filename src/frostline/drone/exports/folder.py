@@ -75,7 +75,9 @@ def write_exports(
     folder: Path,
     netcdf: bool = False,
     say: Callable[[str], None] = lambda _: None,
+    also: Callable[[Callable[[Path], Path]], None] = lambda _: None,
 ) -> Exported:
+    """`also` adds files of the same instant. It is given the function that says where to draft each."""
     writers: dict[str, Callable[[Borehole, Path], None]] = {"csv": write_tsp}
     if netcdf:
         from frostline.drone.exports.netcdf import write_netcdf
@@ -123,6 +125,7 @@ def write_exports(
             write_links(archive, draft(folder / "links.csv"))
         if has_accounts := bool(reporting) or any(one.proved or one.holes for one in accounts.values()):
             write_missing(accounts, metadata, draft(folder / "missing.csv"))
+        also(draft_of)
         return Exported(
             readings=sum(archive.reading_counts().values()),
             motes=len(motes),

@@ -1,9 +1,11 @@
 """A borehole as CF NetCDF: a time series of profiles at one station (CF 1.8, appendix H.5.2)."""
 
+from collections.abc import Mapping
 from pathlib import Path
+from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from frostline.drone.exports.boreholes import Borehole, Flag
 from frostline.errors import UserError, how_to_install
@@ -16,15 +18,27 @@ except ImportError as error:
 _ATTRIBUTES: dict[str, dict[str, object]] = {
     "time": {
         "standard_name": "time",
+        "long_name": "time of the measurement",
         "units": "seconds since 1970-01-01 00:00:00",
         "calendar": "standard",
         "axis": "T",
     },
-    "depth": {"standard_name": "depth", "units": "m", "positive": "down", "axis": "Z"},
-    "longitude": {"standard_name": "longitude", "units": "degrees_east"},
-    "latitude": {"standard_name": "latitude", "units": "degrees_north"},
-    "site_id": {"long_name": "survey and mote", "cf_role": "timeseries_id"},
-    "ground_temperature": {"standard_name": "temperature_in_ground", "units": "degree_Celsius"},
+    "depth": {
+        "standard_name": "depth",
+        "long_name": "depth below the surface",
+        "units": "m",
+        "positive": "down",
+        "axis": "Z",
+    },
+    "longitude": {"standard_name": "longitude", "long_name": "longitude", "units": "degrees_east"},
+    "latitude": {"standard_name": "latitude", "long_name": "latitude", "units": "degrees_north"},
+    "site_id": {"long_name": "name of the borehole", "cf_role": "timeseries_id"},
+    "ground_temperature": {
+        "standard_name": "temperature_in_ground",
+        "long_name": "ground temperature",
+        "units": "degree_Celsius",
+        "coverage_content_type": "physicalMeasurement",
+    },
     "time_in_doubt": {
         "long_name": "whether the time may be wrong by any amount",
         "flag_values": np.array([0, 1], "i1"),
@@ -38,41 +52,61 @@ _ATTRIBUTES: dict[str, dict[str, object]] = {
 }
 
 
+class Variable(NamedTuple):
+    """One of a dataset."""
+
+    dimensions: tuple[str, ...]
+    values: NDArray[Any]
+    attributes: dict[str, object]
+
+
 def write_netcdf(borehole: Borehole, path: Path) -> None:
     name, place, depths_m, series, in_doubt, flags = borehole
-    # It is made in memory, so that a full disk is an ordinary OSError.
-    dataset = netCDF4.Dataset(path.name, "w", format="NETCDF3_CLASSIC", memory=1)
-    dataset.setncatts(
-        {
-            "Conventions": "CF-1.8",
-            "featureType": "timeSeriesProfile",
-            "title": f"Ground temperature at {name}",
-            "history": "frostline export",
-        }
+    variables = profile_variables(
+        name, place, [time.timestamp() for time in series], depths_m, list(series.values())
     )
-    letters = np.frombuffer(name.encode(), "S1")
-    for dimension, size in {"time": len(series), "depth": len(depths_m), "letter": len(letters)}.items():
-        dataset.createDimension(dimension, size)
-    station = dict(zip(("longitude", "latitude"), place, strict=True)) if place else {}
-    variables = {
-        "time": (("time",), np.array([time.timestamp() for time in series])),
-        "depth": (("depth",), np.array(depths_m)),
-        "site_id": (("letter",), letters),
-        **{key: ((), np.array(degrees)) for key, degrees in station.items()},
-        "ground_temperature": (("time", "depth"), np.array(list(series.values()), dtype=float)),
-    }
     if doubted := set(in_doubt):
-        variables["time_in_doubt"] = ("time",), np.array([time in doubted for time in series], "i1")
+        values = np.array([time in doubted for time in series], "i1")
+        variables["time_in_doubt"] = Variable(("time",), values, _ATTRIBUTES["time_in_doubt"])
     if flagged := [flag for flag in flags if flag.depth_m is not None]:
-        variables["flag"] = ("time", "depth"), _flag_values(borehole, flagged)
-    for key, (dimensions, values) in variables.items():
-        missing = np.nan if key == "ground_temperature" else None
-        variable = dataset.createVariable(key, values.dtype, dimensions, fill_value=missing)
-        variable.setncatts(_ATTRIBUTES[key])
-        variable[...] = values
-    dataset["ground_temperature"].coordinates = " ".join([*station, "site_id"])
-    if flagged:
-        dataset["ground_temperature"].ancillary_variables = "flag"
+        variables["flag"] = Variable(("time", "depth"), _flag_values(borehole, flagged), _ATTRIBUTES["flag"])
+        variables["ground_temperature"].attributes["ancillary_variables"] = "flag"
+    attributes = {
+        "Conventions": "CF-1.8",
+        "title": f"Ground temperature at {name}",
+        "history": "frostline export",
+    }
+    write_dataset(path, attributes, variables)
+
+
+def profile_variables(
+    name: str, place: tuple[float, float] | None, times_s: ArrayLike, depths_m: ArrayLike, temperatures_c: Any
+) -> dict[str, Variable]:
+    station = dict(zip(("longitude", "latitude"), place, strict=True)) if place else {}
+    arrays: dict[str, tuple[tuple[str, ...], NDArray[Any]]] = {
+        "time": (("time",), np.array(times_s, float)),
+        "depth": (("depth",), np.array(depths_m, float)),
+        "site_id": (("letter",), np.frombuffer(name.encode(), "S1")),
+        **{key: ((), np.array(degrees)) for key, degrees in station.items()},
+        "ground_temperature": (("time", "depth"), np.asarray(temperatures_c, float)),
+    }
+    variables = {key: Variable(*array, dict(_ATTRIBUTES[key])) for key, array in arrays.items()}
+    variables["ground_temperature"].attributes["coordinates"] = " ".join([*station, "site_id"])
+    return variables
+
+
+def write_dataset(path: Path, attributes: Mapping[str, object], variables: Mapping[str, Variable]) -> None:
+    # It is made in memory, so that a full disk is an ordinary OSError.
+    dataset = netCDF4.Dataset("borehole", "w", format="NETCDF3_CLASSIC", memory=1)
+    dataset.setncatts({"featureType": "timeSeriesProfile", **attributes})
+    for key, (dimensions, values, of_variable) in variables.items():
+        for dimension, size in zip(dimensions, values.shape, strict=True):
+            if dimension not in dataset.dimensions:
+                dataset.createDimension(dimension, size)
+        missing = np.nan if values.ndim == 2 and values.dtype == float else None
+        dataset.createVariable(key, values.dtype, dimensions, fill_value=missing).setncatts(of_variable)
+    for key, variable in variables.items():
+        dataset[key][...] = variable.values
     path.write_bytes(dataset.close())
 
 

@@ -43,6 +43,7 @@ class Column(NamedTuple):
     heading: str
     depth_m: float | None
     unit: str | None
+    field: str = ""  # of another kind of sensor, if it holds that instead
 
 
 def column_headed(place: int, heading: str, below: str, metres: float) -> Column | None:

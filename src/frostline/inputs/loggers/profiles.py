@@ -1,14 +1,14 @@
-"""A logger's rows as profiles at the survey's depths."""
+"""A logger's rows as values by depth or field, and as profiles at the survey's depths."""
 
 import re
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from datetime import UTC, datetime, tzinfo
 from pathlib import Path
 from typing import NamedTuple
 
 from frostline.errors import UserError
-from frostline.formats.probe import DEGREES_MAX, ProbeLayout, is_error_code, name_depths, probe_at
+from frostline.formats.probe import DEGREES_MAX, DEPTHS_MAX, ProbeLayout, is_error_code, name_depths, probe_at
 from frostline.inputs.loggers import columns as headed
 from frostline.inputs.loggers.columns import Column
 from frostline.inputs.loggers.long_form import widened
@@ -18,6 +18,7 @@ from frostline.inputs.loggers.zones import ZONE_EXAMPLES, stated_in
 from frostline.inputs.tables import number_in
 
 _UNIT_NAMES: dict[str | None, str] = {"C": "°C", "F": "°F", "K": "kelvin"}
+_CONVERTED_DECIMALS = 4
 _KELVIN = 200, 340  # of any ground
 
 
@@ -28,6 +29,8 @@ class Told(NamedTuple):
     dates: str | None = None  # their order, such as dmy
     depths: Sequence[float | None] | None = None  # of its columns in turn; None leaves one out
     unit: str | None = None  # C, F or K
+    by_heading: Mapping[str, float | str] | None = None  # or the depth or field of just these columns
+    depths_option: str = "--depths"  # what a message calls those
 
 
 UNTOLD = Told()
@@ -38,21 +41,37 @@ class LoggedRow(NamedTuple):
 
     time: datetime  # in the zone that the file gave
     payload: bytes
+    further: Sequence[bytes] = ()  # parts, of a record that one payload cannot hold
+
+    @property
+    def payloads(self) -> list[bytes]:
+        return [self.payload, *self.further]
+
+
+class Values(NamedTuple):
+    """All of a file, before it is packed. The texts are as in `Logged`."""
+
+    channels: list[float | str]  # the depth or field of each column
+    rows: list[tuple[datetime, int, list[float | None]]]  # each with its line. Temperatures are in °C
+    faults: list[str]
+    cut: str
+    notes: list[str]
 
 
 class Logged(NamedTuple):
     """All of a file. Each text names the file, and the line if it is of one."""
 
-    probe: ProbeLayout
     rows: list[LoggedRow]
     faults: list[str]  # of the rows that cannot be read
     cut: str  # of a last line that was left out, since it may not be whole
     notes: list[str]
+    elsewhere: str = ""  # of rows that are for another mote
+    probe: ProbeLayout | None = None
 
     def require_rows(self, path: Path) -> None:
         if not self.rows:
             nothing = f"{path}: there are no temperatures; give a row for each time"
-            raise UserError(next(iter(self.faults), self.cut or nothing))
+            raise UserError(next(iter(self.faults), self.cut or self.elsewhere or nothing))
 
 
 def read_profiles(path: Path, depths_m: Sequence[float] = ()) -> tuple[ProbeLayout, list[bytes]]:
@@ -61,12 +80,18 @@ def read_profiles(path: Path, depths_m: Sequence[float] = ()) -> tuple[ProbeLayo
     if fault := next(iter(logged.faults), logged.cut):
         raise UserError(fault)
     logged.require_rows(path)
+    assert logged.probe
     return logged.probe, [row.payload for row in logged.rows]
 
 
 def read_logged(path: Path, depths_m: Sequence[float], told: Told = UNTOLD) -> Logged:
     """Raises `UserError` if the file as a whole is unclear, and names all the options that it needs."""
-    return _Reader(path, depths_m, told).logged
+    return _Reader(path, depths_m, told).logged()
+
+
+def read_values(path: Path, told: Told) -> Values:
+    """Likewise. An error code stays as it was written."""
+    return _Reader(path, (), told).values()
 
 
 class _Line(NamedTuple):
@@ -79,29 +104,66 @@ class _Reader:
     """Works the file out when it is made."""
 
     def __init__(self, path: Path, depths_m: Sequence[float], told: Told) -> None:
-        self._path, self._told = path, told
+        self._path, self._depths_m, self._told = path, depths_m, told
         self._needs: list[str] = []
         self._notes: list[str] = []
         self._faults: dict[int, str] = {}
         self._cut = ""
-        table = widened(read_table(path), path)
-        found = self._columns_of(table)
-        columns = self._with_depths(found, depths_m)
+        if told.by_heading is None:
+            table = widened(read_table(path), path)
+            found = self._columns_of(table)
+            columns, is_plain = self._with_depths(found, depths_m), _is_plain(table, found)
+        else:
+            table = read_table(path)
+            columns, is_plain = self._columns_headed(table, told.by_heading), False
         lines = list(self._lines_of(table, columns))
-        columns = self._with_units(columns, table)
-        self._refuse_kelvin(lines, columns)
-        timed = self._timed(lines, table, _is_plain(table, found))
+        if not columns[0].field:
+            columns = self._with_units(columns, table)
+            self._refuse_kelvin(lines, columns)
+        self._columns, self._lines = columns, self._timed(lines, table, is_plain)
         if self._needs:
             raise UserError(f"{path}: {'. Also, '.join(self._needs)}")
-        probe = self._probe_for(columns, depths_m)
+        if columns[0].field:
+            return
+        if twice := [depth for depth, count in Counter(map(_depth_of, columns)).items() if count > 1]:
+            raise UserError(
+                f"{path} has two columns for {twice[0]:g} m; give {told.depths_option}, with - for one"
+            )
         if any(one.unit != "C" or number_in(one.heading) != one.depth_m for one in columns):
             read_as = (
                 f"`{one.heading:.60}` as {_UNIT_NAMES[one.unit]} at {one.depth_m:g} m" for one in columns
             )
-            self._notes.append(f"it is read with {', '.join(read_as)}")
-        rows = list(self._packed(timed, columns, probe))
-        faults = [f"{path}: line {line}: {self._faults[line]}" for line in sorted(self._faults)]
-        self.logged = Logged(probe, rows, faults, self._cut, [f"{path}: {note}" for note in self._notes])
+            self._notes.append(f"it is read with {_abridged(list(read_as))}")
+
+    def logged(self) -> Logged:
+        probe = self._probe_for(self._columns, self._depths_m)
+        return Logged(list(self._packed(probe)), *self._texts(), probe=probe)
+
+    def values(self) -> Values:
+        channels = [one.field or _depth_of(one) for one in self._columns]
+        return Values(channels, list(self._rows()), *self._texts())
+
+    def _texts(self) -> tuple[list[str], str, list[str]]:
+        faults = [f"{self._path}: line {line}: {self._faults[line]}" for line in sorted(self._faults)]
+        return faults, self._cut, [f"{self._path}: {note}" for note in self._notes]
+
+    def _columns_headed(self, table: Table, wanted: Mapping[str, float | str]) -> list[Column]:
+        headings, columns = list(map(_bare, table.headings)), []
+        for heading, channel in wanted.items():
+            if (count := headings.count(_bare(heading))) != 1:
+                raise UserError(
+                    f"{self._path} has {count or 'no'} columns headed `{heading:.60}`, among"
+                    f" {_named(table.headings)}; check the file, or mend {self._told.depths_option}"
+                )
+            place = headings.index(_bare(heading))
+            if isinstance(channel, str):
+                columns.append(Column(place, heading, None, None, channel))
+            else:
+                units = headed.units_in(
+                    " ".join(row[place] for row in (table.headings, *table.below)).strip()
+                )
+                columns.append(Column(place, heading, channel, next(iter(units), None)))
+        return columns
 
     def _columns_of(self, table: Table) -> list[Column]:
         metres = headed.metres_of_a_bare_depth([_heading_of_times(table), *table.titles])
@@ -128,11 +190,11 @@ class _Reader:
 
     def _with_depths(self, columns: list[Column], depths_m: Sequence[float]) -> list[Column]:
         """Their number or order is no proof, since a string may be numbered from either end."""
-        names = _named([one.heading for one in columns])
+        names, option = _named([one.heading for one in columns]), self._told.depths_option
         if (told := self._told.depths) is not None:
             if len(told) != len(columns):
                 raise UserError(
-                    f"{self._path}: --depths has {len(told)} entries for its {len(columns)} columns, {names};"
+                    f"{self._path}: {option} has {len(told)} entries for its {len(columns)} columns, {names};"
                     " give a depth for each, or - to leave it out"
                 )
             given = zip(columns, told, strict=True)
@@ -143,7 +205,7 @@ class _Reader:
             else:
                 example = "or head them with it, such as time,0,0.2,0.5"
             self._needs.append(
-                f"{unknown[0]!r:.50} names no depth, so give --depths with the metres of {names} in turn"
+                f"{unknown[0]!r:.50} names no depth, so give {option} with the metres of {names} in turn"
                 f" (- leaves one out), {example}"
             )
         return columns
@@ -245,9 +307,7 @@ class _Reader:
         return told or stated or UTC
 
     def _probe_for(self, columns: list[Column], depths_m: Sequence[float]) -> ProbeLayout:
-        own = [round(one.depth_m or 0, 4) for one in columns]
-        if twice := [depth for depth, count in Counter(own).items() if count > 1]:
-            raise UserError(f"{self._path} has two columns for {twice[0]:g} m; give --depths, with - for one")
+        own = list(map(_depth_of, columns))
         try:
             probe = probe_at(depths_m) or ProbeLayout(own)
         except ValueError as error:
@@ -260,27 +320,33 @@ class _Reader:
             )
         return probe
 
-    def _packed(
-        self, timed: list[tuple[datetime, _Line]], columns: list[Column], probe: ProbeLayout
-    ) -> Iterator[LoggedRow]:
+    def _packed(self, probe: ProbeLayout) -> Iterator[LoggedRow]:
         """An error code is kept where a payload can hold it, so that an export can flag it."""
-        places = [probe.depths_m.index(round(one.depth_m or 0, 4)) for one in columns]
-        units = [one.unit or "C" for one in columns]
-        codes = []
-        for time, line in timed:
+        places = [probe.depths_m.index(_depth_of(one)) for one in self._columns]
+        for time, line, values_c in self._rows():
             temperatures_c: list[float | None] = [None] * len(probe.depths_m)
-            for place, unit, value in zip(places, units, line.values, strict=True):
-                if value is None:
-                    continue
-                value_c = headed.celsius(value, unit)
-                if value_c is None or is_error_code(value_c):
-                    codes.append((value, line.number))
+            for place, value_c in zip(places, values_c, strict=True):
                 if value_c is not None and abs(value_c) <= DEGREES_MAX:
                     temperatures_c[place] = value_c
             try:
                 yield LoggedRow(time, probe.pack(temperatures_c, time))
             except ValueError as error:
-                self._faults[line.number] = f"{error}; mend its date"
+                self._faults[line] = f"{error}; mend its date"
+
+    def _rows(self) -> Iterator[tuple[datetime, int, list[float | None]]]:
+        units = [(place, one.unit) for place, one in enumerate(self._columns) if one.unit]
+        codes = []
+        for time, line in self._lines:
+            values = list(line.values)
+            for place, unit in units:
+                if (value := values[place]) is None:
+                    continue
+                value_c = headed.celsius(value, unit)
+                if value_c is None or is_error_code(value_c):
+                    codes.append((value, line.number))
+                if value_c is not None and unit != "C":
+                    values[place] = round(value_c, _CONVERTED_DECIMALS)
+            yield time, line.number, values
         if codes:
             self._notes.append(
                 f"error codes count as missing, such as {codes[0][0]:g} in line {codes[0][1]} ({len(codes):,}"
@@ -321,6 +387,19 @@ def _is_plain(table: Table, columns: list[Column]) -> bool:
 def _heading_of_times(table: Table) -> str:
     cells = (row[place] for row in (table.headings, *table.below) for place in table.time_columns)
     return " ".join(filter(None, cells))
+
+
+def _depth_of(column: Column) -> float:
+    return round(column.depth_m or 0, 4)
+
+
+def _bare(heading: str) -> str:
+    """Windows' degree sign is not read as one."""
+    return re.sub(r"[\s°º˚\ufffd]", "", heading).casefold()
+
+
+def _abridged(words: Sequence[str]) -> str:
+    return ", ".join(words if len(words) <= DEPTHS_MAX else [*words[:3], "and so on", words[-1]])
 
 
 def _named(headings: Sequence[str]) -> str:

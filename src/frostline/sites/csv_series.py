@@ -1,0 +1,131 @@
+"""A station's series as CSV: for `tsp`, for GTN-P, and raw with its flags."""
+
+import re
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from frostline.errors import writing
+from frostline.sites.history import History
+from frostline.sites.series import Flag
+from frostline.sites.stations import About, name_channel, name_interval
+from frostline.sites.tables import name_correction
+
+_ROWS_AT_ONCE = 4_096
+_GTNP_MISSING = b"-999"
+_FLAG_WORDS = np.array(["" if flag <= Flag.missing else flag.name for flag in Flag], object)
+
+
+def write_series(history: History, about: About, path: Path) -> None:
+    """A borehole's is the wide table that `tsp.read_tsp` reads."""
+    station, series = history.station, history.series
+    heading = "time"
+    if station.kind == "borehole":
+        longitude, latitude = (f"{degrees:.7f}" for degrees in station.place) if station.place else ("", "")
+        facts = {
+            "indexing_variable": "depth",
+            "site_id": station.name,
+            "longitude": longitude,
+            "latitude": latitude,
+            "elevation_m": "" if station.elevation_m is None else f"{station.elevation_m:.2f}",
+            "interval": name_interval(station.deployments[-1].every_s),
+            "contact": f"{about.contact} {about.email}",
+            "licence": about.licence,
+            **{
+                f"correction_{number}": name_correction(one)
+                for number, one in enumerate(station.corrections, 1)
+            },
+        }
+        heading = (
+            "".join(f"# {key}={_as_fact(fact)}\n" for key, fact in facts.items() if fact.strip())
+            + "timestamp"
+        )
+    _write(
+        path,
+        [heading, *map(name_channel, series.channels)],
+        series.times_s,
+        lambda rows: [_lines(series.values[rows])],
+    )
+
+
+def _as_fact(text: str) -> str:
+    """`tsp` fails on a second "=", and on a name such as 1E5. A separator begins a spreadsheet's cell."""
+    text = " ".join(re.sub(r'[=,;"]', " ", text).split())
+    return (
+        f"{text}_" if re.fullmatch(r"[-+]?([\d_]+e[-+]?\d+|nan|inf(inity)?)", text, re.IGNORECASE) else text
+    )
+
+
+def write_raw(history: History, _: About, path: Path) -> None:
+    """Each record once, so rival values have a row each."""
+    raw, names = history.raw, list(map(name_channel, history.station.fields))
+    order = np.argsort(raw.times_s, kind="stable")
+
+    def cells(rows: slice) -> list[list[bytes]]:
+        chosen = order[rows]
+        return list(
+            map(_lines, (raw.motes[chosen, None], raw.values[chosen], _FLAG_WORDS[history.raw_flags[chosen]]))
+        )
+
+    _write(path, ["time", "mote", *names, *(f"flag_{name}" for name in names)], raw.times_s[order], cells)
+
+
+def write_gtnp(history: History, _: About, path: Path) -> None:
+    series = history.series
+    _write(
+        path,
+        ["Date/Depth", *map(name_channel, series.channels)],
+        series.times_s,
+        lambda rows: [_lines(series.values[rows], _GTNP_MISSING)],
+        lambda time: time.replace(b"T", b" "),
+    )
+
+
+def write_gtnp_metadata(history: History, about: About, path: Path) -> None:
+    """The table has no room for its zone or place, so GTN-P keeps those in a second file."""
+    station = history.station
+    longitude, latitude = station.place or (None, None)
+    facts = {
+        "Name": station.name,
+        "Site": about.name,
+        "Timezone": "UTC",
+        "Longitude": longitude,
+        "Latitude": latitude,
+        "Elevation": station.elevation_m,
+        "Data Author": about.contact,
+        "Email": about.email,
+        "Organization": about.institution,
+        "Licence": about.licence,
+        "Corrections": ". ".join(map(name_correction, station.corrections)),
+    }
+    lines = (
+        f"{key}: {' '.join(str(fact).split())}\n" for key, fact in facts.items() if fact not in (None, "")
+    )
+    with writing(path):
+        path.write_text("".join(lines), "utf-8")
+
+
+def _write(
+    path: Path,
+    headings: Sequence[str],
+    times_s: NDArray[np.int64],
+    cells: Callable[[slice], list[list[bytes]]],
+    spelt: Callable[[bytes], bytes] = lambda time: time + b"Z",
+) -> None:
+    with writing(path), path.open("wb") as file:
+        file.write(f"{','.join(headings)}\n".encode())
+        for first in range(0, len(times_s), _ROWS_AT_ONCE):
+            rows = slice(first, first + _ROWS_AT_ONCE)
+            times = map(spelt, times_s[rows].astype("datetime64[s]").astype(bytes).tolist())
+            file.writelines(b",".join(parts) + b"\n" for parts in zip(times, *cells(rows), strict=True))
+
+
+def _lines(table: NDArray[Any], missing: bytes = b"") -> list[bytes]:
+    """Of numbers or plain words. JSON spells a float as `csv` does, and msgspec is many times as fast."""
+    return (
+        msgspec.json.encode(table.tolist())[2:-2].replace(b"null", missing).replace(b'"', b"").split(b"],[")
+    )

@@ -1,0 +1,112 @@
+"""The folder `site` of an export. It lists its own files, so that it replaces and removes no other."""
+
+from collections.abc import Callable, Iterable, Iterator
+from datetime import datetime
+from pathlib import Path
+
+from frostline.atomic_write import in_the_way, require_replaceable
+from frostline.csv_files import as_text, write_rows
+from frostline.drone.exports.metadata import iso
+from frostline.errors import writing
+from frostline.sites import csv_series, tables
+from frostline.sites.history import History, Holdings, history_of, unread_in
+from frostline.sites.stations import About, Site
+
+_LIST = "files.txt"
+_LIST_TITLE = "frostline export wrote these, and the next export replaces or removes them:"
+
+_Writer = Callable[[History, About, Path], None]
+_DraftOf = Callable[[Path], Path]  # as `atomic_writes` gives it
+
+
+class SiteExport:
+    """`write` is the last step of an export. With no site it only removes an earlier one's files."""
+
+    def __init__(self, site: Site | None, out: Path, netcdf: bool = False, gtnp: bool = False) -> None:
+        self.lines: list[str] = []  # for the user, once it is written
+        self._site, self._folder = site, out / "site"
+        self._written: list[str] = []
+        self._earlier: set[str] = set()
+        self._for_data_centres: dict[str, _Writer] = {}
+        if netcdf and site:
+            from frostline.sites.netcdf import write_netcdf
+
+            self._for_data_centres["boreholes/{}.nc"] = write_netcdf
+        if gtnp:
+            self._for_data_centres["gtnp/{}.csv"] = csv_series.write_gtnp
+            self._for_data_centres["gtnp/{}.metadata.txt"] = csv_series.write_gtnp_metadata
+
+    def write(self, holdings: Callable[[], Holdings], draft_of: _DraftOf, say: Callable[[str], None]) -> None:
+        listed = self._folder / _LIST
+        if self._site:
+            require_replaceable(listed, _LIST_TITLE.encode())
+        if listed.is_file():
+            title, *names = listed.read_text("utf-8", "replace").split("\n")
+            self._earlier = {_LIST, *names} if title == _LIST_TITLE else set()
+        if self._site:
+            draft = draft_of(listed)  # first, so that it takes its place first
+            self._write_site(self._site, holdings(), draft_of, say)
+            with writing(listed):
+                draft.write_text("\n".join([_LIST_TITLE, *self._written, ""]), "utf-8")
+            self._written.append(_LIST)
+        self._remove(self._earlier.difference(self._written))
+
+    def _write_site(
+        self, site: Site, holdings: Holdings, draft_of: _DraftOf, say: Callable[[str], None]
+    ) -> None:
+        def draft(name: str) -> Path:
+            if (path := self._folder / name).exists() and name not in self._earlier:
+                raise in_the_way(path)
+            self._written.append(name)
+            return draft_of(path)
+
+        stations: list[tables.Row] = []
+        gaps: list[tables.Row] = []
+        for station in site.stations.values():
+            say(f"writing the site: {len(stations):,} of {len(site.stations):,}")
+            history = history_of(site, station, holdings)
+            stations.append(tables.station_row(history))
+            gaps += tables.gap_rows(history)
+            for pattern, write in self._writers_of(history):
+                write(history, site.about, draft(pattern.format(station.file_name)))
+        _write_table(draft("stations.csv"), tables.STATIONS, stations)
+        _write_table(draft("gaps.csv"), tables.GAPS, gaps)
+        for name, header, rows_of in (
+            ("deployments.csv", tables.DEPLOYMENTS, tables.deployment_rows),
+            ("fields.csv", tables.FIELDS, tables.field_rows),
+            ("corrections.csv", tables.CORRECTIONS, tables.correction_rows),
+        ):
+            _write_table(draft(name), header, (row for one in site.stations.values() for row in rows_of(one)))
+        self.lines.append(f"{self._folder}: {site.describe()}, listed in stations.csv, with gaps.csv")
+        self.lines += [*tables.remarks_on(stations), *map(str, unread_in(site, holdings))]
+        if self._for_data_centres and (lacking := site.lacking_for_data_centres()):
+            self.lines.append(f"a data centre will want what the site file lacks: {', '.join(lacking)}")
+
+    def _writers_of(self, history: History) -> Iterator[tuple[str, _Writer]]:
+        if len(history.raw.times_s):
+            yield "raw/{}.csv", csv_series.write_raw
+        if len(history.series.times_s):
+            yield f"{history.station.kind}s/{{}}.csv", csv_series.write_series
+            if history.station.kind == "borehole":
+                yield from self._for_data_centres.items()
+
+    def _remove(self, names: set[str]) -> None:
+        """Beside newer tables they would pass for current."""
+        found = [*self._folder.glob("*"), *self._folder.glob("*/*")] if names else []
+        stale = sorted(
+            path for path in found if path.is_file() and str(path.relative_to(self._folder)) in names
+        )
+        for path in stale:
+            path.unlink()
+        if stale:
+            self.lines.append(f"removed {len(stale):,} of an earlier export's files, such as {stale[0]}")
+
+
+def _write_table(path: Path, header: str, rows: Iterable[tables.Row]) -> None:
+    write_rows(path, header, (list(map(_cell, row)) for row in rows))
+
+
+def _cell(value: object) -> object:
+    if isinstance(value, bool):
+        return int(value)
+    return iso(value) if isinstance(value, datetime) else as_text(value) if isinstance(value, str) else value

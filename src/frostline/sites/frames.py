@@ -1,0 +1,125 @@
+"""A site's stations as pandas tables: `load(...).site` (docs/sites.md)."""
+
+from collections.abc import Callable, Collection, Iterable
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+import pandas as pd
+
+from frostline.errors import UserError
+from frostline.sites import tables
+from frostline.sites.gaps import whole_periods
+from frostline.sites.history import History, Holdings, history_of, unread_in
+from frostline.sites.series import Flag
+from frostline.sites.stations import Site
+
+_TIME = "datetime64[s, UTC]"
+_TYPES = dict.fromkeys(["from", "until", "first", "last"], _TIME) | {"mote": "Int64"}
+
+
+class SiteData:
+    """The boreholes and other sensors whose motes were all `loaded`. Each is worked out when it is asked for.
+
+    `stations`, `gaps`, `deployments`, `fields` and `corrections` are an export's tables. `series`, `raw`,
+    `flags` and `means` give one station by time, with a column for each depth or field.
+    """
+
+    def __init__(
+        self, site: Site, holdings: Holdings, loaded: Collection[int], warn: Callable[[str], None]
+    ) -> None:
+        self._site, self._holdings, self._warn = site, holdings, warn
+        self._stations = {
+            name: one
+            for name, one in site.stations.items()
+            if all(mote in loaded or mote not in holdings.motes for mote in one.motes)
+        }
+        self._histories: dict[str, History] = {}
+        for unread in unread_in(site, holdings._replace(motes=loaded)):
+            warn(str(unread))
+
+    def __repr__(self) -> str:
+        return f"<{self._site.about.name or 'a site'}: {self._site.describe()}>"
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._site.stations
+
+    def series(self, name: str) -> pd.DataFrame:
+        """Corrected. A value that has any flag but `good` is NaN."""
+        history = self._history(name)
+        for remark in tables.remarks_on([tables.station_row(history)]):
+            self._warn(f"{remark}; see `site.gaps` and `site.flags`")
+        return _frame(history, history.series.values)
+
+    def raw(self, name: str) -> pd.DataFrame:
+        history = self._history(name)
+        return _frame(history, history.series.raw)
+
+    def flags(self, name: str) -> pd.DataFrame:
+        history, names = self._history(name), [flag.name for flag in Flag]
+        return _frame(history, history.series.flags).apply(
+            lambda codes: pd.Categorical.from_codes(codes, names)
+        )
+
+    def means(self, name: str, every: str) -> pd.DataFrame:
+        """Of each period in UTC, such as "1D", "MS" or "YS". It is NaN unless every slot has a good value."""
+        history = self._history(name)
+        try:
+            means = _frame(history, history.series.values).resample(every, closed="left", label="left").mean()
+        except ValueError as error:
+            raise UserError(
+                f'`every` is {every!r}; give a period such as "6h", "1D", "MS" or "YS"'
+            ) from error
+        if means.empty:
+            return means
+        edges_s = np.array(
+            [int(time.timestamp()) for time in (*means.index, means.index[-1] + means.index.freq)]
+        )
+        return means.where(whole_periods(history.station, history.series, edges_s))
+
+    @cached_property
+    def stations(self) -> pd.DataFrame:
+        return _table(
+            tables.STATIONS, (tables.station_row(self._history(one)) for one in self._stations)
+        ).set_index("name")
+
+    @cached_property
+    def gaps(self) -> pd.DataFrame:
+        return _table(
+            tables.GAPS, (row for one in self._stations for row in tables.gap_rows(self._history(one)))
+        )
+
+    @cached_property
+    def deployments(self) -> pd.DataFrame:
+        return _table(tables.DEPLOYMENTS, *map(tables.deployment_rows, self._stations.values()))
+
+    @cached_property
+    def fields(self) -> pd.DataFrame:
+        return _table(tables.FIELDS, *map(tables.field_rows, self._stations.values()))
+
+    @cached_property
+    def corrections(self) -> pd.DataFrame:
+        return _table(tables.CORRECTIONS, *map(tables.correction_rows, self._stations.values()))
+
+    def _history(self, name: str) -> History:
+        station = self._site[name]
+        if name not in self._stations:
+            raise UserError(
+                f"{name} was on the motes {station.motes}, which were not all loaded; add it to `motes`"
+            )
+        if name not in self._histories:
+            self._histories[name] = history_of(self._site, station, self._holdings)
+        return self._histories[name]
+
+
+def _frame(history: History, cells: Any) -> pd.DataFrame:
+    times = pd.to_datetime(history.series.times_s, unit="s", utc=True).astype(_TIME).rename("time")
+    columns = pd.Index(
+        history.series.channels, name="depth_m" if history.station.kind == "borehole" else "field"
+    )
+    return pd.DataFrame(cells, times, columns, copy=True)
+
+
+def _table(header: str, *rows: Iterable[tables.Row]) -> pd.DataFrame:
+    table = pd.DataFrame([row for some in rows for row in some], columns=header.split(","))
+    return table.astype({key: kind for key, kind in _TYPES.items() if key in table})

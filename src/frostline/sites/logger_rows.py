@@ -1,0 +1,126 @@
+"""A logger's file as the records of the deployments that a site file has on one mote."""
+
+from collections.abc import Sequence
+from datetime import datetime
+from itertools import combinations
+from pathlib import Path
+from typing import TypeVar
+
+from frostline.errors import UserError
+from frostline.formats.dates import minute_of
+from frostline.inputs.loggers.profiles import Logged, LoggedRow, Told, Values, read_values
+from frostline.sites import records
+from frostline.sites.stations import Channel, Deployment, Site, name_channel
+
+_Option = TypeVar("_Option")
+
+
+class SiteLogger:
+    """Reads the files of one logger. `name` is its own or its station's, where the mote has several."""
+
+    def __init__(self, site: Site, mote: int, name: str | None, told: Told) -> None:
+        deployed = [
+            (station, one)
+            for station in site.stations.values()
+            for one in station.deployments
+            if one.mote == mote
+        ]
+        chosen = [(station, one) for station, one in deployed if name in (None, station.name, one.logger)]
+        if not chosen:
+            of = f" of {name!r:.70}" if name else ""
+            raise UserError(
+                f"the site file has no deployment{of} on mote {mote}; add one with `mote = {mote}`"
+            )
+        stations = list(dict.fromkeys(station for station, _ in chosen))
+        self._station, self._deployments, self._told = stations[0], [one for _, one in chosen], told
+        if len(stations) > 1:
+            names = " and ".join(one.name for one in stations)
+            raise UserError(f"mote {mote} serves {names:.200}; say with --for which one this file is of")
+        if any(one.meets(other) for one, other in combinations(self._deployments, 2)):
+            raise UserError(
+                f"mote {mote} has several loggers in {self._station.name} at once; give each deployment a"
+                " `logger` of its own, and name this file's with --for"
+            )
+
+    def read(self, path: Path) -> Logged:
+        """Each row goes by the deployment of its time. One that has no row need not fit the file."""
+        read: dict[Deployment, Values] = {}
+        failures: dict[Deployment, UserError] = {}
+        for one in self._deployments:
+            try:
+                read[one] = self._values(path, one)
+            except UserError as error:
+                failures[one] = error
+        if not read:
+            raise failures[self._deployments[-1]]
+        rows: dict[int, LoggedRow] = {}
+        others: dict[int, datetime] = {}
+        used = []
+        for one, values in read.items():
+            its_own = self._packed(path, one, values)
+            if twice := rows.keys() & its_own:
+                raise UserError(
+                    f"{path}: line {min(twice)} fits two deployments, by their zones; give --for its `logger`"
+                )
+            rows |= its_own
+            others |= {line: time for time, line, _ in values.rows if not one.covers(time.timestamp())}
+            used += [values] if its_own else []
+        left_out = [time for line, time in others.items() if line not in rows]
+        for one, failure in failures.items():
+            if any(one.covers(time.timestamp()) for time in left_out):
+                raise failure
+        used = used or list(read.values())[-1:]
+        faults = dict.fromkeys(fault for values in used for fault in values.faults)
+        notes = [note for values in used for note in values.notes]
+        if left_out:
+            notes.append(self._name_left_out(path, left_out))
+        return Logged(
+            [rows[line] for line in sorted(rows)],
+            list(faults),
+            used[-1].cut,
+            notes,
+            notes[-1] if left_out else "",
+        )
+
+    def _name_left_out(self, path: Path, times: Sequence[datetime]) -> str:
+        return (
+            f"{path}: {len(times):,} rows between {minute_of(min(times))} and {minute_of(max(times))} UTC are"
+            f" left out, since the site file does not have {self._station.name} on mote"
+            f" {self._deployments[0].mote} then"
+        )
+
+    def _values(self, path: Path, one: Deployment) -> Values:
+        told = Told(
+            _either(self._told.zone, one.zone, "zone"),
+            _either(self._told.dates, one.dates, "dates"),
+            one.columns if isinstance(one.columns, list) else None,
+            _either(self._told.unit, one.unit, "unit"),
+            one.columns if isinstance(one.columns, dict) else None,
+            "`columns` in the site file",
+        )
+        values = read_values(path, told)
+        if others := [channel for channel in values.channels if channel not in one.channels]:
+            raise UserError(
+                f"{path} has a column for {name_channel(others[0])} m, which {self._station.name} lacks on"
+                f" mote {one.mote}; check that it is that borehole's file, or give `columns` in the site file"
+            )
+        return values
+
+    def _packed(self, path: Path, one: Deployment, values: Values) -> dict[int, LoggedRow]:
+        """By line. A row that cannot be packed joins the faults."""
+        layout, rows = self._station.layouts(one)[0], {}
+        for time, line, cells in values.rows:
+            if one.covers(time.timestamp()):
+                by_channel: dict[Channel, float | None] = dict(zip(values.channels, cells, strict=True))
+                try:
+                    first, *further = records.split(layout, time, self._station.body_of(one, by_channel))
+                    rows[line] = LoggedRow(time, first, further)
+                except ValueError as error:
+                    values.faults.append(f"{path}: line {line}: {error}; mend it")
+        return rows
+
+
+def _either(given: _Option | None, declared: _Option | None, key: str) -> _Option | None:
+    if given and declared and given != declared:
+        raise UserError(f"--{key} is {given}, and the site file says {declared}; leave it out, or mend that")
+    return given or declared

@@ -1,0 +1,188 @@
+"""A record as payloads, and back (docs/sites.md, "A record's payloads").
+
+A payload says by itself how its numbers are scaled, and its check has the *layout* in it: the station's name
+and what each value is. So no edit of a site file can make it read as other values. At worst it is not read.
+The same record always gives the same parts, so those of a second attempt complete those of the first.
+"""
+
+import hashlib
+import math
+from collections.abc import Iterable, Sequence
+from datetime import datetime
+from decimal import Decimal
+from typing import NamedTuple
+from zlib import crc32
+
+import numpy as np
+from numpy.typing import NDArray
+
+from frostline.formats.probe import seconds_of
+from frostline.formats.survey import PAYLOAD_BYTES
+
+PROFILE_DECIMALS_MAX = 6
+PROFILE_VALUE_MAX = 1e9  # with those decimals, a float still holds it exactly
+_DIGITS_MAX = 15  # of a field's value, likewise
+_SCALES = _DIGITS_MAX + 1
+_CHECK = slice(0, 4)
+_TIME = slice(4, 8)
+_LAST = 8  # the number of the record's last part. If that is 0, the values follow at once
+_NUMBER = 9
+_OF_THE_WHOLE = slice(10, 14)
+_PART_BYTES = PAYLOAD_BYTES - _OF_THE_WHOLE.stop
+_BYTES_A_DEPTH = 3  # at most, for ground temperatures with four decimals
+_BYTES_A_FIELD = 5  # at most, for nine digits
+_POWERS = np.array([float(10**decimals) for decimals in range(_SCALES)])
+_RECORDS_AT_ONCE = 4_096
+
+
+class Record(NamedTuple):
+    """What some payloads of one layout make together."""
+
+    time_s: int  # since 1970, by the sensor's clock
+    body: bytes | None  # None if it lacks a part
+    payloads: list[int]  # their places among those that were given
+
+
+def layout_of(name: str, channels: Iterable[str]) -> int:
+    return int.from_bytes(hashlib.sha256("\n".join([name, *channels]).encode()).digest()[_CHECK])
+
+
+def layout_in(payload: bytes) -> int:
+    """Any other payload gives a number at random."""
+    return int.from_bytes(payload[_CHECK]) ^ crc32(payload[_CHECK.stop :])
+
+
+def split(layout: int, time: datetime, body: bytes) -> list[bytes]:
+    parts = (seconds_of(time).to_bytes(4) + part for part in _parts_of(body))
+    padded = (part.ljust(PAYLOAD_BYTES - _CHECK.stop, b"\0") for part in parts)
+    return [(crc32(part) ^ layout).to_bytes(_CHECK.stop) + part for part in padded]
+
+
+def _parts_of(body: bytes) -> list[bytes]:
+    body = body.rstrip(b"\0")
+    if len(body) <= PAYLOAD_BYTES - _NUMBER:
+        return [b"\0" + body]
+    starts, of_the_whole = range(0, len(body), _PART_BYTES), crc32(body).to_bytes(4)
+    return [
+        bytes([len(starts) - 1, number]) + of_the_whole + body[start : start + _PART_BYTES]
+        for number, start in enumerate(starts)
+    ]
+
+
+def join(payloads: Iterable[bytes]) -> list[Record]:
+    """Each record once, in the order of its first payload."""
+    places: dict[bytes, list[int]] = {}
+    parts: dict[bytes, dict[int, bytes]] = {}
+    for place, payload in enumerate(payloads):
+        key = payload[_TIME.start :]
+        if payload[_LAST]:
+            key = payload[_TIME.start : _NUMBER] + payload[_OF_THE_WHOLE]
+            parts.setdefault(key, {})[payload[_NUMBER]] = payload[_OF_THE_WHOLE.stop :]
+        places.setdefault(key, []).append(place)
+    records = []
+    for key, its_places in places.items():
+        time, last, rest = key[:4], key[4], key[5:]
+        body = _whole(parts[key], last, rest) if last else rest.rstrip(b"\0")
+        records.append(Record(int.from_bytes(time), body, its_places))
+    return records
+
+
+def _whole(parts: dict[int, bytes], last: int, check: bytes) -> bytes | None:
+    body = b"".join([parts.get(number, b"") for number in range(last + 1)]).rstrip(b"\0")
+    return body if len(parts) > last and crc32(body) == int.from_bytes(check) else None
+
+
+def pack_profile(temperatures_c: Sequence[float | None]) -> bytes:
+    """Their decimals, and then each as its step from the one above, which is short deep in the ground."""
+    scale = 10**PROFILE_DECIMALS_MAX
+    steps = [
+        None if one is None else round(_within(one, PROFILE_VALUE_MAX) * scale) for one in temperatures_c
+    ]
+    common, spare = math.gcd(scale, *filter(None, steps)), 0
+    while common % 10 ** (spare + 1) == 0:
+        spare += 1
+    numbers, above, unit = [PROFILE_DECIMALS_MAX - spare], 0, 10**spare
+    for one in steps:
+        numbers.append(0 if one is None else 1 + _unsigned((one - above) // unit))
+        above = above if one is None else one
+    return _as_bytes(numbers)
+
+
+def unpack_profiles(bodies: Sequence[bytes], depths: int) -> NDArray[np.float64]:
+    numbers = _numbers_in(bodies, 1 + depths)
+    decimals, numbers = numbers[:, :1] % _SCALES, numbers[:, 1:]
+    steps = _signed(np.maximum(numbers - 1, 0)).cumsum(axis=1)
+    return np.where(numbers, steps / _POWERS[decimals], np.nan)
+
+
+def pack_fields(values: Sequence[float | None]) -> bytes:
+    """Each with its own decimals, since a latitude may stand beside a count."""
+    return _as_bytes(0 if value is None else 1 + _with_decimals(value) for value in values)
+
+
+def _with_decimals(value: float) -> int:
+    exact = Decimal(f"{round(_within(value, 10**_DIGITS_MAX), _DIGITS_MAX):.{_DIGITS_MAX}g}")
+    decimals = max(-int(exact.as_tuple().exponent), 0)
+    return _unsigned(int(exact.scaleb(decimals))) * _SCALES + decimals
+
+
+def unpack_fields(bodies: Sequence[bytes], fields: int) -> NDArray[np.float64]:
+    numbers = _numbers_in(bodies, fields)
+    digits, decimals = np.divmod(numbers - 1, _SCALES)
+    return np.where(numbers, _signed(digits) / _POWERS[decimals], np.nan)
+
+
+def profile_lengths(depths: int) -> list[int]:
+    """At most, of each reading of a record, without its trailing zeros."""
+    return _lengths(1 + _BYTES_A_DEPTH * depths)
+
+
+def field_lengths(fields: int) -> list[int]:
+    return _lengths(_BYTES_A_FIELD * fields)
+
+
+def _lengths(body_bytes: int) -> list[int]:
+    return [_TIME.stop + len(part) for part in _parts_of(b"\1" * body_bytes)]
+
+
+def _within(value: float, limit: float) -> float:
+    if not abs(value) < limit:
+        raise ValueError(f"{value:g} is beyond ±{limit:g}, which is the limit")
+    return value
+
+
+def _unsigned(number: int) -> int:
+    return 2 * number if number >= 0 else -2 * number - 1
+
+
+def _signed(numbers: NDArray[np.int64]) -> NDArray[np.int64]:
+    return (numbers >> 1) ^ -(numbers & 1)
+
+
+def _as_bytes(numbers: Iterable[int]) -> bytes:
+    """LEB128: seven bits a byte, the lowest first."""
+    packed = bytearray()
+    for number in numbers:
+        while number > 0x7F:
+            packed.append(number & 0x7F | 0x80)
+            number >>= 7
+        packed.append(number)
+    return bytes(packed)
+
+
+def _numbers_in(bodies: Sequence[bytes], count: int) -> NDArray[np.int64]:
+    """The first so many of each. Those that it lacks were trailing zeros."""
+    found, zeros = np.empty((len(bodies), count), np.int64), bytes(count)
+    for first in range(0, len(bodies), _RECORDS_AT_ONCE):
+        some = bodies[first : first + _RECORDS_AT_ONCE]
+        data = np.frombuffer(zeros.join([*some, b""]), np.uint8)
+        ends = np.flatnonzero(data < 0x80)
+        starts = np.append(0, ends[:-1] + 1)
+        offsets = np.cumsum([0, *(len(body) + count for body in some[:-1])])
+        wanted = np.searchsorted(starts, offsets)[:, None] + np.arange(count)
+        starts, ends, numbers = starts[wanted], ends[wanted], np.zeros(wanted.shape, np.int64)
+        for place in range(min(int((ends - starts).max()) + 1, 9)):
+            bits = data[np.minimum(starts + place, ends)].astype(np.int64) & 0x7F
+            numbers |= np.where(starts + place <= ends, bits << 7 * place, 0)
+        found[first : first + len(some)] = numbers
+    return found

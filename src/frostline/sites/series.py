@@ -1,0 +1,139 @@
+"""A station's records as one series, with a flag for each value. It holds only values that are good."""
+
+from collections.abc import Sequence
+from enum import IntEnum
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from frostline.formats.probe import MEASURED_C_MAX
+from frostline.sites.stations import Channel, Station
+
+_CORRECTED_DECIMALS = 10  # finer than any sensor, and coarser than the noise of the arithmetic
+
+
+class Flag(IntEnum):
+    """Why a value is not in the series. Of several reasons, the first here is given."""
+
+    good = 0
+    missing = 1
+    error_code = 2
+    discarded = 3
+    time_in_doubt = 4
+    not_deployed = 5
+    out_of_range = 6
+    conflict = 7
+
+
+class Raw(NamedTuple):
+    """A row for each whole record, as its sensor gave it, in the order in which motes took them."""
+
+    times_s: NDArray[np.int64]
+    motes: NDArray[np.int64]
+    deployments: NDArray[np.int64]  # its place among the station's, or -1 if none has that time
+    in_doubt: NDArray[np.bool_]
+    values: NDArray[np.float64]  # a column for each of the station's fields
+
+
+class Series(NamedTuple):
+    """A row for each time, in order, and a column for each channel."""
+
+    times_s: NDArray[np.int64]
+    channels: list[Channel]
+    values: NDArray[np.float64]  # corrected, and NaN unless good
+    raw: NDArray[np.float64]
+    flags: NDArray[np.int8]
+
+
+class _Judged(NamedTuple):
+    """Each is shaped as `Raw.values`."""
+
+    values: NDArray[np.float64]
+    flags: NDArray[np.int8]
+    columns: NDArray[np.int16]  # of the series
+    keeps: NDArray[np.int8]  # of rival values: 1 for the first, -1 for the last, 0 for neither
+
+
+def series_of(station: Station, raw: Raw) -> tuple[Series, NDArray[np.int8]]:
+    """And the flag of each raw value."""
+    moved_to = {change.moved_to for one in station.corrections for change in one.changes.values()}
+    channels = sorted({*station.fields, *moved_to}) if station.kind == "borehole" else list(station.fields)
+    judged = _judged(station, raw, channels)
+    is_misplaced = (raw.deployments < 0) | (raw.in_doubt & (judged.flags != Flag.good).all(axis=1))
+    rows = np.flatnonzero(~is_misplaced)
+    times_s, at_time = np.unique(raw.times_s[rows], return_inverse=True)
+    cells = np.full(raw.values.shape, -1)  # of the series, where each raw value belongs
+    cells[rows] = at_time[:, None] * len(channels) + judged.columns[rows]
+    cells[judged.flags == Flag.missing] = -1
+    chosen = _chosen(cells.ravel(), raw.values.ravel(), judged.flags.ravel(), judged.keeps.ravel())
+    shape, at = (len(times_s), len(channels)), cells.ravel()[chosen]
+    values, given, flags = (
+        np.full(shape, np.nan),
+        np.full(shape, np.nan),
+        np.full(shape, Flag.missing, np.int8),
+    )
+    values.put(at, judged.values.take(chosen))
+    given.put(at, raw.values.take(chosen))
+    flags.put(at, judged.flags.take(chosen))
+    values[flags != Flag.good] = np.nan
+    # A depth from which a correction has moved every value is none of the series.
+    used = (
+        np.flatnonzero(np.bincount(judged.columns[rows].ravel())) if len(rows) else np.arange(len(channels))
+    )
+    kept = [channels[column] for column in used]
+    return Series(times_s, kept, values[:, used], given[:, used], flags[:, used]), judged.flags
+
+
+def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
+    shape = raw.values.shape
+    judged = _Judged(
+        np.empty(shape), np.empty(shape, np.int8), np.empty(shape, np.int16), np.zeros(shape, np.int8)
+    )
+    spans = [(one.from_s <= raw.times_s) & (raw.times_s < one.until_s) for one in station.corrections]
+    for column, (channel, field) in enumerate(station.fields.items()):
+        given = raw.values[:, column].copy()
+        values, in_doubt, discarded = given.copy(), raw.in_doubt.copy(), np.zeros(len(given), bool)
+        judged.columns[:, column] = channels.index(channel)
+        for correction, rows in zip(station.corrections, spans, strict=True):
+            if not (change := correction.changes.get(channel)):
+                continue
+            if (change.gain, change.offset) != (1, 0):
+                values[rows] = np.round(change.gain * values[rows] + change.offset, _CORRECTED_DECIMALS) + 0.0
+            if change.moved_to != channel:
+                judged.columns[rows, column] = channels.index(change.moved_to)
+            if correction.keep:
+                judged.keeps[rows, column] = 1 if correction.keep == "first" else -1
+            discarded |= rows & correction.discard
+            in_doubt &= ~(rows & correction.trust_times)
+        is_code = np.isin(given, field.error_codes)
+        if station.kind == "borehole":
+            is_code |= np.abs(given) > MEASURED_C_MAX
+        reasons = {
+            Flag.missing: np.isnan(given),
+            Flag.error_code: is_code,
+            Flag.discarded: discarded,
+            Flag.time_in_doubt: in_doubt,
+            Flag.not_deployed: raw.deployments < 0,
+            Flag.out_of_range: ~np.isfinite(values) | (values < field.least) | (values > field.most),
+        }
+        judged.values[:, column] = values
+        judged.flags[:, column] = np.select(list(reasons.values()), list(reasons), Flag.good)
+    return judged
+
+
+def _chosen(
+    cells: NDArray[np.int64], given: NDArray[np.float64], flags: NDArray[np.int8], keeps: NDArray[np.int8]
+) -> NDArray[np.intp]:
+    """The raw value that stands for each cell that has any. It flags good ones that differ as conflicts."""
+    found = np.flatnonzero(cells >= 0)
+    has_rivals = np.bincount(cells[found])[cells[found]] > 1
+    rivals = found[has_rivals]
+    in_turn = np.where(keeps[rivals] < 0, -rivals, rivals)
+    rivals = rivals[np.lexsort((in_turn, flags[rivals] != Flag.good, cells[rivals]))]
+    _, firsts, of_cell = np.unique(cells[rivals], return_index=True, return_inverse=True)
+    best, is_good = rivals[firsts][of_cell], flags[rivals] == Flag.good
+    differs = is_good & (given[rivals] != given[best])
+    is_open = np.isin(of_cell, of_cell[differs]) & (keeps[best] == 0)
+    flags[rivals[differs | (is_open & is_good)]] = Flag.conflict
+    return np.concatenate([found[~has_rivals], rivals[firsts]])

@@ -1,0 +1,242 @@
+"""Finds and reads a site file, and refuses what contradicts itself."""
+
+import re
+import unicodedata
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from datetime import UTC, date, datetime, time
+from itertools import combinations, pairwise
+from math import inf
+from pathlib import Path
+
+from frostline.errors import UserError
+from frostline.inputs.loggers.zones import ZONE_EXAMPLES, zone_named
+from frostline.inputs.text import read_text
+from frostline.inputs.toml_tables import convert, read_toml
+from frostline.sites import schema
+from frostline.sites.stations import (
+    DEPTH_DECIMALS,
+    INTERVAL_UNITS_S,
+    About,
+    Change,
+    Channel,
+    Correction,
+    Deployment,
+    Field,
+    Site,
+    Station,
+    name_channel,
+)
+
+SITE_FILE = "site.toml"
+_MEGABYTES_MAX = 2
+_TABLES_MAX = 100  # of one station's deployments, and of its corrections
+_YEARS = range(1971, 2106)  # that a payload can hold
+
+
+def find_site(source: Path, archive: Path) -> Path | None:
+    from frostline.drone.whereabouts import DRONE_FOLDER  # which a sensor's command need not load
+
+    folders = [source if source.is_dir() else source.parent, archive.parent]
+    for folder in folders + [archive.parent.parent] * (archive.parent.name == DRONE_FOLDER):
+        found = folder / SITE_FILE
+        # A scenario may have that name too.
+        if found.is_file() and not re.search(
+            r"^\s*\[?\s*basin\s*[]=.]", read_text(found, errors="replace"), re.M
+        ):
+            return found
+    return None
+
+
+def site_at(given: str | Path | None, source: Path, archive: Path) -> Site | None:
+    """The one that is given, or else any beside what a command named, the archive, or the drone's folder."""
+    path = given or find_site(source, archive)
+    return read_site(path) if path else None
+
+
+def read_site(path: str | Path) -> Site:
+    table = convert(read_toml(Path(path), _MEGABYTES_MAX), schema.SiteTable, f"{path}: ")
+    tables: list[schema.BoreholeTable | schema.SensorTable] = [*table.borehole, *table.sensor]
+    stations = [_station(one, f"{path}: {one.name}: ") for one in tables]
+    if not stations:
+        raise UserError(f"{path}: it declares nothing; add a [[borehole]] or a [[sensor]]")
+    _refuse_twice((name for one in stations for name in (one.name, *one.formerly)), f"{path}: the name ")
+    _refuse_twice((one.file_name.casefold() for one in stations), f"{path}: as a file's name, ")
+    about = About(*(getattr(table, key).strip() for key in About._fields))
+    return Site(about, {one.name: one for one in stations})
+
+
+def _station(table: schema.BoreholeTable | schema.SensorTable, where: str) -> Station:
+    if not re.search(r"\w", table.name):
+        raise UserError(f"{where}its name has no letter or digit; give it one")
+    if not table.deployment or max(len(table.deployment), len(table.correction)) > _TABLES_MAX:
+        raise UserError(f"{where}give it from 1 to {_TABLES_MAX} deployments, and no more corrections")
+    place = None if table.longitude is None or table.latitude is None else (table.longitude, table.latitude)
+    if not place and table.longitude != table.latitude:
+        raise UserError(f"{where}give both `longitude` and `latitude`, or neither")
+    fields = _fields(table.field, where) if isinstance(table, schema.SensorTable) else {}
+    deployments = [
+        _deployment(one, table.every, fields, f"{where}deployment {number}: ")
+        for number, one in enumerate(table.deployment, 1)
+    ]
+    _refuse_overlaps(deployments, where)
+    if isinstance(table, schema.BoreholeTable):
+        depths_m = sorted({depth for one in deployments for depth in one.channels})
+        fields = dict.fromkeys(depths_m, _field("°C", table.range_c, table.error_codes, where))
+    corrections = [
+        _correction(one, list(fields), f"{where}correction {number}: ")
+        for number, one in enumerate(table.correction, 1)
+    ]
+    moved_to = {change.moved_to for one in corrections for change in one.changes.values()}
+    _refuse_too_many(len(moved_to | set(fields)), where)
+    return Station(
+        "borehole" if isinstance(table, schema.BoreholeTable) else "sensor",
+        _plain(table.name),
+        tuple(map(_plain, table.formerly)),
+        place,
+        table.elevation_m,
+        fields,
+        tuple(sorted(deployments, key=lambda one: one.from_s)),
+        tuple(corrections),
+    )
+
+
+def _plain(name: str) -> str:
+    """Payloads are bound to names, so an editor's way to write an accent must not matter."""
+    return unicodedata.normalize("NFC", " ".join(name.split()))
+
+
+def _fields(tables: Sequence[schema.FieldTable], where: str) -> dict[Channel, Field]:
+    _refuse_too_many(len(tables), where)
+    names = [one.name for one in tables]
+    _refuse_twice(["time", "mote", *names, *(f"flag_{name}" for name in names)], f"{where}the column ")
+    return {one.name: _field(_plain(one.unit), one.range, one.error_codes, where) for one in tables}
+
+
+def _field(unit: str, within: tuple[float, float] | None, codes: list[float], where: str) -> Field:
+    least, most = within or (-inf, inf)
+    if least >= most:
+        raise UserError(f"{where}the range from {least:g} to {most:g} is empty; put the least first")
+    return Field(unit, least, most, tuple(codes))
+
+
+def _deployment(
+    table: schema.DeploymentTable, every: str, fields: dict[Channel, Field], where: str
+) -> Deployment:
+    zone = None if table.zone is None else zone_named(table.zone)
+    if table.zone is not None and not zone:
+        raise UserError(
+            f"{where}`zone` is {table.zone!r:.40}; give an offset or a place, such as {ZONE_EXAMPLES}"
+        )
+    columns: list[Channel | None] | dict[str, Channel] | None
+    if isinstance(table, schema.StringTable):
+        (channels, columns), unit = _string(table, where), table.unit
+    else:
+        assert isinstance(table, schema.InstrumentTable)
+        columns, unit = {name: name for name in fields} if table.columns is None else table.columns, None
+        channels = _known(list(columns.values()), list(fields), where)
+    _refuse_too_many(len(channels), where)
+    _refuse_twice(channels, where)
+    count, interval_unit = re.findall(r"\d+|[a-z]+", table.every or every)
+    every_s = int(count) * INTERVAL_UNITS_S[interval_unit]
+    span = _span(table.start, table.until, where)
+    return Deployment(
+        table.mote, *span, every_s, tuple(sorted(channels)), table.logger, columns, zone, table.dates, unit
+    )
+
+
+def _string(
+    table: schema.StringTable, where: str
+) -> tuple[list[Channel], list[Channel | None] | dict[str, Channel] | None]:
+    """Its depths, and which column has each."""
+    if (table.depths_m is None) == (table.columns is None):
+        raise UserError(f"{where}give either `depths_m`, if the file's headings name them, or `columns`")
+    if isinstance(table.columns, dict):
+        depths_m = _depths(table.columns.values())
+        return depths_m, dict(zip(table.columns, depths_m, strict=True))
+    if table.columns is not None:
+        in_turn = [None if one == "-" else _depths([one])[0] for one in table.columns]
+        return [one for one in in_turn if one is not None], in_turn
+    depths_m = _depths(table.depths_m or ())
+    if any(upper >= lower for upper, lower in pairwise(depths_m)):
+        raise UserError(
+            f"{where}make each of `depths_m` deeper than the one before, with points for decimals"
+        )
+    return depths_m, None
+
+
+def _depths(depths_m: Iterable[float]) -> list[Channel]:
+    return [round(depth, DEPTH_DECIMALS) + 0.0 for depth in depths_m]
+
+
+def _correction(table: schema.CorrectionTable, declared: list[Channel], where: str) -> Correction:
+    if isinstance(table, schema.DepthCorrectionTable):
+        # A list that went by all the depths would slip when a later string added one.
+        named, moved_to = _depths(table.depths_m or ()), _depths(table.true_depths_m or ()) or None
+    else:
+        assert isinstance(table, schema.FieldCorrectionTable)
+        named, moved_to = table.fields or [], None
+    channels = _known(named, declared, where) or declared
+    _refuse_twice(channels, where)
+
+    def for_each(key: str, given: float | list[float]) -> list[float]:
+        if isinstance(given, list) and (not named or len(given) != len(named)):
+            names = "depths_m" if isinstance(table, schema.DepthCorrectionTable) else "fields"
+            raise UserError(
+                f"{where}`{key}` has {len(given)} numbers and `{names}` has {len(named)}; give as many"
+            )
+        return given if isinstance(given, list) else [given] * len(channels)
+
+    targets = for_each("true_depths_m", moved_to) if moved_to else channels
+    _refuse_twice(targets, where)
+    changes = map(Change, for_each("gain", table.gain), for_each("offset", table.offset), targets)
+    by_channel = dict(zip(channels, changes, strict=True))
+    span = _span(table.start, table.until, where)
+    return Correction(table.name, *span, by_channel, table.discard, table.keep, table.trust_times)
+
+
+def _span(start: object, until: object, where: str) -> tuple[float, float]:
+    from_s = -inf if start is None else _time_s(start, f"{where}`from`")
+    until_s = inf if until is None else _time_s(until, f"{where}`until`")
+    if from_s >= until_s:
+        raise UserError(f"{where}`until` is not after `from`; mend one")
+    return from_s, until_s
+
+
+def _time_s(given: object, named: str) -> float:
+    """A time of day with no zone may be the logger's or UTC."""
+    when = datetime.combine(given, time(), UTC) if type(given) is date else given
+    if not (isinstance(when, datetime) and when.tzinfo and when.year in _YEARS):
+        raise UserError(
+            f"{named} is {given!s:.40}; make it a date such as 2026-08-01, or a time with its offset such as"
+            " 2026-08-01T14:00:00-09:00, with no quotes"
+        )
+    return when.timestamp()
+
+
+def _known(channels: list[Channel], declared: list[Channel], where: str) -> list[Channel]:
+    for one in channels:
+        if one not in declared:
+            choice = ", ".join(map(name_channel, declared))
+            raise UserError(f"{where}{name_channel(one):.60} is not declared; use one of {choice:.200}")
+    return channels
+
+
+def _refuse_too_many(channels: int, where: str) -> None:
+    if not 1 <= channels <= schema.CHANNELS_MAX:
+        raise UserError(f"{where}it has {channels:,} depths or fields; give from 1 to {schema.CHANNELS_MAX}")
+
+
+def _refuse_twice(names: Iterable[Channel], where: str) -> None:
+    for name, count in Counter(names).items():
+        if count > 1:
+            raise UserError(f"{where}{name_channel(name)} occurs twice; change one")
+
+
+def _refuse_overlaps(deployments: Sequence[Deployment], where: str) -> None:
+    for (first, one), (second, other) in combinations(enumerate(deployments, 1), 2):
+        if one.meets(other) and (shared := set(one.channels) & set(other.channels)):
+            raise UserError(
+                f"{where}deployments {first} and {second} both have {name_channel(min(shared))} at one time;"
+                " end the earlier with `until`, and begin the later with `from`"
+            )

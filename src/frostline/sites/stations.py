@@ -1,0 +1,201 @@
+"""What a site file declares, once it has been checked. Times are seconds since 1970."""
+
+import math
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from datetime import datetime, tzinfo
+from difflib import get_close_matches
+from typing import Any, Literal, NamedTuple
+
+from frostline.errors import UserError
+from frostline.formats.probe import seconds_of
+from frostline.formats.survey import HOUR_S
+from frostline.sites import records
+
+Channel = Any  # a borehole's depth in metres, or the name of another sensor's field
+DEPTH_DECIMALS = 4
+INTERVAL_UNITS_S = {"d": 24 * int(HOUR_S), "h": int(HOUR_S), "min": 60, "s": 1}
+
+
+class Field(NamedTuple):
+    """What a channel measures."""
+
+    unit: str
+    least: float = -math.inf
+    most: float = math.inf
+    error_codes: tuple[float, ...] = ()
+
+
+@dataclass(frozen=True, eq=False)
+class Deployment:
+    """One logger on one mote, from one time until just before another."""
+
+    mote: int
+    from_s: float
+    until_s: float
+    every_s: int
+    channels: tuple[Channel, ...]  # sorted, as a record has them
+    logger: str
+    # How its file is read: a channel for each column in turn, or by heading. None if the headings say.
+    columns: list[Channel | None] | dict[str, Channel] | None
+    zone: tzinfo | None
+    dates: str | None
+    unit: str | None
+
+    def covers(self, times_s: Any) -> Any:
+        return (self.from_s <= times_s) & (times_s < self.until_s)
+
+    def meets(self, other: "Deployment") -> bool:
+        return self.from_s < other.until_s and other.from_s < self.until_s
+
+
+class Change(NamedTuple):
+    """What a correction does to one channel."""
+
+    gain: float
+    offset: float
+    moved_to: Channel
+
+
+class Correction(NamedTuple):
+    """It applies as an archive is read, so no raw value ever changes."""
+
+    name: str
+    from_s: float
+    until_s: float
+    changes: dict[Channel, Change]
+    discard: bool
+    keep: Literal["first", "last"] | None  # of values in conflict
+    trust_times: bool
+
+
+@dataclass(frozen=True, eq=False)
+class Station:
+    """A borehole or another sensor. Its record outlives any mote, logger or string."""
+
+    kind: Literal["borehole", "sensor"]
+    name: str
+    formerly: tuple[str, ...]
+    place: tuple[float, float] | None  # longitude and latitude
+    elevation_m: float | None
+    fields: dict[Channel, Field]
+    deployments: tuple[Deployment, ...]  # by their beginnings
+    corrections: tuple[Correction, ...]
+
+    @property
+    def file_name(self) -> str:
+        """Nothing in it means anything to a shell, a file system or a spreadsheet."""
+        return re.sub(r"\W+", "-", self.name).strip("-")
+
+    @property
+    def motes(self) -> list[int]:
+        return list(dict.fromkeys(one.mote for one in self.deployments))
+
+    def layouts(self, deployment: Deployment) -> list[int]:
+        """Under its name, and then under each earlier one."""
+        words = [
+            f"{one:.{DEPTH_DECIMALS}f}" if self.kind == "borehole" else f"{one} {self.fields[one].unit}"
+            for one in deployment.channels
+        ]
+        return [records.layout_of(name, words) for name in (self.name, *self.formerly)]
+
+    def lengths(self, deployment: Deployment) -> list[int]:
+        lengths = records.profile_lengths if self.kind == "borehole" else records.field_lengths
+        return lengths(len(deployment.channels))
+
+    def body_of(self, deployment: Deployment, values: Mapping[Channel, float | None]) -> bytes:
+        given = (values.get(channel) for channel in deployment.channels)
+        pack = records.pack_profile if self.kind == "borehole" else records.pack_fields
+        return pack([None if one is None or math.isnan(one) else float(one) for one in given])
+
+    def pack(self, values: Mapping[Channel, float | None], time: datetime) -> list[bytes]:
+        """The payloads of one record, all of which go to its mote. `values` are by depth or by field."""
+        time_s = seconds_of(time)
+        for one in self.deployments:
+            if one.covers(time_s) and values.keys() <= set(one.channels):
+                return records.split(self.layouts(one)[0], time, self.body_of(one, values))
+        raise UserError(
+            f"{self.name} has no deployment with {list(values)} at {time}; add one to the site file"
+        )
+
+
+class About(NamedTuple):
+    """What a data centre wants to know of the site. Each is empty if it is not declared."""
+
+    name: str
+    summary: str
+    institution: str
+    contact: str
+    email: str
+    url: str
+    licence: str
+    acknowledgement: str
+
+
+class Traffic(NamedTuple):
+    """What the site offers its motes at its busiest."""
+
+    readings_per_hour: float
+    payload_bytes: int  # their mean, without trailing zeros
+    busiest_mote_per_hour: float
+    motes: int
+
+
+@dataclass(frozen=True, eq=False)
+class Site:
+    """A site file."""
+
+    about: About
+    stations: dict[str, Station]  # by name
+
+    def __getitem__(self, name: str) -> Station:
+        if name not in self.stations:
+            likely = get_close_matches(str(name), self.stations, 1, 0)[0]
+            raise UserError(f"the site file has no borehole or sensor {name!r:.70}; did you mean {likely}?")
+        return self.stations[name]
+
+    def as_motes(self, names: Iterable[int | str]) -> list[int | str]:
+        """With each station's name replaced by the ids of its motes."""
+        motes: list[int | str] = []
+        for name in names:
+            motes += self[name].motes if isinstance(name, str) and name in self.stations else [name]
+        return motes
+
+    def describe(self) -> str:
+        counts = Counter(one.kind for one in self.stations.values())
+        return " and ".join(f"{count:,} {kind}{'s' * (count > 1)}" for kind, count in counts.items())
+
+    def lacking_for_data_centres(self) -> list[str]:
+        """The keys that ACDD asks for, and that only the user can give."""
+        lacking = [key for key, text in self.about._asdict().items() if not text and key != "summary"]
+        boreholes = [one for one in self.stations.values() if one.kind == "borehole"]
+        lacking += ["longitude", "latitude"] * any(not one.place for one in boreholes)
+        lacking += ["elevation_m"] * any(one.elevation_m is None for one in boreholes)
+        return [f"`{key}`" for key in lacking]
+
+    def traffic(self) -> Traffic:
+        changes = []
+        for station in self.stations.values():
+            for one in station.deployments:
+                lengths, rate = station.lengths(one), HOUR_S / one.every_s
+                for at_s, sign in (one.from_s, 1), (one.until_s, -1):
+                    changes.append((at_s, sign * rate * len(lengths), sign * rate * sum(lengths), one.mote))
+        by_mote: dict[int, float] = defaultdict(float)
+        readings = volume = most_readings = most_volume = busiest = 0.0
+        for _, more_readings, more_volume, mote in sorted(changes):
+            readings, volume = readings + more_readings, volume + more_volume
+            by_mote[mote] += more_readings
+            most_readings, most_volume = max(most_readings, readings), max(most_volume, volume)
+            busiest = max(busiest, by_mote[mote])
+        mean_bytes = math.ceil(round(most_volume / most_readings, 6))
+        return Traffic(round(most_readings, 6), mean_bytes, round(busiest, 6), max(by_mote) + 1)
+
+
+def name_interval(every_s: int) -> str:
+    return next(f"{every_s // size}{unit}" for unit, size in INTERVAL_UNITS_S.items() if every_s % size == 0)
+
+
+def name_channel(channel: Channel) -> str:
+    return channel if isinstance(channel, str) else f"{channel:.10g}"

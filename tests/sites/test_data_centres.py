@@ -1,0 +1,118 @@
+"""A site's export, read by the tools that it is meant for."""
+
+import json
+import subprocess
+
+import netCDF4
+import numpy as np
+import pytest
+
+from frostline.errors import UserError
+from tests.sites.camp import ABOUT, ONE, at, table
+from tests.support.commands import PROGRAM
+
+pytestmark = pytest.mark.filterwarnings("ignore:Missing pyRSKtools")
+CORRECTED = [[1.15, -0.00005, np.nan], [np.nan, 2, 3], [-12.445, 2, 3]]
+
+
+@pytest.fixture
+def exported(camp):
+    camp.site.write_text(
+        ABOUT + ONE + '[[borehole.correction]]\nname = "ice bath"\ndepths_m = [0]\noffset = -0.1'
+    )
+    camp.submit(0, table("0,0.5,2", {0: "1.25,-0.00005,", 1: "85,2,3", 3: "-12.345,2,3"}))
+    camp.fly()
+    assert "a data centre will want" not in camp.export("--netcdf", "--gtnp")
+    return camp.out / "site"
+
+
+@pytest.mark.parametrize(
+    ("name", "reader"),
+    [
+        ("boreholes/Ridge.csv", "read_tsp"),
+        ("boreholes/Ridge.nc", "read_netcdf"),
+        ("gtnp/Ridge.csv", "read_gtnp"),
+    ],
+)
+def test_tsp_reads_back_the_series(exported, name, reader):
+    import tsp  # under the GPL, so only tests use it
+
+    read = getattr(tsp, reader)(str(exported / name))
+    np.testing.assert_array_equal(np.ma.filled(read.values, np.nan), CORRECTED)
+    assert list(read.depths) == [0, 0.5, 2]
+    assert [time.replace(tzinfo=None) for time in read.times] == [
+        at(hour).replace(tzinfo=None) for hour in (0, 1, 3)
+    ]
+    if reader == "read_gtnp":
+        assert (read.longitude, read.latitude, read.times[0]) == (-145.58, 65.41, at(0))
+
+
+@pytest.mark.parametrize("name", ["boreholes/Ridge.csv", "gtnp/Ridge.csv"])
+def test_an_export_goes_in_again_as_a_loggers_file(camp, exported, name):
+    camp.site.write_text(ONE.replace("mote = 0", "mote = 1"))
+    camp.submit(1, (exported / name).read_text(), hour=26)
+    camp.fly(27)
+    np.testing.assert_array_equal(camp.load().borehole("Ridge"), CORRECTED)
+
+
+@pytest.mark.parametrize(("standard", "criteria"), [("cf:1.8", "strict"), ("acdd:1.3", "normal")])
+def test_netcdf_passes_the_compliance_checker(exported, standard, criteria):
+    checker = [PROGRAM.with_name("compliance-checker"), f"--test={standard}", f"--criteria={criteria}"]
+    done = subprocess.run([*checker, exported / "boreholes/Ridge.nc"], capture_output=True, text=True)
+    assert done.returncode == 0 and "All tests passed" in done.stdout, done.stdout + done.stderr
+
+
+def test_netcdf_has_elevation_contact_licence_and_flags(exported):
+    with netCDF4.Dataset(exported / "boreholes/Ridge.nc") as dataset:
+        assert (dataset.creator_email, dataset.license, dataset["elevation"][...]) == (
+            "data@example.org",
+            "CC-BY-4.0",
+            706,
+        )
+        assert "Corrected by ice bath: 0 m minus 0.1" in dataset.history
+        flags = np.array(dataset["flag"].flag_meanings.split())[dataset["flag"][:2]]
+        assert flags.tolist() == [["good", "good", "missing"], ["error_code", "good", "good"]]
+
+
+def test_what_a_data_centre_needs_is_asked_for_and_not_made_up(camp):
+    camp.submit(0, table("0", {0: 1}))
+    camp.fly()
+    assert "`contact`, `email`, `url`, `licence`" in camp.export("--netcdf")
+    with netCDF4.Dataset(camp.out / "site/boreholes/Ridge.nc") as dataset:
+        assert not {"license", "creator_name"} & set(dataset.ncattrs())
+
+
+@pytest.mark.parametrize(
+    ("name", "file"), [("=1+1,@SUM(A1);-2", "1-1-SUM-A1-2"), ("../../Юг/<b>", "Юг-b"), ("1E5", "1E5")]
+)
+def test_a_name_stays_text(camp, name, file):
+    import tsp
+
+    quoted = json.dumps(name)
+    camp.site.write_text(
+        ONE.replace('"Ridge"', quoted) + f"logger = {quoted}\n[[borehole.correction]]\nname = {quoted}"
+    )
+    camp.submit(0, table("0", {0: 1}))
+    camp.fly()
+    camp.export("--gtnp", "--netcdf")
+    assert sorted(path.name for path in camp.out.glob("site/boreholes/*")) == [f"{file}.csv", f"{file}.nc"]
+    assert camp.rows("stations.csv")[0][0].removeprefix("'") == name
+    for table_name in "stations", "gaps", "deployments", "corrections", "fields":
+        assert not any(cell.startswith(("=", "@")) for row in camp.rows(f"{table_name}.csv") for cell in row)
+    series = camp.out / f"site/boreholes/{file}.csv"
+    assert ",@" not in series.read_text() and ";" not in series.read_text()
+    assert tsp.read_tsp(str(series)).values[0, 0] == 1
+
+
+def test_an_export_removes_its_own_stale_files_and_no_others(camp, exported):
+    (own := exported / "boreholes/Valley.csv").write_text("the team's own")
+    before = (exported / "stations.csv").read_text()
+    camp.site.write_text(ONE.replace('"Ridge"', '"Valley"\nformerly = ["Ridge"]'))
+    with pytest.raises(UserError, match=r"Valley\.csv is in the way"):
+        camp.export()
+    assert (exported / "stations.csv").read_text() == before
+    own = own.rename(own.with_name("notes.csv"))
+    assert "removed 5 of an earlier export's files" in camp.export()
+    camp.site.unlink()
+    camp.export()
+    assert [path for path in exported.rglob("*") if path.is_file()] == [own]
