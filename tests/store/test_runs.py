@@ -5,6 +5,7 @@ from math import inf
 
 import pytest
 
+from frostline.drone.page_cover import assigned_after_s
 from frostline.drone.runs import Coverage, MoteLog
 from frostline.formats import page_log
 from frostline.mote.store.pages import Pages
@@ -146,6 +147,15 @@ def test_a_mote_counts_only_since_it_has_been_on_every_roster():
     assert field.fly(on_rosters_s={0: inf}).horizons_s()[0] == inf
 
 
+def test_or_where_the_others_show_that_it_has_all_that_sealed():
+    field = Field()
+    field.seal()
+    field.seal(range(6))
+    field.seal()
+    horizons_s = field.fly(on_rosters_s={5: field.now_s, 6: field.now_s}).horizons_s()
+    assert horizons_s[5] == 0 and horizons_s[6] > max(field.assigned_s.values())
+
+
 def test_a_mote_that_was_named_as_a_twin_vouches_for_nothing_before():
     field = Field()
     field.seal()
@@ -168,10 +178,10 @@ def test_one_mote_with_its_pages_out_of_order_spoils_nothing():
 @pytest.mark.parametrize("seeds", [range(first, first + 50) for first in range(0, 200, 50)], ids=str)
 def test_no_history_makes_a_horizon_false(seeds):
     """Rounds overlap, and any motes boot, are rolled back, are wiped or lose blocks."""
-    sure = 0
+    sure = dated = 0
     for seed in seeds:
         rng, field = random.Random(seed), Field()
-        images, frontiers, archive = [field.snapshots()], [], set()
+        images, frontiers, archive, visited_s = [field.snapshots()], [], set(), {}
         for _ in range(60):
             some = rng.sample(range(MOTES), rng.choice([1, 2, 3, 5, 6, 7, 7]))
             few = some[: rng.choice([1, 1, 2, 7])]
@@ -189,7 +199,12 @@ def test_no_history_makes_a_horizon_false(seeds):
             elif draw < 0.72:
                 field.desks[some[0]].flash.flip_bits(rng.choice([1, 5, 50]), rng)
             else:
-                coverage = field.fly(some, frontiers)
+                took_off_s, coverage = field.now_s, field.fly(some, frontiers)
+                for page in coverage.chain:
+                    after_s = assigned_after_s(page, field.logs, visited_s)
+                    assert after_s <= field.assigned_s[page], seed
+                    dated += bool(after_s)
+                visited_s |= {mote: took_off_s + 1 + place for place, mote in enumerate(some)}
                 archive |= field.held_by(some)
                 assert field.sealed_after(coverage.horizon_s) <= archive, seed
                 sure += bool(field.sealed_after(coverage.horizon_s))
@@ -199,4 +214,4 @@ def test_no_history_makes_a_horizon_false(seeds):
                 if len(quorum) == QUORUM:
                     owed = field.sealed_after(max(horizons_s[mote] for mote in quorum))
                     assert owed <= field.held_by(quorum), seed
-    assert sure > 4 * len(seeds)
+    assert sure > 4 * len(seeds) and dated > len(seeds)

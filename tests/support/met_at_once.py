@@ -5,20 +5,37 @@ window's wait, and the drone has the most chances to call an hour complete.
 `python -m tests.support.met_at_once` runs `frostline` so.
 """
 
+from dataclasses import replace
+
 import pytest
 
 from frostline.cli.main import main
+from frostline.drone.collector import Collector
 from frostline.drone.rosters import Rosters
+from frostline.drone.runs import MoteLog
 
 _NOTE_LIFE = Rosters.note_life
+_JUDGE = Collector._judge
 
 
 def _note_life(rosters: Rosters, mote: int, life: int, now_s: float | None, is_another: bool = False) -> bool:
     return _NOTE_LIFE(rosters, mote, life, now_s if mote in rosters.lives or is_another else 0, is_another)
 
 
+def _judge(collector: Collector, logs: dict[int, MoteLog], *rest):
+    """A first boot was at hour 0. Its first record opens the second run."""
+    logs = dict(logs)
+    for mote, log in logs.items():
+        if collector._indexes[mote].is_from_birth and not collector._rosters.replaced_s.get(mote):
+            logs[mote] = replace(
+                log, runs=[*(replace(run, since_s=0) for run in log.runs[:2]), *log.runs[2:]]
+            )
+    return _JUDGE(collector, logs, *rest)
+
+
 def meet_at_once(patch: pytest.MonkeyPatch, is_wanted: bool = True) -> None:
     patch.setattr(Rosters, "note_life", _note_life if is_wanted else _NOTE_LIFE)
+    patch.setattr(Collector, "_judge", _judge if is_wanted else _JUDGE)
 
 
 if __name__ == "__main__":

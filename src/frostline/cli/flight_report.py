@@ -208,7 +208,9 @@ def lines_of(
         yield "fly again later, or elsewhere: no mote on this route that answered has what is missing"
     elif facts["complete"]:
         if motes["current"] < facts["quorum"]:
-            yield "all that is known of is rebuilt; a loss or a first visit leaves a mote behind for a window"
+            yield "nothing need be done: a first visit or a loss leaves a mote behind for a window"
+    elif facts["gaps"] and facts["has_a_cover"] and not motes["silent"]:
+        yield "all that is known of is rebuilt; every mote answered, but too few vouch for those hours"
     elif not facts["has_a_cover"] or any(last >= facts["hours"][0]["hour"] for _, last in facts["gaps"]):
         yield f"all that is known of is rebuilt; to be sure, one flight must hear {facts['quorum']:,} current"
     elif facts["open_gaps"]:

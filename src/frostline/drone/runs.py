@@ -161,7 +161,7 @@ class Coverage:
     def horizons_s(self, with_frontiers: bool = False) -> dict[int, float]:
         """By mote: it counts towards the quorum for every page that was assigned after this.
 
-        Outside its own runs it has lost nothing if the quorum shows all that sealed there, and it has that.
+        Outside its runs, or off a roster, it does if the quorum shows all that sealed there and it has that.
         `with_frontiers`, it need not count for what earlier flights fetched.
         """
         stretches = self._stretches_of_pages()
@@ -172,9 +172,11 @@ class Coverage:
             cleared_s = self._horizons_s.copy()
             for page in may_have_sealed.difference(*(run.pages for run in log.runs)):
                 cleared_s[stretches[page]] = inf
-            own_s = np.minimum(np.minimum(self._since_s[mote], self._dates_s), cleared_s)
+            on_rosters_s = self._on_rosters_s[mote]
+            own_s = np.maximum(self._since_s[mote], on_rosters_s)
+            own_s = np.minimum(np.minimum(own_s, self._dates_s), cleared_s)
             own_s = self._carried(own_s) if with_frontiers else own_s
-            horizons_s[mote] = max(float(own_s.max()), self._on_rosters_s[mote])
+            horizons_s[mote] = float(own_s.max()) if on_rosters_s < inf else inf
         return horizons_s
 
     def _stretches_of_pages(self) -> dict[bytes, slice]:

@@ -90,9 +90,10 @@ class ThinParticipant(Stake):
         maker, self._maker = self._maker, None
         if maker and maker.held and self._assignment:
             shares, can_seal = maker.pack(SHARE_BYTES_MAX), bool(self._assignment.can_seal)
+            is_vote = self.role is Role.MEMBER or maker.held == self._assignment.every_batch
             with suppress(OSError, NoRoom):
                 self._positions = self._own.pages.add_share(
-                    self.name.pack(), shares, can_seal, self._own.now_s
+                    self.name.pack(), shares, can_seal, self._own.now_s, is_vote
                 )
                 self._held = maker.held
 

@@ -44,12 +44,17 @@ class Pages:
         self._has_written = True
         return position
 
-    def add_share(self, name: bytes, shares: list[bytes], can_seal: bool, now_s: int) -> list[int]:
-        """All that the mote will ever store of that page. Once this returns, it may vote for that."""
+    def add_share(
+        self, name: bytes, shares: list[bytes], can_seal: bool, now_s: int, is_vote: bool = True
+    ) -> list[int]:
+        """All that the mote will ever store of that page. Once this returns, it may vote for that.
+
+        It is no vote if it lacks batches for which no seal will allow, and is then kept only for its sums.
+        """
         self._note_name(name)
         positions = []
         for number, share in enumerate(shares):
-            marks = OPENS_SHARE * (number == 0) | CLOSES_SHARE * (number == len(shares) - 1)
+            marks = OPENS_SHARE * (number == 0) | CLOSES_SHARE * (is_vote and number == len(shares) - 1)
             record = page_log.share_record(name, share, marks | CANNOT_SEAL * (not can_seal))
             positions.append(self._add(record, now_s))
         return positions
