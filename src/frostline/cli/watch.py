@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from frostline.cli.options import Number, depths_option, start_option
+from frostline.cli.options import Number, depths_option, site_option, start_option
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError, how_to_install
@@ -24,6 +24,7 @@ from frostline.watch.watcher import Sources, Watcher
     metavar="FILE",
     help="The drone's archive.  [default: the one that `fly` uses]",
 )
+@site_option
 @depths_option()
 @start_option
 @click.option(
@@ -46,6 +47,7 @@ from frostline.watch.watcher import Sources, Watcher
 def watch(
     source: Path,
     archive: Path | None,
+    site_file: Path | None,
     depths: tuple[float, ...] | None,
     start: datetime | None,
     battery_days: float,
@@ -68,7 +70,7 @@ def watch(
     except ModuleNotFoundError as error:
         raise UserError(f"watch needs {error.name}; {how_to_install('watch')}") from error
     metadata = SurveyMetadata(start=start, probe=probe_at(depths or ()))
-    sources = sources_at(source, archive)
+    sources = sources_at(source, archive)._replace(site=site_file)
     watcher = Watcher(sources, metadata, Thresholds(battery_days, low_mv))
     name = watcher.view().name  # so that a wrong source is told here, and not on the page
     logging.getLogger("waitress.queue").setLevel(logging.ERROR)  # requests do wait for one another

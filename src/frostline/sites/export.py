@@ -1,6 +1,6 @@
 """The folder `site` of an export. It lists its own files, so that it replaces and removes no other."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from datetime import datetime
 from pathlib import Path
 
@@ -10,7 +10,7 @@ from frostline.drone.exports.metadata import iso
 from frostline.errors import writing
 from frostline.sites import csv_series, tables
 from frostline.sites.history import History, Holdings, history_of, unread_in
-from frostline.sites.stations import About, Site
+from frostline.sites.stations import About, Site, name_stations
 
 _LIST = "files.txt"
 _LIST_TITLE = "frostline export wrote these, and the next export replaces or removes them:"
@@ -22,7 +22,16 @@ _DraftOf = Callable[[Path], Path]  # as `atomic_writes` gives it
 class SiteExport:
     """`write` is the last step of an export. With no site it only removes an earlier one's files."""
 
-    def __init__(self, site: Site | None, out: Path, netcdf: bool = False, gtnp: bool = False) -> None:
+    def __init__(
+        self,
+        site: Site | None,
+        out: Path,
+        netcdf: bool = False,
+        gtnp: bool = False,
+        only: Collection[int | str] = (),
+    ) -> None:
+        """`only` has the names of the stations to write, or the ids of their motes, if not all."""
+        self._only = set(only)
         self.lines: list[str] = []  # for the user, once it is written
         self._site, self._folder = site, out / "site"
         self._written: list[str] = []
@@ -62,8 +71,13 @@ class SiteExport:
 
         stations: list[tables.Row] = []
         gaps: list[tables.Row] = []
-        for station in site.stations.values():
-            say(f"writing the site: {len(stations):,} of {len(site.stations):,}")
+        chosen = [
+            one for one in site.stations.values() if not self._only or self._only & {one.name, *one.motes}
+        ]
+        if self._only:
+            holdings = holdings._replace(motes=sorted({mote for one in chosen for mote in one.motes}))
+        for station in chosen:
+            say(f"writing the site: {len(stations):,} of {len(chosen):,}")
             history = history_of(site, station, holdings)
             stations.append(tables.station_row(history))
             gaps += tables.gap_rows(history)
@@ -76,8 +90,8 @@ class SiteExport:
             ("fields.csv", tables.FIELDS, tables.field_rows),
             ("corrections.csv", tables.CORRECTIONS, tables.correction_rows),
         ):
-            _write_table(draft(name), header, (row for one in site.stations.values() for row in rows_of(one)))
-        self.lines.append(f"{self._folder}: {site.describe()}, listed in stations.csv, with gaps.csv")
+            _write_table(draft(name), header, (row for one in chosen for row in rows_of(one)))
+        self.lines.append(f"{self._folder}: {name_stations(chosen)}, listed in stations.csv, with gaps.csv")
         self.lines += [*tables.remarks_on(stations), *map(str, unread_in(site, holdings))]
         if self._for_data_centres and (lacking := site.lacking_for_data_centres()):
             self.lines.append(f"a data centre will want what the site file lacks: {', '.join(lacking)}")

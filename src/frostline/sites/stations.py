@@ -164,8 +164,7 @@ class Site:
         return motes
 
     def describe(self) -> str:
-        counts = Counter(one.kind for one in self.stations.values())
-        return " and ".join(f"{count:,} {kind}{'s' * (count > 1)}" for kind, count in counts.items())
+        return name_stations(self.stations.values())
 
     def lacking_for_data_centres(self) -> list[str]:
         """The keys that ACDD asks for, and that only the user can give."""
@@ -191,6 +190,11 @@ class Site:
             busiest = max(busiest, by_mote[mote])
         mean_bytes = math.ceil(round(most_volume / most_readings, 6))
         return Traffic(round(most_readings, 6), mean_bytes, round(busiest, 6), max(by_mote) + 1)
+
+
+def name_stations(stations: Iterable[Station]) -> str:
+    counts = Counter(one.kind for one in stations)
+    return " and ".join(f"{count:,} {kind}{'s' * (count > 1)}" for kind, count in counts.items()) or "nothing"
 
 
 def name_interval(every_s: int) -> str:

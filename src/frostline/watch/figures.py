@@ -51,6 +51,7 @@ BOREHOLE_COLOURS = (
     GREY,
     "#58b33c",
 )
+_SECTION_AXIS = {"title": {"text": "depth, m"}, "domain": [0, 0.46], "autorange": "reversed"}
 _BY_DEPTH: Figure = {
     "xaxis": {"title": {"text": "°C"}},
     "yaxis": {"title": {"text": "depth, m"}, "autorange": "reversed"},
@@ -171,11 +172,37 @@ def temperature_figure(readings: Sequence[ShownReading], depths_m: Sequence[floa
         "showlegend": False,  # the page has it, since on a phone this one would cover the lines
     }
     if home.times:
-        layout["yaxis2"] = {"title": {"text": "depth, m"}, "domain": [0, 0.46], "autorange": "reversed"}
+        layout["yaxis2"] = _SECTION_AXIS
     if missing:
         traces.append(_crosses(missing, home.is_dated))
         layout["yaxis3"] = {"domain": [0.95, 1], "tickvals": [0], "ticktext": ["missing"], "zeroline": False}
     return figure_of(traces, layout)
+
+
+def borehole_figure(series: Series, depths_m: Sequence[float], curves_m: Sequence[float]) -> Figure | None:
+    """Likewise for a site file's borehole, which may have too many depths to give each a line."""
+    if not series.times:
+        return None
+    places = list(map(depths_m.index, curves_m))
+    curves = series._replace(profiles=[one and [one[place] for place in places] for one in series.profiles])
+    layout = {
+        "xaxis": _time_axis(True) | {"anchor": "y2"},
+        "yaxis": {"title": {"text": "°C"}, "domain": [0.54, 1]},
+        "yaxis2": _SECTION_AXIS,
+        "plot_bgcolor": GROUND,
+        "showlegend": False,
+    }
+    return figure_of([*_lines(curves, curves_m, ""), *_section(series, depths_m)], layout)
+
+
+def field_figure(series: Series, field: int, title: str) -> Figure | None:
+    if not series.times:
+        return None
+    line = {"name": as_text(title), "x": series.times, "line": {"color": BLUE, "width": 1.5}}
+    axes = {"xaxis": _time_axis(True), "yaxis": {"title": {"text": as_text(title)}, "automargin": True}}
+    return figure_of(
+        [line | _curve_of(series.by_depth()[field])], axes | {"plot_bgcolor": GROUND, "showlegend": False}
+    )
 
 
 def depth_colours(depths_m: Sequence[float]) -> dict[float, str]:

@@ -1,6 +1,7 @@
 """All that the page shows of a view: the HTML of its panels and the JSON of its figures."""
 
 from collections.abc import Mapping
+from html import escape
 from math import inf
 from typing import Any
 
@@ -12,6 +13,7 @@ from frostline.watch import figures
 from frostline.watch.map_figure import layers_of, map_figure
 from frostline.watch.outlook import outlook_of
 from frostline.watch.profiles import latest_of, series_of
+from frostline.watch.site_view import SiteView
 from frostline.watch.view import View
 from frostline.watch.watcher import Watcher
 
@@ -53,6 +55,7 @@ def page_state(
         "fates": tally(one.fate for one in readings),
         "traces": the_map["data"] if the_map else [],
         "view": view,
+        "has_site": bool(watcher.site),
         "inf": inf,
         "layer": layer,
         "depth": depth,
@@ -61,6 +64,7 @@ def page_state(
         "colours": figures.VERDICT_COLOURS,
     }
     panels: Any = templates.get_template("panels.html").make_module(context)
+    of_site, station = _site_state(watcher.site, templates, chosen)
     return {
         "version": view.version,
         "name": view.name,
@@ -69,9 +73,10 @@ def page_state(
         "mote": mote,
         "ids": {key: ",".join(map(str, motes)) for key, motes in addressed.items() if None not in motes},
         "place": None if mote is None else view.places_m[mote],
-        "panels": {name: str(getattr(panels, f"{name}_panel")()) for name in _PANELS},
+        "panels": {name: str(getattr(panels, f"{name}_panel")()) for name in _PANELS} | of_site,
         "figures": {
             "map": the_map,
+            "station": station,
             "hours": figures.hours_figure(view),
             "rounds": figures.rounds_figure(view),
             "temperatures": temperatures,
@@ -82,6 +87,14 @@ def page_state(
             "means": by_depth,
         },
     }
+
+
+def _site_state(
+    site: SiteView | str | None, templates: jinja2.Environment, chosen: Mapping[str, str]
+) -> tuple[dict[str, str], figures.Figure | None]:
+    if isinstance(site, SiteView):
+        return site.state(templates, chosen.get("station", ""), chosen.get("field", ""))
+    return {"site": f'<p class="alert">{escape(site)}</p>' if site else "", "station": ""}, None
 
 
 def _compared(selected: int | None, others: list[int | None]) -> list[int]:

@@ -16,6 +16,7 @@ from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.record.log import EVENTS
 from frostline.record.mote_events import MOTE_EVENTS
+from frostline.sites.site_file import find_site, read_site
 from frostline.testbed.live.control import is_attended
 from frostline.testbed.live.folder import home_of, is_live, read_checkpoint
 from frostline.watch.archive_view import ArchiveView
@@ -23,6 +24,7 @@ from frostline.watch.follower import RunFollower
 from frostline.watch.mesh_view import MeshView, Phase
 from frostline.watch.motes import Thresholds
 from frostline.watch.profiles import ShownReading, flags_of, shown_readings
+from frostline.watch.site_view import SiteView
 from frostline.watch.view import View
 
 _CLOCK_DECIMALS = 2  # of an hour, so that a real survey's view lasts 36 s
@@ -36,6 +38,7 @@ class Sources(NamedTuple):
     archive: Path  # as `archive_at` takes it, for the first flight has yet to say where
     survey: Path | None = None
     run: Path | None = None
+    site: Path | None = None  # if it is not beside the others
 
 
 class Watcher:
@@ -53,12 +56,14 @@ class Watcher:
         self._needs_archive = True  # it was named, or has been seen, so its absence is not "no flight yet"
         self._archived: set[str] = set()
         self._view: View | None = None
+        self.site: SiteView | str | None = None  # or why its file cannot be read
 
     def view(self) -> View:
         """The same object for as long as nothing changes. After a failure the next call tries again."""
         with self._lock:
             self._update_survey()
             self._update_archive()
+            self._update_site()
             hour, phase = self._clock()
             run = self._sources.run
             stamp = hour, phase, run and _stamp(run / EVENTS, run / MOTE_EVENTS)
@@ -87,7 +92,7 @@ class Watcher:
 
         One that is restored from a backup is read anew too.
         """
-        _, path, run = self._sources
+        path, run = self._sources.survey, self._sources.run
         is_restored = self._follower and self._follower.log.is_outdated()
         if path and ((stamp := _stamp(path)) != self._stamps.get("survey") or is_restored):
             self._survey = read_survey(path)
@@ -111,6 +116,22 @@ class Watcher:
                 if self._follower:
                     self._archived = {one.reading for one in archive.readings()}
         self._stamps["archive"] = stamp
+
+    def _update_site(self) -> None:
+        """A slip in an edit of the site file must not take the rest of the page, or the metrics, with it."""
+        archive = archive_at(self._sources.archive)
+        path = self._sources.site or find_site(self._sources.survey or self._sources.archive, archive)
+        stamp = path and (_stamp(path), self._stamps["archive"])
+        if stamp != self._stamps.get("site", ()):
+            try:
+                site = read_site(path) if path else None
+            except UserError as error:
+                self.site = str(error)
+            else:
+                self.site = (
+                    SiteView(site, archive if self._archive else None, self._declared()) if site else None
+                )
+            self._stamps["site"], self._view = stamp, None
 
     def _clock(self) -> tuple[float, Phase]:
         """The present hour as far as it is known, and what a run is doing."""

@@ -119,6 +119,8 @@ async function show(state) {
   if (element("workings").open) await draw(element("rounds-figure"), state.figures.rounds, 1);
   await draw(element("hours-figure"), state.figures.hours, 1);
   const hasMouse = matchMedia("(pointer: fine)").matches;
+  element("site").hidden = !state.panels.site;
+  await draw(element("station-figure"), state.figures.station, `${chosen.get("station")} ${chosen.get("field")}`, hasMouse && "zoom");
   await draw(element("temperatures-figure"), state.figures.temperatures, `mote ${state.mote}`, hasMouse && "zoom");
   await draw(element("envelope-figure"), state.figures.envelope, `mote ${state.mote}`);
   await draw(element("comparison-figure"), state.figures.comparison, `${chosen}`, hasMouse && "zoom");
@@ -165,7 +167,7 @@ function choose(choices) {
 // An address that is new and names a mote opens on it. Back and Forward return to where the reader was.
 function followTheAddress() {
   chosen = new URLSearchParams(location.hash.slice(1));
-  destination = history.state ? null : chosen.get("compare") ? "comparison" : chosen.get("mote") ? "readings" : null;
+  destination = history.state ? null : chosen.get("compare") ? "comparison" : chosen.get("mote") ? "readings" : chosen.get("station") ? "site" : null;
   history.replaceState("seen", "");
   for (const form of document.forms) form.reset();
   refresh();
@@ -209,7 +211,7 @@ readByKeys(map, {
   zoom: zoomBy,
   pick: ({ customdata }, point) => choose({ mote: customdata[point] }),
 });
-for (const chart of ["temperatures", "comparison"].map(name => element(`${name}-figure`))) {
+for (const chart of ["station", "temperatures", "comparison"].map(name => element(`${name}-figure`))) {
   readByKeys(chart, {
     move: ({ x }, point) => centre(chart, x[point], 1),
     zoom: (factor, { x }, point) => centre(chart, x[point], factor),

@@ -1,0 +1,117 @@
+"""A site file's boreholes and other sensors, as the page shows them."""
+
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from functools import lru_cache
+from pathlib import Path
+from typing import Any
+
+import jinja2
+import numpy as np
+from numpy.typing import NDArray
+
+from frostline.drone.archive import open_archive
+from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.sites import tables
+from frostline.sites.gaps import CAUSES
+from frostline.sites.history import History, Holdings, history_of, unread_in
+from frostline.sites.stations import Site, Station
+from frostline.watch import figures
+from frostline.watch.profiles import Series
+
+_LISTED_MAX = 50  # stations. Each costs a reading of its whole history, whenever the archive has changed
+_TIMES_MAX = 1_500  # of a chart, which has fewer pixels
+_CURVES_MAX = 8
+_MEAN_DECIMALS = 9
+
+
+class SiteView:
+    """Of one version of a site file and of an archive. `archive` is None before the first flight."""
+
+    def __init__(self, site: Site, archive: Path | None, metadata: SurveyMetadata) -> None:
+        self._site, self._archive, self._metadata = site, archive, metadata
+        self._shown = lru_cache(maxsize=_CURVES_MAX)(self._work_out)
+        listed = list(site.stations.values())[:_LISTED_MAX]
+        with self._holdings() as holdings:
+            rows = [tables.station_row(history_of(site, one, holdings)) for one in listed]
+            self._stations = _by_heading(tables.STATIONS, rows)
+            self._unread = list(unread_in(site, holdings))
+
+    def state(
+        self, templates: jinja2.Environment, name: str, field: str
+    ) -> tuple[dict[str, str], figures.Figure | None]:
+        """The panels and the chart, of the station and the field that the reader chose."""
+        station = self._site.stations.get(name or self._stations[0]["name"])
+        shown = self._shown(station, field) if station else {}
+        context = {"site": self._site, "stations": self._stations, "unread": self._unread, "station": station}
+        panels: Any = templates.get_template("site.html").make_module(context | shown)
+        return {"site": str(panels.site_panel()), "station": str(panels.station_panel())}, shown.get("figure")
+
+    def _work_out(self, station: Station, field: str) -> dict[str, Any]:
+        with self._holdings() as holdings:
+            history = history_of(self._site, station, holdings)
+        channels, drawn = history.series.channels, _drawn(history)
+        if station.kind == "borehole":
+            places = np.unique(np.linspace(0, len(channels) - 1, _CURVES_MAX).round().astype(int))
+            curves = figures.depth_colours([channels[place] for place in places])
+            figure = figures.borehole_figure(drawn, channels, list(curves))
+        else:
+            field, curves = field if field in channels else channels[0], {}
+            figure = figures.field_figure(
+                drawn, channels.index(field), f"{field}, {station.fields[field].unit}"
+            )
+        causes = {word for gap in history.gaps for word in gap.cause.split()}
+        return {
+            "figure": figure,
+            "curves": curves if figure else {},
+            "field": field,
+            "has_means": len(history.series.times_s) > _TIMES_MAX,
+            "gaps": _by_heading(tables.GAPS, tables.gap_rows(history)),
+            "causes": {word: meaning for word, meaning in CAUSES.items() if word in causes},
+            "flags": history.flag_counts(),
+            "deployments": _by_heading(tables.DEPLOYMENTS, tables.deployment_rows(station)),
+            "corrections": list(map(tables.name_correction, station.corrections)),
+        }
+
+    @contextmanager
+    def _holdings(self) -> Iterator[Holdings]:
+        if self._archive is None:
+            yield Holdings(lambda _: (), (), {}, 0, SurveyMetadata())
+            return
+        with open_archive(self._archive) as archive, archive.snapshot():
+            yield Holdings.of(archive, self._metadata.or_else(archive.start(), archive.depths_m()))
+
+
+def _by_heading(header: str, rows: Iterable[tables.Row]) -> list[dict[str, Any]]:
+    return [dict(zip(header.split(","), row, strict=True)) for row in rows]
+
+
+def _drawn(history: History) -> Series:
+    """No line and no colour bridges a gap."""
+    times_s: NDArray[Any] = history.series.times_s
+    values = history.series.values
+    ends_s = [
+        end_s
+        for from_s, until_s, records, *_ in history.gaps
+        if 0 < times_s.searchsorted(from_s) == times_s.searchsorted(until_s) < len(times_s)
+        for end_s in (from_s, until_s - (until_s - from_s) // records)
+    ]
+    if len(times_s) > _TIMES_MAX:
+        (times_s, values), ends_s = _means(times_s, values), []
+    by_time = dict.fromkeys(ends_s) | dict(zip(times_s.tolist(), values.tolist(), strict=True))
+    in_order = sorted(by_time)
+    rows = [
+        by_time[time_s] and [one if one == one else None for one in by_time[time_s] or ()]
+        for time_s in in_order
+    ]
+    return Series(True, [1_000 * time_s for time_s in in_order], rows)
+
+
+def _means(times_s: NDArray[Any], values: NDArray[np.float64]) -> tuple[NDArray[Any], NDArray[np.float64]]:
+    """Of equal periods. One that has no value is NaN."""
+    step_s = (times_s[-1] - times_s[0]) // _TIMES_MAX + 1
+    periods, firsts = np.unique((times_s - times_s[0]) // step_s, return_index=True)
+    counts = np.add.reduceat(~np.isnan(values), firsts, dtype=np.int32)
+    means = np.full((periods[-1] + 1, values.shape[1]), np.nan)
+    means[periods] = np.add.reduceat(np.nan_to_num(values), firsts) / np.where(counts, counts, np.nan)
+    return times_s[0] + step_s // 2 + step_s * np.arange(len(means)), means.round(_MEAN_DECIMALS)
