@@ -28,7 +28,6 @@ HOT_MODULES = (
     "formats/value.py",
     "mote/**/*.py",
     "rivals/**/*.py",
-    "thin/*.py",
     "testbed/air.py",
     "testbed/board_air.py",
     "testbed/board_crystal.py",
@@ -47,7 +46,7 @@ HOT_MODULES = (
 )
 LEFT_PLAIN = "__init__.py", "ports.py"  # compiled, a protocol would admit only its own subclasses
 LEFT_OUT = "frostline.rivals.tests*" if os.environ.get("FROSTLINE_RIVALS") == "1" else "frostline.rivals*"
-PACKAGES = find_namespace_packages("src", exclude=[LEFT_OUT, "*.__pycache__"])
+PACKAGES = find_namespace_packages("src", exclude=[LEFT_OUT, "frostline.rivals.frozen", "*.__pycache__"])
 
 
 def hot_modules(scratch: str) -> list[Extension]:

@@ -12,7 +12,7 @@ from frostline.formats.reading import SALTS, sign_reading, tick_of
 from frostline.formats.share import pack_share, pack_shares
 from frostline.formats.survey import Survey
 from frostline.mote import thin_bound
-from frostline.mote.disseminate.thin import Thin
+from frostline.mote.sizes import shape_of
 
 _SHARE_BYTES_MAX = 242
 
@@ -22,7 +22,7 @@ class Page:
 
     def __init__(self, survey: Survey, readings: int, rng: random.Random, hour: float = 1, absent: int = 0):
         self.survey = survey
-        self.shape = shape = Thin.shape(survey.config_of(0))
+        self.shape = shape = shape_of(survey.config_of(0))
         self.motes = survey.deployed - absent
         self.plan = thin_bound.choose_with_slack(
             self.motes, absent, shape, survey.quorum, thin_bound.PART_BYTES_MAX

@@ -28,11 +28,11 @@ from frostline.cli.main import main
 from frostline.cli.run import hour_seconds_option, radio_options, scenario_arguments
 from frostline.csv_files import rows_of
 from frostline.formats.survey import MoteConfig
+from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
 from frostline.record.figures import figures_of
 from frostline.testbed.scenario.resolve import load_scenario
 from frostline.testbed.sim.simulator import Simulator
-from frostline.thin.mote import ThinMote, boot_mote
 
 _FROSTLINE = sys.executable, "-m", "frostline"
 _FIRST_WEIGHING_S, _WEIGH_EVERY_S = 2, 60  # weighing 3,000 processes takes seconds of a core
@@ -98,9 +98,9 @@ def processes(
 
 def _redrawn_mote(
     draw: int, config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str
-) -> ThinMote:
+) -> Mote:
     """Draw 0 is what `frostline sim` plays. The others keep its basin, offers and faults."""
-    return boot_mote(config, flash, Random(f"{draw}/{rng.random()}") if draw else rng, clock_s, protocol)
+    return Mote(config, flash, Random(f"{draw}/{rng.random()}") if draw else rng, clock_s, protocol)
 
 
 def _cost_of(command: list[str]) -> Cost:

@@ -25,8 +25,8 @@ from frostline.cli.run import hours_option
 from frostline.compiled import restart_compiled
 from frostline.formats.survey import FLASH_BYTES
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.disseminate.thin import Thin
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.sizes import shape_of
 from frostline.record.figures import Figures, figures_of
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.scenario.resolved import ResolvedScenario
@@ -90,7 +90,7 @@ def _measure(hours: float | None, season: ResolvedScenario) -> Row:
     with tempfile.TemporaryDirectory() as folder:
         simulator = Simulator(season, Path(folder), DEFAULT_PROTOCOL)
         simulator.run(hours)
-        shape = Thin.shape(simulator.survey.config_of(0))
+        shape = shape_of(simulator.survey.config_of(0))
         return Row(season.quorum, shape, figures_of(Path(folder)))
 
 

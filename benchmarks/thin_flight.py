@@ -34,11 +34,11 @@ from frostline.formats.limits import FRAME_BYTES, HOUR_S
 from frostline.formats.reading import reading_id, source_of
 from frostline.formats.share import pack_share
 from frostline.formats.survey import Survey
-from frostline.mote.protocols import THIN
+from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.store.stream import Entry
+from frostline.mote.visit import VisitServer
 from frostline.testbed.drone_link import BYTES_PER_S
 from frostline.testbed.replayed_motes import AnswerView
-from frostline.thin.visit import PageServer
 
 _PAGES_AN_HOUR = 1.1
 _IN_REACH = 10
@@ -51,7 +51,9 @@ class Basin:
 
     def __init__(self, motes: int, k: int, hours: int) -> None:
         rng, count = random.Random(1), round(hours * _PAGES_AN_HOUR)
-        self.survey = Survey("desk", motes, k, THIN, rng.randbytes(32), window_hours=max(hours, 48))
+        self.survey = Survey(
+            "desk", motes, k, DEFAULT_PROTOCOL, rng.randbytes(32), window_hours=max(hours, 48)
+        )
         sizes = [k * hours * (at + 1) // count - k * hours * at // count for at in range(count)]
         self.pages = [Page(self.survey, size, rng, 1 + at / _PAGES_AN_HOUR) for at, size in enumerate(sizes)]
         self.now_s = (hours + 1.0) * HOUR_S
@@ -104,7 +106,7 @@ class DeskMote(AnswerView):
         return [Link(self._mote + 1 + at, 90, 90) for at in range(_NEIGHBOURS)]
 
 
-class DeskServer(PageServer):
+class DeskServer(VisitServer):
     def __init__(self, basin: Basin, mote: int, is_real: bool) -> None:
         self._desk = DeskMote(basin, mote, is_real)
         super().__init__(basin.survey.key_of(mote), self._desk, random.Random(mote))

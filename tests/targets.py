@@ -10,9 +10,6 @@ from pathlib import Path
 import pytest
 
 from frostline.mote.link_layers.table import LINK_LAYERS
-from frostline.mote.protocols import PROTOCOLS
-
-_RIVALS = {"link_layer": tuple(LINK_LAYERS.rivals), "protocol": tuple(PROTOCOLS.rivals)}  # by parameter
 
 
 def listed(name: str) -> tuple[str, ...]:
@@ -23,7 +20,7 @@ def listed(name: str) -> tuple[str, ...]:
 
 def _is_of_a_rival(item: pytest.Item) -> bool:
     given = item.callspec.params if hasattr(item, "callspec") else {}
-    return item.nodeid.startswith("rivals/") or any(given.get(key) in _RIVALS[key] for key in _RIVALS)
+    return item.nodeid.startswith("rivals/") or given.get("link_layer") in tuple(LINK_LAYERS.rivals)
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:

@@ -14,8 +14,8 @@ ROOT = Path(__file__).parents[1]
 PLANTED = """
 import pytest
 
-@pytest.mark.parametrize("protocol", ["guided", "gossip"])
-def test_on(protocol): ...
+@pytest.mark.parametrize("link_layer", ["csl", "lpl"])
+def test_on(link_layer): ...
 def test_without_its_program(): pytest.skip("no such program")
 """
 PLANTED_BUGS = """
@@ -54,7 +54,7 @@ def test_a_rival_is_left_to_the_long_target_and_a_skipped_test_is_named(tmp_path
     done = run_planted(tmp_path, PLANTED)
     assert done.returncode == 0 and "SKIPPED test_planted.py::test_without_its_program" in done.stdout
     assert json.loads((tmp_path / "seen.json").read_text()) == [
-        ["test_planted.py::test_on[guided]", "passed"],
+        ["test_planted.py::test_on[csl]", "passed"],
         ["test_planted.py::test_without_its_program", "skipped"],
     ]
 

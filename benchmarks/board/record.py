@@ -11,12 +11,12 @@ from benchmarks.board.trace import Sent, Trace
 from frostline.formats.survey import MoteConfig
 from frostline.mote.events import RoundDecided
 from frostline.mote.link.orders import Order, Result
+from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
+from frostline.mote.refill import Refill
 from frostline.record.mote_events import read_mote_events
 from frostline.testbed.scenario.resolved import ResolvedScenario
 from frostline.testbed.sim.simulator import Simulator
-from frostline.thin.mote import boot_mote
-from frostline.thin.refill import Refill
 
 
 class _Recorded:
@@ -25,7 +25,7 @@ class _Recorded:
     def __init__(self, config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str) -> None:
         self.trace = Trace(None, config.mote, rng.getstate(), clock_s)  # the survey is not known yet
         self.sent = Sent()
-        self._mote = mote = boot_mote(config, flash, rng, clock_s, protocol)
+        self._mote = mote = Mote(config, flash, rng, clock_s, protocol)
         self.outbox, self.notices, self.events = mote.outbox, mote.notices, mote.events
         self._note_outputs()
 

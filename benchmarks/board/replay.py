@@ -18,10 +18,10 @@ from frostline.formats.frames import RoundName
 from frostline.formats.share import pack_share
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.link.orders import Result
+from frostline.mote.mote import Mote
 from frostline.mote.protocols import with_shape
 from frostline.mote.store.store import deploy
 from frostline.testbed.bytecodes import caches
-from frostline.thin.mote import boot_mote
 
 _LAPS_FILLED = 1.5  # of the flash, so that pages are being erased for room
 _FILLED_AFTER_S = 200
@@ -67,7 +67,7 @@ class Replay:
         self._trace = trace
         self._calls = trace.calls()
         self._requests = requests
-        self._config = with_shape(trace.survey.config_of(trace.mote), trace.survey.protocol)
+        self._config = with_shape(trace.survey.config_of(trace.mote))
         self._rng = Random()
         self._rng.setstate(trace.rng_state)
         self._clock_s = trace.boot_clock_s
@@ -97,7 +97,7 @@ class Replay:
         return list(self.mote.handle_request(request, self._clock_s))
 
     def _boot(self) -> None:
-        self.mote = boot_mote(self._config, self.flash, self._rng, self._clock_s, self._trace.survey.protocol)
+        self.mote = Mote(self._config, self.flash, self._rng, self._clock_s, self._trace.survey.protocol)
         self._take_outputs()
 
     def _fill_flash(self) -> None:

@@ -13,11 +13,11 @@ from typing import NamedTuple
 
 from frostline.csv_files import rows_of
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, HOUR_S
+from frostline.mote.mote import Mote
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.figures import figures_of
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
-from frostline.thin.mote import ThinMote
 
 _SCENARIO = Path(__file__).parents[2] / "scenarios" / "wide.toml"
 _IN_TIME_S = 1.5 * HOUR_S
@@ -61,7 +61,7 @@ def run_trial(size: Size, out: Path) -> Row:
     sealed_s = [sealed for _, sealed in times_s if sealed <= end_s]
     # The runs are shorter than the window, so flash is scaled up to a full one at the survey's rate.
     windows = len(sealed_s) / (size.k * DEFAULT_WINDOW_HOURS)
-    motes = [core for core in simulator.mesh.cores.values() if isinstance(core, ThinMote)]
+    motes = [core for core in simulator.mesh.cores.values() if isinstance(core, Mote)]
     held_bytes = (mote.state.store.pages.end for mote in motes)
     return Row(
         stripes=simulator.survey.stripes,

@@ -17,7 +17,7 @@ def test_branches_beyond_detours_keep_step(tmp_path: Path) -> None:
     simulator = small_mesh(tmp_path, radio=SLEEPING, hours=5, fault=[fade])
     checked = 0
     for seconds in range(3_600, 5 * 3_600, 20):
-        before = {mote: core.election.running for mote, core in simulator.mesh.cores.items()}
+        before = {mote: core.rounds.election.running for mote, core in simulator.mesh.cores.items()}
         simulator.run_until(seconds / 3_600)
         for mote, ended in before.items():
             if ended and ended.state is RoundState.DECIDED and ended.tree.parent in ended.tree.router.routes:

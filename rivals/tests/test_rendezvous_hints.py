@@ -6,10 +6,9 @@ from typing import Any
 
 import pytest
 
-from frostline.formats.records import RECORDS, HintRecord
 from frostline.mote.events import RoundStarted, StartReason
 from frostline.mote.link.orders import ticks
-from frostline.mote.storage.log import FlashLog
+from frostline.mote.store import registers
 from frostline.record.mote_events import read_mote_events
 from frostline.rivals.rendezvous.mesh_time import MeshTime, signed
 from frostline.testbed.sim.simulator import Simulator
@@ -55,9 +54,9 @@ def round_starts(out: Path) -> list[tuple[float, int, StartReason]]:
     return [(hour, mote, event.reason) for hour, mote, event in events if isinstance(event, RoundStarted)]
 
 
-def hints_on_flash(simulator: Simulator, mote: int) -> list[HintRecord]:
-    records = (RECORDS.unpack(raw) for _, raw in FlashLog(core(simulator, mote).store._flash).replay())
-    return [record for record in records if isinstance(record, HintRecord)]
+def hints_on_flash(simulator: Simulator, mote: int) -> set[bytes]:
+    entries = core(simulator, mote).state.store.registers._stream.entries()
+    return {one.record for one in entries if one.record[:1] == bytes([registers.HINT])}
 
 
 def test_a_recalled_time_goes_on_learning_as_the_original_does() -> None:

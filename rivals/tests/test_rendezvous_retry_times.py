@@ -28,7 +28,7 @@ def crash_of_half(out: Path, due: float, root: int) -> dict[str, Any]:
     cores: Any = calm.mesh.cores
     for seconds in range(60 * 4):
         calm.run_until(at := due + seconds * SECOND)
-        if 2 * sum(cores[mote].election.running is not None for mote in struck) > len(struck):
+        if 2 * sum(cores[mote].rounds.election.running is not None for mote in struck) > len(struck):
             return {"at": at, "until": at + 36 * SECOND, "kind": "crash", "motes": struck}
     raise AssertionError("the round did not grow")
 
@@ -75,8 +75,8 @@ def test_motes_that_were_cut_off_or_rebooted_listen_when_the_root_tries_again(
     again = mesh_with(tmp_path / "again", due + 2, crash)
     again.run_until(retry)
     cores: Any = again.mesh.cores
-    waiting = [core for core in cores.values() if not core.election.running]
+    waiting = [core for core in cores.values() if not core.rounds.election.running]
     assert len(waiting) > len(crash["motes"])
     assert all(core.radio.layer.level == AWAITING for core in waiting)
     rebooted = [cores[mote] for mote in crash["motes"]]
-    assert all(core.election._quiet_until_s > core.clock.monotonic_s for core in rebooted)
+    assert all(core.rounds.election._quiet_until_s > core.clock.monotonic_s for core in rebooted)

@@ -73,7 +73,7 @@ def test_a_missing_mote_is_searched_for_though_others_have_been_added(tmp_path: 
     cut = {"at": 3, "until": 8, "kind": "partition", "motes": [5]}
     simulator = small_mesh(tmp_path, hours=8, radio=SLEEPING, add=added, flight=[{"at": 1.5}], fault=[cut])
     simulator.run_until(7.5)
-    assert simulator.mesh.cores[6].freshness.roster.stripe_sizes == (MOTES + 3,)
+    assert simulator.mesh.cores[6].roster.stripe_sizes == (MOTES + 3,)
     assert any(core.radio.layer._searches.share for mote, core in simulator.mesh.cores.items() if mote != 5)
 
 

@@ -5,6 +5,7 @@ from functools import partial
 from pathlib import Path
 
 import pytest
+from frostline.mote.repair.freshness import Freshness
 
 from frostline.audit.torture.aimed import draw as aimed
 from frostline.audit.torture.aimed.assumptions import keeps_the_assumptions
@@ -14,7 +15,6 @@ from frostline.audit.torture.draw import DrawnScenario
 from frostline.audit.torture.play import as_written
 from frostline.audit.torture.shrink import fewest_faults
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.repair.freshness import Freshness
 from frostline.mote.time.clock import Clock
 from frostline.testbed.scenario.resolve import load_scenario
 from tests.support.stub_motes import scenario

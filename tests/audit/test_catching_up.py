@@ -4,13 +4,13 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from frostline.mote.repair.anti_entropy import AntiEntropy
 
 from frostline.audit.evidence import BatchMatrix, FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.promises.catching_up import CatchingUp
 from frostline.audit.record import read_record
 from frostline.formats.answer import BatchState
-from frostline.mote.repair.anti_entropy import AntiEntropy
 from tests.mote.test_scale import STRIPED
 from tests.support.small_mesh import CORNER, play_mesh
 

@@ -8,6 +8,8 @@ from random import Random
 from typing import Any
 
 import pytest
+from frostline.mote.repair.freshness import Freshness
+from frostline.mote.storage.store import Store
 
 from frostline.audit.check import check_run
 from frostline.audit.monitor.checker import Monitor
@@ -16,9 +18,7 @@ from frostline.audit.monitor.probe import would_be_current
 from frostline.audit.record import read_record
 from frostline.formats.survey import HOUR_S
 from frostline.mote.mote import Mote
-from frostline.mote.repair.freshness import Freshness
 from frostline.mote.round.participant import Participant
-from frostline.mote.storage.store import Store
 from tests.support.commands import frostline
 from tests.support.small_mesh import contents, hasty, play_mesh, small_mesh
 from tests.support.stub_motes import scenario, write_toy

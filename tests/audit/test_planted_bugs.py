@@ -8,6 +8,9 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from frostline.mote.repair.freshness import Freshness
+from frostline.mote.storage.log import FlashLog
+from frostline.mote.storage.store import Store
 
 from frostline.drone import pollution, verdicts
 from frostline.formats import reading
@@ -18,10 +21,7 @@ from frostline.mote import seal_bound
 from frostline.mote.link.budget import TxBudget
 from frostline.mote.mote import Mote
 from frostline.mote.protocols import PROTOCOLS
-from frostline.mote.repair.freshness import Freshness
 from frostline.mote.source import Source
-from frostline.mote.storage.log import FlashLog
-from frostline.mote.storage.store import Store
 from frostline.mote.visit import MoteView
 from tests.support.commands import frostline
 from tests.support.small_mesh import play_mesh, storing_nothing

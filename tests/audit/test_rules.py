@@ -6,6 +6,7 @@ from types import SimpleNamespace
 from typing import Any
 
 import pytest
+from frostline.mote.storage.index import PENDING_MAX
 
 from frostline.audit.finding import Finding
 from frostline.audit.history import History
@@ -16,7 +17,6 @@ from frostline.audit.record import FaultRow, FlightRow, LedgerRow, Record
 from frostline.audit.values import ValueCheck
 from frostline.drone.decode import Recovered
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S
-from frostline.mote.storage.index import PENDING_MAX
 from frostline.record.events import RadioRow
 from tests.audit.records import MOTES, SURVEY, fault, judge, record, roll_call
 

@@ -8,6 +8,7 @@ import pytest
 from frostline.audit.monitor.checker import Monitor
 from frostline.audit.torture.settings import draw_settings
 from frostline.coding import shares
+from frostline.mote.refill import Refill
 from frostline.mote.store.chip import Chip
 from frostline.mote.store.pages import Pages
 from frostline.mote.store.store import PAGES_STREAM
@@ -15,7 +16,6 @@ from frostline.mote.store.stream import Stream
 from frostline.testbed.flash import MemoryFlash
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
-from frostline.thin.refill import Refill
 from tests.audit.test_planted_bugs import plant
 from tests.audit.test_thin_runs import CAMP, VALLEY, few_seeds
 from tests.support.commands import frostline

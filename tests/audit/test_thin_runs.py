@@ -25,7 +25,7 @@ from frostline.errors import UserError
 from frostline.formats.answer import HeldShare
 from frostline.formats.survey import Survey
 from frostline.mote import thin_bound
-from frostline.mote.disseminate.thin import ShareMaker
+from frostline.mote.disseminate.share_maker import ShareMaker
 from frostline.mote.settings import _flash_unfit, _window_too_long, check_settings
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from frostline.mote.storage.retention import ROUNDS_MAX
 
 from frostline.audit.check import check_run
 from frostline.audit.record import read_record
@@ -14,7 +15,6 @@ from frostline.audit.torture.campaign import Method, try_seed
 from frostline.audit.torture.play import as_written
 from frostline.mote.mote import Mote
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.storage.retention import ROUNDS_MAX
 from tests.audit.test_monitor import letting_go
 from tests.support.small_mesh import breaches, breaches_of, play_mesh
 

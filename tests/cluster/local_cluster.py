@@ -39,7 +39,7 @@ class LocalCluster(ExitStack):
         self._options = [folder / "toy.toml", "--hosts", folder / "hosts.txt", "--key", folder / "toy.key"]
         self._options += [f"--start={time.time() + 5}", f"--hour-seconds={hour_seconds}"]
         self._use_mote = (
-            f"import frostline.thin.mote as m, {mote.__module__} as t; m.boot_mote = t.{mote.__name__}"
+            f"import frostline.mote.mote as m, {mote.__module__} as t; m.Mote = t.{mote.__name__}"
         )
 
     def launch(self, index: int, prelude: str = "pass") -> None:

@@ -3,11 +3,11 @@
 from pathlib import Path
 
 import pytest
+from frostline.mote.storage.store import Store, deploy
 
 from frostline.device.clock_setting import ClockSetting
 from frostline.mote.events import Telemetry
-from frostline.mote.storage.flash import succeeds
-from frostline.mote.storage.store import Store, deploy
+from frostline.mote.retry import succeeds
 from frostline.testbed.flash import MemoryFlash
 from tests.mote.test_small_board import RETENTION
 

@@ -7,6 +7,7 @@ from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import pytest
+from frostline.mote.storage.index import READINGS_MAX
 
 from frostline.device import fates, sensor_server
 from frostline.device.clock import Pace
@@ -24,7 +25,6 @@ from frostline.formats.frames import Hello, pack_frame
 from frostline.formats.reading import is_marked_in_doubt
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import ReadingEvent, Refused
-from frostline.mote.storage.index import READINGS_MAX
 from frostline.testbed.flash import MemoryFlash, deployed
 from tests.device.test_adapters import CONFIG
 from tests.device.test_dating import dated_s

@@ -7,13 +7,13 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import pytest
+from frostline.drone.incremental import IncrementalDecoder
 
 from frostline.analysis import load
 from frostline.cli import flight_report, next_route
 from frostline.csv_files import Cells, append_rows, rows_of
 from frostline.drone.coverage import Cover
 from frostline.drone.flight import Flight
-from frostline.drone.incremental import IncrementalDecoder
 from frostline.errors import writing
 from frostline.formats.survey import HOUR_S
 from tests.drone.overflight import Killed

@@ -16,8 +16,8 @@ from frostline.device.image_flash import ERASED, ImageFlash
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES
 from frostline.formats.survey import Survey
+from frostline.mote.mote import Mote
 from frostline.mote.store import chip
-from frostline.thin.mote import ThinMote
 
 SURVEY = Survey("", 4, 4, "guided", bytes(32), 48, 3, 2)
 SMALL = SURVEY.config_of(0)
@@ -27,7 +27,7 @@ LARGE = replace(SURVEY, master_key=b"another", flash_bytes=4 * FLASH_BYTES).conf
 def used(config, saves=0):
     """After enough `saves`, the registers have left the place where the first image had them."""
     flash = ImageFlash(first_image(config).ljust(config.flash_bytes, ERASED))
-    mote = ThinMote(config, flash, Random(1), 0.0)
+    mote = Mote(config, flash, Random(1), 0.0)
     for _ in range(saves):
         mote.state.save_state()
     mote.submit_reading(bytes(range(64)), 1.0)
@@ -87,7 +87,7 @@ def test_a_first_image_is_small_and_gives_one_first_boot(tmp_path, config):
         assert image.stat().st_size == FLASH_BYTES
         with closing(open_flash(tmp_path / "flash", config.flash_bytes)) as flash:
             prepare_flash(flash, config, image)
-            state = ThinMote(config, flash, Random(1), 0.0).state
+            state = Mote(config, flash, Random(1), 0.0).state
         assert state.owner == owner_record(config) and not image.exists()
         boots.append(state.is_first_boot)
     assert boots == [True, False]

@@ -7,16 +7,16 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
+from frostline.drone.index_cache import IndexCache
 
 from frostline.drone.archive import open_archive
-from frostline.drone.index_cache import IndexCache
 from frostline.drone.rosters import Rosters
 from frostline.drone.visit_client import VisitClient, VisitFailed
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from frostline.formats.visit import TimeSync
-from frostline.mote.storage.roster import parts_of
+from frostline.mote.roster import parts_of
 from frostline.mote.time.clock import LAST_S
 from tests.support.bench import SIX
 from tests.support.desk import Desk
@@ -143,7 +143,7 @@ def test_a_recovery_with_a_backup_makes_a_roster_above_both(nine: Desk) -> None:
     nine.kill(8)
     assert "OLD ARCHIVE" in nine.fly("--trust-clock").stdout
     version = nine.facts("--trust-clock", "--recover", "0-8")["roster"]["version"]
-    assert version > 1 and {host.mote.freshness.roster.version for host in nine.hosts.values()} == {version}
+    assert version > 1 and {host.mote.roster.version for host in nine.hosts.values()} == {version}
     assert "complete" not in nine.verdicts()
     assert_goes_on(nine, 8)
 
@@ -156,7 +156,7 @@ def test_a_mote_that_a_recovery_missed_is_given_the_true_roster_and_is_no_new_al
     nine.frozen = {8}
     nine.fly("--trust-clock", "--recover", "0-8")
     assert_goes_on(nine, 8)
-    assert len({host.mote.freshness.roster.digest for host in nine.hosts.values()}) == 1
+    assert len({host.mote.roster.digest for host in nine.hosts.values()}) == 1
 
 
 def test_a_backup_that_has_missed_a_flight_counts_nobody_until_most_motes_uphold_it(nine: Desk) -> None:
@@ -672,7 +672,7 @@ def test_a_forged_roster_does_not_make_the_drones_later_ones_pass_for_forged(sev
         seven.fly("--trust-clock", *orders)
     seven.frozen = set()
     seven.seal(1)  # the others hear of that roster from their neighbours
-    assert seven.hosts[4].mote.freshness.roster.version == record_of(seven).standing.version > 32_768
+    assert seven.hosts[4].mote.roster.version == record_of(seven).standing.version > 32_768
     seven.apart = {4, 5, 6}
     restore(seven)
     for hours in 0, 0, WINDOW_HOURS + 1:

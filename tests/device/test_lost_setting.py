@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from frostline.mote.storage.log import number_in_header
 
 from frostline import analysis
 from frostline.csv_files import rows_of
@@ -13,7 +14,6 @@ from frostline.errors import UserError
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
 from frostline.formats.visit import TimeSync
-from frostline.mote.storage.log import number_in_header
 from frostline.mote.time.clock import LAST_S
 from frostline.mote.visit import MoteView
 from frostline.testbed.flash import snapshot_of

@@ -20,8 +20,8 @@ from frostline.formats.frames import Decision, Outcome, SubtreeReport
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
+from frostline.mote.roster import parts_of
 from frostline.mote.round.election import RootElection
-from frostline.mote.storage.roster import parts_of
 from tests.support.bench import SIX
 from tests.support.commands import frostline, program
 from tests.support.desk import Desk
@@ -444,7 +444,7 @@ def test_motes_that_were_told_no_time_in_mid_round_end_the_cover_at_their_last_v
     desk.until(2)
     visited_at = desk.facts()["at"]
     desk.awake()[0].offer()
-    while any(desk.hosts[mote].mote.election.open_round() is None for mote in ALL):
+    while any(desk.hosts[mote].mote.rounds.election.open_round() is None for mote in ALL):
         desk.wait(0.05)
     desk.frozen = {3, 4, 5}  # so that the round stands still
     facts = desk.facts(route=sorted(desk.awake()))
@@ -543,7 +543,7 @@ def test_an_old_archive_makes_no_mote_drop_its_roster(restored: Desk, option: st
         restored.fly_with_the_backup(option)
     assert "complete" not in restored.verdicts("backup")
     motes = [restored.hosts[mote].mote for mote in (6, 7, 8)]
-    assert {(mote.freshness.roster.version, mote.keys.next_key) for mote in motes} == {(1, b"")}
+    assert {(mote.roster.version, mote.keys.next_key) for mote in motes} == {(1, b"")}
     restored.frozen = set()
     assert restored.fly().exit_code == 0
 
@@ -626,7 +626,7 @@ def test_a_forged_roster_is_dropped_on_the_operators_word(desk: Desk) -> None:
     with pytest.raises(UserError, match="newest archive"):
         desk.fly("--retire", 5, "--new-key")
     facts = desk.facts("--retire", 5, "--new-key", "--recover", "0-4")
-    rosters = [host.mote.freshness.roster for host in desk.hosts.values()]
+    rosters = [host.mote.roster for host in desk.hosts.values()]
     assert facts["key"]["in_use"] and facts["roster"]["motes"] == 5
     assert all(roster.parts() == parts_of(rosters_of(desk).standing) for roster in rosters)
     assert "OLD ARCHIVE" not in desk.fly().stdout

@@ -6,10 +6,10 @@ from math import inf
 from pathlib import Path
 
 import pytest
-
-from frostline.device.image_flash import ImageFlash
 from frostline.drone.incremental import VisitEnd
 from frostline.drone.witnesses import witnessed_since_s
+
+from frostline.device.image_flash import ImageFlash
 from frostline.formats.frames import RoundName
 from frostline.formats.survey import HOUR_S, Survey
 from tests.support.bench import SIX

@@ -284,7 +284,7 @@ def test_a_mote_that_was_behind_counts_if_a_later_sortie_finds_it_current(desk: 
 def test_an_earlier_sortie_settles_a_round_that_the_last_flight_left_open(desk: Desk, monkeypatch) -> None:
     monkeypatch.setattr(RootElection, "abstain", lambda *_: None)  # as when they decline to
     desk.awake()[1].offer()
-    while not all(host.mote.election.open_round() for host in desk.awake().values()):
+    while not all(host.mote.rounds.election.open_round() for host in desk.awake().values()):
         desk.wait(0.5)
     desk.fly()
     with open_archive(desk.folder / "drone/archive.sqlite") as archive:

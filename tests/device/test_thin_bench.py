@@ -6,7 +6,7 @@ import pytest
 
 from frostline.csv_files import rows_of
 from frostline.formats.survey_file import read_survey
-from frostline.mote.disseminate.thin import Thin
+from frostline.mote.sizes import shape_of, usual_bytes
 from tests.device.test_asleep import seal
 from tests.support.bench import SIX, Bench
 from tests.support.commands import frostline, program
@@ -37,7 +37,7 @@ def test_a_quorum_gives_back_all_after_a_restart_and_a_rollback_of_all(tmp_path_
     folder, everyone = tmp_path_factory.mktemp("b"), range(16)
     with Bench(folder, (*CODED, *MONTH, "--flash-bytes", 1 << 20), speed=240) as bench:
         config = read_survey(bench.survey).config_of(0)
-        assert 3 * Thin.usual_bytes(config) <= Thin.shape(config).symbol_bytes  # so no mote has a whole batch
+        assert 3 * usual_bytes(config) <= shape_of(config).symbol_bytes  # so no mote has a whole batch
         bench.start(*everyone)
         sealed = seal(bench, range(6), "frost")
         bench.kill(*everyone)

@@ -16,21 +16,21 @@ from frostline.drone.decode import Recovered
 from frostline.drone.rosters import Rosters
 from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
 from frostline.formats import numbers
-from frostline.formats.limits import BLOCK_BYTES, HOUR_S, THIN
+from frostline.formats.limits import BLOCK_BYTES, DEFAULT_PROTOCOL, HOUR_S
 from frostline.formats.reading import is_marked_in_doubt, salt_of, stamp_s_of
 from frostline.formats.survey import Survey
-from frostline.mote.storage.index import OwnReading
+from frostline.mote.state import OwnReading
 from tests.device.test_fates import Board
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import _OneKey
 from tests.support.small_mesh import fail
 
-CONFIG = Survey("bench", 4, 4, THIN, bytes(32), 48, 3, 2).config_of(0)
+CONFIG = Survey("bench", 4, 4, DEFAULT_PROTOCOL, bytes(32), 48, 3, 2).config_of(0)
 FULL = "ab" * 64  # a payload with no zeros to leave out
 
 
 class ThinBoard(Board):
-    settings = MoteSettings("bench", THIN, 0, 1, CONFIG)
+    settings = MoteSettings("bench", DEFAULT_PROTOCOL, 0, 1, CONFIG)
 
     def ask(self, **request):
         reply = self.daemon._answer_sensor(request)

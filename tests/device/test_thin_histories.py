@@ -12,13 +12,15 @@ from tests.support.bench import SIX
 from tests.support.seasons_on_a_desk import fates, offer_steadily, share_sealed, started
 from tests.support.small_mesh import fail
 
-THIN = *SIX, "--protocol", "guided"
+DEFAULT_PROTOCOL = *SIX, "--protocol", "guided"
 ALL = range(6)
 
 
 @pytest.fixture
 def begin(tmp_path, monkeypatch):
-    return lambda *options, motes=ALL: started(tmp_path, monkeypatch, *THIN, *options, motes=motes)
+    return lambda *options, motes=ALL: started(
+        tmp_path, monkeypatch, *DEFAULT_PROTOCOL, *options, motes=motes
+    )
 
 
 def restart(desk, *motes):

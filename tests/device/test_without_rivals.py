@@ -8,13 +8,12 @@ from zipfile import ZipFile
 import pytest
 
 from frostline.mote.link_layers.table import LINK_LAYERS
-from frostline.mote.protocols import PROTOCOLS
 from tests.support.bench import Bench
 from tests.support.commands import assert_one_line, program
 from tests.support.stub_motes import write_toy
 from tests.support.wheel import build_wheel
 
-CLASSES = [place.partition(":")[2] for table in (LINK_LAYERS, PROTOCOLS) for place in table.rivals.values()]
+CLASSES = [place.partition(":")[2] for place in LINK_LAYERS.rivals.values()]
 
 
 @pytest.fixture(scope="module")
@@ -39,7 +38,7 @@ def test_the_wheel_holds_no_rival(installed: Path) -> None:
     assert not list(installed.rglob("rivals"))
     source = "".join(path.read_text() for path in installed.rglob("*.py"))
     defined = set(re.findall(r"^class (\w+)", source, re.MULTILINE))
-    assert defined & {"Guided", "Csl", *CLASSES} == {"Guided", "Csl"}
+    assert defined & {"TreeRounds", "Csl", *CLASSES} == {"TreeRounds", "Csl"}
 
 
 def test_the_wheel_runs_the_defaults_and_refuses_a_rival(installed: Path, tmp_path: Path) -> None:
@@ -50,7 +49,7 @@ def test_the_wheel_runs_the_defaults_and_refuses_a_rival(installed: Path, tmp_pa
 
     (tmp_path / "named").mkdir()
     named = write_toy(tmp_path / "named", radio={"neighbours": 3, "loss": 0.1, "link_layer": "tsch"})
-    for arguments in [toy, "--link-layer", "lpl"], [toy, "--protocol", "whole"], [named]:
+    for arguments in [toy, "--link-layer", "lpl"], [named]:
         done = program("sim", *arguments, "--out", tmp_path / "rival", env=environment)
         assert_one_line(done, "run it from a checkout")
         assert not (tmp_path / "rival").exists()

@@ -14,16 +14,16 @@ from frostline.errors import Malformed
 from frostline.formats.page_log import PAGES, WHOLE
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.visit import REQUESTS, LogRequest, Request
-from frostline.mote.disseminate.thin import Thin
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.sizes import shape_of
+from frostline.mote.visit import VisitServer
 from frostline.testbed.drone_link import DroneLink, Serve
 from frostline.testbed.replayed_motes import AnswerView
 from frostline.testbed.sim.simulator import Simulator
-from frostline.thin.visit import PageServer
 from tests.drone import synthetic
 
 SURVEY = replace(synthetic.SURVEY, protocol=DEFAULT_PROTOCOL, readings_per_hour=200)
-WIDTH = Thin.shape(SURVEY.config_of(0)).coefficient_bytes
+WIDTH = shape_of(SURVEY.config_of(0)).coefficient_bytes
 EARLIER = Path(__file__).with_name("earlier")  # archives of one flight, as those releases wrote them
 
 
@@ -67,7 +67,7 @@ def made_up(
     servings = {}
     for mote, held in holdings.items():
         stock = view_of(mote, held, horizon_hour)
-        servings[mote] = PageServer(SURVEY.key_of(mote), stock, random.Random(mote))
+        servings[mote] = VisitServer(SURVEY.key_of(mote), stock, random.Random(mote))
     return served_by(servings, SURVEY, Rosters.at_deployment(SURVEY.deployed), hour * HOUR_S)
 
 
@@ -75,7 +75,7 @@ def view_of(mote: int, held: Iterable[synthetic.Held], horizon_hour: float = 0) 
     return AnswerView(0, synthetic.page_items(mote, held, horizon_hour * HOUR_S), synthetic.END)
 
 
-def served_by(servers: Mapping[int, PageServer], survey: Survey, rosters: Rosters, now_s: float) -> Basin:
+def served_by(servers: Mapping[int, VisitServer], survey: Survey, rosters: Rosters, now_s: float) -> Basin:
     def serve(mote: int, frame: bytes) -> bytes | None:
         try:
             return b"".join(servers[mote].serve(frame)) if mote in servers else None

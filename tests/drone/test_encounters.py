@@ -14,7 +14,7 @@ from frostline.drone.rosters import Rosters
 from frostline.formats.call import EXCUSED_MAX, is_call, is_excused, pack_call
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.formats.visit import in_pieces
-from frostline.thin.visit import PageServer
+from frostline.mote.visit import VisitServer
 from tests.drone.flights import SURVEY, WIDTH, is_for_shares, served_by, view_of
 from tests.drone.synthetic import draw_batch
 
@@ -103,7 +103,7 @@ class Link:
         self.batch = draw_batch(rng, 1, WIDTH)
         same = self.batch.mix(rng)  # so that the batch stays short of rank
         self._servers = {
-            mote: PageServer(SURVEY.key_of(mote), view_of(mote, [same], 2), rng) for mote in QUORUM
+            mote: VisitServer(SURVEY.key_of(mote), view_of(mote, [same], 2), rng) for mote in QUORUM
         }
         self._evicted = view_of(0, [], evicted_hour) if evicted_hour else None
         self._basin = served_by(self._servers, SURVEY, Rosters.at_deployment(SURVEY.deployed), 0)

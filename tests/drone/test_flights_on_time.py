@@ -40,7 +40,7 @@ def test_covers_join_though_the_flash_holds_less_than_two_intervals(tmp_path, mo
 
 def freeze_root(desk: Desk, motes: Sequence[int] = OTHERS) -> None:
     """Once the others have joined its round. Then wait until they have reported."""
-    elections = {mote: desk.hosts[mote].mote.election for mote in motes}
+    elections = {mote: desk.hosts[mote].mote.rounds.election for mote in motes}
     for _ in range(4 * HOUR_S):
         rounds = {mote: one.running for mote, one in elections.items() if one.running}
         seeking = {mote for mote, one in rounds.items() if one.tree.parent is None}
@@ -83,7 +83,7 @@ def lapsed_hours(folder, patch, is_first_in_mid_round: bool) -> set[int]:
 
 
 def is_in_a_round(desk: Desk) -> bool:
-    return any(desk.hosts[mote].mote.election.running for mote in OTHERS)
+    return any(desk.hosts[mote].mote.rounds.election.running for mote in OTHERS)
 
 
 def test_a_round_whose_root_dies_during_a_flight_leaves_no_gap(tmp_path, monkeypatch) -> None:

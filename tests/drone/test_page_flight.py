@@ -21,12 +21,12 @@ from frostline.formats import page_log
 from frostline.formats.limits import HOUR_S
 from frostline.formats.share import parse_share
 from frostline.formats.visit import REQUESTS, ArchivedNotice
-from frostline.mote.protocols import THIN
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.view import MoteView
 from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.replayed_motes import ReplayedMotes
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
-from frostline.thin.visit import PageView
 from tests.drone.flights import Basin, fly, real
 from tests.drone.overflight import Killed, Overflight, assert_true_to_ledger
 from tests.support.commands import frostline
@@ -38,7 +38,9 @@ EVERYONE = range(15)
 
 
 def play(folder, hour, keys=BENCH, **more):
-    run = Simulator(resolve_scenario(scenario(**keys | more), protocol=THIN), folder / "run", THIN)
+    run = Simulator(
+        resolve_scenario(scenario(**keys | more), protocol=DEFAULT_PROTOCOL), folder / "run", DEFAULT_PROTOCOL
+    )
     run.run_until(hour)
     return run
 
@@ -158,7 +160,7 @@ def test_a_flight_cut_off_at_any_request_loses_nothing(camp, tmp_path, cut):
 
 def test_an_index_that_broke_off_does_not_make_its_pages_pass_for_finished(tmp_path, monkeypatch):
     """The archive has pages of unknown outcome. The first mote falls silent once it has listed them."""
-    run, entries = play(tmp_path, 2.9, CAMP), PageView.entries
+    run, entries = play(tmp_path, 2.9, CAMP), MoteView.entries
 
     def without_flags(view, stream, start):
         for one in entries(view, stream, start):
@@ -166,7 +168,7 @@ def test_an_index_that_broke_off_does_not_make_its_pages_pass_for_finished(tmp_p
             yield one
 
     with monkeypatch.context() as patch:
-        patch.setattr(PageView, "entries", without_flags)
+        patch.setattr(MoteView, "entries", without_flags)
         assert not ids(fly(real(run), tmp_path, range(40, 60)), "sealed")
     read_index = Sections.read_index
 
@@ -287,7 +289,7 @@ def test_after_damage_no_frontier_is_believed_and_all_is_fetched_again(tmp_path)
 
 def test_a_page_that_may_have_sealed_is_remembered_until_a_quorum_has_failed_on_it(tmp_path, monkeypatch):
     """Mote 14 alone shows a page, as if the round had broken off."""
-    run, entries = play(tmp_path, 6.5, CAMP), PageView.entries
+    run, entries = play(tmp_path, 6.5, CAMP), MoteView.entries
     page = run.mesh.cores[14].state.pages.recent[2]
     own = run.mesh.cores[14].state
 
@@ -298,7 +300,7 @@ def test_a_page_that_may_have_sealed_is_remembered_until_a_quorum_has_failed_on_
             if view._state is own or not is_of_it:
                 yield one
 
-    monkeypatch.setattr(PageView, "entries", without_the_page)
+    monkeypatch.setattr(MoteView, "entries", without_the_page)
 
     def is_remembered(route):
         fly(real(run), tmp_path, route)
@@ -309,7 +311,7 @@ def test_a_page_that_may_have_sealed_is_remembered_until_a_quorum_has_failed_on_
 
 
 def test_a_false_share_is_outvoted_and_its_mote_named(camp, tmp_path, monkeypatch):
-    entries, liar = PageView.entries, camp.mesh.cores[0].state
+    entries, liar = MoteView.entries, camp.mesh.cores[0].state
 
     def lying(view, stream, start):
         for one in entries(view, stream, start):
@@ -322,7 +324,7 @@ def test_a_false_share_is_outvoted_and_its_mote_named(camp, tmp_path, monkeypatc
                 one.record = one.record[:-1] + bytes([one.record[-1] ^ 1])
             yield one
 
-    monkeypatch.setattr(PageView, "entries", lying)
+    monkeypatch.setattr(MoteView, "entries", lying)
     flown = fly_at(camp, 3, tmp_path, range(64))
     assert (flown.verdicts, flown.flight.decoder.suspects) == ({"complete"}, {0})
 

@@ -10,14 +10,14 @@ from frostline.drone.rosters import Rosters
 from frostline.formats.answer import BatchState
 from frostline.formats.reading import reading_id
 from frostline.formats.survey import HOUR_S, WINDOW_S
-from frostline.mote.disseminate.thin import Thin
-from frostline.thin.visit import PageServer
+from frostline.mote.sizes import shape_of
+from frostline.mote.visit import VisitServer
 from tests.drone.flights import SURVEY, Flown, fly, served_by, view_of
 from tests.drone.synthetic import Batch, close_batch, draw_batch
 from tests.support.small_mesh import breaches, play_mesh
 
 SMALL = replace(SURVEY, deployed=6, readings_per_hour=6, chosen_quorum=3, holders=3)
-WIDTH = Thin.shape(SMALL.config_of(0)).coefficient_bytes
+WIDTH = shape_of(SMALL.config_of(0)).coefficient_bytes
 
 
 def fly_over(
@@ -32,7 +32,7 @@ def fly_over(
         held = [
             batch.at_row(row, state) for batch, state in holdings[mote : mote + 1] for row in range(WIDTH)
         ]
-        servers[mote] = PageServer(SMALL.key_of(mote), view_of(mote, held, hour), rng)
+        servers[mote] = VisitServer(SMALL.key_of(mote), view_of(mote, held, hour), rng)
     at_s = hour * HOUR_S + WINDOW_S if hour else 3 * HOUR_S
     return fly(served_by(servers, SMALL, Rosters.at_deployment(6), at_s), folder, range(6))
 

@@ -7,14 +7,10 @@ from dataclasses import replace
 import pytest
 
 from frostline.errors import Malformed, UserError
+from frostline.formats import page_log
 from frostline.formats.answer import (
-    Answer,
-    AnswerBody,
-    BatchState,
     SourceReading,
-    StoredCodeword,
-    pack_body,
-    parse_answer_file,
+    parse_answer,
 )
 from frostline.formats.batch import BatchName, batch_capacity, pack_batch, places_in, unpack_batch
 from frostline.formats.reading import (
@@ -32,22 +28,18 @@ from frostline.formats.survey_file import read_survey, write_survey
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import (
     Exchange,
+    LogRequest,
     OpenRequest,
-    ReadingsRequest,
     TimeSync,
-    parse_readings,
     parse_request_frame,
 )
-from tests.drone.synthetic import SURVEY, answer_file
+from tests.drone.synthetic import SURVEY, answer_file, draw_batch
 
 KEY = SURVEY.key_of(2999)
 NAME = BatchName(0x010203, 0x04050607, 8, 9)
 PAYLOAD = bytes(range(64))
 READING = sign_reading(KEY, 2999, 0xABC, 3619.9, PAYLOAD)
 HALF_ALIKE = [sign_reading(KEY, 2999, 0, 0, PAYLOAD[:23] + bytes([n]) * 40 + PAYLOAD[63:]) for n in range(3)]
-ANSWER = Answer(
-    2999, 513, [StoredCodeword(NAME, 2, b"abcde", BatchState.UNSEALED)], [SourceReading(READING, True)], 700
-)
 
 
 def damaged(raw: bytes) -> list[bytes]:
@@ -58,7 +50,7 @@ def damaged(raw: bytes) -> list[bytes]:
 def unlike_any_other(n: int) -> bytes:
     source, salt = divmod(0x01010101 * n, 1 << 12)
     source, salt = source % SOURCES_MAX, salt | source // SOURCES_MAX * IN_DOUBT
-    return sign_reading(SURVEY.key_of(source), source, salt, 0x010101 * n * TICK_S, bytes([n]) * 64)
+    return sign_reading(SURVEY.key_of(source), source, salt, 0x010101 * n * TICK_S, bytes([255 - n]) * 64)
 
 
 def assert_guards_every_byte(parse, raw: bytes) -> None:
@@ -148,27 +140,18 @@ def test_a_roster_knows_its_members(deployed):
     assert roster.size == len(motes)
 
 
-def test_an_answer_comes_back_whole_or_not_at_all():
-    raw = pack_body(ANSWER)
-    assert AnswerBody(raw).unpack() == ANSWER
-    for wrong in [raw + b"\0", *(raw[:size] for size in range(len(raw)))]:
-        with pytest.raises(Malformed):
-            AnswerBody(wrong)
-
-
 def test_an_answer_file_is_bound_to_its_survey():
-    raw = answer_file(3, 1.5, ANSWER.codewords, current=False)
-    file = parse_answer_file(SURVEY, raw)
+    share, own = draw_batch(random.Random(1), 1).at_row(0), [SourceReading(READING, True)]
+    raw = answer_file(3, 1.5, [share], own, current=False)
+    file = parse_answer(SURVEY, raw)
     assert (file.flight.at_s, file.current, file.horizon_s) == (5400, False, float("inf"))
-    assert file.body.unpack().codewords == ANSWER.codewords
-    assert_guards_every_byte(lambda raw: parse_answer_file(SURVEY, raw), raw)
+    assert [one.share for one in file.shares] == [share.share(3)] and file.readings == own
+    assert_guards_every_byte(lambda raw: parse_answer(SURVEY, raw), raw)
     with pytest.raises(Malformed):
-        parse_answer_file(replace(SURVEY, master_key=bytes(32)), raw)
+        parse_answer(replace(SURVEY, master_key=bytes(32)), raw)
 
 
-@pytest.mark.parametrize(
-    "sent", [OpenRequest(FORMAT, b"nonce"), TimeSync(12, 13, 8, 11, 7, 8, 9, b"12345678")]
-)
+@pytest.mark.parametrize("sent", [OpenRequest(FORMAT, b"nonce"), TimeSync(12, 13, 8)])
 def test_a_request_is_for_one_mote(sent):
     raw = Exchange(KEY, b"challenge", sent).request_frame(5)
     exchange, had, _ = parse_request_frame(KEY, b"challenge", raw)
@@ -223,8 +206,8 @@ def test_a_reading_that_only_its_source_gives_passes_three_macs_of_32_bits(match
     """Its payload is changed on the way, and so many of the outer MACs happen to fit."""
     true = sign_reading(SURVEY.key_of(0), 0, 0, 60, bytes(64))
     false = true[:20] + b"\x01" + true[21:]
-    exchange = Exchange(SURVEY.key_of(0), b"challenge", ReadingsRequest(true[-4:]))
-    (frame,) = exchange.fragments([b"\x02" + (false if matched == 2 else true) + b"\x01"], 0)
+    exchange = Exchange(SURVEY.key_of(0), b"challenge", LogRequest(page_log.READINGS, 0))
+    (frame,) = exchange.fragments([b"\x02" + (false if matched == 2 else true)], 0)
     frame = frame.replace(true, false)
     if matched:
         frame = exchange._frame(frame[0], frame[1:-4])
@@ -232,5 +215,5 @@ def test_a_reading_that_only_its_source_gives_passes_three_macs_of_32_bits(match
         with pytest.raises(Malformed):
             exchange.join(dict([exchange.open_frame(frame)]))
     else:
-        (given,) = parse_readings(exchange.join(dict([exchange.open_frame(frame)])))
+        given = exchange.join(dict([exchange.open_frame(frame)]))
         assert given.raw == false and not is_authentic(SURVEY, given.raw)

@@ -21,7 +21,7 @@ from frostline.formats.frames import (
     pack_frame,
     pack_inner,
 )
-from frostline.formats.records import RECORDS, FlashRecord, SetBackRecord
+from frostline.formats.records import RECORDS, FlashRecord, KeyRecord
 from frostline.formats.survey import FRAME_BYTES
 from tests.fuzz.hostile import invent
 from tests.support.mote_host import blank
@@ -76,7 +76,7 @@ def test_a_record_comes_back_as_it_went(kind: type) -> None:
 
 
 def test_bytes_that_are_no_record_are_malformed() -> None:
-    raw = RECORDS.pack(SetBackRecord(1, 300))
-    for bad in b"", b"\x7f", raw[:-1], raw[:2], raw + b"\0", raw[:1] + b"\xff" * 20:
+    raw = RECORDS.pack(KeyRecord(1, 300, b""))
+    for bad in b"", b"\x7f", raw[:-1], raw[:2], raw[:1] + b"\xff" * 20:
         with pytest.raises(Malformed):
             RECORDS.unpack(bad)

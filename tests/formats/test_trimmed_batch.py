@@ -1,7 +1,8 @@
 """A payload's trailing zeros take no room in a batch."""
 
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from random import Random
+from unittest.mock import patch
 
 import pytest
 
@@ -27,7 +28,8 @@ def readings_of(lengths):
 
 
 def packed(readings, may_trim=True):
-    return pack_batch(SURVEY.mesh_key, NAME, readings, 1, may_trim)
+    with nullcontext() if may_trim else patch("frostline.formats.batch._trimmed", lambda _: bytes(99_999)):
+        return pack_batch(SURVEY.mesh_key, NAME, readings, 1)
 
 
 @pytest.mark.parametrize(

@@ -22,9 +22,9 @@ from frostline.formats.survey import BLOCK_BYTES
 from frostline.formats.survey_file import read_survey, write_survey
 from frostline.formats.version import FORMAT, NewerFormat
 from frostline.mote.events import VisitRefused
-from frostline.mote.storage import log, log_entry
+from frostline.mote.store import entry
+from frostline.mote.store.chip import STORE_FORMAT, _seed_at
 from frostline.mote.visit import VisitServer
-from frostline.testbed.flash import MemoryFlash, deployed
 from tests.drone.flights import EARLIER, fly, served_by
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY
@@ -57,7 +57,8 @@ def test_the_drone_refuses_a_newer_mote_whatever_else_its_reply_holds(host: Mote
 def test_motes_whose_reports_have_a_former_layout_are_named_and_not_read(
     host: MoteHost, tmp_path: Path, monkeypatch, former: int
 ) -> None:
-    monkeypatch.setattr("frostline.mote.visit.FORMAT", former)
+    for module in "view", "visit":
+        monkeypatch.setattr(f"frostline.mote.{module}.FORMAT", former)
     server = host.mote._visit_server
     assert f"its format {FORMAT} is newer than their {former}" in said_after_a_flight_over(server, tmp_path)
     assert not server._challenge
@@ -67,13 +68,18 @@ def test_a_layout_does_not_change_under_one_number() -> None:
     """If this fails, raise `FORMAT` and the purposes of the mesh's MACs, unless nothing can be misread."""
     kinds = [kind for module in (frames, records, visit) for kind in vars(module).values()]
     layouts = sorted({f"{kind.__name__}{kind._fields}" for kind in kinds if hasattr(kind, "_fields")})
-    assert (FORMAT, crc32(" ".join(layouts).encode())) == (7, 164403063)
+    assert (FORMAT, crc32(" ".join(layouts).encode())) == (7, 1850787988)
 
 
 def test_a_frame_of_a_former_format_is_not_authentic() -> None:
     key, sender = bytes(16), 1
     body = frames.pack_frame(key, b"", sender, 0, frames.Summary(0, 0, 0))[: -frames.MAC_BYTES]
-    for purpose, is_taken in (b"between6", True), (b"between4", False), (b"between5", False):
+    for purpose, is_taken in (
+        (b"between7", True),
+        (b"between4", False),
+        (b"between5", False),
+        (b"between6", False),
+    ):
         frame = body + frames.mac(key, purpose, sender.to_bytes(4) + body, frames.MAC_BYTES)
         assert bool(frames.open_frame(key, b"", sender, frame)) is is_taken
 
@@ -92,30 +98,13 @@ def test_the_drone_refuses_a_newer_survey_file(tmp_path: Path) -> None:
 def test_a_mote_refuses_a_flash_on_which_one_block_is_newer(tmp_path: Path) -> None:
     config, address = SURVEY.config_of(0), 7 * BLOCK_BYTES
     image = bytearray(first_image(config))
-    header = log_entry.COMMIT_MARKER + log_entry.pack(bytes([NEWER - 1, 0, 0, 0]), address)
+    header = b"\xff" + entry.pack(bytes([STORE_FORMAT, 0, 0, 0]), _seed_at(address))
     image[address : address + len(header)] = header
     path = tmp_path / "flash"
     path.write_bytes(image)
-    with closing(open_flash(path)) as flash, pytest.raises(NewerFormat, match=SAID):
+    with closing(open_flash(path)) as flash, pytest.raises(NewerFormat, match=f"format {STORE_FORMAT + 1}"):
         prepare_flash(flash, config, tmp_path / "no image")
     assert path.read_bytes() == image
-
-
-@pytest.mark.parametrize("readings", [1, 60])
-def test_the_first_write_after_an_upgrade_marks_the_flash_for_good(monkeypatch, readings: int) -> None:
-    with monkeypatch.context() as former:
-        former.setattr(log, "FORMAT", FORMAT - 1)
-        host = MoteHost(MemoryFlash(deployed.__wrapped__()))  # the cached image has this format
-        for _ in range(readings):
-            host.offer()
-    assert log.newest_format(host.flash) == FORMAT - 1
-    opened = host.mote.store._log.blocks_opened
-    for boot in range(1, 4):
-        host = MoteHost(host.flash, host.clock_s + 1)
-        host.offer()
-        store = host.mote.store
-        assert log.newest_format(host.flash) == FORMAT and store._log.blocks_opened == opened + 1
-        assert not store.is_damaged and len(store.pending) == readings + boot
 
 
 def altered_archive(path: Path, script: str) -> None:

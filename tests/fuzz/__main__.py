@@ -7,7 +7,7 @@ from functools import partial
 import click
 
 from frostline.audit.workers import cores, share_out
-from tests.fuzz import answers, coprocessor, csl, flash, frames, thin, visits
+from tests.fuzz import answers, coprocessor, csl, flash, frames, streams, visits
 
 _FUZZERS = {
     "frames": frames.run,
@@ -17,9 +17,9 @@ _FUZZERS = {
     "visits": visits.run,
     "coprocessor": coprocessor.run,
     "csl": csl.run,
-    "thin-flash": thin.run_on_images,
-    "thin-refills": thin.run_on_refills,
-    "thin-requests": thin.run_on_requests,
+    "streams": streams.run_on_images,
+    "refills": streams.run_on_refills,
+    "requests": streams.run_on_requests,
 }
 _CASES_PER_SEED = 5_000
 

@@ -6,19 +6,28 @@ file is decoded among an honest quorum, whose readings and verdicts it must leav
 
 import random
 from collections import Counter
+from dataclasses import replace
 
 from frostline.drone.decode import decode
 from frostline.formats.answer import (
-    GENERATION_SIZE_MAX,
     BatchState,
     SourceReading,
-    StoredCodeword,
-    parse_answer_file,
+    pack_answer,
+    parse_answer,
 )
 from frostline.formats.batch import NAME_BYTES, BatchName
-from frostline.formats.envelope import add_mac, strip_mac
+from frostline.formats.frames import BATCHES_MAX
 from frostline.formats.reading import READING_BYTES
-from tests.drone.synthetic import SURVEY, Batch, answer_file, close_batch, draw_batch, honest_files, scramble
+from tests.drone.synthetic import (
+    SURVEY,
+    Batch,
+    Held,
+    answer_file,
+    close_batch,
+    draw_batch,
+    honest_files,
+    scramble,
+)
 from tests.fuzz.hostile import mutate
 
 _HOUR = 3.5
@@ -59,11 +68,9 @@ def _hostile_file(rng: random.Random, batches: list[Batch]) -> bytes:
     if kind < 0.1:
         return mutate(rng, raw)
     if kind < 0.5:
-        file = parse_answer_file(SURVEY, raw)
-        # The drone files an answer only under the id whose key tagged it, so that field stays.
-        body = file.body.raw[:4] + mutate(rng, file.body.raw[4:])
-        head = strip_mac(SURVEY.master_key, b"file", raw)[: -len(file.body.raw)]
-        return add_mac(SURVEY.master_key, b"file", head + body)
+        file = parse_answer(SURVEY, raw)
+        field = rng.choice(["page_items", "page_items", "reading_items"])
+        return pack_answer(SURVEY, replace(file, **{field: mutate(rng, getattr(file, field))}))
     return raw
 
 
@@ -72,22 +79,19 @@ def _forged_reading(rng: random.Random, batch: Batch) -> bytes:
     return real[:at] + bytes([real[at] ^ rng.randint(1, 255)]) + real[at + 1 :]
 
 
-def _hostile_codewords(rng: random.Random, batch: Batch) -> list[StoredCodeword]:
+def _hostile_codewords(rng: random.Random, batch: Batch) -> list[Held]:
     state = rng.choice(list(BatchState))
-    name = rng.choice(
-        [batch.name, batch.name._replace(number=1), BatchName.unpack(rng.randbytes(NAME_BYTES))]
-    )
+    stray = BatchName.unpack(rng.randbytes(NAME_BYTES))._replace(number=rng.randrange(BATCHES_MAX))
+    name = rng.choice([batch.name, batch.name._replace(number=1), stray])
     count = rng.choice([1, 1, batch.generation_size + 1])
     match rng.randrange(4):
         case 0:
-            return [scramble(batch.mix(rng, state), rng)._replace(name=name) for _ in range(count)]
+            return [scramble(replace(batch, name=name).mix(rng, state), rng) for _ in range(count)]
         case 1:
-            generation_size = rng.choice([1, batch.generation_size, GENERATION_SIZE_MAX])
-            length = rng.choice([generation_size + 1, generation_size + 75, 255])
-            return [
-                StoredCodeword(name, generation_size, rng.choice([rng.randbytes, bytes])(length), state)
-                for _ in range(count)
-            ]
+            size = rng.choice([1, batch.generation_size, 38])
+            content = rng.choice([rng.randbytes, bytes])(size * rng.choice([1, 75, 200]))
+            noise = Batch(name, size, [], content)
+            return [noise.mix(rng, state) for _ in range(count)]
         case 2:
             readings = [rng.choice([real, _forged_reading(rng, batch)]) for real in batch.readings]
             forged = close_batch(name, readings[rng.randrange(2) :], batch.generation_size)

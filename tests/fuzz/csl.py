@@ -308,7 +308,7 @@ class _Siege:
         links = [LinkHint(mote, *map(self._field, (30, 90, 90, 1, 1))) for mote in known]
         with suppress(OSError, ValueError):  # a record that is too long
             hint = Hint(tuple(time), RoundHint(0, 0, 0, 0, 0), Decision(0), links)
-            host.mote.store.write(hint.pack(), sync=True)
+            host.mote.state.write(hint.pack())
         self._host, self._orders = host.reboot(rng.choice([0.1, 100, 5 * HOUR_S])), []
         self._reached["resumed" if self._layer.mac.station.peers.table else "booted afresh"] += 1
 

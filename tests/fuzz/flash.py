@@ -12,21 +12,24 @@ from functools import partial
 from typing import get_args
 
 from frostline.formats.reading import reading_id
-from frostline.formats.records import RECORDS, FlashRecord, SyncRecord
+from frostline.formats.records import RECORDS, FlashRecord
+from frostline.formats.roster import Roster
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
 from frostline.mote.ports import Refused
 from frostline.mote.protocols import PROTOCOLS
-from frostline.mote.storage.log import FlashLog
-from frostline.mote.storage.log_entry import RECORD_BYTES_MAX
-from frostline.mote.storage.retention import SPARE_BLOCKS
+from frostline.mote.roster import parts_of
+from frostline.mote.sizes import room_of
+from frostline.mote.store import registers
+from frostline.mote.store.entry import RECORD_BYTES_MAX
+from frostline.mote.store.store import Store
 from frostline.testbed.flash import BLANK, BLOCKS, MemoryFlash, Snapshot
 from tests.fuzz.hostile import assert_no_wrong_value, bend, integers_in, invent, mutate, recording, run_cases
 from tests.support.mote_host import MoteHost
 from tests.support.ram_tables import assert_within_caps
+from tests.support.small_mesh import SURVEY
 
 _LIVES_ON = 0.03
 _FILLS_THE_CHIP = 0.002  # rare, because such a case costs a hundred others
-_PADDING = RECORDS.pack(SyncRecord((0,) * 180))
 
 _Way = Callable[[random.Random, Snapshot], Snapshot]
 
@@ -38,7 +41,7 @@ def run(seed: int, cases: int) -> Counter[str]:
 
 
 def run_with_lost_blocks(seed: int, cases: int) -> Counter[str]:
-    """As `run`, on real images that have lost blocks. Raise too if the boot does not notice."""
+    """As `run`, on real images that have lost blocks. Raise too if the mote is then current."""
     return run_cases(partial(_try_image, ways=[_lost_blocks]), seed, range(cases))
 
 
@@ -48,12 +51,11 @@ def _try_image(rng: random.Random, reached: Counter[str], ways: Sequence[_Way] =
     mote = rng.randrange(len(recorded.images))
     way = rng.choice(ways or [_random, _truncated, _mutated, _nonsense, _nonsense])
     flash = MemoryFlash(way(rng, recorded.images[mote]))
-    is_blank = not flash.used_bytes()
     host = MoteHost(
         flash, rng.choice([0.0, 2.6 * HOUR_S, 1e9]), recorded.survey.config_of(mote), protocol, rng
     )
     assert_within_caps(host.mote)
-    assert way is not _lost_blocks or is_blank or host.mote.store.is_damaged
+    assert way is not _lost_blocks or not host.visit(2.6 * HOUR_S).current
     reached[way.__name__.strip("_")] += 1
     accepted = None
     payload = min((payload for source, payload in recorded.offered if source == mote), default=None)
@@ -103,15 +105,7 @@ def _mutated(rng: random.Random, real: Snapshot) -> Snapshot:
 
 
 def _lost_blocks(rng: random.Random, real: Snapshot) -> Snapshot:
-    """The same records, spread over more blocks than a short run fills."""
-    flash = MemoryFlash()
-    log = FlashLog(flash)
-    for _, raw in FlashLog(MemoryFlash(real)).replay():
-        for record in raw, *[_PADDING] * rng.choice([0, 0, 0, 10]):
-            if log.free_blocks > SPARE_BLOCKS:
-                log.append(record)
-    log.sync()
-    blocks = list(flash.snapshot())
+    blocks = list(real)
     written = [block for block, held in enumerate(blocks) if held]
     count = rng.choice([1, 1, rng.randint(1, len(written))])
     for block in rng.choice([written[:count], written[-count:], rng.sample(written, count)]):
@@ -120,21 +114,19 @@ def _lost_blocks(rng: random.Random, real: Snapshot) -> Snapshot:
 
 
 def _nonsense(rng: random.Random, real: Snapshot) -> Snapshot:
-    """Sound entries of the log that hold unsound records."""
+    """Sound entries that hold unsound rosters, hints, keys and owners."""
     flash = MemoryFlash(rng.choice([real, BLANK]))
-    records = [raw for _, raw in FlashLog(MemoryFlash(real)).replay()]
-    log = FlashLog(flash)
+    store = Store(flash, room_of(SURVEY.config_of(0)), print)
+    parts = [RECORDS.unpack(one.record) for one in store.roster.entries() if one.record]
     for _ in range(5_000 if rng.random() < _FILLS_THE_CHIP else rng.randint(1, 8)):
-        record = RECORDS.unpack(raw := rng.choice(records))
-        likely = [0, *integers_in(record)]
-        match rng.randrange(4):
-            case 0:
-                raw = mutate(rng, raw)
-            case 1:
-                raw = RECORDS.pack(invent(rng, rng.choice(get_args(FlashRecord)), likely))
-            case _:
-                raw = RECORDS.pack(bend(rng, record, likely))
-        if log.free_blocks:
-            log.append(raw[:RECORD_BYTES_MAX] or b"\0")
-    log.sync()
+        part = rng.choice([*parts, *parts_of(Roster.of(1, range(9), SURVEY.deployed))])
+        likely = [0, *integers_in(part)]
+        raw = RECORDS.pack(
+            rng.choice([bend(rng, part, likely), invent(rng, rng.choice(get_args(FlashRecord)), likely)])
+        )
+        raw = rng.choice([raw, raw, mutate(rng, raw)])[: RECORD_BYTES_MAX - 1] or b"\0"
+        if rng.random() < 0.5:
+            store.registers.put(rng.choice([registers.HINT, registers.KEYS, registers.OWNER]), raw)
+        elif store.chip.free:
+            store.roster.append(raw, 0)
     return flash.snapshot()

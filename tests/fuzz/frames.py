@@ -49,7 +49,7 @@ class _Siege:
         self._go_on(self._recent.maxlen)
         real_per_hostile = rng.choice([0.1, 1, 4])
         for _ in range(_CASES_PER_SIEGE):
-            running = host.mote.election.running
+            running = host.mote.rounds.election.running
             self._reached[f"at {running.state.name}" if running else "between rounds"] += 1
             self._play(Input("receive_frame", self._hostile_frame(), host.clock_s))
             assert_within_caps(host.mote)
@@ -129,7 +129,7 @@ class _Siege:
             message = bend(rng, message, likely)
         else:
             sender, message = rng.choice(self._heard)[0], invent(rng, kind, likely)
-        current = host.mote.election.round
+        current = host.mote.rounds.election.round
         peers = list(current.tree.heard_s) if current else []
         sender = rng.choice([sender, sender, rng.choice(peers or [sender]), rng.randrange(MOTES_MAX)])
         self._last = _fit(message)

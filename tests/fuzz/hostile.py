@@ -9,7 +9,7 @@ from tempfile import TemporaryDirectory
 from typing import Any, NamedTuple
 
 from frostline.drone.decode import decode
-from frostline.formats.answer import pack_answer_file
+from frostline.formats.answer import pack_answer
 from frostline.formats.survey import Survey
 from frostline.testbed.flash import Snapshot
 from tests.support.mote_host import InputTrace, MoteHost, recorder
@@ -62,7 +62,7 @@ def run_cases(
 
 def assert_no_wrong_value(host: MoteHost, recorded: Recording, others: int, rng: random.Random) -> None:
     """Decode the mote's answer ahead of some honest ones."""
-    file = pack_answer_file(recorded.survey, host.visit())
+    file = pack_answer(recorded.survey, host.visit())
     for found in decode(recorded.survey, [file, *rng.sample(recorded.files, others)]).readings:
         assert (found.mote, found.payload) in recorded.offered
 

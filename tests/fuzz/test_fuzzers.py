@@ -6,7 +6,7 @@ from frostline.device.coprocessor.messages import Message
 from frostline.formats import visit
 from frostline.formats.frames import KINDS
 from frostline.mote.round.states import TRANSITIONS
-from tests.fuzz import answers, coprocessor, csl, flash, frames, thin, visits
+from tests.fuzz import answers, coprocessor, csl, flash, frames, streams, visits
 
 
 def test_hostile_files_change_nothing():
@@ -22,18 +22,18 @@ def test_a_mote_notices_lost_blocks_and_lives_on():
     assert flash.run_with_lost_blocks(seed=1, cases=300).keys() == {"lost_blocks", "lived on"}
 
 
-def test_a_mote_with_thin_shares_boots_from_hostile_images():
+def test_a_mote_boots_from_hostile_streams():
     ways = {"random", "truncated", "mutated", "nonsense", "headers", "spliced"}
-    assert thin.run_on_images(seed=1, cases=300).keys() == ways | {"accepted"}
+    assert streams.run_on_images(seed=1, cases=300).keys() == ways | {"accepted"}
 
 
-def test_hostile_requests_do_no_harm_to_a_mote_with_thin_shares():
-    reached = thin.run_on_requests(seed=1, cases=3_000)
+def test_hostile_requests_do_no_harm_to_a_long_season():
+    reached = streams.run_on_requests(seed=1, cases=3_000)
     assert reached.keys() >= {"LogRequest", "ArchivedNotice", "IdsNotice", "TimeSync", "KeyGrant"}
 
 
-def test_hostile_frames_do_no_harm_to_a_refill_of_thin_shares():
-    reached = thin.run_on_refills(seed=1, cases=2_000)
+def test_hostile_frames_do_no_harm_to_a_refill():
+    reached = streams.run_on_refills(seed=1, cases=2_000)
     assert (+reached).keys() == {"SummaryRequest", "Summary", "CopyRequest", "Copy", "copied"}
 
 

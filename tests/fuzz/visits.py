@@ -15,7 +15,7 @@ from typing import get_args
 from frostline.drone.decode import decode
 from frostline.drone.rosters import Rosters
 from frostline.formats import visit
-from frostline.formats.answer import parse_answer_file
+from frostline.formats.answer import parse_answer
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES
 from frostline.formats.version import FORMAT
@@ -23,7 +23,7 @@ from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.visit import VisitServer
 from frostline.testbed.replayed_motes import AnswerView
 from tests.drone.flights import fly, served_by
-from tests.fuzz import hostile, thin
+from tests.fuzz import hostile
 from tests.fuzz.hostile import Recording, assert_no_wrong_value, bend, integers_in, invent, mutate, recording
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 
@@ -33,8 +33,7 @@ _KEY_EPOCHS = [(0, 1), (1, 1), (1, 2)]  # in use and next: the drone hands out t
 
 def run(seed: int, cases: int) -> Counter[str]:
     """Raise on a crash, a table past its cap, a wrong value or a spoilt flight. Return how far cases got."""
-    reached = hostile.run_cases(_attack_both_sides, seed, range(0, cases, _CASES_PER_SIEGE))
-    return reached + thin.run_on_requests(seed, cases // 10)  # only those motes have streams to ask for
+    return hostile.run_cases(_attack_both_sides, seed, range(0, cases, _CASES_PER_SIEGE))
 
 
 def _attack_both_sides(rng: random.Random, reached: Counter[str]) -> None:
@@ -49,8 +48,7 @@ def _besiege_a_mote(rng: random.Random, recorded: Recording, cases: int, reached
     host = trace.boot()
     host.play(trace.events[: rng.randrange(len(trace.events))])
     key = host.config.own_key
-    lines = list(host.mote._view.index())
-    likely = [0, 1, 255, *(field for line in lines for field in line)]
+    likely = [0, 1, 255, *(one.position for one in host.mote.state.pages.entries(0))]
     for _ in range(cases):
         # No earlier than the last, as a drone's openings are, or it would be taken for a replay.
         time = host.mote._visit_server._nonce.ljust(visit.NONCE_TIME_BYTES, b"\0")[: visit.NONCE_TIME_BYTES]
@@ -58,9 +56,8 @@ def _besiege_a_mote(rng: random.Random, recorded: Recording, cases: int, reached
         assert host.call("handle_request", visit.Exchange(key, b"", opening).request_frame(0))
         challenge = host.mote._visit_server._challenge
         request = invent(rng, rng.choice(get_args(visit.Request)), likely)
-        if isinstance(request, visit.FetchRequest | visit.DumpRequest) and lines and rng.random() < 0.7:
-            line = rng.choice(lines)
-            request = request._replace(start_tick=line.start_tick, nonce=line.nonce)
+        if isinstance(request, visit.LogRequest) and rng.random() < 0.7:
+            request = request._replace(stream=rng.randrange(2), form=rng.randrange(4))
         frame = visit.Exchange(key, challenge, request).request_frame(rng.getrandbits(rng.choice([0, 0, 64])))
         frame = rng.choices([frame, mutate(rng, frame), rng.randbytes(len(frame))], [8, 1, 1])[0]
         if burst := host.call("handle_request", frame):
@@ -95,14 +92,14 @@ def _mislead_the_drone(
     rng: random.Random, recorded: Recording, reached: Counter[str], key_epochs: tuple[int, int] = (0, 0)
 ) -> int:
     survey, servings = recorded.survey, {}
-    files = [parse_answer_file(survey, raw) for raw in rng.sample(recorded.files, len(recorded.files))]
+    files = [parse_answer(survey, raw) for raw in rng.sample(recorded.files, len(recorded.files))]
     now_s, lies = files[0].flight.at_s, Counter[str]()
     for file in files:
-        stock = AnswerView(file.body.unpack(), file.horizon_s)
-        servings[file.body.mote] = VisitServer(survey.key_of(file.body.mote), stock, rng)
+        stock = AnswerView(file.roster_version, file.page_items, file.reading_items)
+        servings[file.mote] = VisitServer(survey.key_of(file.mote), stock, rng)
     liar = servings[files[rng.randrange(3)].body.mote]
     liar.__class__, liar.lies = _Captured, lies
-    roster = Roster.of(max(file.body.roster_version for file in files), servings, survey.deployed)
+    roster = Roster.of(max(file.roster_version for file in files), servings, survey.deployed)
     rosters = Rosters(roster, key_epoch=key_epochs[0], next_key_epoch=key_epochs[1])
     with TemporaryDirectory() as folder:
         flown = fly(served_by(servings, survey, rosters, now_s), Path(folder), servings)

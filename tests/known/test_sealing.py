@@ -4,17 +4,14 @@ import json
 from dataclasses import replace
 from math import inf
 from pathlib import Path
-from random import Random
 
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import pack_survey, read_survey
 from frostline.mote.mote import Mote
-from tests.support.bench import SIX
 from tests.support.commands import program
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
 from tests.support.refill import refill_after_an_outage, refill_of_a_full_window
-from tests.support.seasons_on_a_desk import fates, offer_steadily, started
 from tests.support.small_mesh import breaches, play_mesh, small_mesh
 
 
@@ -111,7 +108,7 @@ def test_a_clock_that_stops_in_a_round_delays_no_other_motes_seals(tmp_path: Pat
         simulator = small_mesh(tmp_path / str(seed), factory=Stoppable, hours=6, seed=seed)
         simulator.run_until(1.5)
         core = simulator.mesh.cores[27]
-        while not (core.election.running and core.election.running.tree.parent is not None):
+        while not (core.rounds.election.running and core.rounds.election.running.tree.parent is not None):
             assert simulator.hour < 4
             simulator.run_until(simulator.hour + 0.1 / HOUR_S)
         core.stopped_s = core.clock.hardware_s
@@ -141,14 +138,3 @@ def test_a_survey_seals_before_the_next_flight_though_half_of_its_motes_were_wip
     assert found.keys() <= {"7"}
     with promised():
         assert not found
-
-
-@known_bug("S9")
-def test_a_backlog_seals_in_time_with_the_longest_window_that_is_allowed(tmp_path, monkeypatch) -> None:
-    options, rng = (*SIX, "--readings-per-hour", 28, "--window-hours", 58), Random(1)
-    desk = started(tmp_path, monkeypatch, *options, motes=range(3))
-    backlog = offer_steadily(desk, 28, range(1, 5), 0, rng)
-    desk.start(3, 4, 5)
-    offer_steadily(desk, 28, range(5, 15), 0, rng)
-    with promised():
-        assert fates(desk, backlog) == {"sealed": 4 * 28}

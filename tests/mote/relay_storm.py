@@ -82,8 +82,6 @@ class Truth:
         self, decision: Decision, root: Root, _: Assignment, count: VoteCount, __: float
     ) -> None:
         votes = self._votes[root._nonce].values()
-        if count.witnesses > sum(vote.witnesses for vote in votes):
-            self.breaches.append(f"round {root._nonce} counted too many witnesses")
         for number, counted in enumerate(count.backed):
             if counted > (true := sum(vote.backed for vote in votes if not vote.short >> number & 1)):
                 self.breaches.append(f"round {root._nonce} counted {counted} votes of {true}")
@@ -101,7 +99,7 @@ def _followed_by(method: Callable[..., Any], see: Callable[..., None]) -> Callab
 
 
 def _relays_in(simulator: Simulator, state: RoundState) -> list[tuple[int, Round]]:
-    rounds = ((mote, core.election.running) for mote, core in simulator.mesh.cores.items())
+    rounds = ((mote, core.rounds.election.running) for mote, core in simulator.mesh.cores.items())
     return [
         (mote, current)
         for mote, current in rounds

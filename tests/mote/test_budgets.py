@@ -4,7 +4,6 @@ from pathlib import Path
 
 import pytest
 
-from frostline.formats.batch import BatchName
 from frostline.formats.frames import (
     BATCHES_MAX,
     FRAGMENT_BYTES,
@@ -19,15 +18,13 @@ from frostline.formats.frames import (
     TreeBeacon,
 )
 from frostline.formats.reading import LAST_TICK
-from frostline.formats.records import ReadingState
 from frostline.formats.survey import DIRECT, FRAMES_PER_HOUR, HOUR_S, MOTES_MAX, Survey
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
-from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.round.states import RoundState
 from frostline.mote.round.tree import CHILDREN_MAX
-from frostline.mote.storage.index import READINGS_MAX
-from frostline.mote.storage.retention import CAPACITY_BYTES, ROUNDS_MAX, retention_s
-from frostline.mote.time.clock import HEARTBEAT_S, NEVER
+from frostline.mote.sizes import room_of, shape_of
+from frostline.mote.store.store import NoRoom
+from frostline.mote.time.clock import HEARTBEAT_S
 from frostline.testbed.flash import MemoryFlash
 from tests.support.mote_host import MoteHost, blank
 from tests.support.ram_tables import (
@@ -36,32 +33,27 @@ from tests.support.ram_tables import (
     packed_bytes,
 )
 from tests.support.small_mesh import FULL_SIZE, FailingFlash, fail, small_mesh
+from tests.support.stored import pending_on, store_page
 
 LARGER = [(30_000, 800), (12_000, 3_200), (30_000, 8_000), (30_000, 1_199)]  # motes, and k
-KEEP_S = retention_s(FULL_SIZE.window_s)
-ROW = bytes(range(1, 100))
 
 
-@pytest.mark.parametrize(
-    ("protocol", "motes", "k"),
-    [(protocol, 3_000, 800) for protocol in PROTOCOLS] + [(DEFAULT_PROTOCOL, *size) for size in LARGER],
-)
+@pytest.mark.parametrize(("motes", "k"), [(3_000, 800), *LARGER])
 @pytest.mark.parametrize("link_layer", [DIRECT, DEFAULT_SLEEPING])
-def test_the_caps_add_up_to_64_kb(protocol: str, motes: int, k: int, link_layer: str) -> None:
+def test_the_caps_add_up_to_64_kb(motes: int, k: int, link_layer: str) -> None:
     config = Survey("large", motes, k, "", bytes(32), link_layer=link_layer).config_of(0)
-    shape = PROTOCOLS[protocol].shape(config)
+    shape = shape_of(config)
     packed = packed_bytes(config, shape)
     assert sum(packed.values()) <= 64 * 1024, packed
-    assert shape.retention(config).flash_bytes < CAPACITY_BYTES
+    assert room_of(config).longest_window_hours() >= 48
 
 
 @pytest.mark.parametrize("link_layer", [DIRECT, DEFAULT_SLEEPING])
 @pytest.mark.parametrize("window_hours", [48, 168])
 def test_the_caps_add_up_in_small_surveys_too(link_layer: str, window_hours: int) -> None:
-    """Their batches are narrow, so the flash holds the most codewords."""
     for k in 2, 10, 20, 40, 80, 120, 200, 400:
         config = Survey("small", 4 * k, k, "", bytes(32), window_hours, link_layer=link_layer).config_of(0)
-        assert sum(packed_bytes(config, PROTOCOLS["ring"].shape(config)).values()) <= 64 * 1024, k
+        assert sum(packed_bytes(config, shape_of(config)).values()) <= 64 * 1024, k
 
 
 @pytest.mark.parametrize("radio", [{}, {"model": "cc2420"}], ids=["ideal", "cc2420"])
@@ -71,7 +63,7 @@ def test_every_container_in_a_round_is_in_the_sum_and_within_its_cap(tmp_path: P
     while simulator.hour < 2 and not any(entry.sealed_at_s for entry in simulator.ledger):
         simulator.run_until(simulator.hour + 2 / HOUR_S)
         for mote in list(simulator.mesh.cores.values())[::8]:
-            if running := mote.election.running:
+            if running := mote.rounds.election.running:
                 states.add(running.state)
                 assert_within_caps(mote)
                 assert_small_tables_are_small(mote)
@@ -80,10 +72,10 @@ def test_every_container_in_a_round_is_in_the_sum_and_within_its_cap(tmp_path: P
 
 def test_a_table_that_is_not_in_the_sum_or_is_over_its_cap_is_caught(host: MoteHost) -> None:
     assert_small_tables_are_small(host.mote)
-    host.mote.repair._standbys += range(100)
-    with pytest.raises(AssertionError, match="100 entries in AntiEntropy"):
+    host.mote._refill._peers += range(100)
+    with pytest.raises(AssertionError, match="100 entries in Refill"):
         assert_small_tables_are_small(host.mote)
-    host.mote.repair.novelty = []
+    host.mote._refill.novelty = []
     with pytest.raises(AssertionError, match="novelty is in no table"):
         assert_small_tables_are_small(host.mote)
 
@@ -92,7 +84,7 @@ def test_a_table_that_is_not_in_the_sum_or_is_over_its_cap_is_caught(host: MoteH
 def test_a_column_or_a_list_within_an_entry_that_grows_is_caught(host: MoteHost, name: str) -> None:
     while not host.said(TreeBeacon):
         host.wait(1)
-    tree = host.mote.election.round.tree
+    tree = host.mote.rounds.election.round.tree
     assert_small_tables_are_small(host.mote)
     if name.startswith("an entry"):
         tree._acks[Phase.JOIN] = list(range(200))
@@ -111,7 +103,7 @@ def test_a_crowd_of_children_with_readings_fits() -> None:
         host.hear(child, blank(Join, join_nonce=child))
         for number in range(18):
             host.hear(child, Fragment(number, bytes(FRAGMENT_BYTES)))
-    assert len(host.mote.election.round.tree.children) == CHILDREN_MAX
+    assert len(host.mote.rounds.election.round.tree.children) == CHILDREN_MAX
     assert_within_caps(host.mote)
     assert_small_tables_are_small(host.mote)
 
@@ -119,11 +111,8 @@ def test_a_crowd_of_children_with_readings_fits() -> None:
 def test_huge_numbers_from_neighbours_overfill_no_frame() -> None:
     """The host fails on a long frame."""
     host, huge = MoteHost(config=FULL_SIZE), (1 << 49) - 1
-    store = host.mote.store
-    for tick in range(1 << 23, (1 << 23) + 4):
-        for number in range(BATCHES_MAX):
-            store.add_codeword(BatchName(tick, 1 << 31, number, 255), host.mote.clock.timestamp(), ROW)
-        store.set_outcome(RoundName(tick, 1 << 31), huge)
+    for tick in range(1 << 23, (1 << 23) + 20):
+        store_page(host.mote, RoundName(tick, 1 << 31), BATCHES_MAX)
     host.wait(HOUR_S)
     host.hear(MOTES_MAX - 1, blank(SummaryRequest, before_tick=LAST_TICK))
     assert host.said(Summary)
@@ -136,11 +125,13 @@ def test_huge_numbers_from_neighbours_overfill_no_frame() -> None:
 
 
 def test_settled_readings_make_way_and_pending_ones_never(host: MoteHost) -> None:
-    store, source = host.mote.store, host.mote.source
     host.offer()
-    for _ in range(READINGS_MAX + 100):
-        host.offer()
-        source.finalise(list(store.pending.values())[1:], ReadingState.SEALED)
+    first = host.mote.state.readable(*pending_on(host.mote))
+    for _ in range(70):
+        host.offer_a_segment()
+        host.mote.source.seal(
+            [one for one in pending_on(host.mote) if host.mote.state.readable(one) != first]
+        )
     for life in host, host.reboot():
         assert_within_caps(life.mote)
         assert [own.sealed for own in life.pull().readings].count(False) == 1
@@ -148,27 +139,18 @@ def test_settled_readings_make_way_and_pending_ones_never(host: MoteHost) -> Non
 
 @pytest.mark.parametrize("slept", [False, True], ids=["awake", "asleep until a flight"])
 def test_rounds_long_gone_do_not_crowd_out_new_ones(host: MoteHost, slept: bool) -> None:
-    """A small survey's log holds weeks of rounds. That they are long gone takes the drone's word."""
-    for number in range(ROUNDS_MAX):
-        assert host.mote.store.add_codeword(BatchName(number, 0, 0, 0), host.mote.clock.timestamp(), ROW)
-    if slept:
-        host.wait(10)
-        host.tell_time(host.clock_s)
-        host.jump(KEEP_S + HOUR_S)
-        host.wait(10)
-    else:
-        host.wait(KEEP_S + HOUR_S)
-        host.tell_time(host.clock_s)  # which only dates them, since the clock may have raced
-        assert host.mote.store.add_codeword(BatchName(0, 3, 0, 0), host.mote.clock.timestamp(), ROW)
-        assert len(host.pull().codewords) == ROUNDS_MAX + 1 and host.mote.store.lost_until == NEVER
-        host.wait(KEEP_S + HOUR_S)
+    with pytest.raises(NoRoom):
+        for number in range(100):
+            store_page(host.mote, RoundName(number, 0), BATCHES_MAX)
+    host.wait(10)
     host.tell_time(host.clock_s)
-    assert host.mote.store.add_codeword(BatchName(0, 1, 0, 0), host.mote.clock.timestamp(), ROW)
-    assert not host.mote.store.overflow.addresses
-    host.mote.store.sync()
+    (host.jump if slept else host.wait)(host.mote.state.store.room.kept_s + HOUR_S)
+    host.wait(10)
+    host.tell_time(host.clock_s)
+    store_page(host.mote, RoundName(0, 1), BATCHES_MAX)
     host = host.reboot()
     assert_within_caps(host.mote)
-    assert host.mote.store.add_codeword(BatchName(0, 2, 0, 0), NEVER, ROW)
+    store_page(host.mote, RoundName(0, 2), BATCHES_MAX)
 
 
 @pytest.mark.parametrize("config", [None, FULL_SIZE], ids=["small", "full size"])

@@ -27,20 +27,21 @@ from frostline.formats.frames import (
     pack_inner,
 )
 from frostline.formats.reading import READING_BYTES, TICK_S
-from frostline.mote.disseminate.base import Branch, Peers
-from frostline.mote.disseminate.guided import Guided
+from frostline.mote.disseminate.disseminator import Disseminator, Peers
+from frostline.mote.disseminate.rows import Branch
 from frostline.mote.link.estimator import LinkEstimator
 from frostline.mote.round.collect import _cut
 from frostline.mote.round.detour import DetourHelper, Router
+from frostline.mote.sizes import shape_of
 from frostline.mote.time.timers import Timers
 from tests.mote.test_links import known
 from tests.mote.test_slow_rounds import CHILD, CHILD_NONCE, PARENT, _assign, _joined, _seconds_until
 from tests.mote.test_stability import _ignore
 from tests.support.mote_host import MoteHost, blank
-from tests.support.roots import root_of
+from tests.support.roots import plan_with, root_of
 from tests.support.small_mesh import FULL_SIZE
 
-SHAPE = Guided.shape(FULL_SIZE)
+SHAPE = shape_of(FULL_SIZE)
 CONTENT = bytes(SHAPE.generation_size * SHAPE.symbol_bytes)
 
 
@@ -118,7 +119,9 @@ class _Relay:
         self.host = host = MoteHost(config=FULL_SIZE)
         self.probes: list[int] = []
         self.said: list[Message] = []
-        assignment = blank(Assignment, indexed=3_000, batches=3, motes_per_row=23, slot_steps=5, is_fading=1)
+        assignment = blank(
+            Assignment, indexed=3_000, batches=3, motes_per_row=plan_with(23), slot_steps=5, is_fading=1
+        )
 
         def say(message: Message, peer: int) -> None:
             self.said.append(message)
@@ -128,25 +131,25 @@ class _Relay:
 
         peers = Peers({1: branch}, False, probe, _ignore, say, say, {1}, int)
         timers = Timers(host.mote.clock, host.mote.rounds.parts.timers)
-        self.guided = Guided(SHAPE, Random(1), host.mote.radio, timers, assignment, peers)
+        self.disseminator = Disseminator(SHAPE, Random(1), host.mote.radio, timers, assignment, peers)
 
 
 def test_a_small_branch_beyond_a_detour_gets_all_its_batches_for_one_request() -> None:
     relay = _Relay(Branch(1, 5, 5, 0))
     for number in range(3):
         assert not relay.probes
-        relay.guided.launch(number, CONTENT)
+        relay.disseminator.launch(number, CONTENT)
     assert relay.probes == [1]
-    relay.guided.on_rank_report(1, RankReport(0, 0, ()))
+    relay.disseminator.on_rank_report(1, RankReport(0, 0, ()))
     assert {coded.number for coded in relay.said} == {0, 1, 2}
 
 
 def test_a_batch_that_came_over_a_detour_is_acknowledged_unasked_and_once() -> None:
     sender, receiver = _Relay(Branch(2_000, 1_000, 1_000, 0)), _Relay(Branch(0, 2_000, 2_000, 1))
-    sender.guided.launch(0, CONTENT)
-    sender.guided.on_rank_report(1, RankReport(0, 0, ()))
+    sender.disseminator.launch(0, CONTENT)
+    sender.disseminator.on_rank_report(1, RankReport(0, 0, ()))
     for coded in sender.said:
-        receiver.guided.on_coded(1, coded._replace(is_repeated=True))
+        receiver.disseminator.on_coded(1, coded._replace(is_repeated=True))
     receiver.host.wait(30)
     assert receiver.said == [RankReport(1, 0, ())]
 
@@ -196,25 +199,27 @@ def test_a_fade_is_waited_out_for_a_leaf_that_needs_the_decision(readings: int) 
     _assign(host, is_fading=1)
     host.hear(CHILD, Ack(Phase.ASSIGNMENT))
     _seconds_until(host, lambda: host.clock_s > 600, (PARENT,))
-    assert host.mote.election.round.tree.is_living_child(CHILD) == bool(readings)
+    assert host.mote.rounds.election.round.tree.is_living_child(CHILD) == bool(readings)
 
 
 def test_a_root_that_has_lost_a_branch_reckons_what_waits_by_the_time_since_the_last_round() -> None:
-    last = Decision(Outcome.SEALED, passed=1, due_ticks=57 * 60 // TICK_S, motes_per_row=23)
+    last = Decision(Outcome.SEALED, passed=1, due_ticks=57 * 60 // TICK_S, motes_per_row=plan_with(23))
     report = blank(SubtreeReport, motes=600, members=600, faded=60, batches=3, batch_budget=15)
     assert 15 * 60 < root_of(FULL_SIZE, 3_000, report, last).abort().age_min_s < 35 * 60
 
 
 def test_peers_that_ask_together_at_a_fork_share_one_burst(host: MoteHost) -> None:
     radio = host.mote.radio
-    assignment = blank(Assignment, indexed=3_000, batches=1, motes_per_row=17, slot_steps=5, is_fading=1)
+    assignment = blank(
+        Assignment, indexed=3_000, batches=1, motes_per_row=plan_with(17), slot_steps=5, is_fading=1
+    )
     branches = {1: Branch(1, 400, 400, 0), 2: Branch(401, 500, 500, 0), 3: Branch(901, 2_099, 2_099, 0)}
     for peer in branches:
         known(radio.neighbours, peer, 1.0, 1.0)
     timers = Timers(host.mote.clock, host.mote.rounds.parts.timers)
     send = Router(radio, timers).send_codeword
     peers = Peers(branches, False, _ignore, _ignore, _ignore, send, {1}, int)
-    relay = Guided(SHAPE, Random(1), radio, timers, assignment, peers)
+    relay = Disseminator(SHAPE, Random(1), radio, timers, assignment, peers)
     relay.launch(0, CONTENT)
     for peer in branches:
         relay.on_rank_report(peer, RankReport(0, 0, ()))
@@ -231,6 +236,6 @@ def test_a_mote_that_missed_the_onset_of_fading_sends_only_its_older_readings(
     for wait_s in 30 * 60, 10 * 60:
         host.offer()
         host.wait(wait_s)
-    host.mote.election._last = Decision(Outcome.SEALED, passed=1, due_ticks=57 * 60 // TICK_S)
+    host.mote.rounds.election._last = Decision(Outcome.SEALED, passed=1, due_ticks=57 * 60 // TICK_S)
     host.hear(PARENT, TreeBeacon(0, 7, 0, 8, is_fading))
-    assert len(host.mote.election.round.participant.choose_readings()[0]) == sent
+    assert len(host.mote.rounds.election.round.participant.choose_readings()[0]) == sent

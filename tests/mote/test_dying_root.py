@@ -26,7 +26,7 @@ def test_a_mote_that_dies_in_every_round_does_not_hold_up_the_others(tmp_path, s
     deaths = 0
     while simulator.hour < HOURS - 0.1:
         simulator.run_until(simulator.hour + 5 / HOUR_S)
-        running = mesh.cores[WEAK].election.running if WEAK in mesh.cores else None
+        running = mesh.cores[WEAK].rounds.election.running if WEAK in mesh.cores else None
         if running and running.participant.elapsed_s > 30:
             now_s = mesh.now_s()
             simulator.runner.faults.inject(

@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 from frostline.drone.rosters import Rosters
-from frostline.formats.batch import BatchName
 from frostline.formats.frames import Decision, Outcome, RoundName, SubtreeReport, Vote
+from frostline.formats.reading import tick_of
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from frostline.mote.mote import Mote
@@ -18,13 +18,14 @@ from frostline.testbed.sim.simulator import Simulator
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import PARENT, assign, joined, wait_for
 from tests.support.small_mesh import MOTES, FailingFlash, fail, small_mesh
+from tests.support.stored import pages_on, store_page
 from tests.support.stub_motes import traffic
 
 OPERATIONS = pytest.mark.parametrize("operation", ["read", "program", "sync"])
 
 
 def chip_of(mote: Mote) -> FailingFlash:
-    return mote.store._flash._chip
+    return mote.state.store.chip._flash
 
 
 def breakable(config: object, flash: MemoryFlash, *rest: object) -> Mote:
@@ -57,9 +58,7 @@ def test_the_others_seal_as_if_it_were_dead_and_it_seals_once_it_works(
     simulator = mesh_with_failure(tmp_path, sick, operation)
     cores = simulator.mesh.cores
     assert all(entry.sealed_at_s for entry in simulator.ledger if entry.offer.mote not in sick)
-    assert not [
-        index for index in cores[1].store.rounds.values() if cores[1].clock.age_s(index.created) < HOUR_S / 2
-    ]
+    assert max(pages_on(cores[1])).start_tick < tick_of(3.5 * HOUR_S)
     assert [mote for mote, core in cores.items() if core.is_flash_failing] == list(sick)
     simulator.run()
     assert all(entry.sealed_at_s for entry in simulator.ledger if entry.reading)
@@ -70,7 +69,7 @@ def test_no_error_leaves_a_mote_whose_link_layer_asks_for_the_roster() -> None:
     host = MoteHost(FailingFlash(MemoryFlash(deployed()), "nothing"))
     host.visit(0, Rosters(Roster.of(1, range(MOTES - 1), MOTES)))
     host.flash.read = fail
-    assert host.mote.freshness.roster.lists(MOTES - 1)
+    assert host.mote.roster.lists(MOTES - 1)
 
 
 @OPERATIONS
@@ -108,7 +107,7 @@ def test_a_setting_of_the_clock_reaches_the_flash_once_that_works() -> None:
     host.flash.program = chip.program
     host.wait(300)
     rebooted = MoteHost(chip, host.clock_s).mote.clock
-    assert rebooted.visits and abs(rebooted.correction_s - 5 * HOUR_S) < 60
+    assert rebooted.visited_s and abs(rebooted.correction_s - 5 * HOUR_S) < 60
 
 
 def test_a_flash_that_fails_now_and_then_gives_the_drone_all_at_the_first_try() -> None:
@@ -117,11 +116,9 @@ def test_a_flash_that_fails_now_and_then_gives_the_drone_all_at_the_first_try() 
 
     chip, reads = MemoryFlash(deployed()), count(1)
     host = MoteHost(FailingFlash(chip, "nothing"))
-    store, view = host.mote.store, host.mote._view
     for nonce in range(1, 41):
         host.offer()
-        assert store.add_codeword(BatchName(0, nonce, 0, 0), store.clock.timestamp(), bytes(50))
+        store_page(host.mote, RoundName(0, nonce))
     host.flash.read = read
-    view.begin_visit()
-    assert all(view.rows(RoundName(0, nonce), 0) for nonce in range(1, 41))
-    assert len(list(view.readings(True))) == 40
+    answer = host.visit()
+    assert len(answer.shares) == len(answer.readings) == 40

@@ -139,14 +139,14 @@ def test_a_replayed_fragment_does_not_stand_in_for_the_reading_of_a_later_boot()
 def test_a_vote_that_a_rebooted_child_casts_through_another_parent_is_not_counted_here_too(
     join_nonce: int, counted: int
 ) -> None:
-    """A vote names no parent, and both hear it. The relay itself is one witness."""
+    """A vote names no parent, and both hear it. With no batches, only `non_voting` is counted."""
     host = _with_a_child(FIRST_BOOT)
     host.hear(CHILD, blank(SubtreeReport, join_nonce=FIRST_BOOT, motes=1, members=1))
     wait_for(host, lambda: host.said(SubtreeReport))
     assign(host)
-    host.hear(CHILD, Vote(join_nonce, backed=1, witnesses=1))
+    host.hear(CHILD, Vote(join_nonce, backed=1, non_voting=1))
     wait_for(host, lambda: host.said(Vote))
-    assert host.said(Vote)[-1].witnesses == 1 + counted
+    assert host.said(Vote)[-1].non_voting == counted
 
 
 def _after_a_second_boot_has_asked_to_join() -> MoteHost:

@@ -26,12 +26,12 @@ def test_it_leaves_its_round_only_for_one_that_follows_it(follows: int, joined: 
         host.wait(1)
     host.hear(PARENT, Ack(Phase.JOIN, 0, (host.said(Join)[-1].join_nonce,)))
     host.hear(OTHER, TreeBeacon(*SECOND, 0, 8, follows=follows))
-    assert host.mote.election.round.name == joined
+    assert host.mote.rounds.election.round.name == joined
 
 
 def test_sleeping_motes_say_which_round_they_follow(tmp_path: Path) -> None:
     simulator = small_mesh(tmp_path, radio=SLEEPING)
-    elections = [core.election for core in simulator.mesh.cores.values()]
+    elections = [core.rounds.election for core in simulator.mesh.cores.values()]
     simulator.run_until(0.25)
     (first,) = {election.round.name for election in elections}
     minutes = 15
@@ -46,10 +46,10 @@ def test_a_mesh_that_seals_declines_only_an_optional_round(tmp_path: Path, is_op
     simulator = small_mesh(tmp_path, radio=SLEEPING)
     simulator.run_until(0.25)
     core = simulator.mesh.cores[0]
-    core.election.on_beacon(
+    core.rounds.election.on_beacon(
         core.radio.neighbours.best(1)[0], TreeBeacon(*SECOND, 0, 8, is_optional=is_optional)
     )
-    assert (core.election.round.name == SECOND) == (not is_optional)
+    assert (core.rounds.election.round.name == SECOND) == (not is_optional)
 
 
 def test_branches_beyond_detours_listen_when_the_next_round_begins(tmp_path: Path) -> None:
@@ -61,12 +61,12 @@ def test_branches_beyond_detours_listen_when_the_next_round_begins(tmp_path: Pat
     by_detour: dict[int, int] = {}  # the tag of the round that each had so decided
     checked = 0
     for seconds in range(3_600, 5 * 3_600):
-        before = {mote: core.election.running for mote, core in cores.items()}
+        before = {mote: core.rounds.election.running for mote, core in cores.items()}
         simulator.run_until(seconds / 3_600)
         for mote, ended in before.items():
             if ended and ended.state is RoundState.DECIDED and ended.tree.parent in ended.tree.router.routes:
                 by_detour[mote] = ended.name.tag
-            elif not ended and (begun := cores[mote].election.running) and _is_root(begun):
+            elif not ended and (begun := cores[mote].rounds.election.running) and _is_root(begun):
                 follows = begun._builder._beacon.follows
                 for waiting in [other for other, tag in by_detour.items() if tag == follows]:
                     checked += 1

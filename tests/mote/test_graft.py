@@ -66,7 +66,7 @@ def _find_relay(out: Path, mesh: dict[str, Any], is_ripe: Callable[[Round], bool
         hour = tenths / 10 / HOUR_S
         simulator.run_until(hour)
         for mote, core in simulator.mesh.cores.items():
-            current = core.election.running
+            current = core.rounds.election.running
             is_relay = current and current.tree.parent is not None and _below(current) >= BRANCH_MOTES
             if is_relay and is_ripe(current):
                 return hour, mote, current.name.nonce
@@ -132,7 +132,7 @@ def _calling_for_orphans(has_voted: bool = False) -> MoteHost:
 
 
 def _decide(host: MoteHost) -> None:
-    entry = 2 * host.mote.election.round.tree.join_nonce + 1
+    entry = 2 * host.mote.rounds.election.round.tree.join_nonce + 1
     host.hear(PARENT, Decision(Outcome.SEALED, passed=1, children=(entry,)))
 
 
@@ -140,10 +140,10 @@ def _graft(host: MoteHost, mote: int, first_index: int, motes: int, is_carried: 
     host.hear(mote, Graft(LOST, graft_nonce(mote), is_carried, first_index, motes=motes, members=motes))
 
 
-def _witnesses(host: MoteHost) -> int:
-    """With no batches, the witnesses are what a vote counts. The mote itself is one."""
+def _counted(host: MoteHost) -> int:
+    """With no batches, a vote counts only `non_voting`. The mote itself is none of those."""
     wait_for(host, lambda: host.said(Vote))
-    return host.said(Vote)[-1].witnesses - 1
+    return host.said(Vote)[-1].non_voting
 
 
 @pytest.mark.parametrize(
@@ -155,8 +155,8 @@ def test_no_index_is_counted_twice(first_index: int, motes: int, counted: int) -
     host = _calling_for_orphans()
     for mote, first, size in (ORPHAN, 12, 8), (OTHER, first_index, motes):
         _graft(host, mote, first, size)
-        host.hear(mote, Vote(graft_nonce(mote), witnesses=size))
-    assert _witnesses(host) == counted
+        host.hear(mote, Vote(graft_nonce(mote), non_voting=size))
+    assert _counted(host) == counted
 
 
 @pytest.mark.parametrize(
@@ -171,17 +171,17 @@ def test_no_index_is_counted_twice_if_both_orphans_ask_before_either_votes(
     host = _calling_for_orphans()
     _graft(host, ORPHAN, 12, 8)
     _graft(host, OTHER, first_index, motes)
-    host.hear(ORPHAN, Vote(graft_nonce(ORPHAN), witnesses=8))
-    host.hear(OTHER, Vote(graft_nonce(OTHER), witnesses=motes))
-    assert _witnesses(host) == counted
+    host.hear(ORPHAN, Vote(graft_nonce(ORPHAN), non_voting=8))
+    host.hear(OTHER, Vote(graft_nonce(OTHER), non_voting=motes))
+    assert _counted(host) == counted
 
 
 def test_a_lost_relay_that_speaks_again_is_not_counted_beside_its_orphans() -> None:
     host = _calling_for_orphans()
     _graft(host, ORPHAN, 12, 8)
-    host.hear(LOST, Vote(LOST_NONCE, witnesses=20))
-    host.hear(ORPHAN, Vote(graft_nonce(ORPHAN), witnesses=8))
-    assert _witnesses(host) == 8
+    host.hear(LOST, Vote(LOST_NONCE, non_voting=20))
+    host.hear(ORPHAN, Vote(graft_nonce(ORPHAN), non_voting=8))
+    assert _counted(host) == 8
 
 
 @pytest.mark.parametrize(("has_lost_an_orphan", "counted"), [(False, 20), (True, 8)])
@@ -192,10 +192,10 @@ def test_where_helpers_sleep_a_lost_relay_is_taken_back_until_there_is_a_graft(
     host.mote.radio.overhears = False
     if has_lost_an_orphan:
         _graft(host, ORPHAN, 12, 8)
-    host.hear(LOST, Vote(LOST_NONCE, witnesses=20))
+    host.hear(LOST, Vote(LOST_NONCE, non_voting=20))
     _graft(host, ORPHAN, 12, 8)
-    host.hear(ORPHAN, Vote(graft_nonce(ORPHAN), witnesses=8))
-    assert _witnesses(host) == counted
+    host.hear(ORPHAN, Vote(graft_nonce(ORPHAN), non_voting=8))
+    assert _counted(host) == counted
 
 
 def test_an_orphan_whose_lost_parent_had_voted_is_not_counted_again() -> None:
@@ -207,14 +207,14 @@ def test_an_orphan_whose_lost_parent_had_voted_is_not_counted_again() -> None:
         host.hear(child, blank(SubtreeReport, join_nonce=nonce, motes=motes, members=motes))
     wait_for(host, lambda: host.said(SubtreeReport))
     assign(host)
-    host.hear(LOST, Vote(LOST_NONCE, witnesses=20))
+    host.hear(LOST, Vote(LOST_NONCE, non_voting=20))
     host.hear(ORPHAN, Detour.along(1, LOST, 1, (ORPHAN,), pack_inner(Probe((LOST,)))))
     wait_for(host, lambda: host.hear(OTHER, RankReport(1, 0, ())) or _calls(host))
     _graft(host, ORPHAN, 12, 19)
-    assert host.mote.election.round.tree.is_living_child(ORPHAN)
-    host.hear(ORPHAN, Vote(graft_nonce(ORPHAN), witnesses=19))
+    assert host.mote.rounds.election.round.tree.is_living_child(ORPHAN)
+    host.hear(ORPHAN, Vote(graft_nonce(ORPHAN), non_voting=19))
     host.hear(OTHER, Vote(78))
-    assert _witnesses(host) == 20
+    assert _counted(host) == 20
 
 
 @pytest.mark.parametrize("is_carried", [0, 1])
@@ -227,7 +227,7 @@ def test_an_orphan_s_readings_pass_only_if_the_lost_relay_forwarded_them(is_carr
 def test_a_relay_that_is_lost_between_its_report_and_its_assignment_is_not_replaced() -> None:
     host = _reported_with_a_child()
     assign(host)
-    assert _witnesses(host) == 0
+    assert _counted(host) == 0
     assert not _calls(host)
 
 
@@ -238,7 +238,7 @@ def test_a_child_whose_readings_were_collected_is_not_adopted_again_as_an_orphan
     for child, nonce in (LOST, LOST_NONCE), (OTHER, 78):
         ask_to_join(host, child, nonce)
     host.hear(LOST, blank(SubtreeReport, join_nonce=LOST_NONCE, motes=20, members=20))
-    tree, adopter = host.mote.election.round.tree, host.mote.election.round._adopter
+    tree, adopter = host.mote.rounds.election.round.tree, host.mote.rounds.election.round._adopter
     tree.drop(LOST, DropReason.SILENT)
     wait_for(host, lambda: host.hear(OTHER, RankReport(0, 0, ())) or not adopter.is_calling)
     tree.drop(OTHER, DropReason.SILENT)

@@ -12,7 +12,7 @@ from frostline.formats.hint import Hint, RoundHint
 from frostline.formats.link_hint import LinkHint
 from frostline.formats.records import RECORDS, HintRecord
 from frostline.mote.events import RoundDecided, RoundEnded, RoundStarted, StartReason
-from frostline.mote.storage.log import FlashLog
+from frostline.mote.store import registers
 from frostline.record.mote_events import read_mote_events
 from frostline.testbed.sim.simulator import Simulator
 from tests.support.in_step import out_of_step, out_of_step_by
@@ -56,9 +56,9 @@ def members_of_rounds(out: Path, after: float) -> list[int]:
     return [event.members for hour, _, event in events if isinstance(event, RoundDecided) and hour > after]
 
 
-def hints_on_flash(simulator: Simulator, mote: int) -> list[HintRecord]:
-    records = (RECORDS.unpack(raw) for _, raw in FlashLog(core(simulator, mote).store._flash).replay())
-    return [record for record in records if isinstance(record, HintRecord)]
+def hints_on_flash(simulator: Simulator, mote: int) -> set[bytes]:
+    entries = core(simulator, mote).state.store.registers._stream.entries()
+    return {one.record for one in entries if one.record[:1] == bytes([registers.HINT])}
 
 
 def test_a_hint_survives_its_bytes_and_one_that_ends_early_is_refused() -> None:
@@ -100,16 +100,16 @@ def test_a_reboot_does_not_lift_the_limit_on_starting_rounds(tmp_path: Path) -> 
     after = core(simulator, 27)
     left_s = 15 * 60 - (after.clock.hardware_s - drawn_s)
     assert after is not before and after.election._rate_limit.wait_s() == pytest.approx(left_s, abs=1)
-    full_s = [mote.election._rate_limit.full_s + mote.clock.gap_s for mote in (before, after)]
+    full_s = [mote.rounds.election._rate_limit.full_s + mote.clock.gap_s for mote in (before, after)]
     assert full_s[1] == pytest.approx(full_s[0], abs=1)
 
 
 def test_a_mote_that_knew_of_no_next_round_does_not_open_the_survey_again(tmp_path: Path) -> None:
     simulator = mesh_with(tmp_path, 4, {"at": 3.3, "until": 3.31, "kind": "crash", "motes": [0]})
     simulator.run_until(3.25)
-    core(simulator, 0).election._retry_times.appointed_s = None
+    core(simulator, 0).rounds.election._retry_times.appointed_s = None
     simulator.run_until(3.311)
-    election = core(simulator, 0).election
+    election = core(simulator, 0).rounds.election
     assert election.last_decision and not election._timers.is_set(election._take_turn)
 
 

@@ -9,7 +9,6 @@ import pytest
 
 from frostline.drone.rosters import Rosters
 from frostline.drone.visit_client import VisitClient, VisitContext, run_dialogue, visit_mote
-from frostline.formats.batch import BatchName
 from frostline.formats.frames import (
     Hello,
     Message,
@@ -21,14 +20,15 @@ from frostline.formats.frames import (
     open_frame,
     pack_frame,
 )
-from frostline.formats.records import StateRecord
+from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FLASH_BYTES, HOUR_S
 from frostline.formats.visit import parse_request_frame
-from frostline.mote.storage.roster import parts_of
-from frostline.testbed.flash import MemoryFlash, PowerCut, _flipped, deployed
+from frostline.mote.roster import parts_of
+from frostline.testbed.flash import BLOCKS, MemoryFlash, PowerCut, deployed
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import MOTES, SURVEY
+from tests.support.stored import overwrite, store_page, write_blocks
 
 TRUE = Roster.of(1, range(MOTES - 1), MOTES)
 KEYS = [SURVEY.mesh_key_of(epoch) for epoch in range(3)]
@@ -107,10 +107,8 @@ def test_no_key_is_on_the_air_and_a_replay_brings_none_back() -> None:
 def test_the_key_outlasts_laps_of_the_log_and_one_damaged_record() -> None:
     host = MoteHost()
     meet(host, record(1, 1))
-    for _ in range(2 * FLASH_BYTES // 150):
-        host.mote.store.write(StateRecord(0, 0, 0, 0, 0, 0, 0, 0, (1,) * 140))
-    host.mote.store.save_state()
-    host.flash.program(host.flash.read(0, FLASH_BYTES).rindex(KEYS[1]), bytes(8))
+    write_blocks(host, 2 * BLOCKS)
+    overwrite(host.flash, host.flash.read(0, FLASH_BYTES).rindex(KEYS[1]), bytes(8))
     assert epochs_understood(host.reboot()) == [1]
 
 
@@ -120,11 +118,12 @@ def test_no_three_flipped_bits_take_the_key(rng: random.Random) -> None:
     meet(host, record(1, 1))
     image = host.flash.read(0, FLASH_BYTES)
     first, last = image.index(KEYS[1]), image.rindex(KEYS[1])
-    aims = [*range(32), *range(first - 24, last + len(KEYS[1]) + 24)]
+    aims = [at for key in (first, last) for at in range(key - 24, key + len(KEYS[1]) + 24)]
+    aims += [key - key % BLOCK_BYTES + at for key in (first, last) for at in range(32)]
     for _ in range(300):
         flash = MemoryFlash(host.flash.snapshot())
         for at in rng.sample(aims, 3):
-            flash._blocks[0] = _flipped(flash._blocks[0], 8 * at + rng.randrange(8))
+            overwrite(flash, at, bytes([image[at] ^ 1 << rng.randrange(8)]))
         assert MoteHost(flash, host.clock_s + 1).mote.keys.key == KEYS[1]
 
 
@@ -138,7 +137,7 @@ def test_the_next_visit_mends_one_that_ended_with_the_power_or_the_drone(step: i
         with suppress(PowerCut):
             meet(host, record(1, 2), most=1_000 if cuts_power else step)
         host = host.reboot()
-        keys, roster = host.mote.keys, host.mote.freshness.roster
+        keys, roster = host.mote.keys, host.mote.roster
         assert keys.key == KEYS[0] or roster.parts() == parts_of(TRUE)
         meet(host, record(1, 2))
         assert epochs_understood(host.reboot()) == [1, 2]
@@ -149,10 +148,10 @@ def test_a_false_roster_does_not_outlast_the_old_key(version: int) -> None:
     host, false = MoteHost(), parts_of(Roster.of(version, [0, 1], MOTES))
     hear(host, 0, *false)
     meet(host, record(0, 0))
-    assert host.mote.freshness.roster.parts() == false
+    assert host.mote.roster.parts() == false
     meet(host, record(0, 1))
     hear(host, 0, *parts_of(Roster.of(2, [0, 1], MOTES)))
-    assert host.reboot().mote.freshness.roster.parts() == parts_of(TRUE)
+    assert host.reboot().mote.roster.parts() == parts_of(TRUE)
 
 
 def test_parts_that_came_under_the_old_key_are_no_part_of_a_later_roster() -> None:
@@ -163,7 +162,7 @@ def test_parts_that_came_under_the_old_key_are_no_part_of_a_later_roster() -> No
     hear(host, 0, *parts_of(Roster.of(1, [5], motes))[1:])
     meet(host, Rosters(Roster.everyone(motes), key_epoch=1, next_key_epoch=1))
     hear(host, 1, first, *rest)
-    assert host.mote.freshness.roster.parts() == [first, *rest]
+    assert host.mote.roster.parts() == [first, *rest]
 
 
 def test_a_grant_that_was_held_back_does_not_undo_a_newer_roster() -> None:
@@ -172,7 +171,7 @@ def test_a_grant_that_was_held_back_does_not_undo_a_newer_roster() -> None:
     newer = parts_of(Roster.of(2, range(MOTES), MOTES))
     hear(host, 0, *newer)
     assert any(list(map(host.ask, held[4:])))
-    assert host.mote.freshness.roster.parts() == newer
+    assert host.mote.roster.parts() == newer
 
 
 def test_a_grant_that_is_repeated_drops_only_the_false_roster() -> None:
@@ -185,32 +184,30 @@ def test_a_grant_that_is_repeated_drops_only_the_false_roster() -> None:
     grant, _, _ = parse_request_frame(host.config.own_key, host.mote._visit_server._challenge, frames[2])
     assert not host.ask(frames[2])
     assert host.ask(grant.request_frame(0, stamp=20_000))  # as the drone repeats it
-    assert host.mote.freshness.roster.parts() == newer
+    assert host.mote.roster.parts() == newer
 
 
 def test_a_change_of_key_ends_the_round() -> None:
     host = MoteHost()
     meet(host, record(0, 1))
-    beacon = TreeBeacon(0, 7, TRUE.version, 8, roster_mark=host.mote.freshness.roster.mark)
+    beacon = TreeBeacon(0, 7, TRUE.version, 8, roster_mark=host.mote.roster.mark)
     hear(host, 0, beacon)
-    assert host.mote.election.running
+    assert host.mote.rounds.election.running
     hear(host, 1, beacon)
-    assert not host.mote.election.round
+    assert not host.mote.rounds.election.round
 
 
 @pytest.mark.parametrize("is_late", [False, True])
 def test_a_mote_that_came_late_to_the_key_offers_no_neighbour_what_it_had_stored(is_late: bool) -> None:
     host = MoteHost()
-    store = host.mote.store
-    store.add_codeword(BatchName(0, 7, 0, 1), store.clock.timestamp(), bytes(range(1, 60)))
-    store.set_outcome(RoundName(0, 7), 1)
+    store_page(host.mote, RoundName(0, 7))
     if not is_late:
         meet(host, record(0, 1))
     meet(host, record(1, 1))
     host = host.reboot()
     hear(host, 1, SummaryRequest(0, 0, 99, 0))
     assert [bool(summary.entries) for summary in said(host, 1, Summary)] == [not is_late]
-    assert len(host.visit(rosters=Rosters(TRUE)).body.unpack().codewords) == 1
+    assert len(host.visit(rosters=Rosters(TRUE)).shares) == 1
 
 
 @pytest.mark.parametrize("last", [MOTES, 735, 743, 744, 1_511, 20_000])
@@ -218,7 +215,7 @@ def test_a_roster_grows_with_the_motes_that_are_added(last: int) -> None:
     """With 743 or 1,511 as the last id, the last part would be full."""
     host = MoteHost(config=SURVEY.config_of(last))
     hear(host, 0, *reversed(parts_of(Roster.of(1, [*range(MOTES), last], MOTES))))
-    roster = host.reboot().mote.freshness.roster
+    roster = host.reboot().mote.roster
     assert (roster.version, roster.is_member, roster.stripe_sizes) == (1, True, (MOTES + 1,))
     assert roster.lists(last) and not roster.lists(last + 1) and not roster.lists(last + 99)
 
@@ -226,7 +223,7 @@ def test_a_roster_grows_with_the_motes_that_are_added(last: int) -> None:
 def test_no_roster_is_longer_than_the_surveys_ids_allow() -> None:
     host = MoteHost()
     hear(host, 0, *(RosterPart(1, number, bytes(96)) for number in range(100)))
-    assert len(host.mote.store.roster_parts) == 40
+    assert len(host.mote.state.roster_parts) == 40
 
 
 def test_an_added_mote_is_behind_for_all_before_it_even_on_a_first_image() -> None:
@@ -234,7 +231,7 @@ def test_an_added_mote_is_behind_for_all_before_it_even_on_a_first_image() -> No
     host = MoteHost(MemoryFlash(deployed()), 5 * HOUR_S, SURVEY.config_of(MOTES))
     rosters.call_roll(SURVEY, range(MOTES + 1), host.clock_s)
     assert rosters.standing.in_service == MOTES + 1
-    assert not host.visit(rosters=rosters).current and host.mote.freshness.lost_s() >= 5 * HOUR_S
+    assert host.visit(rosters=rosters).horizon_s >= 5 * HOUR_S
     for mote in range(MOTES):
         rosters.note_version(SURVEY, mote, 1, 6 * HOUR_S)
     assert host.visit(6 * HOUR_S, rosters).horizon_s >= 6 * HOUR_S

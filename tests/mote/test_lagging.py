@@ -7,11 +7,10 @@ import pytest
 
 from frostline.formats.frames import OVERLOADED, Decision, Outcome, SubtreeReport
 from frostline.formats.reading import TICK_S
-from frostline.mote.disseminate.guided import Guided
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.round.root import Root
 from tests.support.mote_host import blank
-from tests.support.roots import decide, root_of
+from tests.support.roots import decide, plan_of, root_of
 from tests.support.small_mesh import FULL_SIZE, small_mesh
 
 ASLEEP = replace(FULL_SIZE, link_layer=DEFAULT_SLEEPING)
@@ -31,7 +30,7 @@ def decision_after(last: Decision, missing: int = 0, **sums: int) -> Decision:
 def test_a_failure_does_not_make_every_leaf_due_several_rows(missing: int) -> None:
     assignment = root_after(CALM._replace(passed=0), missing).assignment()
     assert assignment.motes_per_row < root_after(CALM, missing).assignment().motes_per_row
-    assert Guided.rows_each(assignment.indexed, Guided.shape(ASLEEP), assignment.motes_per_row) == 1
+    assert plan_of(assignment, ASLEEP).coding.rows_each == 1
 
 
 def test_young_readings_wait_for_those_that_were_turned_away_and_the_queue_then_drains() -> None:
@@ -69,6 +68,8 @@ def test_a_bridge_that_was_misjudged_is_measured_again(tmp_path: Path, sign: str
     neighbours[other].recall(0.7, 17, 0.3)
     neighbours[other].shared = 0
     assert not neighbours.is_sound(other)
-    mote.election._after_votes(mote.election.round, mote.election.last_decision._replace(**{sign: 1}))
+    mote.rounds.election._after_votes(
+        mote.rounds.election.round, mote.rounds.election.last_decision._replace(**{sign: 1})
+    )
     simulator.run_until(0.53)
     assert neighbours.is_good(other)

@@ -1,59 +1,54 @@
 """A mote that has lost whole blocks of its flash, down or running, never vouches for what they held."""
 
 import random
-from collections.abc import Iterable
+from collections import Counter
 from contextlib import suppress
 from functools import cache
+from math import inf
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from frostline.formats.batch import BatchName
+from frostline.drone.runs import MoteLog
+from frostline.formats import page_log
 from frostline.formats.frames import RoundName
+from frostline.formats.limits import HOUR_S
 from frostline.formats.reading import reading_id
-from frostline.formats.records import HintRecord
 from frostline.formats.survey import BLOCK_BYTES
-from frostline.mote.disseminate.guided import Guided
-from frostline.mote.events import Telemetry
-from frostline.mote.storage.log import BLOCK_ROOM_BYTES, BLOCKS, FlashLog, footprint, number_in_header
-from frostline.mote.storage.store import Store
-from frostline.testbed.flash import MemoryFlash, PowerCut, Snapshot, deployed
-from tests.mote.test_freshness import ROW, WITHOUT_ANOTHER, go_through_round
+from frostline.mote.events import DamageFound, Telemetry
+from frostline.mote.sizes import room_of
+from frostline.mote.state import State
+from frostline.mote.store.chip import ROOM_END
+from frostline.testbed.flash import BLOCKS, MemoryFlash, PowerCut, Snapshot, deployed
 from tests.mote.test_source import PartlyUnreadable
+from tests.mote.test_standing import WITHOUT_ANOTHER
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import FULL_SIZE
+from tests.support.stored import (
+    SUM,
+    blocks_of,
+    horizon_among_sound_s,
+    lose,
+    registers_of,
+    store_page,
+    vote_in,
+    write_blocks,
+)
 
-RETENTION = Guided.shape(FULL_SIZE).retention(FULL_SIZE)
-BATCHES = 16  # of a round, so that a hundred rounds fill the flash
+ROOM = room_of(FULL_SIZE)
+BATCHES = 24  # of a round, so that ninety rounds fill the flash
 FILLS = pytest.mark.parametrize("fill", [b"", bytes(BLOCK_BYTES)], ids=["erased", "zeroed"])
 
 
-def blocks_of(flash: MemoryFlash) -> list[int]:
-    """Those of the log, oldest first."""
-    numbers = [number_in_header(held, block) for block, held in enumerate(flash.snapshot())]
-    return [number % BLOCKS for number in sorted(number for number in numbers if number is not None)]
-
-
-def lose(flash: MemoryFlash, blocks: Iterable[int], fill: bytes = b"") -> None:
-    flash.sync()
-    image = list(flash.snapshot())
-    for block in blocks:
-        image[block] = fill
-    flash.restore(tuple(image))
-
-
-def open_blocks(store: Store, count: int) -> None:
-    """With records that compaction does not keep."""
-    last = store.blocks_written + count
-    while store.blocks_written < last:
-        store.write(HintRecord((0,) * 190))
-    store.sync()
-
-
-def is_current_after_the_next_round(host: MoteHost, nonce: int) -> bool:
-    go_through_round(host, nonce)
-    return host.visit().current
+def vote_in_blocks(host: MoteHost, *nonces: int) -> list[int]:
+    """Each round has a block of its own. Return those."""
+    stream = host.mote.state.store.pages
+    for nonce in nonces:
+        if nonce != nonces[0]:
+            stream.open_block(host.mote.state.now_s)
+        vote_in(host, nonce)
+    return blocks_of(stream)
 
 
 # Down
@@ -64,94 +59,36 @@ def is_current_after_the_next_round(host: MoteHost, nonce: int) -> bool:
 def test_no_round_clears_a_boot_that_found_blocks_lost(
     host: MoteHost, places: list[int], fill: bytes
 ) -> None:
-    go_through_round(host, 1)
-    open_blocks(host.mote.store, 1)
-    go_through_round(host, 2)
-    open_blocks(host.mote.store, 1)
-    host.mote.store.save_state()
-    lose(host.flash, places, fill)
-    for nonce in 3, 4:
+    blocks = vote_in_blocks(host, 1, 2, 3)
+    lose(host.flash, [blocks[place] for place in places], fill)
+    for nonce in 4, 5:
         host = host.reboot()
-        assert is_current_after_the_next_round(host, nonce) == (not places)
-
-
-@FILLS
-def test_the_newest_block_is_no_rollback_if_compaction_moved_codewords_into_it(
-    host: MoteHost, fill: bytes
-) -> None:
-    """A rollback would bring back the block that they came from. Here only the vote for them is left."""
-    store = host.mote.store
-    go_through_round(host, 1)
-    open_blocks(store, 1)
-    store.save_state()
-    addresses = store.rounds[RoundName(0, 1)].addresses
-    while addresses[0] < BLOCK_BYTES:
-        store.write(HintRecord((0,) * 190), sync=True)
-    assert addresses[0] // BLOCK_BYTES == blocks_of(host.flash)[-1]
-    lose(host.flash, blocks_of(host.flash)[-1:], fill)
-    host = host.reboot()
-    assert host.mote.store.last_vote == 1 and not host.mote.store.rounds
-    assert not is_current_after_the_next_round(host, 2)
+        vote_in(host, nonce)
+        horizon_s = horizon_among_sound_s(host, nonce)
+        assert horizon_s >= 180 if places else horizon_s == 0
 
 
 @pytest.mark.parametrize("place", [0, -1], ids=["oldest", "newest"])
 def test_a_power_cut_at_any_write_of_the_next_boot_does_not_hide_the_loss(host: MoteHost, place: int) -> None:
-    for nonce in 1, 2:
-        go_through_round(host, nonce)
-        open_blocks(host.mote.store, 1)
-    lose(host.flash, [blocks_of(host.flash)[place]])
+    lose(host.flash, [vote_in_blocks(host, 1, 2)[place]])
     for operations in range(1, 16):
         for seed in range(4):
             flash = MemoryFlash(host.flash.snapshot())
             flash.arm(operations, random.Random(seed))
             with suppress(PowerCut):
-                MoteHost(flash, host.clock_s + 1)
+                vote_in(MoteHost(flash, host.clock_s + 1), 3)
             flash.cut_power(random.Random(seed))
-            assert not is_current_after_the_next_round(MoteHost(flash, host.clock_s + 2), 3)
-
-
-def test_a_block_that_was_opened_as_the_power_went_is_missed_like_any_other() -> None:
-    full = MemoryFlash()
-    log = FlashLog(full)
-    for _ in range(BLOCK_ROOM_BYTES // footprint(200)):
-        log.append(bytes(200))
-    log.sync()
-    for operations in range(1, 10):
-        for seed in range(8):
-            flash = MemoryFlash(full.snapshot())
-            flash.arm(operations, random.Random(seed))
-            with suppress(PowerCut):
-                FlashLog(flash).append(bytes(200))
-            flash.cut_power(random.Random(seed))
-            log = FlashLog(flash)
-            log.append(bytes(200))
-            log.sync()
-            lose(flash, [1])
-            log = FlashLog(flash)
-            assert list(log.replay()) and log.damaged
-
-
-@FILLS
-@pytest.mark.parametrize("place", [0, 1, 2])
-def test_a_lost_block_is_news_only_once(host: MoteHost, place: int, fill: bytes) -> None:
-    """Or every later boot would keep the mote behind for a window more."""
-    open_blocks(host.mote.store, 2)
-    lose(host.flash, [place], fill)
-    host = host.reboot()
-    assert host.mote.store.is_damaged
-    assert not host.reboot().mote.store.is_damaged
+            vote_in(later := MoteHost(flash, host.clock_s + 62), 4)
+            assert later.visit().horizon_s >= 120
 
 
 def test_the_deployment_record_alone_is_no_first_boot_if_blocks_followed_it() -> None:
     flash = MemoryFlash(deployed())
-    log = FlashLog(flash)
-    flash.program(BLOCK_BYTES - 12, b"\xf0")  # a flaw in the blank part, which leaves the block no room
+    flash.program(ROOM_END - 2, b"\xf0")  # a flaw in the blank part, which leaves the block no room
     flash.sync()
-    assert Store(MemoryFlash(flash.snapshot()), 0, RETENTION, Telemetry()).is_first_boot
-    log.append(b"\x08")
-    log.sync()
-    lose(flash, [1])
-    assert not Store(flash, 0, RETENTION, Telemetry()).is_first_boot
+    assert MoteHost(flash).mote.state.is_first_boot
+    lose(flash, range(1, BLOCKS))
+    assert not MoteHost(flash).mote.state.is_first_boot
 
 
 def is_set_right_after_losing(host: MoteHost, block: int, true_s: float) -> bool:
@@ -166,46 +103,47 @@ def test_no_one_block_holds_the_setting_of_the_clock(
     host: MoteHost, errors_s: list[int], blocks: int
 ) -> None:
     host.jump(20_000)
-    open_blocks(host.mote.store, blocks)
+    write_blocks(host, blocks)
     for error_s in errors_s:
         host.wait(600)
         host.visit(true_s := host.clock_s - error_s)
-    assert all(is_set_right_after_losing(host, block, true_s) for block in blocks_of(host.flash))
+    assert all(is_set_right_after_losing(host, block, true_s) for block in blocks_of(registers_of(host)))
 
 
 @pytest.mark.parametrize("place", [-2, -1])
 def test_a_visit_replaces_a_copy_of_the_setting_that_was_lost(host: MoteHost, place: int) -> None:
-    open_blocks(host.mote.store, 2)
+    write_blocks(host, 2)
     host.visit(host.clock_s + 18_000)
-    lose(host.flash, [blocks_of(host.flash)[place]])
+    lose(host.flash, [blocks_of(registers_of(host))[place]])
     host.wait(60)
     host.visit(true_s := host.clock_s + 18_000)
-    assert all(is_set_right_after_losing(host, block, true_s) for block in blocks_of(host.flash))
+    assert all(is_set_right_after_losing(host, block, true_s) for block in blocks_of(registers_of(host)))
 
 
 def test_a_visit_that_finds_the_clock_right_opens_no_block(host: MoteHost) -> None:
     for error_s, blocks in (0, 1), (900, 2), (900, 2):
         host.wait(1_000)
         host.visit(host.clock_s - error_s)
-        assert host.mote.store.blocks_written == blocks
+        assert registers_of(host).end // BLOCK_BYTES == blocks - 1
 
 
 def test_a_loss_is_dated_after_every_visit_even_if_time_and_roster_go_back(host: MoteHost) -> None:
-    go_through_round(host, 1)
+    vote_in(host, 1)
     host.wait(3_000)
     host.visit()
-    open_blocks(host.mote.store, 1)
+    later_blocks = list(host.mote.state.store.chip.free)
+    write_blocks(host, 1)
+    host.mote.state.store.pages.open_block(host.mote.state.now_s)
     first = host.offer()
     host.wait(3_000)
     host.visit()
-    host.mote.freshness.adopt(WITHOUT_ANOTHER)
-    lose(host.flash, blocks_of(host.flash)[1:])
+    host.mote.roster.commit(WITHOUT_ANOTHER)
+    lose(host.flash, later_blocks)
     lost_at_s = host.clock_s
     host = host.reboot()
-    assert host.offer() != first and host.mote.freshness.roster.version == 0
-    go_through_round(host, 2)
-    host.tell_time(host.clock_s)
-    assert host.mote.freshness.lost_s() >= lost_at_s
+    assert host.offer() != first and host.mote.roster.version == 0
+    vote_in(host, 2)
+    assert host.visit().horizon_s >= lost_at_s
 
 
 # Running
@@ -214,11 +152,8 @@ def test_a_loss_is_dated_after_every_visit_even_if_time_and_roster_go_back(host:
 @FILLS
 def test_a_block_that_was_written_and_lost_between_two_visits_is_noticed(host: MoteHost, fill: bytes) -> None:
     assert host.visit().current
-    open_blocks(host.mote.store, 1)
-    go_through_round(host, 1)
-    lose(host.flash, [1], fill)
-    host.mote.store.scrub()
-    assert host.mote.store.found_damage and not host.visit().current
+    lose(host.flash, vote_in_blocks(host, 1, 2)[1:], fill)
+    assert not host.visit().current and host.mote.telemetry.count(DamageFound)
 
 
 @FILLS
@@ -226,97 +161,91 @@ def test_a_block_that_was_written_and_lost_between_two_visits_is_noticed(host: M
 def test_a_mote_that_loses_the_block_that_it_writes_into_keeps_what_it_accepts_next(
     host: MoteHost, places: list[int], fill: bytes
 ) -> None:
-    open_blocks(host.mote.store, 2)
-    lose(host.flash, places, fill)
+    store = host.mote.state.store
+    for stream in store.pages, store.readings.stream:
+        while len(stream.segments) < 3:
+            stream.open_block(0)
+        lose(host.flash, [blocks_of(stream)[place] for place in places], fill)
+    lose(host.flash, blocks_of(registers_of(host)), fill)
     reading = host.offer()
-    go_through_round(host, 1)
+    vote_in(host, 1)
     answer = host.reboot().pull()
-    assert [reading_id(own.raw) for own in answer.readings] == [reading] and answer.codewords
+    assert [reading_id(own.raw) for own in answer.readings] == [reading] and answer.shares
 
 
-@FILLS
-def test_a_codeword_lost_before_its_vote_is_not_read_back(host: MoteHost, fill: bytes) -> None:
-    store = host.mote.store
-    assert store.add_codeword(BatchName(0, 1, 0, 0), store.clock.timestamp(), ROW)
-    lose(host.flash, [0], fill)
-    assert store.add_codeword(BatchName(0, 1, 1, 0), store.clock.timestamp(), ROW)
-    assert host.mote.freshness.make_durable()
-    assert store.read_back(RoundName(0, 1)) == 0b10
-
-
-@pytest.mark.parametrize("block", [0, 40], ids=["of the log", "blank"])
-def test_a_mote_gives_the_rest_while_a_block_cannot_be_read_and_loses_nothing_by_it(block: int) -> None:
+@pytest.mark.parametrize("is_blank", [False, True])
+def test_a_mote_gives_the_rest_while_a_block_cannot_be_read_and_loses_nothing_by_it(is_blank: bool) -> None:
     host = MoteHost(flash := PartlyUnreadable(deployed()))
-    first = host.offer()
-    go_through_round(host, 1)
-    open_blocks(host.mote.store, 1)
+    first, readings = host.offer(), host.mote.state.store.readings.stream
+    readings.open_block(0)
     second = host.offer()
-    go_through_round(host, 2)
-    whole = len(host.pull().codewords)
-    flash.failing = range(block * BLOCK_BYTES, (block + 1) * BLOCK_BYTES)
+    blocks = vote_in_blocks(host, 1, 2)[0], blocks_of(readings)[0]
+    flash.failing = {
+        block * BLOCK_BYTES + at for block in ([40] if is_blank else blocks) for at in range(BLOCK_BYTES)
+    }
     answer = host.pull()
-    assert [reading_id(own.raw) for own in answer.readings] == ([first, second] if block else [second])
-    assert len(answer.codewords) == (whole if block else whole // 2) > 0
-    assert host.visit().current == bool(block)
+    assert [reading_id(own.raw) for own in answer.readings] == ([first, second] if is_blank else [second])
+    assert len(answer.shares) == 1 + is_blank and answer.current == is_blank
     flash.failing = ()
-    assert host.visit().current and len(host.pull().codewords) == whole
+    assert host.visit().current and len(host.pull().shares) == 2
 
 
-# Any blocks, at any point of a log's life
+# Any blocks, at any point of a flash's life
 
 
 class Life:
-    """A store that votes in round after round. `owed` has the timestamp of each that it may yet vouch for."""
+    """A mote that votes in a round each hour, and is visited after every fifth."""
 
-    def __init__(self, image: Snapshot, owed: dict[int, int], rounds: int) -> None:
+    def __init__(self, image: Snapshot, rounds: int) -> None:
         self.flash = MemoryFlash(image)
-        self.owed = dict(owed)
         self.rounds = rounds
-        self.owned_up_until = 0  # no later boot may take this back
+        self.voted = list(range(1, rounds + 1))
         self.has_lost = False
         self.boot()
 
     def boot(self) -> None:
-        is_wiped = not blocks_of(self.flash)  # and then no round can clear the boot
-        self.store = store = Store(self.flash, 0, RETENTION, Telemetry())
-        assert self.has_lost or not store.is_damaged, "an erase or a power cut was taken for a loss"
-        assert not (store.is_first_boot and self.rounds)
-        if store.is_damaged or is_wiped:
-            assert is_wiped or store.lost_until >= store.clock.timestamp()
-            store.save_state()
-            self.owed.clear()
-            self.owned_up_until = store.lost_until
-        self.check()
+        self.state = State(FULL_SIZE, self.flash, ROOM, 0, Telemetry())
+        assert self.has_lost or not self.state.store.registers.is_damaged, "a power cut was taken for a loss"
+        assert not (self.state.is_first_boot and self.rounds)
 
     def vote(self) -> None:
-        store = self.store
-        for _ in range(30):
-            store.clock.advance(store.clock.hardware_s + 120)
+        self.state.clock.monotonic_s += HOUR_S
         self.rounds += 1
-        created = store.clock.timestamp()
-        for number in range(BATCHES):
-            assert store.add_codeword(BatchName(self.rounds, 0, number, 0), created, bytes(range(140)))
-        store.save_state()
-        self.owed[self.rounds] = created
-        store.set_outcome(RoundName(self.rounds, 0), (1 << BATCHES) - 1, self.rounds, accepted=800)
+        self.state.save_state()
+        store_page(self, RoundName(self.rounds, 0), BATCHES)
+        self.voted.append(self.rounds)
+        if self.rounds % 5 == 0:
+            self.state.pages.note_visit(self.rounds * HOUR_S, self.state.now_s)
 
     def check(self) -> None:
-        store = self.store
-        vouched = [tick for tick, created in self.owed.items() if created > store.lost_until]
-        assert store.lost_until >= self.owned_up_until
-        assert all(store.read_back(RoundName(tick, 0)) == (1 << BATCHES) - 1 for tick in vouched)
+        """Each run has all that the mote voted for between its first date or page and its last page."""
+        entries = list(self.state.pages.entries(0))
+        items = b"".join(page_log.pack_item(one.record, one.marks) for one in entries)
+        sums = Counter()
+        for one in entries:
+            sums[page_log.name_in(one.record)] += one.record.count(SUM)
+        runs = MoteLog.of(items, self.rounds * HOUR_S).runs
+        for run in runs:
+            hours = [page_log.tick_in(page) for page in run.pages]
+            first, last = (
+                min([*hours, run.since_s / HOUR_S + 1]),
+                inf if run is runs[-1] else max([0, *hours]),
+            )
+            assert hours == [hour for hour in self.voted if first <= hour <= last]
+            assert all(sums[page] == BATCHES for page in run.pages)
 
 
 @cache
-def after_rounds(rounds: int) -> tuple[Snapshot, dict[int, int], int]:
-    life = Life(deployed(), {}, 0)
+def after_rounds(rounds: int) -> Snapshot:
+    life = Life(deployed(), 0)
     for _ in range(rounds):
         life.vote()
-    life.store.sync()
-    return life.flash.snapshot(), life.owed, rounds
+    return life.flash.snapshot()
 
 
 PLACES = st.sets(st.integers(-3, 2), min_size=1) | st.sets(st.integers(0, BLOCKS - 1), min_size=1)
+
+
 STEPS = st.one_of(
     st.tuples(st.just("vote"), st.integers(1, 6)),
     st.tuples(
@@ -331,18 +260,17 @@ STEPS = st.one_of(
 @settings(max_examples=300, deadline=None, derandomize=True, database=None)
 @given(st.sampled_from([0, 3, 88, 94, 140]), st.lists(STEPS, min_size=2, max_size=8))
 def test_any_blocks_lost_at_any_time_are_never_vouched_for(rounds: int, steps: list[tuple]) -> None:
-    """The log is young, about to drop its first block, or evicting rounds on its second lap."""
-    life = Life(*after_rounds(rounds))
-    for step in [*steps, ("visit",), ("boot",)]:
+    """The stream is young, about to drop its first block, or erasing rounds on its second lap."""
+    life = Life(after_rounds(rounds), rounds)
+    for step in [*steps, ("visit",), ("boot",), ("visit",)]:
         match step:
             case "vote", count:
                 for _ in range(count):
                     life.vote()
-            case "lose", places, fill if blocks := blocks_of(life.flash):
+            case "lose", places, fill if blocks := blocks_in_use(life):
                 lose(life.flash, [blocks[place % len(blocks)] for place in places], fill)
                 life.has_lost = True
             case ("visit",):
-                life.store.scrub()
                 life.check()
             case ("boot",):
                 life.flash.cut_power(random.Random(0))
@@ -353,3 +281,10 @@ def test_any_blocks_lost_at_any_time_are_never_vouched_for(rounds: int, steps: l
                     while True:
                         life.vote()
                 life.boot()
+
+
+def blocks_in_use(life: Life) -> list[int]:
+    """The pages', oldest first, with the registers' in their midst."""
+    store = life.state.store
+    pages = blocks_of(store.pages)
+    return pages[:2] + blocks_of(store.registers._stream) + pages[2:]

@@ -6,25 +6,22 @@ import pytest
 
 from frostline.drone.rosters import OpenRoster, Rosters
 from frostline.formats.frames import SubtreeReport
-from frostline.formats.packing import pack_integers
-from frostline.formats.records import RECORDS, SyncRecord
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from frostline.formats.visit import TimeSync
-from frostline.mote.storage.log import FlashLog
-from frostline.mote.storage.roster import parts_of
-from frostline.testbed.flash import MemoryFlash, deployed
-from tests.support.known import known_bug, promised
+from frostline.mote.roster import parts_of
+from frostline.testbed.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import PARENT, joined, wait_for
 from tests.support.small_mesh import MOTES, breaches, play_mesh, small_mesh
+from tests.support.stored import address_of, overwrite
 
 FIVE = {"motes": 5, "k": 6, "neighbours": 4, "loss": 0, "quorum": 3, "holders": 2, "window_hours": 4}
 ROSTER = Roster.of(1, range(MOTES - 1), MOTES)
 
 
 def is_in_doubt(host: MoteHost) -> bool:
-    return host.mote.freshness.roster.is_in_doubt
+    return host.mote.roster.is_in_doubt
 
 
 def test_a_wiped_mote_does_not_make_up_the_majority_of_a_closed_roster(tmp_path: Path) -> None:
@@ -38,7 +35,7 @@ def test_a_wiped_mote_does_not_make_up_the_majority_of_a_closed_roster(tmp_path:
     added, flights = [{"at": 1.5, "motes": [4]}], [{"at": 2}]
     simulator = small_mesh(tmp_path, hours=8, add=added, fault=faults, flight=flights, **FIVE)
     simulator.run_until(2.9)
-    versions = [simulator.mesh.cores[mote].freshness.roster.version for mote in range(6)]
+    versions = [simulator.mesh.cores[mote].roster.version for mote in range(6)]
     assert versions == [0, 0, 1, 1, 1, 1]
     simulator.run()
     later = [entry for entry in simulator.ledger if entry.offer.mote < 3 and entry.offer.at_s > 3.1 * HOUR_S]
@@ -63,7 +60,7 @@ def test_no_neighbours_roster_and_no_reboot_ends_the_doubt_and_the_drone_does() 
     for part in parts_of(ROSTER):
         host.hear(PARENT, part)
     host = host.reboot()
-    assert host.mote.freshness.roster.version == 1 and is_in_doubt(host)
+    assert host.mote.roster.version == 1 and is_in_doubt(host)
     host.visit(rosters=Rosters(ROSTER))
     assert not is_in_doubt(host) and not is_in_doubt(host.reboot())
 
@@ -80,10 +77,10 @@ def test_added_motes_help_to_seal_once_flights_have_met_them(tmp_path: Path) -> 
 
 def test_the_drone_ends_the_doubt_of_a_mote_that_it_cannot_admit_only_for_the_newest_roster() -> None:
     host = MoteHost(MemoryFlash())
-    host.mote._view.take_time_sync(TimeSync(0, 0, 0, newest=ROSTER.version + 1))
+    host.mote._view.take_time_sync(TimeSync(0, 0, newest=ROSTER.version + 1))
     assert is_in_doubt(host)
     host.visit(rosters=Rosters(ROSTER, open=[OpenRoster(Roster.of(0, [MOTES - 1], MOTES), set(), [1])]))
-    assert not host.mote.freshness.membership_in(0, 0).is_admitted and not is_in_doubt(host.reboot())
+    assert not is_in_doubt(host.reboot())
 
 
 def test_a_mote_in_doubt_says_so_and_is_a_member_all_the_same() -> None:
@@ -97,97 +94,9 @@ def test_a_mote_in_doubt_says_so_and_is_a_member_all_the_same() -> None:
 def test_damage_brings_doubt_only_if_it_may_have_taken_the_roster(
     host: MoteHost, takes_the_roster: bool
 ) -> None:
-    reading = host.offer()
+    host.offer()
     host.visit(0, Rosters(ROSTER))
-    store = host.mote.store
-    address = store.roster_parts[1, 0] if takes_the_roster else next(iter(store.pending.values())).address
-    host.flash.program(address + 3, bytes(8))
-    host = host.reboot()
-    assert reading and host.mote.store.is_damaged and is_in_doubt(host) == takes_the_roster
-
-
-@pytest.mark.parametrize("lost_until", [0, 400_000])
-def test_a_flash_of_format_2_keeps_its_state_and_any_loss_may_have_been_a_wipe(lost_until: int) -> None:
-    flash = MemoryFlash() if lost_until else MemoryFlash(deployed())
-    log = FlashLog(flash)
-    log.append(pack_integers((4, 500_000, 0, 14, lost_until, 0, 77, 0, 1, 2, 3)))
-    log.sync()
-    host = MoteHost(flash)
-    store = host.mote.store
-    assert not store.is_damaged and is_in_doubt(host) == (lost_until > 0)
-    assert (store.clock.correction_s, store.lost_until, store.last_vote) == (7, lost_until, 77)
-
-
-def former_state(at_s: int, lost_until: int = 0, known_damage: int = 0) -> bytes:
-    return pack_integers((4, at_s, 0, 0, lost_until, 0, 77, known_damage))
-
-
-VISIT = RECORDS.pack(SyncRecord((0, 300_000, 1_000)))
-AFTER_A_BOOT = former_state(500_000, 400_000)
-
-
-@pytest.mark.parametrize(
-    ("has_first_image", "records", "doubts"),
-    [
-        (True, [former_state(200_000), AFTER_A_BOOT], False),
-        (False, [former_state(200_000), VISIT, AFTER_A_BOOT], False),
-        (False, [former_state(200_000), AFTER_A_BOOT], True),
-        (False, [VISIT, AFTER_A_BOOT], True),
-        (True, [former_state(200_000), VISIT, former_state(400_000, 400_000, 9), AFTER_A_BOOT], True),
-        (False, [former_state(200_000)], True),
-    ],
-    ids=["never visited", "visited", "wiped", "log has turned over", "damaged since", "only just wiped"],
-)
-def test_a_loss_under_format_2_brings_no_doubt_if_the_log_shows_that_it_was_only_a_boot(
-    has_first_image: bool, records: list[bytes], doubts: bool
-) -> None:
-    flash = MemoryFlash(deployed()) if has_first_image else MemoryFlash()
-    log = FlashLog(flash)
-    for record in records:
-        log.append(record)
-    log.sync()
-    host = MoteHost(flash)
-    assert not host.mote.store.is_damaged and is_in_doubt(host) == doubts
-    assert host.mote.clock.is_in_doubt == doubts
-
-
-def after_an_eviction_under_format_2(*earlier: bytes, known_damage: int = 0) -> MoteHost:
-    """It raised `lost_until` as a loss did, and the log has turned over since any visit."""
-    flash = MemoryFlash()
-    log = FlashLog(flash)
-    for record in *earlier, former_state(500_000, 310_000, known_damage):
-        log.append(record)
-    log.sync()
-    host = MoteHost(flash)
-    assert not host.mote.store.is_damaged
-    return host
-
-
-def test_an_eviction_under_format_2_brings_no_doubt() -> None:
-    host = after_an_eviction_under_format_2(VISIT)
-    assert not is_in_doubt(host) and not host.mote.clock.is_in_doubt
-
-
-def test_unless_a_state_shows_that_it_may_have_been_damage() -> None:
-    assert is_in_doubt(after_an_eviction_under_format_2(VISIT, known_damage=9))
-    assert is_in_doubt(after_an_eviction_under_format_2(VISIT, former_state(450_000, 310_000, 9)))
-
-
-@known_bug("M18")
-def test_an_eviction_under_format_2_brings_no_doubt_to_a_mote_that_was_never_visited() -> None:
-    host = after_an_eviction_under_format_2()
-    with promised():
-        assert not is_in_doubt(host)
-
-
-@known_bug("M18")
-def test_nor_does_a_restart_within_the_window_on_a_log_that_has_turned_over() -> None:
-    flash = MemoryFlash()
-    log = FlashLog(flash)
-    for record in VISIT, AFTER_A_BOOT:
-        log.append(record)
-    log.sync()
-    host = MoteHost(flash)
-    assert not host.mote.store.is_damaged
-    with promised():
-        assert not is_in_doubt(host)
+    store = host.mote.state.store
+    stream = store.roster if takes_the_roster else store.readings.stream
+    overwrite(host.flash, address_of(stream, next(stream.entries()).position) + 3, b"noise")
+    assert is_in_doubt(host.reboot()) == takes_the_roster

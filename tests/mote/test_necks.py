@@ -9,8 +9,8 @@ import pytest
 from frostline.csv_files import write_rows
 from frostline.formats.frames import FULL_SHARE, Decision, Outcome, SubtreeReport
 from frostline.formats.survey import Survey
-from frostline.mote.disseminate.guided import Guided
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.sizes import shape_of
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import blank
 from tests.support.roots import decide, root_of
@@ -53,12 +53,12 @@ def test_a_backlog_gets_the_room_at_a_neck_that_new_readings_leave(
     )
     root = root_of(config, 1_200, report, Decision(Outcome.SEALED, passed=2**7 - 1))
     share = decide(root, 1_200).backlog_share / FULL_SHARE
-    assert least < share * report.backlog / Guided.shape(config).readings < most
+    assert least < share * report.backlog / shape_of(config).readings < most
 
 
 def test_a_backlog_of_hundreds_of_times_the_spare_room_gets_that_room_on_average() -> None:
     config = Survey("neck", 1_200, 800, DEFAULT_PROTOCOL, bytes(32)).config_of(0)
-    room = Guided.shape(config).readings
+    room = shape_of(config).readings
     report = blank(SubtreeReport, motes=1_200, members=1_200, batches=7, batch_budget=7, backlog=400 * room)
     root = root_of(config, 1_200, report, Decision(Outcome.SEALED, passed=2**7 - 1))
     shares = [decide(root, 1_200).backlog_share / FULL_SHARE for _ in range(1_000)]

@@ -1,4 +1,4 @@
-"""The power goes at every write, erase and sync of a real mote's work, on a log that has wrapped.
+"""The power goes at every write, erase and sync of a real mote's work, on a flash that has been used.
 
 One mote of a small mesh lives through seven hours and a roll call on a chip that, after each operation, lets
 copies of itself lose power. A mote booted from each copy must hold all that the first had promised by then.
@@ -13,18 +13,21 @@ from pathlib import Path
 
 import pytest
 
-from frostline.formats.batch import BatchName
+from frostline.formats import page_log
 from frostline.formats.frames import Vote, open_frame
+from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.reading import reading_id
-from frostline.formats.records import RECORDS, CodewordRecord
 from frostline.formats.survey import HOUR_S, MoteConfig
+from frostline.mote.events import DamageFound
 from frostline.mote.mote import Mote
 from frostline.mote.protocols import PROTOCOLS
-from frostline.mote.storage.log import FlashLog
-from frostline.mote.time.clock import NEVER
-from frostline.testbed.flash import BLOCKS, MemoryFlash, PowerCut, Snapshot
+from frostline.mote.sizes import room_of
+from frostline.mote.store import registers
+from frostline.mote.store.store import Store
+from frostline.testbed.flash import MemoryFlash, PowerCut, Snapshot
 from tests.support.mote_host import PAYLOAD, MoteHost, pull
 from tests.support.small_mesh import MOTES, breaches, play_mesh, small_mesh, with_dead_flash
+from tests.support.stored import lose
 
 WATCHED = 5
 CUTS_PER_OPERATION = 3
@@ -34,7 +37,7 @@ CUTS_PER_OPERATION = 3
 class Promised:
     accepted: set[str] = field(default_factory=set)
     sealed: set[str] = field(default_factory=set)
-    voted: set[tuple[BatchName, bytes]] = field(default_factory=set)
+    voted: set[tuple[bytes, bytes]] = field(default_factory=set)
     roster_version: int = 0
 
 
@@ -98,42 +101,28 @@ class WatchedMote(Mote):
     def _look(self, clock_s: float) -> None:
         promised = self._promised
         promised.sealed.update(notice.reading for notice in self.notices if notice.state == "sealed")
-        promised.roster_version = self.freshness.roster.version
+        promised.roster_version = self.roster.version
         for frame in self.outbox:
             opened = open_frame(self.config.mesh_key, self.radio.round_name, WATCHED, frame)
             if opened and isinstance(opened[0], Vote) and opened[0].backed:
-                codewords = pull(self, self.config, clock_s).codewords
-                promised.voted.update((held.name, held.row) for held in codewords)
+                codewords = pull(self, self.config, clock_s).shares
+                promised.voted.update((held.name, held.share) for held in codewords)
 
 
-def worn(flash: MemoryFlash) -> Snapshot:
-    """The same records, then so many dead ones that the log is about to reclaim the block that holds them."""
-    records = [raw for _, raw in FlashLog(flash).replay()]
-    dead = RECORDS.pack(CodewordRecord(NEVER, BatchName(0, 0, 0, 0).pack() + bytes(180)))
-    old = MemoryFlash()
-    log = FlashLog(old)
-    for _ in range(BLOCKS // 2):
-        _fill_block(log, dead)
-    for _ in range(BLOCKS // 2):
-        log.drop_oldest()
-    for raw in records:
-        log.append(raw)
-    while log.free_blocks > 3:
-        _fill_block(log, dead)
-    for _ in range(15):
-        log.append(dead)
-    log.sync()
-    return old.snapshot()
-
-
-def _fill_block(log: FlashLog, record: bytes) -> None:
-    free_blocks = log.free_blocks
-    while log.free_blocks == free_blocks:
-        log.append(record)
+def worn(flash: MemoryFlash, config: MoteConfig) -> Snapshot:
+    """The same records, but each stream is about to take a new segment, which it must erase first."""
+    flash = MemoryFlash(flash.snapshot())
+    store = Store(flash, room_of(config), print)
+    while store.registers._stream.room_for(200):
+        store.registers.put(registers.STATE, store.registers.get(registers.STATE))
+    while store.pages.room_for(300):
+        store.pages.append(page_log.visit_record(HOUR_S), 0)
+    lose(flash, store.chip.free, bytes(BLOCK_BYTES))
+    return flash.snapshot()
 
 
 def watch(out: Path, protocol: str, flakiness: float) -> tuple[WatchedFlash, MoteConfig]:
-    """The watched mote has a past: it boots on a worn log after the first round and the first roll call."""
+    """The watched mote has a past: it boots on a worn flash after the first round and the first roll call."""
 
     def factory(config: MoteConfig, flash: MemoryFlash, *arguments) -> Mote:
         return (WatchedMote if isinstance(flash, WatchedFlash) else Mote)(config, flash, *arguments)
@@ -148,7 +137,9 @@ def watch(out: Path, protocol: str, flakiness: float) -> tuple[WatchedFlash, Mot
     for hour in 0.2, 0.85, *(1 + step / 5 for step in range(24)):
         if hour == 1:
             simulator.run_until(0.92)
-            flash = mesh.flashes[WATCHED] = WatchedFlash(worn(mesh.flashes[WATCHED]), flakiness)
+            flash = mesh.flashes[WATCHED] = WatchedFlash(
+                worn(mesh.flashes[WATCHED], simulator.survey.config_of(WATCHED)), flakiness
+            )
             for entry in simulator.ledger:
                 if entry.offer.mote == WATCHED and entry.reading:
                     flash.promised.accepted.add(entry.reading)
@@ -168,21 +159,20 @@ def test_no_power_cut_takes_back_a_promise(tmp_path: Path, protocol: str, flakin
     latest = dict(flash.cuts)  # which has promised the most
     for snapshot, promised in latest.items():
         host = MoteHost(MemoryFlash(snapshot), 8 * HOUR_S, config, protocol)
-        assert not host.mote.store.is_damaged, "a power cut is not damage"
+        assert not host.mote.telemetry.count(DamageFound), "a power cut is not damage"
         assert_kept(host, promised)
         reading = host.offer()
         assert_kept(host.reboot(), replace(promised, accepted={reading, *promised.accepted}))
 
 
 def assert_kept(host: MoteHost, promised: Promised) -> None:
-    file = host.visit()
-    answer = file.body.unpack()
+    answer = host.visit()
     assert promised.accepted <= {reading_id(own.raw) for own in answer.readings}
     assert promised.sealed <= {reading_id(own.raw) for own in answer.readings if own.sealed}
     assert promised.sealed <= {notice.reading for notice in host.notices}
-    assert promised.voted <= {(held.name, held.row) for held in answer.codewords}
+    assert promised.voted <= {(held.name, held.share) for held in answer.shares}
     assert promised.roster_version <= answer.roster_version
-    assert not file.current
+    assert not answer.current
 
 
 @pytest.mark.parametrize("protocol", PROTOCOLS)

@@ -30,7 +30,7 @@ class Queued:
         return min(self._queue[0][0] if self._queue else math.inf, self._mote.wake_at_s)
 
     def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
-        running = self._mote.election.running
+        running = self._mote.rounds.election.running
         is_spreading = running is not None and running.state is RoundState.DISSEMINATING
         self._queue.append((clock_s + self._delay_s * is_spreading, sender, frame))
 

@@ -12,6 +12,7 @@ from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from tests.support.mote_host import MoteHost, blank
 from tests.support.roots import decide, root_of
 from tests.support.small_mesh import FULL_SIZE, MOTES
+from tests.support.stored import pending_on
 
 MINUTE_S = 60
 
@@ -34,9 +35,8 @@ def test_after_an_overload_the_older_readings_are_backlog(host: MoteHost, starve
     for minutes in 50, 10:
         host.offer()
         host.wait(minutes * MINUTE_S)
-    for reading in host.mote.store.pending.values():
-        reading.was_sent = True
-    overloaded = host.mote.election._enter(TreeBeacon(0, 1, 0, 2))
+    host.mote.source.note_decision(pending_on(host.mote))
+    overloaded = host.mote.rounds.election._enter(TreeBeacon(0, 1, 0, 2))
     overloaded.lead()
     overloaded._decide(Decision(Outcome.SEALED, starved=starved))
     readings, backlog = host.mote.source.choose(can_seal=True, backlog_share=0)
@@ -69,7 +69,7 @@ def test_the_backlog_gets_only_the_room_that_a_round_has_while_links_fade(
 
 
 def test_a_mote_that_gave_up_one_round_stays_longer_in_the_next(host: MoteHost) -> None:
-    election = host.mote.election
+    election = host.mote.rounds.election
     stays = []
     for nonce in 1, 2:
         election._enter(TreeBeacon(0, nonce, 0, 2)).lead()
@@ -82,7 +82,7 @@ def test_a_mote_that_gave_up_one_round_stays_longer_in_the_next(host: MoteHost) 
 def test_a_lost_branch_with_most_of_the_roster_starts_the_next_round(
     host: MoteHost, members: int, starts: bool
 ) -> None:
-    lost = host.mote.election._enter(TreeBeacon(0, 1, 0, 2))
+    lost = host.mote.rounds.election._enter(TreeBeacon(0, 1, 0, 2))
     lost.report = blank(SubtreeReport, motes=members, members=members)
     lost._decide(Decision(Outcome.PARENT_LOST))
     host.wait(5 * MINUTE_S)

@@ -9,6 +9,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.testbed.sim.simulator import Simulator
 from tests.support.refill import refill_after_an_outage, refill_of_a_full_window
 from tests.support.small_mesh import KindsSent, small_mesh
+from tests.support.stored import pages_on, sealed_pages
 
 MOTES = 400
 SEASON = {"name": "rootless", "hours": 4, "motes": MOTES, "k": 250, "neighbours": 10}
@@ -49,9 +50,9 @@ def test_a_mote_that_was_cut_off_through_its_first_passes_refills_once_it_is_not
     ]
     simulator = small_mesh(tmp_path, hours=6.5, fault=faults)
     simulator.run_until(1.4)
-    sealed = {name for name, index in simulator.mesh.cores[0].store.rounds.items() if index.sealed}
+    sealed = sealed_pages(simulator.mesh.cores[0])
     simulator.run()
-    assert sealed and sealed <= simulator.mesh.cores[0].store.rounds.keys()
+    assert sealed and sealed <= pages_on(simulator.mesh.cores[0])
 
 
 def test_a_mote_that_was_cut_off_refills_though_the_next_root_knows_of_no_round(tmp_path: Path) -> None:
@@ -61,18 +62,18 @@ def test_a_mote_that_was_cut_off_refills_though_the_next_root_knows_of_no_round(
     )
     simulator.run_until(2.3)
     cut_off, *others = simulator.mesh.cores.values()
-    sealed = {name for name, index in others[0].store.rounds.items() if index.sealed}
-    assert sealed - cut_off.store.rounds.keys()
-    while not (roots := [core for core in others if core.election.running]):
+    sealed = sealed_pages(others[0])
+    assert sealed - pages_on(cut_off)
+    while not (roots := [core for core in others if core.rounds.election.running]):
         simulator.run_until(simulator.hour + 0.1 / HOUR_S)
     for root in roots:
-        root.store.last_vote = 0
+        root.rounds._votes.last = 0
     simulator.run()
-    assert sealed <= cut_off.store.rounds.keys()
+    assert sealed <= pages_on(cut_off)
 
 
 def spreading_root(simulator: Simulator) -> int | None:
     for mote, core in simulator.mesh.cores.items():
-        if (running := core.election.running) and running.ranges and running.tree.parent is None:
+        if (running := core.rounds.election.running) and running.ranges and running.tree.parent is None:
             return mote
     return None

@@ -12,11 +12,11 @@ from frostline.formats.refusals import SPELLS_MAX, pack_spells, parse_spells
 from frostline.formats.survey import HOUR_S
 from frostline.mote.events import ReadingRefused
 from frostline.mote.ports import Refused
-from frostline.mote.storage.log import BLOCKS
 from frostline.mote.time.clock import HEARTBEAT_S, LAST_S
-from tests.mote.test_aged_store import write_blocks
+from frostline.testbed.flash import BLOCKS
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import MOTES, SURVEY
+from tests.support.stored import write_blocks
 
 
 def told(host: MoteHost) -> list[tuple[int, int, int]]:
@@ -40,14 +40,14 @@ def test_a_full_motes_refusals_outlast_the_power_and_laps_of_the_log(host: MoteH
     assert told(host) == []
     host.wait(HOUR_S)
     refused = 0
-    for _ in range(1_500):
+    for _ in range(3_000):
         try:
             host.offer()
         except Refused:
             refused += 1
     host = host.reboot()
     assert refused and told(host) == [(HOUR_S, HOUR_S, refused)]
-    write_blocks(host.mote.store, 2 * BLOCKS)
+    write_blocks(host, 2 * BLOCKS)
     assert told(host.reboot()) == [(HOUR_S, HOUR_S, refused)]
 
 
@@ -71,7 +71,7 @@ def test_every_refusal_lies_within_a_spell_whatever_the_clock_does(host: MoteHos
         host.jump(rng.choice([60, HOUR_S, 900 * HOUR_S, -300 * HOUR_S, LAST_S, -LAST_S]))
         refuse(host)
         times_s.append(min(max(host.clock_s, 0), LAST_S))
-    spells = host.reboot().mote.store.refusals
+    spells = host.reboot().mote.source.refusals
     assert len(spells) <= SPELLS_MAX and sum(count for *_, count in spells) == 60
     assert all(count == sum(first <= at <= last for at in times_s) for first, last, count in spells)
 
@@ -90,7 +90,7 @@ def test_those_of_a_failing_flash_are_saved_once_it_works(host: MoteHost) -> Non
 def test_a_sensor_that_insists_is_counted_and_does_not_wear_the_flash_out(host: MoteHost) -> None:
     refuse(host, 20_000)
     host.wait(2 * HEARTBEAT_S)
-    assert host.mote.store.blocks_written < 8
+    assert host.mote.state.store.blocks_written < 8
     assert told(host.reboot()) == [(0, 0, 20_000)]
 
 

@@ -14,7 +14,7 @@ from frostline.formats.call import ANSWER, pack_call
 from frostline.formats.frames import RosterRequest, TreeBeacon
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
 from frostline.formats.version import FORMAT
-from frostline.formats.visit import STAMP_S, DumpRequest, Exchange, FreshnessRequest, OpenRequest
+from frostline.formats.visit import STAMP_S, Exchange, FreshnessRequest, LogRequest, OpenRequest
 from frostline.mote.link.timed_orders import Outcome
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.time.clock import GAP_S
@@ -60,7 +60,7 @@ def test_nor_is_it_while_the_visit_goes_on() -> None:
             assert not any(map(host.ask, trace))
         return reply
 
-    assert len(call_on(ask, host.config, host.clock_s).body.unpack().codewords) == 20
+    assert len(call_on(ask, host.config, host.clock_s).shares) == 20
 
 
 @pytest.mark.parametrize("apart_s", [2, 600])
@@ -69,7 +69,7 @@ def test_frames_that_were_held_back_do_not_prolong_a_visit(apart_s: int) -> None
     host, held = stocked(20), []
 
     def ask(frame: bytes) -> list[bytes]:
-        is_jammed = held or kind_of_request(frame) is DumpRequest
+        is_jammed = held or kind_of_request(frame) is LogRequest
         return (held.append(frame) or []) if is_jammed else host.ask(frame)
 
     assert not call_on(ask, host.config, host.clock_s, tries=16, is_real=True)
@@ -301,7 +301,7 @@ def test_a_testbeds_request_is_not_answered_long_after_the_drone_has_left(held_s
     def exchange(motes: list[int], request_for: Callable[[int], bytes]) -> Iterator[tuple[int, bytes]]:
         for mote in motes:
             frame = request_for(mote)
-            if held or kind_of_request(frame) is DumpRequest:
+            if held or kind_of_request(frame) is LogRequest:
                 held.append(frame)
             else:
                 yield mote, b"".join(host.ask(frame))

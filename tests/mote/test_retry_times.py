@@ -54,7 +54,7 @@ def appointment(tmp_path_factory: pytest.TempPathFactory) -> Appointment:
     joined: dict[int, float] = {}
     for seconds in range(1, 10 * 60):
         again.run_until(at := due + seconds * SECOND)
-        joined = {mote: at for mote, core in cores.items() if core.election.running} | joined
+        joined = {mote: at for mote, core in cores.items() if core.rounds.election.running} | joined
         if len(joined) == MOTES:
             return Appointment(due, root, joined)
     raise AssertionError("the round did not reach every mote")
@@ -86,11 +86,11 @@ def test_motes_that_were_cut_off_or_rebooted_listen_when_the_root_tries_again(
     again = mesh_with(tmp_path / "again", due + 2, crash, factory=periods.mote)
     again.run_until(retry)
     cores: Any = again.mesh.cores
-    waiting = [core for core in cores.values() if not core.election.running]
+    waiting = [core for core in cores.values() if not core.rounds.election.running]
     assert len(waiting) > len(crash["motes"])
     assert all(periods[core.config.mote] == pytest.approx(AWAITING_S, rel=0.01) for core in waiting)
     rebooted = [cores[mote] for mote in crash["motes"]]
-    assert all(core.election._quiet_until_s > core.clock.monotonic_s for core in rebooted)
+    assert all(core.rounds.election._quiet_until_s > core.clock.monotonic_s for core in rebooted)
 
 
 @pytest.mark.parametrize("have_joined", [False, True])
@@ -113,7 +113,7 @@ def test_a_mote_that_has_lost_a_round_since_its_island_decided_starts_none_to_me
     simulator = mesh_with(tmp_path, due + 1)
     simulator.run_until(due + 0.2)
     cores: Any = simulator.mesh.cores
-    lost, decided = cores[5].election, cores[6].election
+    lost, decided = cores[5].rounds.election, cores[6].rounds.election
     for election in lost, decided:
         election._last = election._last._replace(outcome=Outcome.STORED_UNSEALED)
     lost._on_end(lost.round, Decision(Outcome.PARENT_LOST))
@@ -134,4 +134,4 @@ def test_a_round_that_is_lost_by_a_reboot_counts_as_a_loss(
     simulator = mesh_with(tmp_path, due + 1, crash)
     simulator.run_until(due + 0.2 + SECOND)
     cores: Any = simulator.mesh.cores
-    assert cores[mote].election._gave_up_last
+    assert cores[mote].rounds.election._gave_up_last

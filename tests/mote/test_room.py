@@ -5,19 +5,21 @@ from random import Random
 
 import pytest
 
-from frostline.formats.batch import BatchName
-from frostline.formats.frames import Decision, Outcome, RoundName, SubtreeReport, Vote
-from frostline.formats.survey import HOUR_S
+from frostline.formats import page_log
+from frostline.formats.frames import RoundName, SubtreeReport, Vote
+from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.ports import Refused
-from frostline.mote.round.flash_room import flash_room
 from frostline.mote.round.round import Round
+from frostline.mote.sizes import room_of
+from frostline.mote.store.readings import age_s
 from tests.support.bench import SIX
 from tests.support.desk import Desk
-from tests.support.mote_host import MoteHost, blank
+from tests.support.mote_host import MoteHost
 from tests.support.ram_tables import assert_within_caps
-from tests.support.scripted_round import PARENT, assign, joined, wait_for
-from tests.support.seasons_on_a_desk import fates, offer_steadily, share_sealed, started, upgraded_at_hour_66
+from tests.support.scripted_round import assign, joined, wait_for
+from tests.support.seasons_on_a_desk import fates, offer_steadily, share_sealed, started
 from tests.support.small_mesh import FULL_SIZE
+from tests.support.stored import SUM, pending_on, store_page
 
 ALL = range(6)
 
@@ -73,13 +75,6 @@ def test_a_backlog_does_not_take_the_place_of_the_usual_readings(tmp_path, monke
     assert share_sealed(desk, 28, range(30, 82), 12, rng) >= 0.99
 
 
-def test_after_an_upgrade_readings_wait_for_room_and_none_is_refused(tmp_path, monkeypatch) -> None:
-    desk = upgraded_at_hour_66(tmp_path, monkeypatch)
-    readings = offer_steadily(desk, 26, range(66, 109), flies_every=40)
-    desk.wait(3 * HOUR_S)
-    assert len(readings) == 26 * 43 and fates(desk, readings)["sealed"] >= 0.99 * len(readings)
-
-
 def test_a_source_that_browns_out_before_each_decision_does_not_fill_the_others_flash(tmp_path, monkeypatch):
     desk, rng = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 26), Random(1)
     decide, until, browned_out = Round._decide, desk.until, set()
@@ -98,10 +93,12 @@ def test_a_source_that_browns_out_before_each_decision_does_not_fill_the_others_
 
     monkeypatch.setattr(Round, "_decide", decide_unless_5)
     monkeypatch.setattr(desk, "until", until_and_restart)
-    stores = [desk.hosts[mote].mote.store for mote in range(5)]
+    states = [desk.hosts[mote].mote.state for mote in range(5)]
     for hour in range(1, 72):
         offer_steadily(desk, 26, range(hour, hour + 1), 12, rng)
-        ages_s = [store.clock.age_s(one.created) for store in stores for one in store.pending.values()]
+        ages_s = [
+            age_s(one.record, state.now_s) for state in states for one in state.store.readings.pending()
+        ]
         assert max(ages_s, default=0) < 1.5 * HOUR_S
 
 
@@ -110,19 +107,18 @@ def test_a_source_that_hears_no_decisions_holds_its_readings_back_until_it_hears
     host: MoteHost, reboots: bool
 ) -> None:
     host.offer()
-    for _ in range(4):
+    for number in range(4):
         host.offer()
         host.mote.clock.monotonic_s += 1.1 * HOUR_S  # a wait would let it lead a round of its own
         host.clock_s += 1.1 * HOUR_S
-        store = host.mote.store
-        assert store.add_codeword(BatchName(len(store.rounds), 0, 0, 0), store.clock.timestamp(), bytes(50))
-        host.mote.source.note_assignment(store.clock.timestamp())
-        store.save_state()
+        host.mote.source.note_assignment(pending_on(host.mote))
+        host.mote.state.pages.add_share(RoundName(number, 0).pack(), [SUM], True, host.mote.state.now_s)
+        host.mote.state.save_state()
         host = host.reboot() if reboots else host
     host.offer()
     chosen, backlog = host.mote.source.choose(can_seal=True, backlog_share=1)
     assert (len(chosen), backlog) == (1, 5)
-    host.mote.source.note_decision()
+    host.mote.source.note_decision(chosen)
     assert len(host.mote.source.choose(can_seal=True, backlog_share=1)[0]) == 6
 
 
@@ -147,39 +143,6 @@ def test_a_boot_counts_the_readings_since_the_last_vote_and_no_others(
     assert count_in_next_vote(host.reboot(), 7) == 1
 
 
-@pytest.mark.parametrize(("is_proved", "serial", "tally"), [(1, 2, 5), (0, 2, 0), (1, 1, 0)])
-def test_a_mote_that_missed_a_round_adds_the_next_count_if_that_is_surely_later(
-    host: MoteHost, is_proved: int, serial: int, tally: int
-) -> None:
-    count_in_next_vote(host, 9)
-    children = (2 * host.said(Vote)[-1].join_nonce,)
-    host.hear(PARENT, Decision(Outcome.SEALED, 0, is_proved, serial=serial, accepted=5, children=children))
-    assert host.mote.store.tally == tally
-
-
-@pytest.mark.parametrize(
-    ("hours", "counted_hours", "is_old"), [(11, 11, True), (11, 8, False), (8, 11, False)]
-)
-def test_the_time_since_a_visit_counts_as_far_as_the_clock_and_the_tally_agree(
-    host: MoteHost, hours: int, counted_hours: int, is_old: bool
-) -> None:
-    """Two visits have shown the round to be ten hours short of old."""
-    store = host.mote.store
-    assert store.add_codeword(BatchName(1, 0, 0, 0), store.clock.timestamp(), bytes(50))
-    for true_s in HOUR_S, store.retention.period_s - 9 * HOUR_S:
-        host.wait(10)
-        host.tell_time(true_s)
-    counted = counted_hours * host.config.readings_per_hour
-    for tick, accepted in enumerate([store.retention.readings, store.retention.readings, counted], 2):
-        host.wait(10)
-        assert store.add_codeword(BatchName(tick, 0, 0, 0), store.clock.timestamp(), bytes(50))
-        store.set_outcome(RoundName(tick, 0), 1, tick, accepted)
-    host.wait(hours * HOUR_S)
-    store.save_state()
-    for life in store, host.reboot().mote.store:
-        assert (life.rounds[RoundName(1, 0)] not in life.protected()) == is_old
-
-
 def test_a_backlog_gets_the_room_that_quiet_hours_leave(tmp_path, monkeypatch) -> None:
     desk, rng = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 27, motes=range(3)), Random(1)
     backlog = offer_steadily(desk, 26, range(1, 20), 12, rng)
@@ -189,13 +152,29 @@ def test_a_backlog_gets_the_room_that_quiet_hours_leave(tmp_path, monkeypatch) -
 
 
 def test_a_root_that_has_the_window_only_as_copies_finds_no_more_room_than_the_others() -> None:
-    def spare_batches(is_copy: bool) -> int:
-        mote = MoteHost(config=FULL_SIZE).mote
-        add = mote.store.add_copy if is_copy else mote.store.add_codeword
-        for tick in range(600):
-            assert add(BatchName(tick // 20, 0, tick % 20, 0), mote.clock.timestamp(), bytes(145))
-        return flash_room(
-            mote.store, mote.shape, blank(SubtreeReport, motes=3_000, backlog=999)
-        ).spare_batches
+    voter, copier = (MoteHost(config=FULL_SIZE).mote for _ in range(2))
+    for tick in range(30):
+        store_page(voter, RoundName(tick, 0), 20)
+    for record in list(voter.state.pages.records_since(0))[1:]:
+        copier.state.pages.add_copy(page_log.copy_record(1, record), copier.state.now_s)
+    assert copier.state.store.spare_bytes() <= voter.state.store.spare_bytes()
 
-    assert spare_batches(is_copy=True) == spare_batches(is_copy=False)
+
+def test_a_backlog_seals_in_time_with_the_longest_window_that_is_allowed(tmp_path, monkeypatch) -> None:
+    longest = room_of(Survey("", 6, 28, "", b"", 48, 3, 3).config_of(0)).longest_window_hours()
+    options, rng = (*SIX, "--readings-per-hour", 28, "--window-hours", longest), Random(1)
+    desk = started(tmp_path, monkeypatch, *options, motes=range(3))
+    backlog = offer_steadily(desk, 28, range(1, 5), 0, rng)
+    desk.start(3, 4, 5)
+    offer_steadily(desk, 28, range(5, 15), 0, rng)
+    assert fates(desk, backlog) == {"sealed": 4 * 28}
+
+
+def test_sealing_goes_on_after_a_restart_of_all_on_full_flashes_that_one_flight_has_met(
+    tmp_path, monkeypatch
+):
+    desk = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 26)
+    assert share_sealed(desk, 26, range(1, 63), flies_every=40) >= 0.99
+    desk.kill(*ALL)
+    desk.start(*ALL)
+    assert share_sealed(desk, 26, range(66, 84), flies_every=40) >= 0.99

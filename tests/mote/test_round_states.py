@@ -11,14 +11,13 @@ from frostline.formats.frames import Ack, Join, Phase, Reject, RosterRequest, Su
 from frostline.formats.survey import FRAMES_PER_HOUR
 from frostline.mote import events
 from frostline.mote.events import DropReason, LeaveReason, Obstacle
-from frostline.mote.repair import states as repair
 from frostline.mote.round.states import TRANSITIONS, RoundState
 from frostline.mote.state_machine import IllegalTransition, mermaid
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import play_mesh, storing_nothing
 
 
-@pytest.mark.parametrize(("table", "page"), [(TRANSITIONS, "design.md"), (repair.TRANSITIONS, "repair.md")])
+@pytest.mark.parametrize(("table", "page"), [(TRANSITIONS, "design.md")])
 def test_the_diagram_in_the_docs_is_drawn_from_the_table(table: Any, page: str) -> None:
     assert mermaid(table) in (Path(__file__).parents[2] / "docs" / page).read_text()
 
@@ -35,7 +34,7 @@ def child_of_mote_1() -> MoteHost:
 
 
 def test_a_transition_that_is_not_in_the_table_is_refused() -> None:
-    current = child_of_mote_1().mote.election.round
+    current = child_of_mote_1().mote.rounds.election.round
     with pytest.raises(IllegalTransition, match="STARTED_AS_ROOT cannot occur in REPORTED"):
         current.lead()
     assert current.state is RoundState.REPORTED

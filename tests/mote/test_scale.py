@@ -10,13 +10,13 @@ from frostline.drone.decode import decode
 from frostline.formats.frames import Decision, Outcome, SubtreeReport
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.repair.freshness import Freshness
 from frostline.testbed.sim.simulator import Simulator
 from tests.drone.flights import fly, real
-from tests.support.mote_host import blank, pull
+from tests.support.mote_host import blank
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 from tests.support.roots import decide, root_of
 from tests.support.small_mesh import CORNER, breaches, play_mesh, small_mesh
+from tests.support.stored import pages_on
 
 STRIPED = {"motes": 300, "k": 135}
 STORM = [
@@ -31,6 +31,7 @@ STORM = [
 @pytest.fixture(autouse=True)
 def three_stripes(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("frostline.formats.stripes.READINGS_PER_STRIPE", 45)
+    monkeypatch.setattr("frostline.formats.survey.UNSTRIPED_MOTES_MAX", 0)
 
 
 def sealed_hours(simulator: Simulator) -> set[int]:
@@ -38,8 +39,7 @@ def sealed_hours(simulator: Simulator) -> set[int]:
 
 
 def batches_on(simulator: Simulator, mote: int) -> set:
-    answer = pull(simulator.mesh.cores[mote], simulator.survey.config_of(mote), simulator.hour * HOUR_S)
-    return {held.name for held in answer.codewords}
+    return pages_on(simulator.mesh.cores[mote])
 
 
 def test_stripes_keep_every_promise_through_a_storm_and_a_landslide(tmp_path: Path) -> None:
@@ -118,10 +118,7 @@ def test_rounds_that_a_spent_neck_starves_come_further_apart(batch_budget: int, 
     assert (decide(root_of(config, 100, report, last), 100).due_ticks > last.due_ticks) == backs_off
 
 
-def test_a_root_that_has_forgotten_the_last_round_of_another_stripe_breaks_no_promise(
-    tmp_path: Path, monkeypatch
-) -> None:
-    """Any reboot forgets it. Here no mote ever knows it, while some are rolled back."""
-    monkeypatch.setattr(Freshness, "note_relayed", lambda *_: None)
+def test_a_root_that_has_forgotten_the_last_round_of_another_stripe_breaks_no_promise(tmp_path: Path) -> None:
+    """No mote ever knows it, and some are rolled back."""
     play_mesh(tmp_path, **STRIPED, hours=4.5, fault=STORM, flight=[{"at": 3}, {"at": 4.5}])
     assert {finding.verdict for finding in check_run(tmp_path).values()} == {"kept"}

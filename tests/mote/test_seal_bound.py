@@ -10,10 +10,10 @@ import pytest
 from frostline.coding import outer
 from frostline.coding.basis import Basis, combine
 from frostline.formats.survey import Survey, quorum_of
-from frostline.mote.batch_shape import BatchShape
-from frostline.mote.disseminate.guided import FULL_RANK, Guided
-from frostline.mote.protocols import PROTOCOLS
+from frostline.mote import thin_bound
 from frostline.mote.seal_bound import backed_needed, blind_at_full_rank, blind_with_rows, fewest_holders
+from frostline.mote.sizes import shape_of
+from frostline.mote.thin_bound import PART_BYTES_MAX, Plan
 
 
 def largest_blind_set(vectors: list[bytes]) -> int:
@@ -59,7 +59,7 @@ def test_no_hyperplane_holds_more_guided_codewords_than_the_bound(overheard: int
         )
         vectors.append(combine(bytes(rng.randint(1, 255) for _ in range(1 + overheard)), rows))
     found = largest_blind_set(vectors)
-    assert found <= Guided.blind_max(motes, BatchShape(generation_size, 1), motes_per_row)
+    assert found <= blind_with_rows(motes, generation_size, motes_per_row, 1, 1)
     assert overheard or found == (generation_size - 1) * motes_per_row
 
 
@@ -75,16 +75,19 @@ def test_a_mote_that_is_due_several_rows_is_blind_by_design_in_fewer_hyperplanes
     assert by_design <= largest_blind_set(vectors) <= bound <= by_design + 2 * group
 
 
-@pytest.mark.parametrize("protocol", PROTOCOLS)
+def plan_without(silent: int, motes: int, k: int) -> Plan:
+    shape = shape_of(Survey("", motes, k, "", b"").config_of(0))
+    plan = thin_bound.choose_with_slack(motes - silent, silent, shape, quorum_of(k), PART_BYTES_MAX)
+    assert plan, motes
+    return plan
+
+
 @pytest.mark.parametrize(("motes", "k"), [(64, 40), (300, 80), (3_000, 800)])
-def test_the_chosen_share_seals_with_two_thirds_of_a_quorum_silent(protocol: str, motes: int, k: int) -> None:
-    strategy, quorum = PROTOCOLS[protocol], quorum_of(k)
-    shape = strategy.shape(Survey("", motes, k, protocol, b"").config_of(0))
+def test_the_chosen_share_seals_with_two_thirds_of_a_quorum_silent(motes: int, k: int) -> None:
+    quorum = quorum_of(k)
     silent = min(2 * quorum // 3, motes - fewest_holders(motes, motes, 40))
-    motes_per_row = strategy.motes_per_row(motes - silent, shape, quorum - 1 - silent)
     assert (
-        backed_needed(motes, motes, quorum, strategy.blind_max(motes - silent, shape, motes_per_row), 40)
-        <= motes - silent
+        backed_needed(motes, motes, quorum, plan_without(silent, motes, k).blind_max(), 40) <= motes - silent
     )
 
 
@@ -104,18 +107,16 @@ def test_a_sealing_count_leaves_no_blind_quorum_and_has_holders_beyond_any_quart
 
 @pytest.mark.parametrize("motes", [5_000, 30_000, 100_000])
 def test_a_wide_survey_still_seals_on_shares_with_two_thirds_of_a_quorum_silent(motes: int) -> None:
-    shape, silent = Guided.shape(Survey("", motes, 800, "", b"").config_of(0)), 613
-    motes_per_row = Guided.motes_per_row(motes - silent, shape, 919 - silent)
-    assert motes_per_row != FULL_RANK
-    assert Guided.blind_max(motes - silent, shape, motes_per_row) + silent < 920
+    plan = plan_without(613, motes, 800)
+    assert plan.motes_per_row and plan.blind_max() + 613 < 920
 
 
 @pytest.mark.parametrize("readings_per_hour", [10, 20, 30, 40, 60, 80, 120, 200, 400, 800])
 def test_at_any_size_a_round_can_seal_with_two_thirds_of_a_quorum_silent(readings_per_hour: int) -> None:
     for deployed in range(max(100, 2 * readings_per_hour), 3_001, 100):
         config = Survey("sizes", deployed, readings_per_hour, "guided", bytes(32)).config_of(0)
-        shape, heard = Guided.shape(config), deployed - 2 * config.quorum // 3
-        blind = Guided.blind_max(heard, shape, FULL_RANK)
+        heard = deployed - 2 * config.quorum // 3
+        blind = plan_without(deployed - heard, deployed, readings_per_hour).blind_max()
         assert heard >= backed_needed(deployed, deployed, config.quorum, blind, 40), deployed
 
 

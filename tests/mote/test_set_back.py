@@ -9,12 +9,10 @@ from frostline.audit.check import check_run
 from frostline.drone.rosters import Rosters
 from frostline.formats.frames import RosterRequest
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S, WINDOW_S
-from frostline.mote.storage.log import BLOCKS
-from frostline.mote.time.clock import Clock
-from frostline.testbed.flash import MemoryFlash
-from tests.mote.test_losing_blocks import open_blocks
-from tests.support.mote_host import MoteHost
+from frostline.testbed.flash import BLOCKS, MemoryFlash
+from tests.support.mote_host import MARGIN_S, MoteHost
 from tests.support.small_mesh import MOTES, breaches, play_mesh
+from tests.support.stored import blocks_of, write_blocks
 from tests.support.stub_motes import Table
 
 BASIN = {"motes": 90, "k": 30, "neighbours": 9, "window_hours": 6}
@@ -48,20 +46,20 @@ def test_a_clock_that_goes_to_and_fro_does_not_renew_the_frame_budget(host: Mote
 
 @pytest.mark.parametrize("reboots", [False, True])
 def test_nor_does_it_expire_a_reading_early(host: MoteHost, reboots: bool) -> None:
-    host.offer()
+    host.offer_a_segment()
     for _ in range(20):
         host.wait(600)
         host = to_and_fro(host, reboots)
     host = host.reboot()
     host.wait_until(WINDOW_S)
     assert not host.expired_for_room()
-    host.wait(4 * HOUR_S)
+    host.wait(MARGIN_S + 4 * HOUR_S)
     assert host.expired_for_room()
 
 
 def test_nor_if_the_flash_took_no_writes_meanwhile(host: MoteHost) -> None:
-    host.offer()
-    open_blocks(host.mote.store, 1)
+    host.offer_a_segment()
+    write_blocks(host, 1)
     host.flash.fail("write", 1, Random(1))
     for _ in range(20):
         host.wait(600)
@@ -71,7 +69,7 @@ def test_nor_if_the_flash_took_no_writes_meanwhile(host: MoteHost) -> None:
     host = host.reboot()
     host.wait_until(WINDOW_S)
     assert not host.expired_for_room()
-    host.wait(HOUR_S)
+    host.wait(MARGIN_S + HOUR_S)
     assert host.expired_for_room()
 
 
@@ -122,11 +120,9 @@ def test_a_loss_is_not_dated_by_a_clock_that_was_seen_to_go_back(seen: str) -> N
         host = host.reboot(down_s=-30 * HOUR_S)
     else:
         host.jump(-30 * HOUR_S)
-    store = host.mote.store
-    while seen == "a lap of the log ago" and store.blocks_written < 2 * BLOCKS:
-        store.save_state()
+    write_blocks(host, 2 * BLOCKS * (seen == "a lap of the log ago"))
     if seen in ("before a boot", "a lap of the log ago"):
-        store.save_state()
+        host.mote.state.save_state()
         host = host.reboot()
     creep(host, 30)
     assert host.visit().horizon_s >= 40 * HOUR_S
@@ -141,16 +137,6 @@ def test_a_wipe_is_never_dated_before_the_last_visit(host: MoteHost, is_sound: b
     host = MoteHost(MemoryFlash(), 40 * HOUR_S * is_sound)
     host.wait_until(42 * HOUR_S)
     assert host.visit(rosters=rosters).horizon_s == pytest.approx(42 * HOUR_S, abs=5)
-
-
-def test_a_sound_clock_that_then_crept_dates_nothing_early() -> None:
-    """It boots at hour 40 with a sound clock, which then gains 3 hours."""
-    clock = Clock(40 * HOUR_S, 100)
-    booted = clock.timestamp()
-    for _ in range(5 * 36):
-        clock.advance(clock.hardware_s + 100)
-    clock.synchronise(clock.sample(), 42 * HOUR_S, 42 * HOUR_S)
-    assert clock.latest_s(booted) >= 40 * HOUR_S
 
 
 @pytest.mark.parametrize(
@@ -170,18 +156,20 @@ def test_a_wiped_basin_whose_clocks_make_up_a_set_back_is_not_complete(
 def test_blocks_of_another_history_expire_no_reading_early(
     host: MoteHost, first_foreign: int, boots: int, fails_at_first: bool
 ) -> None:
-    """A backup from before a rollback is copied over the later blocks of the flash."""
+    """A backup from before a rollback is copied over the later blocks of the flash, but for the readings'."""
     young = host.flash.snapshot()
     for _ in range(6):
         host.wait(5 * HOUR_S)
-        open_blocks(host.mote.store, 1)
-        host.mote.store.save_state()
+        write_blocks(host, 1)
+        host.mote.state.save_state()
     backup = host.flash.snapshot()
     host.flash.restore(young)
     host = host.reboot()
-    host.offer()
+    host.offer_a_segment()
     due_s = host.clock_s + WINDOW_S
-    host.flash.restore(host.flash.snapshot()[:first_foreign] + backup[first_foreign:])
+    own = host.flash.snapshot()
+    kept = {*range(first_foreign), *blocks_of(host.mote.state.store.readings.stream)}
+    host.flash.restore(tuple((own if block in kept else backup)[block] for block in range(BLOCKS)))
     if fails_at_first:
         host.flash.fail("write", 1, Random(1))
         host = host.reboot()
@@ -191,5 +179,5 @@ def test_blocks_of_another_history_expire_no_reading_early(
         host = host.reboot()
     host.wait_until(due_s)
     assert not host.expired_for_room()
-    host.wait(HOUR_S)
+    host.wait(MARGIN_S + HOUR_S)
     assert host.expired_for_room()

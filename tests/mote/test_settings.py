@@ -14,16 +14,16 @@ from frostline.errors import UserError
 from frostline.formats.survey import DEFAULT_HOLDERS, DIRECT, Survey, quorum_of
 from frostline.formats.survey_file import read_survey, write_survey
 from frostline.mote import thin_bound
-from frostline.mote.disseminate.thin import Thin
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
+from frostline.mote.mote import Mote
 from frostline.mote.ports import MoteFactory
-from frostline.mote.protocols import DEFAULT_PROTOCOL, room_of
+from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.seal_bound import backed_needed, spare_for_zeros
 from frostline.mote.settings import check_settings, shaped
+from frostline.mote.sizes import room_of, shape_of
 from frostline.record.figures import figures_of
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
-from frostline.thin.mote import ThinMote as Mote
 from tests.support.commands import frostline
 from tests.support.ram_tables import packed_bytes
 from tests.support.small_mesh import breaches, play_mesh
@@ -135,7 +135,7 @@ def test_every_accepted_setting_fits_and_seals_with_two_thirds_of_a_quorum_silen
     assert len(accepted) >= 10
     for survey in accepted:
         config = shaped(survey).config_of(0)
-        shape = Thin.shape(config)
+        shape = shape_of(config)
         roster = config.stripe_motes
         silent = 2 * config.quorum // 3
         plan = thin_bound.choose_with_slack(
@@ -156,7 +156,7 @@ def test_zero_coefficients_all_but_never_use_up_the_spare_holders(holders: int) 
 
 def test_the_larger_field_is_taken_where_the_smaller_has_too_few_rows() -> None:
     def degree(motes: int, k: int, **settings: int) -> int:
-        return Thin.shape(survey_of(motes, k, **settings).config_of(0)).degree
+        return shape_of(survey_of(motes, k, **settings).config_of(0)).degree
 
     assert degree(3_000, 800) == degree(3_000, 800, quorum=1_400) == 1
     assert (degree(3_000, 800, quorum=300), degree(300, 80, quorum=60)) == (2, 1)

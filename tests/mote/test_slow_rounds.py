@@ -20,7 +20,7 @@ from frostline.formats.frames import (
 from frostline.formats.reading import TICK_S
 from frostline.mote.round.tree import child_key
 from tests.support.mote_host import MoteHost, blank
-from tests.support.roots import root_of
+from tests.support.roots import plan_with, root_of
 from tests.support.small_mesh import FULL_SIZE
 
 PARENT, CHILD, OTHER = 1, 2, 3
@@ -51,7 +51,9 @@ def _joined(is_fading: int) -> MoteHost:
 def _assign(host: MoteHost, is_fading: int) -> None:
     _seconds_until(host, lambda: host.said(SubtreeReport), (PARENT,))
     key = child_key(0, host.said(SubtreeReport)[-1].join_nonce)
-    assignment = blank(Assignment, can_seal=1, indexed=3_000, motes_per_row=23, is_fading=is_fading)
+    assignment = blank(
+        Assignment, can_seal=1, indexed=3_000, motes_per_row=plan_with(23), is_fading=is_fading
+    )
     host.hear(PARENT, assignment._replace(children=(key, 10, 0)))
 
 
@@ -93,20 +95,20 @@ def test_an_idle_leaf_stays_in_its_round_as_a_helper_until_that_is_known_to_be_o
     host = _joined(is_fading)
     _assign(host, is_fading)
     _seconds_until(host, lambda: host.said(Vote), (PARENT,))
-    first = host.mote.election.round
+    first = host.mote.rounds.election.round
     assert first.is_idle
     host.hear(OTHER, TreeBeacon(50, 8, 0, 8))
-    assert (host.mote.election.round is first) == is_fading
+    assert (host.mote.rounds.election.round is first) == is_fading
     host.hear(OTHER, TreeBeacon(60, 9, 0, 8, follows=first.name.tag))
-    assert host.mote.election.round is not first
+    assert host.mote.rounds.election.round is not first
 
 
 @pytest.mark.parametrize("is_fading", [0, 1])
 def test_a_beacon_names_the_round_that_is_over(is_fading: int) -> None:
     host = _joined(is_fading)
-    first = host.mote.election.round
+    first = host.mote.rounds.election.round
     host.hear(PARENT, Decision(Outcome.ABORTED, children=(2 * first.tree.join_nonce,)))
-    host.mote.election._take_turn()
+    host.mote.rounds.election._take_turn()
     host.call("handle_timer")
     assert host.said(TreeBeacon)[-1].follows == is_fading * first.name.tag
 

@@ -2,6 +2,7 @@
 
 import random
 import tracemalloc
+from contextlib import suppress
 from dataclasses import replace
 from math import lgamma, log
 from pathlib import Path
@@ -13,44 +14,22 @@ from frostline.coding.basis import combine
 from frostline.device.folder import MoteFolder
 from frostline.device.provision import provision_motes
 from frostline.device.settings_file import read_settings
-from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.frames import RoundName
-from frostline.formats.records import (
-    RECORDS,
-    CodewordRecord,
-    CopyRecord,
-    FlashRecord,
-    OutcomeRecord,
-    SyncRecord,
-)
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S, Survey
 from frostline.formats.survey_file import write_survey
-from frostline.mote import seal_bound
-from frostline.mote.disseminate.guided import Guided
+from frostline.mote import seal_bound, sizes
 from frostline.mote.events import Telemetry
+from frostline.mote.ports import Refused
 from frostline.mote.protocols import PROTOCOLS, with_shape
 from frostline.mote.seal_bound import blind_at_full_rank, blind_with_rows, log_choose, log_hyperplanes
-from frostline.mote.storage.index import EXTRA_ROUNDS_AT_BOOT
-from frostline.mote.storage.log import BLOCKS, FlashLog
-from frostline.mote.storage.retention import ROUNDS_MAX
-from frostline.mote.storage.store import Store
+from frostline.mote.sizes import room_of, shape_of
+from frostline.mote.state import State
+from frostline.mote.thin_bound import Plan
 from frostline.testbed.flash import MemoryFlash
-from tests.support.bench import SIX
 from tests.support.mote_host import MoteHost
-from tests.support.seasons_on_a_desk import offer_steadily, started
+from tests.support.roots import plan_with
 from tests.support.small_mesh import FULL_SIZE, SURVEY
-
-RETENTION = Guided.shape(FULL_SIZE).retention(FULL_SIZE)
-
-
-def flash_of(records: list[FlashRecord]) -> MemoryFlash:
-    flash = MemoryFlash()
-    log = FlashLog(flash)
-    for record in records:
-        log.append(RECORDS.pack(record))
-    log.sync()
-    return flash
-
+from tests.support.stored import store_page
 
 # The boot
 
@@ -63,51 +42,21 @@ class CopyingFlash(MemoryFlash):
 
 
 def test_a_boot_holds_only_a_few_blocks_of_a_full_log() -> None:
-    flash = CopyingFlash(flash_of([SyncRecord((1,) * 180)] * 1_300).snapshot())
+    host = MoteHost(config=FULL_SIZE)
+    for nonce in range(700):
+        store_page(host.mote, RoundName(0, nonce))
+    with suppress(Refused):
+        while True:
+            host.offer()
+    flash, room = CopyingFlash(host.flash.snapshot()), room_of(FULL_SIZE)
     assert flash.used_bytes() > 0.95 * FLASH_BYTES
     tracemalloc.start()
     try:
-        Store(flash, 0.0, RETENTION, Telemetry())
+        State(FULL_SIZE, flash, room, 0.0, Telemetry())
         _, peak_bytes = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()
     assert peak_bytes < 12 * BLOCK_BYTES
-
-
-@pytest.mark.parametrize("seed", range(3))
-def test_a_boot_keeps_the_best_of_thousands_of_rounds_and_never_holds_them_all(seed: int) -> None:
-    """The records are in any order, as compaction may leave them. A third of the rounds sealed nothing."""
-    rng = random.Random(seed)
-    sealed = {tick: rng.choice([0, 1, None]) for tick in range(1, 3_000)}
-    records: list[FlashRecord] = [
-        OutcomeRecord(tick, 0, bits) for tick, bits in sealed.items() if bits is not None
-    ]
-    records += [CodewordRecord(tick, BatchName(tick, 0, 0, 0).pack() + bytes(20)) for tick in sealed]
-    rng.shuffle(records)
-    sizes = []
-
-    class Watched(Store):
-        def _enter(self, address: int, record: FlashRecord) -> None:
-            super()._enter(address, record)
-            sizes.append(len(self.rounds))
-
-    store = Watched(flash_of(records), 0.0, RETENTION, Telemetry())
-    wanted = [tick for tick, bits in sealed.items() if bits != 0]
-    kept = {RoundName(tick, 0): sealed[tick] for tick in wanted[-ROUNDS_MAX:]}
-    assert {name: index.sealed for name, index in store.rounds.items()} == kept
-    assert [(name.start_tick, index.sealed) for name, index in store.all_rounds()] == [
-        (tick, sealed[tick]) for tick in wanted
-    ]
-    assert store.lost_until == 0
-    assert max(sizes) <= ROUNDS_MAX + EXTRA_ROUNDS_AT_BOOT
-
-
-def test_damage_after_a_boot_is_found_by_the_first_scrub() -> None:
-    flash = flash_of([CodewordRecord(7, BatchName(1, 0, 0, 0).pack() + bytes(range(1, 100)))])
-    store = Store(flash, 0.0, RETENTION, Telemetry())
-    flash.program(40, bytes(20))
-    store.scrub()
-    assert store.found_damage and store.lost_until == 7
 
 
 # The batch's shape
@@ -117,15 +66,12 @@ def test_damage_after_a_boot_is_found_by_the_first_scrub() -> None:
 def test_a_provisioned_mote_never_searches_for_its_shape(
     protocol: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    strategy = PROTOCOLS[protocol]
-    shape, config = strategy.shape(FULL_SIZE), with_shape(FULL_SIZE, protocol)
-    for each in PROTOCOLS.values():
-        monkeypatch.setattr(each, "choose_shape", None)
+    shape, config = shape_of(FULL_SIZE), with_shape(FULL_SIZE)
+    monkeypatch.setattr(sizes, "_shape", None)
     host = MoteHost(config=config, protocol=protocol)
     host.offer()
     host.wait(2 * HOUR_S)
     assert host.mote.shape == shape
-    assert strategy.rows_for(100, config) > 0
 
 
 def test_provisioning_writes_the_shape(tmp_path: Path) -> None:
@@ -133,7 +79,7 @@ def test_provisioning_writes_the_shape(tmp_path: Path) -> None:
     write_survey(tmp_path / "survey.toml", survey)
     provision_motes(tmp_path / "survey.toml", [3], tmp_path / "motes", again=True)
     config = read_settings(MoteFolder(tmp_path / "motes" / "3").settings).config
-    assert config.shape and Guided.shape(config) == Guided.choose_shape(survey.config_of(3))
+    assert config.shape and shape_of(config) == shape_of(survey.config_of(3))
 
 
 # The seal's bound
@@ -172,15 +118,13 @@ def test_the_short_search_gives_the_very_bound_of_the_plain_computation_for_any_
 @pytest.mark.parametrize("motes", [1_500, 3_000, 30_000, 1_000_000])
 def test_one_bound_takes_a_few_hundred_logarithms(motes: int, monkeypatch: pytest.MonkeyPatch) -> None:
     """The plain computation takes over 10,000 at 3,000 motes."""
-    shape = Guided.shape(Survey("", motes, 800, "", b"").config_of(0))
+    shape = shape_of(Survey("", motes, 800, "", b"").config_of(0))
     calls = []
     monkeypatch.setattr(seal_bound, "lgamma", lambda x: calls.append(x) or lgamma(x))
     for motes_per_row in range(26):
-        blind_with_rows.cache_clear()
-        blind_at_full_rank.cache_clear()
         calls.clear()
-        Guided.blind_max(motes, shape, motes_per_row)
-        assert 0 < len(calls) < 700, motes_per_row
+        Plan(motes, shape, plan_with(motes_per_row)).keeps_within(900)
+        assert len(calls) < 700, motes_per_row
 
 
 # The outer code
@@ -194,25 +138,3 @@ def test_a_row_of_the_outer_code_holds_each_power_in_turn(x: int) -> None:
     for count in range(len(powers) + 1):
         both = b"".join(powers[:count])
         assert gf65536.powers(x, count) == both[::2] + both[1::2]
-
-
-def test_a_codewords_block_and_name_are_all_that_its_address_says(tmp_path, monkeypatch) -> None:
-    """The sum of 64 KB counts six bits for it. The flash here turns over, and one mote refills."""
-    desk = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 28, "--window-hours", 24)
-    for hour in range(1, 81, 4):
-        offer_steadily(desk, 28, range(hour, hour + 4), flies_every=12)
-        if hour == 13:
-            desk.kill(5)
-            desk.wipe(5)
-            desk.start(5)
-        for host in desk.hosts[0], desk.hosts[5]:
-            last_in_block = {
-                (address // BLOCK_BYTES, record.name_and_row[:NAME_BYTES]): address
-                for address, raw in FlashLog(host.flash).records()
-                if isinstance(record := RECORDS.unpack(raw), CodewordRecord | CopyRecord)
-            }
-            for name, index in host.mote.store.rounds.items():
-                for number, address in index.addresses.items():
-                    batch = BatchName(*name, number, index.max_age_hours)
-                    assert last_in_block[address // BLOCK_BYTES, batch.pack()] == address
-    assert desk.hosts[0].mote.store.blocks_written > BLOCKS

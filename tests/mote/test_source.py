@@ -5,19 +5,14 @@ from collections.abc import Collection
 
 import pytest
 
-from frostline.formats.reading import reading_id
-from frostline.formats.records import ReadingState
 from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.mote.events import FlashFailed, ReadingRefused, ReadingsExpired
 from frostline.mote.ports import ReadingEvent, Refused
+from frostline.mote.time.clock import HEARTBEAT_S
 from frostline.testbed.flash import MemoryFlash, deployed
-from tests.support.mote_host import MoteHost
+from tests.support.mote_host import MARGIN_S, MoteHost
 from tests.support.small_mesh import FailingFlash, fail
-
-
-def held(host: MoteHost) -> dict[str, bool]:
-    """Whether each reading that the drone would get is sealed."""
-    return {reading_id(own.raw): own.sealed for own in host.pull().readings}
+from tests.support.stored import address_of, held, pending_on, seal_all
 
 
 @pytest.mark.parametrize("size", [0, 63, 65])
@@ -53,18 +48,18 @@ def test_a_reboot_loop_on_a_stuck_clock_never_brings_an_id_back() -> None:
     assert len(ids) == 300
 
 
-def test_a_lone_reading_may_expire_after_48_hours_and_is_then_reported(host: MoteHost) -> None:
-    reading = host.offer()
+def test_a_lone_reading_may_expire_after_its_window_and_is_then_reported(host: MoteHost) -> None:
+    reading = host.offer_a_segment()
     host.wait(WINDOW_S)
     assert not host.expired_for_room()
-    host.wait(HOUR_S / 4)
-    assert host.expired_for_room() == [reading]
-    assert ReadingsExpired(readings=1, sent=1) in host.mote.events
+    host.wait(MARGIN_S + HOUR_S / 4)
     assert reading in held(host), "it stays on flash while there is room"
+    assert host.expired_for_room()[0] == reading
+    assert host.mote.telemetry.count(ReadingsExpired) == 1
 
 
 def test_a_jump_too_small_to_notice_expires_nothing_early(host: MoteHost) -> None:
-    host.offer()
+    host.offer_a_segment()
     host.jump(230)
     host.wait(WINDOW_S)
     assert not host.expired_for_room()
@@ -77,46 +72,30 @@ def test_a_reading_that_the_flash_did_not_take_is_refused_and_not_spread(operati
     host = MoteHost(FailingFlash(host.flash, operation), clock_s=1)
     with pytest.raises(Refused, match="flash failed") as refusal:
         host.offer()
-    assert list(host.mote.events)[-2:] == [FlashFailed(operation), ReadingRefused(str(refusal.value))]
+    assert list(host.mote.events)[-2:] == [FlashFailed("program"), ReadingRefused(str(refusal.value))]
     assert held(host) == {reading: False}
 
 
 def test_a_seal_that_the_flash_did_not_take_leaves_the_reading_pending() -> None:
-    flash = FailingFlash(MemoryFlash(), "erase")
+    flash = FailingFlash(chip := MemoryFlash(), "erase")
     host = MoteHost(flash)
     reading = host.offer()
     sync, flash.sync = flash.sync, fail
-    with pytest.raises(OSError):
-        host.mote.source.finalise(list(host.mote.store.pending.values()), ReadingState.SEALED)
-    assert held(host) == {reading: False} and not host.notices
+    seal_all(host)
+    assert held(MoteHost(MemoryFlash(chip.snapshot()))) == {reading: False} and not host.notices
     flash.sync = sync
-    host.mote.source.finalise(list(host.mote.store.pending.values()), ReadingState.SEALED)
+    host.wait(HEARTBEAT_S + 1)
     assert held(host) == {reading: True} and host.notices == [ReadingEvent(reading, "sealed")]
 
 
-@pytest.mark.parametrize("told", [ReadingState.SEALED, ReadingState.EXPIRED])
-def test_a_fate_that_failed_to_sync_does_not_replace_the_one_that_was_told(told: ReadingState) -> None:
-    chip = MemoryFlash()
-    flash = FailingFlash(chip, "erase")
-    host = MoteHost(flash)
-    reading = host.offer()
-    pending = list(host.mote.store.pending.values())
-    flash.sync = fail
-    with pytest.raises(OSError):
-        host.mote.source.finalise(pending, ReadingState(ReadingState.SEALED + ReadingState.EXPIRED - told))
-    flash.sync = chip.sync
-    host.mote.source.finalise(pending, told)
-    assert host.mote.notices == MoteHost(chip, 1).notices == [ReadingEvent(reading, told.name.lower())]
-
-
 def test_nothing_expires_on_a_failing_flash(host: MoteHost) -> None:
-    reading = host.offer()
-    host.wait(WINDOW_S + HOUR_S)
-    host.mote.store.save_state()
+    reading = host.offer_a_segment()
+    host.wait(WINDOW_S + MARGIN_S + HOUR_S)
+    host.mote.state.save_state()
     snapshot = host.flash.snapshot()
-    assert MoteHost(MemoryFlash(snapshot), host.clock_s).expired_for_room() == [reading]
+    assert MoteHost(MemoryFlash(snapshot), host.clock_s).expired_for_room()[0] == reading
     host = MoteHost(FailingFlash(MemoryFlash(snapshot), "program"), host.clock_s)
-    assert not host.expired_for_room() and held(host) == {reading: False}
+    assert not host.expired_for_room() and held(host)[reading] is False
 
 
 class PartlyUnreadable(MemoryFlash):
@@ -132,12 +111,19 @@ class PartlyUnreadable(MemoryFlash):
 
 def test_a_reading_that_cannot_be_read_expires_only_once_it_can_be() -> None:
     host = MoteHost(flash := PartlyUnreadable(deployed()))
-    unreadable, other = host.offer(), host.offer()
-    flash.failing = [next(iter(host.mote.store.pending.values())).address]
-    assert host.mote.source.is_pending(other)
+    unreadable = host.offer_a_segment()
+    flash.failing = [address_of(host.mote.state.store.readings.stream, pending_on(host.mote)[0].address)]
     with pytest.raises(OSError):
         host.mote.source.is_pending(unreadable)
-    host.wait(WINDOW_S + HOUR_S / 2)
-    assert host.expired_for_room() == [other]
+    host.wait(WINDOW_S + MARGIN_S + HOUR_S / 2)
+    assert unreadable not in host.expired_for_room()
     flash.failing = ()
-    assert host.expired_for_room() == [unreadable]
+    assert unreadable in host.expired_for_room()
+
+
+def test_nor_does_it_hide_the_readings_after_it() -> None:
+    host = MoteHost(flash := PartlyUnreadable(deployed()))
+    host.offer_a_segment()
+    other = host.offer()
+    flash.failing = [address_of(host.mote.state.store.readings.stream, pending_on(host.mote)[0].address)]
+    assert host.mote.source.is_pending(other) and other in held(host)

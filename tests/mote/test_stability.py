@@ -28,19 +28,20 @@ from frostline.formats.frames import (
 )
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
-from frostline.mote.disseminate.base import Branch, Peers
-from frostline.mote.disseminate.guided import Guided
+from frostline.mote.disseminate.disseminator import Disseminator, Peers
+from frostline.mote.disseminate.rows import Branch
 from frostline.mote.events import DeferReason
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
-from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.round.detour import DetourHelper, Router
 from frostline.mote.round.relay_cost import RelayCost
 from frostline.mote.round.root import Root
 from frostline.mote.round.tree import Tree
+from frostline.mote.sizes import shape_of
 from frostline.mote.time.timers import Timers
 from tests.support.mote_host import MoteHost, blank
-from tests.support.roots import decide, root_of
+from tests.support.roots import decide, plan_of, plan_with, root_of
 from tests.support.small_mesh import FULL_SIZE, breaches, play_mesh
+from tests.support.stored import pages_on, pending_on
 
 
 def root_without(missing: int, last: Decision, **sums: int) -> Root:
@@ -51,14 +52,14 @@ def root_without(missing: int, last: Decision, **sums: int) -> Root:
 def test_a_failure_does_not_send_the_next_round_to_full_rank() -> None:
     assignment = root_without(300, Decision(Outcome.SEALED, passed=0)).assignment()
     assert assignment.can_seal
-    assert assignment.motes_per_row
+    assert plan_of(assignment, FULL_SIZE).motes_per_row
 
 
 def test_a_sudden_need_of_far_more_rank_is_counted_twice_before_it_is_paid_for() -> None:
-    sealed = Decision(Outcome.SEALED, passed=1, motes_per_row=23)
+    sealed = Decision(Outcome.SEALED, passed=1, motes_per_row=plan_with(23))
     root = root_without(500, sealed)
     assert root.assignment() is None
-    for last in root.abort(), sealed._replace(motes_per_row=8):
+    for last in root.abort(), sealed._replace(motes_per_row=plan_with(8)):
         assignment = root_without(500, last).assignment()
         assert assignment.can_seal
         assert 2 * assignment.motes_per_row < sealed.motes_per_row  # more than twice the rank is sent
@@ -66,12 +67,12 @@ def test_a_sudden_need_of_far_more_rank_is_counted_twice_before_it_is_paid_for()
 
 def test_the_rank_to_send_rises_by_steps_as_motes_fall_silent() -> None:
     """Two thirds of a quorum is the most that promise 7 allows."""
-    shape = Guided.shape(FULL_SIZE)
+    shape = shape_of(FULL_SIZE)
     rows_each = []
     for missing in range(0, 614, 17):
         assignment = root_without(missing, Decision(Outcome.SEALED, passed=1)).assignment()
         assert assignment.can_seal
-        rows_each.append(Guided.rows_each(assignment.indexed, shape, assignment.motes_per_row))
+        rows_each.append(plan_of(assignment, FULL_SIZE).coding.rows_each)
     assert rows_each[0] == 1 < rows_each[-1] < shape.generation_size
     assert max(after - before for before, after in pairwise(rows_each)) <= 4
 
@@ -82,13 +83,13 @@ def test_a_second_starved_round_in_a_row_says_that_calling_is_useless(
 ) -> None:
     last = Decision(Outcome.SEALED, passed=1, starved=1)
     root = root_without(0, last, batches=9, batch_budget=batch_budget)
-    assert decide(root, 3_000, witnesses=3_000).starved == starved
+    assert decide(root, 3_000).starved == starved
 
 
 def test_a_mote_starts_no_round_beyond_its_rate_limit(host: MoteHost) -> None:
     host.wait(24 * 60)
     for _ in range(9):
-        host.mote.election._rate_limit.draw()
+        host.mote.rounds.election._rate_limit.draw()
     host.wait(14 * 60)
     assert not host.said(TreeBeacon)
     assert host.mote.events[-1].reason == DeferReason.RATE_LIMIT
@@ -96,10 +97,9 @@ def test_a_mote_starts_no_round_beyond_its_rate_limit(host: MoteHost) -> None:
     assert host.said(TreeBeacon)
 
 
-@pytest.mark.parametrize("protocol", [DEFAULT_PROTOCOL, "beacons"])
-def test_harsh_ground_takes_about_one_round_an_hour(tmp_path: Path, protocol: str) -> None:
-    simulator = play_mesh(tmp_path, protocol, motes=600, k=160, radio={"shadowing": "harsh"}, hours=4)
-    rounds = Counter(len(core.store.rounds) for core in simulator.mesh.cores.values())
+def test_harsh_ground_takes_about_one_round_an_hour(tmp_path: Path) -> None:
+    simulator = play_mesh(tmp_path, motes=600, k=160, radio={"shadowing": "harsh"}, hours=4)
+    rounds = Counter(len(pages_on(core)) for core in simulator.mesh.cores.values())
     assert rounds.most_common(1)[0][0] <= 5
     assert all(entry.sealed_at_s for entry in simulator.ledger if entry.offer.at_s < 2.5 * HOUR_S)
 
@@ -122,11 +122,13 @@ def _ignore(*arguments: object) -> None:
 
 def test_a_relay_whose_peer_has_faded_takes_only_the_batches_that_it_has_room_for() -> None:
     """Batches 0 to 2 come from mote 1, and the rest are its own. Nobody acknowledges any."""
-    host, shape = MoteHost(config=FULL_SIZE), Guided.shape(FULL_SIZE)
-    assignment = blank(Assignment, indexed=3_000, batches=7, motes_per_row=23, slot_steps=5, is_fading=1)
+    host, shape = MoteHost(config=FULL_SIZE), shape_of(FULL_SIZE)
+    assignment = blank(
+        Assignment, indexed=3_000, batches=7, motes_per_row=plan_with(23), slot_steps=5, is_fading=1
+    )
     branches = {1: Branch(1, 1_500, 1_500, 0b111), 2: Branch(1_501, 1_499, 1_499, 0)}
     peers = Peers(branches, False, _ignore, _ignore, _ignore, _ignore, (), int)
-    relay = Guided(shape, Random(1), host.mote.radio, Timers(host.mote.clock), assignment, peers)
+    relay = Disseminator(shape, Random(1), host.mote.radio, Timers(host.mote.clock), assignment, peers)
     refusals = []
     for number in range(3, 7):
         relay.launch(number, bytes(shape.generation_size * shape.symbol_bytes))
@@ -150,11 +152,13 @@ def test_helpers_whose_trails_cross_pass_each_codeword_on_once(host: MoteHost) -
 
 
 def test_a_detour_that_loses_most_of_a_burst_gets_no_more_for_a_while() -> None:
-    host, shape = MoteHost(config=FULL_SIZE), Guided.shape(FULL_SIZE)
-    assignment = blank(Assignment, indexed=3_000, batches=3, motes_per_row=23, slot_steps=5, is_fading=1)
+    host, shape = MoteHost(config=FULL_SIZE), shape_of(FULL_SIZE)
+    assignment = blank(
+        Assignment, indexed=3_000, batches=3, motes_per_row=plan_with(23), slot_steps=5, is_fading=1
+    )
     send = Router(host.mote.radio, host.mote._timers).send_codeword
     peers = Peers({1: Branch(1, 2_999, 2_999, 0)}, False, _ignore, _ignore, _ignore, send, {1}, int)
-    relay = Guided(shape, Random(1), host.mote.radio, Timers(host.mote.clock), assignment, peers)
+    relay = Disseminator(shape, Random(1), host.mote.radio, Timers(host.mote.clock), assignment, peers)
     for number in range(3):
         relay.launch(number, bytes(shape.generation_size * shape.symbol_bytes))
 
@@ -200,7 +204,7 @@ def test_a_root_learns_of_fading_from_the_beacons_of_those_below(host: MoteHost)
     host.wait(24 * 60)
     while not host.said(TreeBeacon):
         host.wait(1)
-    tree = host.mote.election.round.tree
+    tree = host.mote.rounds.election.round.tree
     assert not tree.is_fading
     host.hear(1, host.said(TreeBeacon)[0]._replace(is_fading=1))
     assert tree.is_fading
@@ -208,7 +212,7 @@ def test_a_root_learns_of_fading_from_the_beacons_of_those_below(host: MoteHost)
 
 def test_a_mote_that_was_told_of_fading_says_so_in_the_round_of_a_root_that_was_not(host: MoteHost) -> None:
     host.hear(1, TreeBeacon(0, 1, 0, 2))
-    election = host.mote.election
+    election = host.mote.rounds.election
     assert not election.round.tree.is_fading
     election.round._decide(Decision(Outcome.PARENT_LOST, is_fading=1))
     host.hear(2, TreeBeacon(0, 2, 0, 2))
@@ -238,7 +242,7 @@ def seconds_to_beacon(spent: int) -> int:
     host = MoteHost(config=FULL_SIZE)
     spend(host, spent)
     host.hear(2, Probe(()))
-    host.mote.election.expect(2)
+    host.mote.rounds.election.expect(2)
     host.hear(1, TreeBeacon(0, 1, 0, 2, is_fading=1))
     while not host.said(Join):
         host.wait(0.1)
@@ -258,7 +262,7 @@ def test_while_links_fade_a_spent_mote_invites_children_long_after_one_that_has_
 
 def test_while_links_fade_a_spent_relay_limits_the_round_only_if_its_branch_is_needed() -> None:
     host = MoteHost(config=FULL_SIZE)
-    cost = RelayCost(FULL_SIZE, Guided, Random(1), host.mote.radio, 1, None)
+    cost = RelayCost(FULL_SIZE, host.mote.shape, Random(1), host.mote.radio, 1, None)
 
     def batches(motes: int, is_fading: bool) -> int:
         report = blank(SubtreeReport, motes=motes, batches=1, faded=5 * is_fading)
@@ -300,36 +304,39 @@ def test_a_helper_s_ration_of_searches_comes_back_with_time(host: MoteHost) -> N
 @pytest.mark.parametrize(("spent", "leads"), [(0, True), (1_200, False)])
 def test_while_links_fade_a_spent_mote_starts_no_round(host: MoteHost, spent: int, leads: bool) -> None:
     host.hear(1, TreeBeacon(0, 1, 0, 2))
-    left = host.mote.election.round
+    left = host.mote.rounds.election.round
     left._decide(Decision(Outcome.PARENT_LOST, is_fading=1))
     spend(host, spent)
     host.wait(50 * 60)
-    assert (host.mote.election.round is not left) == leads
+    assert (host.mote.rounds.election.round is not left) == leads
 
 
 def test_while_links_fade_the_oldest_readings_go_first_after_an_abort(host: MoteHost) -> None:
     aborted = root_without(300, Decision(Outcome.SEALED, passed=0), faded=300, batches=15).abort()
     assert 20 * 60 < aborted.age_min_s < 50 * 60
     host.offer()
-    (old,) = host.mote.store.pending.values()
-    old.was_sent = True
+    (old,) = pending_on(host.mote)
+    host.mote.source.note_decision([old])
     host.wait(50 * 60)
     host.offer()
     later = host.mote.rounds.new_round(TreeBeacon(0, 1, 0, 2), aborted, ())
-    assert later.participant.choose_readings() == ([old], 0)
+    chosen, backlog = later.participant.choose_readings()
+    assert ([one.address for one in chosen], backlog) == ([old.address], 0)
 
 
 @pytest.mark.parametrize(("detoured", "nacks"), [(set(), 6), ({1}, 2)])
 def test_a_request_is_repeated_less_often_over_a_detour(detoured: set[int], nacks: int) -> None:
-    host, shape = MoteHost(config=FULL_SIZE), Guided.shape(FULL_SIZE)
-    assignment = blank(Assignment, indexed=3_000, batches=1, motes_per_row=23, slot_steps=5, is_fading=1)
+    host, shape = MoteHost(config=FULL_SIZE), shape_of(FULL_SIZE)
+    assignment = blank(
+        Assignment, indexed=3_000, batches=1, motes_per_row=plan_with(23), slot_steps=5, is_fading=1
+    )
     branches = {1: Branch(1, 1_500, 1_500, 1), 2: Branch(1_501, 1_499, 1_499, 0)}
     sent = []
     peers = Peers(
         branches, False, _ignore, _ignore, lambda message, peer: sent.append(peer), _ignore, detoured, int
     )
     timers = Timers(host.mote.clock, host.mote.rounds.parts.timers)
-    relay = Guided(shape, Random(1), host.mote.radio, timers, assignment, peers)
+    relay = Disseminator(shape, Random(1), host.mote.radio, timers, assignment, peers)
     relay.on_coded(1, Coded(0, bytes(3) + bytes(shape.symbol_bytes), is_repeated=bool(detoured)))
     host.wait(30)
     assert sent == nacks * [1]

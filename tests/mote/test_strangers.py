@@ -13,7 +13,7 @@ from frostline.formats.version import FORMAT
 from frostline.formats.visit import Exchange, OpenRequest, TimeSync
 from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.protocols import PROTOCOLS
-from frostline.mote.storage.roster import parts_of
+from frostline.mote.roster import parts_of
 from tests.fuzz.hostile import recording
 from tests.support.mote_host import MoteHost, blank
 from tests.support.small_mesh import MOTES, SURVEY, breaches, play_mesh
@@ -23,7 +23,7 @@ WITHOUT_MOTE_0 = Roster.of(1, range(1, MOTES), MOTES)
 
 def test_only_a_frame_under_the_mesh_key_from_its_own_sender_is_answered() -> None:
     host, ask = MoteHost(), blank(RoundQuery, nonce=7)
-    while not host.mote.election.due_in_s():  # or it would have nothing to answer
+    while not host.mote.rounds.election.due_in_s():  # or it would have nothing to answer
         host.wait(1)
     real = pack_frame(SURVEY.mesh_key, b"", 1, 0, ask)
     host.call("receive_frame", 1, pack_frame(bytes(32), b"", 1, 0, ask))

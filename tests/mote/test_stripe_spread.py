@@ -9,7 +9,7 @@ import pytest
 from frostline.formats.roster import Roster
 from frostline.formats.stripes import most_in_a_quarter, stripe_in_service
 from frostline.formats.survey import MOTES_MAX, Survey
-from frostline.mote.seal_bound import fewest_holders
+from frostline.mote.seal_bound import fewest_holders, spare_for_zeros
 from frostline.mote.settings import check_settings
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY, breaches, play_mesh, small_mesh
@@ -23,6 +23,7 @@ def test_survivors_that_fill_little_more_than_a_quarter_seal_nothing_falsely(
 ) -> None:
     """Two landslides, each followed by a roll call, leave a strip. Nobody is retired."""
     monkeypatch.setattr("frostline.formats.stripes.READINGS_PER_STRIPE", 20)
+    monkeypatch.setattr("frostline.formats.survey.UNSTRIPED_MOTES_MAX", 0)
     places = small_mesh(tmp_path / "plain", seed=seed, **MESH).scenario.basin.positions_m
     from_west = sorted(range(len(places)), key=lambda mote: places[mote][0])
     slides = [
@@ -72,10 +73,11 @@ def test_a_seal_keeps_its_spread_and_stays_within_reach_as_motes_are_retired(
     survey = replace(SURVEY, deployed=deployed, readings_per_hour=k, chosen_quorum=quorum)
     check_settings(survey)
     mote = MoteHost(config=survey.config_of(0)).mote
-    mote.freshness.roster.commit(replace(Roster.of(1, range(in_service), deployed), in_service=in_service))
-    members, spread_against = mote.freshness.roster.electorate(0)
+    mote.roster.commit(replace(Roster.of(1, range(in_service), deployed), in_service=in_service))
+    electorate = mote.roster.electorate(0)
+    members, spread_against = electorate.members, electorate.in_service
     assert _is_within_the_risk(spread_against // 4, in_service, survey)
-    spare = mote.shape.spare_holders(survey.holders)
+    spare = spare_for_zeros(survey.holders)
     assert fewest_holders(spread_against, members, survey.holders, spare) <= 0.6 * members
 
 

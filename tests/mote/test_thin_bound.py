@@ -14,11 +14,11 @@ from frostline.formats.frames import Decision, Outcome, SubtreeReport
 from frostline.formats.survey import Survey
 from frostline.mote import thin_bound
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.disseminate.thin import Thin
 from frostline.mote.events import Obstacle
 from frostline.mote.round.aggregate import VoteCount
-from frostline.mote.round.thin_root import ThinRoot
+from frostline.mote.round.root import Root
 from frostline.mote.seal_bound import most_silent, usual_slack
+from frostline.mote.sizes import shape_of, usual_bytes
 from frostline.mote.thin_bound import PART_BYTES_MAX, Plan
 from tests.support.mote_host import blank
 from tests.support.roots import root_of
@@ -89,7 +89,7 @@ def test_on_a_bench_every_set_above_the_bound_has_full_rank():
     ],
 )
 def test_every_size_seals_with_two_thirds_of_a_quorum_silent(motes, k, quorum):
-    shape = Thin.shape(Survey("size", motes, k, "guided", bytes(32), chosen_quorum=quorum).config_of(0))
+    shape = shape_of(Survey("size", motes, k, "guided", bytes(32), chosen_quorum=quorum).config_of(0))
     costs = []
     for silent in sorted({most_silent(quorum) * step // 8 for step in range(9)}):
         plan = thin_bound.choose_with_slack(motes - silent, silent, shape, quorum, PART_BYTES_MAX)
@@ -102,7 +102,7 @@ def test_every_size_seals_with_two_thirds_of_a_quorum_silent(motes, k, quorum):
 
 
 def test_a_month_fits_while_a_fifth_of_the_motes_die():
-    batch_bytes = [Thin.usual_bytes(FULL_SIZE, hour * 600 // 720) for hour in range(0, 720, 10)]
+    batch_bytes = [usual_bytes(FULL_SIZE, hour * 600 // 720) for hour in range(0, 720, 10)]
     assert (batch_bytes[0], batch_bytes[-1]) == (12, 18)
     assert sum(batch_bytes) * 10 * 800 / SHAPE.readings < 145_000
 
@@ -126,10 +126,9 @@ def test_a_page_that_cannot_seal_is_thin_and_decodes_from_a_quorum_or_half_its_h
 def thin_root(absent, last=SEALED, most_bytes=18, room_bytes=4_000, told=None):
     report = blank(SubtreeReport, motes=3_000 - absent, members=3_000 - absent, batches=15, batch_budget=20)
     plain = root_of(FULL_SIZE, 3_000, report, last)
-    rule = plain._rule._replace(shape=SHAPE, strategy=Thin)
-    return ThinRoot(
-        7, 0, rule, plain._pacing, plain._telemetry if told is None else told, most_bytes, room_bytes
-    )
+    pacing = plain._pacing
+    pacing.room = pacing.room._replace(batch_bytes=most_bytes, share_bytes=room_bytes)
+    return Root(7, 0, plain._rule, pacing, plain._telemetry if told is None else told)
 
 
 def plan_of(assignment):
@@ -143,7 +142,7 @@ def test_a_root_seals_by_the_thin_bound(absent, batch_bytes):
     needed = 3_000 - 920 + plan_of(assignment).blind_max() + 1
     assert (assignment.can_seal, assignment.batches, plan_of(assignment).batch_bytes) == (1, 15, batch_bytes)
     assert needed <= 3_000 - absent - usual_slack(920)
-    assert root.decision(assignment, VoteCount([needed - 1] + [needed] * 14, 0, 0), 60).sealed == 2**15 - 2
+    assert root.decision(assignment, VoteCount([needed - 1] + [needed] * 14, 0), 60).sealed == 2**15 - 2
 
 
 def test_after_a_failure_a_root_leaves_room_for_more_at_no_cost_in_flash():
@@ -161,7 +160,7 @@ def test_readings_wait_in_thin_shares_if_a_seal_would_cost_the_window():
     root = thin_root(750, waiting, told=(told := Told()))
     assignment = root.assignment()
     assert (assignment.can_seal, plan_of(assignment).batch_bytes) == (0, 12)
-    assert root.decision(assignment, VoteCount([0] * 15, 0, 2_250), 60).sealed == 0
+    assert root.decision(assignment, VoteCount([0] * 15, 2_250), 60).sealed == 0
     assert told[0].obstacle == Obstacle.FLASH_FULL
 
 

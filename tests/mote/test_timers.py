@@ -2,14 +2,11 @@
 
 import random
 
-from frostline.formats.records import RECORDS, StateRecord
-from frostline.mote.events import DamageFound, Telemetry
-from frostline.mote.storage.log import FlashLog
-from frostline.mote.storage.retention import Retention
-from frostline.mote.storage.store import Store
+from frostline.formats.packing import pack_integers
+from frostline.mote.state import SHORT_OUTAGE_S
+from frostline.mote.store import registers
 from frostline.mote.time.clock import Clock
 from frostline.mote.time.timers import Timers
-from frostline.testbed.flash import MemoryFlash
 
 
 class Counted(Timers):
@@ -43,13 +40,8 @@ def test_inner_seconds_are_scaled() -> None:
     assert fired == [2]
 
 
-def test_a_state_too_old_for_timers_counts_as_damage() -> None:
-    flash = MemoryFlash()
-    log = FlashLog(flash)
-    list(log.replay())
-    log.append(RECORDS.pack(StateRecord(1 << 48, 0, 0, 0, 0, 0, 0, 0, ())))
-    log.sync()
-    telemetry = Telemetry()
-    store = Store(flash, 0.0, Retention(3_600, 0, 0), telemetry)
-    assert store.clock.monotonic_s == store.retention.period_s
-    assert store.is_damaged and DamageFound(is_at_boot=True) in telemetry.events
+def test_a_state_too_old_for_timers_counts_as_lost(host) -> None:
+    host.mote.state.store.registers.put(registers.STATE, pack_integers((1 << 48, 0, 0, 0, 0, 0)))
+    mote = host.reboot().mote
+    assert mote.clock.monotonic_s == SHORT_OUTAGE_S
+    assert mote.clock.is_in_doubt and mote.roster.is_in_doubt

@@ -15,6 +15,7 @@ from frostline.formats.frames import (
     Join,
     Phase,
     Reject,
+    RoundName,
     SubtreeReport,
     TreeBeacon,
 )
@@ -31,9 +32,10 @@ from frostline.testbed.sim.simulator import Simulator
 from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
-from tests.support.mote_host import MoteHost, blank
+from tests.support.mote_host import MoteHost, blank, pull
 from tests.support.scripted_round import CHILD, PARENT, ask_to_join, assign, joined, wait_for
 from tests.support.small_mesh import MOTES, small_mesh
+from tests.support.stored import blocks_of, lose, pages_on, registers_of, store_page
 from tests.support.stub_motes import traffic
 
 TWIN = 5  # the place of a board that runs as mote 0, in a survey of six whose mote 5 was never switched on
@@ -62,7 +64,7 @@ def line_of(folder: Path, places: list[int], pairs_of: Any = pairwise) -> Simula
 
 
 def is_disowned(mote: Mote) -> bool:
-    return mote.store.lost_until > mote.clock.timestamp()
+    return mote.state.is_disowned
 
 
 @pytest.mark.parametrize(
@@ -84,7 +86,7 @@ def test_no_seal_counts_a_twin_that_has_been_told(tmp_path: Path, places: list[i
     """The other, which is out of reach, has not been told."""
     simulator = line_of(tmp_path, places)
     simulator.run_until(0.05)
-    simulator.mesh.cores[0].store.disown()
+    simulator.mesh.cores[0].state.disown()
     simulator.run()
     assert {entry.sealed_at_s is not None for entry in simulator.ledger} == {seals}
 
@@ -92,25 +94,24 @@ def test_no_seal_counts_a_twin_that_has_been_told(tmp_path: Path, places: list[i
 def test_damage_does_not_make_a_twin_forget_that_it_is_one(host: MoteHost) -> None:
     for _ in range(60):
         host.offer()
-    host.mote.store.disown()
-    host.flash.lose_blocks(1, 0, random.Random(1))
-    store = host.reboot().mote.store
-    assert store.is_damaged and store.is_disowned
+    host.mote.state.disown()
+    lose(host.flash, blocks_of(registers_of(host))[:1])
+    assert is_disowned(host.reboot().mote)
 
 
 @pytest.mark.parametrize("place", [0, 1], ids=["oldest", "newest"])
 def test_no_one_block_holds_that_a_young_mote_is_a_twin(host: MoteHost, place: int) -> None:
-    host.mote.store.disown()
+    host.mote.state.disown()
     for _ in range(2):
-        host.flash.lose_blocks(1, place, random.Random(1))
+        lose(host.flash, [blocks_of(registers_of(host))[-place]])
         host = host.reboot()
         host.wait(1)
-        assert host.mote.store.is_damaged and host.mote.store.is_disowned
+        assert host.mote.state.is_disowned
 
 
 def test_a_twin_starts_no_round(host: MoteHost) -> None:
     """Its flash knows neither the round before nor how much room the others have."""
-    host.mote.store.disown()
+    host.mote.state.disown()
     host.offer()
     host.wait(3 * HOUR_S)
     assert "RoundStarted" not in host.mote.telemetry.counters
@@ -139,7 +140,7 @@ def test_a_twin_that_is_refused_is_behind_at_once_and_sure_the_second_time(
         assert not is_disowned(host.mote)
         seek_a_parent(host, nonce)
         host.hear(PARENT, Reject(0, 0, (host.said(Join)[-1].join_nonce + (not is_live),)))
-        assert (host.mote.freshness.lost_s() == LAST_S) == is_live
+        assert host.visit().current != is_live
     assert is_disowned(host.mote) == is_live
 
 
@@ -149,7 +150,7 @@ def test_a_roll_call_lets_sealing_go_on_without_twins_that_only_relay(tmp_path, 
     desk.start(*range(8))
     desk.seal(0)
     for mote in 6, 7:
-        desk.awake()[mote].mote.store.disown()
+        desk.awake()[mote].mote.state.disown()
     assert desk.facts("--trust-clock", "--roll-call")["twins"] == [6, 7]
     desk.seal(0)
     assert "TWINS: motes 6, 7" in desk.fly("--trust-clock").stdout
@@ -157,7 +158,7 @@ def test_a_roll_call_lets_sealing_go_on_without_twins_that_only_relay(tmp_path, 
     desk.wipe(6, 7)
     desk.start(6, 7)
     desk.fly("--trust-clock", "--roll-call")
-    assert all(host.mote.freshness.roster.is_member for host in desk.hosts.values())
+    assert all(host.mote.roster.is_member for host in desk.hosts.values())
 
 
 def test_twins_that_ask_one_parent_are_told(tmp_path: Path) -> None:
@@ -171,14 +172,16 @@ def test_twins_that_ask_one_parent_are_told(tmp_path: Path) -> None:
 def test_a_twin_that_has_been_told_vouches_for_nothing_for_good_and_ends_its_life(tmp_path: Path) -> None:
     simulator = line_of(tmp_path, [0, 1, 2, 3, 4, TWIN])
     simulator.run_until(0.2)
-    store = simulator.mesh.cores[0].store
-    store.write(OwnerRecord(0, 77, b""))
+    state = simulator.mesh.cores[0].state
+    state.write(OwnerRecord(0, 77, b""))
     simulator.run()
-    assert store.owner.life == 0
-    alone = MoteHost(MemoryFlash(store._flash._chip.snapshot()), 5 * HOUR_S, simulator.survey.config_of(0))
+    assert state.owner.life == 0
+    alone = MoteHost(
+        MemoryFlash(simulator.mesh.flashes[0].snapshot()), 5 * HOUR_S, simulator.survey.config_of(0)
+    )
     for hour in 6, 100:
         alone.tell_time(hour * HOUR_S)
-    assert alone.mote.freshness.lost_s() == LAST_S
+    assert alone.visit(200 * HOUR_S).horizon_s >= LAST_S
 
 
 def test_a_twin_that_no_parent_took_is_told_by_the_assignment_that_it_overhears(host: MoteHost) -> None:
@@ -214,7 +217,7 @@ def relay_that_has_reported(host: MoteHost) -> None:
 @pytest.mark.parametrize("is_grafted", [False, True])
 def test_a_relay_that_has_changed_its_parent_passes_on_no_name(host: MoteHost, is_grafted: bool) -> None:
     relay_that_has_reported(host)
-    tree = host.mote.election.round.tree
+    tree = host.mote.rounds.election.round.tree
     if is_grafted:
         tree.change_parent(PARENT, tree.join_nonce)
     assign(host, twin=CHILD + 1)
@@ -227,11 +230,10 @@ def test_a_mote_that_has_reported_believes_only_its_own_assignment(
     host: MoteHost, has_rebooted: bool
 ) -> None:
     """And not even that, if the round may be from before its boot, though every clock calls it young."""
-    host.mote.store.last_vote = 6
-    host.mote.store.save_state()
+    store_page(host.mote, RoundName(0, 6))
+    host.mote.rounds._votes.last = 6
     host = host.reboot() if has_rebooted else host
     host.wait(2 * HOUR_S)
-    host.mote.store.last_vote = 6
     host.mote.clock.correction_s = -2 * HOUR_S
     host.sent.clear()
     relay_that_has_reported(host)
@@ -239,25 +241,25 @@ def test_a_mote_that_has_reported_believes_only_its_own_assignment(
     assert not is_disowned(host.mote)
     assign(host, twin=1, previous=6)
     assert is_disowned(host.mote) != has_rebooted
-    assert host.mote.election.round.participant.vote().backed == has_rebooted
+    assert host.mote.rounds.election.round.participant.vote().backed == has_rebooted
 
 
 def test_a_mote_that_a_flood_of_replays_has_made_forget_its_round_is_not_disowned(host: MoteHost) -> None:
     host.wait(2 * HOUR_S)
-    host.mote.store.last_vote = 6  # so the round has just begun
+    host.mote.rounds._votes.last = 6  # so the round has just begun
     for nonce in range(100, 7, -1):
         host.hear(PARENT, TreeBeacon(0, nonce, 0, 8))
     host.sent.clear()
     relay_that_has_reported(host)
     assign(host, twin=1, previous=6)
-    assert host.mote.election.round.ranges and not is_disowned(host.mote)
+    assert host.mote.rounds.election.round.ranges and not is_disowned(host.mote)
 
 
 @pytest.mark.parametrize("is_paused", [False, True])
 def test_a_root_that_was_paused_for_long_names_nobody(host: MoteHost, is_paused: bool) -> None:
     """The child may have rebooted so long ago that it would take the name for sure."""
     host.offer()
-    wait_for(host, lambda: host.mote.election.last_decision)  # a first round of so few is aborted
+    wait_for(host, lambda: host.mote.rounds.election.last_decision)  # a first round of so few is aborted
     host.sent.clear()
     wait_for(host, lambda: host.said(TreeBeacon))
     ask_to_join(host, CHILD, 77)
@@ -273,19 +275,17 @@ def visit(host: MoteHost, hour: float, rosters: Rosters) -> bool:
     return host.visit(rosters=rosters).current
 
 
-def twins_that_a_round_has_cleared() -> tuple[MoteHost, MoteHost]:
-    """The second runs on a copy of the first's flash, with the same life."""
-    first = MoteHost()
-    second = MoteHost(MemoryFlash(first.flash.snapshot()))
-    second.mote.freshness._booted = second.mote.freshness._missed_until = 0
+def twins_with_one_life() -> tuple[MoteHost, MoteHost]:
+    """Neither flash shows a loss."""
+    first, second = MoteHost(), MoteHost()
     for host in first, second:
-        host.mote.store.write(OwnerRecord(0, 77, b""))
+        host.mote.state.write(OwnerRecord(0, 77, b""))
     return first, second
 
 
 @pytest.mark.usefixtures("met_at_once")
 def test_a_device_that_missed_the_drones_last_visit_to_its_id_is_not_current() -> None:
-    first, second = twins_that_a_round_has_cleared()
+    first, second = twins_with_one_life()
     rosters = Rosters.at_deployment(MOTES)
     assert visit(first, 1, rosters) and visit(first, 2, rosters)
     assert not visit(second, 3, rosters) and not visit(first, 4, rosters)
@@ -297,9 +297,9 @@ def test_a_twin_that_no_round_and_no_flight_has_met_with_the_other_is_not_curren
     simulator.run_until(4)
     assert all(entry.sealed_at_s for entry in simulator.ledger)  # on four votes, of which one is mote 0's
     twin = simulator.mesh.cores[TWIN]
-    assert not twin.store.rounds
+    assert not pages_on(twin)
     with promised():
-        assert twin.freshness.lost_s() > 0
+        assert not pull(twin, twin.config, 4 * HOUR_S).current
 
 
 @pytest.mark.parametrize("count", [0, 1, 30, 3_000, 30_000, NAMED_IDS])

@@ -25,7 +25,7 @@ from frostline.formats.frames import (
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.storage.roster import parts_of
+from frostline.mote.roster import parts_of
 from frostline.testbed.event_queue import Priority
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
@@ -126,9 +126,9 @@ def test_a_false_roster_given_to_a_wiped_mote_spreads_only_if_the_key_was_never_
     simulator.run_until(1.3)
     for part in parts_of(Roster.of(60_000, range(3), MOTES)):
         simulator.mesh._deliver(6, pack_frame(simulator.survey.mesh_key, b"", 6, 0, part), [5])
-    assert simulator.mesh.cores[5].freshness.roster.version == 60_000
+    assert simulator.mesh.cores[5].roster.version == 60_000
     simulator.run()
-    versions = {core.freshness.roster.version for core in simulator.mesh.cores.values()}
+    versions = {core.roster.version for core in simulator.mesh.cores.values()}
     assert versions == ({0} if new_key else {60_000})
 
 

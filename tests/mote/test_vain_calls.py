@@ -11,13 +11,15 @@ import pytest
 from frostline.csv_files import rows_of
 from frostline.formats.frames import Assignment, Detour, Join, Vacancy
 from frostline.formats.survey import HOUR_S
-from frostline.mote.disseminate.base import LONG_BURST, Branch, Peers
-from frostline.mote.disseminate.guided import Guided
+from frostline.mote.disseminate.disseminator import LONG_BURST, Disseminator, Peers
+from frostline.mote.disseminate.rows import Branch
 from frostline.mote.link.layer import LinkLayer
 from frostline.mote.mote import Mote
 from frostline.mote.round.detour import Router
+from frostline.mote.sizes import shape_of
 from frostline.mote.time.timers import Timers
 from tests.support.in_step import links_of, out_of_step, undelivered
+from tests.support.roots import plan_with
 from tests.support.small_mesh import MOTES, play_mesh, small_mesh
 
 SLEEPING = {"neighbours": 8, "loss": 0.1, "model": "cc2420"}
@@ -60,7 +62,7 @@ def test_a_missing_mote_is_searched_for_though_others_have_been_added(tmp_path: 
         simulator.run_until(hour)
         by_mote_mj = simulator.meter.purposes["discovery"].by_mote_mj
         others_mj.append(sum(by_mote_mj[mote] for mote in range(MOTES) if mote != 5))
-    assert simulator.mesh.cores[6].freshness.roster.stripe_sizes == (MOTES + 3,)
+    assert simulator.mesh.cores[6].roster.stripe_sizes == (MOTES + 3,)
     assert others_mj[1] > others_mj[0]
     simulator.run_until(9.5)
     assert not out_of_step(simulator, [5])
@@ -113,7 +115,7 @@ def test_a_flood_leaves_out_neighbours_that_have_fallen_silent(tmp_path: Path) -
 
 def test_small_batches_wait_to_share_a_call(tmp_path: Path) -> None:
     mote, _ = idle_mote(tmp_path, k=30)
-    shape = Guided.shape(mote.config)
+    shape = shape_of(mote.config)
     enough = -(-LONG_BURST // shape.generation_size)
     assert enough > 1
     probed: list[int] = []
@@ -121,8 +123,8 @@ def test_small_batches_wait_to_share_a_call(tmp_path: Path) -> None:
         {1: Branch(1, 63, 63, 0)}, False, lambda peer, _: probed.append(peer), print, print, print, (), int
     )
     assignment = Assignment._make([0] * len(Assignment._fields))
-    assignment = assignment._replace(indexed=64, batches=20, motes_per_row=8, slot_steps=5)
-    relay = Guided(shape, Random(1), mote.radio, Timers(mote.clock), assignment, peers)
+    assignment = assignment._replace(indexed=64, batches=20, motes_per_row=plan_with(8), slot_steps=5)
+    relay = Disseminator(shape, Random(1), mote.radio, Timers(mote.clock), assignment, peers)
     for number in range(enough):
         assert not probed
         relay.launch(number, bytes(shape.generation_size * shape.symbol_bytes))

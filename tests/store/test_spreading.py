@@ -35,7 +35,7 @@ def share_one_round(desk: Desk) -> None:
     desk.apart = set()
     for _ in range(3_000):
         desk.wait(10)
-        first, *others = [host.mote.election.round for host in desk.hosts.values()]
+        first, *others = [host.mote.rounds.election.round for host in desk.hosts.values()]
         if first and first.has_ended and all(other and other.name == first.name for other in others):
             return
     raise AssertionError("they never shared a round")
@@ -86,7 +86,9 @@ def test_a_round_whose_codewords_reached_nobody_has_spread_nothing(desk: Desk, m
             desk.apart = {self._participant.config.mote}
         return start(self, *arguments)
 
-    while not (roots := [m for m, host in desk.hosts.items() if host.mote.election.hint().is_next_root]):
+    while not (
+        roots := [m for m, host in desk.hosts.items() if host.mote.rounds.election.hint().is_next_root]
+    ):
         desk.wait(60)
     reading = desk.awake()[roots[0]].offer()
     with monkeypatch.context() as patch:

@@ -12,19 +12,22 @@ from frostline.formats.answer import parse_answer
 from frostline.formats.limits import HOUR_S
 from frostline.formats.reading import salt_of
 from frostline.formats.survey import Survey
+from frostline.mote.mote import Mote
 from frostline.mote.ports import Refused
-from frostline.mote.protocols import THIN, longest_window_hours
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.sizes import room_of
 from frostline.testbed.flash import MemoryFlash, PowerCut, deployed
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
-from frostline.thin.mote import ThinMote
 from tests.support.stub_motes import scenario
 
 BENCH = {"motes": 15, "neighbours": 8, "loss": 0.05, "quorum": 6, "holders": 3}
 
 
 def played(out, **keys):
-    run = Simulator(resolve_scenario(scenario(**BENCH | keys), protocol=THIN), out, THIN)
+    run = Simulator(
+        resolve_scenario(scenario(**BENCH | keys), protocol=DEFAULT_PROTOCOL), out, DEFAULT_PROTOCOL
+    )
     run.run()
     return run
 
@@ -89,7 +92,7 @@ def test_readings_of_a_small_group_are_stored_again_when_it_joins_a_quorum(tmp_p
 
 
 def test_a_backlog_seals_in_time_with_the_longest_window_that_is_allowed(tmp_path):
-    longest = longest_window_hours(Survey("", 15, 15, THIN, b"", 48, 6, 3).config_of(0), THIN)
+    longest = room_of(Survey("", 15, 15, DEFAULT_PROTOCOL, b"", 48, 6, 3).config_of(0)).longest_window_hours()
     down = {"at": 1, "kind": "crash", "motes": STALL["motes"], "until": 5}
     run = played(tmp_path, k=15, neighbours=14, hours=11, window_hours=longest, fault=[down])
     assert Counter(run.ledger.find(one).state for one in accepted(run, 5)).keys() == {"sealed"}
@@ -129,12 +132,12 @@ class Lone:
     """A mote that hears nobody."""
 
     def __init__(self):
-        self.config = Survey("", 4, 4, THIN, bytes(32), 48, 3, 2).config_of(0)
-        self.flash, self.now_s, self.told = MemoryFlash(deployed(THIN)), 0.0, []
+        self.config = Survey("", 4, 4, DEFAULT_PROTOCOL, bytes(32), 48, 3, 2).config_of(0)
+        self.flash, self.now_s, self.told = MemoryFlash(deployed(DEFAULT_PROTOCOL)), 0.0, []
         self.boot()
 
     def boot(self):
-        self.mote = ThinMote(self.config, self.flash, Random(self.flash.operations), self.now_s)
+        self.mote = Mote(self.config, self.flash, Random(self.flash.operations), self.now_s)
 
     def offer(self, payload=bytes(range(1, 65)), after_s=0):
         until_s = self.now_s + after_s

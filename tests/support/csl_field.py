@@ -19,10 +19,11 @@ from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.link.orders import Result
 from frostline.mote.link.timed_orders import TimedOrder
 from frostline.mote.link_layers.round_link import RoundLink
-from frostline.mote.protocols import DEFAULT_PROTOCOL, room_of
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.sizes import room_of
+from frostline.mote.state import State
 from frostline.testbed.event_queue import Priority
 from frostline.testbed.flash import MemoryFlash, deployed
-from frostline.thin.state import State
 from tests.support.scripted_radios import Radios
 
 SURVEY = Survey("field", 64, 40, DEFAULT_PROTOCOL, bytes(32), link_layer="csl")

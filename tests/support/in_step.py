@@ -11,8 +11,8 @@ from frostline.formats.frames import Probe
 from frostline.formats.survey import HOUR_S
 from frostline.mote.link.orders import Order
 from frostline.mote.link.timed_orders import TimedOrder
+from frostline.mote.mote import Mote
 from frostline.testbed.sim.simulator import Simulator
-from frostline.thin.mote import ThinMote as Mote
 
 Link = tuple[int, int]  # sender and receiver
 

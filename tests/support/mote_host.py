@@ -17,18 +17,19 @@ from frostline.drone.verdicts import window_start_s
 from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
 from frostline.formats.answer import NONCE_BYTES, Answer, FlightId
 from frostline.formats.frames import Message, open_frame, pack_frame
+from frostline.formats.limits import HOUR_S
 from frostline.formats.survey import FRAME_BYTES, MoteConfig
 from frostline.formats.visit import TimeSync, in_pieces
+from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, MoteFactory, ReadingEvent, Refused
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.time.clock import LAST_S
 from frostline.testbed.flash import MemoryFlash, deployed
-from frostline.thin.mote import ThinMote as Mote
-from frostline.thin.mote import boot_mote
 from tests.support.small_mesh import SURVEY
 
 PAYLOAD = bytes(range(64))
 SEGMENT_READINGS = 46  # of that payload, in one segment of the usual flash
+MARGIN_S = 2 * HOUR_S  # beyond the window, for which nothing gives way
 TESTBED_PACE = 360  # so that a test may let a mote's time run in mid-visit,
 TESTBED_VALID_S = 5 * TESTBED_PACE  # for so long
 
@@ -101,7 +102,7 @@ class MoteHost:
         self.flash = flash or MemoryFlash(deployed())
         self.clock_s = clock_s
         self.config = config or SURVEY.config_of(0)
-        self.mote = boot_mote(self.config, self.flash, rng or random.Random(clock_s), clock_s, protocol)
+        self.mote = Mote(self.config, self.flash, rng or random.Random(clock_s), clock_s, protocol)
         self.sent: list[bytes] = []
         self.notices: list[ReadingEvent] = []
         self._protocol = protocol
@@ -142,6 +143,10 @@ class MoteHost:
 
     def offer(self, payload: bytes = PAYLOAD) -> str:
         return self.call("submit_reading", payload)
+
+    def offer_a_segment(self) -> str:
+        """A reading, and then enough to close its segment, so that it can expire."""
+        return next(iter([self.offer() for _ in range(SEGMENT_READINGS + 1)]))
 
     def expired_for_room(self) -> list[str]:
         """What gives way to more readings, once no segment is free. Only a full segment can."""

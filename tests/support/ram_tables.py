@@ -6,17 +6,18 @@ docs/small-board.md says what the sum assumes of a port, and what it leaves out.
 
 from collections import Counter, deque
 from collections.abc import Callable
-from functools import partial
 from typing import Any, NamedTuple, get_args
 
 from frostline.formats.csl import MESSAGES_BYTES
-from frostline.formats.frames import BATCHES_MAX, HELPERS_MAX, MAC_BYTES, Phase, SubtreeReport, SummaryEntry
+from frostline.formats.frames import BATCHES_MAX, HELPERS_MAX, MAC_BYTES, Phase, SubtreeReport
 from frostline.formats.id_set import ID_SET_BYTES, NAMED_IDS
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.refusals import SPELLS_MAX
-from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, FRAME_BYTES, HOUR_S, MoteConfig
+from frostline.formats.share import SUMS_MAX
+from frostline.formats.survey import FRAME_BYTES, MoteConfig
+from frostline.mote import refill, source
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.disseminate.base import rows_max
+from frostline.mote.disseminate.disseminator import rows_max
 from frostline.mote.events import QUEUED_MAX, MoteEvent
 from frostline.mote.link import budget
 from frostline.mote.link.mac import Parcel
@@ -30,26 +31,21 @@ from frostline.mote.link_layers.csl.layer import ORDERS_MAX, Csl
 from frostline.mote.link_layers.csl.peers import PEERS_MAX
 from frostline.mote.link_layers.csl.timing import REPLY_WAITS
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING, LINK_LAYERS
-from frostline.mote.repair import anti_entropy, freshness, proxy
-from frostline.mote.repair.server import COPIES_PER_REQUEST
+from frostline.mote.mote import Mote
+from frostline.mote.roster import parts_max
 from frostline.mote.round import detour, election, parent_selection, query
 from frostline.mote.round.aggregate import without_sums
 from frostline.mote.round.census import HELD_BYTES_MAX
 from frostline.mote.round.collect import COLLECTED_MAX
 from frostline.mote.round.commit import Disseminating
 from frostline.mote.round.tree import CALLED_CHILDREN_MAX, CHILDREN_MAX
-from frostline.mote.spreading import SIZES_MAX
-from frostline.mote.storage.index import EXTRA_ROUNDS_AT_BOOT, READINGS_MAX, codeword_footprint
-from frostline.mote.storage.log import BLOCKS
-from frostline.mote.storage.log_entry import OVERHEAD_BYTES
-from frostline.mote.storage.retention import READING_FOOTPRINT, ROUNDS_MAX, retention_s
-from frostline.mote.storage.roster import parts_max
-from frostline.mote.storage.round_index import OUTCOME_FOOTPRINT
-from frostline.mote.time import clock
-from frostline.thin.mote import ThinMote as Mote
+from frostline.mote.source import CHOSEN_MAX
+from frostline.mote.store import pages, registers, spreading
+from frostline.mote.store.chip import SEGMENTS
+from frostline.mote.store.entry import RECORD_BYTES_MAX
+from frostline.mote.thin_bound import PART_BYTES_MAX
 
 _TIMED_METHODS = 40  # that are ever handed to the mote's timers or its round's, with some to spare
-_SHORTEST_SUMMARY_ENTRY = len(SummaryEntry._fields)  # in bytes. A page is kept as its frame had it
 _OTHER_STEPS_MAX = 32  # on the agenda of `csl`: those named by wake-up frames, and a few of the mote's own
 _SAMPLING_REASONS = 4  # discovery, awaiting, sampling and unsteady
 _WITHIN = "an entry of"
@@ -58,18 +54,11 @@ _COUNTED_ELSEWHERE = {
     # Held to their caps by `tables`
     *("Disseminator._open", "Collector._collected", "Child.fragments", "Collector.forwarded"),
     *("Census._sets", "Census._packed", "Child.id_fragments"),
-    *(
-        "Store.readings",
-        "Store.rounds",
-        "Overflow.addresses",
-        "RoundIndex.addresses",
-        "Store.roster_parts",
-        "NeighbourTable.table",
-    ),
+    *("State.roster_parts", "NeighbourTable.table", "ShareMaker._parts"),
     *("Tree.children", "Telemetry.events", "Telemetry.counters"),
     *("Peers.table", "Outbox.queues", "Queue.messages", "Queue.sent", "Queue.train", "Agenda.steps"),
     # Constants
-    *("StateMachine._table", "Mote._handlers"),
+    *("StateMachine._table", "Mote._handlers", "Store._streams", "Rows._own_rows"),
     # What the host takes after each call
     *("Mote.outbox", "Mote.notices"),
 }
@@ -100,26 +89,16 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
     is_addressed = LINK_LAYERS[config.link_layer].is_addressed
     children = _children_max(config)
     peers = children + 1
-    age_bits = (retention_s(config.window_s) + HOUR_S).bit_length()
-    # A batch holds at least one whole reading.
-    shortest = codeword_footprint(shape.coefficient_bytes + -(-READING_BYTES // shape.generation_size))
     return (_csl_tables() if config.link_layer == DEFAULT_SLEEPING else {}) | {
         "open codewords": Table(rows_max(shape, is_addressed), 8 * shape.row_bytes, _open_rows),
         # For each peer: whether it is ahead or, later, is owed the batch; whether it shares a burst; and the
         # size and age of its last one.
         "open batches": Table(BATCHES_MAX, 16 + peers * (2 + 6 + 4), lambda mote: len(_open_batches(mote))),
         "bytes of others' readings": Table(COLLECTED_MAX * READING_BYTES, 8, _collected_bytes),
-        # Its age in seconds, as none is kept for longer than a window; its address; which of seven it is
-        # (pending and unsent, sent, spread or missed; passed; sealed; expired); and whether it is in this
-        # round, and could not be read. Its key is a digest of its record.
-        "own readings": Table(READINGS_MAX, age_bits + 18 + 3 + 2, lambda mote: len(mote.store.readings)),
-        # Name, moment, reach, footprint, the batches held and sealed, the outcome's block, if any, and
-        # whether it is a copy.
-        "shelves": Table(ROUNDS_MAX, 56 + 30 + 8 + 8 + 42 + 43 + 7 + 1, lambda mote: len(mote.store.rounds)),
-        # Readings that share most of their bytes make short codewords, and thrice as many. So an entry is
-        # only the block, in which its name finds it. The flash is the cap, and own readings share that.
-        # A round of the overflow has nothing but these, and one more for its outcome.
-        "codeword addresses": Table(_addresses_max(shortest, READINGS_MAX), 6, partial(_addresses, shortest)),
+        # Its age in minutes; its place on a flash of up to 16 MB; whether it could not be read; and whether
+        # the flash has yet to take its seal.
+        "own readings in a round": Table(CHOSEN_MAX, 16 + 24 + 2, lambda mote: len(_sent(mote))),
+        "bytes of its share": Table(BATCHES_MAX * PART_BYTES_MAX, 8, _share_bytes),
         # Id; two sequence numbers; 0 to 2 followers, or no stray number; the streak; four counts; two
         # percentages; frames heard lately, which a budget and an hourly halving keep under 3,000; load; and
         # silent hours.
@@ -142,9 +121,9 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
         "addresses of roster parts": Table(
             2 * (parts_max(config.deployed) + 1),
             18,
-            lambda mote: len(mote.store.roster_parts),
+            lambda mote: len(mote.state.roster_parts),
         ),
-        "sizes of stripes": Table(config.stripes, 16, lambda mote: len(mote.freshness.roster.stripe_sizes)),
+        "sizes of stripes": Table(config.stripes, 16, lambda mote: len(mote.roster.stripe_sizes)),
     }
 
 
@@ -225,9 +204,9 @@ def _steps(mote: Mote, kind: Any) -> list[Any]:
 def assert_within_caps(mote: Mote) -> None:
     for name, table in tables(mote.config, mote.shape).items():
         assert table.entries(mote) <= table.cap, f"{table.entries(mote)} {name}"
-    for child in mote.election.round.tree.children.values() if mote.election.round else ():
+    for child in mote.rounds.election.round.tree.children.values() if mote.rounds.election.round else ():
         assert not child.vote or child.report == without_sums(child.report), "a whole report beside a vote"
-    if current := mote.election.round:
+    if current := mote.rounds.election.round:
         forwarded = len(current._collecting.collector.forwarded) // READING_BYTES
         assert forwarded < mote.shape.readings, f"{forwarded} forwarded readings"
         census = current._collecting.census
@@ -236,7 +215,9 @@ def assert_within_caps(mote: Mote) -> None:
         assert census._ids.bit_length() <= NAMED_IDS
         assert not _open_batches(mote) or not (held or census._sets or census._packed), "ids beside codewords"
     if _open_batches(mote):
-        assert not mote.election.round._collecting.collector.forwarded, "forwarded readings beside codewords"
+        assert not mote.rounds.election.round._collecting.collector.forwarded, (
+            "forwarded readings beside codewords"
+        )
 
 
 def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]:
@@ -246,31 +227,27 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
     peers = children + 1
     newcomers = election._CALLED_NEWCOMERS_MAX if is_addressed else election._NEWCOMERS_MAX
     candidates = parent_selection._CANDIDATES_MAX
-    visits = SmallTable(clock.VISITS_MAX, 3 * 30)
+    kinds = registers.DISOWNED + 1
     listed = {
-        # The entries follow one another in the newest block, so a bit for each place where one can begin.
-        "FlashLog._uncommitted": SmallTable(BLOCK_BYTES // OVERHEAD_BYTES, 1),
-        "FlashLog._orphan_blocks": SmallTable(BLOCKS, 1),
-        "Store._block_sums": SmallTable(BLOCKS, 32),
-        "Store.frames": SmallTable(budget._SLOTS // budget._SLOTS_SAVED_AS_ONE + 4, 24),
-        "Clock.visits": visits,
-        "Store.refusals": SmallTable(SPELLS_MAX, 2 * 29 + 24),
-        "Source._saved_refusals": SmallTable(SPELLS_MAX, 1),  # a mark on those
-        "Store._sync_record": visits,  # as they were last saved
-        "Freshness._last_of_stripe": SmallTable(config.stripes, 32),
-        "Source._uncounted": SmallTable(config.stripes, 16),
-        "Freshness.empty_rounds": SmallTable(freshness.EMPTY_ROUNDS_MAX, 56),
+        "Chip.free": SmallTable(SEGMENTS, 6),
+        "Chip._is_blank": SmallTable(SEGMENTS, 1),
+        "Stream.segments": SmallTable(SEGMENTS, 2 + 27 + 6 + 30 + 29),  # stream, number, place, time and note
+        "Readings._pending": SmallTable(SEGMENTS, 16),
+        "Readings._all_pending": SmallTable(SEGMENTS, 1),
+        "Registers._values": SmallTable(kinds, 8 * RECORD_BYTES_MAX),
+        "Registers._blocks": SmallTable(kinds, 27),
+        "Registers._stale": SmallTable(kinds, 1),
+        "Pages.recent": SmallTable(pages._RECENT_MAX, 56),
+        "Source.refusals": SmallTable(SPELLS_MAX, 2 * 29 + 24),
+        "Source._young": SmallTable(source._YOUNG_MAX, 24 + 30),
+        "ShareMaker._weights": SmallTable(SUMS_MAX, 8),  # each is drawn again from the page's name
         "TxBudget._slots": SmallTable(budget._SLOTS + 1, 11),  # a ring, by the minute
         # The mote's and its round's. Each is for one method, for a batch to launch, or for a search.
         "Timers._deadlines": SmallTable(_TIMED_METHODS + BATCHES_MAX + detour._WAITING_MAX, 30),
-        "RepairProxy._pairings": SmallTable(min(proxy._PAIRINGS_MAX, config.stripes - 1), 8 + 40 + 32 + 49),
-        "_Plan.named": SmallTable(anti_entropy._PEERS_MIN, 20),
-        "AntiEntropy._cursors": SmallTable(anti_entropy._PEERS_MAX, 20 + 56),
-        "AntiEntropy._standbys": SmallTable(NEIGHBOURS_MAX, 20),
-        "AntiEntropy._page": SmallTable(FRAME_BYTES // _SHORTEST_SUMMARY_ENTRY, 8 * _SHORTEST_SUMMARY_ENTRY),
-        "AntiEntropy._halves": SmallTable(COPIES_PER_REQUEST, 32 + 1 + 8 * -(-shape.row_bytes // 2)),
-        "Spreading._claims": SmallTable(SIZES_MAX, 20 + 32),
-        "Spreading._holders": SmallTable(PEERS_MAX if is_addressed else NEIGHBOURS_MAX, 20),
+        "Refill._peers": SmallTable(refill._TRIED_MAX, 20),
+        "Refill._lacking": SmallTable(FRAME_BYTES // 2, 16),  # as their frame had them
+        "Refill._unstored": SmallTable(2 + 255, 8),
+        "Spreading._spans": SmallTable(spreading._SPANS_MAX, 40 + 16 + spreading.SAMPLE_BITS),
         "RoundQueries._asked": SmallTable(
             query._SLEEPY.tries * query._ASKED_EACH_TIME if is_addressed else NEIGHBOURS_MAX, 20
         ),
@@ -333,8 +310,8 @@ def _columns(peers: int) -> dict[str, int]:
         "OpenBatch.bursts",
     )
     by_branch = "Tree.heard_s", "Tree._probes", "IndexRanges.branches", "IndexRanges.children"
-    derived = "Guided._ranges", "Guided._needs"  # from a peer's branch, by a few divisions
-    by_reading = "Store.pending", "Stake._sent", "Collector._own", "Collector._unreadable"
+    derived = "Rows._ranges", "Rows._needs"  # from a peer's branch, by a few divisions
+    by_reading = "Source._owed", "Participant._sent", "Collector._own", "Collector._unreadable"
     by_frame = (
         "SharedTrain.frames",
         "SendTrain._frames",
@@ -344,7 +321,7 @@ def _columns(peers: int) -> dict[str, int]:
     )
     return (
         dict.fromkeys(by_peer + by_branch + derived, peers)
-        | dict.fromkeys(by_reading, READINGS_MAX)
+        | dict.fromkeys(by_reading, CHOSEN_MAX)
         | dict.fromkeys(by_frame, outbox.TRAIN_FRAMES)
         | dict.fromkeys(("Peer.reply_times", "HearCall._later"), len(REPLY_WAITS))
         | {"SendCall._messages": outbox._MESSAGES_EACH_MAX}
@@ -358,13 +335,11 @@ def packed_bytes(config: MoteConfig, shape: BatchShape) -> dict[str, int]:
     # These and the ids of its subtree are gone before a mote has any open codeword, so they share that room.
     # The children's ids are merged into one set before any readings are forwarded.
     forwarded = (shape.readings - 1) * READING_BYTES
-    at_boot = EXTRA_ROUNDS_AT_BOOT * large["shelves"].entry_bits // 8 + 2 * BLOCK_BYTES
     # A train that is being received takes only the room that open codewords leave, or else one frame.
     train = outbox.TRAIN_FRAMES * (FRAME_BYTES + 1) * (config.link_layer == DEFAULT_SLEEPING)
     sizes["open codewords"] = max(
         sizes["open codewords"] + FRAME_BYTES * (train > 0),
         max(forwarded, HELD_BYTES_MAX) + ID_SET_BYTES + train,
-        at_boot,
     )
     small_bits = sum(table.cap * table.entry_bits for table in small_tables(config, shape).values())
     return sizes | {"small tables": -(-small_bits // 8)}
@@ -421,12 +396,12 @@ def _is_container(value: object) -> bool:
 
 
 def _open_batches(mote: Mote) -> list[Any]:
-    phase = mote.election.round and mote.election.round._phase
+    phase = mote.rounds.election.round and mote.rounds.election.round._phase
     return list(phase.disseminator._open.values()) if isinstance(phase, Disseminating) else []
 
 
 def _open_rows(mote: Mote) -> int:
-    phase = mote.election.round and mote.election.round._phase
+    phase = mote.rounds.election.round and mote.rounds.election.round._phase
     spares = phase.disseminator._last_acked.values() if isinstance(phase, Disseminating) else ()
     bases = [batch.basis for batch in _open_batches(mote)] + [basis for _, basis in spares]
     return sum({id(basis): basis.rank for basis in bases}.values())
@@ -440,26 +415,20 @@ def assert_train_fits(mote: Mote, frames: list[bytes]) -> None:
 
 
 def _collected_bytes(mote: Mote) -> int:
-    if not (current := mote.election.round):
+    if not (current := mote.rounds.election.round):
         return 0
     fragments = [data for child in current.tree.children.values() for data in child.fragments.values()]
     return sum(map(len, fragments + current._collecting.collector._collected))
 
 
-def _addresses(shortest: int, mote: Mote) -> int:
-    """An own reading's entry has the bits for all the codewords that could take its place on flash."""
-    store = mote.store
-    in_place_of_readings = _addresses_max(shortest, len(store.readings)) - _addresses_max(
-        shortest, READINGS_MAX
-    )
-    indexed = sum(len(index.addresses) for index in store.rounds.values())
-    return indexed + len(store.overflow.addresses) - in_place_of_readings
-
-
-def _addresses_max(shortest: int, readings: int) -> int:
-    room = FLASH_BYTES - readings * READING_FOOTPRINT
-    return max(room // shortest, 2 * room // (shortest + OUTCOME_FOOTPRINT) - ROUNDS_MAX)
-
-
 def _children(mote: Mote) -> int:
-    return len(mote.election.round.tree.children) if mote.election.round else 0
+    return len(mote.rounds.election.round.tree.children) if mote.rounds.election.round else 0
+
+
+def _sent(mote: Mote) -> list[Any]:
+    return mote.rounds.election.round.participant._sent if mote.rounds.election.round else []
+
+
+def _share_bytes(mote: Mote) -> int:
+    maker = mote.rounds.election.round and mote.rounds.election.round.participant._maker
+    return sum(map(len, maker._parts)) if maker else 0

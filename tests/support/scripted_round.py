@@ -14,9 +14,10 @@ from frostline.formats.frames import (
 )
 from frostline.mote.round.tree import child_key
 from tests.support.mote_host import MoteHost, blank
+from tests.support.roots import plan_with
 
 PARENT, CHILD = 1, 2
-ASSIGNMENT = blank(Assignment, can_seal=1, indexed=64, motes_per_row=1, slot_steps=5)
+ASSIGNMENT = blank(Assignment, can_seal=1, indexed=64, motes_per_row=plan_with(1), slot_steps=5)
 
 
 def wait_for(host: MoteHost, is_met: Callable[[], object]) -> None:

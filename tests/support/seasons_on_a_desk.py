@@ -8,11 +8,8 @@ from random import Random
 
 import pytest
 
-from frostline.formats.records import OutcomeRecord
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import Refused
-from frostline.mote.storage.store import Store
-from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.mote_host import PAYLOAD
 
@@ -53,19 +50,3 @@ def share_sealed(desk: Desk, k: int, hours: range, flies_every: int = 0, rng: Ra
     readings = offer_steadily(desk, k, hours, flies_every, rng)
     desk.wait(3 * HOUR_S)
     return fates(desk, readings)["sealed"] / (k * len(hours))
-
-
-def upgraded_at_hour_66(folder: Path, patch: pytest.MonkeyPatch) -> Desk:
-    """From format 2, at 26 readings an hour and with one flight, at hour 40."""
-
-    def write_without_a_tally(store: Store, record, sync: bool = False) -> None:
-        write(store, record._replace(place=()) if isinstance(record, OutcomeRecord) else record, sync)
-
-    write = Store.write
-    desk = started(folder, patch, *SIX, "--readings-per-hour", 26)
-    with patch.context() as format_2:
-        format_2.setattr(Store, "write", write_without_a_tally)
-        assert share_sealed(desk, 26, range(1, 63), flies_every=40) >= 0.99
-    desk.kill(*range(6))
-    desk.start(*range(6))
-    return desk

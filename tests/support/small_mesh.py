@@ -13,12 +13,12 @@ from frostline.csv_files import rows_of
 from frostline.formats.frames import kind_of
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.events import StartReason
+from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, MoteFactory, ReadingEvent
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.mesh import Tap
 from frostline.testbed.sim.simulator import Simulator
-from frostline.thin.mote import ThinMote as Mote
 from tests.support.stub_motes import scenario
 
 MOTES = 64
@@ -48,7 +48,7 @@ def turns_forgotten(trial: Simulator) -> set[int]:
         return set()
     trial.run_until(fault.at_s / HOUR_S - 0.01)
     cores: Any = trial.mesh.cores
-    return {mote for mote in fault.motes if cores[mote].election.hint().is_next_root}
+    return {mote for mote in fault.motes if cores[mote].rounds.election.hint().is_next_root}
 
 
 def sparing_the_next_root(trial: Simulator, fault: dict[str, Any]) -> dict[str, Any]:

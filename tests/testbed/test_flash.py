@@ -1,9 +1,9 @@
 import random
 
 import pytest
+from frostline.mote.storage.log import FlashLog
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
-from frostline.mote.storage.log import FlashLog
 from frostline.testbed.flash import MemoryFlash, PowerCut, snapshot_of
 
 

@@ -33,8 +33,8 @@ def _check_hours(_context: click.Context, _option: click.Parameter, hours: float
 def _pick_protocol(_context: click.Context, _option: click.Parameter, name: str | None) -> str:
     from frostline.mote import protocols
 
-    if name is not None and name != protocols.THIN and name not in protocols.PROTOCOLS:
-        raise UserError(f"unknown --protocol {name!r}; use one of {', '.join(protocols.protocol_names())}")
+    if name is not None:
+        protocols.check_protocol(name)
     return name or protocols.DEFAULT_PROTOCOL
 
 
@@ -289,10 +289,10 @@ def _play_on_processes(
     port: int | None = None,
     pcap: Path | None = None,
 ) -> None:
+    from frostline.mote.mote import Mote
     from frostline.testbed.pcap import capture
     from frostline.testbed.process.run import run_on_processes
     from frostline.testbed.process.worker import RunFailed
-    from frostline.thin.mote import boot_mote
 
     hours = resolved.last_hour(hours)
     for number in _STOP_SIGNALS:
@@ -301,9 +301,7 @@ def _play_on_processes(
     title = f"{resolved.name}: {len(resolved.basin):,} mote processes"
     try:
         with capture(pcap, resolved.link_layer) as sniff, progress_bar(title, hours) as show_hour:
-            lag = run_on_processes(
-                resolved, out, protocol, boot_mote, hour_seconds, hours, port, show_hour, sniff
-            )
+            lag = run_on_processes(resolved, out, protocol, Mote, hour_seconds, hours, port, show_hour, sniff)
     except RunFailed as failure:
         raise click.ClickException(f"the run failed: {failure}") from failure
     if warning := lag.warning():

@@ -15,9 +15,10 @@ from frostline.cli.options import (
     refuse_options,
 )
 from frostline.errors import UserError
-from frostline.formats.limits import FLASH_BYTES, THIN
+from frostline.formats.limits import FLASH_BYTES
 from frostline.formats.probe import name_depths
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, DIRECT, Survey
+from frostline.mote.protocols import DEFAULT_PROTOCOL, protocol_names
 
 if TYPE_CHECKING:
     from frostline.inputs.layouts import Layout
@@ -78,10 +79,10 @@ def survey() -> None:
 )
 @click.option(
     "--protocol",
-    type=click.Choice([THIN, "ring"]),
-    default="guided",
+    type=click.Choice(protocol_names()),
+    default=DEFAULT_PROTOCOL,
     show_default=True,
-    help="With thin, the motes store thin shares, and a window may be a month or more.",
+    help="The rounds by which the motes seal their readings.",
 )
 @click.option(
     "--flash-bytes",
@@ -89,7 +90,7 @@ def survey() -> None:
     default=FLASH_BYTES,
     metavar="N",
     show_default=True,
-    help="Of each mote. With --protocol thin, any multiple of that up to 16 MB.",
+    help="Of each mote. Any multiple of that up to 16 MB.",
 )
 def new(
     folder: Path,

@@ -10,10 +10,10 @@ from pathlib import Path
 from zlib import crc32
 
 from frostline.device.files import sync_folder, write_private
-from frostline.device.hosted import HostedState
 from frostline.errors import UserError
 from frostline.formats.records import pack_setting, parse_setting
-from frostline.mote.storage.flash import succeeds
+from frostline.mote.retry import succeeds
+from frostline.mote.state import State
 
 _COPIES = 2  # of its line, so that one outlasts a flipped bit
 
@@ -23,7 +23,7 @@ _log = logging.getLogger("frostline.mote")
 class ClockSetting:
     """Make it as the mote boots, which puts a setting that was kept into effect."""
 
-    def __init__(self, path: Path, store: HostedState) -> None:
+    def __init__(self, path: Path, store: State) -> None:
         self._path = path
         self._store = store
         self._is_flash_in_doubt = True

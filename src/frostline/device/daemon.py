@@ -23,7 +23,6 @@ from frostline.device.first_image import begin_life, prepare_flash
 from frostline.device.flash import DeviceFlash, open_flash
 from frostline.device.folder import MoteFolder
 from frostline.device.host import HardwareClock, Host
-from frostline.device.hosted import HostedMote
 from frostline.device.key_watch import KeyWatch
 from frostline.device.radio import DRONE, Radio, RadioDown, eui64_of, radio_opener
 from frostline.device.radio_port import RadioPort
@@ -43,10 +42,10 @@ from frostline.mote.events import (
     TwinFound,
     VisitRefused,
 )
+from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent, Refused
-from frostline.mote.storage.flash import succeeds
+from frostline.mote.retry import succeeds
 from frostline.mote.time.clock import LAST_S
-from frostline.thin.mote import boot_mote
 
 _WARNED_OF = ClockGap, DamageFound, ReadingRefused, ReadingsExpired, TwinFound
 _TEND_EVERY_REAL_S = 10.0
@@ -152,7 +151,7 @@ class Daemon:
         self._fresh_s = coprocessor.fresh_s if coprocessor else settings.clock.now_s
         # An emulator's time falls behind the system's, and catches up.
         self._keeps_pace = not sleeps or settings.clock.speed == 1
-        self._host: Host[HostedMote] = Host(boot_mote, config, settings.protocol, flash, self._clock)
+        self._host: Host[Mote] = Host(Mote, config, settings.protocol, flash, self._clock)
         self._mote = self._host.mote
         self._aging = Aging(folder.ages, self._mote.clock, config.window_s / settings.clock.speed)
         self.note_timer()
@@ -179,7 +178,7 @@ class Daemon:
         """
         clock = self._mote.clock
         has_gone_back = self._mote.state.down_s < -_SET_BACK_REAL_S_MAX * self._settings.clock.speed
-        return bool(clock.visits) and (has_gone_back or (clock.hardware_s < 0 and clock.correction_s != 0))
+        return bool(clock.visited_s) and (has_gone_back or (clock.hardware_s < 0 and clock.correction_s != 0))
 
     def run(self) -> NoReturn:
         self._host.run(self)
@@ -348,7 +347,7 @@ class Daemon:
             "mote": mote.config.mote,
             "hour": hour,
             "neighbours": len(mote.radio.neighbours.heard_lately()),
-            "in_round": mote.election.round is not None,
+            "in_round": mote.rounds.is_in_round(),
             "pending": mote.source.pending_count,
             "sealed": fates.count("sealed"),
             "expired": fates.count("expired"),

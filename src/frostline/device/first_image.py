@@ -12,13 +12,13 @@ from pathlib import Path
 from frostline.device.files import sync_folder
 from frostline.device.flash import DeviceFlash
 from frostline.device.flash_contents import has_store, newest_format, owner_of
-from frostline.device.hosted import HostedState
 from frostline.device.image_flash import ERASED, ImageFlash
 from frostline.device.randomness import BootRandom
 from frostline.errors import UserError
 from frostline.formats.records import RECORDS, OwnerRecord
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, MoteConfig, mac
 from frostline.formats.version import NewerFormat
+from frostline.mote.state import State
 from frostline.mote.store.chip import STORE_FORMAT
 from frostline.mote.store.store import deploy
 
@@ -33,10 +33,10 @@ def owner_record(config: MoteConfig) -> OwnerRecord:
     return OwnerRecord(config.mote, 0, mac(config.own_key, b"owner", b"", _FINGERPRINT_BYTES))
 
 
-def begin_life(store: HostedState, config: MoteConfig) -> None:
+def begin_life(store: State, config: MoteConfig) -> None:
     """Durably, if the flash is new, wiped or damaged. May raise OSError."""
     if not (store.owner and store.owner.life):
-        store.write(owner_record(config)._replace(life=BootRandom().randrange(1, _LIVES)), sync=True)
+        store.write(owner_record(config)._replace(life=BootRandom().randrange(1, _LIVES)))
 
 
 def first_image(config: MoteConfig) -> bytes:

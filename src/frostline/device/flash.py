@@ -18,7 +18,7 @@ from frostline.device.flash_contents import has_store, may_be_in_use, records_in
 from frostline.device.image_flash import ERASED, ImageFlash, programmed
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, FLASH_BYTES_MAX
-from frostline.mote.storage.flash import succeeds
+from frostline.mote.retry import succeeds
 
 # From the kernel's mtd/mtd-abi.h. The numbers of the ioctls are those of x86, Arm and RISC-V.
 _MEMGETINFO = 0x80204D01

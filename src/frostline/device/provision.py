@@ -195,7 +195,7 @@ def _draft_folders(
     make_private_folder(out)
     for mote in motes:
         folder = MoteFolder(out / str(mote))
-        config = with_shape(survey.config_of(mote), survey.protocol)
+        config = with_shape(survey.config_of(mote))
         make_private_folder(folder.path)
         if mote in new:
             write_private(draft(folder.first_image), first_image(config))

@@ -13,7 +13,7 @@ from frostline.drone.coverage import CoverChain, date_of
 from frostline.drone.verdicts import window_start_s
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S, Survey
-from frostline.mote.protocols import longest_window_hours
+from frostline.mote.sizes import room_of
 
 _DAY_HOURS = 24
 _BETWEEN_FLIGHTS_HOURS = 12  # a page that was erased is dated only by the next visit after it
@@ -27,7 +27,7 @@ class HoldingTime(NamedTuple):
 
     @classmethod
     def of(cls, survey: Survey) -> "HoldingTime":
-        fitting_hours = longest_window_hours(survey.config_of(0), survey.protocol)
+        fitting_hours = room_of(survey.config_of(0)).longest_window_hours()
         return cls(survey.window_hours, max(fitting_hours, survey.window_hours))
 
     def caution(self) -> str | None:

@@ -29,7 +29,7 @@ from frostline.formats.roster import Roster
 from frostline.formats.stripes import stripe_sizes
 from frostline.formats.survey import HOUR_S, Survey, ids_max
 from frostline.formats.visit import KeyReport
-from frostline.mote.storage.roster import digest_of, parts_of
+from frostline.mote.roster import digest_of, parts_of
 from frostline.mote.time.clock import LAST_S
 
 _LATELY_S = HOUR_S  # about a flight

@@ -33,7 +33,7 @@ from frostline.formats.visit import (
     Request,
 )
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
-from frostline.mote.storage.roster import digest_of, parts_of
+from frostline.mote.roster import digest_of, parts_of
 from frostline.mote.time.clock import LAST_S
 from frostline.mote.visit import NO_TIME_S
 

@@ -68,16 +68,14 @@ def batch_capacity(generation_size: int, symbol_bytes: int) -> int:
     return next((count for count in counts if count * BODY_BYTES + syndrome_bytes(count) <= room), 0)
 
 
-def pack_batch(
-    mesh_key: bytes, name: BatchName, readings: Sequence[bytes], generation_size: int, may_trim: bool = False
-) -> bytes:
+def pack_batch(mesh_key: bytes, name: BatchName, readings: Sequence[bytes], generation_size: int) -> bytes:
     """It is trimmed only if that makes it shorter, so `batch_capacity` holds either way."""
     if any(len(reading) != READING_BYTES for reading in readings):
         raise ValueError(f"a reading has {READING_BYTES} bytes")
     bodies = [reading[:BODY_BYTES] for reading in readings]
     mask, rest = _share_columns(bodies)
     forms = [mask.to_bytes(_MASK_BYTES) + rest]
-    if may_trim and bodies:
+    if bodies:
         cut = [body[:_SHORTEST] + body[_SHORTEST:].rstrip(b"\0") for body in bodies]
         longest = max(map(len, cut))
         forms += [_trimmed([body[:longest] for body in bodies]), _trimmed(cut)]

@@ -26,7 +26,6 @@ FRAGMENT_BYTES = DETOUR_BYTES - 2 * (HELPERS_MAX + 1) - 2  # the room in a Fragm
 ID_FRAGMENTS = 128  # Fragments from this number on carry ids, and not readings
 _FADED_MIN = 4  # motes that have needed a detour; fewer may just have poor links
 BATCHES_MAX = 42  # in one round; a bitmap of them takes six bytes
-SERIAL_MAX = (1 << 21) - 1  # of a round; three bytes last a century
 ACCEPTED_MAX = (1 << 16) - 1  # readings that one round counts
 
 
@@ -92,7 +91,7 @@ class RosterPart(NamedTuple):
 
 
 class SummaryRequest(NamedTuple):
-    """Which sealed rounds of that stripe, before this one, do you hold?"""
+    """Which pages of that stripe, before this one, do you hold?"""
 
     to: int
     stripe: int
@@ -101,11 +100,9 @@ class SummaryRequest(NamedTuple):
 
 
 class Summary(NamedTuple):
-    """Some `SummaryEntry`s, newest first and flattened. `older` is a digest of all the rest, or 0 for none.
+    """The names of some pages, newest first and flattened. `older` says whether I hold any before those.
 
     If `is_busy`, I have no frames to spare, and say nothing else.
-    The first page says what I know to have left the window, if anything: the last of my own rounds that has,
-    and all from before the true time `outdated_s`.
     """
 
     to: int
@@ -113,48 +110,25 @@ class Summary(NamedTuple):
     is_busy: int
     before_tick: int = 0
     older: int = 0
-    outdated_tick: int = 0
-    outdated_nonce: int = 0
-    outdated_s: int = 0
     entries: tuple[int, ...] = ()
 
 
-class SummaryEntry(NamedTuple):
-    """One round that I hold. `sealed` is 0 if I missed its decision.
-
-    `serial` is then the least that it can be. `age_ticks` leaves out any time for which I was down.
-    """
-
-    start_tick: int
-    nonce: int
-    max_age_hours: int
-    age_ticks: int
-    sealed: int
-    held: int
-    serial: int = 0
-
-
 class CopyRequest(NamedTuple):
-    """Send me the first and second halves of your codewords of these batches of that round."""
+    """Send me the shares that you hold of that page, from this piece on."""
 
     to: int
     start_tick: int
     nonce: int
-    firsts: int
-    seconds: int
-
-    @property
-    def batches(self) -> int:
-        return self.firsts | self.seconds
+    piece: int
 
 
 class Copy(NamedTuple):
-    """Half of a stored codeword, which is longer than a frame. `checksum` is of both halves."""
+    """That one of so many pieces of my shares of a page. `checksum` is of them all."""
 
     nonce: int
     number: int
     checksum: int
-    half: int
+    pieces: int
     data: bytes
 
 
@@ -168,7 +142,7 @@ class TreeBeacon(NamedTuple):
     is_fading: int = 0  # as far as I know, or the motes above me
     follows: int = 0  # the `tag` of a round that I or they have seen decided, where decisions come slowly
     is_optional: int = 0  # its root has only lost touch, so a mesh whose rounds seal on time may decline it
-    roster_mark: bytes = b""  # tells rosters of one version apart (mote/storage/roster.py)
+    roster_mark: bytes = b""  # tells rosters of one version apart (mote/roster.py)
 
 
 # Within a round. A child goes by a random `join_nonce`, which a reboot or a change of parent renews.
@@ -236,7 +210,6 @@ class SubtreeReport(NamedTuple):
     motes: int
     relay_only: int  # motes of other stripes than the round's, which store nothing and are not counted
     members: int  # motes on the round's roster
-    unproven: int  # members that have just booted or rejoined, and so must hear the decision
     batches: int  # closed in the subtree
     batch_budget: int  # how many batches all its relays have the frames for
     max_age_hours: int  # of any reading in it
@@ -246,8 +219,7 @@ class SubtreeReport(NamedTuple):
     faded: int  # motes that have lately needed a detour
     readings: int
     readings_crc: int
-    serial: int = 0  # the highest that any of its motes has heard
-    in_doubt: int = 0  # members that may have lost a later roster (mote/storage/roster.py)
+    in_doubt: int = 0  # members that may have lost a later roster (mote/roster.py)
     uncounted: int = 0  # motes that share an id with another, or may (mote/round/census.py)
     twin: int = 0  # such an id plus one, or 0
     id_bytes: int = 0  # the length of the `ids`, if they go as fragments
@@ -283,9 +255,7 @@ class Assignment(NamedTuple):
     previous: int  # the nonce of the last round that could seal
     indexed: int  # how many indices there are
     batches: int
-    # Of the outer code (mote/disseminate/guided.py), where 0 asks every mote to reach full rank. With thin
-    # shares it is a `Plan.number` (mote/thin_bound.py), whose low bits say how thick a share is.
-    motes_per_row: int
+    motes_per_row: int  # as a `Plan.number` (mote/thin_bound.py), whose low bits say how thick a share is
     slot_steps: int  # between the launches of batches, so that few are in any mote's RAM at once
     max_age_hours: int
     is_fading: int = 0  # links come and go, so silence should be waited out
@@ -301,7 +271,7 @@ class Assignment(NamedTuple):
 
 
 class Coded(NamedTuple):
-    """A random linear combination of one batch, laid out as the way of disseminating likes."""
+    """A random linear combination of one batch, as mote/disseminate/rows.py lays it out."""
 
     number: int
     body: bytes
@@ -330,7 +300,6 @@ class Vote(NamedTuple):
 
     join_nonce: int = 0
     backed: int = 0
-    witnesses: int = 0  # whose vote before this one was in the `previous` round (mote/repair/freshness.py)
     # Motes off the roster that have a codeword of every batch on flash, or members if the round cannot seal.
     non_voting: int = 0
     accepted: int = 0  # readings that its motes have accepted since the `previous` round
@@ -359,7 +328,6 @@ class Decision(NamedTuple):
 
     outcome: int
     passed: int = 0
-    proves_continuity: int = 0  # no round sealed between the assignment's `previous` and this one
     due_ticks: int = 0  # from the start of this round to that of the next
     took_ticks: int = 0
     next_root: int = 0  # its index plus one, or 0 for nobody
@@ -374,7 +342,6 @@ class Decision(NamedTuple):
     absent: int = 0  # members that were not in the tree or, if it could not seal, lack a batch
     # The step that the sender's link layer took, zigzag coded, for a child that it cannot reach directly.
     time_step: int = 0
-    serial: int = 0  # higher than that of any round before it, whatever the clocks say
     accepted: int = 0  # as the votes counted them
     sample: int = 0  # as the votes gave it
     children: tuple[int, ...] = ()  # twice each join nonce, plus one if all that child's readings passed
@@ -441,7 +408,6 @@ class Graft(NamedTuple):
     motes: int = 0
     relay_only: int = 0
     members: int = 0
-    unproven: int = 0
     batches: int = 0
     readings: int = 0
 
@@ -502,7 +468,7 @@ def pack_frame(mesh_key: bytes, round_name: bytes, sender: int, sequence: int, m
 def sign_frame(mesh_key: bytes, round_name: bytes, sender: int, body: bytes) -> bytes:
     within = body[0] >= len(_BETWEEN)
     signed = sender.to_bytes(4) + (round_name if within else b"") + body
-    return body + mac(mesh_key, b"within6" if within else b"between6", signed, MAC_BYTES)
+    return body + mac(mesh_key, b"within7" if within else b"between7", signed, MAC_BYTES)
 
 
 @lru_cache(maxsize=64)  # simulated neighbours share a process, and so the work

@@ -11,7 +11,7 @@ from frostline.formats.link_hint import LINK_HINT_FIELDS, LinkHint
 from frostline.formats.records import HintRecord, to_signed, to_unsigned
 from frostline.formats.survey import MOTES_MAX
 
-_DECISION_FIELDS = Decision._fields.index("serial")  # the rest have no bearing on the next round
+_DECISION_FIELDS = Decision._fields.index("accepted")  # the rest have no bearing on the next round
 
 
 class RoundHint(NamedTuple):
@@ -51,6 +51,6 @@ class Hint(NamedTuple):
         return cls(
             tuple(map(to_signed, fields[:time_fields])),
             RoundHint._make(map(to_signed, fields[time_fields:decision_at])),
-            Decision._make((*fields[decision_at:links_at], 0, 0, 0, ())),
+            Decision._make((*fields[decision_at:links_at], 0, 0, ())),
             links,
         )

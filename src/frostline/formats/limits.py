@@ -13,7 +13,6 @@ HOUR_S = 3_600
 DEFAULT_WINDOW_HOURS = 48
 WINDOW_S = DEFAULT_WINDOW_HOURS * HOUR_S
 DIRECT = "direct"  # the link layer of a radio that is always listening, such as the ideal one
-THIN = "guided"  # the protocol with thin shares
 DEFAULT_HOLDERS = 40  # the fewest other motes behind a seal (promise 1)
 MOTES_MAX = 1 << 20  # a mote's id has 20 bits
 SOURCES_MAX = MOTES_MAX // 2  # in a reading, the first of them is a flag (reading.py)

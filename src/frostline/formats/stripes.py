@@ -11,7 +11,7 @@ from frostline.coding.primitives import blake2s
 
 READINGS_PER_STRIPE = 800  # an hour; half as many again still fit
 STRIPE_MOTES_MIN = 650  # at deployment, so that a seal's spread takes only about a third of a stripe
-UNSTRIPED_MOTES_MAX = 3_000  # with thin shares, at any rate of readings
+UNSTRIPED_MOTES_MAX = 3_000  # at any rate of readings
 _WIDE_MOTES = 6_000  # more may need GF(65,536), whose coefficients take twice the flash,
 _WIDE_STRIPE_READINGS_MAX = 1_000  # so that only this many readings an hour fit
 _RISK = 2**-20  # that motes picked without the key have too few of some one stripe, or too many

@@ -18,7 +18,6 @@ from frostline.formats.limits import (
     MOTES_MAX,
     PAYLOAD_BYTES,
     SOURCES_MAX,
-    THIN,
     WINDOW_S,
     ids_max,
     mac,
@@ -138,7 +137,7 @@ class Survey:
 
     @property
     def stripes(self) -> int:
-        if self.protocol == THIN and self.deployed <= UNSTRIPED_MOTES_MAX:
+        if self.deployed <= UNSTRIPED_MOTES_MAX:
             return 1
         return stripes_for(self.readings_per_hour, self.deployed)
 

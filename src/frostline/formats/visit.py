@@ -9,13 +9,8 @@ drone gets no answer.
 
 What may be too long for one reply comes in *pages*. A page ends with the item that brings it to `PAGE_BYTES`,
 and the drone then asks for what follows that item.
-
-A mote's *index* has an entry for each round of which it holds codewords. The entries are hashed into buckets
-by the rounds' names, as in a Merkle tree of two levels, and the drone asks only for buckets whose digests it
-has not seen. Most motes hold the same, so few are asked.
 """
 
-import struct
 from collections.abc import Iterable, Iterator, Mapping
 from hashlib import blake2s
 from hmac import compare_digest
@@ -23,12 +18,9 @@ from itertools import chain
 from typing import NamedTuple, get_args
 
 from frostline.errors import Malformed
-from frostline.formats.answer import BatchState, SourceReading
-from frostline.formats.batch import BatchName
-from frostline.formats.frames import BATCHES_MAX, RosterPart, RoundName, in_groups
-from frostline.formats.packing import Codec, pack_integers, split_integers, unpack_integers
-from frostline.formats.reading import MAC_BYTES, READING_BYTES, TICK_S
-from frostline.formats.survey import FRAME_BYTES, HOUR_S, MESH_KEY_BYTES, mac
+from frostline.formats.frames import RosterPart
+from frostline.formats.packing import Codec, pack_integers, split_integers
+from frostline.formats.survey import FRAME_BYTES, MESH_KEY_BYTES, mac
 from frostline.formats.version import refuse_newer
 
 CHALLENGE_BYTES = 8
@@ -36,15 +28,10 @@ NONCE_TIME_BYTES = 4
 NONCE_BYTES = NONCE_TIME_BYTES + 4 + CHALLENGE_BYTES  # of an opening: the drone's time, a counter and chance
 PROBE_MARK = b"?"  # after those
 DIGEST_BYTES = 8
-BUCKETS = 8
-SHORT_ID_BYTES = MAC_BYTES  # a reading's short id is its MAC
 STAMP_S = 0.1  # the unit of a stamp. A drone whose clock is too slow to tell two frames apart counts on
-FETCHED_MAX = 24  # batches in one request, so that their codewords fit a reply
 PAGE_BYTES = 6_400  # with the longest item after it, this still fits a reply
 POSITION_BYTES = 5  # in a stream
-ANY_ROUND = 1 + (1 << 32)  # which no nonce is
 
-_BUCKET_TICKS = 7 * HOUR_S // TICK_S  # so that few buckets change between two flights
 _FRAGMENTS_MAX = 64
 _BITMAP_BYTES_MAX = _FRAGMENTS_MAX // 8
 _STAMP_BYTES = 3
@@ -54,7 +41,6 @@ _REQUEST_MAC_BYTES = 8
 _REPLY_MAC_BYTES = 4  # on each frame, and again on the whole message
 _PART_BYTES = FRAME_BYTES - 1 - _REPLY_MAC_BYTES
 _LAST = 0x80
-_PLACE = struct.Struct(">QB")  # a codeword's place in a dump, and the length of its row
 TAIL_BYTES = FRAME_BYTES - 1 - _HEAD_BYTES_MAX - _REQUEST_MAC_BYTES - 16  # room after a request's numbers
 
 
@@ -81,53 +67,7 @@ class TimeSync(NamedTuple):
 
     earliest_s: int
     latest_s: int
-    admitted: int = 0  # 0, or 1 more than the roster version for which the drone admits the mote
-    take_off_s: int = 0  # if not 0, the round with the next field's nonce was assigned before then
-    earlier_round: int = 0
-    abstain_from: int = 0  # `ANY_ROUND`, or 1 more than the nonce of a round, or 0 for none
     newest: int = 0  # 0, or 1 more than the version that the drone knows to be the newest
-    expected: bytes = b""  # the `root_digest` that the drone expects, if any
-
-
-class IndexRequest(NamedTuple):
-    """The reply is a page of `Data`: the entries of these buckets, a bitmap, from that round's name on."""
-
-    buckets: int
-    start_tick: int
-    nonce: int
-
-
-class FetchRequest(NamedTuple):
-    """The reply is `Data`: the codewords of these batches of a round, a bitmap.
-
-    `null_vectors` is empty, or has for each batch a vector from the null space of what the drone holds.
-    A codeword whose coefficients are orthogonal to it would add no rank, and is not sent.
-    """
-
-    start_tick: int
-    nonce: int
-    numbers: int
-    null_vectors: bytes
-
-
-class DumpRequest(NamedTuple):
-    """The reply is a page of `Data`: every codeword, in the order of their names, from this one on."""
-
-    start_tick: int
-    nonce: int
-    number: int
-
-
-class ShortIdsRequest(NamedTuple):
-    """The reply is `Data`: the short ids of the mote's own unsealed readings, and perhaps of the sealed."""
-
-    sealed_too: int = 0
-
-
-class ReadingsRequest(NamedTuple):
-    """The reply is `Data`: the mote's own readings with these short ids, and whether each is sealed."""
-
-    short_ids: bytes
 
 
 class FreshnessRequest(NamedTuple):
@@ -146,12 +86,6 @@ class LinksRequest(NamedTuple):
     """The reply is `Data`: the first of its links, in order of the neighbours' ids, from this id on."""
 
     neighbour: int
-
-
-class LastRoundsRequest(NamedTuple):
-    """The reply is `Data`: for each stripe, the nonce of a late round that has been assigned, or 0."""
-
-    unused: int = 0
 
 
 class RefusalsRequest(NamedTuple):
@@ -228,17 +162,11 @@ Request = (
     OpenRequest
     | RosterPart
     | TimeSync
-    | IndexRequest
-    | FetchRequest
-    | DumpRequest
-    | ShortIdsRequest
-    | ReadingsRequest
     | FreshnessRequest
     | HealthRequest
     | LinksRequest
     | KeyGrant
     | IdsNotice
-    | LastRoundsRequest
     | RefusalsRequest
     | LogRequest
     | ArchivedNotice
@@ -257,7 +185,6 @@ class OpenReply(NamedTuple):
 
     format: int
     roster_version: int
-    generation_size: int  # of its batches
     has_health: int
     wall_s: int
     room_bytes: int
@@ -267,33 +194,25 @@ class OpenReply(NamedTuple):
 
 
 IS_TWIN = 1  # it is sure that another device has its id, and so only relays
-HAS_LOST_NOTHING = 2  # it has never evicted a round, nor found damage
 IS_SET_IN_RAM = 4  # its flash has not taken the drone's setting of its clock
 HAS_REFUSED = 8  # it has something to say to a `RefusalsRequest`
-IS_FIRST_BOOT = 16  # of a first image. Only a mote with thin shares says so
+IS_FIRST_BOOT = 16  # of a first image
 
 
 class FreshnessReport(NamedTuple):
-    """What the drone needs to judge a mote (drone/rosters.py). Digests that it expects are left out."""
+    """What the drone needs to judge a mote (drone/rosters.py)."""
 
     roster_version: int
-    lost_s: int = 0  # it may lack what it voted for in rounds assigned by then
-    missed_s: int = 0  # and what sealed by then without its vote
-    in_round_s: int = 0  # at most how long it had been in a round in which it has yet to vote, at the opening
-    open_tick: int = 0  # with the nonce, that round's name
-    open_nonce: int = 0
-    pending: int = 0  # its own readings that have not sealed, with the expired ones that it still has
+    pending: int  # its own readings that have not sealed
     visited_s: int = 0  # the earliest true time of its last visit before this one
     run_salt: int = 0  # the first of a run of its readings (mote/time/stamps.py)
     run_readings: int = 0
     run_stamp_s: int = 0  # that one more would have had at the opening
     marks: int = 0  # a sum of `IS_TWIN` and the like
-    last_vote: int = 0  # the nonce of that round, if it has voted since its boot
-    digests: bytes = b""
 
 
 class Data(NamedTuple):
-    """Items of one kind, joined. The functions below pack and parse them."""
+    """Items of one kind, joined."""
 
     raw: bytes
 
@@ -323,114 +242,8 @@ def pack_data(items: Iterable[bytes]) -> Iterator[bytes]:
     return chain(pack_reply(Data(b"")), items)
 
 
-def page_of(items: Iterable[bytes]) -> Iterator[bytes]:
-    size = 0
-    for item in items:
-        yield item
-        size += len(item)
-        if size >= PAGE_BYTES:
-            return
-
-
 def in_pieces(raw: bytes, size: int) -> list[bytes]:
     return [raw[at : at + size] for at in range(0, len(raw), size)]
-
-
-# The items of `Data`
-
-
-class IndexEntry(NamedTuple):
-    """What a mote holds of one round."""
-
-    start_tick: int
-    nonce: int
-    max_age_hours: int
-    held: int  # a bitmap of batches
-    outcome: int  # 0 while unknown, then 1 more than the bitmap of those that sealed, held or not
-
-    @property
-    def bucket(self) -> int:
-        return self.start_tick // _BUCKET_TICKS % BUCKETS
-
-    @property
-    def sealed(self) -> int:
-        """A bitmap of the batches that are known to have sealed."""
-        return max(self.outcome - 1, 0)
-
-    def name_of(self, number: int) -> BatchName:
-        return BatchName(self.start_tick, self.nonce, number, self.max_age_hours)
-
-    def state_of(self, number: int) -> BatchState:
-        if not self.outcome:
-            return BatchState.OPEN
-        return BatchState.SEALED if self.outcome - 1 >> number & 1 else BatchState.UNSEALED
-
-
-def parse_index(data: Data) -> list[IndexEntry]:
-    groups = in_groups(unpack_integers(data.raw), len(IndexEntry._fields))
-    entries = [IndexEntry(*fields) for fields in groups]
-    for entry in entries:
-        if not RoundName(*entry[:2]).is_valid() or entry.max_age_hours >> 8 or entry.held >> BATCHES_MAX:
-            raise Malformed("an entry of an index names no round")
-    return entries
-
-
-def index_digests(entries: Iterable[IndexEntry]) -> bytes:
-    """The digests of all buckets. The entries come in the order of their names."""
-    digests = [blake2s(person=b"slice", digest_size=DIGEST_BYTES) for _ in range(BUCKETS)]
-    for entry in entries:
-        digests[entry.bucket].update(pack_integers(entry))
-    return b"".join(digest.digest() for digest in digests)
-
-
-def root_digest(digests: bytes) -> bytes:
-    return mac(b"", b"outline", digests, DIGEST_BYTES)
-
-
-def pack_codeword(start_tick: int, nonce: int, number: int, row: bytes) -> bytes:
-    """For a `DumpRequest`."""
-    return _PLACE.pack(start_tick << 40 | nonce << 8 | number, len(row)) + row
-
-
-def parse_dump(data: Data) -> Iterator[tuple[int, int, int, bytes]]:
-    """What `pack_codeword` was given."""
-    for head, row in _entries(data.raw, _PLACE.size):
-        place = int.from_bytes(head)
-        yield place >> 40, place >> 8 & 0xFFFFFFFF, place & 0xFF, row
-
-
-def pack_fetched(number: int, row: bytes) -> bytes:
-    return bytes((number, len(row))) + row
-
-
-def parse_fetched(data: Data) -> Iterator[tuple[int, bytes]]:
-    """Each codeword's batch number and row."""
-    return ((head[0], row) for head, row in _entries(data.raw, 2))
-
-
-def _entries(raw: bytes, head_bytes: int) -> Iterator[tuple[bytes, bytes]]:
-    """Heads and rows. The byte between them is the row's length, and counts in `head_bytes`."""
-    at = 0
-    while at < len(raw):
-        start = at + head_bytes
-        if start > len(raw) or (end := start + raw[start - 1]) > len(raw):
-            raise Malformed("a codeword is cut short")
-        yield raw[at : start - 1], raw[start:end]
-        at = end
-
-
-def pack_reading(reading: SourceReading) -> bytes:
-    return reading.raw + bytes([reading.sealed])
-
-
-def parse_readings(data: Data) -> list[SourceReading]:
-    if len(data.raw) % (READING_BYTES + 1):
-        raise Malformed("a reading is cut short")
-    return [SourceReading(piece[:-1], bool(piece[-1])) for piece in in_pieces(data.raw, READING_BYTES + 1)]
-
-
-def short_id_of(reading_id: str) -> bytes:
-    return bytes.fromhex(reading_id[-2 * SHORT_ID_BYTES :])
 
 
 # Frames

@@ -16,8 +16,8 @@ from frostline.formats.survey import MESH_KEY_BYTES, MoteConfig
 from frostline.formats.visit import KeyGrant, KeyReport
 from frostline.mote.events import KeyChanged, Telemetry
 from frostline.mote.link.layer import LinkLayer
-from frostline.mote.storage.roster import digest_of
-from frostline.mote.store.ports import Standing, State
+from frostline.mote.roster import RosterStore, digest_of
+from frostline.mote.state import State
 
 
 class MeshKeys:
@@ -27,14 +27,14 @@ class MeshKeys:
         self,
         config: MoteConfig,
         store: State,
-        freshness: Standing,
+        roster: RosterStore,
         layer: LinkLayer,
         telemetry: Telemetry,
         on_change: Callable[[bool], None],
     ) -> None:
         self._config = config
         self._store = store
-        self._freshness = freshness
+        self._roster = roster
         self._layer = layer
         self._telemetry = telemetry
         self._on_change = on_change
@@ -54,7 +54,7 @@ class MeshKeys:
         return self._layer.next_key
 
     def take_grant(self, grant: KeyGrant) -> KeyReport:
-        roster = self._freshness.roster
+        roster = self._roster
         is_new = grant.epoch > self._next_epoch
         if not grant.body and self._epoch < grant.epoch == self._next_epoch:
             self._layer.next_key, self._next_epoch = b"", self._epoch
@@ -65,10 +65,8 @@ class MeshKeys:
         elif is_new and grant.roster_version <= roster.version and roster.is_as_visit_found_it:
             # One that came since the opening may be true, and newer than a grant that comes late or again.
             with suppress(OSError):
-                self._freshness.discard_roster()
+                roster.discard()
         if grant.is_in_use and self._epoch < grant.epoch == self._next_epoch:
-            if is_new:
-                self._freshness.doubt_the_past()
             self.use_next(is_late=is_new)
         self.save()
         ids = max(roster.least_ids, self._store.ids)
@@ -85,8 +83,7 @@ class MeshKeys:
     def save(self) -> None:
         """If the flash fails the keys stay in RAM until it works, and a boot is then like a rollback."""
         store = self._store
-        record = KeyRecord(self._epoch, self._next_epoch, store.doubted_until, self.key + self.next_key)
+        record = KeyRecord(self._epoch, self._next_epoch, self.key + self.next_key)
         if (self._next_epoch or store.keys.next_epoch) and record != store.keys:
             with suppress(OSError):
-                store.write(record)  # twice, so that one damaged record cannot bring the old key back
-                store.write(record, sync=True)
+                store.write(record)

@@ -5,26 +5,24 @@ round/         the commit that seals them, once an hour or so
 disseminate/   how a batch reaches every mote as codewords
 link/          frames, neighbours and the transmit budget
 link_layers/   when the radio is on
-storage/       the log on flash
-repair/        what it may have lost or missed, and fetching that from neighbours
-hints.py       what spares it a search for the mesh after a reboot
+store/         the streams on flash
+state.py       its clock, keys and other small values there
+refill.py      copies of its neighbours' shares, of pages that it lacks
+roster.py      which motes a seal counts
 keys.py        changes of the mesh key
 visit.py       answering the drone
 """
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import partial
 from random import Random
 from typing import Any
 
 from frostline.errors import Malformed
 from frostline.formats import call, frames
-from frostline.formats.frames import BATCH_BITS, CODED, REPEATED, Decision, TreeBeacon
 from frostline.formats.survey import HOUR_S, MoteConfig
-from frostline.mote.batch_shape import BatchShape
-from frostline.mote.disseminate.base import Disseminator
 from frostline.mote.events import ClockGap, Telemetry
-from frostline.mote.hints import Hints
 from frostline.mote.keys import MeshKeys
 from frostline.mote.link.budget import TxBudget
 from frostline.mote.link.discovery import Discovery
@@ -35,113 +33,109 @@ from frostline.mote.link.timed_orders import Outcome
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.link_layers.table import LINK_LAYERS
 from frostline.mote.ports import Flash
-from frostline.mote.protocols import PROTOCOLS, RING
-from frostline.mote.repair.anti_entropy import AntiEntropy
-from frostline.mote.repair.freshness import Freshness
+from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
+from frostline.mote.refill import Refill
+from frostline.mote.retry import succeeds
+from frostline.mote.roster import RosterStore
 from frostline.mote.roster_gossip import RosterGossip
-from frostline.mote.round.election import RootElection
-from frostline.mote.round.factory import RoundFactory, RoundParts
-from frostline.mote.round.round import Round
+from frostline.mote.rounds import RoundParts
+from frostline.mote.sizes import room_of, shape_of
 from frostline.mote.source import Source
-from frostline.mote.storage.flash import succeeds
-from frostline.mote.storage.store import SHORT_OUTAGE_S, Store
-from frostline.mote.store.ports import Backlog, Standing, State
+from frostline.mote.state import SHORT_OUTAGE_S, State
 from frostline.mote.time.clock import HEARTBEAT_S
 from frostline.mote.time.timers import STEP_S, Timers
-from frostline.mote.visit import MoteView, View, VisitServer
+from frostline.mote.view import MoteView
+from frostline.mote.visit import VisitServer
 
 _MAINTENANCE_S = 20 * 60
-_MAINTENANCES_PER_SCRUB = 5
-_REPAIR_AFTER_S = 6 * 60  # so that links are measured first
-_REPAIR_AFTER_ROUND_S = 25 * 60  # one repair then serves a run of failed rounds
+_MAINTENANCE_PHASES = 5
+_REFILL_AFTER_S = 6 * 60  # so that links are measured first
+_REFILL_AFTER_ROUND_S = 25 * 60  # one refill then serves a run of failed rounds
 _UNSTEADY_S = 10 * 60  # after a set-back, a call that comes late is taken for a jump forward
 _LOAD_KEPT = 0.985  # from hour to hour, so that load is a matter of the last three days
 
 
-class Node:
-    """All of a mote that is the same on either store. With one, it implements `ports.SleepingMote`.
+class Mote:
+    """Implements `ports.SleepingMote`.
 
     While its flash is failing it is no member of a round and no root, and sends no readings. It relays only
     as long as its frames can be counted there.
 
-    Once it has booted, no `OSError` leaves any of its calls. A subclass boots it in four steps: this
-    constructor, `_connect`, `_join` and `_boot`.
+    Once it has booted, no `OSError` leaves any of its calls.
     """
 
-    def __init__(self, config: MoteConfig, shape: BatchShape, state: State, telemetry: Telemetry) -> None:
+    def __init__(
+        self, config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str = DEFAULT_PROTOCOL
+    ) -> None:
         self.config = config
-        self.shape = shape
-        self.telemetry = telemetry
+        self.shape = shape = shape_of(config)
+        self.telemetry = telemetry = Telemetry()
         self.events = telemetry.events
+        self.state = state = State(config, flash, room_of(config), clock_s, telemetry)
         self.clock = state.clock
         self.wake_at_s = 0.0
-        self._state = state
-        self._timers = Timers(state.clock)
-        self._budget = TxBudget(state, shape.backbone_frames(config.stripe_readings_per_hour), telemetry)
-        self._budget.recall()
-        self._maintenances = 0
+        self._timers = timers = Timers(state.clock)
         self._unsteady_until_s = 0.0  # in monotonic time
+        self._failures_made_good = 0
 
-    def _connect(self, standing: Standing, strategy: type[Disseminator], rng: Random) -> RoundParts:
-        config, state, timers, telemetry = self.config, self._state, self._timers, self.telemetry
-        roster, neighbours = standing.roster, NeighbourTable(config.mote)
-        is_new = state.is_first_boot
-        context = LinkContext(config, rng, self._budget, neighbours, is_new, roster.lists, roster.size)
+        budget = TxBudget(state, shape.backbone_frames(config.stripe_readings_per_hour), telemetry)
+        budget.recall()
+        self.roster = roster = RosterStore(config, state, telemetry)
+        neighbours = NeighbourTable(config.mote)
+        context = LinkContext(config, rng, budget, neighbours, state.is_first_boot, roster.lists, roster.size)
         self._layer = layer = LINK_LAYERS[config.link_layer](context)
         self.outbox = layer.outbox
-        self.keys = MeshKeys(config, state, standing, layer, telemetry, self._on_key_change)
-        self.radio = radio = Transceiver(context, layer, strategy.numbers_overheard)
+        self.keys = keys = MeshKeys(config, state, roster, layer, telemetry, self._on_key_change)
+        self.radio = radio = Transceiver(context, layer)
         self._discovery = Discovery(radio, timers, rng, roster)
-        self._roster_gossip = RosterGossip(radio, timers, self._discovery, standing, self.keys)
-        return RoundParts(config, self.shape, strategy, rng, timers, radio, state, roster, telemetry)
+        self._roster_gossip = gossip = RosterGossip(radio, timers, self._discovery, roster, keys)
 
-    def _join(
-        self,
-        parts: RoundParts,
-        source: Backlog,
-        new_round: Callable[[TreeBeacon, Decision | None, Iterable[int]], Round],
-    ) -> None:
-        self.election = election = RootElection(
-            self.config,
-            parts.rng,
-            self._timers,
-            self.radio,
-            self._state,
-            parts.roster,
+        self.source = source = Source(config, state, rng, telemetry)
+        self.notices = source.notices
+        announce = partial(self._discovery.say_hello, 2, frames.HELLO_REPAIRED)
+        self._refill = refill = Refill(config, state, timers, radio, telemetry, announce)
+        on_missed = partial(refill.start, _REFILL_AFTER_ROUND_S)
+        parts = RoundParts(
+            config,
+            shape,
+            rng,
+            timers,
+            radio,
+            state,
+            roster,
             source,
-            self.telemetry,
-            parts.retry_times,
-            new_round,
-            partial(self._start_repair, _REPAIR_AFTER_ROUND_S),
+            telemetry,
+            gossip.note_version,
+            on_missed,
         )
-        self._hints = Hints(self._state, self.radio, election)
-        # Any other kind of message belongs to a round.
+        self.rounds = PROTOCOLS[protocol](parts)
+        # Any other kind of message is for the rounds.
         self._handlers: dict[type, Callable[[int, Any], None]] = {
             frames.Hello: self._on_hello,
-            frames.TreeBeacon: self._on_beacon,
-            frames.RoundQuery: election.on_query,
-            frames.RoundReply: election.on_reply,
-            frames.RosterRequest: self._roster_gossip.on_request,
-            frames.RosterPart: self._roster_gossip.on_part,
+            frames.RosterRequest: gossip.on_request,
+            frames.RosterPart: gossip.on_part,
+            frames.SummaryRequest: refill.on_summary_request,
+            frames.Summary: refill.on_summary,
+            frames.CopyRequest: refill.on_copy_request,
+            frames.Copy: refill.on_copy,
         }
+        self._view = MoteView(state, roster, source, keys, radio, gossip.take_part, telemetry)
+        self._visit_server = VisitServer(config.own_key, self._view, rng)
+        self._boot(rng, clock_s)
 
-    def _boot(self, view: View, server: VisitServer, rng: Random, clock_s: float) -> None:
-        self._view = view
-        self._visit_server = server
+    def _boot(self, rng: Random, clock_s: float) -> None:
         self._layer.read_clock(clock_s)
         self._allow_for_set_back(may_be_repeated=True)
-        has_resumed = self._hints.resume()
+        has_resumed = self.rounds.resume()
         self._layer.start(self._deliver)
         self._discovery.start()
-        if not has_resumed:
-            self.election.await_first_round()
-        self._maintenances = rng.randrange(_MAINTENANCES_PER_SCRUB)
-        if not self._state.is_first_boot:
-            # Were all to repair at once after a blackout, they would hold up the round that is overdue.
-            self._catch_up(rng.uniform(0.5, 1) * _REPAIR_AFTER_ROUND_S if has_resumed else _REPAIR_AFTER_S)
+        self.rounds.start(has_resumed)
+        self._maintenances = rng.randrange(_MAINTENANCE_PHASES)
+        if not self.state.is_first_boot:
+            # Were all to refill at once after a blackout, they would hold up the round that is overdue.
+            self._catch_up(rng.uniform(0.5, 1) * _REFILL_AFTER_ROUND_S if has_resumed else _REFILL_AFTER_S)
         self._timers.after(0, self._heartbeat)
         self._timers.after(rng.uniform(0.5, 1) * _MAINTENANCE_S, self._maintain)
-        self._finish_call()
 
     # The host's calls
 
@@ -179,23 +173,32 @@ class Node:
 
     def _take_frame(self, sender: int, frame: bytes) -> bool:
         """Return whether it held a message."""
-        current = self.election.round
-        first = frame[0] if frame else 0
-        is_repeated = first & REPEATED != 0
-        if first & CODED and not (
-            current and current.wants_codeword(sender, first & BATCH_BITS, is_repeated)
-        ):
-            self.radio.skip(sender, frame)  # most frames are codewords for others
-        elif (message := self.radio.receive(sender, frame)) is not None:
-            self._dispatch(sender, message)
-            return True
-        return False
+        if self.rounds.take_frame(sender, frame) or (message := self.radio.receive(sender, frame)) is None:
+            return False
+        self._dispatch(sender, message)
+        return True
 
     def handle_timer(self, clock_s: float) -> None:
         self._read_clock(clock_s)
         self.radio.rtt.note_lateness(self._timers.now_s - self._timers.next_s)
         self._timers.fire()
         self._finish_call()
+
+    def submit_reading(
+        self, payload: bytes, clock_s: float, ago_s: float = 0.0, will_retry: bool = False
+    ) -> str:
+        """It was offered `ago_s` before that."""
+        self._read_clock(clock_s)
+        try:
+            return self.source.accept(payload, ago_s, will_retry)
+        finally:
+            self._finish_call()
+
+    def doubt_clock(self) -> None:
+        """The host may have set it wrong. Readings are marked until the drone has set it."""
+        self.clock.is_in_doubt = True
+        self.source.stamps.end_run()
+        succeeds(self.state.save_setting, tries=1)  # or else a heartbeat does
 
     def handle_request(self, request: bytes, clock_s: float) -> Iterator[bytes]:
         self._read_clock(clock_s)
@@ -213,7 +216,7 @@ class Node:
 
     @property
     def is_flash_failing(self) -> bool:
-        return self._state.is_failing
+        return self.state.is_failing
 
     def attach_to_health(self, attachment: bytes) -> None:
         """The host's own figures for the drone, such as the battery's. They are passed on, and never read."""
@@ -225,7 +228,7 @@ class Node:
 
     def _read_clock(self, clock_s: float, is_jump: bool = False) -> bool:
         """Begin a call. Return False if the clock had a gap."""
-        self._begin_call()
+        self.source.drop_expired()
         self._layer.read_clock(clock_s)
         gap_s = self.clock.gap_s
         before_s = self.clock.monotonic_s
@@ -235,8 +238,8 @@ class Node:
             return True
         self.telemetry.report(ClockGap(round(self.clock.gap_s - gap_s)))
         self._allow_for_set_back(may_be_repeated=before_s < self._unsteady_until_s)
-        self.election.on_clock_gap()
-        self._catch_up(_REPAIR_AFTER_S)
+        self.rounds.on_clock_gap()
+        self._catch_up(_REFILL_AFTER_S)
         return False
 
     def _allow_for_set_back(self, may_be_repeated: bool) -> None:
@@ -257,7 +260,7 @@ class Node:
         self._layer.poll()
         if not self.radio.budget.reserve():
             self._layer.hold_back()
-        self._end_call()
+        self.source.tell_expired()
         self.wake_at_s = self._timers.monotonic_at(self._timers.next_s) + self.clock.gap_s
 
     # Messages
@@ -266,8 +269,8 @@ class Node:
         try:
             if handler := self._handlers.get(type(message)):
                 handler(sender, message)
-            elif current := self.election.round:
-                current.receive(sender, message)
+            else:
+                self.rounds.receive(sender, message)
         except OSError:
             pass  # a failing flash loses this frame, and no more; the store has reported it
 
@@ -275,24 +278,20 @@ class Node:
         self._discovery.on_hello(sender, hello)
         self._roster_gossip.note_version(sender, hello.roster_version)
         if hello.flags & frames.HELLO_NEW:
-            self.election.expect(sender)
-
-    def _on_beacon(self, sender: int, beacon: frames.TreeBeacon) -> None:
-        self._roster_gossip.note_version(sender, beacon.roster_version)
-        self.election.on_beacon(sender, beacon)
+            self.rounds.expect(sender)
 
     # Upkeep
 
-    def _catch_up(self, repair_after_s: float) -> None:
-        self.election.queries.ask()
-        self._start_repair(repair_after_s)
+    def _catch_up(self, refill_after_s: float) -> None:
+        self.rounds.ask()
+        self._refill.start(refill_after_s)
 
     def _on_key_change(self, is_late: bool) -> None:
-        self.election.on_key_change()
+        self.rounds.on_key_change()
         if is_late:
             self._layer.rejoin()
             self._discovery.start()
-            self._catch_up(_REPAIR_AFTER_S)
+            self._catch_up(_REFILL_AFTER_S)
         else:
             self._discovery.say_hello(2)  # which changes its neighbours over
 
@@ -300,136 +299,26 @@ class Node:
         self._timers.after(HEARTBEAT_S, self._heartbeat)
         if self.radio.neighbours.have_improved():  # until the neighbours know, they shun every link to it
             self._discovery.say_hello(2)
-        if self._state.works():
+        if self.state.works():
             self.radio.budget.resume()
-            self._tend_store()
+            self.rounds.tend()
+            with suppress(OSError):
+                self.source.tidy()
+                self._make_good()
+
+    def _make_good(self) -> None:
+        """Write what a failure of the flash may have left in RAM alone."""
+        if (failures := self.state.store.chip.failures) > self._failures_made_good:
+            self.keys.save()
+            self.state.save_setting()
+            self._failures_made_good = failures
 
     def _maintain(self) -> None:
         self._timers.after(_MAINTENANCE_S, self._maintain)
         self._maintenances += 1
-        is_hourly = self._maintenances % (HOUR_S // _MAINTENANCE_S) == 0
-        if is_hourly:
+        if self._maintenances % (HOUR_S // _MAINTENANCE_S) == 0:
             neighbours = self.radio.neighbours
             neighbours.age()
             neighbours.refresh()
             self._layer.air_bytes *= _LOAD_KEPT
             self._discovery.tell_news()
-        self._maintain_store(is_hourly)
-
-    # What each store does in its own way
-
-    def _begin_call(self) -> None:
-        """The host has taken any notices that are no longer there."""
-
-    def _end_call(self) -> None:
-        """The call may have found damage, or needed room."""
-
-    def _tend_store(self) -> None:
-        """At each heartbeat, while the flash works."""
-
-    def _maintain_store(self, is_hourly: bool) -> None:
-        """Three times an hour."""
-
-    def _start_repair(self, after_s: float) -> None:
-        """The mote may lack something that its neighbours have."""
-
-
-class Mote(Node):
-    """One that stores a whole codeword of each batch. While its flash is failing, it asks for no copies."""
-
-    def __init__(
-        self, config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str = RING
-    ) -> None:
-        strategy = PROTOCOLS[protocol]
-        shape, telemetry = strategy.shape(config), Telemetry()
-        self.store = store = Store(flash, clock_s, shape.retention(config), telemetry)
-        store.is_first_boot &= not config.is_added  # whatever its flash says, it has missed what came before
-        super().__init__(config, shape, store, telemetry)
-        self.freshness = freshness = Freshness(config, store, telemetry)
-        parts = self._connect(freshness, strategy, rng)
-        radio = self.radio
-        self.source = source = Source(config, store, rng, telemetry)
-        self.notices = source.notices
-        announce = partial(self._discovery.say_hello, 2, frames.HELLO_REPAIRED)
-        self.repair = repair = AntiEntropy(
-            config, shape, rng, self._timers, radio, radio.neighbours, store, telemetry, announce
-        )
-        self.rounds = RoundFactory(parts, store, freshness, source)
-        self._join(parts, source, self.rounds.new_round)
-        self._handlers |= {
-            frames.SummaryRequest: repair.on_summary_request,
-            frames.Summary: repair.on_summary,
-            frames.CopyRequest: repair.on_copy_request,
-            frames.Copy: repair.on_copy,
-        }
-        self._failures_made_good = 0
-        take_part, election = self._roster_gossip.take_part, self.election
-        view = MoteView(
-            shape, store, freshness, self.keys, radio, source.stamps, take_part, election, telemetry
-        )
-        self._boot(view, VisitServer(config.own_key, view, rng), rng, clock_s)
-
-    @property
-    def state(self) -> Store:
-        return self.store
-
-    def submit_reading(
-        self, payload: bytes, clock_s: float, ago_s: float = 0.0, will_retry: bool = False
-    ) -> str:
-        """It was offered `ago_s` before that."""
-        self._read_clock(clock_s)
-        try:
-            return self.source.accept(payload, ago_s, will_retry)
-        finally:
-            self._finish_call()
-
-    def doubt_clock(self) -> None:
-        """The host may have set it wrong. Readings are marked until the drone has set it."""
-        self.clock.is_in_doubt = True
-        self.source.stamps.end_run()
-        succeeds(self.store.save_setting)  # or else `_make_good` does
-
-    def _begin_call(self) -> None:
-        if not self.notices:
-            self.store.has_untold = False
-
-    def _end_call(self) -> None:
-        if self.store.found_damage:
-            self._timers.within(0, self._on_damage)
-
-    def _on_hello(self, sender: int, hello: frames.Hello) -> None:
-        super()._on_hello(sender, hello)
-        if hello.flags & frames.HELLO_REPAIRED:
-            self.repair.on_neighbour_gained(sender)
-
-    def _start_repair(self, after_s: float) -> None:
-        self.repair.start(after_s)
-
-    def _on_damage(self) -> None:
-        self.store.found_damage = False
-        self.repair.start(_REPAIR_AFTER_S)
-        self.store.save_setting()
-
-    def _tend_store(self) -> None:
-        self.source.withdraw()
-        self.source.save_refusals()
-        self._hints.save()
-        if self.store.pending:
-            self.election.mind_deadlines()
-            self.source.seal()  # any that the flash would not take
-        if self.store.failures > self._failures_made_good:
-            self._make_good()
-
-    def _make_good(self) -> None:
-        """Write what a failure of the flash may have left in RAM alone."""
-        self._failures_made_good = self.store.failures
-        self.keys.save()
-        self.store.save_visits()
-        self.store.save_setting()
-
-    def _maintain_store(self, is_hourly: bool) -> None:
-        self.store.evict_overflow()
-        if is_hourly and self.store.needs_word_of_outdated():
-            self.repair.start(_REPAIR_AFTER_S)  # a neighbour's summary has that word
-        if self._maintenances % _MAINTENANCES_PER_SCRUB == 0:
-            self.store.scrub()

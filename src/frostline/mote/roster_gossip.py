@@ -8,7 +8,7 @@ from frostline.mote.link.discovery import Discovery
 from frostline.mote.link.layer import EVERYONE
 from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
 from frostline.mote.link.transceiver import Transceiver
-from frostline.mote.store.ports import Standing
+from frostline.mote.roster import RosterStore
 from frostline.mote.time.timers import STEP_S, Timers
 
 _RETRIES = RetryPolicy(12)
@@ -18,18 +18,18 @@ class RosterGossip:
     """Fetches a newer roster from the neighbour that told of it, and serves this mote's own."""
 
     def __init__(
-        self, radio: Transceiver, timers: Timers, discovery: Discovery, freshness: Standing, keys: MeshKeys
+        self, radio: Transceiver, timers: Timers, discovery: Discovery, roster: RosterStore, keys: MeshKeys
     ) -> None:
         self._radio = radio
         self._timers = timers
         self._discovery = discovery
-        self._freshness = freshness
+        self._roster = roster
         self._keys = keys
         self._retransmitter = Retransmitter(timers)
         self._wanted_version = 0
 
     def note_version(self, sender: int, version: int) -> None:
-        own_version = self._freshness.roster.version
+        own_version = self._roster.version
         if version < own_version:
             self._discovery.tell_version(sender)
         elif version > max(own_version, self._wanted_version) and self._can_take_roster:
@@ -39,7 +39,7 @@ class RosterGossip:
 
     @property
     def _can_take_roster(self) -> bool:
-        return not self._keys.next_key and not self._freshness.roster.is_read_only
+        return not self._keys.next_key and not self._roster.is_read_only
 
     def _stop(self) -> None:
         self._wanted_version = 0
@@ -54,7 +54,7 @@ class RosterGossip:
             self._timers.within(STEP_S / 2, self._send_roster)  # once for all who ask
 
     def _send_roster(self, to: tuple[int, ...] = EVERYONE) -> None:
-        for part in self._freshness.roster.parts():
+        for part in self._roster.parts():
             self._radio.send(part, to)
 
     def on_part(self, sender: int, part: RosterPart) -> None:
@@ -62,7 +62,7 @@ class RosterGossip:
             self.take_part(part)
 
     def take_part(self, part: RosterPart) -> None:
-        if roster := self._freshness.roster.take(part):
+        if roster := self._roster.take(part):
             self._stop()
-            self._freshness.adopt(roster)
+            self._roster.commit(roster)
             self._discovery.say_hello(2)

@@ -30,10 +30,6 @@ def is_dense(generation_size: int, degree: int) -> bool:
     return degree > 1 or generation_size <= _WIDEST_DENSE
 
 
-def spare_holders(holders: int, generation_size: int, degree: int) -> int:
-    return 0 if is_dense(generation_size, degree) else spare_for_zeros(holders)
-
-
 def spare_for_zeros(holders: int) -> int:
     return -(-max(holders, DEFAULT_HOLDERS) // _HOLDERS_PER_SPARE)
 

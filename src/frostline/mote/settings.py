@@ -16,9 +16,8 @@ from frostline.formats.stripes import STRIPE_MOTES_MIN
 from frostline.formats.survey import DEFAULT_HOLDERS, Survey
 from frostline.mote import thin_bound
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.disseminate.thin import Thin
-from frostline.mote.protocols import room_of
 from frostline.mote.seal_bound import backed_needed, fewest_holders, most_silent
+from frostline.mote.sizes import room_of, shape_of
 
 _SEARCHED_QUORUM_MAX = 2_000  # of a stripe. A million motes need 580, and higher ones are slow to work out
 
@@ -84,7 +83,7 @@ def is_enough(survey: Survey, roster: int, joined: int) -> bool:
         return False
     config = survey.config_of(0)
     members, voters = roster // survey.stripes, joined // survey.stripes
-    if not (plan := _plan(voters, members - voters, Thin.shape(config), config.quorum)):
+    if not (plan := _plan(voters, members - voters, shape_of(config), config.quorum)):
         return False
     spare = thin_bound.spare_holders(survey.holders, plan.coding)
     in_service = config.spread_against(survey.deployed)
@@ -112,7 +111,7 @@ def _narrowed(survey: Survey, motes: int) -> Survey | None:
     if _has_room(survey, motes):
         return survey
     config = survey.config_of(0)
-    widest = Thin.shape(replace(config, deployed=motes))
+    widest = shape_of(replace(config, deployed=motes))
     for size in range(widest.generation_size, 0, -1):
         narrower = replace(survey, shape=astuple(replace(widest, generation_size=size)))
         if not _has_few_batches(narrower):
@@ -125,7 +124,7 @@ def _narrowed(survey: Survey, motes: int) -> Survey | None:
 def _has_few_batches(survey: Survey) -> bool:
     config = survey.config_of(0)
     most = next((batches for motes, batches in _CARRIED_BATCHES if survey.deployed <= motes), _USUAL_BATCHES)
-    return config.stripe_readings_per_hour <= most * Thin.shape(config).readings
+    return config.stripe_readings_per_hour <= most * shape_of(config).readings
 
 
 def _has_room(survey: Survey, motes: int = 0) -> bool:
@@ -134,7 +133,7 @@ def _has_room(survey: Survey, motes: int = 0) -> bool:
     Wide batches then take several rows on each mote, and so spare holders, which a small basin lacks.
     """
     config, motes = survey.config_of(0), motes or survey.deployed
-    shape, quorum, members = Thin.shape(config), config.quorum, -(-motes // survey.stripes)
+    shape, quorum, members = shape_of(config), config.quorum, -(-motes // survey.stripes)
     holders, in_service = min(survey.holders, DEFAULT_HOLDERS), config.spread_against(motes)
     silent = most_silent(quorum)
     if not _plan(members - silent, silent, shape, quorum):
@@ -203,7 +202,7 @@ def _too_many_holders(survey: Survey) -> str | None:
 
     def can_be_found(holders: int) -> bool:
         """Too few motes for promise 1 excuse a wait, but too few for the spare holders do not."""
-        shape = Thin.shape(shaped(replace(survey, holders=holders)).config_of(0))
+        shape = shape_of(shaped(replace(survey, holders=holders)).config_of(0))
         plan = _plan(motes - silent, silent, shape, config.quorum)
         spare = thin_bound.spare_holders(holders, plan.coding) if plan else 0
         heard = motes - silent if spare else motes

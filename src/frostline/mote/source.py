@@ -1,77 +1,91 @@
 """A mote's own readings, from their submission to their seal or expiry (promises 1 and 3).
 
-Time alone expires nothing. A reading is pending until it seals, or until a new one needs its place.
+They stay on flash. RAM has positions in their stream, and never a table of them.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
-from functools import partial
+from collections import deque
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from itertools import islice
 from math import inf
 from random import Random
 
-from frostline.formats.frames import ACCEPTED_MAX
+from frostline.errors import Malformed
+from frostline.formats import numbers
 from frostline.formats.reading import describe_reading, reading_id, sign_reading
-from frostline.formats.records import FinalStateRecord, ReadingRecord, ReadingState
+from frostline.formats.refusals import pack_spells, parse_spells
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
 from frostline.mote.events import ReadingRefused, ReadingsExpired, Telemetry
 from frostline.mote.link.token_bucket import TokenBucket
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.refusals import with_refusal
-from frostline.mote.spreading import Spreading
-from frostline.mote.storage.flash import succeeds
-from frostline.mote.storage.index import PENDING_MAX, OwnReading, key_of
-from frostline.mote.storage.retention import CAPACITY_BYTES, READING_FOOTPRINT, Retention
-from frostline.mote.storage.store import Store, Unanswered
-from frostline.mote.time.clock import GAP_S, HEARTBEAT_S, Timestamp
-from frostline.mote.time.stamps import Stamps
+from frostline.mote.retry import succeeds
+from frostline.mote.state import OwnReading, State
+from frostline.mote.store import registers
+from frostline.mote.store.readings import age_s, reading_in
+from frostline.mote.store.spreading import Spreading
+from frostline.mote.store.store import NoRoom
+from frostline.mote.store.stream import Entry
+from frostline.mote.time.clock import HEARTBEAT_S, LAST_S
+from frostline.mote.time.stamps import Stamper
 
-PENDING_MIN = 64  # that a mote will hold, however full the window
-_KEYS_PER_RECORD = 24
+CHOSEN_MAX = 960  # readings in one round, which is as many as it can take on in the best case
+_YOUNG_MAX = 64  # whose ages are watched
+_RETOLD_AT_ONCE = 256
 _URGENT_S_MIN = 1.6 * HOUR_S  # a reading this young goes in every round that can seal,
 _URGENT_S_MAX = 3 * HOUR_S  # and so does one this young if it came after the last stall
 _URGENT_IN_OVERLOAD_S = 40 * 60  # as a round begins; such a reading has time for two more
-_UNANSWERED_MIN = 3  # rounds in a row, over `_URGENT_S_MAX`, after which the fault is taken to be this mote's
-_COLLECTING_S = 5 * 60  # from a report to the assignment, so a later reading was not in that round
 _STILL_IN_TIME_S = HOUR_S / 3
-_EXPIRY_MARGIN_S = GAP_S + 60  # a jump too small to notice must not expire a reading early
+_UNANSWERED_MIN = 3  # rounds in a row, over `_URGENT_S_MAX`, after which the fault is taken to be this mote's
+_RIGHT_WITHIN_S = 60  # a clock that is further before hour 0 is wrong, as at 1970
 _REFUSALS_SAVED_AT_ONCE = 1_000  # and then one a heartbeat, or a sensor that insists would wear the flash out
-_UPLOAD_SHARE = 0.75  # of its pending readings, so that an upload leaves room for the usual ones
-_UPLOAD_S = HOUR_S // 12  # an hour's readings within this time are an upload
-
-
-def pending_max(retention: Retention) -> int:
-    """A mote's own readings must leave room for a window of everybody's codewords."""
-    fitting = (CAPACITY_BYTES - retention.flash_bytes) // READING_FOOTPRINT
-    return min(max(fitting, PENDING_MIN), PENDING_MAX)
 
 
 class Source:
     """Accepts the sensor's readings, chooses those that go in a round, and reports what becomes of each."""
 
-    def __init__(self, config: MoteConfig, store: Store, rng: Random, telemetry: Telemetry) -> None:
+    def __init__(self, config: MoteConfig, state: State, rng: Random, telemetry: Telemetry) -> None:
         self.notices: list[ReadingEvent] = []
+        self.age_min_s = 0.0  # younger readings stay out of the next round
+        self.next_number = numbers.BASE_STEP // 2 * rng.getrandbits(27)
+        self.refusals: list[tuple[int, int, int]] = []
+        self.stamps = Stamper(state.clock, config.window_s)
         self._config = config
-        self._clock = store.clock
-        self._store = store
+        self._state = state
+        self._store = store = state.store
+        self._readings = store.readings
+        self._clock = state.clock
         self._rng = rng
         self._telemetry = telemetry
-        self._uncounted = [0] * config.stripes  # readings accepted since each stripe's last round
-        self._uncounted[config.stripe] = store.accepted_since_vote()
-        self._refused = b""  # the key of a reading that a boot might still take for accepted
-        self._saved_refusals = store.refusals
+        self._has_refused = False  # since the last reading
         self._refusal_writes = TokenBucket(_REFUSALS_SAVED_AT_ONCE, 1 / HEARTBEAT_S)
-        self._asked_s = store.clock.monotonic_s
-        self._stalled_s = store.clock.monotonic_s
-        self._backlog_before_s = -inf  # in monotonic time
-        self._unanswered = store.unanswered()
-        self._spreading = Spreading(config, store)
-        self.age_min_s = 0.0  # younger readings stay out of the next round
-        self.stamps = Stamps(store.clock, rng, store.is_first_boot, config.window_s)
-        self._pending_max = pending_max(store.retention)
-        self._old_before: float = inf
-        for reading in store.readings.values():
-            if reading.state != ReadingState.PENDING:  # the power may have gone between that and its notice
-                self._notify(self._id_of(reading), reading.state)
+        self._spreading = Spreading(store, config.quorum)
+        self._sent_until = self._spreading.until  # the pending before this have been in a round
+        self._counted_until = self._readings.stream.end  # and those from here on are yet to earn their room
+        self._retold_until = self._readings.settled  # the power may have gone between a seal and its notice
+        self._boot_end = self._readings.stream.end
+        self._owed: list[int] = []  # the positions of seals that the flash would not take
+        self._is_settled = False
+        self._has_told_expired = False
+        self._unanswered = 0  # rounds in a row, since `_unanswered_s`
+        self._unanswered_s = self._asked_s = self._stalled_s = self._clock.monotonic_s
+        self._backlog_before_s = -inf
+        self._young: deque[tuple[int, float]] = deque(maxlen=_YOUNG_MAX)  # position, and time of acceptance
+        for one in self._readings.pending(self._sent_until):
+            self._young.append((one.position, self._clock.monotonic_s - self._age_s(one)))
+        with suppress(Malformed):
+            self.refusals = parse_spells(store.registers.get(registers.REFUSALS))
+        self._retell()
+        self.tell_expired()
+
+    def _age_s(self, one: Entry) -> int:
+        return age_s(one.record, self._state.now_s)
+
+    @property
+    def pending_count(self) -> int:
+        return self._readings.pending_count
+
+    # With the sensor
 
     def accept(self, payload: bytes, ago_s: float = 0.0, will_retry: bool = False) -> str:
         """Return the reading's id once it is durable, or raise `Refused`.
@@ -86,156 +100,184 @@ class Source:
             raise
 
     def _accept(self, payload: bytes, ago_s: float) -> str:
-        store = self._store
         if len(payload) != PAYLOAD_BYTES:
             raise Refused(f"a reading is {PAYLOAD_BYTES} bytes, not {len(payload)}")
-        if len(store.pending) >= _UPLOAD_SHARE * self._pending_max and self._has_had_an_hours_readings():
-            raise Refused("the flash has no room for more of an upload until pending readings seal")
-        if not (store.works() and self.withdraw()):
+        if not (self._state.works() and succeeds(self._readings.stream.settle, tries=1)):
             raise Refused("the flash failed, and does not work yet")
-        if not self._find_room():
-            raise Refused("the flash has no room until pending readings seal")
-        raw = sign_reading(self._config.own_key, self._config.mote, *self.stamps.take(ago_s), payload)
+        clock = self._clock
+        is_in_doubt = clock.is_in_doubt or not -_RIGHT_WITHIN_S < clock.wall_s < LAST_S
+        salt, at_s = self.stamps.stamp(
+            numbers.salt_of(self.next_number, self._has_refused), ago_s, is_in_doubt
+        )
+        raw = sign_reading(self._config.own_key, self._config.mote, salt, at_s, payload)
         try:
-            store.write(ReadingRecord(self._clock.timestamp(), ReadingState.PENDING, raw), sync=True)
+            position = self._store.add_reading(raw, self._state.now_s)
+        except NoRoom:
+            raise Refused("the flash has no room until pending readings seal") from None
         except OSError as error:
-            self._refused = key_of(raw)
-            doubt = "" if self.withdraw() else f"; it may have kept the reading even so, as {reading_id(raw)}"
-            raise Refused(f"the flash failed: {error}{doubt}") from error
-        self._uncounted = [min(count + 1, ACCEPTED_MAX) for count in self._uncounted]
+            if succeeds(self._readings.stream.settle, tries=1):
+                raise Refused(f"the flash failed: {error}") from error
+            self._use(salt)  # which that one may have
+            doubt = f"it may have kept the reading even so, as {reading_id(raw)}"
+            raise Refused(f"the flash failed: {error}; {doubt}") from error
+        self._use(salt)
+        self._has_refused = False
+        self._young.append((position, clock.monotonic_s))
         return reading_id(raw)
 
-    def _find_room(self) -> bool:
-        """For one more reading. If there is none, the oldest pending ones from before the window expire."""
-        store = self._store
-        unfitting = -((store.room_bytes() - READING_FOOTPRINT) // READING_FOOTPRINT)
-        excess = max(len(store.pending) + 1 - self._pending_max, unfitting)
-        if excess <= 0:
-            return True
-        by_age = sorted(store.pending.values(), key=lambda reading: reading.created)
-        old = list(islice(filter(self._may_expire, by_age), excess))
-        if len(old) < excess:
-            return False
-        succeeds(partial(self.finalise, old, ReadingState.EXPIRED))
-        if old := [reading for reading in old if reading.state == ReadingState.EXPIRED]:
-            self._telemetry.report(ReadingsExpired(len(old), sum(reading.was_sent for reading in old)))
-        return len(old) == excess
-
-    def expire_only_before(self, timestamp: Timestamp) -> None:
-        """For a host that has a second clock, by which no later reading is a window old."""
-        self._old_before = float(timestamp)
-
-    def _may_expire(self, reading: OwnReading) -> bool:
-        """By both times: the monotonic runs ahead if the clock goes to and fro, and the wall if it jumps."""
-        expiry_s = self._config.window_s + _EXPIRY_MARGIN_S
-        is_young = self._clock.age_s(reading.created) < expiry_s or reading.created >= self._old_before
-        if reading.has_passed or is_young:
-            return False
-        raw = self._store.readable(reading)
-        return raw is not None and self._clock.wall_s - describe_reading(raw)[2] >= expiry_s
-
-    def _has_had_an_hours_readings(self) -> bool:
-        recent = sum(self._clock.age_s(one.created) < _UPLOAD_S for one in self._store.pending.values())
-        return recent >= max(self._config.readings_per_hour, PENDING_MIN)
-
-    def withdraw(self) -> bool:
-        """Say on flash that the reading whose write failed was refused. Return whether that is durable."""
-        record = FinalStateRecord(ReadingState.REFUSED, self._refused)
-        if self._refused and succeeds(partial(self._store.write, record, sync=True), tries=1):
-            self._refused = b""
-        return not self._refused
-
-    def uncounted(self, stripe: int) -> int:
-        """It has accepted at least so many readings since that stripe's last round that could seal."""
-        return self._uncounted[stripe]
-
-    def note_counted(self, stripe: int) -> None:
-        self._uncounted[stripe] = 0
+    def _use(self, salt: int) -> None:
+        self.next_number += 1
+        self.stamps.count(salt)
 
     def note_refusal(self, reason: str, ago_s: float) -> None:
         """Count the refusal of a reading that was offered up to so long ago, durably if the flash allows."""
-        store, now_s = self._store, int(self._clock.monotonic_s)
         self._telemetry.report(ReadingRefused(reason))
-        store.refusals = with_refusal(store.refusals, self._clock.wall_s - ago_s, ago_s)
-        if self._refusal_writes.tokens(now_s) >= 1 and not (store.is_failing or self._refused):
-            self._refusal_writes.spend(now_s, 1)
-            self.save_refusals()
+        self._has_refused = True
+        self.refusals = with_refusal(self.refusals, self._clock.wall_s - ago_s, ago_s)
+        if self._refusal_writes.tokens(self._state.now_s) >= 1 and not self._state.is_failing:
+            self._refusal_writes.spend(self._state.now_s, 1)
+            succeeds(self._save_refusals, tries=1)
 
-    def save_refusals(self) -> None:
-        if self._store.refusals != self._saved_refusals and succeeds(self._store.save_refusals, tries=1):
-            self._saved_refusals = self._store.refusals
-
-    @property
-    def pending_count(self) -> int:
-        return len(self._store.pending)
-
-    def is_sealed(self, reading: str) -> bool:
-        """Each boot tells the host all the seals that this store has, so it has none to add."""
-        return False
+    def _save_refusals(self) -> None:
+        if (packed := pack_spells(self.refusals)) != self._store.registers.get(registers.REFUSALS):
+            self._store.registers.put(registers.REFUSALS, packed)
 
     def is_pending(self, reading: str) -> bool:
         """Raises `OSError` if it may be one that the flash will not give."""
-        unread = len(self._store.pending)
-        for _, name in self._with_ids(self._store.pending.values()):
-            if name and name == reading:
-                return True
-            unread -= 1
-        if unread:
-            raise OSError("a pending reading cannot be read")
-        return False
+        return any(_id_in(one.record) == reading for one in self._readings.pending(skips_unread=False))
 
-    def choose(
-        self, can_seal: bool, backlog_share: float, is_alone: bool = False
-    ) -> tuple[list[OwnReading], int]:
+    def is_sealed(self, reading: str) -> bool:
+        """As far as the flash still has it. It may raise `OSError`."""
+        entries = self._readings.stream.entries()
+        return any(one.is_flagged and one.is_sure and _id_in(one.record) == reading for one in entries)
+
+    def expire_only_before(self, timestamp: int) -> None:
+        """For a host that has a second clock, by which no later reading is a window old."""
+        self._store.old_before_s = timestamp
+
+    def tell_expired(self) -> None:
+        """At the end of any call, which may have needed their room."""
+        if self._store.has_expired and not self._has_told_expired:
+            with suppress(OSError):
+                expired = [_id_in(one.record) for one in self._store.expired_readings()]
+                self.notices += [ReadingEvent(name, "expired") for name in expired]
+                self._telemetry.report(ReadingsExpired(len(expired), len(expired)))
+                self._has_told_expired = True
+
+    def drop_expired(self) -> None:
+        """At the start of any call. The host has taken their notices, if it has taken all."""
+        if self._has_told_expired and not self.notices:
+            self._has_told_expired = False
+            succeeds(self._store.drop_expired, tries=1)
+
+    def _retell(self) -> None:
+        if self._retold_until < self._boot_end:
+            for one in islice(self._readings.stream.entries(self._retold_until), _RETOLD_AT_ONCE):
+                self._retold_until = one.position
+                if one.is_flagged and one.position < self._boot_end:
+                    self.notices.append(ReadingEvent(_id_in(one.record), "sealed"))
+
+    def tidy(self) -> None:
+        """Now and then, while the flash works. It may raise `OSError`."""
+        self._readings.stream.settle()
+        self._save_refusals()
+        self._retell()
+        self.seal()
+        has_told_all = not self.notices and self._retold_until >= self._boot_end
+        if has_told_all and not (self._is_settled or self._store.has_expired):
+            self._readings.advance_settled()
+            self._store.save_marks()
+            self._is_settled = True
+
+    # With the round
+
+    def choose(self, can_seal: bool, backlog_share: float) -> tuple[list[OwnReading], int]:
         """The readings to put in a round, and how many are backlog.
 
-        A reading is spread once whatever the prospects. It goes again only when the mesh can seal, and
-        once it is old, only as the round has room, so that a backlog does not delay new readings.
+        A reading is spread once whatever the prospects. It goes again to be sealed, or to reach other motes,
+        and once it is old only as the round has room, so that a backlog does not delay new readings.
         Nor does it go again while no decision reaches this mote, or the others would store it in each round.
-        One that is due to be spread again waits for a round in which this mote is not alone. With little room
-        all do, or a boot would take such rounds for having spread them.
         """
-        if is_alone and not self._store.has_room_to_spread_again():
-            return [], len(self._store.pending)
-        rounds, first, last = self._unanswered
-        is_deaf = rounds >= _UNANSWERED_MIN and last - first >= _URGENT_S_MAX
-        can_seal &= not is_deaf
-        sent_before = last - (_COLLECTING_S if is_deaf else _URGENT_S_MIN)
-        if is_alone:
-            sent_before = max(sent_before, self._spreading.due_until + 1)
-        chosen = []
-        backlog = 0
-        urgent_s = min(max(self._clock.monotonic_s - self._stalled_s, _URGENT_S_MIN), _URGENT_S_MAX)
-        urgent_s = min(urgent_s, self._clock.monotonic_s - self._backlog_before_s)
-        for reading in self._store.pending.values():
-            is_too_young = self.age_min_s and self._clock.age_s(reading.created) < self.age_min_s
-            if is_too_young or reading.has_passed:
-                continue
-            was_sent = reading.was_sent or reading.created < sent_before
-            if was_sent and not (can_seal and self._clock.age_s(reading.created) < urgent_s):
-                backlog += 1
-                if not can_seal or self._rng.random() >= backlog_share:
-                    continue
-            if self._store.readable(reading):
-                chosen.append(reading)
-        return chosen, backlog
+        now_s = self._clock.monotonic_s
+        is_deaf = self._unanswered >= _UNANSWERED_MIN and now_s - self._unanswered_s >= _URGENT_S_MAX
+        if is_deaf:
+            wanted = self._readings.pending(self._sent_until)
+        else:
+            wanted = self._for_a_seal(backlog_share) if can_seal else self._for_storing(backlog_share)
+        chosen = [
+            OwnReading(int(now_s) - self._age_s(one), one.position)
+            for one in islice(wanted, CHOSEN_MAX)
+            if one.position not in self._owed and self._age_s(one) >= self.age_min_s
+        ]
+        return chosen, max(self.pending_count - sum(map(self._is_fresh, chosen)), 0)
+
+    def _urgent_s(self) -> float:
+        now_s = self._clock.monotonic_s
+        urgent_s = min(max(now_s - self._stalled_s, _URGENT_S_MIN), _URGENT_S_MAX)
+        return min(urgent_s, now_s - self._backlog_before_s)
+
+    def _is_fresh(self, reading: OwnReading) -> bool:
+        return reading.address >= self._sent_until or self._clock.age_s(reading.created) < self._urgent_s()
+
+    def _for_a_seal(self, backlog_share: float) -> Iterator[Entry]:
+        urgent_s = self._urgent_s()
+        for one in self._readings.pending():
+            is_fresh = one.position >= self._sent_until or self._age_s(one) < urgent_s
+            if is_fresh or self._rng.random() < backlog_share:
+                yield one
+
+    def _for_storing(self, backlog_share: float) -> Iterator[Entry]:
+        if due := sum(1 for _ in islice(self._spreading.due(), CHOSEN_MAX // 2)):
+            yield from islice(self._spreading.due(), int(due * backlog_share + self._rng.random()))
+        yield from self._readings.pending(self._spreading.until)
 
     def age_max_s(self, reading: OwnReading) -> float:
         """Its own time shows what monotonic time leaves out, for as long as the mote was down."""
-        raw = self._store.readable(reading)
-        return max(
-            self._clock.age_s(reading.created), self._clock.wall_s - describe_reading(raw)[2] if raw else 0
-        )
+        raw = self._state.readable(reading)
+        by_wall_s = self._clock.wall_s - describe_reading(raw)[2] if raw else 0
+        return max(self._clock.age_s(reading.created) + 60, by_wall_s)
 
-    def note_assignment(self, timestamp: Timestamp) -> None:
-        self._unanswered = self._unanswered.including(timestamp)
+    def note_assignment(self, sent: list[OwnReading]) -> int:
+        """Others will store these. Return how many are new to any round, and were accepted just now."""
+        if not self._unanswered:
+            self._unanswered_s = self._clock.monotonic_s
+        self._unanswered += 1
+        new = [reading for reading in sent if reading.address >= self._counted_until]
+        if new:
+            self._counted_until = self._after(new[-1])
+        if sent and self._unanswered >= _UNANSWERED_MIN:
+            self._sent_until = max(self._sent_until, self._after(sent[-1]))
+        return sum(self._clock.age_s(reading.created) < _URGENT_S_MAX for reading in new)
 
-    def note_decision(self) -> None:
-        self._unanswered = Unanswered()
+    def _after(self, reading: OwnReading) -> int:
+        """The position of the entry that follows it."""
+        with suppress(OSError):
+            entries = self._readings.stream.entries(reading.address)
+            return next(one.position for one in entries if one.position > reading.address or not one.record)
+        return reading.address
 
-    def note_spread(self, readings: list[OwnReading], motes: int, heard: Sequence[int] = ()) -> None:
-        """So many motes have stored these, in a round that could not seal."""
-        self._spreading.note_round(readings, motes, heard)
+    def note_decision(self, sent: list[OwnReading]) -> None:
+        self._unanswered = 0
+        if sent:
+            self._sent_until = max(self._sent_until, self._after(sent[-1]))
+
+    def note_spread(self, passed: list[OwnReading], motes: int, sample: int) -> None:
+        """That company has stored those that `passed`, in a round that could not seal."""
+        self._spreading.note_round({reading.address for reading in passed}, motes, sample)
+        self._sent_until = self._spreading.until
+        succeeds(self._spreading.save, tries=1)
+
+    def seal(self, passed: Sequence[OwnReading] = ()) -> None:
+        """Seal these readings durably, and any whose seal the flash would not take, and tell the sensor."""
+        self._owed += [reading.address for reading in passed]
+        with suppress(OSError):
+            while self._owed:
+                if record := self._readings.seal(self._owed[0]):
+                    self.notices.append(ReadingEvent(_id_in(record), "sealed"))
+                position, self._is_settled = self._owed.pop(0), False
+                self._young = deque([one for one in self._young if one[0] != position], _YOUNG_MAX)
+
+    # With the election of rounds
 
     def note_stall(self) -> None:
         """A round was too small to seal."""
@@ -251,45 +293,10 @@ class Source:
 
     def newly_overdue(self, after_s: float) -> int:
         """How many pending readings have reached that age since last asked, and could still be in time."""
-        since_s = min(self._clock.monotonic_s - self._asked_s, _STILL_IN_TIME_S)
-        self._asked_s = self._clock.monotonic_s
-        pending = self._store.pending.values()
-        return sum(0 <= self._clock.age_s(reading.created) - after_s < since_s for reading in pending)
+        now_s = self._clock.monotonic_s
+        since_s, self._asked_s = min(now_s - self._asked_s, _STILL_IN_TIME_S), now_s
+        return sum(0 <= now_s - accepted_s - after_s < since_s for _, accepted_s in self._young)
 
-    def seal(self, passed: Sequence[OwnReading] = ()) -> None:
-        """Seal these readings, and any whose seal the flash would not take. None of them is sent again."""
-        for reading in passed:
-            reading.has_passed = True
-        owed = [reading for reading in self._store.pending.values() if reading.has_passed]
-        succeeds(partial(self.finalise, owed, ReadingState.SEALED))
 
-    def finalise(self, readings: list[OwnReading], state: ReadingState) -> None:
-        """Write the readings' final state durably, then tell the sensor.
-
-        Nothing may fail between the two, so the ids are read first. One that cannot be read stays pending.
-        """
-        readings = [reading for reading in readings if reading.state == ReadingState.PENDING]
-        for at in range(0, len(readings), _KEYS_PER_RECORD):
-            if some := list(self._with_ids(readings[at : at + _KEYS_PER_RECORD])):
-                self._store.write(FinalStateRecord(state, b"".join(one.key for one, _ in some)), sync=True)
-                for _, name in some:
-                    self._notify(name, state)
-
-    def _with_ids(self, readings: Iterable[OwnReading]) -> Iterator[tuple[OwnReading, str]]:
-        """It leaves out any that the flash fails to read."""
-        for reading in readings:
-            try:
-                name = self._id_of(reading)
-            except OSError:
-                continue
-            yield reading, name
-
-    def _id_of(self, reading: OwnReading) -> str:
-        """It is empty if the reading is damaged."""
-        raw = self._store.raw_of(reading)
-        return reading_id(raw) if raw else ""
-
-    def _notify(self, name: str, state: ReadingState) -> None:
-        if name:
-            self._store.has_untold = True
-            self.notices.append(ReadingEvent(name, "sealed" if state == ReadingState.SEALED else "expired"))
+def _id_in(record: bytes) -> str:
+    return reading_id(reading_in(record))

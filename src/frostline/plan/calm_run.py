@@ -12,8 +12,9 @@ from frostline.errors import UserError
 from frostline.formats.cc2420 import ON_S_PER_HOUR
 from frostline.formats.survey import FRAMES_PER_HOUR
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
-from frostline.mote.protocols import DEFAULT_PROTOCOL, room_of
+from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.settings import longest_window_hours
+from frostline.mote.sizes import room_of
 from frostline.plan.site import Site
 from frostline.plan.sizing import survivors_of
 from frostline.record.figures import figures_of

@@ -1,7 +1,7 @@
 """How long the drone needs over one mote. journal/waits-in-a-visit.md has the measurements."""
 
 from frostline.formats.survey import Survey
-from frostline.mote.protocols import room_of
+from frostline.mote.sizes import room_of
 from frostline.mote.store.readings import READING_FOOTPRINT
 
 # With a tenth of all frames lost, and each frame's back-off and each wait for a lost one.

@@ -18,21 +18,21 @@ from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed, UserError
 from frostline.formats import page_log
-from frostline.formats.answer import SourceReading, parse_answer
-from frostline.formats.frames import RosterPart, RoundName
+from frostline.formats.answer import parse_answer
+from frostline.formats.frames import RosterPart
 from frostline.formats.health import Link
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
 from frostline.formats.version import FORMAT
-from frostline.formats.visit import FreshnessReport, IndexEntry, KeyGrant, KeyReport, OpenReply, TimeSync
+from frostline.formats.visit import FreshnessReport, KeyGrant, KeyReport, OpenReply, TimeSync
 from frostline.inputs.layouts import layout_of_run
 from frostline.mote.store.stream import Entry
 from frostline.mote.time.clock import LAST_S
+from frostline.mote.view import last_page_by
 from frostline.mote.visit import VisitServer
 from frostline.record.run_folder import ROSTERS, require_whole
 from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.random_streams import stream
-from frostline.thin.visit import PageServer, last_page_by
 
 
 def fly_again(run: Path, number: int, archive_path: Path) -> FlightResult:
@@ -103,7 +103,7 @@ class ReplayedMotes:
             return None
         if answer.on_rosters_s:
             self.setup.rosters.off_until_s[mote] = int(min(answer.on_rosters_s, LAST_S))
-        return PageServer(self._survey.key_of(answer.mote), view, random.Random(answer.flight.nonce))
+        return VisitServer(self._survey.key_of(answer.mote), view, random.Random(answer.flight.nonce))
 
 
 class AnswerView:
@@ -114,7 +114,7 @@ class AnswerView:
         self._items = [list(page_log.parse_items(raw)) for raw in (page_items, reading_items)]
 
     def report(self) -> OpenReply:
-        return OpenReply(FORMAT, self._roster_version, 0, False, 0, 0, 0, 0, b"")
+        return OpenReply(FORMAT, self._roster_version, False, 0, 0, 0, 0, b"")
 
     def freshness(self) -> FreshnessReport:
         own = self._items[page_log.READINGS]
@@ -133,25 +133,13 @@ class AnswerView:
     def take_archived(self, position: int) -> None:
         pass
 
-    def index(self) -> Iterator[IndexEntry]:
-        return iter(())
-
-    def rows(self, name: RoundName, number: int) -> tuple[bytes, ...]:
-        return ()
-
     def refusals(self) -> list[tuple[int, int, int]]:
         return []
-
-    def readings(self, sealed_too: bool) -> Iterator[SourceReading]:
-        return iter(())
 
     def health(self) -> bytes:
         return b""
 
     def links(self) -> list[Link]:
-        return []
-
-    def last_rounds(self) -> list[int]:
         return []
 
     def note_refusal(self, drone_format: int) -> None:

@@ -56,7 +56,11 @@ class Watch:
         return found
 
     def rounds(self) -> dict[int, Round]:
-        return {mote: core.election.running for mote, core in self.cores.items() if core.election.running}
+        return {
+            mote: core.rounds.election.running
+            for mote, core in self.cores.items()
+            if core.rounds.election.running
+        }
 
     def in_state(self, state: RoundState) -> list[int]:
         return [mote for mote, current in self.rounds().items() if current.state is state]
@@ -196,7 +200,7 @@ def test_motes_that_a_crash_took_out_of_a_round_listen_when_its_root_tries_again
     assert watch.rounds()[root] is first and len(watch.in_state(RoundState.COLLECTING)) > 50
     watch.strike(Crash, struck, for_s=36)
     watch.wait(37)
-    assert all(watch.cores[mote].election._gave_up_last for mote in struck)
+    assert all(watch.cores[mote].rounds.election._gave_up_last for mote in struck)
 
     watch.until(lambda: watch.rounds().get(root, first) is not first, step_s=0.25)
     waiting = watch.cores.keys() - watch.rounds().keys()

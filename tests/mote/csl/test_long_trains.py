@@ -10,7 +10,7 @@ from frostline.device.coprocessor.line import DEFAULT_BAUD, pack
 from frostline.device.coprocessor.messages import Reply, Report
 from frostline.device.coprocessor.orders import pack_order, pack_outcome
 from frostline.formats.survey import HOUR_S
-from frostline.mote.disseminate import base
+from frostline.mote.disseminate import disseminator
 from frostline.mote.link.timed_orders import Outcome, Receive, TimedOrder, Transmit
 from frostline.mote.mote import Mote
 from frostline.testbed.sim.simulator import Simulator
@@ -63,7 +63,7 @@ def test_no_long_train_is_missed_on_a_line_of_the_documented_speed(tmp_path: Pat
 
 def test_a_train_fits_beside_the_open_codewords_and_the_spare_ones(tmp_path: Path, monkeypatch) -> None:
     """With room for two batches, a small mesh is as crowded as a full one at its worst."""
-    monkeypatch.setattr(base, "_ROWS_MAX", 34)
+    monkeypatch.setattr(disseminator, "_ROWS_MAX", 34)
     check_trains(monkeypatch)
     simulator = play_mesh(tmp_path, motes=120, k=200, quorum=74, hours=1.5, radio=RADIO)
     assert any(entry.sealed_at_s for entry in simulator.ledger)

@@ -1,7 +1,7 @@
 """What the monitor asks of a simulated mote's RAM, and of the drone. None of it changes either."""
 
+from frostline.mote.mote import Mote
 from frostline.testbed.sim.simulator import Simulator
-from frostline.thin.mote import ThinMote
 
 _FULL = 0.85  # a few segments are free or only partly written
 
@@ -9,7 +9,7 @@ _FULL = 0.85  # a few segments are free or only partly written
 def last_vote(simulator: Simulator, mote: int) -> int:
     """The nonce of the last round in which the mote has voted, or -1 if it is off."""
     core = simulator.mesh.cores.get(mote)
-    return core._votes.last if isinstance(core, ThinMote) else -1
+    return core.rounds.last_vote() if isinstance(core, Mote) else -1
 
 
 def is_full(simulator: Simulator, mote: int) -> bool:

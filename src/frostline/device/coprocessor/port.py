@@ -26,12 +26,12 @@ from frostline.device.coprocessor.session import Session
 from frostline.device.eui64 import name_eui64
 from frostline.device.files import jot, jotted
 from frostline.device.host import Host
-from frostline.device.hosted import HostedMote
 from frostline.device.radio import DRONE, RadioDown
 from frostline.device.radio_port import CHECK_EVERY_REAL_S, note_trouble
 from frostline.formats.cc2420 import TICKS_PER_S
 from frostline.mote.link.orders import FOREVER, LATE
 from frostline.mote.link.timed_orders import TimedOrder
+from frostline.mote.mote import Mote
 
 LINK_LAYER = "csl"  # of a survey whose radios are co-processors, since it gives only timed orders
 _LEAD_KEPT_WITHIN_S = 5
@@ -58,7 +58,7 @@ class CoprocessorPort:
         self._open_line = open_line
         self._address = address
         self._check_eui64 = check_eui64
-        self._host: Host[HostedMote] | None = None
+        self._host: Host[Mote] | None = None
         self._session: Session | None = None
         self._orders = NumberedOrders()
         self._speed = system_clock.speed
@@ -89,7 +89,7 @@ class CoprocessorPort:
 
     def attach(
         self,
-        host: Host[HostedMote],
+        host: Host[Mote],
         take: Callable[[int, bytes], None],
         note_doubt: Callable[[], object] = bool,
     ) -> None:
@@ -102,7 +102,7 @@ class CoprocessorPort:
             host.watch(self._session.line.fileno(), self._receive)
         # No flight has corrected a new mote, which has no file, and an emulator may lag by real seconds.
         have_differed = _LEAD_S_MAX * self._speed < abs(self._lead_s) < inf
-        if self._may_be_another and (host.mote.clock.visits or have_differed):
+        if self._may_be_another and (host.mote.clock.visited_s or have_differed):
             self._doubt_clock(host.mote)
         self._keep_lead()
         host.later(0, self._tell_mote)
@@ -134,7 +134,7 @@ class CoprocessorPort:
         self.now_s()
         return max(began_s, self._clock_s) if self.trouble else self._clock_s  # it may have waited in vain
 
-    def _doubt_clock(self, mote: HostedMote) -> None:
+    def _doubt_clock(self, mote: Mote) -> None:
         mote.doubt_clock()
         self._note_doubt()
 

@@ -7,12 +7,15 @@ answer what may be the drone or a recording of it (mote/visit.py), and have a fe
 """
 
 from math import ceil
+from typing import TYPE_CHECKING
 
 from frostline.formats.limits import FRAMES_PER_HOUR
 from frostline.mote.events import BudgetExhausted, Telemetry
 from frostline.mote.link.token_bucket import TokenBucket
-from frostline.mote.storage.flash import succeeds
-from frostline.mote.store.ports import State
+from frostline.mote.retry import succeeds
+
+if TYPE_CHECKING:
+    from frostline.mote.state import State
 
 _SLOT_S = 60
 _SLOTS = 65  # an hour, a part slot, and a clock jump too small to notice
@@ -41,7 +44,7 @@ _LAST_AT_ONCE = 4  # of the frames beyond the mesh's budget, for a drone that he
 class TxBudget:
     """Counts frames by the minute. `backbone_frames` is what it takes to pass on an hour's batches whole."""
 
-    def __init__(self, store: State, backbone_frames: float, telemetry: Telemetry) -> None:
+    def __init__(self, store: "State", backbone_frames: float, telemetry: Telemetry) -> None:
         self.backbone_frames = backbone_frames
         self._store = store
         self._clock = store.clock

@@ -3,7 +3,7 @@
 from frostline.coding.primitives import Random
 from frostline.formats.frames import HELLO_ALL, HELLO_NEW, Hello
 from frostline.mote.link.transceiver import Transceiver
-from frostline.mote.storage.roster import RosterStore
+from frostline.mote.roster import RosterStore
 from frostline.mote.time.timers import Timers
 
 _FIRST_HELLOS = 24  # enough to tell a good link from a grey one

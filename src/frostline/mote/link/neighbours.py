@@ -108,9 +108,6 @@ class NeighbourTable:
     def _silent(self) -> list[int]:
         return [mote for mote, link in self.table.items() if link.silent_hours >= _LOST_HOURS]
 
-    def present(self) -> list[int]:
-        return [mote for mote, link in self.table.items() if link.silent_hours < _LOST_HOURS]
-
     def _make_room(self, lost: Sequence[int]) -> bool:
         """A dead neighbour keeps its last estimate, so the `lost` may have only half of a full table."""
         if len(self.table) >= self.capacity:

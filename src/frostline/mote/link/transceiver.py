@@ -15,8 +15,6 @@ from frostline.formats.frames import (
     Hello,
     Join,
     Message,
-    RoundQuery,
-    TreeBeacon,
     open_frame,
     pack_frame,
 )
@@ -32,18 +30,17 @@ _CALLS_MAX = 4  # for one message, on average, over the poorest link that promis
 _CALL_HOPS = 10.0
 _CALL_HOPS_SQUARED = 120.0
 _NO_SEQUENCE = -1
-_BEACONS: frozenset[type] = frozenset((Hello, RoundQuery, TreeBeacon))
 _SHORT_KINDS: frozenset[type] = frozenset(KINDS) - {Fragment}
 
 
 class Transceiver:
     """Authenticates, meters and queues frames, and measures links by those that arrive.
 
-    Sequence numbers count the beacons, which are meant for all. Where motes `overhear`, they count the other
+    Sequence numbers count the beacons, which are meant for all. Where motes overhear, they count the other
     short frames too, which makes for better estimates.
     """
 
-    def __init__(self, context: LinkContext, layer: LinkLayer, overhear: bool) -> None:
+    def __init__(self, context: LinkContext, layer: LinkLayer) -> None:
         self.mote = context.config.mote  # its own address
         self.budget = context.budget
         self.neighbours = context.neighbours
@@ -57,7 +54,7 @@ class Transceiver:
         self.round_name = b""  # which the MAC of a round's frames binds
         self.opened = 0  # authentic frames, by which a host can tell that its key is the neighbours'
         self._sequence = 0
-        self._numbered = _SHORT_KINDS if overhear else _BEACONS
+        self._numbered = _SHORT_KINDS
         if not layer.overhears:
             self._numbered = frozenset((Hello,) if layer.needs_hellos else ())
 

@@ -3,12 +3,12 @@
 from typing import NamedTuple
 
 from frostline.formats.batch import AGE_HOURS_MAX
-from frostline.formats.frames import ACCEPTED_MAX, SERIAL_MAX, Graft, SubtreeReport, Vote, batches_in
+from frostline.formats.frames import ACCEPTED_MAX, Graft, SubtreeReport, Vote, batches_in
 from frostline.formats.survey import MOTES_MAX
 
 _SHORTFALLS_MAX = 27  # what fits a frame; further batches are counted as held by nobody
 _SUM_MAX = 1 << 34  # larger ones would overfill the parent's frame
-NO_REPORT = SubtreeReport(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0)
+NO_REPORT = SubtreeReport(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0)
 
 
 def add_reports(own: SubtreeReport, below: list[SubtreeReport]) -> SubtreeReport:
@@ -17,7 +17,6 @@ def add_reports(own: SubtreeReport, below: list[SubtreeReport]) -> SubtreeReport
         motes=sum(report.motes for report in reports),
         relay_only=sum(report.relay_only for report in reports),
         members=sum(report.members for report in reports),
-        unproven=sum(report.unproven for report in reports),
         in_doubt=sum(report.in_doubt for report in reports),
         uncounted=sum(report.uncounted for report in reports),
         twin=max(report.twin for report in reports),
@@ -27,7 +26,6 @@ def add_reports(own: SubtreeReport, below: list[SubtreeReport]) -> SubtreeReport
         log_load_sum=sum(report.log_load_sum for report in reports),
         log_load_max=max(report.log_load_max for report in reports),
         faded=sum(report.faded for report in reports),
-        serial=min(max(report.serial for report in reports), SERIAL_MAX),
     )
 
 
@@ -38,7 +36,6 @@ def without_sums(report: SubtreeReport | Graft) -> SubtreeReport:
         motes=report.motes,
         relay_only=report.relay_only,
         members=report.members,
-        unproven=report.unproven,
         batches=report.batches,
         readings=report.readings,
     )
@@ -47,7 +44,7 @@ def without_sums(report: SubtreeReport | Graft) -> SubtreeReport:
 def is_plausible(report: SubtreeReport, deployed: int, batch_readings: int) -> bool:
     """A mote that rebooted and rejoined can be in two reports, which wastes an index and no more."""
     return (
-        max(report.unproven, report.in_doubt) <= report.members <= report.indexed
+        report.in_doubt <= report.members <= report.indexed
         and max(report.faded, report.uncounted) <= report.motes
         and report.twin <= MOTES_MAX
         and 0 < report.motes <= 2 * deployed
@@ -58,14 +55,13 @@ def is_plausible(report: SubtreeReport, deployed: int, batch_readings: int) -> b
 
 def is_within(vote: Vote, report: SubtreeReport) -> bool:
     """Whether a subtree's vote counts no more motes than it reported."""
-    return max(vote.backed, vote.witnesses) <= report.members and vote.non_voting <= report.indexed
+    return vote.backed <= report.members and vote.non_voting <= report.indexed
 
 
 class VoteCount(NamedTuple):
     """The votes of a subtree. `backed` has, for each batch, the members with a codeword of it on flash."""
 
     backed: list[int]
-    witnesses: int
     non_voting: int
     accepted: int = 0
     sample: int = 0
@@ -76,7 +72,6 @@ class VoteCount(NamedTuple):
         return Vote(
             join_nonce=join_nonce,
             backed=best,
-            witnesses=self.witnesses,
             non_voting=self.non_voting,
             accepted=self.accepted,
             sample=self.sample,
@@ -95,7 +90,6 @@ def add_votes(batches: int, votes: list[Vote]) -> VoteCount:
             backed[number] += max(vote.backed - shortfall, 0)
     return VoteCount(
         backed=backed,
-        witnesses=sum(vote.witnesses for vote in votes),
         non_voting=sum(vote.non_voting for vote in votes),
         accepted=min(sum(vote.accepted for vote in votes), ACCEPTED_MAX),
         sample=0 if any(backed) else sample,  # a frame has no room for both

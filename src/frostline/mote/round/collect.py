@@ -12,8 +12,7 @@ from frostline.formats.frames import FRAGMENT_BYTES, Fragment, SubtreeReport
 from frostline.formats.reading import READING_BYTES
 from frostline.mote.round.fragments import ROWS, Cut
 from frostline.mote.round.tree import Child
-from frostline.mote.storage.index import OwnReading
-from frostline.mote.store.ports import State
+from frostline.mote.state import OwnReading, State
 
 COLLECTED_MAX = 154  # readings of others, held in RAM; a mote's own stay on flash
 

@@ -18,11 +18,11 @@ from frostline.formats.frames import (
     SubtreeReport,
     Vote,
 )
-from frostline.mote.disseminate.base import Disseminator
+from frostline.mote.disseminate.disseminator import Disseminator
 from frostline.mote.events import DropReason
 from frostline.mote.round.aggregate import VoteCount, add_votes, is_within
 from frostline.mote.round.collect import Collector
-from frostline.mote.round.participant import Stake
+from frostline.mote.round.participant import Participant
 from frostline.mote.round.phase import NOTHING_YET, RoundPhase
 from frostline.mote.round.ranges import IndexRanges
 from frostline.mote.round.relay_cost import FEW_IN_FADING
@@ -54,7 +54,7 @@ class Disseminating(RoundPhase):
 
     def __init__(
         self,
-        participant: Stake,
+        participant: Participant,
         tree: Tree,
         broadcast: Broadcast,
         ranges: IndexRanges,

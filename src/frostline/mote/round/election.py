@@ -7,7 +7,7 @@ earlier name wins. Motes share no clock, so every wait is relative, and a replay
 On a radio that sleeps, retries and elections keep to agreed times (retry_times.py).
 
 Rounds may overlap or be missed, since each seals on its own votes or not at all. Only two rules here bear on
-safety (repair/freshness.py). A mote never joins a round of an older roster than its own, or of another of the
+safety (docs/store.md). A mote never joins a round of an older roster than its own, or of another of the
 same version, and never returns to a round that it holds codewords of, or has left since its boot.
 """
 
@@ -29,17 +29,16 @@ from frostline.formats.frames import (
 from frostline.formats.hint import RoundHint
 from frostline.formats.reading import TICK_S, tick_of
 from frostline.formats.survey import MoteConfig
-from frostline.formats.visit import ANY_ROUND
 from frostline.mote.events import DeferReason, RoundDeferred, RoundStarted, StartReason, Telemetry
 from frostline.mote.link.transceiver import Transceiver
+from frostline.mote.roster import RosterStore
 from frostline.mote.round.query import RoundQueries
 from frostline.mote.round.rate_limit import RoundRateLimit
 from frostline.mote.round.retry_times import RetryTimes
 from frostline.mote.round.round import ROUND_LIMIT_S, Round
 from frostline.mote.round.states import RoundState
-from frostline.mote.storage.roster import RosterStore
-from frostline.mote.store.ports import Backlog, State
-from frostline.mote.time.clock import LAST_S
+from frostline.mote.source import Source
+from frostline.mote.state import State
 from frostline.mote.time.timers import Action, Timers
 
 _FIRST_ROUND_S = 25 * 60  # after a boot, once links are measured
@@ -61,7 +60,6 @@ _FADES_A_ROUND = 2  # that the rest of the tree may have to wait out meanwhile
 _OVERDUE_S = 60 * 60  # no reading waits this long for a round unless one has passed it by
 _WORTH_A_ROUND = 0.02  # of an hour's readings
 _FEW = 0.01  # of the motes, whose readings promise 7 allows to be late
-_ABSTAINS_EVERY_S = 90 * 60  # at most, so that no reading waits for two rounds that flights have spoilt
 _NONCE_BITS = 32
 _NEWCOMERS_MAX = 16
 _CALLED_NEWCOMERS_MAX = 5  # where each must be called by itself
@@ -80,7 +78,7 @@ class RootElection:
         radio: Transceiver,
         store: State,
         roster: RosterStore,
-        source: Backlog,
+        source: Source,
         telemetry: Telemetry,
         retry_times: RetryTimes,
         new_round: Callable[[TreeBeacon, Decision | None, Iterable[int]], Round],
@@ -114,7 +112,6 @@ class RootElection:
         self._is_forced = False  # by overdue readings, so that only a round under way puts this one off
         self._quiet_until_s = 0.0  # overdue readings start no round before this
         self._election_s = -inf  # the last retry time at which it listens
-        self._abstained_s = -inf
         radio.layer.on_other_group = self._on_other_group
 
     @property
@@ -133,27 +130,6 @@ class RootElection:
         # Were rounds slower than the limit, each would be given up for the next, and none would ever end.
         scale = max(running.limit_scale, 1.0) if self._gave_up_last else running.limit_scale
         return running.participant.elapsed_s < _BUSY_S * scale
-
-    def open_round(self) -> tuple[RoundName, int] | None:
-        """For the drone: any round that may yet count the mote's vote though it was assigned before now,
-        and the earliest that the mote joined it. One in which it abstains has its name, and no such time.
-
-        An assignment that gives a mote an index is made after that mote's report.
-        """
-        running = self.running
-        if running is None or running.report is None or running.state is RoundState.VOTED:
-            return None
-        return running.name, LAST_S if running.participant.abstains else running.participant.joined_after_s
-
-    def abstain(self, abstain_from: int) -> None:
-        """As a `TimeSync` asks. The round may then fail, so only if readings have time for another."""
-        running, last, now_s = self.running, self._last, self._clock.monotonic_s
-        if not running or not self.open_round() or abstain_from not in (ANY_ROUND, running.name.nonce + 1):
-            return
-        is_calm = not running.tree.is_fading and (last is None or last.outcome != Outcome.ABORTED)
-        if is_calm and now_s >= self._abstained_s + _ABSTAINS_EVERY_S:
-            self._abstained_s = now_s
-            running.participant.abstains = True
 
     def await_first_round(self) -> None:
         opening_s = self._radio.layer.opening_round_s()

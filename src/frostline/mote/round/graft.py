@@ -15,7 +15,8 @@ from functools import partial
 from typing import NamedTuple
 
 from frostline.formats.frames import HELPERS_MAX, Graft, SubtreeReport, Vacancy, Vote
-from frostline.mote.disseminate.base import Branch, Disseminator
+from frostline.mote.disseminate.disseminator import Disseminator
+from frostline.mote.disseminate.rows import Branch
 from frostline.mote.events import DropReason, Grafted, Telemetry
 from frostline.mote.link.retransmit import Retransmitter
 from frostline.mote.round.aggregate import without_sums
@@ -141,9 +142,7 @@ class Adopter:
         branch = assigned.ranges.branch_of(graft)
         overlapped = [mote for mote in tree.children if mote in branches and _overlap(branches[mote], branch)]
         is_free = _is_within(branch, branches[graft.lost]) and not any(map(tree.is_living_child, overlapped))
-        is_valid = (
-            graft.join_nonce == graft_nonce(orphan) and graft.unproven <= graft.members <= branch.indexed
-        )
+        is_valid = graft.join_nonce == graft_nonce(orphan) and graft.members <= branch.indexed
         if not is_free or not is_valid or not tree.adopt(orphan, graft.join_nonce):
             return False
         child, lost = tree.children[orphan], tree.children[graft.lost]
@@ -226,7 +225,6 @@ class Adoptee:
             motes=report.motes,
             relay_only=report.relay_only,
             members=report.members,
-            unproven=report.unproven,
             batches=report.batches,
             readings=report.readings,
         )

@@ -5,6 +5,7 @@ None of this bears on the safety of a seal.
 
 from math import log, sqrt
 from random import Random
+from typing import NamedTuple
 
 from frostline.formats.frames import (
     AGE_MIN_MINUTES_MAX,
@@ -21,7 +22,6 @@ from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.link.transceiver import Transceiver
-from frostline.mote.round.flash_room import FlashRoom
 from frostline.mote.round.relay_cost import LOAD_PER_E_FOLD, seconds_to_fill_backbone
 from frostline.mote.round.retry_times import RetryTimes
 from frostline.mote.seal_bound import usual_slack
@@ -62,6 +62,15 @@ _QUEUED_S_MAX = 70 * 60  # of traffic in one round, which is more than any perio
 _CALM = Decision(Outcome.SEALED, passed=1, due_ticks=_PERIOD_MAX_S // TICK_S)  # assumed after a boot
 
 
+class FlashRoom(NamedTuple):
+    """What a round may take of each mote's flash."""
+
+    batches: int
+    spare_batches: int  # beyond what the usual rate will need
+    batch_bytes: int  # that a full batch may cost if it is to seal. A round that would need more only stores
+    share_bytes: int  # for the whole share, with its head
+
+
 class Pacing:
     """Works from the whole tree's `report`, the `last` decision, and how long the tree took to grow."""
 
@@ -79,8 +88,7 @@ class Pacing:
     ) -> None:
         self.report = report
         self.last = last or _CALM
-        self.flash_batches = room.batches
-        self._spare_batches = room.spare_batches
+        self.room = room
         self._config = config
         self._shape = shape
         self._rng = rng
@@ -316,7 +324,7 @@ class Pacing:
     def _period_max_s(self, backed: list[int]) -> float:
         """For one stripe. Trouble seldom comes alone: after any, rounds come closer, so that two may fail."""
         members = self.report.members
-        troubled = max(self.report.unproven, members - min(backed, default=members))
+        troubled = members - min(backed, default=members)
         if self.last.outcome != Outcome.SEALED or 2 * troubled > usual_slack(self._config.quorum):
             return _WARY_PERIOD_S
         last_s = self.last.due_ticks * TICK_S * self._config.stripes
@@ -328,14 +336,14 @@ class Pacing:
         return (
             backlog
             if backlog <= size
-            else min(max(self._spare_batches - assignment.batches, 0) * size, backlog)
+            else min(max(self.room.spare_batches - assignment.batches, 0) * size, backlog)
         )
 
     def _backlog_share(self, assignment: Assignment, period_s: float) -> int:
         """At a neck any two rounds in a row draw on one budget, so each may take half of it."""
         report = self.report
         two_rounds = self.batch_budget + self.last.passed.bit_count()
-        batches = min(two_rounds / 2, self.flash_batches, BATCHES_MAX)
+        batches = min(two_rounds / 2, self.room.batches, BATCHES_MAX)
         size = self._shape.readings
         # Room is kept for as many new readings as this round met, or a narrow neck would have none to spare.
         met = self._met()

@@ -11,16 +11,19 @@ from frostline.formats.frames import (
     in_groups,
 )
 from frostline.formats.survey import MoteConfig
-from frostline.mote.disseminate.base import Branch, Peers
+from frostline.mote.disseminate.disseminator import Peers
+from frostline.mote.disseminate.rows import Branch
 from frostline.mote.round.collect import Collector
-from frostline.mote.round.participant import Role, Stake
+from frostline.mote.round.participant import Participant, Role
 from frostline.mote.round.tree import Tree, child_key
 
 
 class IndexRanges:
     """The ranges beyond each of a mote's links. `assignment` holds its own index and first batch."""
 
-    def __init__(self, assignment: Assignment, tree: Tree, collector: Collector, participant: Stake) -> None:
+    def __init__(
+        self, assignment: Assignment, tree: Tree, collector: Collector, participant: Participant
+    ) -> None:
         own_batches = collector.batches
         self.assignment = assignment
         self.own_batches = _numbers(assignment, 0, own_batches)
@@ -134,7 +137,7 @@ def own_assignment(assignment: Assignment, report: SubtreeReport, config: MoteCo
 def has_data(report: SubtreeReport) -> bool:
     """Whether that subtree needs the decision. A non-voting mote does, to know that it has missed nothing."""
     has_readings = report.readings + report.batches > 0
-    return report.motes > 1 or has_readings or report.unproven > 0 or report.indexed > report.members
+    return report.motes > 1 or has_readings or report.indexed > report.members
 
 
 def _numbers(assignment: Assignment, offset: int, count: int) -> range:

@@ -15,7 +15,8 @@ from frostline.formats.frames import BATCHES_MAX, Decision, SubtreeReport
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.disseminate.base import LONG_BURST, Disseminator
+from frostline.mote.disseminate.disseminator import LONG_BURST
+from frostline.mote.disseminate.rows import rows_in_subtree
 from frostline.mote.link.budget import BULK_BUDGET
 from frostline.mote.link.transceiver import Transceiver
 
@@ -67,19 +68,19 @@ class RelayCost:
     def __init__(
         self,
         config: MoteConfig,
-        strategy: type[Disseminator],
+        shape: BatchShape,
         rng: Random,
         radio: Transceiver,
         load: int,
         last: Decision | None,
     ) -> None:
         self._config = config
-        self._strategy = strategy
+        self._generation_size = shape.generation_size
         self._rng = rng
         self._radio = radio
         self._load = load
         self._reference: int | None = None  # the log load at which a relay costs one hop
-        if strategy.is_load_aware and last and last.mean_log_load:
+        if last and last.mean_log_load:
             self._reference = last.mean_log_load + last.cost_offset
         self._cost_offset = last.cost_offset if last else 0
         self._is_short_period = last is not None and last.due_ticks * TICK_S < _SHORT_PERIOD_S
@@ -156,8 +157,10 @@ class RelayCost:
             prr -= _POOR_LINK_MARGIN * max(neighbours.typical_prr + _TYPICAL_DOUBT - prr, 0) * prr
         elif report.is_fading:
             prr = min(prr, _FADING_PRR)
-        upwards = _frames_to_pass(self._strategy.shape(self._config).generation_size, prr)
-        downwards = _frames_to_pass(self._strategy.rows_for(report.indexed, self._config), prr)
+        upwards = _frames_to_pass(self._generation_size, prr)
+        downwards = _frames_to_pass(
+            rows_in_subtree(report.indexed, self._config.quorum, self._generation_size), prr
+        )
         left = self._radio.budget.bulk_left() - float(report.readings)
         if not self._radio.overhears:
             left -= len(children) * _CALLS_BESIDES_BATCHES * _HEADERS_PER_BURST / prr**2
@@ -169,8 +172,10 @@ class RelayCost:
 
     def _frames_apart(self, children: Sequence[SubtreeReport], prr: float) -> float:
         """For each batch: the short bursts that cannot share the long one, and the headers of every burst."""
-        size = self._strategy.shape(self._config).generation_size
-        rows = [self._strategy.rows_for(child.indexed, self._config) for child in children]
+        size = self._generation_size
+        rows = [
+            rows_in_subtree(child.indexed, self._config.quorum, self._generation_size) for child in children
+        ]
         bursts = _OWN_BURSTS + sum(count for count in rows if count >= LONG_BURST) / size
         apart = sum(count for count in rows if count < LONG_BURST)
         return bursts * _HEADERS_PER_BURST / prr**2 + 1.5 * apart / prr

@@ -18,12 +18,12 @@ from frostline.formats.frames import (
 )
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import HOUR_S
-from frostline.mote.disseminate.base import LONG_BURST
+from frostline.mote.disseminate.disseminator import LONG_BURST
 from frostline.mote.events import DropReason
 from frostline.mote.round.aggregate import add_reports, is_plausible, without_sums
 from frostline.mote.round.census import Census
 from frostline.mote.round.collect import Collector
-from frostline.mote.round.participant import Role, Stake
+from frostline.mote.round.participant import Participant, Role
 from frostline.mote.round.phase import NOTHING_YET, RoundPhase
 from frostline.mote.round.relay_cost import RelayCost
 from frostline.mote.round.transport import Convergecast
@@ -37,7 +37,7 @@ _ID_PATIENCE = 3  # times that for a child's readings, since its whole subtree i
 class Collecting(RoundPhase):
     """The phase in which a mote takes its children's reports, and the readings that they forward."""
 
-    def __init__(self, participant: Stake, tree: Tree, collector: Collector, cost: RelayCost) -> None:
+    def __init__(self, participant: Participant, tree: Tree, collector: Collector, cost: RelayCost) -> None:
         self.collector = collector
         self.census = Census()
         self._participant = participant
@@ -128,7 +128,6 @@ class Collecting(RoundPhase):
             motes=1,
             relay_only=int(participant.role is Role.RELAY_ONLY),
             members=int(participant.role is Role.MEMBER),
-            unproven=int(participant.is_unproven),
             batches=self.collector.batches,
             batch_budget=0,
             max_age_hours=min(max(ceil(participant.oldest_sent_s() / HOUR_S), 0), AGE_HOURS_MAX),
@@ -138,7 +137,6 @@ class Collecting(RoundPhase):
             faded=int(self._tree.radio.neighbours.faded_hours > 0),
             readings=len(self.collector.forwarded) // READING_BYTES,
             readings_crc=crc32(self.collector.forwarded),
-            serial=participant.serial,
             twin=self._tree.twin,
             in_doubt=int(participant.is_in_doubt),
         )

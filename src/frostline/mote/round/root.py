@@ -10,35 +10,36 @@ from frostline.formats.frames import (
     Outcome,
     SubtreeReport,
 )
+from frostline.formats.share import HEAD_BYTES_MAX, WIDTH_BYTES_MAX
+from frostline.mote import thin_bound
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.disseminate.base import Disseminator
 from frostline.mote.events import Obstacle, RoundDecided, Telemetry
+from frostline.mote.roster import Electorate
 from frostline.mote.round.aggregate import VoteCount
 from frostline.mote.round.pacing import Pacing
 from frostline.mote.seal_bound import backed_needed, fewest_holders, usual_slack
-from frostline.mote.storage.roster import Electorate
 from frostline.mote.store.spreading import has_grown
+from frostline.mote.thin_bound import Plan
 
 _SLACK_IN_TROUBLE = 0.2  # of a quorum, besides the usual
 
 
 class SealRule(NamedTuple):
-    """The inequality of seal_bound.py, for one round's roster and one way of disseminating."""
+    """The inequality of seal_bound.py, for one round's roster. `motes_per_row` is a `Plan.number`."""
 
     quorum: int
     holders: int
     electorate: Electorate
     shape: BatchShape
-    strategy: type[Disseminator]
 
     def spare_holders(self, indexed: int, motes_per_row: int) -> int:
-        return self.strategy.spare_holders(self.holders, indexed, self.shape, motes_per_row)
+        return thin_bound.spare_holders(self.holders, Plan(indexed, self.shape, motes_per_row).coding)
 
     def blind_max(self, indexed: int, motes_per_row: int) -> int:
-        return self.strategy.blind_max(indexed, self.shape, motes_per_row)
+        return Plan(indexed, self.shape, motes_per_row).blind_max()
 
     def votes_needed(self, assignment: Assignment, spare: int, non_voting: int, in_doubt: int = 0) -> int:
-        members, in_service = self.electorate
+        members, in_service = self.electorate.members, self.electorate.in_service
         blind = self.blind_max(assignment.indexed, assignment.motes_per_row)
         return backed_needed(
             in_service, members, self.quorum, blind, self.holders, spare, non_voting, in_doubt
@@ -61,6 +62,7 @@ class Root:
         self._previous = previous
         self._rule = rule
         self._pacing = pacing
+        self._most_bytes = pacing.room.batch_bytes
         self._report: SubtreeReport = pacing.report
         self._last = pacing.last
         self._absent = max(rule.electorate.members - pacing.report.members, 0)
@@ -105,22 +107,30 @@ class Root:
         )
 
     def _flash_batches(self, indexed: int, motes_per_row: int) -> int:
-        return self._pacing.flash_batches
+        each_bytes = Plan(indexed, self._rule.shape, motes_per_row).batch_bytes + WIDTH_BYTES_MAX
+        return min(
+            self._pacing.room.batches, max(self._pacing.room.share_bytes - HEAD_BYTES_MAX, 0) // each_bytes
+        )
 
     def _motes_per_row_unsealed(self, indexed: int) -> int:
         rule = self._rule
-        return rule.strategy.motes_per_row(indexed, rule.shape, min(rule.quorum, indexed // 2))
+        roster = rule.electorate.members
+        return thin_bound.choose_unsealed(indexed, roster, rule.shape, rule.quorum, self._most_bytes).number
 
-    def _cheapest(self, indexed: int, blind_allowed: int) -> int:
-        """Or else the strongest."""
-        return self._rule.strategy.motes_per_row(indexed, self._rule.shape, blind_allowed)
+    def _sealing(self, indexed: int, most_bytes: int) -> Plan | None:
+        rule = self._rule
+        absent = rule.quorum - 1 - self._blind_allowed
+        return thin_bound.choose_with_slack(indexed, absent, rule.shape, rule.quorum, most_bytes)
 
     def _with_room(self, indexed: int, blind_allowed: int, usual: int) -> int | None:
-        """For a round in trouble, which would otherwise take `usual`. None if that costs too much."""
-        return self._cheapest(indexed, blind_allowed)
+        """Room for trouble may cost half as much flash again."""
+        rule = self._rule
+        most_bytes = min(self._most_bytes, 3 * Plan(indexed, rule.shape, usual).batch_bytes // 2)
+        plan = thin_bound.choose(indexed, blind_allowed, rule.shape, rule.quorum, most_bytes)
+        return plan.number if plan else None
 
     def _has_enough_members(self, spare: int) -> bool:
-        members, in_service = self._rule.electorate
+        members, in_service = self._rule.electorate.members, self._rule.electorate.in_service
         if members < self._rule.quorum:  # no quorum exists, so the bound would let the whole roster be blind
             return False
         non_voting = self._report.indexed - self._report.members
@@ -138,12 +148,12 @@ class Root:
         is_in_trouble = has_failed or are_dying or self._report.is_fading
         extra = int(rule.quorum * _SLACK_IN_TROUBLE) if is_in_trouble else 0
         blind_allowed -= usual_slack(rule.quorum)
-        usual = self._cheapest(indexed, blind_allowed)
-        usual_rows = rule.strategy.rows_each(indexed, rule.shape, usual)
+        usual = (self._sealing(indexed, self._most_bytes) or thin_bound.thinnest(indexed, rule.shape)).number
+        usual_rows = Plan(indexed, rule.shape, usual).coding.rows_each
         while extra:
             motes_per_row = self._with_room(indexed, blind_allowed - extra, usual)
             if motes_per_row is not None and 2 * motes_per_row >= usual:
-                adds_rows = rule.strategy.rows_each(indexed, rule.shape, motes_per_row) > usual_rows
+                adds_rows = Plan(indexed, rule.shape, motes_per_row).coding.rows_each > usual_rows
                 if self._pacing.affords_more_rows or not adds_rows:
                     return motes_per_row
             extra //= 2
@@ -162,12 +172,10 @@ class Root:
         decision = Decision(
             outcome=Outcome.STORED_UNSEALED,
             passed=assignment.every_batch,
-            proves_continuity=count.witnesses >= self._witnesses_needed(),
             starved=min(self._last.starved + 1, STARVED_AT_A_NECK) if is_starved else 0,
             motes_per_row=assignment.motes_per_row,
             is_fading=assignment.is_fading,
             absent=self._absent,
-            serial=self._report.serial + 1,
             accepted=count.accepted,
             sample=count.sample,
         )
@@ -185,13 +193,16 @@ class Root:
             return decision._replace(absent=max(self._rule.electorate.members - count.non_voting, 0))
         return decision
 
-    def _witnesses_needed(self) -> int:
-        """A witness that no round came before is a first image, and a quorum of those may be copies."""
-        most = 0 if self._previous else self._rule.electorate.members // 2 + 1
-        return max(self._rule.quorum, most) + self._report.uncounted
-
     def _shortage(self) -> Obstacle:
         """Why a round did not set out to seal."""
+        rule, indexed = self._rule, max(self._report.indexed, 1)
+        thickest = self._sealing(indexed, thin_bound.PART_BYTES_MAX)
+        if (
+            thickest
+            and not self._sealing(indexed, self._most_bytes)
+            and self._has_enough_members(rule.spare_holders(indexed, thickest.number))
+        ):
+            return Obstacle.FLASH_FULL
         half = self._rule.electorate.members // 2
         is_for_doubt = self._report.members - self._report.in_doubt <= half < self._report.members
         return Obstacle.ROSTER_IN_DOUBT if is_for_doubt else Obstacle.TOO_FEW_MOTES

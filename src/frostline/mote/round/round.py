@@ -22,13 +22,13 @@ from frostline.formats.frames import Ack, Assignment, Decision, Outcome, Phase, 
 from frostline.formats.reading import TICK_S
 from frostline.formats.records import to_signed, to_unsigned
 from frostline.formats.survey import HOUR_S
-from frostline.mote.disseminate.base import Disseminator, Peers
+from frostline.mote.disseminate.disseminator import Disseminator, Peers
 from frostline.mote.events import DropReason, LeaveReason, RoundJoined, RoundLeft, Telemetry
 from frostline.mote.round.commit import STALLED_S, Disseminating, Ended, passed_for
 from frostline.mote.round.detour import Call
 from frostline.mote.round.graft import Adoptee, Adopter, Assigned, graft_nonce
 from frostline.mote.round.parent_selection import SeekingParent
-from frostline.mote.round.participant import Evidence, Stake
+from frostline.mote.round.participant import Evidence, Participant
 from frostline.mote.round.phase import RoundPhase
 from frostline.mote.round.ranges import IndexRanges, has_data, own_assignment
 from frostline.mote.round.reporting import Collecting, Reported
@@ -51,7 +51,7 @@ class Round:
 
     def __init__(
         self,
-        participant: Stake,
+        participant: Participant,
         tree: Tree,
         builder: TreeBuilder,
         seeking: SeekingParent,
@@ -223,7 +223,7 @@ class Round:
         ended = Ended(self.tree, decision, passed.children)
         self._enter(trigger, ended)
         ended.tell_children(self._broadcast, self.ranges)
-        self.participant.take_decision(decision, passed.own, self.tree.radio.neighbours.present())
+        self.participant.take_decision(decision, passed.own)
         self._on_end(self, ended.decision)
 
     def _leave_link(self, decision: Decision) -> Decision:

@@ -5,7 +5,6 @@ stamps of a run are off by the same amount, and a visit measures it (docs/time.m
 """
 
 from dataclasses import dataclass
-from random import Random
 
 from frostline.formats.reading import IN_DOUBT, SALTS, TICK_S, is_clamped
 from frostline.mote.time.clock import LAST_S, NEVER, Clock, ClockSample, Timestamp
@@ -19,7 +18,6 @@ class _Run:
     shift_s: float  # of its stamps from wall time, which was outside the survey
     correction_s: int
     count: int = 0
-    last: Timestamp = NEVER
     found_ended: Timestamp = NEVER
 
 
@@ -47,7 +45,7 @@ class Stamper:
     def count(self, salt: int) -> None:
         """That salt will not be used again."""
         if (run := self._run) and run.setting == self._clock.setting:
-            run.count, run.last = (salt - run.first_salt) % SALTS + 1, self._clock.timestamp()
+            run.count = (salt - run.first_salt) % SALTS + 1
 
     def end_run(self) -> None:
         """The host has seen the clock stop or step, so a visit would not measure the readings' error."""
@@ -71,24 +69,3 @@ class Stamper:
             return True
         run.found_ended = run.found_ended or self._clock.timestamp()
         return self._clock.age_s(run.found_ended) <= self._window_s
-
-
-class Stamps(Stamper):
-    """It also draws the salts, for a mote that does not number its readings and keeps its visits."""
-
-    def __init__(self, clock: Clock, rng: Random, is_first_boot: bool, window_s: int) -> None:
-        super().__init__(clock, window_s)
-        # A counter on flash would come back from the past with a rollback, so each later boot starts from a
-        # random one. The first starts from 0, since a batch writes its readings' shared bytes only once.
-        self._salt = 0 if is_first_boot else rng.randrange(SALTS)
-        self._has_own_salts = not is_first_boot  # a copy of the first image would have the same
-
-    def take(self, ago_s: float) -> tuple[int, float]:
-        """The salt and the time for a reading that was offered so long ago."""
-        self._salt = (self._salt + 1) % SALTS
-        stamp = self.stamp(self._salt, ago_s, self._clock.is_in_doubt)
-        self.count(self._salt)
-        return stamp
-
-    def _is_told(self, run: _Run) -> bool:
-        return self._has_own_salts and self._clock.age_at_last_visit_s(run.last) <= self._window_s

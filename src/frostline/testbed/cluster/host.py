@@ -9,6 +9,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from threading import Lock
 
+from frostline.mote.mote import Mote
 from frostline.testbed.cluster import rpc
 from frostline.testbed.cluster.config import Cluster, ClusterConfig
 from frostline.testbed.cluster.directory import Directory
@@ -23,7 +24,6 @@ from frostline.testbed.process.rpc import RpcClient
 from frostline.testbed.process.shared_state import SharedState
 from frostline.testbed.process.wire import Address
 from frostline.testbed.process.worker import RunFailed, Worker
-from frostline.thin.mote import boot_mote
 
 _LINGER_PATIENCES = 4  # after the end and the observer's last request, in case it is being restarted
 _ANSWER_WALL_S = 2.0  # for a mote to answer the drone
@@ -124,7 +124,7 @@ def _start_gateway(
     links = [inside.fileno(), outside.fileno()]
     gateway = pool.spawn("gateway", links)
     border = {mote: inside.getsockname() for mote in (*hosts_of, *hearer_of.values())}
-    pool.prepare(cluster.survey, boot_mote, pool.shard_of | border, [drone])
+    pool.prepare(cluster.survey, Mote, pool.shard_of | border, [drone])
     settings = index, cluster.config, cluster.hosts_key, routes
     gateway.ask(Gateway, pool.shared.descriptor, *links, *settings)
     return gateway

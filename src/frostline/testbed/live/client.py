@@ -276,14 +276,14 @@ class LiveMesh:
         self, scenario_path: Path, protocol: str | None, radio: str | None, depths_m: tuple[float, ...]
     ) -> None:
         """Make the folder of a mesh that has yet to boot."""
-        from frostline.mote.protocols import DEFAULT_PROTOCOL, protocol_names
+        from frostline.mote.protocols import DEFAULT_PROTOCOL, check_protocol
         from frostline.testbed.process.machine import require_disk
         from frostline.testbed.scenario.resolve import load_scenario
         from frostline.testbed.script import new_run_folder
 
         run = self.run
-        if protocol not in (None, *protocol_names()):
-            raise UserError(f"unknown --protocol {protocol!r}; use one of {', '.join(protocol_names())}")
+        if protocol is not None:
+            check_protocol(protocol)
         scenario = load_scenario(scenario_path, protocol or DEFAULT_PROTOCOL).on_radio(radio)
         scenario.require_no_upkeep("a live mesh")
         scenario = replace(

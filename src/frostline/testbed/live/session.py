@@ -22,6 +22,7 @@ from frostline.errors import UserError, writing
 from frostline.formats.roster import Roster
 from frostline.formats.survey import DIRECT, HOUR_S, PAYLOAD_BYTES, Survey
 from frostline.inputs.tables import mote_id
+from frostline.mote.mote import Mote
 from frostline.record.events import FaultBegan, Flown, HourClosed, RostersKept, RunEvent, SnapshotTaken
 from frostline.record.log import EVENTS, read_events
 from frostline.record.run_folder import RunFolder
@@ -50,7 +51,6 @@ from frostline.testbed.process.time_scale import TimeScale
 from frostline.testbed.runner import Runner
 from frostline.testbed.scenario.resolve import lone_fault
 from frostline.testbed.scenario.resolved import Basin, ResolvedScenario
-from frostline.thin.mote import boot_mote
 
 _SEGMENT_WALL_S_MAX = 0.5  # at the quickest pace; a command waits for a segment's end
 _ROUSE_WALL_S = 10.0  # a mote that is paused from outside all but stops the clock
@@ -133,10 +133,10 @@ class LiveSession:
 
     def boot(self) -> None:
         if self._saved.horizon_s:
-            self._pool.prepare(self._survey, boot_mote, self._pool.shard_of)
+            self._pool.prepare(self._survey, Mote, self._pool.shard_of)
             self._resume()
         else:
-            self._pool.start(self._survey, boot_mote)
+            self._pool.start(self._survey, Mote)
         self._backend.settle()
 
     def serve(self) -> None:

@@ -13,6 +13,7 @@ from tempfile import TemporaryDirectory
 from frostline.csv_files import parse_as, read_table, write_rows
 from frostline.errors import UserError
 from frostline.formats.survey import DIRECT
+from frostline.mote.mote import Mote
 from frostline.record.events import RadioRow
 from frostline.record.processor import (
     MJ_PER_BYTECODE,
@@ -26,7 +27,6 @@ from frostline.testbed.sim.simulator import Simulator
 from frostline.testbed.sim.slow_motes import provisioned
 from frostline.testbed.traces.counting import Count, count_all
 from frostline.testbed.traces.recorder import Recorder
-from frostline.thin.mote import boot_mote
 
 _BUSY_SHARE = 0.04  # they are picked by an estimate, which has put one of the true 1% as low as this
 _OTHERS = 24
@@ -63,7 +63,7 @@ def meter_processors(
     busy, others = sample_of(radio)
     with TemporaryDirectory() as scratch:
         again = Path(scratch) / "run"
-        with Recorder(boot_mote, busy + others, Path(scratch)) as recorder:
+        with Recorder(Mote, busy + others, Path(scratch)) as recorder:
             simulator = Simulator(scenario, again, protocol, provisioned(recorder))
             for hour in sorted({row.hour for row in radio}):
                 simulator.run_until(hour + 1)
@@ -73,9 +73,7 @@ def meter_processors(
             simulator.finish()
         if _radio_of(again) != radio:
             raise RuntimeError(f"{run} is not what this scenario gives, or not with this code")
-        counts = dict(
-            zip(recorder.traces, count_all(boot_mote, [*recorder.traces.values()], jobs), strict=True)
-        )
+        counts = dict(zip(recorder.traces, count_all(Mote, [*recorder.traces.values()], jobs), strict=True))
     rows = [
         ProcessorRow(
             row.hour, row.mote, count.running[row.hour], count.visits[row.hour], int(row.mote in busy)

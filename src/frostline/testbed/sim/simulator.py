@@ -9,6 +9,7 @@ from typing import Protocol
 
 from frostline.drone.dump import Drone
 from frostline.formats.survey import DIRECT, HOUR_S
+from frostline.mote.mote import Mote
 from frostline.mote.ports import MoteFactory
 from frostline.testbed.channel import Tap
 from frostline.testbed.event_queue import EventQueue
@@ -20,7 +21,6 @@ from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario
 from frostline.testbed.script import Script, fly_planned, new_run_folder
 from frostline.testbed.sim.mesh import Mesh
 from frostline.testbed.sim.sleeping_mesh import SleepingMesh
-from frostline.thin.mote import boot_mote
 
 _PROGRESS_HOURS = 0.02
 
@@ -57,7 +57,7 @@ class Simulator:
         self.drone = Drone(self.survey, stream(scenario.seed, "drone"))
         self.folder = new_run_folder(out, scenario, self.survey, "sim")
         self.ledger = self.folder.state.ledger
-        batteries_j, factory = scenario.basin.batteries_j, mote_factory or boot_mote
+        batteries_j, factory = scenario.basin.batteries_j, mote_factory or Mote
         if scenario.link_layer == DIRECT:
             self.meter = meter = Meter(batteries_j)
             self.mesh = Mesh(scenario, self.survey, queue, meter, self.folder, factory, tap)

@@ -18,7 +18,7 @@ def provisioned(factory: MoteFactory) -> MoteFactory:
     """A deployed mote is told the shape of its batches, and spends no bytecodes on searching for it."""
 
     def boot(config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str) -> MoteProtocol:
-        config = with_shape(config, protocol) if protocol in protocol_names() else config
+        config = with_shape(config) if protocol in protocol_names() else config
         return factory(config, flash, rng, clock_s, protocol)
 
     return boot

@@ -10,15 +10,15 @@ the mote calls. Nothing that it votes for or tells the drone rests on one.
 
 from contextlib import suppress
 
-from frostline.errors import Malformed
 from frostline.formats.hint import Hint
+from frostline.formats.malformed import Malformed
 from frostline.formats.records import RECORDS, HintRecord
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.round.election import RootElection
-from frostline.mote.storage.log_entry import RECORD_BYTES_MAX
-from frostline.mote.store.ports import State
+from frostline.mote.state import State
 
 _NO_HINT = HintRecord(())
+_HINT_BYTES_MAX = 200
 _BEST_FOR_AN_ORPHAN = 2  # neighbours, against which a mote that had lost all its peers tests its time
 
 
@@ -58,7 +58,7 @@ class Hints:
         gist = _gist(hint) if hint else None
         if gist != self._saved:
             with suppress(OSError):
-                self._store.write(self._with_links(hint) if hint else _NO_HINT, sync=True)
+                self._store.write(self._with_links(hint) if hint else _NO_HINT)
                 self._saved = gist
 
     def _with_links(self, hint: Hint) -> HintRecord:
@@ -66,12 +66,12 @@ class Hints:
         links = self._radio.neighbours.hints(sorted(self._election.peers))
         for count in range(len(links), 0, -1):
             record = hint._replace(links=links[:count]).pack()
-            if len(RECORDS.pack(record)) <= RECORD_BYTES_MAX:
+            if len(RECORDS.pack(record)) <= _HINT_BYTES_MAX:
                 return record
         return _NO_HINT
 
 
 def _gist(hint: Hint) -> Hint:
     """Without what changes at every exchange."""
-    decision = hint.decision._replace(serial=0, accepted=0, children=())
+    decision = hint.decision._replace(accepted=0, children=())
     return Hint(hint.time, hint.round._replace(air_bytes=0), decision, [])

@@ -1,11 +1,12 @@
 """Designs that lost to `guided`, kept runnable. journal/spreading.md and journal/sharing-the-load.md have
 their figures, which are of the ideal radio. Use one only to measure what its idea is worth."""
 
+from frostline.mote.disseminate.guided import FULL_RANK, Guided
+
 from frostline.coding import outer
 from frostline.coding.basis import Basis
 from frostline.formats.survey import MoteConfig
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.disseminate.guided import FULL_RANK, Guided
 
 
 class Whole(Guided):

@@ -7,8 +7,8 @@ The mote lists a few neighbours' pages in turn, and fetches each that it lacks a
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
-from zlib import crc32
 
+from frostline.coding.primitives import crc32
 from frostline.formats import page_log
 from frostline.formats.frames import Copy, CopyRequest, RoundName, Summary, SummaryRequest, in_groups
 from frostline.formats.limits import HOUR_S
@@ -18,10 +18,9 @@ from frostline.formats.survey import MoteConfig
 from frostline.mote.events import RepairEnded, RepairStarted, Telemetry
 from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
 from frostline.mote.link.transceiver import Transceiver
-from frostline.mote.repair.server import has_frames_to_spare
+from frostline.mote.state import State
 from frostline.mote.store.store import NoRoom
 from frostline.mote.time.timers import STEP_S, Timers
-from frostline.thin.state import State
 
 _REFILLED_S = 50 * HOUR_S  # the newest 48 hours, and the time that their first readings took to seal
 _PEERS = 2  # that must have nothing more, since one may lack the same
@@ -35,6 +34,16 @@ _NEWS_DELAY_S = 100
 _RETRY_S = 20 * 60
 _RETRIES_IN_VAIN = 6  # after which it waits for a reason to try again
 _AFTER_ALL = RoundName(LAST_TICK, (1 << 32) - 1)
+_RESERVE_FRAMES = 100
+_CALLS_RESERVE = 800  # frames, for a turn on the backbone where links are lossy
+_ASKING_RESERVE = 500  # for the mote that asks, since no other can stand in for it, as one can for a peer
+
+
+def has_frames_to_spare(radio: Transceiver, is_asking: bool = False) -> bool:
+    """Rounds have the first claim on the transmit budget. Calls make even a small one take many frames."""
+    for_calls = (_ASKING_RESERVE if is_asking else _CALLS_RESERVE) if radio.is_addressed else 0
+    reserve = max(radio.budget.backbone_frames / 2 + _RESERVE_FRAMES, for_calls)
+    return radio.budget.bulk_left() > reserve
 
 
 class Refill:
@@ -108,7 +117,6 @@ class Refill:
         return to == self._config.mote
 
     def on_summary_request(self, sender: int, request: SummaryRequest) -> None:
-        """Each entry of the reply is only a page's name."""
         if self._serves(sender, request.to):
             held = self._held()
             newest = min(max(held, default=_AFTER_ALL).start_tick, tick_of(self._state.clock.wall_s))
@@ -120,13 +128,12 @@ class Refill:
             self._radio.send(summary, (sender,))
 
     def on_copy_request(self, sender: int, request: CopyRequest) -> None:
-        """`firsts` is the first piece that is wanted. In the reply `half` is the count of all."""
         name = RoundName(request.start_tick, request.nonce)
         if name.is_valid() and self._serves(sender, request.to):
             records = [record for record in self._recent() if page_log.name_in(record) == name.pack()]
             items = b"".join([page_log.pack_item(record, 0) for record in dict.fromkeys(records)])
             pieces = max(-(-len(items) // _PIECE_BYTES), 1)
-            for piece in range(request.firsts, min(request.firsts + _PIECES_AT_ONCE, pieces)):
+            for piece in range(request.piece, min(request.piece + _PIECES_AT_ONCE, pieces)):
                 data = items[piece * _PIECE_BYTES : (piece + 1) * _PIECE_BYTES]
                 self._radio.send(Copy(name.nonce, piece, crc32(items), pieces, data), (sender,))
 
@@ -142,7 +149,7 @@ class Refill:
         ]
         peers.sort(key=lambda one: (one != self._newcomer, neighbours.link_cost(one)))
         self._telemetry.report(RepairStarted(self._retries_left < _RETRIES_IN_VAIN))
-        self._peers, self._finished, self._copies = [config.mote, *peers[:_TRIED_MAX]], 0, 0
+        self._peers, self._finished, self._copies = [config.mote] + peers[:_TRIED_MAX], 0, 0
         self._next_peer()
 
     def _next_peer(self) -> None:
@@ -171,7 +178,7 @@ class Refill:
         request: CopyRequest | SummaryRequest
         if self._lacking:
             self._asked_piece = self._piece
-            request = CopyRequest(peer, *self._lacking[0], self._piece, 0)
+            request = CopyRequest(peer, *self._lacking[0], self._piece)
         elif self._before:
             request = SummaryRequest(peer, self._config.stripe, *self._before)
         else:
@@ -211,7 +218,7 @@ class Refill:
         self._checksum, self._piece = copy.checksum, self._piece + 1
         if not self._store(self._unstored + copy.data):
             self._end(will_retry=self._state.is_failing)
-        elif self._piece >= copy.half:
+        elif self._piece >= copy.pieces:
             del self._lacking[0]
             self._piece, self._unstored = 0, b""
             self._ask_soon()

@@ -3,8 +3,8 @@
 from contextlib import suppress
 from typing import TypeVar
 
-from frostline.errors import Malformed
 from frostline.formats.frames import RosterPart, RoundName
+from frostline.formats.malformed import Malformed
 from frostline.formats.packing import pack_integers, unpack_integers
 from frostline.formats.records import (
     LOST_ROSTER,
@@ -15,29 +15,35 @@ from frostline.formats.records import (
     to_signed,
     to_unsigned,
 )
-from frostline.formats.roster import Roster
 from frostline.formats.survey import MoteConfig
-from frostline.mote.events import DamageFound, FlashFailed, RosterAdopted, Telemetry
+from frostline.mote.events import DamageFound, FlashFailed, Telemetry
 from frostline.mote.ports import Flash
-from frostline.mote.storage.flash import succeeds
-from frostline.mote.storage.index import OwnReading
-from frostline.mote.storage.roster import RosterStore
-from frostline.mote.storage.store import SHORT_OUTAGE_S
+from frostline.mote.retry import succeeds
 from frostline.mote.store import registers
 from frostline.mote.store.pages import Pages
 from frostline.mote.store.readings import reading_in
 from frostline.mote.store.room import Room
 from frostline.mote.store.store import NoRoom, Store
-from frostline.mote.time.clock import LAST_S, NEVER, Clock, Visit
+from frostline.mote.time.clock import LAST_S, Clock
 
+SHORT_OUTAGE_S = 12 * 60  # a boot so soon after the last save counts the time between
 _IDS_BYTES = 7  # as many as a request can give
 _STATE_FIELDS = 6  # before the budget's
+_NO_STATE = (0,) * _STATE_FIELDS
 
 _Record = TypeVar("_Record", HintRecord, KeyRecord, OwnerRecord)
 
 
+class OwnReading:
+    """When one of the mote's pending readings was accepted, in monotonic time, and its position on flash."""
+
+    def __init__(self, created: int, address: int) -> None:
+        self.created = created
+        self.address = address
+
+
 class State:
-    """Implements `store.ports.State`."""
+    """A mote's small values. `save_state` makes `frames` and `roster_version` durable, with the clock."""
 
     def __init__(self, config: MoteConfig, flash: Flash, room: Room, hardware_s: float, telemetry: Telemetry):
         self.store = store = Store(flash, room, lambda operation: telemetry.report(FlashFailed(operation)))
@@ -46,31 +52,28 @@ class State:
         fields = self._saved_state()
         is_untouched = not (fields or store.has_data or saved.is_damaged)
         self.is_first_boot = is_untouched and bool(saved.get(registers.DEPLOYED)) and not config.is_added
-        self.has_stale_state = saved.may_be_stale(registers.STATE)
-        monotonic_s, then_s, setting, version, is_disowned, visited_s = (*fields, *bytes(_STATE_FIELDS))[
-            :_STATE_FIELDS
-        ]
-        self.frames = fields[_STATE_FIELDS:]
+        self.has_stale_state = saved.may_be_stale(registers.STATE)  # a newer one may have been lost
+        monotonic_s, then_s, setting, version, is_disowned, visited_s = fields[:_STATE_FIELDS] or _NO_STATE
+        self.frames = fields[_STATE_FIELDS:]  # the transmit budget's
         self._is_disowned = bool(is_disowned)
         self.is_on_another_board = False  # than its id's, as its host has been told
         self.down_s = hardware_s - to_signed(then_s)
         self.clock = self._resume_clock(monotonic_s, self.down_s, hardware_s, setting)
         self.saved_setting = setting if fields else None
-        self.clock.visits = [Visit(0, NEVER, visited_s)] if visited_s else []
+        self.clock.visited_s = visited_s
         is_in_doubt = self.has_stale_state or not (fields or (is_untouched and saved.get(registers.DEPLOYED)))
         self.clock.is_in_doubt |= is_in_doubt
         self.roster_version = LOST_ROSTER if is_in_doubt else version
         self.booted_s = self.remembers_since_s = self.clock.monotonic_s
         self.saved_correction_s = self.clock.correction_s
-        self.named_in: int | None = None
+        self.named_in: int | None = None  # the last live round that named it as a twin, unsurely
         self.is_failing = False  # when it was last put to the test
         self._failures_tested = 0
         self.hint = self._saved(registers.HINT, HintRecord)
-        self.keys = self._saved(registers.KEYS, KeyRecord) or KeyRecord(0, 0, NEVER, b"")
+        self.keys = self._saved(registers.KEYS, KeyRecord) or KeyRecord(0, 0, b"")
         self.owner = self._saved(registers.OWNER, OwnerRecord)  # only a real device has one
         self.ids = int.from_bytes(saved.get(registers.IDS))
-        self._copied = self._lasting() if fields else (self.clock.setting, *self._lasting()[1:])
-        self.doubted_until = NEVER
+        self._copied = self._lasting() if fields else (self.clock.setting,) + self._lasting()[1:]
         self.roster_parts: dict[tuple[int, int], int] = {}
         for one in store.roster.entries():
             self._enter_part(one.position, _part_in(one.record))
@@ -114,7 +117,7 @@ class State:
     def save_state(self) -> None:
         clock = self.clock
         fields = self.now_s, to_unsigned(int(clock.hardware_s)), clock.setting, self.roster_version
-        packed = pack_integers((*fields, self._is_disowned, clock.visited_s, *self.frames))
+        packed = pack_integers(fields + (self._is_disowned, clock.visited_s) + self.frames)
         self._registers.put(registers.STATE, packed)
         self.saved_correction_s, self.saved_setting = clock.correction_s, clock.setting
 
@@ -141,7 +144,7 @@ class State:
         self._failures_tested = self.store.chip.failures
         return not self.is_failing
 
-    def write(self, record: HintRecord | KeyRecord | OwnerRecord | RosterPart, sync: bool = False) -> None:
+    def write(self, record: HintRecord | KeyRecord | OwnerRecord | RosterPart) -> None:
         """Every write is durable when it returns."""
         if isinstance(record, RosterPart):
             self._enter_part(self.store.add_to_roster(RECORDS.pack(record), self.now_s), record)
@@ -221,21 +224,3 @@ def _part_in(record: bytes) -> RosterPart | None:
         if isinstance(part := RECORDS.unpack(record), RosterPart):
             return part
     return None
-
-
-class Standing:
-    """Implements `store.ports.Standing`. The drone works out for itself what a roster means for a mote."""
-
-    def __init__(self, config: MoteConfig, state: State, telemetry: Telemetry) -> None:
-        self.roster = RosterStore(config, state)
-        self._telemetry = telemetry
-
-    def adopt(self, roster: Roster) -> None:
-        self.roster.commit(roster)
-        self._telemetry.report(RosterAdopted(roster.version, roster.size, self.roster.is_member))
-
-    def discard_roster(self) -> None:
-        self.roster.discard()
-
-    def doubt_the_past(self) -> None:
-        """Its runs rest on nothing that it was told, and the drone checks every share."""

@@ -1,4 +1,4 @@
-"""Seeded fuzzers for a mote with thin shares: its boot, the drone's requests, and its refill.
+"""Seeded fuzzers for a mote's streams after a long season: its boot, the drone's requests, and its refill.
 
 It must boot, take a reading or refuse it aloud, answer the drone, and keep that reading through a reboot.
 """
@@ -32,13 +32,13 @@ from frostline.formats.packing import pack_integers
 from frostline.formats.page_log import is_copy
 from frostline.formats.survey import FRAME_BYTES, Survey
 from frostline.formats.version import FORMAT
+from frostline.mote.mote import Mote
 from frostline.mote.ports import Refused
-from frostline.mote.protocols import room_of
+from frostline.mote.sizes import room_of
 from frostline.mote.store.chip import Chip, Header
 from frostline.mote.store.entry import RECORD_BYTES_MAX
 from frostline.mote.store.store import Store
 from frostline.testbed.flash import BLANK, MemoryFlash, Snapshot
-from frostline.thin.mote import ThinMote
 from tests.fuzz.flash import _mutated, _random, _truncated
 from tests.fuzz.hostile import bend, integer, integers_in, invent, mutate, run_cases
 from tests.store.test_thin_mote import files_of, played
@@ -93,7 +93,7 @@ def run_on_refills(seed: int, cases: int) -> Counter[str]:
 def _mislead_a_refill(rng: random.Random, reached: Counter[str]) -> None:
     real, clock_s = season(), _FLOWN_HOUR * HOUR_S
     images = BLANK, real.images[3]
-    motes = [ThinMote(real.survey.config_of(2 + n), MemoryFlash(images[n]), rng, clock_s) for n in (0, 1)]
+    motes = [Mote(real.survey.config_of(2 + n), MemoryFlash(images[n]), rng, clock_s) for n in (0, 1)]
     key, kinds = real.survey.mesh_key, (SummaryRequest, Summary, CopyRequest, Copy)
     chance, left, until_s = rng.choice([0.02, 0.3]), _CASES_PER_SIEGE, clock_s + 2 * HOUR_S
     while left > 0 and clock_s < until_s:
@@ -127,17 +127,17 @@ def _try_image(rng: random.Random, reached: Counter[str]) -> None:
     reached[name] += 1
     owner_of(flash.read(0, FLASH_BYTES))
     clock_s = rng.choice([0.0, _FLOWN_HOUR * HOUR_S, 1e9, -1e9])
-    mote, accepted = ThinMote(config, flash, rng, clock_s), None
+    mote, accepted = Mote(config, flash, rng, clock_s), None
     with suppress(Refused):
         accepted = mote.submit_reading(min(one for source, one in real.offered if source == number), clock_s)
     clock_s = _wait(mote, clock_s, rng.choice([1, 1, 300, HOUR_S]))
     _assert_no_wrong_value(mote, clock_s, rng)
     if accepted:
         reached["accepted"] += 1
-        assert ThinMote(config, flash, rng, clock_s + 1).source.is_pending(accepted)
+        assert Mote(config, flash, rng, clock_s + 1).source.is_pending(accepted)
 
 
-def _wait(mote: ThinMote, clock_s: float, seconds: float) -> float:
+def _wait(mote: Mote, clock_s: float, seconds: float) -> float:
     for _ in range(10_000):
         if mote.wake_at_s > clock_s + seconds:
             return clock_s + seconds
@@ -147,7 +147,7 @@ def _wait(mote: ThinMote, clock_s: float, seconds: float) -> float:
     raise AssertionError("its alarm rings for ever")
 
 
-def _assert_no_wrong_value(mote: ThinMote, clock_s: float, rng: random.Random) -> None:
+def _assert_no_wrong_value(mote: Mote, clock_s: float, rng: random.Random) -> None:
     real, now_s = season(), _FLOWN_HOUR * HOUR_S
     context = VisitContext(real.survey, Rosters.at_deployment(real.survey.deployed), lambda: now_s, 0, 1)
     take = partial(take_all, FlightId(now_s, bytes(NONCE_BYTES)), context)
@@ -199,7 +199,7 @@ def _besiege(rng: random.Random, reached: Counter[str]) -> None:
     real, clock_s = season(), _FLOWN_HOUR * HOUR_S
     number = rng.randrange(len(real.images))
     flash, config = MemoryFlash(real.images[number]), real.survey.config_of(number)
-    mote = ThinMote(config, flash, rng, clock_s)
+    mote = Mote(config, flash, rng, clock_s)
     store, key = mote.state.store, config.own_key
     likely = [0, 1, 2, *(one.position for stream in store._streams for one in list(stream.entries())[::20])]
     pending = mote.source.pending_count
@@ -222,6 +222,6 @@ def _besiege(rng: random.Random, reached: Counter[str]) -> None:
             assert len(burst) <= 64 and max(map(len, burst)) <= FRAME_BYTES
             reached[kind.__name__] += 1
         clock_s = _wait(mote, clock_s, rng.choice([0, 0, 1]))
-    rebooted = ThinMote(config, flash, rng, clock_s + 1)
+    rebooted = Mote(config, flash, rng, clock_s + 1)
     assert rebooted.source.pending_count == pending
     _assert_no_wrong_value(rebooted, clock_s + 1, rng)

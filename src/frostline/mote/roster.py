@@ -10,9 +10,8 @@ state on flash says so until the drone calls its roster the newest, since a neig
 """
 
 from collections.abc import Iterable
-from hashlib import blake2s
-from typing import NamedTuple
 
+from frostline.coding.primitives import blake2s
 from frostline.formats.frames import RosterPart
 from frostline.formats.packing import pack_integers
 from frostline.formats.records import LOST_ROSTER
@@ -20,10 +19,11 @@ from frostline.formats.roster import Roster
 from frostline.formats.stripes import stripe_sizes
 from frostline.formats.survey import MoteConfig, ids_max
 from frostline.formats.visit import DIGEST_BYTES
-from frostline.mote.storage.flash import succeeds
-from frostline.mote.storage.retention import ROSTER_PART_BYTES
-from frostline.mote.store.ports import State
+from frostline.mote.events import RosterAdopted, Telemetry
+from frostline.mote.retry import succeeds
+from frostline.mote.state import State
 
+ROSTER_PART_BYTES = 96
 _VERSIONS = 1 << 16
 _IN_SERVICE_BYTES = 3  # after the members
 
@@ -51,17 +51,21 @@ def digest_of(parts: Iterable[RosterPart]) -> bytes:
     return digest.digest()
 
 
-class Electorate(NamedTuple):
+class Electorate:
     """What a seal in one stripe is counted against."""
 
-    members: int
-    in_service: int  # deployed or added, and not retired; with stripes, as `spread_against` has it
+    def __init__(self, members: int, in_service: int) -> None:
+        self.members = members
+        self.in_service = (
+            in_service  # deployed or added, and not retired; with stripes, as `spread_against` has it
+        )
 
 
 class RosterStore:
     """The standing roster, and a newer one that may be arriving."""
 
-    def __init__(self, config: MoteConfig, store: State) -> None:
+    def __init__(self, config: MoteConfig, store: State, telemetry: Telemetry) -> None:
+        self._telemetry = telemetry
         self._config = config
         self._store = store
         self.is_as_visit_found_it = False  # a visit sets this as it opens
@@ -142,12 +146,13 @@ class RosterStore:
         for part in parts:
             if self._store.roster_part(part.version, part.part) != part:
                 self._store.write(part)
-        self._store.write(RosterPart(roster.version, len(parts), b""), sync=True)
+        self._store.write(RosterPart(roster.version, len(parts), b""))
         self._install(roster)
+        self._telemetry.report(RosterAdopted(roster.version, roster.size, self.is_member))
 
     def discard(self) -> None:
         """Go back to the roster of the deployment, durably, since the drone does not know this one."""
-        self._store.write(RosterPart(0, 0, b""), sync=True)
+        self._store.write(RosterPart(0, 0, b""))
         self._store.roster_version = LOST_ROSTER
         self._install(Roster.everyone(self._config.deployed))
 

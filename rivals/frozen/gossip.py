@@ -10,11 +10,12 @@ The drone needs far fewer motes, but the busiest spend 791 mJ an hour against 99
 
 from collections.abc import Hashable
 
+from frostline.mote.disseminate.base import Branch, Disseminator, OpenBatch
+
 from frostline.coding.basis import Basis
 from frostline.formats.frames import CODED_BYTES, Coded
 from frostline.formats.survey import MoteConfig
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.disseminate.base import Branch, Disseminator, OpenBatch
 from frostline.mote.seal_bound import blind_at_full_rank, widest_batch
 
 _GENERATION_SIZE_MAX = 24  # more coefficients would leave too little of a frame for data

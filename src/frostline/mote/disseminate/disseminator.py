@@ -1,24 +1,23 @@
-"""What every way of disseminating shares: who has yet to acknowledge which batch, and making good losses.
+"""Carrying batches over the tree: who has yet to acknowledge which batch, and making good losses.
 
 The tree is used without regard to its root. A batch starts at the mote that closed it and runs outwards, so
 each mote has one *upstream* peer for it, and passes it to all its other peers. A mote is *done* with a batch
-when it has all the rank that it needs. It then stores one fresh random combination of all that it heard.
+when it has all the rank that it needs. It then solves for its own rows (rows.py).
 Every codeword sent is a fresh combination too, so a NACK says only how many are missing, never which.
 
 A batch is usually *pushed*: sent unasked as soon as the mote is done with it. Where that may be in vain, as
 over a link that may have faded, it is *pulled*: the peer is probed, and its answer says what to send.
 """
 
-from abc import ABC, abstractmethod
-from collections.abc import Callable, Container, Hashable, Iterable, Sequence
-from dataclasses import dataclass, field
-from random import Random
-from typing import ClassVar, NamedTuple
+from collections.abc import Callable, Container, Hashable, Iterable
 
 from frostline.coding.basis import Basis
+from frostline.coding.primitives import Random
 from frostline.formats.frames import Assignment, Coded, Message, RankReport, batches_in, in_groups
-from frostline.formats.survey import FRAME_BYTES, FRAMES_PER_HOUR, MoteConfig
+from frostline.formats.ordering import dict_in_order
+from frostline.formats.survey import FRAME_BYTES, FRAMES_PER_HOUR
 from frostline.mote.batch_shape import BatchShape
+from frostline.mote.disseminate.rows import Branch, Rows
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.time.timers import STEP_S, Timers
 
@@ -37,7 +36,6 @@ LONG_BURST = 8  # codewords, which are worth a call, or a probe first where link
 _FULL_S = 10 * STEP_S  # until a peer that had no room is asked again
 _BRIEFLY_FULL_S = 4 * STEP_S  # the same where no link fades, so that it only has a batch or two to pass on
 _POOR_DETOUR_S = 40 * STEP_S  # until one that lost most of a burst gets another; the link may be back by then
-_DRAWS_MAX = 32  # what a mote is due spans a dense row, so that over nine draws in ten are dense
 _RELAY_MOTES_MIN = 12  # a round can afford to lose a batch beyond a smaller branch
 _MISSING_MAX = 24
 _REQUESTS_MAX = 64  # for one batch, so that no confused neighbour can spend the whole budget
@@ -47,112 +45,45 @@ def rows_max(shape: BatchShape, is_addressed: bool = False) -> int:
     return min(_ROWS_MAX, (_ROW_BYTES_MAX - (_LINK_LAYER_BYTES if is_addressed else 0)) // shape.row_bytes)
 
 
-class Branch(NamedTuple):
-    """The motes beyond one tree link: a range of indices that may wrap, and the batches that start there."""
-
-    first_index: int
-    indexed: int  # motes of the round's stripe
-    motes: int
-    batches: int
-
-
-class Peers(NamedTuple):
+class Peers:
     """All that a disseminator is told of the tree."""
 
-    branches: dict[int, Branch]  # by peer
-    is_leaf: bool
-    probe: Callable[[int, float], None]  # after that delay, keep asking the peer for its RankReport
-    stop_probing: Callable[[int], None]
-    send: Callable[[Message, int], None]
-    send_codeword: Callable[[Coded, int], None]
-    detoured: Container[int]  # the peers that are out of direct reach just now
-    stand_in: Callable[[int], int]  # the neighbour by whose link to reckon losses on the way to a peer
+    def __init__(
+        self,
+        branches: dict[int, Branch],
+        is_leaf: bool,
+        probe: Callable[[int, float], None],
+        stop_probing: Callable[[int], None],
+        send: Callable[[Message, int], None],
+        send_codeword: Callable[[Coded, int], None],
+        detoured: Container[int],
+        stand_in: Callable[[int], int],
+    ) -> None:
+        self.branches = branches  # by peer
+        self.is_leaf = is_leaf
+        self.probe = probe  # after that delay, keep asking the peer for its RankReport
+        self.stop_probing = stop_probing
+        self.send = send
+        self.send_codeword = send_codeword
+        self.detoured = detoured  # the peers that are out of direct reach just now
+        self.stand_in = stand_in  # the neighbour by whose link to reckon losses on the way to a peer
 
 
-@dataclass(slots=True)
 class OpenBatch:
     """A batch in RAM, which this mote is still receiving or some peer has yet to acknowledge."""
 
-    basis: Basis
-    unacked: list[int] = field(default_factory=list)  # peers, in the order in which they are served
-    ahead: set[int] = field(default_factory=set)  # peers that overheard enough before this mote was done
-    sharers: list[int] = field(default_factory=list)  # peers that wait for one burst to them all
-    askers: list[int] = field(default_factory=list)  # the same, of pulled peers that overhear
-    requests: int = 0
-    bursts: dict[Hashable, tuple[float, int]] = field(default_factory=dict)  # by need: when, and how many
+    def __init__(self, basis: Basis) -> None:
+        self.basis = basis
+        self.unacked: list[int] = []  # peers, in the order in which they are served
+        self.ahead: set[int] = set()  # peers that overheard enough before this mote was done
+        self.sharers: list[int] = []  # peers that wait for one burst to them all
+        self.askers: list[int] = []  # the same, of pulled peers that overhear
+        self.requests = 0
+        self.bursts: dict[Hashable, tuple[float, int]] = {}  # by need: when, and how many
 
 
-class Disseminator(ABC):
-    """One mote's part in carrying one round's batches. The static methods describe the code to the root."""
-
-    sending_means_done: ClassVar[bool]
-    is_load_aware: ClassVar[bool] = True
-    numbers_overheard: ClassVar[bool] = True  # see link/transceiver.py
-
-    @classmethod
-    def shape(cls, config: MoteConfig) -> BatchShape:
-        return BatchShape(*config.shape) if config.shape else cls.choose_shape(config)
-
-    @staticmethod
-    @abstractmethod
-    def choose_shape(config: MoteConfig) -> BatchShape:
-        """This is a search, which provisioning makes for a real mote (`protocols.with_shape`)."""
-
-    @staticmethod
-    @abstractmethod
-    def motes_per_row(motes: int, shape: BatchShape, blind_allowed: int) -> int:
-        """The cheapest `Assignment.motes_per_row` that keeps blind sets this small, or else the strongest."""
-
-    @staticmethod
-    @abstractmethod
-    def blind_max(motes: int, shape: BatchShape, motes_per_row: int) -> int:
-        """A bound on the largest set of backed motes that cannot decode a batch."""
-
-    @staticmethod
-    @abstractmethod
-    def rows_for(motes: int, config: MoteConfig) -> int:
-        """About how many codewords of a batch a relay sends to so many motes below it, before loss."""
-
-    @staticmethod
-    def rows_each(motes: int, shape: BatchShape, motes_per_row: int) -> int:
-        """How many codewords of a batch a single leaf is due."""
-        return 1
-
-    @staticmethod
-    def spare_holders(holders: int, motes: int, shape: BatchShape, motes_per_row: int) -> int:
-        """How many more a seal takes, since what some of them store may have no weight on a reading."""
-        return shape.spare_holders(holders)
-
-    @abstractmethod
-    def _row(self, body: bytes) -> bytes | None:
-        """The codeword in a frame, with its coefficients spelt out."""
-
-    @abstractmethod
-    def _rank_deficit(self, number: int, basis: Basis) -> int:
-        """How many more codewords of that batch this mote needs."""
-
-    @abstractmethod
-    def _need_of(self, peer: int) -> tuple[Hashable, int]:
-        """What a peer needs, equal for peers that one burst can serve, and how many codewords that is."""
-
-    @abstractmethod
-    def _send(self, number: int, basis: Basis, peer: int, count: int) -> None: ...
-
-    @abstractmethod
-    def _push(self, number: int, basis: Basis, peers: list[int]) -> None:
-        """This mote has just become done with a batch that these peers need."""
-
-    @abstractmethod
-    def _on_innovative(self, number: int, basis: Basis) -> None:
-        """This mote has just gained rank."""
-
-    @abstractmethod
-    def _narrow(self, batch: OpenBatch) -> None:
-        """Some peers have acknowledged the batch, so let go of the rank that only they needed."""
-
-    @abstractmethod
-    def _note_branch(self, peer: int, branch: Branch) -> None:
-        """The tree has a new link."""
+class Disseminator:
+    """One mote's part in carrying one round's batches."""
 
     def __init__(
         self,
@@ -166,7 +97,9 @@ class Disseminator(ABC):
         branches = peers.branches
         self._shape = shape
         self._generation_size = shape.generation_size
-        self._rng = rng
+        self._code = Rows(shape, assignment, rng.randrange(256))
+        for peer, branch in branches.items():
+            self._code.note_branch(peer, branch)
         self._radio = radio
         self._timers = timers
         self._assignment = assignment
@@ -176,11 +109,11 @@ class Disseminator(ABC):
             next((peer for peer, branch in branches.items() if branch.batches >> number & 1), None)
             for number in range(assignment.batches)
         ]
-        self._open: dict[int, OpenBatch] = {}
+        self._open: dict[int, OpenBatch] = dict_in_order()
         self._full: dict[int, int] = {}  # by peer: the batches for which it last said that it had no room
         self._vacant: set[int] = set()  # lost children, whose batches are held for their orphans
         # By relay: the batch that it last acknowledged, since it may die before it passes that on.
-        self._last_acked: dict[int, tuple[int, Basis]] = {}
+        self._last_acked: dict[int, tuple[int, Basis]] = dict_in_order()
         self.is_closed = False
         self._lull_s = _LULL_SLOTS * assignment.slot_steps * STEP_S
         self._last_launch_s = timers.now_s + assignment.batches * assignment.slot_steps * STEP_S
@@ -201,9 +134,6 @@ class Disseminator(ABC):
         frames = min(frames, (self._rows_max - self._rows) * row_bytes // frame_bytes)
         self._drop_spares(-(-frames * frame_bytes // row_bytes))
         return frames
-
-    def _is_enough(self, number: int, basis: Basis) -> bool:
-        return not self._rank_deficit(number, basis)
 
     def refused(self) -> int:
         """Back-pressure: the batches that must wait upstream while a silence holds up those that are here.
@@ -229,15 +159,15 @@ class Disseminator(ABC):
         return sum(batch.basis.rank for batch in self._open.values() if peer in batch.unacked)
 
     def launch(self, number: int, content: bytes) -> bytes:
-        """Send a batch that was closed here, and return the codeword to store."""
+        """Send a batch that was closed here, and return the mote's own symbols of it."""
         self._open[number] = batch = OpenBatch(self._shape.full_rank(content))
         self._rows += self._generation_size
         return self._finish(number, batch)
 
     def on_coded(self, sender: int, coded: Coded) -> bytes | None:
-        """Return the codeword to store, if this makes the mote done with the batch."""
+        """Return the mote's own symbols, if this makes the mote done with the batch."""
         number = coded.number
-        is_done_there = self.sending_means_done and not coded.is_repeated
+        is_done_there = not coded.is_repeated
         if self.done >> number & 1:
             batch = self._open.get(number)
             if batch and sender in batch.unacked and is_done_there:
@@ -245,7 +175,7 @@ class Disseminator(ABC):
             return None
         if number >= self._assignment.batches or self._upstream[number] is None:
             return None
-        if self.refused() >> number & 1 or (row := self._row(coded.body)) is None:
+        if self.refused() >> number & 1 or (row := self._code.spelt_out(coded.body)) is None:
             return None
         batch = self._open.get(number) or self._open.setdefault(number, OpenBatch(self._shape.basis()))
         try:
@@ -256,11 +186,10 @@ class Disseminator(ABC):
             batch.ahead.add(sender)
         if is_innovative:
             self._rows += 1
-            if self._is_enough(number, batch.basis):
+            if self._code.is_enough(self._upstream[number], batch.basis):
                 if self._radio.overhears and self._upstream[number] in self._peers.detoured:
                     self._answer_burst(number)  # upstream cannot overhear that the batch goes on
                 return self._finish(number, batch)
-            self._on_innovative(number, batch.basis)
             self._make_room()
         # A leaf holds nobody up, so it waits to be asked and tells of all its losses in one frame.
         upstream = self._upstream[number]
@@ -290,7 +219,7 @@ class Disseminator(ABC):
         missing: list[int] = []
         for number, batch in self._open.items():
             if not self.done >> number & 1 and len(missing) < 2 * _MISSING_MAX:
-                missing += number, self._rank_deficit(number, batch.basis)
+                missing += number, self._code.rank_deficit(self._upstream[number], batch.basis)
         if self._is_spent():
             self._probe_unacked()
             return RankReport(self._assignment.every_batch, 0, ())
@@ -300,8 +229,10 @@ class Disseminator(ABC):
         """Where bursts wait, a relay's last frames must go to those, or no batch would reach everybody."""
         if self._radio.overhears or self._peers.is_leaf:
             return False
-        owed = sum(self._need_of(peer)[1] for batch in self._open.values() for peer in batch.unacked)
-        next_batch = min(sum(self._need_of(peer)[1] for peer in self._branches), 2 * self._generation_size)
+        owed = sum(self._code.need_of(peer)[1] for batch in self._open.values() for peer in batch.unacked)
+        next_batch = min(
+            sum(self._code.need_of(peer)[1] for peer in self._branches), 2 * self._generation_size
+        )
         return self._radio.budget.bulk_left() * self._radio.neighbours.typical_prr**2 < owed + next_batch / 2
 
     def on_rank_report(self, sender: int, report: RankReport) -> None:
@@ -316,7 +247,7 @@ class Disseminator(ABC):
             self._full[sender] = report.refused
         if any(sender in batch.sharers for batch in self._open.values()):
             self._share_next()
-        need, most = self._need_of(sender)
+        need, most = self._code.need_of(sender)
         missing = {pair[0]: pair[1] for pair in in_groups(report.missing, 2)}
         is_detoured = sender in self._peers.detoured
         if is_detoured:
@@ -349,15 +280,15 @@ class Disseminator(ABC):
 
     def _is_fork(self, batch: OpenBatch, asker: int) -> bool:
         """Whether others may be about to ask for a long burst too. One each would soon spend the budget."""
-        heavy = [peer for peer in batch.unacked if self._need_of(peer)[1] >= LONG_BURST]
-        return self._radio.overhears and self.sending_means_done and asker in heavy and len(heavy) > 1
+        heavy = [peer for peer in batch.unacked if self._code.need_of(peer)[1] >= LONG_BURST]
+        return self._radio.overhears and asker in heavy and len(heavy) > 1
 
     def _serve_askers(self) -> None:
         for number, batch in self._open.items():
             if peers := [peer for peer in batch.askers if peer in batch.unacked]:
                 self._push(number, batch.basis, peers)
             for peer in peers:
-                need, count = self._need_of(peer)
+                need, count = self._code.need_of(peer)
                 batch.bursts[peer if peer in self._peers.detoured else need] = self._timers.now_s, count
             batch.askers = []
 
@@ -388,10 +319,19 @@ class Disseminator(ABC):
             count = 1  # a whole burst is seldom lost. It may wait in a queue, which another would lengthen
         if count <= 0:
             return 0
-        count = min(self._radio.neighbours.with_redundancy(count, self._peers.stand_in(peer)), room)
-        self._send(number, batch.basis, peer, count)
+        count = min(self._with_redundancy(count, peer), room)
+        for coded in self._code.codewords_for(peer, number, batch.basis, count):
+            self._peers.send_codeword(coded, peer)
         batch.bursts[need] = now_s, deficit
         return count
+
+    def _with_redundancy(self, count: int, peer: int) -> int:
+        return self._radio.neighbours.with_redundancy(count, self._peers.stand_in(peer))
+
+    def _push(self, number: int, basis: Basis, peers: list[int]) -> None:
+        for coded, takers in self._code.shared_burst(number, basis, peers, self._with_redundancy):
+            is_detoured = any(peer in self._peers.detoured for peer in takers)
+            self._radio.send(coded._replace(is_repeated=True) if is_detoured else coded)
 
     def release(self, peer: int) -> None:
         """The peer has voted or is lost, so it needs nothing more."""
@@ -414,7 +354,7 @@ class Disseminator(ABC):
         """The new peer leads to some or all of the motes that lay beyond the lost one."""
         self._owe_again(lost)
         self._branches[peer] = branch
-        self._note_branch(peer, branch)
+        self._code.note_branch(peer, branch)
         if lost in self._released or not branch.indexed:
             self._released.add(peer)
         for number in batches_in(branch.batches & self._assignment.every_batch):
@@ -465,7 +405,7 @@ class Disseminator(ABC):
         batch.unacked = sorted(
             self._branches.keys() - self._released - batch.ahead - {self._upstream[number]}
         )
-        row = self._to_store(batch.basis)
+        row = self._code.own_symbols(batch.basis)
         self._pass_on(number, batch)
         self._shrink(number, batch)
         self._make_room()
@@ -491,8 +431,8 @@ class Disseminator(ABC):
         for peer in batch.unacked:
             is_relay = self._branches[peer].motes > 1
             if peer in pushed:
-                need, count = self._need_of(peer)
-                batch.bursts[need] = self._timers.now_s, count if self.sending_means_done else 0
+                need, count = self._code.need_of(peer)
+                batch.bursts[need] = self._timers.now_s, count
                 if is_relay:
                     self._await_ack(peer)
             elif is_relay and not self._can_wait(peer):
@@ -500,7 +440,7 @@ class Disseminator(ABC):
 
     def _can_wait(self, peer: int) -> bool:
         """Asking over a detour costs more than a short burst, so those wait for the last batch or a lull."""
-        is_short = self._need_of(peer)[1] < LONG_BURST and self.done != self._assignment.every_batch
+        is_short = self._code.need_of(peer)[1] < LONG_BURST and self.done != self._assignment.every_batch
         return is_short and peer not in self._full and peer not in self._vacant
 
     def _sharers(self, batch: OpenBatch) -> list[int]:
@@ -508,7 +448,7 @@ class Disseminator(ABC):
         if not self._radio.layer.shares_bursts:
             return []
         direct = [peer for peer in sorted(batch.unacked) if peer not in self._peers.detoured]
-        needs = {peer: self._need_of(peer)[1] for peer in direct}
+        needs = {peer: self._code.need_of(peer)[1] for peer in direct}
         heavy = [peer for peer, need in needs.items() if need >= LONG_BURST]
         return heavy if sum(needs[peer] for peer in heavy) >= self._generation_size + LONG_BURST else []
 
@@ -524,13 +464,9 @@ class Disseminator(ABC):
                 continue
             batch.sharers = []
             if peers:
-                self._radio.share(self._shared_burst(number, batch.basis, peers))
+                self._radio.share(self._code.shared_burst(number, batch.basis, peers, self._with_redundancy))
             for peer in peers:
                 self._peers.probe(peer, 0)
-
-    def _shared_burst(self, number: int, basis: Basis, peers: list[int]) -> list[tuple[Coded, Sequence[int]]]:
-        """Codewords that serve all these peers, each with those who need it. The rest they must ask for."""
-        return []
 
     def _offer_bursts(self, batch: OpenBatch) -> None:
         """Waking a peer costs as much as a few codewords, so it waits until they make a burst."""
@@ -542,7 +478,7 @@ class Disseminator(ABC):
             self._timers.after(left_s, self._offer_all)
         for peer in batch.unacked:
             waiting = sum(peer in other.unacked for other in self._open.values())
-            is_burst = waiting * self._need_of(peer)[1] >= least
+            is_burst = waiting * self._code.need_of(peer)[1] >= least
             if is_burst and peer not in batch.sharers:
                 self._peers.probe(peer, 0)
 
@@ -554,7 +490,7 @@ class Disseminator(ABC):
         if peer in self._peers.detoured or peer in self._full or peer in self._vacant:
             return True
         is_unsure = self._assignment.is_fading > 0 and self._radio.overhears
-        return is_unsure and self._need_of(peer)[1] >= LONG_BURST
+        return is_unsure and self._code.need_of(peer)[1] >= LONG_BURST
 
     def _await_ack(self, peer: int) -> None:
         """Leave time for the peer's own NACKs first."""
@@ -563,17 +499,6 @@ class Disseminator(ABC):
             return
         prr = self._radio.neighbours.likely_prr_out(self._peers.stand_in(peer))
         self._peers.probe(peer, _BURST_OVER_S + 1.6 * _NACK_AGAIN_S / prr**2)
-
-    def _to_store(self, basis: Basis) -> bytes:
-        for _ in range(_DRAWS_MAX):
-            if self._shape.is_fit_to_store(row := self._recode(basis)):
-                break
-        return row
-
-    def _recode(self, basis: Basis) -> bytes:
-        while not any(weights := self._rng.randbytes(basis.rank * self._shape.degree)):
-            pass
-        return basis.recode(weights)
 
     def _take_ack(self, peer: int, done: int) -> None:
         is_awaited = False
@@ -593,7 +518,7 @@ class Disseminator(ABC):
     def _shrink(self, number: int, batch: OpenBatch) -> None:
         self._rows -= batch.basis.rank
         if batch.unacked:
-            self._narrow(batch)
+            batch.basis = self._code.narrowed(batch.basis, batch.unacked)
             self._rows += batch.basis.rank
         else:
             del self._open[number]

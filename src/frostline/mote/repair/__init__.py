@@ -1,1 +1,0 @@
-"""Noticing that codewords may be missing, and fetching them from neighbours."""

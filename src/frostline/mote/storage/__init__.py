@@ -1,1 +1,0 @@
-"""What a mote keeps on flash, and its index of that in RAM."""

@@ -1,0 +1,199 @@
+"""The side of a visit that reads the store: the drone gets a stream's entries as they lie on flash.
+
+The mote judges nothing. It does not even know what it has lost, which the drone sees from the items.
+"""
+
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+
+from frostline.formats import page_log, visit
+from frostline.formats.frames import RosterPart
+from frostline.formats.health import Link, Vitals, pack_health
+from frostline.formats.limits import BLOCK_BYTES
+from frostline.formats.page_log import KIND_BITS, OPENS_SHARE
+from frostline.formats.version import FORMAT
+from frostline.formats.visit import (
+    HAS_REFUSED,
+    IS_SET_IN_RAM,
+    IS_TWIN,
+    FreshnessReport,
+    KeyGrant,
+    KeyReport,
+    OpenReply,
+    TimeSync,
+)
+from frostline.mote import events
+from frostline.mote.events import ClockSet, Telemetry
+from frostline.mote.keys import MeshKeys
+from frostline.mote.link.neighbours import percent
+from frostline.mote.link.transceiver import Transceiver
+from frostline.mote.roster import RosterStore
+from frostline.mote.source import Source
+from frostline.mote.state import State
+from frostline.mote.store.readings import MINUTE_BYTES
+from frostline.mote.store.store import NoRoom
+from frostline.mote.store.stream import Entry
+from frostline.mote.time.clock import LAST_S
+from frostline.mote.visit import NO_TIME_S, cut_entries
+
+
+class MoteView:
+    """The `StoreView` of a real mote. A flash that fails does not stop it giving what it can read."""
+
+    def __init__(
+        self,
+        state: State,
+        roster: RosterStore,
+        source: Source,
+        keys: MeshKeys,
+        radio: Transceiver,
+        take_roster_part: Callable[[RosterPart], None],
+        telemetry: Telemetry,
+    ) -> None:
+        self.attachment = b""  # the host's, which goes into the health report unread
+        self._telemetry = telemetry
+        self._clock = state.clock
+        self._roster = roster
+        self._keys = keys
+        self._neighbours = radio.neighbours
+        self._take_roster_part = take_roster_part
+        self._budget = radio.budget
+        self._opened = state.clock.sample()
+        self._visited_s = 0  # the earliest true time of the last visit, as this one found it
+        self._state = state
+        self._source = source
+        self._failures_before = 0  # this visit
+
+    def begin_visit(self) -> None:
+        self._opened = self._clock.sample()
+        self._visited_s = self._clock.visited_s
+        self._roster.is_as_visit_found_it = True
+        self._failures_before = self._state.store.chip.failures
+
+    def open_for_s(self) -> float:
+        clock = self._clock
+        return max(clock.monotonic_s - self._opened.monotonic_s, clock.hardware_s - self._opened.hardware_s)
+
+    def take_unproven(self, is_new: bool, is_probe: bool) -> bool:
+        return self._budget.take_unproven(is_new, is_probe)
+
+    def refund_unproven(self, frames: int) -> None:
+        self._budget.refund_unproven(frames)
+
+    def report(self) -> OpenReply:
+        owner = self._state.owner
+        return OpenReply(
+            format=FORMAT,
+            roster_version=self._roster.version,
+            has_health=True,
+            wall_s=int(min(max(self._clock.wall_s, 0), LAST_S)),
+            room_bytes=self._state.room_bytes(),
+            neighbours=len(self._neighbours.heard_lately()),
+            life=owner.life if owner else 0,
+            challenge=b"",
+        )
+
+    def note_refusal(self, drone_format: int) -> None:
+        self._telemetry.report(events.VisitRefused(drone_format, FORMAT))
+
+    def health(self) -> bytes:
+        count = self._telemetry.count
+        vitals = Vitals(
+            blocks_written=self._state.store.blocks_written,
+            up_s=int(self._clock.monotonic_s - self._state.booted_s),
+            rounds_started=count(events.RoundStarted),
+            rounds_joined=count(events.RoundJoined),
+            rounds_left=count(events.RoundLeft),
+            links_dropped=count(events.LinkDropped),
+            budget_exhausted=count(events.BudgetExhausted),
+            flash_errors=count(events.FlashFailed),
+            damage_found=count(events.DamageFound),
+            clock_gaps=count(events.ClockGap),
+            readings_refused=count(events.ReadingRefused),
+            repairs=count(events.RepairStarted),
+        )
+        return pack_health(vitals, self.attachment)
+
+    def links(self) -> list[Link]:
+        table = self._neighbours.heard_lately()
+        return [Link(mote, percent(link.prr_in), percent(link.prr_out)) for mote, link in table.items()]
+
+    def take_roster_part(self, part: RosterPart) -> None:
+        with suppress(OSError):
+            self._take_roster_part(part)
+
+    def take_key_grant(self, grant: KeyGrant) -> KeyReport:
+        return self._keys.take_grant(grant)
+
+    def refusals(self) -> list[tuple[int, int, int]]:
+        return self._source.refusals
+
+    def freshness(self) -> FreshnessReport:
+        """The drone finds its losses in its stream, and judges its rosters by its own record."""
+        state, source = self._state, self._source
+        run_salt, run_readings, run_stamp_s = source.stamps.run_at(self._opened)
+        return FreshnessReport(
+            roster_version=self._roster.version,
+            pending=source.pending_count,
+            visited_s=self._visited_s,
+            run_salt=run_salt,
+            run_readings=run_readings,
+            run_stamp_s=run_stamp_s,
+            marks=IS_TWIN * state.is_disowned
+            + visit.IS_FIRST_BOOT * state.is_first_boot
+            + HAS_REFUSED * bool(source.refusals)
+            + IS_SET_IN_RAM * (state.saved_correction_s != state.clock.correction_s),
+        )
+
+    def take_time_sync(self, sync: TimeSync) -> None:
+        state, clock = self._state, self._clock
+        if (sync.earliest_s, sync.latest_s) != NO_TIME_S:
+            correction_s = clock.correction_s
+            clock.synchronise(self._opened, sync.earliest_s, sync.latest_s)
+            if step_s := clock.correction_s - correction_s:
+                self._telemetry.report(ClockSet(step_s))
+            with suppress(OSError, NoRoom):
+                state.save_setting()
+                # A page may have been stored since the opening, and that is all that the drone has dated.
+                state.pages.note_visit(sync.latest_s + int(self.open_for_s()) + 1, state.now_s)
+        if sync.newest:
+            self._roster.end_doubt(sync.newest - 1)
+
+    def take_ids(self, ids: int) -> None:
+        with suppress(OSError):  # the next visit tells it again
+            self._state.take_ids(ids)
+
+    def take_archived(self, position: int) -> None:
+        """Not after a failure, which may have kept some of them from the drone."""
+        store = self._state.store
+        if store.chip.failures == self._failures_before:
+            store.readings.fetched = min(position, store.readings.stream.end)
+            with suppress(OSError):
+                store.save_marks()
+
+    def entries(self, stream: int, start: int) -> Iterator[Entry]:
+        if stream == page_log.PAGES:
+            return self._state.pages.entries(start)
+        return cut_entries(
+            self._state.store.readings.stream.entries(start, -1, True), lambda raw: raw[MINUTE_BYTES:]
+        )
+
+    def start_since(self, stream: int, tick: int) -> int:
+        store = self._state.store
+        if stream == page_log.READINGS:
+            return store.readings.fetched
+        first = store.pages.start_of(store.pages.segments[0]) if store.pages.segments else store.pages.end
+        for start in reversed(range(first, store.pages.end, BLOCK_BYTES)):
+            if found := last_page_by(store.pages.entries(start, start + BLOCK_BYTES, True), tick):
+                return found
+        return 0
+
+
+def last_page_by(entries: Iterable[Entry], tick: int) -> int:
+    """The position of the last share whose page is named for that tick or an earlier one, or 0."""
+    position = 0
+    for one in entries:
+        is_first = one.record and one.record[0] & (KIND_BITS | OPENS_SHARE) == page_log.SHARE | OPENS_SHARE
+        if is_first and page_log.tick_in(page_log.name_in(one.record)) <= tick:
+            position = one.position
+    return position
