@@ -1,4 +1,4 @@
-# A25: a mote stays `behind` past its deadline (open)
+# A25: a mote stays `behind` past its deadline
 
 **Found by** a comparison of the documents with the promises, and an independent check of the mote. Both cases were then played on a desk.
 
@@ -20,3 +20,7 @@ For the second, to let a visit note the damage as known. But a visit reads only 
 **Tests.** `tests/known/test_standing.py`, which are expected to fail.
 
 **Cost.** None.
+
+**Mended later, by the verdict of runs.** The drone no longer needs a date for the closing. Where a quorum of members covers a stretch, it knows every page that sealed there, and an added mote that has them all counts.
+A page that it missed stops mattering at the next visit that dates it. One trap: no seal allows for the batches that a mote off the roster lacks, so such a share is stored as no vote.
+The second case went with the store that remembered losses. The tests now pass, in `tests/store/test_standing.py`.

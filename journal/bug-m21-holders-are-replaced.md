@@ -1,4 +1,6 @@
-# M21: a pending reading is not spread again when others take its holders' place (partly open)
+# M21: a pending reading is not spread again when others take its holders' place
+
+[The later mend](spreading-again.md) replaced this one.
 
 **Who found it.** An independent test of the store, with real daemons.
 
