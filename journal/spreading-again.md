@@ -24,7 +24,7 @@ Only the last was built. A part of under 60 motes in a basin of 3,000 may have n
 | a root stores nothing if its round has suddenly halved | five blinks of a link store no copy, and the next two rounds carry the reading |
 | the root tells sources what share of their due readings may go | new readings beside 99 hours of old ones |
 
-The old rules were not run against these four tests, and no change was taken out to see its test fail.
+The first, third and fourth were each taken out alone. Each time that row's test failed, and without the sample the second did too.
 
 ## A wrong guess
 A try first counted as a success if any of its readings reached new motes. With three pairs of neighbours that take turns, one always does, and a reading was stored 31 times in 90 rounds.
