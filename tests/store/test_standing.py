@@ -1,11 +1,11 @@
 """A mote is `behind` for no longer than the promises allow."""
 
 import pytest
-from frostline.mote.disseminate.thin import ShareMaker
 
 from frostline.drone.runs import MoteLog
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
 from frostline.formats.page_log import pack_item
+from frostline.mote.disseminate.share_maker import ShareMaker
 from tests.support.bench import SIX
 from tests.support.seasons_on_a_desk import fates, offer_steadily, started
 
