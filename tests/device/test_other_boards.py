@@ -12,8 +12,12 @@ from frostline.device.binding import Binding
 from frostline.device.eui64 import pack_eui64
 from frostline.device.sensor import NotAccepted
 from frostline.device.settings_file import read_settings
+from frostline.drone.collector import Collector
+from frostline.drone.flight import Flight
 from frostline.drone.rosters import Rosters
+from frostline.drone.visit_client import VisitFailed
 from frostline.errors import UserError
+from frostline.formats.visit import EMPTIED
 from tests.support.bench import PATIENCE_S, SIX, Bench, free_radio
 from tests.support.commands import PROGRAM, frostline
 from tests.support.desk import Desk
@@ -21,14 +25,13 @@ from tests.support.desk import Desk
 FIRST, SECOND, THIRD = (f"00:12:4b:00:00:00:00:0{number}" for number in (1, 2, 3))
 
 
-@pytest.mark.parametrize("protocol", ["guided"])
-def test_a_folder_that_was_copied_before_its_first_start_is_stopped(tmp_path: Path, protocol: str) -> None:
+def test_a_folder_that_was_copied_before_its_first_start_is_stopped(tmp_path: Path) -> None:
     def fly(*options: str) -> str:
         words = "--radio", air, "--wait", 2, "--trust-clock", "--out", tmp_path / "drone"
         return frostline("fly", bench.survey, *words, *options).stdout
 
     air = free_radio()
-    with Bench(tmp_path, (*SIX, "--protocol", protocol), f"{air}@{FIRST}") as bench:
+    with Bench(tmp_path, SIX, f"{air}@{FIRST}") as bench:
         shutil.copytree(bench.folder(0), tmp_path / "copy")
         bench.start(0)
         assert json.loads(fly("--json"))["other_boards"] == []
@@ -52,6 +55,72 @@ def test_a_folder_that_was_copied_before_its_first_start_is_stopped(tmp_path: Pa
         assert json.loads(fly("--json"))["other_boards"] == [] and bench.sensor(0).submit(b"moved")
 
 
+class Copied(Bench):
+    """The drone has met mote 0 on the first radio. A copy, which is here called 9, has taken a reading."""
+
+    def __enter__(self):
+        self.air, self.radio = self.radio, f"{self.radio}@{FIRST}"
+        shutil.copytree(self.folder(0), self.folder(9))
+        self.start(0)
+        self.fly()
+        self.kill(0)
+        self.radio = f"{self.air}@{SECOND}"
+        self.start(9)
+        self.reading = self.sensor(9).submit(b"only the copy has this")
+        return self
+
+    def fly(self):
+        words = "--radio", self.air, "--wait", 3, "--trust-clock", "--out", self.motes / "drone", "--json"
+        return json.loads(frostline("fly", self.survey, *words).stdout)
+
+    def home(self):
+        frostline("export", self.motes / "drone/archive.sqlite", "--out", self.motes / "exports")
+        return [row["reading"] for row in rows_of(self.motes / "exports/readings.csv")]
+
+
+def break_off(*_, **__):
+    raise VisitFailed
+
+
+def test_a_copy_whose_visit_is_cut_short_still_gives_what_it_has(tmp_path, monkeypatch) -> None:
+    with Copied(tmp_path) as bench:
+        with monkeypatch.context() as short:
+            short.setattr(Collector, "pull_own", break_off)
+            assert bench.fly()["other_boards"] and not bench.home()
+        bench.kill(9)
+        bench.start(9)
+        with pytest.raises(NotAccepted):
+            bench.sensor(9).submit(b"it is no mote")
+        assert bench.fly()["other_boards"] and bench.home() == [bench.reading]
+        assert bench.daemons[9].wait(PATIENCE_S) == 2
+
+
+@pytest.mark.parametrize("was_stopped", [False, True])
+def test_a_copy_is_met_even_after_its_original(tmp_path, monkeypatch, was_stopped) -> None:
+    """One that was stopped is waited for, though every id has been met."""
+
+    def visit_and_move_on(flight, mote):
+        if (has_ended := visit(flight, mote)) and mote == 0:
+            bench.kill(0)
+            bench.radio = f"{bench.air}@{SECOND}"
+            bench.start(9)
+        return has_ended
+
+    visit = Flight._visit_for_good
+    with Copied(tmp_path) as bench:
+        if was_stopped:
+            with monkeypatch.context() as short:
+                short.setattr(Collector, "pull_own", break_off)
+                bench.fly()
+            bench.radio = bench.air
+            bench.start(1, 2, 3, 4, 5)
+        bench.kill(9)
+        bench.radio = f"{bench.air}@{FIRST}"
+        bench.start(0)
+        monkeypatch.setattr(Flight, "_visit_for_good", visit_and_move_on)
+        assert bench.fly()["other_boards"] and bench.home() == [bench.reading]
+
+
 def started(folder: Path, eui64: str, moved_to: str | None = None) -> Binding:
     binding = Binding(folder / "mote.toml", read_settings(folder / "mote.toml"), moved_to)
     binding.check(eui64)
@@ -60,7 +129,7 @@ def started(folder: Path, eui64: str, moved_to: str | None = None) -> Binding:
 
 def is_dismissed(binding: Binding, known: str) -> bool:
     first, second = (binding.answer_drone(pack_eui64(known)) for _ in range(2))
-    assert first == second
+    assert first == second == binding.answer_drone(EMPTIED)
     return bool(first[0])
 
 
@@ -70,8 +139,7 @@ def folders(tmp_path: Path) -> tuple[Path, Path]:
     return folder, shutil.copytree(folder, tmp_path / "copy")
 
 
-@pytest.mark.parametrize("protocol", ["guided"])
-def test_a_perfect_copy_is_not_current_and_nor_then_is_its_original(tmp_path, monkeypatch, protocol) -> None:
+def test_a_perfect_copy_is_not_current_and_nor_then_is_its_original(tmp_path, monkeypatch) -> None:
     """Only its radio tells it from the mote that the drone last met."""
 
     def current_on(folder: Path, eui64: str) -> int:
@@ -79,7 +147,7 @@ def test_a_perfect_copy_is_not_current_and_nor_then_is_its_original(tmp_path, mo
         desk.seal(1)
         return desk.facts("--trust-clock")["motes"]["current"]
 
-    desk = Desk(tmp_path, monkeypatch, (*SIX, "--protocol", protocol, "--window-hours", 6))
+    desk = Desk(tmp_path, monkeypatch, (*SIX, "--window-hours", 6))
     desk.provision()
     copy = shutil.copytree(tmp_path / "motes/0", tmp_path / "copy")
     desk.start(*range(6))

@@ -5,16 +5,23 @@ other. The binding is in the settings and not on the flash, so it outlasts a wip
 
 A folder that was copied before it was bound binds itself anew. So the drone keeps the radio too, and tells it
 to each board that it meets. One with another radio is *dismissed*, unless it is said to have moved.
+It then takes no reading and casts no vote, but runs on, through any restart, until a drone has emptied it.
 """
 
 import logging
 from dataclasses import replace
+from math import inf
 from pathlib import Path
 from typing import NoReturn
 
+from frostline.device.clock import uptime_s
 from frostline.device.eui64 import EUI64_BYTES, is_from_a_maker, name_eui64, pack_eui64
+from frostline.mote.state import State
 from frostline.device.settings_file import MoteSettings, write_settings
 from frostline.errors import UserError
+from frostline.formats.visit import EMPTIED
+
+_FLIGHT_REAL_S = 3600.0  # a visit within so long may have been of the flight that is calling now
 
 _log = logging.getLogger("frostline.mote")
 
@@ -28,7 +35,28 @@ class Binding:
         self._moved_to = moved_to
         self._unbound_on = ""  # the EUI-64 for which that was last logged
         self._found: str | None = None  # the radio's, once this process has seen one
-        self.is_dismissed = False
+        self._state: State | None = None
+        self._visited_s = -inf  # by the uptime
+        self.is_dismissed = settings.owes_drone
+
+    def attach(self, state: State) -> None:
+        """As the mote boots."""
+        self._state = state
+        self._set_dismissed(self.is_dismissed)
+
+    def _set_dismissed(self, is_dismissed: bool) -> None:
+        self.is_dismissed = is_dismissed
+        if self._state:
+            self._state.is_on_another_board = is_dismissed
+
+    @property
+    def wants_visit(self) -> bool:
+        """Even from a drone that has done with its id, since that must have met another board."""
+        return self._settings.owes_drone or uptime_s() > self._visited_s + _FLIGHT_REAL_S
+
+    @property
+    def may_leave(self) -> bool:
+        return self.is_dismissed and not self._settings.owes_drone
 
     @property
     def trouble(self) -> str:
@@ -42,7 +70,7 @@ class Binding:
     def check(self, eui64: str) -> None:
         """Call it before the radio is used. Raises `UserError` if the id is another's. It may have none."""
         self._found = eui64
-        if self.is_dismissed:
+        if self.may_leave:
             self.leave()
         if self._settings.word == "stale" and eui64 != self._moved_to:
             self._keep(replace(self._settings, word="none"))
@@ -51,7 +79,10 @@ class Binding:
         if eui64 == self._moved_to and settings.word != "stale" and not is_taken:
             self._bind(replace(self._having_had(bound, eui64), eui64=eui64, word="given"))
         elif eui64 == bound:
-            return
+            if settings.owes_drone:
+                self._bind(settings)
+        elif settings.owes_drone:
+            _log.error("this runs only until the drone has fetched what it holds: %s", self._refusal())
         elif bound:
             self.leave()
         elif not is_from_a_maker(eui64):
@@ -67,11 +98,15 @@ class Binding:
         settings, found = self._settings, self._found or ""
         own = found if found == settings.eui64 or is_from_a_maker(found) else ""
         known = name_eui64(raw) if len(raw) == EUI64_BYTES else ""
-        if settings.word == "given":
+        self._visited_s = uptime_s()
+        if raw == EMPTIED:
+            self._keep(replace(settings, owes_drone=False))
+        elif settings.word == "given":
             self._keep(replace(self._having_had(known), word="none"))
         elif known not in ("", own, *settings.moved_between) and not self.is_dismissed:
-            self.is_dismissed = True
-            self._keep(replace(settings, eui64=known, word="stale" if self._moved_to == found else "none"))
+            self._set_dismissed(True)
+            settings = replace(settings, eui64=known, owes_drone=True)
+            self._keep(replace(settings, word="stale" if self._moved_to == found else "none"))
             _log.error("the drone has met this mote on the radio %s, so this board is not it", known)
         return bytes([self.is_dismissed]) + pack_eui64(own)
 
@@ -84,8 +119,9 @@ class Binding:
         return replace(self._settings, moved_between=tuple(sorted(had)))
 
     def _bind(self, settings: MoteSettings) -> None:
-        write_settings(self._path, settings)
+        write_settings(self._path, settings := replace(settings, owes_drone=False))
         self._settings = settings
+        self._set_dismissed(False)
         _log.info("mote %d is now bound to the radio %s", settings.config.mote, settings.eui64)
 
     def _keep(self, settings: MoteSettings) -> None:

@@ -6,6 +6,7 @@ import sys
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 from socket import socket
 from typing import Any, NoReturn
@@ -29,10 +30,12 @@ from frostline.device.radio_port import RadioPort
 from frostline.device.sensor_server import SensorServer, listen_at
 from frostline.device.settings_file import MoteSettings, read_settings
 from frostline.errors import UserError
+from frostline.formats.call import is_call, pack_call
 from frostline.formats.health import pack_battery
 from frostline.formats.records import LOST_ROSTER
 from frostline.formats.survey import DIRECT, HOUR_S, PAYLOAD_BYTES
 from frostline.formats.version import NewerFormat
+from frostline.formats.visit import EMPTIED
 from frostline.mote.events import (
     ClockGap,
     DamageFound,
@@ -45,11 +48,12 @@ from frostline.mote.events import (
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.retry import succeeds
+from frostline.mote.store.registers import FATES
 from frostline.mote.time.clock import LAST_S
 
 _WARNED_OF = ClockGap, DamageFound, ReadingRefused, ReadingsExpired, TwinFound
 _TEND_EVERY_REAL_S = 10.0
-_LEAVE_AFTER_REAL_S = 10.0  # the drone's last frame, so that a dismissed board first gives it all that it has
+_LEAVE_AFTER_REAL_S = 10.0  # the drone's last frame, so that an emptied board can repeat its last reply
 _SET_BACK_REAL_S_MAX = 10.0  # that leaves a reading's time good to a minute
 
 _log = logging.getLogger("frostline.mote")
@@ -139,7 +143,6 @@ class Daemon:
         self._binding = binding = binding or Binding(folder.settings, settings)
         self._settings = settings
         self._flash = flash
-        self._fates = Fates(folder.fates)
         config = settings.config
         sleeps = config.link_layer != DIRECT
         coprocessor = (
@@ -153,12 +156,15 @@ class Daemon:
         self._keeps_pace = not sleeps or settings.clock.speed == 1
         self._host: Host[Mote] = Host(Mote, config, settings.protocol, flash, self._clock)
         self._mote = self._host.mote
+        saved = self._mote.state.store.registers
+        self._fates = Fates(folder.fates, saved.get(FATES), partial(saved.put, FATES))
         self._aging = Aging(folder.ages, self._mote.clock, config.window_s / settings.clock.speed)
         self.note_timer()
         self._setting = ClockSetting(folder.clock_setting, self._mote.state)
         if self._has_lost_time():
             self._mote.doubt_clock()
             self._setting.note()
+        binding.attach(self._mote.state)
         self._mote.attach_board(self._answer_for_board)
         self._keys = KeyWatch()
         self._pace = Pace(settings.clock.speed, has_own_crystal=sleeps)
@@ -233,11 +239,13 @@ class Daemon:
     def _take_frame(self, sender: int, frame: bytes) -> None:
         mote = self._mote
         if sender == DRONE:
+            if is_call(frame) and self._binding.wants_visit:
+                frame = pack_call(excused=())
             reply = list(mote.handle_request(frame, self._checked_s(self._clock.now_s)))
             self._setting.note()
             self._keys.note_request(frame, mote.config.own_key)
             self._radio.send(reply, DRONE)
-            if self._binding.is_dismissed:
+            if self._binding.may_leave:
                 self._host.later(_LEAVE_AFTER_REAL_S, self._binding.leave)
         elif not self._is_clock_stopped():
             opened = mote.radio.opened
@@ -245,9 +253,8 @@ class Daemon:
             self._keys.note_frame(frame, mote.radio.opened > opened)
 
     def _answer_for_board(self, known: bytes) -> bytes:
-        reply = self._binding.answer_drone(known)
-        self._mote.state.is_on_another_board = self._binding.is_dismissed
-        return reply
+        """A flash that is failing may have kept something from the drone."""
+        return self._binding.answer_drone(b"" if known == EMPTIED and self._flash.last_error else known)
 
     # The sensor's requests
 
@@ -290,6 +297,8 @@ class Daemon:
             return {"refused": f"{refusal}: {cause}" if cause else str(refusal)}
 
     def _fate(self, reading: str) -> dict[str, Any]:
+        if not reading.startswith(f"{self._mote.config.mote}-"):
+            return {"state": "unknown"}
         if self._fates.states.get(reading) == "sealed":
             return {"state": "sealed"}
         try:

@@ -1,19 +1,23 @@
 """The final states of a mote's readings, kept for a sensor that asks late.
 
 A mote forgets a reading when it needs the room. This file never does.
-A mote runs on while it cannot be read or written, and says so.
+A mote runs on while it cannot be read or written, says so, and keeps the new fates on its flash as runs.
+Those that a restart finds there go into the file as they are, each on a line that begins with #.
 
 It ends in empty lines, over which new fates are written. So a disk that fills up still has room for them.
 """
 
 import logging
 import os
-from collections.abc import Iterable
+import re
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from math import inf
 from pathlib import Path
 from typing import BinaryIO
+from zlib import crc32
 
+from frostline.device.fate_runs import RUN_BYTES, RUNS_MAX, pack_runs, parse_runs, runs_of
 from frostline.device.files import OWNER_ONLY, sync_folder
 from frostline.errors import UserError
 from frostline.mote.ports import ReadingEvent
@@ -22,14 +26,23 @@ KEPT = 10_000  # the newest are in RAM too, and the file has room for as many mo
 _STATES = "sealed", "expired"  # the first outranks the second
 _LINE_BYTES_MAX = 41
 _PIECE_BYTES = 1 << 20
+_RUN_LINE = re.compile(rb"\n#([0-9a-f]{%d})([0-9a-f]{6})" % (2 * RUN_BYTES))
 
 _log = logging.getLogger("frostline.mote")
 
 
 class Fates:
-    """`states` maps the newest readings' ids to "sealed" or "expired", oldest first."""
+    """`states` maps the newest readings' ids to "sealed" or "expired", oldest first.
 
-    def __init__(self, path: Path) -> None:
+    `on_flash` is what was last given to `put_on_flash`, which may raise `OSError`.
+    """
+
+    def __init__(
+        self, path: Path, on_flash: bytes = b"", put_on_flash: Callable[[bytes], object] = bool
+    ) -> None:
+        self._on_flash = on_flash
+        self._put_on_flash = put_on_flash
+        self._inherited = self._runs = parse_runs(on_flash)  # that the file lacks: of earlier boots, and all
         self.states: dict[str, str] = {}
         self.trouble = ""  # why the file and `states` may differ, if they may
         self._path = path
@@ -50,31 +63,46 @@ class Fates:
                 self._unwritten = _news(old, self._unwritten.items())
                 self.states, self._is_read = old | self._unwritten, True
             if is_due:
-                self._append(_lines(self._unwritten.items()))
+                inherited = b"".join(_run_line(pack_runs([run])) for run in self._inherited)
+                self._append(inherited + _lines(self._unwritten.items()))
         except OSError as error:
             if not self.trouble:
-                _log.warning("%s is not up to date, so a restart may forget old fates: %s", self._path, error)
+                _log.warning("%s is not up to date, so new fates wait on the flash: %s", self._path, error)
             self.trouble = f"{self._path} cannot be {'written' if self._is_read else 'read'}: {error}"
+            self._runs = runs_of(new.items(), self._runs)
         else:
+            self._inherited = self._runs = []
             self.trouble, self._unwritten = "", {}
             if len(self.states) >= 2 * KEPT:
                 self.states = dict(list(self.states.items())[-KEPT:])
+        if (packed := pack_runs(self._runs[:RUNS_MAX])) != self._on_flash:
+            with suppress(OSError):
+                self._put_on_flash(packed)
+                self._on_flash = packed
 
     def state_of(self, reading: str) -> str | None:
         """However old it is. Raises `UserError` if only the file could say."""
         state, start = self.states.get(reading), b"\n%s " % reading.encode(errors="replace")
         if len(start) > _LINE_BYTES_MAX or start.count(b"\n") > 1:  # so it is no id
             return None
+        runs, failure = list(self._runs), None
         try:
             with self._path.open("rb") as file:
                 text = b""
                 while state != "sealed" and (piece := file.read(_PIECE_BYTES)):
                     text = text[-_LINE_BYTES_MAX:] + piece
                     state = next((one for one in _STATES if start + one.encode() in text), state)
+                    for line in _RUN_LINE.finditer(text):
+                        packed = bytes.fromhex(line[1].decode())
+                        runs += parse_runs(packed) if _run_line(packed) == line[0] else ()
+        except FileNotFoundError:
+            pass
         except OSError as error:
-            if not (state or isinstance(error, FileNotFoundError)):
-                raise UserError(f"{self._path} cannot be read: {error}") from error
-        return state
+            failure = error
+        found = {state, *(run.state for run in runs if run.includes(reading))}
+        if failure and not any(found):
+            raise UserError(f"{self._path} cannot be read: {failure}") from failure
+        return next((one for one in _STATES if one in found), None)
 
     def _read_newest(self) -> dict[str, str]:
         try:
@@ -113,6 +141,11 @@ def _tail_of(file: BinaryIO, most_bytes: int) -> tuple[int, bytes]:
 def _news(known: dict[str, str], fates: Iterable[tuple[str, str]]) -> dict[str, str]:
     """A rollback of the flash gives a reading a second fate. If either is a seal, it has sealed."""
     return {reading: state for reading, state in fates if known.get(reading) not in (state, "sealed")}
+
+
+def _run_line(packed: bytes) -> bytes:
+    """With a checksum, since one wrong digit could give its fate to other readings."""
+    return b"\n#%s%06x" % (packed.hex().encode(), crc32(packed) >> 8)
 
 
 def _lines(fates: Iterable[tuple[str, str]]) -> bytes:

@@ -32,6 +32,7 @@ class MoteSettings:
     moved_between: tuple[str, ...] = ()  # the radios that the operator's word has moved it from and to
     # That word is given until a drone has heard it, and stale if a drone has dismissed the board despite it.
     word: Literal["none", "given", "stale"] = "none"
+    owes_drone: bool = False  # it was dismissed, and no drone has yet fetched all that its flash holds
 
     @property
     def clock(self) -> SurveyClock:

@@ -1,7 +1,8 @@
 """The order in which a flight meets motes, when it is the pilot who chooses the route and not this program.
 
 The drone calls, verifies the answers, visits the motes that gave them, and calls again. A mote whose visit
-broke off is visited afresh when it next answers. One whose visit came to its end is left alone.
+broke off is visited afresh when it next answers. One whose visit came to its end is left alone, unless
+its id goes on answering calls that excuse it, as a second board does.
 
 A radio that sleeps, and is short of credit, stays alert only for a moment after a call, and only if the next
 frame is for it (docs/coprocessor.md). So there one mote is verified and visited before any other is probed.
@@ -19,6 +20,7 @@ Meet = Callable[[Sequence[int], Visit], Iterator[int]]  # visits these motes, an
 Verify = Callable[[Collection[int], Iterable[int]], Collection[int]]
 
 _CALLS_MIN = 3  # in a wait, however long failed visits or a pause of the drone have taken
+_OBJECTIONS_HEEDED = 2, 4  # the first may be a late frame, and anybody can forge more
 
 
 def in_turn(motes: Sequence[int], visit: Visit) -> Iterator[int]:
@@ -39,11 +41,18 @@ class Encounters:
     verify: Verify = lambda heard, _unheard: heard
     radios_sleep: bool = False
     on_verified: Callable[[Collection[int]], None] = lambda _motes: None
+    awaits_a_board: Callable[[], bool] = lambda: (
+        False
+    )  # a second one, so that it waits even with every id met
     answered: set[int] = field(default_factory=set)  # a call, which anybody could have forged
     verified: set[int] = field(default_factory=set)  # of those
 
     def meet(
-        self, motes: Sequence[int], visit: Visit, is_guest: Callable[[int], bool] | None = None
+        self,
+        motes: Sequence[int],
+        visit: Visit,
+        is_guest: Callable[[int], bool] | None = None,
+        visit_again: Callable[[int], object] = bool,
     ) -> Iterator[int]:
         """Of those that are in reach together, the earlier in `motes` comes first.
 
@@ -51,7 +60,7 @@ class Encounters:
         """
         places = {mote: place for place, mote in enumerate(motes)}
         waiting, ended, present = set(motes), set[int](), set[int]()
-        failures, passed_over = Counter[int](), Counter[int]()
+        failures, passed_over, objections = Counter[int](), Counter[int](), Counter[int]()
         done = deque[int](maxlen=EXCUSED_MAX)
         waited_s = 0.0
 
@@ -60,7 +69,11 @@ class Encounters:
 
         def is_anyone_left() -> bool:
             has_a_new_guest = any(not failures[mote] for mote in present - ended)
-            return bool(waiting) or has_a_new_guest or (is_guest is not None and not ended)
+            return (
+                bool(waiting)
+                or has_a_new_guest
+                or (is_guest is not None and (not ended or self.awaits_a_board()))
+            )
 
         def place_of(mote: int) -> tuple[int, int]:
             """A mote that answers calls but fails its visits must not keep the drone from the others."""
@@ -78,6 +91,10 @@ class Encounters:
         while is_anyone_left() and waited_s < self.wait_s and not self.is_cut_short():
             called_s, has_news = self.now_s(), False
             heard = self.call(done)
+            for mote in sorted(ended.intersection(heard, done)):
+                objections[mote] += 1
+                if objections[mote] in _OBJECTIONS_HEEDED:
+                    visit_again(mote)
             wanted = set(filter(is_wanted, heard))
             # Those that are not wanted are excused too, since each answer comes out of a mote's budget.
             done.extend(mote for mote in sorted(heard) if mote not in wanted and mote not in done)

@@ -265,7 +265,9 @@ class Flight:
         encounters.on_verified = self._note_speaking  # the reply to a probe is under the mote's own key too
         self._note_speaking(encounters.verified)
         motes = [mote for mote in range(self._survey.motes) if mote not in self.rosters.retired]
-        for mote in encounters.meet(motes, self._visit_for_good, partial(_is_an_id, self._survey)):
+        encounters.awaits_a_board = lambda: any(self.rosters.boards_of(mote).is_awaited for mote in motes)
+        is_guest = partial(_is_an_id, self._survey)
+        for mote in encounters.meet(motes, self._visit_for_good, is_guest, self._visit_second_board):
             if mote in self.visits:
                 yield self.visits[mote]
         if is_last_sortie() and not encounters.is_cut_short():
@@ -507,6 +509,15 @@ class Flight:
         self._date_once_trusted()
         return has_ended
 
+    def _visit_second_board(self, mote: int) -> None:
+        """Its id has been visited, and something under it still asks to be. One copy a flight is enough."""
+        if mote in self.answered and (
+            mote not in self.other_boards or self.rosters.boards_of(mote).is_awaited
+        ):
+            self._brief(set(), mote)
+            if mote in self.other_boards:
+                self._visit(mote, sealed_too=True)
+
     def _call_on(self, mote: int, work: Callable[[VisitClient], Dialogue[_Result]]) -> _Result | None:
         result = run_dialogue(visit_mote(self._context, mote, work), partial(self._link.ask, mote))
         if mote in self.other_formats:  # a refusal is under its own key too
@@ -569,6 +580,8 @@ class Flight:
         if is_report_due:
             with suppress(Malformed):  # which says nothing of its codewords
                 yield from self._pull_health(client, opened_s)
+        if sealed_too:
+            yield from client.release_board()
         decoder.end_visit(client.mote, VisitEnd(client.horizon_s, client.claimed_horizon_s))
         if client.horizon_s <= decoder.window_start_s and decoder.is_unbroken(client.mote):
             visit.state = "current"

@@ -59,6 +59,7 @@ class Boards(NamedTuple):
     own: bytes = b""
     left: tuple[bytes, ...] = ()  # on the operator's word
     other: bytes | None = None  # that of its last visit, if that board was not the mote
+    is_awaited: bool = False  # a board was dismissed, and no flight has yet fetched all that it holds
 
 
 @dataclass(slots=True)
@@ -654,13 +655,20 @@ class Rosters:
         before = self.boards_of(mote)
         if is_another or eui64 in before.left:
             self.doubted_s[mote] = LAST_S if now_s is None else date_of(now_s)
-        after = before._replace(other=eui64 if is_another else None)
+        after = before._replace(
+            other=eui64 if is_another else None, is_awaited=before.is_awaited or is_another
+        )
         if eui64 and not is_another:
-            after = Boards(eui64, tuple(sorted({*before.left, before.own} - {eui64, b""})))
+            after = after._replace(own=eui64, left=tuple(sorted({*before.left, before.own} - {eui64, b""})))
+            after = after._replace(is_awaited=before.is_awaited and eui64 == before.own)  # or it moved there
         if after != before:
             self.boards = {} if self.boards is UNSET else self.boards
             self.boards[mote] = after
         return is_another or after != before
+
+    def note_board_emptied(self, mote: int) -> None:
+        if self.boards is not UNSET:
+            self.boards[mote] = self.boards_of(mote)._replace(is_awaited=False)
 
     def note_twin(self, mote: int, is_twin: bool) -> bool:
         """Return whether it is news."""

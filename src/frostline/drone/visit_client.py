@@ -156,6 +156,7 @@ class VisitClient:
         self._own_horizon_s = inf  # by the rosters
         self._met_s = 0  # when the drone first met this flash, if it is a real one
         self.was_told_time = False
+        self.is_another_board = False
         self.has_newest_key = False
         self.opened_s = 0.0  # when the mote's reply to the opening came
         self._context = context
@@ -276,9 +277,15 @@ class VisitClient:
         """The first radio that is met is the mote's, until the operator has told another that it moved."""
         context, rosters = self._context, self._context.rosters
         told = (yield from self._ask(visit.BoardRequest(rosters.boards_of(self.mote).own), Data)).raw
-        is_another = any(told[:1])
+        is_another = self.is_another_board = any(told[:1])
         context.keep_news(rosters.note_board(self.mote, told[1:], is_another, context.trusted_now_s()))
         return is_another
+
+    def release_board(self) -> Dialogue[None]:
+        """Once all that it holds is on disk, and dated."""
+        if self.is_another_board and self.was_told_time:
+            yield from self._ask(visit.BoardRequest(visit.EMPTIED), Data)
+            self._context.rosters.note_board_emptied(self.mote)
 
     def _has_missed_a_visit(self, visited_s: int) -> bool:
         return visited_s + _PROMPT_S < self._context.rosters.set_s.get(self.mote, 0)

@@ -145,9 +145,13 @@ class BoardRequest(NamedTuple):
     a byte that is 1 if this board is not that mote, and then its own EUI-64, if it has one.
 
     Such a board has ceased to act as the mote before it replies, so no drone knows of one that goes on.
+    It answers drones until one has all that it holds, and says so with `EMPTIED` in place of an EUI-64.
     """
 
     eui64: bytes
+
+
+EMPTIED = b"\x00"
 
 
 def wrap_key(own_key: bytes, epoch: int, key: bytes) -> bytes:

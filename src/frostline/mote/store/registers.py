@@ -19,6 +19,7 @@ SPREAD = 6
 DEPLOYED = 7  # all that is on a new mote's flash, so that blank flash always means a wipe
 REFUSALS = 8
 DISOWNED = 9
+FATES = 10  # a daemon's, while its disk takes no writes
 
 SEGMENTS_KEPT = 2  # so that each value outlasts the loss of any one
 _BLOCKS_READ = 3  # the newest may have been cut short in its copying, and the one before may be lost

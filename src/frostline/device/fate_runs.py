@@ -1,0 +1,69 @@
+"""Fates in a form that is small enough for the flash, where they wait while the disk takes no writes.
+
+A boot numbers its readings, and they mostly meet their fates in that order. So it needs about one *run*.
+"""
+
+from collections.abc import Iterable
+from contextlib import suppress
+from struct import Struct
+from typing import NamedTuple
+
+from frostline.formats.numbers import number_in
+from frostline.formats.reading import salt_of, stamp_s_of
+from frostline.mote.store.entry import RECORD_BYTES_MAX
+
+_RUN = Struct(">QII")  # the first is whether it has sealed, its first number, and its count
+_COUNTS = 1 << 28
+_SEALED = 1 << 63
+RUN_BYTES = _RUN.size
+RUNS_MAX = (RECORD_BYTES_MAX - 1) // RUN_BYTES
+
+
+class Run(NamedTuple):
+    """Readings with one fate. The times tell them from another boot's that drew the same numbers."""
+
+    state: str
+    first: int
+    last: int
+    earliest_s: int
+    latest_s: int
+
+    def includes(self, reading: str) -> bool:
+        return any(
+            self.first <= one.first <= self.last and self.earliest_s <= one.earliest_s <= self.latest_s
+            for one in runs_of([(reading, self.state)])
+        )
+
+
+def runs_of(fates: Iterable[tuple[str, str]], known: Iterable[Run] = ()) -> list[Run]:
+    """As few as hold both, the longest first."""
+    parts = list(known)
+    for reading, state in fates:
+        with suppress(ValueError, IndexError, OverflowError):  # it is no id
+            number, at_s = number_in(salt_of(reading)), int(stamp_s_of(reading))
+            parts.append(Run(state, number, number, at_s, at_s))
+    runs: list[Run] = []
+    for part in sorted(parts):
+        if runs and (run := runs[-1]).state == part.state and part.first == run.last + 1:
+            times_s = min(run.earliest_s, part.earliest_s), max(run.latest_s, part.latest_s)
+            runs[-1] = Run(run.state, run.first, part.last, *times_s)
+        elif not (runs and runs[-1].state == part.state and part.last <= runs[-1].last):
+            runs.append(part)
+    return sorted(runs, key=lambda run: run.first - run.last)
+
+
+def pack_runs(runs: Iterable[Run]) -> bytes:
+    return b"".join(
+        _RUN.pack(_SEALED * (state == "sealed") + first * _COUNTS + last - first, *times_s)
+        for state, first, last, *times_s in runs
+    )
+
+
+def parse_runs(packed: bytes) -> list[Run]:
+    runs = []
+    for head, earliest_s, latest_s in _RUN.iter_unpack(packed[: len(packed) // RUN_BYTES * RUN_BYTES]):
+        first, more = divmod(head % _SEALED, _COUNTS)
+        runs.append(
+            Run("sealed" if head >= _SEALED else "expired", first, first + more, earliest_s, latest_s)
+        )
+    return runs
