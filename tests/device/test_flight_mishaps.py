@@ -7,11 +7,11 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import pytest
-from frostline.drone.incremental import IncrementalDecoder
 
 from frostline.analysis import load
 from frostline.cli import flight_report, next_route
 from frostline.csv_files import Cells, append_rows, rows_of
+from frostline.drone.collector import Collector
 from frostline.drone.coverage import Cover
 from frostline.drone.flight import Flight
 from frostline.errors import writing
@@ -142,17 +142,6 @@ def test_what_a_killed_flight_had_of_two_motes_is_readings_at_once(tmp_path, mon
     assert reading in desk.export()[0] and desk.verdicts() == {"unconfirmed"}
 
 
-def test_codewords_that_an_earlier_version_left_undecoded_become_readings(tmp_path, monkeypatch) -> None:
-    desk = running(tmp_path, monkeypatch)
-    reading = desk.seal(4)
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(IncrementalDecoder, "_salvage", lambda *_: None, raising=False)
-        fly_and_die(desk, route=[0, 1])
-    wipe(desk, *ALL)
-    desk.fly()
-    assert reading in desk.export()[0]
-
-
 def test_a_killed_flight_remembers_the_flashes_that_it_met(tmp_path, monkeypatch) -> None:
     desk = running(tmp_path, monkeypatch, "--window-hours", 2)
     desk.seal(1)
@@ -221,7 +210,7 @@ def test_a_loss_before_the_first_cover_is_not_put_down_to_the_first_meeting(
     desk.provision()
     desk.start(*ALL)
     with monkeypatch.context() as patch:  # as when no round has yet cleared their boots
-        patch.setattr(IncrementalDecoder, "cover", lambda decoder, _: Cover(desk.now_s))
+        patch.setattr(Collector, "cover", lambda _: Cover(desk.now_s))
         desk.fly("--trust-clock")
     desk.until(2.5)
     desk.kill(*ALL)
@@ -235,12 +224,9 @@ def test_a_loss_before_the_first_cover_is_not_put_down_to_the_first_meeting(
 def test_a_source_is_asked_whether_its_archived_reading_has_sealed(tmp_path: Path, monkeypatch) -> None:
     """The holders have lost the outcome, and the flight is sure before it meets the source."""
     desk = started(tmp_path, monkeypatch, *SIX)
-    reading = desk.seal(5)
     for mote in range(5):
-        view = desk.hosts[mote].mote._view
-        monkeypatch.setattr(
-            view, "index", lambda index=view.index: (one._replace(outcome=0) for one in index())
-        )
+        monkeypatch.setattr(desk.hosts[mote].mote.state.pages, "note_outcome", lambda *_: None)
+    reading = desk.seal(5)
     desk.fly("--trust-clock", route=ALL)
     desk.export()
     states = {row["reading"]: row["state"] for row in rows_of(tmp_path / "exports" / "readings.csv")}

@@ -2,19 +2,14 @@
 
 import shutil
 from collections.abc import Sequence
-from math import inf
 from pathlib import Path
 
 import pytest
-from frostline.drone.incremental import VisitEnd
-from frostline.drone.witnesses import witnessed_since_s
 
 from frostline.device.image_flash import ImageFlash
-from frostline.formats.frames import RoundName
-from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.survey import HOUR_S
 from tests.support.bench import SIX
 from tests.support.desk import Desk
-from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import started
 
@@ -43,7 +38,7 @@ def what_the_drone_sees(folder: Path, patch: pytest.MonkeyPatch, source: str, se
         desk.until(hour)
         desk.fly("--trust-clock")
     assert desk.export()[1][1] == "complete"
-    assert not any(host.mote.store.pending for host in desk.hosts.values())
+    assert not any(host.mote.source.pending_count for host in desk.hosts.values())
     desk.kill(*ALL)
     if seals:
         shutil.copytree(folder / "motes", folder / "later")
@@ -108,7 +103,7 @@ def restart_in_turn(desk: Desk, motes: Sequence[int]) -> None:
         desk.wait(HOUR_S / 20)
 
 
-@pytest.mark.parametrize("motes", [range(4), pytest.param(ALL, marks=known_bug("A23"))])
+@pytest.mark.parametrize("motes", [range(4), ALL])
 def test_nor_do_motes_that_each_miss_a_round(tmp_path, monkeypatch, motes: range) -> None:
     desk = started(tmp_path, monkeypatch, *SIX, "--window-hours", 24)
     desk.seal(0)
@@ -117,8 +112,7 @@ def test_nor_do_motes_that_each_miss_a_round(tmp_path, monkeypatch, motes: range
     restart_in_turn(desk, motes)
     for _ in range(2):
         flown = desk.fly("--trust-clock")
-        with promised():
-            assert flown.exit_code == 0 and desk.verdicts() == {"complete"}
+        assert flown.exit_code == 0 and desk.verdicts() == {"complete"}
         desk.seal(0)
 
 
@@ -146,22 +140,6 @@ def test_motes_that_stayed_up_vouch_for_no_seal_that_they_missed(tmp_path, monke
     assert lost not in readings and hours[hour] == "unconfirmed"
 
 
-@pytest.mark.parametrize(
-    ("change", "holding", "since_s"),
-    [({}, [], 20), ({}, [0], 900), ({"last_vote": 8}, [], None), ({"horizon_s": inf}, [], None)],
-)
-def test_it_takes_two_witnesses_whose_batches_are_home_and_a_quorum_with_their_last_vote(
-    change: dict, holding: list[int], since_s: int | None
-) -> None:
-    survey = Survey("basin", 6, 2, "guided", b"key")
-    ends = {
-        mote: VisitEnd(1_000, horizon_s, 0, RoundName(0, 0), last_vote=7, missed_s=missed_s)
-        for mote, (horizon_s, missed_s) in enumerate([(0, 10), (20, 0), *(survey.quorum - 2) * [(900, 900)]])
-    }
-    ends[2] = ends[2]._replace(**change)
-    assert witnessed_since_s(survey, ends, holding) == (dict.fromkeys(ends, since_s) if since_s else {})
-
-
 def test_a_blackout_just_after_a_seal_leaves_its_witnesses(tmp_path, monkeypatch) -> None:
     def sync(flash: ImageFlash) -> None:
         synced[id(flash)] = bytes(flash.image)
@@ -173,7 +151,7 @@ def test_a_blackout_just_after_a_seal_leaves_its_witnesses(tmp_path, monkeypatch
         desk.seal(source)
         for host in desk.hosts.values():
             booted = MoteHost(ImageFlash(synced[id(host.flash)]), host.clock_s, host.config)
-            assert sum(bool(index.sealed) for index in booted.mote.store.rounds.values()) == source + 1
+            assert sum(one.is_flagged for one in booted.mote.state.pages.entries(0)) == source + 1
 
 
 @pytest.mark.parametrize("mote_5", ["is met", "is out of reach", "cannot read its flash"])

@@ -16,10 +16,10 @@ from typing import NoReturn
 
 from frostline.device.clock import uptime_s
 from frostline.device.eui64 import EUI64_BYTES, is_from_a_maker, name_eui64, pack_eui64
-from frostline.mote.state import State
 from frostline.device.settings_file import MoteSettings, write_settings
 from frostline.errors import UserError
 from frostline.formats.visit import EMPTIED
+from frostline.mote.state import State
 
 _FLIGHT_REAL_S = 3600.0  # a visit within so long may have been of the flight that is calling now
 

@@ -1,0 +1,124 @@
+"""A daemon in the test's own process."""
+
+import time
+from contextlib import ExitStack, closing
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from frostline.device import sensor_server
+from frostline.device.daemon import Daemon
+from frostline.device.flash import open_flash
+from frostline.device.folder import MoteFolder
+from frostline.device.radio import radio_opener
+from frostline.device.settings_file import MoteSettings
+from frostline.drone.corrections import correction_of
+from frostline.drone.decode import Recovered
+from frostline.drone.rosters import Rosters
+from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
+from frostline.formats.reading import stamp_s_of
+from frostline.formats.survey import Survey
+from frostline.mote.state import OwnReading
+from tests.support.bench import free_radio
+from tests.support.mote_host import SEGMENT_READINGS, _OneKey
+
+CONFIG = Survey("bench", 4, 4, "guided", bytes(32), 48, 3, 2).config_of(0)
+FULL = "ab" * 64  # a payload with no zeros to leave out
+
+
+class Board:
+    """A lone daemon, whose timers are rung by hand. Its system's clock runs at `rate`."""
+
+    settings = MoteSettings("bench", "guided", 0, 1, CONFIG)
+
+    def __init__(self, folder: Path, patch: pytest.MonkeyPatch) -> None:
+        self.folder = MoteFolder(folder)
+        self.rate = 1.0
+        self.up_s = self._clock_s = 100.0
+        self.stack = ExitStack()
+        patch.setattr("os.fdatasync", lambda _: None)
+        patch.setattr("frostline.device.host.gc", SimpleNamespace(collect=int))  # the tests' heap is large
+        patch.setattr(time, "time", lambda: self._clock_s)
+        patch.setattr(time, "clock_gettime", lambda _: self.up_s)
+        self.restart()
+
+    def restart(self, image: bytes = b"") -> None:
+        self.stack.close()
+        if image:
+            self.folder.flash.write_bytes(image)
+        settings = self.settings
+        flash = open_flash(self.folder.flash, settings.config.flash_bytes)
+        self.stack.callback(flash.close)
+        listener = self.stack.enter_context(sensor_server.listen_at(self.folder.socket))
+        radio = self.stack.enter_context(closing(radio_opener(free_radio(), CONFIG.mote)()))
+        self.daemon = Daemon(settings, flash, lambda: radio, listener, self.folder)
+        self.mote = self.daemon._mote
+        self.wait(1)
+
+    def pause(self, seconds: float) -> None:
+        self.up_s += seconds
+        self._clock_s += seconds * self.rate
+
+    def wait(self, seconds: float) -> None:
+        for _ in range(round(seconds / 60) or 1):
+            self.pause(60)
+            self.daemon._host._wake_if_due(self.daemon)
+            self.daemon._host._pass_on(self.daemon)
+
+    def ask(self, **request):
+        reply = self.daemon._answer_sensor(request)
+        self.daemon._host._pass_on(self.daemon)
+        return reply
+
+    def submit(self, **more):
+        return self.ask(do="submit", payload=FULL, uptime_s=self.up_s, **more)
+
+    def offer(self):
+        return self.submit()["reading"]
+
+    def seal(self):
+        pending = self.mote.state.store.readings.pending()
+        self.mote.source.seal([OwnReading(b"", 0, one.position) for one in pending])
+        self.wait(1)
+
+    def fill(self):
+        """Return what it took before it refused one."""
+        readings = []
+        while reading := self.submit(will_retry=True).get("reading"):
+            readings.append(reading)
+        return readings
+
+    def visit(self, true_s):
+        def business(client):
+            yield from client.synchronise()
+            return client.freshness
+
+        context = VisitContext(_OneKey(CONFIG), Rosters.at_deployment(CONFIG.deployed), lambda: true_s, 0, 1)
+        dialogue = visit_mote(context, CONFIG.mote, business)
+        told = run_dialogue(dialogue, lambda frame: list(self.mote.handle_request(frame, time.time())))
+        return correction_of(told, round(true_s), round(true_s), False)
+
+    def lose_side_files(self):
+        for path in self.folder.fates, self.folder.clock_setting:
+            path.unlink(missing_ok=True)
+
+    def first_reading(self):
+        """Readings expire a segment at a time, so enough follow it to close its own."""
+        return next(iter([self.offer() for _ in range(SEGMENT_READINGS + 1)]))
+
+    def fate_for_room(self, reading):
+        """Once new readings have found no free segment."""
+        del self.mote.state.store.chip.free[1:]
+        self.fill()
+        self.wait(1)
+        return self.fate(reading)
+
+    def fate(self, reading: str) -> str:
+        return self.daemon._answer_sensor({"do": "fate", "reading": reading})["state"]
+
+
+def dated_s(reading, correction):
+    at_s = stamp_s_of(reading)
+    found = Recovered(**dict.fromkeys(Recovered._fields) | {"reading": reading, "at_s": at_s})
+    return at_s + correction.step_s if correction and correction.covers(found) else at_s

@@ -1,0 +1,120 @@
+"""A lone daemon whose flash fails refuses aloud, and loses nothing that it took."""
+
+import errno
+import os
+import shutil
+import time
+
+import pytest
+
+from frostline.device.flash import FileFlash
+from frostline.formats.survey import BLOCK_BYTES, HOUR_S
+from frostline.mote.ports import Refused
+from frostline.mote.store.chip import _TRIES
+from frostline.testbed.flash import MemoryFlash, deployed
+from tests.support.mote_host import MoteHost
+from tests.support.small_mesh import FailingFlash, fail
+
+
+@pytest.mark.parametrize("call", ["fdatasync", "pwrite", "pread"])
+def test_a_failing_flash_refuses_aloud_and_keeps_nothing_that_it_refused(board, monkeypatch, call):
+    def broken(*_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    kept = board.offer()
+    with monkeypatch.context() as failing:
+        failing.setattr(os, call, broken)
+        assert "the flash failed" in board.submit()["refused"]
+        board.wait(HOUR_S)
+        assert "does not work yet" in board.submit()["refused"]
+        assert "the flash is failing" in board.ask(do="status")["troubles"][0]
+        assert board.ask(do="fate", reading=kept).get("state", "pending") == "pending"
+    board.wait(300)
+    later = board.offer()
+    board.restart()
+    assert board.ask(do="status")["pending"] == 2
+    assert board.fate(kept) == board.fate(later) == "pending"
+    assert sum(count for _, _, count in board.mote.source.refusals) == 2
+
+
+@pytest.mark.parametrize("how", ["replaced", "copied over"])
+def test_no_reading_goes_into_a_flash_that_was_swapped(board, how):
+    path, old = board.folder.flash, board.folder.flash.read_bytes()
+    board.offer()
+    other = path.read_bytes()
+    board.restart(old)
+    board.offer()
+    if how == "replaced":
+        shutil.copy(path, path.with_name("copy")).replace(path)
+    else:
+        path.write_bytes(other)
+        os.utime(path, ns=(1, 1))
+    before = path.read_bytes()
+    assert "refused" in board.submit() and how in board.ask(do="status")["troubles"][0]
+    assert path.read_bytes() == before
+
+
+def restart_without(board, block, patch):
+    def read(descriptor, size, offset):
+        return fail() if offset // BLOCK_BYTES == block else pread(descriptor, size, offset)
+
+    def check_first(flash, *arguments):
+        make(flash, *arguments)
+        flash.skip_bad_blocks()
+
+    pread, make = os.pread, FileFlash.__init__
+    patch.setattr(os, "pread", read)
+    patch.setattr(FileFlash, "__init__", check_first)
+    board.restart()
+
+
+@pytest.mark.parametrize("which", ["registers", "pages", "oldest", "middle", "newest", "next free", "free"])
+def test_only_a_bad_block_that_may_be_in_use_stops_it(board, monkeypatch, which):
+    board.visit(time.time())
+    for _ in range(100):
+        board.offer()
+    store = board.mote.state.store
+    oldest, middle, newest = [one.place for one in store.readings.stream.segments]
+    blocks = {"oldest": oldest, "middle": middle, "newest": newest, "pages": store.pages.segments[0].place}
+    blocks |= {"registers": store.registers._stream.segments[-1].place, "next free": store.chip.free[0]}
+    restart_without(board, blocks.get(which, 40), monkeypatch)
+    assert ("refused" in board.submit()) == ("free" not in which)
+
+
+def test_with_a_block_that_cannot_be_read_it_boots_and_writes_nothing(board, monkeypatch):
+    readings = [board.offer() for _ in range(100)]
+    before = board.folder.flash.read_bytes()
+    with monkeypatch.context() as bad:
+        block = board.mote.state.store.readings.stream.segments[0].place
+        restart_without(board, block, bad)
+        board.wait(HOUR_S)
+        assert f"block {block} cannot be read" in board.submit()["refused"]
+        assert "error" in board.ask(do="fate", reading=readings[0]) and board.fate(readings[-1]) == "pending"
+        assert board.folder.flash.read_bytes() == before
+    board.restart()
+    assert board.ask(do="status")["pending"] == 100
+
+
+@pytest.mark.parametrize("failed", [1, 2, 3, 4])
+@pytest.mark.parametrize("lasts", [False, True])
+def test_a_reading_that_was_refused_is_not_pending_after_a_boot(failed: int, lasts: bool) -> None:
+    """A sync fails at every try, or until the test mends it. The fourth is that of the reading itself."""
+
+    def sync() -> None:
+        syncs.append(None)
+        (fail if 0 <= len(syncs) - failed < _TRIES or (lasts and len(syncs) > failed) else chip.sync)()
+
+    chip, syncs = MemoryFlash(deployed()), []
+    host = MoteHost(FailingFlash(chip, "nothing"))
+    host.flash.sync = sync
+    with pytest.raises(Refused) as refusal:
+        host.offer()
+    assert ("may have kept" in str(refusal.value)) == (lasts and failed == 4)
+    for _ in range(3 * lasts):
+        with pytest.raises(Refused, match="does not work yet"):
+            host.offer()
+    host.flash.sync = chip.sync
+    host.wait(lasts * 300)
+    chip.sync()
+    rebooted = MoteHost(chip, host.clock_s + 1)
+    assert not rebooted.mote.source.pending_count and not rebooted.notices
