@@ -25,26 +25,44 @@ A real drone now sends each mote the EUI-64 that it has for it, and keeps the fi
 | question | chosen | the other way |
 | --- | --- | --- |
 | Who decides? | The board, before it replies | If the drone asked and then told, the second request could be lost. It would know of a copy that votes on, and could never count the original again |
-| What does the board do? | It only relays, as a twin does, until the drone has been silent for ten seconds. Then it exits, with the first radio in its `mote.toml` | If it exited at once, the readings that it had accepted would be stranded |
+| What does the board do? | It only relays, as a twin does, until a drone has emptied it. Then it exits, with the first radio in its `mote.toml` | If it exited at once, the readings that it had accepted would be stranded |
 | Is the flash marked? | No | A twin's mark lasts until an erasure, so `--moved-to` could not undo it |
 | And the original? | It vouches for nothing before the dismissal | A seal may have counted the copy |
 | How does the drone learn of a move? | The board tells it, so the operator gives one word in one place | With a second word to `fly`, forgetting it would stop a mote that had really moved |
 | A word that stays in a unit's file? | It is good for one visit. If the board is dismissed later, it is void until one start without it | The old board would take the id back at its next restart |
 | An archive that is a backup? | The board remembers the radios that it was moved from, and none of those dismisses it | The drone would stop the true mote |
 
-A simulated drone does not ask, so seeded runs are as they were. `tests/device/test_other_boards.py` has real daemons and flights on both protocols.
+A simulated drone does not ask, so seeded runs are as they were. `tests/device/test_other_boards.py` has real daemons and flights.
 
 **A missing radio.** A copy with no radio cannot be told from the original with none. So a bound daemon takes no reading until it has seen its radio since its start. This costs the original its readings if it restarts with a dead radio. They are refused and counted, where a copy's were accepted and then stranded.
 The system's machine id would be copied with its disk, and its boot id would not outlast the power cut that is the usual cause, so neither was used.
 
+## A stopped board gives what it has
+Three ways stranded a copy's readings. Each is a test in `tests/device/test_other_boards.py`, on real daemons.
+
+| how | the cause | the mend |
+| --- | --- | --- |
+| The visit that dismissed it broke off | It took ten seconds of silence for the end of a whole visit, and would not start again | It exits only on the drone's word that all is on disk and dated. Until then it starts again, as a relay that answers the drone |
+| The flight met the original first | Calls excuse an id that was visited, so the copy kept quiet, however often the whole basin was flown | A board that has had no visit for an hour answers even so. The drone visits an id again if it answers two calls that excuse it, twice at most, since answers can be forged |
+| The flight had met every id before it came near | It then lands at once | The archive remembers a board that was dismissed and not emptied, and flights wait for it as for any silent mote |
+
+To let a dismissed board run for good would need no word from the drone. But it would then take its original's visit at any flight that met it first.
+
 ## What no device can tell
-This is what is left of M4. Each case needs two boards that no round has heard together.
+This is what is left of M4. Each case needs two boards that no round has heard together. `provision --eui64s` rules out the first two.
 
-- **A copy that the drone has not yet met,** of a folder that was not yet bound. A seal may count it while the drone meets only the first board, which looks like a mote that was cut off.
-  Before the first flight nothing in the basin knows better, and to keep new boards out of seals until then would seal nothing. `provision --eui64s` rules it out. A verdict that was given before the copy was met stands.
-  After a flight it is not impossible, only not built: the drone could hand the motes a table of radios, and a parent could refuse a child with another. That changes the mesh's messages, and still misses a copy among motes that the table has not reached.
+- **A copy that the drone has not yet met,** of a folder that was not yet bound. Call the board that the drone met A, and the one in the mesh B.
+  Take away A, and B and the mesh hear just what they did, as long as the drone has not passed from A to them. They must seal, whichever motes the flights meet (promise 7).
+  Take away B, and add a vote from any mote that the drone does not meet. A and the drone hear just what they did, and A must count, as any mote that was cut off does (promise 2). So no rule on either side can tell the history that has both.
 - **Which of two is the original.** The drone keeps the one that it meets first, also after its archive was lost. That costs no answer, since only one goes on.
-- **Two radios with one address,** and two that have none.
-- **A false word:** `--moved-to`, while the old board runs on. That one is dismissed when the drone meets it, unless it was once moved from the new radio itself. Then each change between the two makes the id vouch for nothing earlier.
+- **Two radios with one address,** and two that have none. All that one can read or prove, the other can.
+- **A false word:** `--moved-to`, while the old board runs on. The new board cannot tell it from a true one, and the old one hears nothing of it. That one is dismissed when the drone meets it, unless it was once moved from the new radio itself. Then each change between the two makes the id vouch for nothing earlier.
 
-A board whose disk will not take its dismissal exits too, but runs again after a restart, until its next visit.
+## What could be told, and is not
+The first argument fails once a drone has met A, and then any mote of B's mesh but not B. It could hand that mote the ids that it has met, the mesh could spread them, and B would learn that it is not the board that was met.
+That takes a new table on every flash and a gossip for it, as large as the roster's, and it was not built. It would stop B sooner on a fixed route that passes A and never B. It would undo no earlier seal, so the known issue would stand as it is.
+A flight that meets a holder of a seal does not call its hour `complete` without it, and one more mote makes up for A.
+
+One bit in place of the table, that some flight has been, would keep every unvisited mote out of seals, and stop a survey that is flown over one quorum.
+
+A board whose disk will not take its dismissal runs as the mote again after a restart, until its next visit.

@@ -95,10 +95,10 @@ def test_with_a_block_that_cannot_be_read_it_boots_and_writes_nothing(board, mon
     assert board.ask(do="status")["pending"] == 100
 
 
-@pytest.mark.parametrize("failed", [1, 2, 3, 4])
+@pytest.mark.parametrize("failed", range(1, 8))
 @pytest.mark.parametrize("lasts", [False, True])
 def test_a_reading_that_was_refused_is_not_pending_after_a_boot(failed: int, lasts: bool) -> None:
-    """A sync fails at every try, or until the test mends it. The fourth is that of the reading itself."""
+    """A sync fails at every try, or until the test mends it. The seventh is that of the reading itself."""
 
     def sync() -> None:
         syncs.append(None)
@@ -109,7 +109,7 @@ def test_a_reading_that_was_refused_is_not_pending_after_a_boot(failed: int, las
     host.flash.sync = sync
     with pytest.raises(Refused) as refusal:
         host.offer()
-    assert ("may have kept" in str(refusal.value)) == (lasts and failed == 4)
+    assert ("may have kept" in str(refusal.value)) == (lasts and failed == 7)
     for _ in range(3 * lasts):
         with pytest.raises(Refused, match="does not work yet"):
             host.offer()
