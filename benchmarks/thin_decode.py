@@ -86,7 +86,8 @@ def _polluted(page: Page, mote: int, kind: str, rng: random.Random) -> bytes:
 
 @main.command()
 @click.option("--seeds", default=10, show_default=True)
-def pollution(seeds: int) -> None:
+@click.option("--all-answer", is_flag=True, help="All 3,000 motes, and not a quorum.")
+def pollution(seeds: int, all_answer: bool) -> None:
     """One page, the polluters' shares first, and no suspects known beforehand."""
     survey = Survey("polluted", 3_000, K, "guided", bytes(32))
     kinds = {
@@ -95,12 +96,15 @@ def pollution(seeds: int) -> None:
         "related": (1, 4, 8, 16),
         "a subtree": (90, 300, 450),
     }
+    if all_answer:
+        kinds = dict.fromkeys(("one batch", "related"), (90, 450, 900, 1_200))
+    answers = 3_000 if all_answer else survey.quorum
     for kind, counts in kinds.items():
         for count in counts:
             found, start_s = 0, time.process_time()
             for seed in range(seeds):
                 rng = random.Random(seed)
-                page, motes = Page(survey, K, rng), rng.sample(range(3_000), survey.quorum)
+                page, motes = Page(survey, K, rng), rng.sample(range(3_000), answers)
                 first = rng.randrange(len(motes) - count)
                 liars = sorted(motes)[first : first + count] if kind == "a subtree" else motes[:count]
                 decoder = PageDecoder(survey, page.name)
@@ -109,7 +113,9 @@ def pollution(seeds: int) -> None:
                 decoder.solve(at_any_cost=True)
                 batch = decoder.batches()[0]
                 found += batch.readings == page.batches[0] and batch.polluters == set(liars)
-            click.echo(f"{kind}, {count} of 920: {found} of {seeds} in {time.process_time() - start_s:.0f} s")
+            click.echo(
+                f"{kind}, {count} of {answers}: {found} of {seeds} in {time.process_time() - start_s:.0f} s"
+            )
 
 
 if __name__ == "__main__":

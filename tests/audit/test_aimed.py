@@ -5,7 +5,6 @@ from functools import partial
 from pathlib import Path
 
 import pytest
-from frostline.mote.repair.freshness import Freshness
 
 from frostline.audit.torture.aimed import draw as aimed
 from frostline.audit.torture.aimed.assumptions import keeps_the_assumptions
@@ -17,6 +16,7 @@ from frostline.audit.torture.shrink import fewest_faults
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.time.clock import Clock
 from frostline.testbed.scenario.resolve import load_scenario
+from tests.audit.test_planted_bugs import BUGS
 from tests.support.stub_motes import scenario
 
 PLAY = partial(as_written, protocol=DEFAULT_PROTOCOL)
@@ -76,7 +76,7 @@ def test_a_long_run_of_like_faults_shrinks_to_the_one_that_matters() -> None:
 
 
 def test_a_failing_seed_leaves_its_fewest_faults(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Freshness, "lost_s", lambda freshness: 0)
+    monkeypatch.setattr(*BUGS["call_a_wiped_mote_current"])
     wipe = {"at": 1.27, "kind": "wipe", "until": 1.28, "fraction": 0.5}
     others = [
         {"at": 1.1, "kind": "skew", "hours": 2, "motes": [1]},

@@ -4,13 +4,14 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from frostline.mote.repair.anti_entropy import AntiEntropy
 
-from frostline.audit.evidence import BatchMatrix, FlightEvidence
+from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.promises.catching_up import CatchingUp
 from frostline.audit.record import read_record
+from frostline.audit.share_matrix import ShareMatrix, Sums
 from frostline.formats.answer import BatchState
+from frostline.mote.refill import Refill
 from tests.mote.test_scale import STRIPED
 from tests.support.small_mesh import CORNER, play_mesh
 
@@ -30,6 +31,7 @@ SEASON = STRIPED | {
 def three_stripes() -> Iterator[None]:
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("frostline.formats.stripes.READINGS_PER_STRIPE", 45)
+        patch.setattr("frostline.formats.survey.UNSTRIPED_MOTES_MAX", 0)
         yield
 
 
@@ -69,8 +71,9 @@ def test_it_must_unless_one_is_known_to_have_failed_and_another_to_have_sealed(
 
 
 def test_a_seal_that_too_few_motes_hold_excuses_nobody(sound_run: Path) -> None:
-    def thinned(batch: BatchMatrix) -> BatchMatrix:
-        return batch._replace(holders=batch.holders[:1]) if batch.state == BatchState.SEALED else batch
+    def thinned(batch: ShareMatrix) -> ShareMatrix:
+        first = Sums(batch.sums.coding, batch.holders[:1], batch.sums.rows[:1], batch.sums.weights[:1])
+        return batch._replace(sums=first) if batch.state == BatchState.SEALED else batch
 
     evidence = last_evidence(sound_run)
     evidence.batches = list(map(thinned, evidence.batches))
@@ -78,7 +81,7 @@ def test_a_seal_that_too_few_motes_hold_excuses_nobody(sound_run: Path) -> None:
 
 
 def test_a_mote_that_does_not_refill_is_caught(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(AntiEntropy, "_lacking", lambda refill, entry: [])
+    monkeypatch.setattr(Refill, "_begin", lambda _: None)
     play_mesh(tmp_path, **SEASON)
     evidence = last_evidence(tmp_path)
     assert is_unfilled(evidence)

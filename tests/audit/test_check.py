@@ -5,6 +5,7 @@ import math
 import random
 import shutil
 from collections.abc import Callable, Iterable
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -12,11 +13,16 @@ import pytest
 
 from frostline.audit import evidence
 from frostline.audit.check import check_run
-from frostline.coding.basis import combine
+from frostline.coding.share_system import Encoder
+from frostline.coding.shares import weights_of
 from frostline.csv_files import rows_of
 from frostline.drone.decode import Decoded, decode
+from frostline.drone.pages import PageDecoder
+from frostline.drone.streams import pack_items
 from frostline.errors import UserError
-from frostline.formats.answer import Answer, AnswerBody, pack_answer_file, pack_body, parse_answer_file
+from frostline.formats import page_log
+from frostline.formats.answer import Answer, pack_answer, parse_answer
+from frostline.formats.share import Share, pack_share, parse_share
 from frostline.formats.survey import MoteConfig, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.mote.mote import Mote
@@ -58,13 +64,29 @@ def rewrite_answers(run: Path, motes: Iterable[int], change: Callable[[Answer], 
     survey = read_survey(run / "survey.toml")
     for mote in motes:
         path = run / "flights" / "0" / f"{mote}.bin"
-        file = parse_answer_file(survey, path.read_bytes())
-        body = AnswerBody(pack_body(change(file.body.unpack())))
-        path.write_bytes(pack_answer_file(survey, file._replace(body=body)))
+        path.write_bytes(pack_answer(survey, change(parse_answer(survey, path.read_bytes()))))
 
 
 def emptied(answer: Answer) -> Answer:
-    return answer._replace(codewords=[])
+    return replace(answer, page_items=page_log.pack_item(b"", 0))
+
+
+def with_shares(change: Callable[[int, bytes, Share], bytes]) -> Callable[[Answer], Answer]:
+    """`change` is given the mote, and the page's name."""
+
+    def changed(mote: int, record: bytes) -> bytes:
+        if not record or record[0] & page_log.KIND_BITS != page_log.SHARE:
+            return record
+        head, share = record[: page_log.NAMED_BYTES], parse_share(record[page_log.NAMED_BYTES :])
+        return head + change(mote, page_log.name_in(record), share)
+
+    def rewrite(answer: Answer) -> Answer:
+        items = page_log.parse_items(answer.page_items)
+        return replace(
+            answer, page_items=pack_items((changed(answer.mote, raw), marks) for raw, marks in items)
+        )
+
+    return rewrite
 
 
 def test_a_sound_run_keeps_and_tests_every_promise(sound_run: Path) -> None:
@@ -117,16 +139,20 @@ def test_absent_motes_count_as_holders_only_if_they_could_have_been(
 
 
 def test_rank_collapse_that_only_the_coefficients_show(run: Path) -> None:
-    rng, first_rows = random.Random(1), {}
+    survey, pages = read_survey(run / "survey.toml"), {}
+    for path in run.glob("flights/0/*.bin"):
+        answer = parse_answer(survey, path.read_bytes())
+        for name, share, _ in answer.shares:
+            pages.setdefault(name, PageDecoder(survey, name)).add(answer.mote, share)
+    assert all(page.solve() for page in pages.values())
 
-    def copy_the_first(answer: Answer) -> Answer:
-        rows = [first_rows.setdefault(held.name, held.row) for held in answer.codewords]
-        copies = [combine(bytes([rng.randint(1, 255)]), row) for row in rows]
-        return answer._replace(
-            codewords=[held._replace(row=row) for held, row in zip(answer.codewords, copies, strict=True)]
-        )
+    def of_the_first_row(mote: int, name: bytes, share: Share) -> bytes:
+        encoders = [Encoder(share.coding, found.slices) for _, (found,) in sorted(pages[name]._found.items())]
+        weights = weights_of(survey.mesh_key, name, mote, share.coding)
+        parts = [b"".join(encoder.sum_of(0, one) for one in weights) for encoder in encoders]
+        return pack_share(share.coding, 0, share.max_age_hours, parts)
 
-    rewrite_answers(run, rng.sample(range(MOTES), QUORUM + 2), copy_the_first)
+    rewrite_answers(run, random.Random(1).sample(range(MOTES), QUORUM + 2), with_shares(of_the_first_row))
     (breach,) = check_run(run)["2"].breaches
     assert "the adversary's quorum" in breach
 
@@ -192,10 +218,12 @@ def test_a_decoder_that_junk_spoils(run: Path, monkeypatch: pytest.MonkeyPatch) 
 
 
 def test_damage_that_reached_a_sound_mote(run: Path) -> None:
-    def polluted(answer: Answer) -> Answer:
-        return answer._replace(codewords=[held._replace(row=held.row[::-1]) for held in answer.codewords])
+    def polluted(_mote: int, _name: bytes, share: Share) -> bytes:
+        return pack_share(
+            share.coding, share.row, share.max_age_hours, [part[::-1] for part in share.parts()]
+        )
 
-    rewrite_answers(run, [0], polluted)
+    rewrite_answers(run, [0], with_shares(polluted))
     findings = check_run(run)
     assert "never corrupted: mote 0" in findings["5"].breaches[0]
     assert not findings["2"].breaches

@@ -4,21 +4,20 @@ from collections import defaultdict
 from collections.abc import Callable
 from operator import itemgetter
 from pathlib import Path
-from random import Random
 from typing import Any
 
 import pytest
-from frostline.mote.repair.freshness import Freshness
-from frostline.mote.storage.store import Store
 
 from frostline.audit.check import check_run
 from frostline.audit.monitor.checker import Monitor
+from frostline.audit.monitor.foresight import Foresight
 from frostline.audit.monitor.holdings import Holdings
-from frostline.audit.monitor.probe import would_be_current
 from frostline.audit.record import read_record
+from frostline.drone.runs import Coverage
 from frostline.formats.survey import HOUR_S
 from frostline.mote.mote import Mote
 from frostline.mote.round.participant import Participant
+from tests.audit.test_planted_bugs import BUGS
 from tests.support.commands import frostline
 from tests.support.small_mesh import contents, hasty, play_mesh, small_mesh
 from tests.support.stub_motes import scenario, write_toy
@@ -62,9 +61,10 @@ def test_it_foretells_the_drones_judgement(tmp_path: Path) -> None:
     hours = 1, 2, 3.61, 4.9, 6.1
     changes = {"hours": 7, "window_hours": 2, "fault": faults, "flight": [{"at": at} for at in hours]}
     simulator, foretold = small_mesh(tmp_path, **SEASON | changes), []
+    foresight = Foresight(simulator)
     for at in hours:
         simulator.run_until(at - 1e-7)
-        foretold.append({mote for mote in range(90) if would_be_current(simulator, mote)})
+        foretold.append(foresight.current())
     simulator.run()
     judged = [{mote for mote in one.current if one.current[mote]} for one in read_record(tmp_path).flights]
     assert foretold == judged
@@ -80,7 +80,7 @@ def test_a_seal_before_its_time_that_the_next_round_makes_good(tmp_path: Path) -
 
 
 def test_a_pledge_before_the_sync(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Freshness, "make_durable", lambda freshness: True)
+    monkeypatch.setattr(*BUGS["skip_the_sync"])
     assert "fewer than 40" in monitored(tmp_path, hours=1)
 
 
@@ -132,44 +132,52 @@ def test_unless_the_votes_were_in_another_round_or_the_loss_is_old(
 
 def test_a_vote_for_a_codeword_already_lost(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     """Each mote loses its newest block just before it votes. A second loss, after the votes, is no excuse."""
-    boot, vote, flashes = Mote.__init__, Participant.vote, {}
-
-    def noting(mote: Mote, config: Any, flash: Any, *rest: Any) -> None:
-        flashes[config.mote] = flash
-        boot(mote, config, flash, *rest)
+    vote = Participant.vote
 
     def late(participant: Participant) -> Any:
-        flash = flashes[participant.config.mote]
-        flash.sync()
+        participant._store_share()
         if participant.config.mote % 3:
-            flash.lose_blocks(1, 1, Random(0))
+            store = participant._own.store
+            store.chip._blank(store.pages.segments[-1].place)
         return vote(participant)
 
-    monkeypatch.setattr(Mote, "__init__", noting)
     monkeypatch.setattr(Participant, "vote", late)
-    monkeypatch.setattr(Store, "read_back", lambda *arguments: -1)  # or the mote would notice, and say so
     assert "fewer than 40" in monitored(tmp_path / "once", hours=ONE_ROUND_HOURS)
     assert "fewer than 40" in struck_as_it_seals(tmp_path, NEWEST_BLOCK)
 
 
 def test_wiped_motes_that_would_pass_for_current(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     assert not monitored(tmp_path / "sound", **WIPE)
-    monkeypatch.setattr(Freshness, "preview", lambda *arguments: (0, 0))
+    monkeypatch.setattr(*BUGS["call_a_wiped_mote_current"])
     found = monitored(tmp_path / "buggy", **WIPE)
     assert "could not decode: at hour 2.0100" in found
     assert "current motes lacks" in found
 
 
+def test_wiped_motes_that_are_behind_and_yet_would_vouch(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Coverage, "horizon_s", 0)
+    found = monitored(tmp_path, **WIPE)
+    assert "would vouch for a sealed reading that it lacks: at hour 2.0100" in found
+    assert "current motes lacks" not in found
+
+
 def letting_go(age_hours: float, pick: Callable[..., Any] = min) -> type[Mote]:
-    """Motes that drop a round from their tables, though its codewords stay on flash."""
+    """Motes that give each page a segment of its own, and erase it at that age."""
 
     class Forgetful(Mote):
+        def __init__(self, *arguments: Any) -> None:
+            super().__init__(*arguments)
+            stream, add = self.state.store.pages, self.state.pages.add_share
+            self.state.pages.add_share = lambda *share: stream.open_block(share[-1]) or add(*share)
+
         def handle_timer(self, clock_s: float) -> None:
             super().handle_timer(clock_s)
-            rounds, clock = self.store.rounds, self.clock
-            old = [name for name, index in rounds.items() if clock.age_s(index.created) > age_hours * HOUR_S]
+            stream, old_s = self.state.store.pages, self.state.now_s - age_hours * HOUR_S
+            old = [one for one in stream.segments[1:-1] if one.stamp_s < old_s]
             if len(old) > 2 * (pick is max):
-                del rounds[pick(old)]
+                stream.drop(pick(old, key=lambda one: one.number))
 
     return Forgetful
 
@@ -196,8 +204,7 @@ def test_a_full_mote_that_does_not_erase_the_oldest(tmp_path: Path, monkeypatch:
 def test_the_command_exits_1_on_a_breach(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     command = ["sim", write_toy(tmp_path, **SEASON | {"hours": 1}), "--monitor", "--out"]
     assert frostline(*command, tmp_path / "sound").exit_code == 0
-    monkeypatch.setattr(Store, "add_codeword", lambda *arguments: True)
-    monkeypatch.setattr(Store, "read_back", lambda *arguments: -1)  # or the mote would notice, and not vote
+    monkeypatch.setattr(*BUGS["pledge_without_storing"])
     result = frostline(*command, tmp_path / "buggy")
     assert result.exit_code == 1
     assert "breach of M: promise 1" in result.output

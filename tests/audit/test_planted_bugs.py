@@ -8,21 +8,21 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from frostline.mote.repair.freshness import Freshness
-from frostline.mote.storage.log import FlashLog
-from frostline.mote.storage.store import Store
 
-from frostline.drone import pollution, verdicts
-from frostline.formats import reading
+from frostline.drone import share_pollution, verdicts
+from frostline.drone.runs import MoteLog, Run
+from frostline.formats import page_log, reading
 from frostline.formats.frames import RosterRequest
-from frostline.formats.records import ReadingState
 from frostline.formats.survey import DEFAULT_HOLDERS, MoteConfig, Survey
 from frostline.mote import seal_bound
 from frostline.mote.link.budget import TxBudget
 from frostline.mote.mote import Mote
-from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.ports import ReadingEvent
 from frostline.mote.source import Source
-from frostline.mote.visit import MoteView
+from frostline.mote.store.pages import Pages
+from frostline.mote.store.stream import Entry
+from frostline.mote.view import MoteView
+from frostline.testbed.flash import MemoryFlash
 from tests.support.commands import frostline
 from tests.support.small_mesh import play_mesh, storing_nothing
 
@@ -33,13 +33,16 @@ class Rotten(Mote):
     def __init__(self, config: MoteConfig, *rest: Any) -> None:
         super().__init__(config, *rest)
         if config.mote in ROTTEN:
-            stock, rows, readings = self._view, self._view.rows, self._view.readings
-            stock.rows = lambda *which: tuple(map(flipped, rows(*which)))
-            stock.readings = lambda which: (own._replace(raw=flipped(own.raw)) for own in readings(which))
+            entries = self._view.entries
+            self._view.entries = lambda *which: map(flipped, entries(*which))
 
 
-def flipped(raw: bytes) -> bytes:
-    return raw[:-9] + bytes([raw[-9] ^ 1]) + raw[-8:]
+def flipped(one: Entry) -> Entry:
+    """Visits and outcomes are too short for it."""
+    raw = one.record
+    return (
+        Entry(one.position, raw[:-1] + bytes([raw[-1] ^ 1]), one.is_flagged, one.before) if raw[12:] else one
+    )
 
 
 class Babbler(Mote):
@@ -68,14 +71,20 @@ BABBLE = {"factory": Babbler, "hours": 1}
 CALM = LAST_FLIGHT | {"hours": 3}
 
 
-def hasty(source: Source, fate: ReadingState, *offer: Any, accept: Any = Source.accept) -> str:
+def hasty(source: Source, fate: Any, *offer: Any, accept: Any = Source.accept) -> str:
     accepted = accept(source, *offer)
-    source.finalise(source.choose(True, 1.0)[0], fate)
+    source.seal(source.choose(True, 1.0)[0])
+    source.notices[-1] = ReadingEvent(accepted, fate)
     return accepted
 
 
-def unsealed_only(view: MoteView, _sealed_too: bool, readings: Any = MoteView.readings) -> Any:
-    return readings(view, False)
+def unsealed_only(view: MoteView, stream: int, start: int, entries: Any = MoteView.entries) -> Any:
+    return (one for one in entries(view, stream, start) if stream == page_log.PAGES or not one.is_flagged)
+
+
+def as_if_unbroken(items: bytes, visited_s: int, read: Any = MoteLog.of) -> MoteLog:
+    log = read(items, visited_s)
+    return replace(log, runs=[Run(0, [page for run in log.runs for page in run.pages])])
 
 
 def halved(*arguments: Any, needed: Any = seal_bound.backed_needed) -> int:
@@ -88,19 +97,19 @@ def with_any_quorum(survey: Survey, *rest: Any, judge: Any = verdicts.judge_hour
 
 # Each bug is the class or module that it is in, the name that it replaces, and what it puts there.
 BUGS = {
-    "seal_on_accepting": (Source, "accept", partialmethod(hasty, ReadingState.SEALED)),
-    "pledge_without_storing": (Store, "add_codeword", lambda *_: True),
+    "seal_on_accepting": (Source, "accept", partialmethod(hasty, "sealed")),
+    "pledge_without_storing": (Pages, "add_share", lambda *_: []),
     "seal_at_forty_holders": (seal_bound, "backed_needed", lambda *_: DEFAULT_HOLDERS + 1),
     "count_each_mote_twice": (seal_bound, "backed_needed", halved),
-    "call_a_wiped_mote_current": (Freshness, "lost_s", lambda _: 0),
-    "skip_the_sync": (FlashLog, "sync", lambda _: None),
-    "expire_at_once": (Source, "accept", partialmethod(hasty, ReadingState.EXPIRED)),
-    "forget_sealed_readings": (MoteView, "readings", unsealed_only),
+    "call_a_wiped_mote_current": (MoteLog, "of", as_if_unbroken),
+    "skip_the_sync": (MemoryFlash, "sync", lambda _: None),
+    "expire_at_once": (Source, "accept", partialmethod(hasty, "expired")),
+    "forget_sealed_readings": (MoteView, "entries", unsealed_only),
     "return_unverified_values": (reading, "is_authentic", lambda *_: True),
     "take_any_answers_for_a_quorum": (verdicts, "judge_hours", with_any_quorum),
-    "trust_the_first_codewords": (pollution, "_other_orders", lambda *_: ()),
+    "trust_the_first_codewords": (share_pollution, "other_orders", lambda *_: ()),
     "keep_no_frame_budget": (TxBudget, "spent", lambda _: 0),
-    "never_seal": (Source, "finalise", lambda *_: None),
+    "never_seal": (Source, "seal", lambda *_: None),
 }
 CASES = [
     ("1", "seal_on_accepting", CALM),
@@ -126,24 +135,21 @@ def plant(patch: pytest.MonkeyPatch, owner: object, name: str, fake: object) -> 
     real = getattr(owner, name)
     modules = [module for path, module in sys.modules.items() if path.startswith("frostline.")]
     for holder in owner, *modules:
-        if getattr(holder, name, None) is real:
+        if holder is owner or getattr(holder, name, None) is real:
             patch.setattr(holder, name, fake)
 
 
-def play_and_check(out: Path, protocol: str, season: dict[str, Any]) -> tuple[int, str]:
-    play_mesh(out, protocol, **season)
+def play_and_check(out: Path, season: dict[str, Any]) -> tuple[int, str]:
+    play_mesh(out, **season)
     result = frostline("check", out, "--jobs", "1")
     return result.exit_code, result.output
 
 
-@pytest.mark.parametrize("protocol", PROTOCOLS)
 @pytest.mark.parametrize(("promise", "bug", "season"), CASES)
-def test_the_check_names_the_broken_promise(tmp_path, monkeypatch, promise, bug, season, protocol):
-    status, output = play_and_check(tmp_path / "sound", protocol, season)
+def test_the_check_names_the_broken_promise(tmp_path, monkeypatch, promise, bug, season):
+    status, output = play_and_check(tmp_path / "sound", season)
     assert status == 0, output
     plant(monkeypatch, *BUGS[bug])
-    if bug == "pledge_without_storing":  # or the mote would notice, and not vote
-        plant(monkeypatch, Store, "read_back", lambda *_: -1)
-    status, output = play_and_check(tmp_path / "buggy", protocol, season)
+    status, output = play_and_check(tmp_path / "buggy", season)
     assert status == 1
     assert f"breach of {promise}:" in output

@@ -6,7 +6,6 @@ from types import SimpleNamespace
 from typing import Any
 
 import pytest
-from frostline.mote.storage.index import PENDING_MAX
 
 from frostline.audit.finding import Finding
 from frostline.audit.history import History
@@ -21,6 +20,7 @@ from frostline.record.events import RadioRow
 from tests.audit.records import MOTES, SURVEY, fault, judge, record, roll_call
 
 WINDOW = 10
+FULL = [RadioRow(1, 0, 0, 0, 0, 0, 0, FLASH_BYTES, 0)]
 
 
 def quiet(*faults: FaultRow, **changes: Any) -> Record:
@@ -187,13 +187,13 @@ CREEP = [hit("skew", 2 + step / 100, hours=0.03) for step in range(100)]
     ],
 )
 def test_when_a_reading_of_hour_1_may_expire(faults: list[FaultRow], expired_at: float, verdict: str) -> None:
-    ledger = with_an_expiry(expired_at, PENDING_MAX, min(expired_at, 20))
-    assert judge(quiet(*faults, ledger=ledger), NoLoss).verdict == verdict
+    ledger = with_an_expiry(expired_at, min(expired_at, 20))
+    assert judge(quiet(*faults, ledger=ledger, radio=FULL), NoLoss).verdict == verdict
 
 
-def with_an_expiry(expired_at: float, pending: int, offered_at: float) -> list[LedgerRow]:
-    """Mote 0 takes so many readings at hour 1, and one more later. Only the first has a fate."""
-    times = [1] * pending + [offered_at]
+def with_an_expiry(expired_at: float, offered_at: float) -> list[LedgerRow]:
+    """Mote 0 takes 50 readings at hour 1, and one more later. Only the first has a fate."""
+    times = [1] * 50 + [offered_at]
     rows = [
         LedgerRow(at, 0, b"", "accepted", str(number), math.inf, math.inf) for number, at in enumerate(times)
     ]
@@ -201,21 +201,21 @@ def with_an_expiry(expired_at: float, pending: int, offered_at: float) -> list[L
 
 
 @pytest.mark.parametrize(
-    ("pending", "offered_at", "verdict"),
+    ("radio", "offered_at", "verdict"),
     [
-        (PENDING_MAX, 12, "kept"),
-        (50, 12, "BREACHED"),
-        (PENDING_MAX, 5, "BREACHED"),
-        (PENDING_MAX, 13, "BREACHED"),
+        (FULL, 12, "kept"),
+        ([], 12, "BREACHED"),
+        (FULL, 5, "BREACHED"),
+        (FULL, 13, "BREACHED"),
     ],
 )
-def test_it_may_only_give_way_to_another(pending: int, offered_at: float, verdict: str) -> None:
-    assert judge(quiet(ledger=with_an_expiry(12, pending, offered_at)), NoLoss).verdict == verdict
+def test_it_may_only_give_way_to_another(radio: list[RadioRow], offered_at: float, verdict: str) -> None:
+    assert judge(quiet(ledger=with_an_expiry(12, offered_at), radio=radio), NoLoss).verdict == verdict
 
 
 @pytest.mark.parametrize(("flash_bytes", "verdict"), [(FLASH_BYTES, "kept"), (4 * FLASH_BYTES, "BREACHED")])
 def test_or_for_a_flash_that_is_full_by_its_own_size(flash_bytes: int, verdict: str) -> None:
-    run = quiet(ledger=with_an_expiry(12, 50, 12), radio=[RadioRow(5, 0, 0, 0, 0, 0, 0, FLASH_BYTES, 0)])
+    run = quiet(ledger=with_an_expiry(12, 12), radio=[RadioRow(5, 0, 0, 0, 0, 0, 0, FLASH_BYTES, 0)])
     run = replace(run, survey=replace(run.survey, flash_bytes=flash_bytes))
     assert judge(run, NoLoss).verdict == verdict
 

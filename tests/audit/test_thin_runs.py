@@ -154,7 +154,6 @@ def test_a_larger_flash_holds_a_longer_window_and_is_what_the_motes_get(tmp_path
 @pytest.mark.parametrize(
     ("protocol", "flash_bytes", "said"),
     [
-        ("guided", 1 << 20, "only --protocol thin"),
         ("guided", 1_000_000, "make it 786432"),
         ("guided", 32 << 20, "make it 16777216"),
     ],

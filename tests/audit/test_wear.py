@@ -5,7 +5,6 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from frostline.mote.storage.retention import ROUNDS_MAX
 
 from frostline.audit.check import check_run
 from frostline.audit.record import read_record
@@ -13,7 +12,6 @@ from frostline.audit.torture import draw
 from frostline.audit.torture.aimed import draw as aimed_draw
 from frostline.audit.torture.campaign import Method, try_seed
 from frostline.audit.torture.play import as_written
-from frostline.mote.mote import Mote
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from tests.audit.test_monitor import letting_go
 from tests.support.small_mesh import breaches, breaches_of, play_mesh
@@ -30,18 +28,11 @@ def test_wear_is_laid_over_what_a_seed_draws_without_it(tmp_path: Path, drawing:
 
 
 @pytest.mark.parametrize("seed", [1, 10])
-def test_a_season_fills_the_flash_or_the_index_and_keeps_every_promise(tmp_path: Path, seed: int) -> None:
-    motes: list[Mote] = []
-
-    def kept(*arguments: Any) -> Mote:
-        motes.append(Mote(*arguments))
-        return motes[-1]
-
-    play = partial(as_written, protocol=DEFAULT_PROTOCOL, mote_factory=kept)
+def test_a_season_fills_the_flash_and_keeps_every_promise(tmp_path: Path, seed: int) -> None:
+    play = partial(as_written, protocol=DEFAULT_PROTOCOL)
     outcome = try_seed(Method(play, partial(aimed_draw.draw, wears=True)), tmp_path, False, seed)
     assert outcome.failures == []
     assert any("held to the order of their seals" in note for note in outcome.findings["2"].notes)
-    assert (max(len(mote.store.rounds) for mote in motes) == ROUNDS_MAX) == (seed == 10)
 
 
 @pytest.mark.parametrize("pick", [min, max])

@@ -22,6 +22,9 @@ def test_a_relay_replays_alone_on_a_full_flash_and_boots_in_less_heap_than_the_l
     with without_caches():
         heap = peak_heap_bytes(new_replay)
     assert 0 < heap["at rest"] <= heap["boot"] < FLASH_BYTES
-    assert most_flash_read_bytes(new_replay)["boot"] > 2.8 * FLASH_BYTES, "the flash was not full"
+    assert 0 < most_flash_read_bytes(new_replay)["boot"] < FLASH_BYTES / 4
+    for step in (replay := new_replay()).life():
+        step.play()
+    assert len(replay.mote.state.store.chip.free) <= 2, "the flash was not full"
     with pytest.raises(RuntimeError, match="other frames"):
         requests_of_a_visit(trace, Sent(sent.frames, sent.checksum ^ 1))

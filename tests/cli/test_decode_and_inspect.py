@@ -9,6 +9,9 @@ from pathlib import Path
 
 import pytest
 
+from frostline.coding.basis import combine
+from frostline.coding.share_system import coefficients_of
+from frostline.coding.shares import Coding, weights_of
 from frostline.formats.reading import describe_reading, reading_id
 from frostline.formats.survey_file import write_survey
 from tests.drone.synthetic import SURVEY, answer_file, draw_batch, honest_files, scramble
@@ -94,9 +97,16 @@ def test_a_liar_is_named():
 
 
 def test_inspect_prints_the_coefficients_of_an_hour():
-    Path("one").write_bytes(answer_file(5, 2.5, [batch.codeword(bytes(range(8))) for batch in BATCHES]))
+    def coefficients(batch) -> list[int]:
+        """Those that really give the share's data."""
+        coding, held = Coding(8, 1, 1, 1), batch.at_row(3)
+        vector = coefficients_of(coding, 3, *weights_of(SURVEY.mesh_key, held.page, 5, coding))
+        assert held.share(5).endswith(combine(vector, batch.content))
+        return list(vector)
+
+    Path("one").write_bytes(answer_file(5, 2.5, [batch.at_row(3) for batch in BATCHES]))
     lines = [
-        {"mote": 5, "batch": str(batch.name), "state": "sealed", "coefficients": list(range(8))}
+        {"mote": 5, "batch": str(batch.name), "state": "sealed", "coefficients": coefficients(batch)}
         for batch in BATCHES
     ]
     for flags, expected in [([], lines), (["--hour", "1"], lines[1:]), (["--hour", "2"], [])]:

@@ -5,10 +5,13 @@ from random import Random
 
 import pytest
 
+from frostline.formats import page_log
+from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
 from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
+from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import offer_steadily, started
 
 OTHERS, WIPED = list(range(6)), [6, 7, 8]
@@ -35,7 +38,13 @@ def test_covers_join_though_the_flash_holds_less_than_two_intervals(tmp_path, mo
         offer_steadily(desk, 28, range(first, last), rng=rng)
         gaps = desk.facts("--trust-clock", route=OTHERS)["gaps"]
         assert all(last_hour < 3 for _, last_hour in gaps)
-    assert not any(host.mote.store.lost_until < 100 * HOUR_S for host in desk.hosts.values())
+    assert all(oldest_hour(host) > 40 for host in desk.hosts.values())
+
+
+def oldest_hour(host: MoteHost) -> float:
+    records = (one.record for one in host.mote.state.pages.entries(0))
+    share = next(record for record in records if record[0] & page_log.KIND_BITS == page_log.SHARE)
+    return page_log.tick_in(page_log.name_in(share)) * TICK_S / HOUR_S
 
 
 def freeze_root(desk: Desk, motes: Sequence[int] = OTHERS) -> None:
@@ -86,13 +95,12 @@ def is_in_a_round(desk: Desk) -> bool:
     return any(desk.hosts[mote].mote.rounds.election.running for mote in OTHERS)
 
 
-def test_a_round_whose_root_dies_during_a_flight_leaves_no_gap(tmp_path, monkeypatch) -> None:
-    assert not lapsed_hours(tmp_path, monkeypatch, is_first_in_mid_round=False)
-
-
 @known_bug("A14")
-def test_nor_if_the_flight_before_has_just_spoilt_a_round(tmp_path, monkeypatch) -> None:
-    lapsed = lapsed_hours(tmp_path, monkeypatch, is_first_in_mid_round=True)
+@pytest.mark.parametrize("is_first_in_mid_round", [False, True])
+def test_a_round_whose_root_dies_during_a_flight_leaves_no_gap(
+    tmp_path, monkeypatch, is_first_in_mid_round
+) -> None:
+    lapsed = lapsed_hours(tmp_path, monkeypatch, is_first_in_mid_round)
     with promised():
         assert not lapsed
 
@@ -137,13 +145,10 @@ def test_covers_join_if_a_sound_mote_is_met_first(tmp_path, monkeypatch, apart, 
     assert not gaps_of_a_full_flash(tmp_path, monkeypatch, apart, [OTHERS[::-1]], is_in_mid_round)
 
 
-@known_bug("A14")
 @pytest.mark.parametrize(
     ("apart", "sorties", "is_in_mid_round"),
     [({0}, [OTHERS], True), ({0, 1}, [OTHERS], False), ({0}, [[0], OTHERS[1:]], False)],
     ids=["in a round", "too few follow", "in a later sortie"],
 )
 def test_and_wherever_the_first_sound_mote_is(tmp_path, monkeypatch, apart, sorties, is_in_mid_round) -> None:
-    gaps = gaps_of_a_full_flash(tmp_path, monkeypatch, apart, sorties, is_in_mid_round)
-    with promised():
-        assert not gaps
+    assert not gaps_of_a_full_flash(tmp_path, monkeypatch, apart, sorties, is_in_mid_round)

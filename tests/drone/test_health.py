@@ -45,7 +45,7 @@ def test_the_archive_has_what_each_mote_knows_of_itself(flown) -> None:
         assert report.battery == (Battery() if mote else Battery(3_450, None))
         assert report.vitals.up_s == 5_400 and report.flight == 1
         assert report.vitals.rounds_joined == core.telemetry.counters.get("RoundJoined", 0)
-        written = sum(mesh.flashes[mote].read(block * 4_096, 1) != b"\xff" for block in range(BLOCKS))
+        written = sum(mesh.flashes[mote].read(block * 4_096 + 1, 1) != b"\xff" for block in range(BLOCKS))
         assert report.vitals.blocks_written == written
         told = {link.neighbour: link.percent_in for whose, link in links if whose == mote}
         table = core.radio.neighbours.table

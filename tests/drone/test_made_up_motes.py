@@ -114,9 +114,13 @@ def test_a_wrong_time_in_its_name_cannot_hide_a_lost_batch(rng: random.Random, t
     assert fly(made_up(polluted, 60.5, 5), tmp_path / "polluted", QUORUM).verdicts == {"undecodable"}
 
 
-def test_it_flies_on_past_a_current_quorum_until_it_joins_the_last_flight(tmp_path: Path) -> None:
-    fly(made_up({mote: [] for mote in MORE}, 10), tmp_path, MORE)
-    short, long = (made_up({mote: [] for mote in MORE}, 70, horizon) for horizon in (20, 10))
+def test_it_flies_on_past_a_current_quorum_until_it_joins_the_last_flight(
+    rng: random.Random, tmp_path: Path
+) -> None:
+    frontier = draw_batch(rng, 9.5, WIDTH)
+    holdings = {mote: [frontier.mix(rng)] for mote in MORE}
+    fly(made_up(holdings, 10), tmp_path, MORE)
+    short, long = made_up({mote: [] for mote in MORE}, 70, 20), made_up(holdings, 70, 10)
     mixed = short._replace(serve=lambda mote, frame: (short if mote < 30 else long).serve(mote, frame))
     assert fly(mixed, tmp_path, QUORUM).outcome.gaps == [(7, 19)]
     flown = fly(mixed, tmp_path, MORE)

@@ -1,5 +1,6 @@
 """The decoder of pages: what it asks for, what it gives back, and whom it names."""
 
+from dataclasses import replace
 from functools import cache
 from random import Random
 
@@ -12,6 +13,7 @@ from frostline.coding.share_system import coefficients_of, eliminate
 from frostline.coding.shares import Coding, weights_of
 from frostline.drone.decode import decode
 from frostline.drone.pages import PageDecoder
+from frostline.formats.answer import pack_answer, parse_answer
 from frostline.formats.share import pack_share, pack_shares
 from frostline.formats.survey import Survey
 
@@ -167,6 +169,28 @@ def test_many_unrelated_polluters_are_all_named():
     assert_whole(page, decoded(page, shares), motes[:10])
 
 
+def test_where_all_motes_answer_a_fifth_may_lie_alike():
+    page, rng = page_of("full"), Random(9)
+    liars = set(rng.sample(range(3_000), 600))
+    shares = [
+        (mote, raw[:-1] + bytes([raw[-1] ^ (mote in liars)])) for mote, raw in honest(page, range(3_000))
+    ]
+    assert_whole(page, decoded(page, shares), liars)
+
+
+def test_a_current_quorum_decodes_among_more_damaged_motes_than_any_search_gets_past():
+    page, rng = page_of("full"), Random(10)
+    motes, files = rng.sample(range(3_000), 920 + 800), []
+    for place, mote in enumerate(motes):
+        is_current = place >= 800
+        share = page.share(mote) if is_current else spoilt(page, mote, "noise", rng)
+        answer = parse_answer(page.survey, answer_file(page.survey, mote, [(page.name, share)], 3))
+        files.append(pack_answer(page.survey, replace(answer, current=is_current)))
+    found = decode(page.survey, files)
+    assert (len(found.readings), found.complete) == (len(page.readings), True)
+    assert [one.mote for one in found.suspects] == sorted(motes[:800])
+
+
 def test_a_subtree_that_one_false_frame_polluted_is_left_out():
     page, rng = page_of("full"), Random(6)
     coding, error, shares = page.plan.coding, rng.randbytes(108), []
@@ -224,11 +248,12 @@ def test_bytes_that_are_no_share_are_noted_and_spoil_nothing():
 
 
 def test_a_polluter_that_one_page_exposes_no_longer_spoils_an_earlier_one():
-    """A hundred are too many to find in the first page. In the second, their coding gives them away."""
+    """A third are too many to find in the first page. In the second, their coding gives them away."""
     survey, rng = SURVEYS["valley"][0], Random(8)
     pages = [Page(survey, 12, rng, hour) for hour in (1, 2)]
-    liars, files = range(0, 300, 3), []
-    for mote in range(300):
+    motes = [mote for mote in range(300) if mote % 9 < 3]  # so no row has shares to spare
+    liars, files = motes[::3], []
+    for mote in motes:
         shares = [spoilt(one, mote, "noise", rng) if mote in liars else one.share(mote) for one in pages]
         if mote in liars:
             shares[1] = pack_share(Coding(3, 1, 2, 1), 0, 1, [b"odd"])
@@ -237,7 +262,7 @@ def test_a_polluter_that_one_page_exposes_no_longer_spoils_an_earlier_one():
         )
     alone = [
         (mote, spoilt(pages[0], mote, "noise", rng) if mote in liars else pages[0].share(mote))
-        for mote in range(300)
+        for mote in motes
     ]
     assert not decoded(pages[0], alone)[0].is_decoded
     found = decode(survey, files)

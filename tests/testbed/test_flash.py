@@ -1,9 +1,10 @@
 import random
 
 import pytest
-from frostline.mote.storage.log import FlashLog
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
+from frostline.mote.store.chip import Chip
+from frostline.mote.store.store import streams_on
 from frostline.testbed.flash import MemoryFlash, PowerCut, snapshot_of
 
 
@@ -90,13 +91,13 @@ def test_more_flips_than_written_bits_flip_them_all() -> None:
 
 
 @pytest.mark.parametrize(("place", "lost"), [(0, {62, 63}), (0.5, {0, 1}), (1, {2, 3})])
-def test_blocks_are_lost_by_their_place_in_a_log_that_has_wrapped(place: float, lost: set[int]) -> None:
+def test_blocks_are_lost_by_their_place_in_a_stream_that_has_wrapped(place: float, lost: set[int]) -> None:
     flash = MemoryFlash()
-    log = FlashLog(flash)
-    while log.blocks_opened < 68:
-        log.append(bytes(200))
-        if log.free_blocks < 58:
-            log.drop_oldest()
+    _, stream, *_ = streams_on(Chip(flash, FLASH_BYTES, print))
+    for _ in range(68):
+        stream.open_block(0)
+        if len(stream.segments) > 6:
+            stream.drop(stream.segments[0])
     flash.lose_blocks(2, place, random.Random(1))
     assert {block for block, held in enumerate(flash.snapshot()) if held} == {62, 63, 0, 1, 2, 3} - lost
 

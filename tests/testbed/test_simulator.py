@@ -188,7 +188,7 @@ def test_flights_count_by_time_and_reach_only_running_motes_under_them(tmp_path:
     assert (
         tmp_path / "run/flights.csv"
     ).read_text() == "flight,at,roll_call,retire,cut_short,briefs\n0,1.0,0,,0,\n1,3.0,1,,0,\n"
-    assert (tmp_path / "run/flights/1/answers.csv").read_text() == "mote,bytes,state,horizon,in_round_s\n"
+    assert (tmp_path / "run/flights/1/answers.csv").read_text() == "mote,bytes,state,horizon\n"
 
 
 def test_a_folder_that_holds_a_run_is_refused_and_left_alone(tmp_path: Path) -> None:
@@ -213,7 +213,7 @@ def test_a_disk_that_fills_is_explained_and_the_run_is_not_marked_finished(tmp_p
 
 def test_a_flight_leaves_a_file_and_a_row_for_each_answer(tmp_path: Path) -> None:
     folder = RunFolder.create(tmp_path, Started(0.0, "toy", 1, "toy", "test", []))
-    pulled = [MoteDump(2, b"two", False, float("inf"), 0), MoteDump(0, b"zero", True, 900, 7)]
+    pulled = [MoteDump(2, b"two", False, float("inf")), MoteDump(0, b"zero", True, 900)]
     rosters = Rosters(Roster.of(1, [0, 2], 4), off_until_s={2: 60})
     folder.add_flight(Flown(1_800.0, 0, True), rosters, pulled)
     written = contents(tmp_path / "flights")
@@ -221,5 +221,5 @@ def test_a_flight_leaves_a_file_and_a_row_for_each_answer(tmp_path: Path) -> Non
     assert written == {
         "0/0.bin": b"zero",
         "0/2.bin": b"two",
-        "0/answers.csv": b"mote,bytes,state,horizon,in_round_s\n0,4,current,0.25,7\n2,3,behind,,0\n",
+        "0/answers.csv": b"mote,bytes,state,horizon\n0,4,current,0.25\n2,3,behind,\n",
     }

@@ -6,7 +6,7 @@ A visit fetches each share that adds rank, so a mote that has ended its visit ha
 import zlib
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
-from functools import partial
+from functools import cache, partial
 from math import inf
 from typing import NamedTuple
 
@@ -85,9 +85,12 @@ class Collector:
         self.suspects = self._haul.suspects
         self._sections = Sections(survey.flash_bytes, self._haul.is_finished)
         self._starts = Starts(survey, archive, flight)
+        earlier = earlier_frontiers(archive, flight)
+        self._joining = {page for one in earlier if one.horizon_s <= self.needed_s for page in one.pages}
         self._indexes: dict[int, _Read] = {}
         self._logs: dict[int, MoteLog] = {}
         self._left: dict[int, set[bytes]] = {}  # by mote: short ids of sealed readings that were not fetched
+        self._whole: set[int] = set()  # of `reaching`: those whose last run reaches that far by itself
         self._judged_at = 0  # so many motes that reach
         self._stripes: list[Coverage] = []  # as of `cover`
         self._frontier: list[bytes] = []
@@ -99,6 +102,7 @@ class Collector:
         mote, haul, archive = client.mote, self._haul, self._archive
         self.heard[mote] = None
         self.reaching.discard(mote)
+        self._whole.discard(mote)
         for tick in self._starts.tick_for(mote), 0:
             index = yield from self._sections.read_index(client, tick)
             read_s = date_of(client.now_s())
@@ -114,8 +118,7 @@ class Collector:
         if index.listings:
             with archive.saving():
                 haul.note(mote, (head for one in index.listings for head in one.heads), read_s)
-                for _, heads in index.listings:
-                    wanted.append([place for place, (head, _) in enumerate(heads) if haul.wants(mote, head)])
+                wanted = haul.wanted(mote, (one.heads for one in index.listings))
         self._sections.remember(index)
         for listing, places in zip(index.listings, wanted, strict=True):
             yield from read_records(client, listing, places, partial(self._take_shares, mote))
@@ -185,6 +188,9 @@ class Collector:
         self.heard[mote] = end
         if end.horizon_s <= self.needed_s:
             self.reaching.add(mote)
+            run = self._logs[mote].runs[-1]
+            if run.since_s <= self.needed_s or not self._joining.isdisjoint(run.pages):
+                self._whole.add(mote)
 
     def is_unbroken(self, mote: int) -> bool:
         """Then it needs no other mote's index to be current."""
@@ -224,6 +230,7 @@ class Collector:
     def is_sure(self) -> bool:
         """Whether it covers all that the archive needs, with no sealed batch short of rank."""
         is_due = len(self.reaching) >= self._judged_at + int(_JUDGED_AGAIN_AFTER * self._judged_at)
+        is_due |= self._survey.is_quorum(self._whole)
         if not is_due or not self._survey.is_quorum(self.reaching) or self._haul.lacks_a_sealed_batch():
             return False
         is_sure = self.cover().since_s <= self.needed_s
@@ -318,11 +325,20 @@ class Collector:
             or not cover.since_s <= one.name.start_tick * TICK_S < frontier_s
         ]
 
+    def _was_owed(self, sealed_by_s: float) -> bool:
+        """Whether the motes that were met after that seal cover all time."""
+        ends = {
+            mote: end for mote, end in self.heard.items() if end and self._indexes[mote].at_s >= sealed_by_s
+        }
+        return self._judge(self._logs, {mote: end.horizon_s for mote, end in ends.items()}, ())[1] == 0
+
     def _short(self, cover: Cover) -> Iterator[MissingBatch]:
         window = hours_in_window(self._survey, self._at_s)
+        was_owed = cache(self._was_owed)
         for name, rank, sealed_by_s, is_polluted in self._haul.short_batches():
             hours = name.hours()
-            if is_polluted and cover.since_s < inf:  # so the quorum's failure does not show it unsealed
+            # The quorum's failure then shows neither that it did not seal, nor that it is old.
+            if (is_polluted and cover.since_s < inf) or (cover.since_s == 0 and was_owed(sealed_by_s)):
                 affected = hours_affected(name, window)
                 yield MissingBatch(name, min(hours.start, affected.start), affected.stop - 1, True, rank)
             elif sealed_by_s < inf:

@@ -130,6 +130,7 @@ class _Decoder:
         self._copies = Copies(survey)
         self._polluted: Counter[int] = Counter()  # batches by mote. Those motes are tried last from then on
         self._forged: Counter[int] = Counter()
+        self._behind: set[int] = set()  # likewise tried last, so that they cannot spoil a quorum
 
     def take(self, answer: Answer) -> None:
         mote, shares, own = answer.mote, answer.shares, answer.readings  # either may be malformed
@@ -149,6 +150,8 @@ class _Decoder:
 
     def rebuild_all(self) -> dict[BatchName, Failure]:
         """Recover what can be, and return what was said of each batch that cannot."""
+        current = {report.mote for report in self.answered if report.current}
+        self._behind = {report.mote for report in self.answered} - current
         failures = {}
         for batch, is_sealed, failure in self._outcomes():
             label = str(batch.name)
@@ -193,7 +196,7 @@ class _Decoder:
         return outcomes
 
     def _decode(self, name: bytes) -> tuple[list[_Outcome], set[int]]:
-        page = PageDecoder(self._survey, name, self._polluted)
+        page = PageDecoder(self._survey, name, self._behind.union(self._polluted))
         said: dict[tuple[int, int | None], list[list[MoteReport]]] = defaultdict(list)
         for reports, (_, raw, sealed) in self._pages[name]:
             said[page.add(reports[0].mote, raw), sealed].append(reports)

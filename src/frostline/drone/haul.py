@@ -155,10 +155,27 @@ class Haul:
                 self._decoder_of(page)
             self._mark(page)
 
-    def wants(self, mote: int, raw: bytes) -> bool:
-        """Whether the share with this head is worth fetching. If not, it could decode nothing more."""
-        head = head_in(raw)
-        if not head or not (lacking := head.held & ~(page := self._page(head.page)).rebuilt):
+    def wanted(self, mote: int, listings: Iterable[Iterable[Item]]) -> list[list[int]]:
+        """In each of a mote's listings, the places of the shares that are worth fetching.
+
+        An honest mote has one share of a batch, so no visit takes more than two.
+        """
+        asked, wanted = defaultdict[bytes, _Tally](_Tally), list[list[int]]()
+        for heads in listings:
+            wanted.append([])
+            for place, (raw, _) in enumerate(heads):
+                if (
+                    (head := head_in(raw))
+                    and head.held & ~asked[head.page].twice
+                    and self._wants(mote, head, raw)
+                ):
+                    asked[head.page].add(head.held)
+                    wanted[-1].append(place)
+        return wanted
+
+    def _wants(self, mote: int, head: Head, raw: bytes) -> bool:
+        """If not, that share could decode nothing more."""
+        if not (lacking := head.held & ~(page := self._page(head.page)).rebuilt):
             return False
         decoder = self._decoder_of(page)
         # The row tells only of a system that has this form, which a liar's need not.

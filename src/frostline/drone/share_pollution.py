@@ -4,17 +4,20 @@ A batch's digest judges each. A decode takes hundreds of motes, so a random orde
 errors must be located. journal/thin-shares.md says how much pollution this overcomes.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from random import Random
 from typing import NamedTuple
 
-from frostline.coding.basis import Basis, combine
+from frostline.coding.basis import Basis, combine, inconsistent_rows, solve
 from frostline.coding.share_system import Sum, coefficients_of, eliminate
 from frostline.coding.shares import Coding
 
 _SAMPLES = 6
 _SPARE_CHECKS = 12
 _ARCS = 12
+_ORDERS_OF_A_ROW = 200
+_SPARE_MOTES = 2  # that agree with a row's solution, after which no other is sought
 _RANDOM_SUMS = 30_000  # drawn in all, so that a narrow code gets many orders
 _RANDOM_ORDERS_MAX = 200
 
@@ -42,11 +45,42 @@ def other_orders(coding: Coding, given: Sequence[Given], rng: Random) -> Iterato
     by_row = sorted(given, key=lambda one: one.row)
     for start in sorted({len(given) * arc // _ARCS for arc in range(_ARCS)}):
         yield by_row[start:] + by_row[:start]
+    if coding.rows_each == 1:
+        yield _agreeing_in_rows(coding, given, rng)
     # Certain to get past a lone polluter, even where the clean shares have no rank to spare.
     for left_out in doubted:
         yield [one for one in given if one.mote != left_out.mote]
     for _ in range(min(_RANDOM_SUMS // coding.unknowns, _RANDOM_ORDERS_MAX, len(given) ** 2)):
         yield rng.sample(given, len(given))
+
+
+def _agreeing_in_rows(coding: Coding, given: Sequence[Given], rng: Random) -> list[Given]:
+    """First those that agree with others of their row, the best attested row first.
+
+    A row is a small code of its own, in which a random order is often clean, however the errors are related.
+    But it has shares to spare only once far more than a quorum have answered.
+    """
+    rows = defaultdict(list)
+    for one in given:
+        rows[one.row].append(one)
+    agreeing = sorted((_agreeing(coding, some, rng) for some in rows.values()), key=len, reverse=True)
+    return [*(one for some in agreeing for one in some), *given]
+
+
+def _agreeing(coding: Coding, row: list[Given], rng: Random) -> list[Given]:
+    """The most that were found to fit one symbol, if they are more than it takes to solve for that."""
+    needed, best = -(-coding.slices // coding.sums), list[Given]()
+    wholes = [[weights + data for weights, data in one.sums] for one in row]
+    joined = b"".join([whole for some in wholes for whole in some])
+    for _ in range(_ORDERS_OF_A_ROW if len(row) > needed else 0):
+        order = b"".join([whole for some in rng.sample(wholes, len(wholes)) for whole in some])
+        if (symbol := solve(order, coding.slices, len(wholes[0][0]))) is None:
+            break
+        wrong = {at // coding.sums for at in inconsistent_rows(joined, coding.slices, symbol)}
+        best = max(best, [one for place, one in enumerate(row) if place not in wrong], key=len)
+        if len(best) >= min(needed + _SPARE_MOTES, len(row)):
+            break
+    return best if len(best) > needed else []
 
 
 def _doubted(coding: Coding, order: Sequence[Given], rng: Random) -> tuple[dict[int, None], bool]:

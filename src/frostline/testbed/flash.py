@@ -14,7 +14,7 @@ from typing import Literal
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.protocols import DEFAULT_PROTOCOL, protocol_names
 from frostline.mote.store.chip import Chip
-from frostline.mote.store.store import deploy
+from frostline.mote.store.store import PAGES_STREAM, deploy
 
 Snapshot = tuple[bytes, ...]
 Access = Literal["read", "write"]  # to write is to program, erase or sync
@@ -169,23 +169,21 @@ class MemoryFlash:
 
     def lose_blocks(self, blocks: int, place: float | None, rng: random.Random) -> None:
         """That many written blocks read as erased, or all if there are fewer. They are drawn at random, or
-        follow each other at a `place` in a stream, from 0 for its oldest end to 1 for its newest."""
+        follow each other at a `place` among the pages, from 0 for the oldest to 1 for the newest."""
         written = [block for block, held in enumerate(self._blocks) if held]
         blocks = min(blocks, len(written))
         if place is None:
             lost = rng.sample(written, blocks)
         else:
-            in_log = self._stream_in_order(written, rng)
+            in_log = self._pages_in_order(written)
             first = round(place * max(len(in_log) - blocks, 0))
             lost = [block for _, block in in_log[first : first + blocks]]
         self._put_back(lost, blank(len(self._blocks) * BLOCK_BYTES))
 
-    def _stream_in_order(self, written: list[int], rng: random.Random) -> list[tuple[int, int]]:
-        """The store has several streams, of which it takes one."""
+    def _pages_in_order(self, written: list[int]) -> list[tuple[int, int]]:
         chip = Chip(MemoryFlash(tuple(self._blocks)), len(self._blocks) * BLOCK_BYTES, lambda _: None)
         headers = [(header, block) for block in written if (header := chip.header_at(block * BLOCK_BYTES))]
-        stream = rng.choice(sorted({header.stream for header, _ in headers})) if headers else None
-        return sorted((header.block, block) for header, block in headers if header.stream == stream)
+        return sorted((header.block, block) for header, block in headers if header.stream == PAGES_STREAM)
 
     def revert_blocks(self, blocks: int, earlier: Snapshot, rng: random.Random) -> None:
         """That many of the blocks that have changed go back to what they held, or all if there are fewer."""

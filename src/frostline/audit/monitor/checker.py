@@ -15,8 +15,9 @@ from frostline.audit.finding import Finding
 from frostline.audit.history import History
 from frostline.audit.monitor.blind_search import BlindSetSearch, WatchedReadings
 from frostline.audit.monitor.erasures import Erasures
+from frostline.audit.monitor.foresight import Foresight
 from frostline.audit.monitor.holdings import Holdings, StoredBatch
-from frostline.audit.monitor.probe import is_full, last_vote, would_be_current
+from frostline.audit.monitor.probe import is_full, last_vote
 from frostline.audit.promises.p1_durability import Quarters
 from frostline.audit.record import (
     BOOTS,
@@ -41,6 +42,7 @@ _CONCENTRATED = "promise 1: holders concentrated in one quarter of the basin"
 _BLIND = "promise 2: a quorum could not decode"
 _ERASED = "promise 2: sealed data erased, but not the oldest or not for room"
 _FALSE_COMPLETE = "promise 4: a quorum of current motes lacks a sealed reading"
+_FALSE_COVER = "promise 4: a flight would vouch for a sealed reading that it lacks"
 
 
 class Monitor:
@@ -53,6 +55,7 @@ class Monitor:
         self._see_flights()
         self._holdings = Holdings(self._survey)
         self._blind_sets = BlindSetSearch(self._survey, self._record.positions_m, self._holdings)
+        self._foresight = Foresight(simulator)
         self._erasures = Erasures(self._holdings)
         times = {at for fault in self._record.faults for at in (fault.at, fault.until)}
         self._losses = [fault for fault in self._record.faults if fault.kind in (*DATA_LOSSES, "destroy")]
@@ -61,7 +64,8 @@ class Monitor:
         self._faults = self._record.faults[::-1]  # those to come, the next one last
         self._seen = [_STRUCK] * self._survey.motes  # by mote: its flash's operations
         self._corrupted: set[int] = set()
-        self._unscrubbed: set[int] = set()  # those of them that the drone has not visited since
+        # The hours at which motes that have lost data are back, the next one last.
+        self._returns = sorted({one.end for one in self._losses if one.kind != "destroy"}, reverse=True)
         self._pool = 0
         self._first_hour = 0
         self._finding = Finding("M", "The flash holds what is sealed")
@@ -84,8 +88,8 @@ class Monitor:
 
     def see_flight(self) -> None:
         self._see_flights()
-        self._unscrubbed.difference_update(self._record.flights[-1].current)
         self.look()
+        self._try_stale_quorums()
 
     def finding(self) -> Finding:
         finding = replace(self._finding, breaches=[])
@@ -138,6 +142,21 @@ class Monitor:
             for group in self._blind_sets.open.values():
                 if self._blind_sets.is_at_risk(group, self._pool):
                     self._search(group, counted)
+        if self._returns and self._returns[-1] < self._hour - _JUST_AFTER_HOURS / 2:
+            self._returns = [at for at in self._returns if at >= self._hour - _JUST_AFTER_HOURS / 2]
+            self._try_stale_quorums()
+
+    def _try_stale_quorums(self) -> None:
+        """A flight counts a mote that is behind too, for each stretch that its runs cover."""
+        running = self._record.mask(list(filter(self._simulator.mesh.is_running, range(self._survey.motes))))
+        for group in self._blind_sets.open.values() if (running & ~self._counted()).any() else ():
+            if self._blind_sets.is_at_risk(group, bits_of(running)):
+                blind = self._blind_sets.blind_among(group, running)
+                if (size := self._history.least_in_a_stripe(blind)) >= self._survey.stripe_quorum:
+                    self._finding.count("stale_quorums")
+                    since = self._foresight.horizon_s(np.flatnonzero(blind).tolist()) / HOUR_S
+                    lacking = [row for row in group.readings if row.at >= since and not blind[row.mote]]
+                    self._note(_FALSE_COVER, lacking, f"has {size} motes blind to it")
 
     def _read_flash(self) -> None:
         """A fault may change a flash without adding to its count of operations."""
@@ -166,9 +185,9 @@ class Monitor:
             self._holdings.destroyed |= bits_of(self._record.mask(fault.motes))
         if fault.kind == "corrupt":
             self._corrupted.update(fault.motes)
-            self._unscrubbed.update(fault.motes)
         for mote in fault.motes if fault.kind in (*BOOTS, *DATA_LOSSES) else ():
             self._seen[mote] = _STRUCK
+            self._foresight.forget(mote)
 
     def _counted(self) -> Mask:
         """The motes that count towards a quorum, those that are down among them."""
@@ -178,9 +197,7 @@ class Monitor:
         return counted
 
     def _current_among(self, motes: Mask) -> Mask:
-        """A visit would find any damage to a mote's flash, so it is taken for behind until one has looked."""
-        asked = (mote for mote in np.flatnonzero(motes).tolist() if mote not in self._unscrubbed)
-        return self._record.mask([mote for mote in asked if would_be_current(self._simulator, mote)])
+        return motes & self._record.mask(self._foresight.current()) if motes.any() else motes
 
     def _search(self, group: WatchedReadings, counted: Mask) -> None:
         """Promise 2 is owed for the window, and `complete` for all of its oldest hour."""

@@ -1,4 +1,4 @@
-"""What the monitor asks of a simulated mote's RAM, and of the drone. None of it changes either."""
+"""What the monitor asks of a simulated mote. None of it changes the mote."""
 
 from frostline.mote.mote import Mote
 from frostline.testbed.sim.simulator import Simulator
@@ -15,8 +15,3 @@ def last_vote(simulator: Simulator, mote: int) -> int:
 def is_full(simulator: Simulator, mote: int) -> bool:
     """Whether the mote's flash has no room to speak of."""
     return simulator.mesh.flashes[mote].used_bytes() > _FULL * simulator.survey.flash_bytes
-
-
-def would_be_current(simulator: Simulator, mote: int) -> bool:
-    """That takes a whole flight's answers, so it is left to the checks of flights."""
-    return False

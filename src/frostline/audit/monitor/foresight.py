@@ -1,0 +1,60 @@
+"""What the drone would make of the motes if it came now, by its own rules. Nothing is changed by asking.
+
+A mote is judged by the pages of all, so each one's are kept, and read again only when they may have changed.
+"""
+
+from collections.abc import Iterable
+
+from frostline.drone.page_cover import coverages
+from frostline.drone.runs import MoteLog
+from frostline.drone.streams import pack_items
+from frostline.drone.verdicts import window_start_s
+from frostline.mote.mote import Mote
+from frostline.mote.time.clock import LAST_S
+from frostline.testbed.sim.simulator import Simulator
+
+
+class Foresight:
+    """What only that visit could date is dated `LAST_S`, so a judgement holds until something is written."""
+
+    def __init__(self, simulator: Simulator) -> None:
+        self._simulator = simulator
+        self._read: dict[int, tuple[object, MoteLog]] = {}  # by mote, with the state of its stream then
+        self._judged: tuple[dict[int, MoteLog], dict[int, float]] = {}, {}
+        self._horizons_s: dict[int, float] = {}
+
+    def forget(self, mote: int) -> None:
+        """A fault has hit its flash."""
+        self._read.pop(mote, None)
+
+    def current(self) -> set[int]:
+        """By a flight over all."""
+        survey = self._simulator.survey
+        if self._judged != (shown := self._shown_by(range(survey.motes))):
+            self._judged, stripes = shown, coverages(survey, *shown, LAST_S)
+            self._horizons_s = {mote: at_s for one in stripes for mote, at_s in one.horizons_s().items()}
+        start_s = window_start_s(survey, self._simulator.mesh.now_s())
+        return {mote for mote, horizon_s in self._horizons_s.items() if horizon_s <= start_s}
+
+    def horizon_s(self, motes: Iterable[int]) -> float:
+        """Of a flight over just these."""
+        stripes = coverages(self._simulator.survey, *self._shown_by(motes), LAST_S)
+        return max(one.horizon_s for one in stripes)
+
+    def _shown_by(self, motes: Iterable[int]) -> tuple[dict[int, MoteLog], dict[int, float]]:
+        """The logs of those that would answer, and since when the rosters let each count."""
+        mesh, rosters = self._simulator.mesh, self._simulator.drone.rosters
+        cores = {mote: mesh.cores[mote] for mote in motes if mesh.is_running(mote)}
+        logs = {mote: self._log_of(mote, core) for mote, core in cores.items() if isinstance(core, Mote)}
+        return logs, {mote: rosters.horizon_s(mote, rosters.standing.version) for mote in logs}
+
+    def _log_of(self, mote: int, core: Mote) -> MoteLog:
+        stream = core.state.store.pages
+        state = stream, stream.end, len(stream.segments)
+        if mote not in self._read or self._read[mote][0] != state:
+            flash = self._simulator.mesh.flashes[mote]
+            failures, flash.failures = flash.failures, {}  # or these reads would use up its draws
+            items = pack_items((one.record, one.marks) for one in core.state.pages.entries(0))
+            flash.failures = failures
+            self._read[mote] = state, MoteLog.of(items, LAST_S)
+        return self._read[mote][1]
