@@ -77,7 +77,7 @@ def test_only_its_source_can_sign_a_reading():
     assert not any(is_authentic(SURVEY, wrong) for wrong in [b"", *damaged(READING)])
 
 
-@pytest.mark.parametrize(("generation_size", "symbol_bytes"), [(1, 94), (8, 75), (28, 76), (64, 40)])
+@pytest.mark.parametrize(("generation_size", "symbol_bytes"), [(1, 87), (8, 75), (28, 76), (64, 40)])
 def test_a_batch_holds_its_capacity_and_no_more(generation_size, symbol_bytes):
     *readings, extra = map(unlike_any_other, range(batch_capacity(generation_size, symbol_bytes) + 1))
     content = pack_batch(SURVEY.mesh_key, NAME, readings, generation_size)

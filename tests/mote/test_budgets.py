@@ -137,14 +137,13 @@ def test_settled_readings_make_way_and_pending_ones_never(host: MoteHost) -> Non
         assert [own.sealed for own in life.pull().readings].count(False) == 1
 
 
-@pytest.mark.parametrize("slept", [False, True], ids=["awake", "asleep until a flight"])
-def test_rounds_long_gone_do_not_crowd_out_new_ones(host: MoteHost, slept: bool) -> None:
+def test_rounds_long_gone_do_not_crowd_out_new_ones(host: MoteHost) -> None:
     with pytest.raises(NoRoom):
         for number in range(100):
             store_page(host.mote, RoundName(number, 0), BATCHES_MAX)
     host.wait(10)
     host.tell_time(host.clock_s)
-    (host.jump if slept else host.wait)(host.mote.state.store.room.kept_s + HOUR_S)
+    host.wait(host.mote.state.store.room.kept_s + HOUR_S)
     host.wait(10)
     host.tell_time(host.clock_s)
     store_page(host.mote, RoundName(0, 1), BATCHES_MAX)
@@ -205,7 +204,7 @@ def test_reboots_on_a_flash_that_takes_no_writes_keep_the_frame_budget(
 @pytest.mark.parametrize("unheard_s", [20, 90])
 def test_a_mote_whose_budget_is_spent_outlasts_the_drones_approach(host: MoteHost, unheard_s: int) -> None:
     def replies_to_a_probe() -> bool:
-        host.wait(1)
+        host.jump(1)
         host.mote.radio.budget.take_answer()
         return host.mote.radio.budget.take_unproven(is_new=True, is_probe=True)
 

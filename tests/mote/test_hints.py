@@ -94,12 +94,12 @@ def test_a_reboot_does_not_lift_the_limit_on_starting_rounds(tmp_path: Path) -> 
     simulator.run_until(3.25)
     before = core(simulator, 27)
     for _ in range(5):
-        before.election._rate_limit.draw()
+        before.rounds.election._rate_limit.draw()
     drawn_s = before.clock.hardware_s  # when it last woke, which is before hour 3.25
     simulator.run_until(3.32)
     after = core(simulator, 27)
     left_s = 15 * 60 - (after.clock.hardware_s - drawn_s)
-    assert after is not before and after.election._rate_limit.wait_s() == pytest.approx(left_s, abs=1)
+    assert after is not before and after.rounds.election._rate_limit.wait_s() == pytest.approx(left_s, abs=1)
     full_s = [mote.rounds.election._rate_limit.full_s + mote.clock.gap_s for mote in (before, after)]
     assert full_s[1] == pytest.approx(full_s[0], abs=1)
 

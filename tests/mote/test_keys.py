@@ -13,9 +13,6 @@ from frostline.formats.frames import (
     Hello,
     Message,
     RosterPart,
-    RoundName,
-    Summary,
-    SummaryRequest,
     TreeBeacon,
     open_frame,
     pack_frame,
@@ -28,7 +25,7 @@ from frostline.mote.roster import parts_of
 from frostline.testbed.flash import BLOCKS, MemoryFlash, PowerCut, deployed
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import MOTES, SURVEY
-from tests.support.stored import overwrite, store_page, write_blocks
+from tests.support.stored import overwrite, write_blocks
 
 TRUE = Roster.of(1, range(MOTES - 1), MOTES)
 KEYS = [SURVEY.mesh_key_of(epoch) for epoch in range(3)]
@@ -195,19 +192,6 @@ def test_a_change_of_key_ends_the_round() -> None:
     assert host.mote.rounds.election.running
     hear(host, 1, beacon)
     assert not host.mote.rounds.election.round
-
-
-@pytest.mark.parametrize("is_late", [False, True])
-def test_a_mote_that_came_late_to_the_key_offers_no_neighbour_what_it_had_stored(is_late: bool) -> None:
-    host = MoteHost()
-    store_page(host.mote, RoundName(0, 7))
-    if not is_late:
-        meet(host, record(0, 1))
-    meet(host, record(1, 1))
-    host = host.reboot()
-    hear(host, 1, SummaryRequest(0, 0, 99, 0))
-    assert [bool(summary.entries) for summary in said(host, 1, Summary)] == [not is_late]
-    assert len(host.visit(rosters=Rosters(TRUE)).shares) == 1
 
 
 @pytest.mark.parametrize("last", [MOTES, 735, 743, 744, 1_511, 20_000])

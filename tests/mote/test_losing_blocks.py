@@ -20,6 +20,7 @@ from frostline.mote.events import DamageFound, Telemetry
 from frostline.mote.sizes import room_of
 from frostline.mote.state import State
 from frostline.mote.store.chip import ROOM_END
+from frostline.mote.time.clock import HEARTBEAT_S
 from frostline.testbed.flash import BLOCKS, MemoryFlash, PowerCut, Snapshot, deployed
 from tests.mote.test_source import PartlyUnreadable
 from tests.mote.test_standing import WITHOUT_ANOTHER
@@ -153,7 +154,9 @@ def test_a_loss_is_dated_after_every_visit_even_if_time_and_roster_go_back(host:
 def test_a_block_that_was_written_and_lost_between_two_visits_is_noticed(host: MoteHost, fill: bytes) -> None:
     assert host.visit().current
     lose(host.flash, vote_in_blocks(host, 1, 2)[1:], fill)
-    assert not host.visit().current and host.mote.telemetry.count(DamageFound)
+    assert not host.visit().current
+    host.wait(HEARTBEAT_S + 1)
+    assert host.mote.telemetry.count(DamageFound)
 
 
 @FILLS

@@ -91,7 +91,9 @@ def test_a_reply_is_read_from_flash_as_its_frames_leave() -> None:
 
 @pytest.mark.parametrize("mishap", ["reboot", "rot"])
 @pytest.mark.parametrize("before", [LogRequest, FreshnessRequest])
-def test_a_mote_that_reboots_or_finds_damage_in_mid_visit_is_not_current(mishap: str, before: type) -> None:
+def test_a_mote_that_reboots_or_finds_damage_before_its_pages_are_read_is_not_current(
+    mishap: str, before: type
+) -> None:
     hosts, struck = [stocked(2)], []
     assert hosts[0].visit().current
 
@@ -108,7 +110,7 @@ def test_a_mote_that_reboots_or_finds_damage_in_mid_visit_is_not_current(mishap:
     file = call_on(ask, hosts[0].config, 10)
     has_all = len(file.shares) == 2
     was_unread = (mishap, before) == ("rot", LogRequest)
-    assert has_all != was_unread and file.current == (mishap == "rot" and not was_unread)
+    assert has_all != was_unread and file.current == (before is FreshnessRequest)
 
 
 @pytest.mark.parametrize("operation", ["program", "sync"])

@@ -22,11 +22,11 @@ def mark_of(roster: Roster) -> bytes:
 
 
 def test_blank_flash_is_a_wiped_mote_whatever_its_clock_says() -> None:
-    assert not MoteHost(MemoryFlash(), clock_s=0).visit().current
+    assert not MoteHost(MemoryFlash(), clock_s=0).visit(1).current
 
 
 def test_a_rollback_to_the_first_instant_is_no_deployment() -> None:
-    assert not MoteHost(MemoryFlash(MoteHost().flash.snapshot()), clock_s=0).visit().current
+    assert not MoteHost(MemoryFlash(MoteHost().flash.snapshot()), clock_s=0).visit(1).current
 
 
 @pytest.mark.parametrize("is_visited", [False, True])

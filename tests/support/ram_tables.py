@@ -95,9 +95,9 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
         # size and age of its last one.
         "open batches": Table(BATCHES_MAX, 16 + peers * (2 + 6 + 4), lambda mote: len(_open_batches(mote))),
         "bytes of others' readings": Table(COLLECTED_MAX * READING_BYTES, 8, _collected_bytes),
-        # Its age in minutes; its place on a flash of up to 16 MB; whether it could not be read; and whether
-        # the flash has yet to take its seal.
-        "own readings in a round": Table(CHOSEN_MAX, 16 + 24 + 2, lambda mote: len(_sent(mote))),
+        # Its place on a flash of up to 16 MB, where its age is too; whether it could not be read; and
+        # whether the flash has yet to take its seal.
+        "own readings in a round": Table(CHOSEN_MAX, 24 + 2, lambda mote: len(_sent(mote))),
         "bytes of its share": Table(BATCHES_MAX * PART_BYTES_MAX, 8, _share_bytes),
         # Id; two sequence numbers; 0 to 2 followers, or no stray number; the streak; four counts; two
         # percentages; frames heard lately, which a budget and an hourly halving keep under 3,000; load; and
@@ -227,19 +227,21 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
     peers = children + 1
     newcomers = election._CALLED_NEWCOMERS_MAX if is_addressed else election._NEWCOMERS_MAX
     candidates = parent_selection._CANDIDATES_MAX
-    kinds = registers.DISOWNED + 1
+    kinds = registers.SENT + 1
     listed = {
         "Chip.free": SmallTable(SEGMENTS, 6),
         "Chip._is_blank": SmallTable(SEGMENTS, 1),
         "Stream.segments": SmallTable(SEGMENTS, 2 + 27 + 6 + 30 + 29),  # stream, number, place, time and note
         "Readings._pending": SmallTable(SEGMENTS, 16),
         "Readings._all_pending": SmallTable(SEGMENTS, 1),
-        "Registers._values": SmallTable(kinds, 8 * RECORD_BYTES_MAX),
+        # The hint, the spans, the refusals and the fates may fill a record. No other has 100 bytes.
+        "Registers._values": SmallTable(kinds, 8 * (100 + -(-4 * (RECORD_BYTES_MAX - 100) // kinds))),
         "Registers._blocks": SmallTable(kinds, 27),
         "Registers._stale": SmallTable(kinds, 1),
         "Pages.recent": SmallTable(pages._RECENT_MAX, 56),
         "Source.refusals": SmallTable(SPELLS_MAX, 2 * 29 + 24),
         "Source._young": SmallTable(source._YOUNG_MAX, 24 + 30),
+        "Participant._positions": SmallTable(BATCHES_MAX, 24),
         "ShareMaker._weights": SmallTable(SUMS_MAX, 8),  # each is drawn again from the page's name
         "TxBudget._slots": SmallTable(budget._SLOTS + 1, 11),  # a ring, by the minute
         # The mote's and its round's. Each is for one method, for a batch to launch, or for a search.

@@ -76,7 +76,7 @@ class Mote:
         self.wake_at_s = 0.0
         self._timers = timers = Timers(state.clock)
         self._unsteady_until_s = 0.0  # in monotonic time
-        self._failures_made_good = 0
+        self._failures_made_good = 0 if state.is_first_boot else -1  # a boot may find a copy lost
 
         budget = TxBudget(state, shape.backbone_frames(config.stripe_readings_per_hour), telemetry)
         budget.recall()
@@ -136,6 +136,7 @@ class Mote:
             self._catch_up(rng.uniform(0.5, 1) * _REFILL_AFTER_ROUND_S if has_resumed else _REFILL_AFTER_S)
         self._timers.after(0, self._heartbeat)
         self._timers.after(rng.uniform(0.5, 1) * _MAINTENANCE_S, self._maintain)
+        self._finish_call()
 
     # The host's calls
 
@@ -299,6 +300,7 @@ class Mote:
         self._timers.after(HEARTBEAT_S, self._heartbeat)
         if self.radio.neighbours.have_improved():  # until the neighbours know, they shun every link to it
             self._discovery.say_hello(2)
+        self.state.tell_of_damage()
         if self.state.works():
             self.radio.budget.resume()
             self.rounds.tend()

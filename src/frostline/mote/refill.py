@@ -23,7 +23,7 @@ from frostline.mote.store.store import NoRoom
 from frostline.mote.time.timers import STEP_S, Timers
 
 _REFILLED_S = 50 * HOUR_S  # the newest 48 hours, and the time that their first readings took to seal
-_PEERS = 2  # that must have nothing more, since one may lack the same
+_PEERS = 3  # that must have nothing more, since two may lack the same
 _TRIED_MAX = 5  # neighbours in one refill
 _LISTED_MAX = 9  # names, so that they fit a frame
 _PIECE_BYTES = 90
@@ -217,7 +217,7 @@ class Refill:
             return
         self._checksum, self._piece = copy.checksum, self._piece + 1
         if not self._store(self._unstored + copy.data):
-            self._end(will_retry=self._state.is_failing)
+            self._end(will_retry=not self._state.works())
         elif self._piece >= copy.pieces:
             del self._lacking[0]
             self._piece, self._unstored = 0, b""

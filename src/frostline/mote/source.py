@@ -12,6 +12,7 @@ from random import Random
 
 from frostline.errors import Malformed
 from frostline.formats import numbers
+from frostline.formats.packing import pack_integers, unpack_integers
 from frostline.formats.reading import describe_reading, reading_id, sign_reading
 from frostline.formats.refusals import pack_spells, parse_spells
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
@@ -75,6 +76,7 @@ class Source:
             self._young.append((one.position, self._clock.monotonic_s - self._age_s(one)))
         with suppress(Malformed):
             self.refusals = parse_spells(store.registers.get(registers.REFUSALS))
+        self._recall_sent()
         self._retell()
         self.tell_expired()
 
@@ -144,7 +146,8 @@ class Source:
 
     def is_pending(self, reading: str) -> bool:
         """Raises `OSError` if it may be one that the flash will not give."""
-        return any(_id_in(one.record) == reading for one in self._readings.pending(skips_unread=False))
+        entries = (one for skips_unread in (True, False) for one in self._readings.pending(0, skips_unread))
+        return any(_id_in(one.record) == reading for one in entries)
 
     def is_sealed(self, reading: str) -> bool:
         """As far as the flash still has it. It may raise `OSError`."""
@@ -209,7 +212,7 @@ class Source:
             for one in islice(wanted, CHOSEN_MAX)
             if one.position not in self._owed and self._age_s(one) >= self.age_min_s
         ]
-        return chosen, max(self.pending_count - sum(map(self._is_fresh, chosen)), 0)
+        return chosen, max(self.pending_count - len(self._owed) - sum(map(self._is_fresh, chosen)), 0)
 
     def _urgent_s(self) -> float:
         now_s = self._clock.monotonic_s
@@ -239,15 +242,35 @@ class Source:
 
     def note_assignment(self, sent: list[OwnReading]) -> int:
         """Others will store these. Return how many are new to any round, and were accepted just now."""
+        if not sent:  # and then it may be owed no decision
+            return 0
         if not self._unanswered:
             self._unanswered_s = self._clock.monotonic_s
         self._unanswered += 1
         new = [reading for reading in sent if reading.address >= self._counted_until]
         if new:
             self._counted_until = self._after(new[-1])
-        if sent and self._unanswered >= _UNANSWERED_MIN:
+        if self._unanswered >= _UNANSWERED_MIN:
             self._sent_until = max(self._sent_until, self._after(sent[-1]))
+        self._save_sent()
         return sum(self._clock.age_s(reading.created) < _URGENT_S_MAX for reading in new)
+
+    def _save_sent(self) -> None:
+        """Or a source that lost power in every round would send all its readings in each."""
+        fields = self._unanswered, int(self._unanswered_s), self._sent_until, self._counted_until
+        with suppress(OSError):
+            self._store.registers.put(registers.SENT, pack_integers(fields))
+
+    def _recall_sent(self) -> None:
+        with suppress(Malformed, ValueError):
+            unanswered, since_s, sent, counted = unpack_integers(self._store.registers.get(registers.SENT))
+            if max(sent, counted) <= self._boot_end and not self._store.registers.is_damaged:
+                self._unanswered, self._unanswered_s, self._counted_until = (
+                    unanswered,
+                    float(since_s),
+                    counted,
+                )
+                self._sent_until = sent if unanswered >= _UNANSWERED_MIN else self._sent_until
 
     def _after(self, reading: OwnReading) -> int:
         """The position of the entry that follows it."""
@@ -257,9 +280,11 @@ class Source:
         return reading.address
 
     def note_decision(self, sent: list[OwnReading]) -> None:
-        self._unanswered = 0
         if sent:
             self._sent_until = max(self._sent_until, self._after(sent[-1]))
+        if self._unanswered:
+            self._unanswered = 0
+            self._save_sent()
 
     def note_spread(self, passed: list[OwnReading], motes: int, sample: int) -> None:
         """That company has stored those that `passed`, in a round that could not seal."""

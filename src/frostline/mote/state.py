@@ -77,8 +77,8 @@ class State:
         self.roster_parts: dict[tuple[int, int], int] = {}
         for one in store.roster.entries():
             self._enter_part(one.position, _part_in(one.record))
-        if saved.is_damaged:
-            telemetry.report(DamageFound(is_at_boot=True))
+        self._telemetry = telemetry
+        self.tell_of_damage(is_at_boot=True)
         if self.is_first_boot:
             self._begin()
 
@@ -130,9 +130,15 @@ class State:
         return self.saved_setting, self._is_disowned, self.keys, self.owner
 
     def _copy_lasting(self) -> None:
-        if (lasting := self._lasting()) != self._copied:
+        if (lasting := self._lasting()) != self._copied or self._registers.has_lost_a_copy():
             self._registers.copy_again()
             self._copied = lasting
+
+    def tell_of_damage(self, is_at_boot: bool = False) -> None:
+        """Once in a boot, since every reader finds it again."""
+        is_damaged = self._registers.is_damaged or self.store.chip.is_damaged
+        if is_damaged and not self._telemetry.count(DamageFound):
+            self._telemetry.report(DamageFound(is_at_boot))
 
     def room_bytes(self) -> int:
         return self.store.page_room_bytes(self.now_s)

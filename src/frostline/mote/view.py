@@ -97,6 +97,7 @@ class MoteView:
         self._telemetry.report(events.VisitRefused(drone_format, FORMAT))
 
     def health(self) -> bytes:
+        self._state.tell_of_damage()
         count = self._telemetry.count
         vitals = Vitals(
             blocks_written=self._state.store.blocks_written,

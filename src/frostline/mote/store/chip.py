@@ -60,6 +60,7 @@ class Chip:
         self.blocks_each = flash_bytes // BLOCK_BYTES // SEGMENTS  # in a segment
         self.free: list[int] = []  # the places of segments, longest free first, which spreads the wear
         self.failures = 0  # calls that were given up
+        self.is_damaged = False  # a reader has missed a block, or an entry that had been flagged
         self._flash = flash
         self._on_failure = on_failure
         self._is_blank = bytearray(SEGMENTS)  # by place: this boot has erased it

@@ -20,6 +20,7 @@ DEPLOYED = 7  # all that is on a new mote's flash, so that blank flash always me
 REFUSALS = 8
 DISOWNED = 9
 FATES = 10  # a daemon's, while its disk takes no writes
+SENT = 11
 
 SEGMENTS_KEPT = 2  # so that each value outlasts the loss of any one
 _BLOCKS_READ = 3  # the newest may have been cut short in its copying, and the one before may be lost
@@ -67,6 +68,9 @@ class Registers:
             self._give_up_older()
         self._stream.open_block(0)
         self.tidy()
+
+    def has_lost_a_copy(self) -> bool:
+        return self._newest > 0 and not self._stream.has_block(self._newest - 1)
 
     def tidy(self) -> None:
         """Copy all into the newest block, and only then give up any segment beyond those that are kept."""

@@ -124,6 +124,9 @@ class Stream:
                 return block * BLOCK_BYTES
         return first * BLOCK_BYTES
 
+    def has_block(self, block: int) -> bool:
+        return self._header_of(block) is not None
+
     def _segment(self, number: int) -> Segment | None:
         for at in range(len(self.segments) - 1, -1, -1):
             if self.segments[at].number == number:
@@ -179,6 +182,7 @@ class Stream:
             offset = max(start - block * BLOCK_BYTES, ROOM_START)
             try:
                 header = self._header_of(block)
+                self._chip.is_damaged |= not header
                 if not header or block != previous + 1 or link not in (b"", header.link):
                     before = LOSS
                 elif link:  # so whatever cannot be read at the end of the block before was never an entry
@@ -188,6 +192,7 @@ class Stream:
                 latest = None
                 for one in self._entries_in(block, offset, self._written_in(block)):
                     before = max(before, one.before)
+                    self._chip.is_damaged |= one.before == LOSS
                     if one.record:
                         one.before, before = before, NOTHING if one.is_sure else UNFLAGGED
                         latest, after_last = one, before
