@@ -1,9 +1,11 @@
-/* Prompt votes (journal/page-round.md): though pages overlap, a mote casts them in the order in which their
- * waves were called, over all its boots. verdicts.pml rests on that.
+/* The order of votes (journal/page-round.md): though pages overlap, a mote casts them in the order in which their
+ * waves were called, over all its boots. verdicts.pml rests on that. A mote votes if it was early and has not
+ * voted since it joined, or if the offer names this boot's last vote. With VISITS, the second wave that it votes
+ * in after the drone's visit must have been called after that.
  *
  * One mote reports to a relay, and that to the owner of each wave. Messages stay on the air for ever, and may be
  * heard at any time, or never. The mote and the relay may forget a wave at any time, as at a boot, and join it
- * again under a new nonce. An owner *calls* its wave once, when it makes its first offer, and may name any wave
+ * again under a new nonce. An owner *calls* its wave once, when it closes the page, and may name any wave
  * that has been called by then. An offer echoes the nonce and number of the last report that came before the
  * call. The relay makes two reports under each nonce, and notes at each what it has had from the mote.
  */
@@ -15,6 +17,10 @@
 #define JOINS 2
 #endif
 
+#ifndef VISITS /* 0 or 1 */
+#define VISITS 0
+#endif
+
 #define BIT(n) (1 << (n))
 #define HAS(set, n) (((set) >> (n)) & 1)
 #define NONE 7
@@ -23,7 +29,8 @@ typedef Wave {
     /* The mote */
     unsigned joins : 2;       /* the last is its nonce, and it has reported under each */
     bit is_joined;
-    bit has_voted_since;      /* promptly, since it joined */
+    bit has_voted_since;      /* it joined */
+    bit visits_at_join;
     /* The relay */
     unsigned relay_joins : 2;
     unsigned numbered : 2;    /* its reports under this nonce */
@@ -34,14 +41,17 @@ typedef Wave {
     unsigned offers : 3;      /* likewise, by the nonce that they echo */
     /* The owner */
     unsigned echo : 3;        /* of the relay's report, or 0 */
+    bit is_after_visit;       /* its call. No part of the protocol */
     unsigned called : 2;      /* its place among the calls, or 0 */
     unsigned names : 3        /* waves that were called before it */
 }
 
 Wave wave[WAVES];
 byte calls, called_waves;
-byte last = NONE;  /* the wave of the mote's last prompt vote in this boot */
-byte latest;       /* no part of the protocol: the latest call for which it has ever voted promptly */
+byte last = NONE;  /* the wave of the mote's last vote in this boot */
+byte latest;       /* no part of the protocol: the latest call for which it has ever voted */
+bit visits, visits_before_vote, visits_before_call; /* in this boot; before its last vote; before that one's call */
+bit was_visited, has_voted_since_visit;             /* no part of the protocol */
 
 hidden byte i;
 
@@ -69,22 +79,41 @@ hidden byte i;
 #define OWNER_TAKES_EARLY(w) (!wave[w].called)
 #endif
 #ifdef MUTANT_OVERLAP_IS_IGNORED
-#define IS_IN_ORDER(w) true
+#define HAS_NOT_VOTED(w) true
 #else
-#define IS_IN_ORDER(w) (!wave[w].has_voted_since || HAS(wave[w].names, last))
+#define HAS_NOT_VOTED(w) (!wave[w].has_voted_since)
 #endif
+#ifdef MUTANT_FIRST_VOTE_IS_FREE
+#define FOLLOWS_LAST(w) (last == NONE || HAS(wave[w].names, last))
+#else
+#define FOLLOWS_LAST(w) HAS(wave[w].names, last)
+#endif
+#define VISITS_THEN(w) (IS_EARLY(w) && wave[w].visits_at_join || visits_before_call)
+#ifdef MUTANT_VISITS_ARE_IGNORED
+#define FOLLOWS_VISIT(w) true
+#else
+#define FOLLOWS_VISIT(w) (VISITS_THEN(w) || !visits_before_vote)
+#endif
+#define IS_IN_ORDER(w) ((IS_EARLY(w) && HAS_NOT_VOTED(w) || wave[w].called && FOLLOWS_LAST(w)) && FOLLOWS_VISIT(w))
 
 inline vote(w) {
-    printf("the mote votes promptly in wave %d\n", w);
+    printf("the mote votes in wave %d\n", w);
     if
-    :: W.called < latest -> printf("that is out of order\n"); assert(false)
+    :: W.called <= latest -> printf("that is out of order\n"); assert(false)
+    :: has_voted_since_visit && !W.is_after_visit -> printf("that is from before the visit\n"); assert(false)
     :: else
     fi;
-#ifdef GOAL_OVERLAPPING_VOTES_ARE_PROMPT
+#ifdef GOAL_OVERLAPPING_VOTES
     assert(!W.has_voted_since);
+#endif
+#ifdef GOAL_A_LATE_MOTE_VOTES
+    assert(IS_EARLY(w));
 #endif
     latest = W.called;
     last = w;
+    visits_before_call = VISITS_THEN(w);
+    visits_before_vote = visits;
+    has_voted_since_visit = was_visited;
     W.is_joined = 0;
     for (i : 0 .. WAVES - 1) { wave[i].has_voted_since = wave[i].is_joined }
     skip
@@ -93,6 +122,7 @@ inline vote(w) {
 inline reboot() {
     printf("the mote reboots\n");
     last = NONE;
+    visits = 0; visits_before_vote = 0; visits_before_call = 0;
     for (i : 0 .. WAVES - 1) { wave[i].is_joined = 0; wave[i].has_voted_since = 0 }
     skip
 }
@@ -101,6 +131,7 @@ inline call(w, named) {
     printf("wave %d is called\n", w);
     calls++;
     W.called = calls;
+    W.is_after_visit = was_visited;
     W.names = named;
     called_waves = called_waves | BIT(w)
 }
@@ -127,13 +158,13 @@ inline report(w) {
 #define WAVE(w) \
     FROM_MOTE(w, 1) FROM_MOTE(w, 2) FROM_RELAY(w, 1) FROM_RELAY(w, 2) FROM_RELAY(w, 3) FROM_RELAY(w, 4) \
     :: d_step { wave[w].joins < JOINS -> printf("the mote joins wave %d\n", w); \
-                wave[w].joins++; wave[w].is_joined = 1; wave[w].has_voted_since = 0 } \
+                wave[w].joins++; wave[w].is_joined = 1; wave[w].has_voted_since = 0; wave[w].visits_at_join = visits } \
     :: d_step { wave[w].relay_joins < JOINS -> join_relay(w) } \
     :: d_step { wave[w].relay_joins && wave[w].numbered < 2 -> report(w) } \
     :: d_step { !wave[w].called -> call(w, 0) } \
     :: d_step { !wave[w].called -> call(w, called_waves) } \
     :: d_step { wave[w].called && EARLY_CHILD(w) -> wave[w].offers = wave[w].offers | BIT(EARLY_CHILD(w)) } \
-    :: d_step { wave[w].is_joined && IS_EARLY(w) && IS_IN_ORDER(w) -> vote(w) }
+    :: d_step { wave[w].is_joined && IS_IN_ORDER(w) -> vote(w) }
 
 init {
     do
@@ -142,5 +173,6 @@ init {
     WAVE(2)
 #endif
     :: d_step { reboot() }
+    :: d_step { VISITS && !was_visited -> printf("the drone visits\n"); was_visited = 1; visits = 1 }
     od
 }

@@ -5,14 +5,14 @@ from random import Random
 import pytest
 
 from frostline.errors import Malformed
-from frostline.formats.marks import HERE, HOLDS, PART_BYTES_MAX, PROMPT, SURE, pack_part, parse_parts
+from frostline.formats.marks import HERE, HOLDS, PART_BYTES_MAX, SURE, pack_part, parse_parts
 
 ALL = (1 << 256) - 1
 
 
 def test_each_form_has_the_bytes_that_are_documented():
     assert pack_part(HERE, 11, 1 << 183) == bytes((1, 11, 1, 183))
-    assert pack_part(HOLDS | SURE | PROMPT, 0, ALL) == bytes((14, 0, 0x81, 0, 255))
+    assert pack_part(HOLDS | SURE, 0, ALL) == bytes((6, 0, 0x81, 0, 255))
     assert pack_part(0, 2, 0b1111_0001_1110 | 1 << 255) == bytes((0, 2, 0x83, 1, 4, 8, 11, 255, 255))
     assert pack_part(HOLDS, 255, ALL // 3) == bytes((2, 255, 0)) + b"\x55" * 32
 
@@ -43,8 +43,7 @@ def test_any_chunk_comes_back_in_the_shortest_form():
         (HERE, 0, 33, *range(33)),
         (HERE, 0, 0, *bytes(32)),
         (SURE, 0, 1, 5),
-        (PROMPT, 0, 1, 5),
-        (32, 0, 1, 5),
+        (16, 0, 1, 5),
     ],
 )
 def test_bytes_that_no_mote_makes_are_malformed(raw):

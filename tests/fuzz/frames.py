@@ -13,7 +13,7 @@ from frostline.formats import frames
 from frostline.formats.frames import KINDS, Coded, Message, open_frame, pack_frame, sign_frame
 from frostline.formats.survey import FRAME_BYTES, HOUR_S, MOTES_MAX
 from frostline.mote.ports import Refused
-from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.protocols import DEFAULT_PROTOCOL
 from tests.fuzz.hostile import assert_no_wrong_value, bend, integers_in, invent, mutate, recording, run_cases
 from tests.support.mote_host import Input, MoteHost
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
@@ -31,7 +31,7 @@ def run(seed: int, cases: int) -> Counter[str]:
 class _Siege:
     def __init__(self, rng: random.Random, reached: Counter[str]) -> None:
         self._rng, self._reached = rng, reached
-        self._recorded = recording(rng.choice(list(PROTOCOLS)))
+        self._recorded = recording(rng.choice([DEFAULT_PROTOCOL]))
         trace = rng.choice(self._recorded.traces)
         self._host: MoteHost = trace.boot()
         self._events = deque(trace.events)

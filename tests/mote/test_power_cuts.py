@@ -15,7 +15,9 @@ import pytest
 
 from frostline.formats import page_log
 from frostline.formats.frames import Vote, open_frame
+from frostline.formats.hops import is_hop
 from frostline.formats.limits import BLOCK_BYTES
+from frostline.formats.marks import HOLDS
 from frostline.formats.reading import reading_id
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.events import DamageFound
@@ -104,9 +106,13 @@ class WatchedMote(Mote):
         promised.roster_version = self.roster.version
         for frame in self.outbox:
             opened = open_frame(self.config.mesh_key, self.radio.round_name, WATCHED, frame)
-            if opened and isinstance(opened[0], Vote) and opened[0].backed:
+            if (opened and isinstance(opened[0], Vote) and opened[0].backed) or self._reports_its_vote(frame):
                 codewords = pull(self, self.config, clock_s).shares
                 promised.voted.update((held.name, held.share) for held in codewords)
+
+    def _reports_its_vote(self, frame: bytes) -> bool:
+        """Under `pages`, or may."""
+        return is_hop(frame) and any(WATCHED in one.marks.listed(HOLDS) for one in self.rounds._branches)
 
 
 def worn(flash: MemoryFlash, config: MoteConfig) -> Snapshot:

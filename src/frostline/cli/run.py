@@ -69,7 +69,7 @@ protocol_option = click.option(
     "--protocol",
     metavar="NAME",
     callback=_pick_protocol,
-    help="The way of disseminating codewords: guided, or in a checkout a rival such as gossip.",
+    help="The round that seals readings: guided, which is the default, or pages.",
 )
 pcap_option = click.option(
     "--pcap",

@@ -149,6 +149,11 @@ def unpack_batch(survey: Survey, name: BatchName, content: bytes) -> list[bytes 
     return readings
 
 
+def bodies_of(content: bytes) -> list[bytes]:
+    """Its readings without their MACs, by its own word."""
+    return _bodies_in(content, _layout_of(content))
+
+
 def _bodies_in(content: bytes, layout: _Layout) -> list[bytes]:
     lengths, shared, shared_start, starts = layout
     own_start = 0

@@ -1,6 +1,6 @@
 """What a wave has learnt of some motes, as it goes on the air (journal/page-round.md).
 
-A mote is named by its *place*, and a *chunk* is 256 places, held as an integer with a bit for each. A frame
+A mote's *place* in a set is its id, and a *chunk* is 256 places, held as an integer with a bit each. A frame
 is a series of *parts*. Each gives some places of one chunk, all of which have the same marks:
 
     byte 0    the marks. A place with none wants its share
@@ -18,8 +18,7 @@ from frostline.formats.malformed import Malformed
 HERE: Final = 1  # a device has joined the wave. It says so once, and that is never copied
 HOLDS: Final = 2  # its share is on its flash: a vote
 SURE: Final = 4  # and it does not doubt its roster
-PROMPT: Final = 8  # and the vote is in order (mote/pages/order.py)
-DOUBLED: Final = 16  # two have said `HERE` for this place
+DOUBLED: Final = 8  # two have said `HERE` for this place
 
 CHUNK_PLACES: Final = 256
 CHUNK_BYTES: Final = CHUNK_PLACES // 8
@@ -41,6 +40,10 @@ def _offsets(places: int) -> bytes:
         offsets.append(len(digits) - 1 - at)
         at = digits.rfind("1", 0, at)
     return bytes(offsets)
+
+
+def ids_in(chunk: int, places: int) -> list[int]:
+    return [chunk * CHUNK_PLACES + offset for offset in _offsets(places)]
 
 
 def pack_part(marks: int, chunk: int, places: int) -> bytes:
@@ -91,4 +94,4 @@ def _places_in(form: int, body: bytes) -> int:
 
 
 def _are_possible(marks: int) -> bool:
-    return 0 <= marks < 2 * DOUBLED and bool(marks & HOLDS or not marks & (SURE | PROMPT))
+    return 0 <= marks < 2 * DOUBLED and bool(marks & HOLDS or not marks & SURE)

@@ -71,7 +71,7 @@ class Mote:
         self.shape = shape = shape_of(config)
         self.telemetry = telemetry = Telemetry()
         self.events = telemetry.events
-        self.state = state = State(config, flash, room_of(config), clock_s, telemetry)
+        self.state = state = State(config, flash, room_of(config, protocol), clock_s, telemetry)
         self.clock = state.clock
         self.wake_at_s = 0.0
         self._timers = timers = Timers(state.clock)
@@ -107,6 +107,7 @@ class Mote:
             telemetry,
             gossip.note_version,
             on_missed,
+            self._discovery.say_hello,
         )
         self.rounds = PROTOCOLS[protocol](parts)
         # Any other kind of message is for the rounds.
@@ -174,7 +175,9 @@ class Mote:
 
     def _take_frame(self, sender: int, frame: bytes) -> bool:
         """Return whether it held a message."""
-        if self.rounds.take_frame(sender, frame) or (message := self.radio.receive(sender, frame)) is None:
+        if (has_held := self.rounds.take_frame(sender, frame)) is not None:
+            return has_held
+        if (message := self.radio.receive(sender, frame)) is None:
             return False
         self._dispatch(sender, message)
         return True
@@ -278,6 +281,7 @@ class Mote:
     def _on_hello(self, sender: int, hello: frames.Hello) -> None:
         self._discovery.on_hello(sender, hello)
         self._roster_gossip.note_version(sender, hello.roster_version)
+        self.rounds.note_hello(sender)
         if hello.flags & frames.HELLO_NEW:
             self.rounds.expect(sender)
 

@@ -5,12 +5,20 @@ from dataclasses import astuple, replace
 
 from frostline.errors import UserError
 from frostline.formats.survey import MoteConfig
+from frostline.mote.pages.context import PAGES
+from frostline.mote.pages.rounds import PageRounds
 from frostline.mote.round.rounds import TreeRounds
 from frostline.mote.rounds import RoundParts, Rounds
 from frostline.mote.sizes import shape_of
 
 DEFAULT_PROTOCOL = "guided"
-PROTOCOLS: dict[str, Callable[[RoundParts], Rounds]] = {DEFAULT_PROTOCOL: TreeRounds}
+PROTOCOLS: dict[str, Callable[[RoundParts], Rounds]] = {
+    DEFAULT_PROTOCOL: TreeRounds,
+    # It seals in under half the time, and its busiest relays send about half the frames. It is off because it
+    # costs the mean mote more energy, and has had less wear. Turn it on where links fade or relays die, and
+    # readings must not wait. journal/pages-on-motes.md has the figures.
+    PAGES: PageRounds,
+}
 
 _FROZEN = "ring", "gossip", "whole", "unmixed", "unpriced", "beacons"
 _FROZEN_AT = "7a9c91f2"

@@ -115,6 +115,17 @@ class RosterStore:
             part for number in range(self._end) if (part := self._store.roster_part(self.version, number))
         ]
 
+    def members_of(self, stripe: int) -> bytes:
+        """A bit for each id. It raises `OSError` unless all of the roster can be read."""
+        parts = self.parts()
+        if digest_of(parts) != self.digest:
+            raise OSError("the roster cannot be read")
+        members = bytearray(b"".join([part.members for part in parts])[:-_IN_SERVICE_BYTES])
+        for mote in range(8 * len(members) if self._config.stripes > 1 else 0):
+            if self._config.stripe_of(mote) != stripe:
+                members[mote >> 3] &= ~(1 << (mote & 7))
+        return bytes(members)
+
     def lists(self, mote: int) -> bool:
         """Whether that mote is a member, or may be, since its part of the roster cannot be read."""
         if mote >= self._ids:

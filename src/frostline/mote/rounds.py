@@ -33,6 +33,7 @@ class RoundParts:
         telemetry: Telemetry,
         note_version: Callable[[int, int], None],
         on_missed: Callable[[], None],
+        say_hello: Callable[[int], None],
     ) -> None:
         self.config = config
         self.shape = shape
@@ -45,6 +46,7 @@ class RoundParts:
         self.telemetry = telemetry
         self.note_version = note_version  # that neighbour has a roster of that version
         self.on_missed = on_missed  # the mote may lack a page that its neighbours have
+        self.say_hello = say_hello  # so many times
 
 
 class Rounds:
@@ -65,12 +67,15 @@ class Rounds:
     def start(self, has_resumed: bool) -> None:
         """After the link layer has started."""
 
-    def take_frame(self, sender: int, frame: bytes) -> bool:
-        """The first look at each frame. Return True if the mote is to do no more about it."""
-        return False
+    def take_frame(self, sender: int, frame: bytes) -> bool | None:
+        """The first look at each frame. Return whether it held a message, or None to leave it to the mote."""
+        return None
 
     def receive(self, sender: int, message: Message) -> None:
         """An authentic message that is for no other part of the mote. It may raise `OSError`."""
+
+    def note_hello(self, sender: int) -> None:
+        """That neighbour has said one."""
 
     def expect(self, mote: int) -> None:
         """Make sure that this neighbour hears of the next round."""

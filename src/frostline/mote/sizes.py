@@ -4,10 +4,11 @@ from functools import lru_cache
 
 from frostline.coding import outer
 from frostline.formats.frames import CODED_BYTES
-from frostline.formats.survey import MoteConfig
+from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote import thin_bound
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.rows import NAME_BYTES
+from frostline.mote.pages.context import PAGES, period_s
 from frostline.mote.seal_bound import blind_with_rows, most_silent, row_layout, usual_slack, widest_batch
 from frostline.mote.store.room import Room
 from frostline.mote.thin_bound import PART_BYTES_MAX
@@ -27,9 +28,11 @@ def usual_bytes(config: MoteConfig, absent: int = 0) -> int:
     return thin_bound.batch_bytes(config.stripe_motes, absent, shape_of(config), config.quorum)
 
 
-def room_of(config: MoteConfig) -> Room:
-    k, readings = config.stripe_readings_per_hour, shape_of(config).readings
-    return Room(config.flash_bytes, config.window_s, k, readings, usual_bytes(config))
+def room_of(config: MoteConfig, protocol: str = "") -> Room:
+    """With no protocol, under the default."""
+    k, shape = config.stripe_readings_per_hour, shape_of(config)
+    pages = -(-HOUR_S // (period_s(config, shape) * config.stripes)) if protocol == PAGES else 1
+    return Room(config.flash_bytes, config.window_s, k, shape.readings, usual_bytes(config), pages)
 
 
 @lru_cache(maxsize=4)  # simulated motes share a process, and so the work

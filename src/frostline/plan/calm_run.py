@@ -90,7 +90,7 @@ class CalmRun:
     def _flash(self) -> Budget:
         """A window's shares, as the motes reckon them. Their own readings make way, and so do not count."""
         survey = self.record.survey
-        hour_kb = room_of(survey.config_of(0)).hour_bytes / 1024
+        hour_kb = room_of(survey.config_of(0), survey.protocol).hour_bytes / 1024
         hours, longest = survey.window_hours, longest_window_hours(survey)
         detail = (
             f"{hours:,} hours take {hours * hour_kb:,.0f} of the {longest * hour_kb:,.0f} KB that they may"

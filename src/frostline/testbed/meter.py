@@ -11,9 +11,9 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 
 from frostline.formats.cc2420 import OVERHEAD_BYTES
-from frostline.formats.frames import kind_of
 from frostline.formats.survey import HOUR_S
 from frostline.record.events import BoardRow, KindRow, OnTimeRow, RadioRow
+from frostline.testbed.eavesdropping import kind_of
 
 SEND_MJ_PER_BYTE = 1.67e-3
 RECEIVE_MJ_PER_BYTE = 1.80e-3
@@ -163,10 +163,8 @@ class Meter:
 
 
 def _name_of_kind(first_byte: bytes) -> str:
-    try:
-        return kind_of(first_byte).__name__
-    except IndexError:
-        return "Unknown"
+    kind = kind_of(first_byte)
+    return kind.__name__ if kind else "Unknown"
 
 
 def _peak_frames(before_s: list[float], during_s: list[float], start_s: float) -> int:

@@ -6,12 +6,12 @@ from random import Random
 import pytest
 
 from frostline.errors import Malformed
-from frostline.formats.marks import DOUBLED, HERE, HOLDS, PART_BYTES_MAX, PROMPT, SURE, pack_part
+from frostline.formats.marks import DOUBLED, HERE, HOLDS, PART_BYTES_MAX, SURE, pack_part
 from frostline.formats.roster import Roster
 from frostline.mote.pages.marks import Marks
 from frostline.mote.pages.tally import Tally
 
-VOTE = HOLDS | SURE | PROMPT
+VOTE = HOLDS | SURE
 
 
 def frames_of(marks, room=108):
@@ -39,7 +39,7 @@ def tally_of(marks, members=range(3000), in_service=3000, quorum=920, holders=40
 
 
 def test_a_seal_takes_exactly_enough_votes_for_every_quorum_to_outnumber_the_blind():
-    owner = saying(VOTE, range(3000 - 920 + 765))
+    owner = saying(HERE | VOTE, range(3000 - 920 + 765))
     tally = tally_of(owner)
     assert (tally.absent(), tally.is_sealed(765, 0)) == (155, False)
     owner.add(2999, HERE)
@@ -51,17 +51,17 @@ def test_a_seal_takes_exactly_enough_votes_for_every_quorum_to_outnumber_the_bli
 
 @pytest.mark.parametrize(("quorum", "blind"), [(2, 0), (3, 0), (3, 1), (4, 0), (4, 2)])
 def test_the_test_is_the_promise_for_every_way_in_which_five_members_can_vote(quorum, blind):
-    choices = HERE, HOLDS, HOLDS | SURE, HOLDS | PROMPT, VOTE, VOTE | DOUBLED
+    choices = HERE, HOLDS, VOTE, VOTE | DOUBLED
     for said in product(choices, repeat=5):
         owner = Marks(5)
         for place, marks in enumerate(said):
             owner.add(place, marks)
-        holds, sure, prompt = (
+        holds, sure = (
             {place for place, marks in enumerate(said) if marks & mark and not marks & DOUBLED}
-            for mark in (HOLDS, SURE, PROMPT)
+            for mark in (HOLDS, SURE)
         )
         quorums = list(map(set, combinations(range(5), quorum)))
-        is_safe = len(sure) > 2 and all(len(one & holds) > blind and one & prompt for one in quorums)
+        is_safe = len(sure) > 2 and all(len(one & holds) > blind for one in quorums)
         assert tally_of(owner, range(5), 5, quorum, 2).is_sealed(blind, 0) == is_safe, said
 
 
@@ -78,7 +78,7 @@ def test_motes_off_the_roster_are_holders_but_no_members():
 
 
 def test_members_beyond_a_pages_places_are_absent():
-    tally = tally_of(saying(VOTE, range(200), 200), range(600), 600, 400)
+    tally = tally_of(saying(HERE | VOTE, range(200), 200), range(600), 600, 400)
     assert (tally.absent(), tally.is_sealed(0, 0)) == (400, False)
 
 
@@ -108,7 +108,7 @@ def test_a_twin_without_the_share_takes_the_others_vote_away(meet_at_a_relay):
     hand_over(saying(HERE, [2], 3), relay)
     hand_over(relay, owner)
     tally = tally_of(owner, range(3), 3, 1, 1)
-    assert (tally.absent(), tally.is_sealed(0, 0), owner.wanting(0)) == (1, False, 1 << 2)
+    assert (tally.absent(), tally.is_sealed(0, 0), owner.listed(DOUBLED)) == (1, False, [2])
 
 
 def test_a_mote_that_rebooted_in_a_wave_counts_again_only_by_a_vote_in_the_next():
@@ -116,22 +116,11 @@ def test_a_mote_that_rebooted_in_a_wave_counts_again_only_by_a_vote_in_the_next(
     tally = tally_of(owner, range(5), 5, 3, 2)
     owner.add(4, HERE | HOLDS | SURE)
     assert not tally.is_sealed(2, 0)
-    assert not tally.begin_wave()
+    tally.begin_wave()
     owner.add(4, HERE)
     assert not tally.is_sealed(2, 0)
     owner.add(4, HOLDS | SURE)
     assert tally.is_sealed(2, 0)
-
-
-def test_prompt_votes_of_two_waves_do_not_add_up():
-    owner = saying(HOLDS | SURE, range(5), 5)
-    tally = tally_of(owner, range(5), 5, 3, 2)
-    hand_over(saying(VOTE, [0, 1], 5), owner)
-    assert tally.begin_wave()
-    hand_over(saying(VOTE, [2, 3], 5), owner)
-    assert not tally.is_sealed(0, 0)
-    owner.add(0, VOTE)
-    assert tally.is_sealed(0, 0)
 
 
 @pytest.mark.parametrize("seed", range(30))
@@ -156,7 +145,7 @@ def test_over_any_routes_only_twins_are_doubled_and_every_vote_arrives(seed):
         hand_over(relay, owner)
         assert not relay.has_news()
     assert listed(owner.known) == set(places)
-    assert listed(owner.having[HOLDS]) == listed(owner.having[PROMPT]) == voters
+    assert listed(owner.having[HOLDS]) == voters
     doubled = listed(owner.having[DOUBLED])
     assert doubled <= twins if is_lossy else doubled == twins
 
@@ -179,9 +168,3 @@ def test_a_bad_frame_changes_nothing(bad):
     with pytest.raises(Malformed):
         marks.merge(pack_part(VOTE, 0, 1) + bad)
     assert not listed(marks.known)
-
-
-def test_cleared_marks_are_as_new():
-    marks = saying(HERE | VOTE | DOUBLED, [7, 2999])
-    marks.clear()
-    assert vars(marks) == vars(Marks(3000))

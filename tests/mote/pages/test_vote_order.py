@@ -1,62 +1,56 @@
-"""Prompt votes come in the order in which their waves were called."""
+"""A mote's votes come in the order in which their pages were closed."""
 
+from copy import copy
 from itertools import permutations
 
 from frostline.mote.pages.order import VoteOrder
 
-WAVES = b"a", b"b", b"c"
+PAGES = b"a", b"b", b"c"
+VISIT = "visit", None
 
 
-def test_a_late_report_or_a_wave_of_an_earlier_boot_gives_no_prompt_vote():
+def test_a_boots_first_vote_takes_a_report_that_came_before_the_close():
+    assert not VoteOrder().take_turn(b"b", [b"a"], None, 0)
+    assert VoteOrder().take_turn(b"b", [], (0, 0), 0)
+
+
+def test_a_page_is_stored_once():
     order = VoteOrder()
-    order.join(b"a")
-    assert not order.take_turn(b"a", False, [])
-    assert not VoteOrder().take_turn(b"a", True, [])
-    order.leave(b"a")
-    assert not order.take_turn(b"a", True, [])
+    assert [order.take_turn(b"b", [b"a"], (0, 0), 0) for _ in range(2)] == [True, False]
 
 
-def test_a_wave_has_one_prompt_vote():
-    order = VoteOrder()
-    order.join(b"a")
-    assert [order.take_turn(b"a", True, [b"a"]) for _ in range(2)] == [True, False]
-
-
-def test_overlapping_waves_are_both_prompt_if_the_second_names_the_first():
-    for named, is_prompt in ([b"a"], True), ([], False):
+def test_a_late_mote_votes_only_if_the_page_names_its_last():
+    for named, may_vote in ([b"a"], True), ([b"c"], False), ([], False):
         order = VoteOrder()
-        order.join(b"a")
-        order.join(b"b")
-        assert order.take_turn(b"a", True, [])
-        assert order.take_turn(b"b", True, named) == is_prompt
+        assert order.take_turn(b"a", [], (0, 0), 0)
+        assert order.take_turn(b"b", named, None, 0) == may_vote
 
 
-def histories(done=()):
-    """Every order of joining three waves, their calls, and the votes that follow both."""
-    steps = [
-        (step, wave)
-        for wave in WAVES
-        for step in ("join", "call", "vote")
-        if (step, wave) not in done and (step != "vote" or {("join", wave), ("call", wave)} <= set(done))
-    ]
-    if not steps:
-        yield done
-    for step in steps:
-        yield from histories((*done, step))
+def votes_in_every_history(order, done=(), early=(), voted=()):
+    """Of joining three waves, the closing of their pages, the votes that follow both, and one visit."""
+    closed = [page for step, page in done if step == "close"]
+    assert list(voted) == sorted(voted, key=closed.index), done
+    since = done[done.index(VISIT) :] if VISIT in done else ()
+    stored_since = [page for page in voted if ("vote", page) in since]
+    assert all(("close", page) in since for page in stored_since[1:]), done
+    yield voted
+    for step, page in [VISIT, *((step, page) for page in PAGES for step in ("join", "close", "vote"))]:
+        after, visits = (*done, (step, page)), int(VISIT in done)
+        if (step, page) in done:
+            continue
+        if step != "vote":
+            is_early = step == "join" and page not in closed
+            yield from votes_in_every_history(
+                order, after, early + ((page, (order.votes, visits)),) * is_early, voted
+            )
+        elif ("join", page) in done and page in closed:
+            then = copy(order)
+            votes = then.take_turn(page, closed[: closed.index(page)], dict(early).get(page), visits)
+            yield from votes_in_every_history(then, after, early, voted + (page,) * votes)
 
 
-def test_prompt_votes_ascend_in_every_history_of_three_waves():
-    seen = set()
-    for history in histories():
-        order, called, early, prompt = VoteOrder(), [], set(), []
-        for step, wave in history:
-            if step == "call":
-                called.append(wave)
-            elif step == "join":
-                order.join(wave)
-                early |= {wave} - set(called)
-            elif order.take_turn(wave, wave in early, called[: called.index(wave)]):
-                prompt.append(wave)
-        assert prompt == sorted(prompt, key=called.index), history
-        seen.add(tuple(prompt))
-    assert seen >= set(permutations(WAVES))
+def test_votes_ascend_and_the_second_after_a_visit_is_of_a_later_page():
+    """Each history begins with a join. The model has the others."""
+    assert set(votes_in_every_history(VoteOrder(), (("join", b"a"),), ((b"a", (0, 0)),))) >= {
+        *permutations(PAGES)
+    }

@@ -12,6 +12,7 @@ from frostline.formats.cc2420 import BYTE_S, TICKS_PER_S
 from frostline.formats.frames import open_frame
 from frostline.formats.limits import FRAMES_PER_HOUR
 from frostline.mote.link.context import LinkContext as LinkContext
+from frostline.mote.link.mac import Parcel
 from frostline.mote.link.orders import FOREVER, NOTHING, Listen, Order, Result, Send, Sleep
 
 Deliver = Callable[[int, bytes], None]  # takes a sender and its frame, and may send frames in reply
@@ -44,6 +45,7 @@ class LinkLayer:
     is_slow_to_wake: ClassVar[bool] = False  # so an early round is no quicker than the one that is due
     late_tries_s: ClassVar[float] = 0.0  # that a message may take besides, if its first tries are lost
     hint_fields: ClassVar[int] = 0  # the length of its `time_hint`
+    acknowledges: ClassVar[bool] = False  # a `Parcel`, which it has tried until then
     shares_bursts: ClassVar[bool] = False  # see `share`
     # Whether a frame that is for others usually arrives too, so that a gap in sequence numbers is a loss.
     overhears: ClassVar[bool] = True
@@ -72,6 +74,20 @@ class LinkLayer:
         """`kind` is the type of the frame's message. The frame is within the budget."""
         self._budget.charge()
         self.outbox.append(frame)
+
+    def post(self, parcel: Parcel, to: int) -> None:
+        """As `send`, for a round that works by whole exchanges (mac.py). So are the next three."""
+        self.send(parcel.frame, parcel.kind, (to,))
+
+    def is_calling(self, neighbour: int) -> bool:
+        """Whether any frame still waits for that neighbour."""
+        return False
+
+    def expect_calls(self, reason: str, period_s: float, in_s: int, for_s: int) -> None:
+        """Listen about so often, from then and for so long."""
+
+    def note_connected(self, lacks_motes: bool) -> None:
+        """The mote has just reached most of the mesh."""
 
     def can_share(self) -> bool:
         """Whether it would take a burst for several neighbours just now."""

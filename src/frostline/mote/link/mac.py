@@ -24,6 +24,7 @@ class Parcel:
         self.is_bulk = is_bulk  # one of many, of which any may be lost: it is sent once, and not acknowledged
         self.is_relayed = is_relayed  # the mote keeps it nowhere else
         self.replaces = replaces  # any other of its kind that still waits
+        self.is_acknowledged = False  # by the neighbour's radio
 
     def __eq__(self, other: object) -> bool:
         return (

@@ -19,6 +19,7 @@ from frostline.formats.frames import (
     pack_frame,
 )
 from frostline.mote.link.layer import EVERYONE, LinkContext, LinkLayer
+from frostline.mote.link.mac import Parcel
 from frostline.mote.link.retransmit import RetryPolicy
 from frostline.mote.link.rtt import RttEstimator
 from frostline.mote.time.timers import STEP_S
@@ -69,6 +70,12 @@ class Transceiver:
         frame = pack_frame(self.layer.mesh_key, self.round_name, self.mote, self._sequence, message)
         self.layer.note_bytes(len(frame) + OVERHEAD_BYTES)
         self.layer.send(frame, kind, to)
+
+    def post(self, parcel: Parcel, to: int) -> None:
+        """As `send`, of a frame that is packed already."""
+        if self.budget.allows(parcel.is_bulk):
+            self.layer.note_bytes(len(parcel.frame) + OVERHEAD_BYTES)
+            self.layer.post(parcel, to)
 
     def share(self, burst: list[tuple[Coded, Sequence[int]]]) -> None:
         """Send codewords to several neighbours at once, over a link layer that `can_share`."""

@@ -63,6 +63,7 @@ class RoundLink(LinkLayer):
     mac_type: ClassVar[type[Csl]] = Csl
     is_addressed = True
     overhears = False
+    acknowledges = True
     shares_bursts = True
     late_tries_s = 2 * STANDBY_PERIOD / TICKS_PER_S  # the last waits for one of the next two standby samples
     hint_fields = 1 + snapshot.FIELDS
@@ -133,6 +134,19 @@ class RoundLink(LinkLayer):
         parcel = Parcel(frame, kind, kind in _IN_TRAINS, is_relayed, kind in _REPLACED)
         for mote in to or self._station.links.worth_calling():
             self.mac.send(parcel, mote)
+
+    def post(self, parcel: Parcel, to: int) -> None:
+        self.mac.send(parcel, to)
+
+    def is_calling(self, neighbour: int) -> bool:
+        queue = self.mac.outbox.queues.get(neighbour)
+        return queue is not None and not queue.is_empty
+
+    def expect_calls(self, reason: str, period_s: float, in_s: int, for_s: int) -> None:
+        self.mac.expect_calls(reason, period_s, in_s, for_s)
+
+    def note_connected(self, lacks_motes: bool) -> None:
+        self.mac.note_connected(lacks_motes)
 
     def can_share(self) -> bool:
         return self.mac.can_share()

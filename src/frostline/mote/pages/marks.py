@@ -14,13 +14,13 @@ from frostline.formats.marks import (
     HERE,
     HOLDS,
     PLACES_MAX,
-    PROMPT,
     SURE,
+    ids_in,
     pack_part,
     parse_parts,
 )
 
-_MARKS: Final = HERE, HOLDS, SURE, PROMPT, DOUBLED
+_MARKS: Final = HERE, HOLDS, SURE, DOUBLED
 
 
 class Marks:
@@ -29,18 +29,10 @@ class Marks:
     def __init__(self, places: int) -> None:
         if not 0 < places <= PLACES_MAX:
             raise ValueError("a wave has 1 to 65,536 places")
-        chunks = -(-places // CHUNK_PLACES)
         self.places = places
-        self.known = [0] * chunks
-        self.having = {mark: [0] * chunks for mark in _MARKS}
-        self._unsent = [0] * chunks
-
-    def clear(self) -> None:
-        """For another wave, so that the lists are made only at the boot."""
-        for chunk in range(len(self.known)):
-            self.known[chunk] = self._unsent[chunk] = 0
-            for mark in _MARKS:
-                self.having[mark][chunk] = 0
+        self.known: list[int] = []
+        self.having: dict[int, list[int]] = {mark: [] for mark in _MARKS}
+        self._unsent: list[int] = []
 
     def add(self, place: int, marks: int) -> None:
         """What this mote says of itself."""
@@ -54,6 +46,9 @@ class Marks:
             if room <= 0 or places >> room:
                 raise Malformed("a set has a place that the wave has not")
         for marks, chunk, places in parts:
+            if chunk >= len(self.known):
+                for chunks in [self.known, self._unsent] + list(self.having.values()):
+                    chunks.extend([0] * (chunk + 1 - len(chunks)))
             news = places & ~self.known[chunk]
             self.known[chunk] |= places
             if marks & HERE:
@@ -64,9 +59,12 @@ class Marks:
                     self.having[mark][chunk] |= places
             self._unsent[chunk] |= news
 
-    def wanting(self, chunk: int) -> int:
-        """The places for which to fetch shares. One twin's vote says nothing of the other."""
-        return self.known[chunk] & ~self.having[HOLDS][chunk] | self.having[DOUBLED][chunk]
+    def ids(self) -> int:
+        """Every place heard of is lower."""
+        return ids_in(len(self.known) - 1, self.known[-1])[-1] + 1 if self.known else 0
+
+    def listed(self, mark: int) -> list[int]:
+        return [one for chunk, places in enumerate(self.having[mark]) for one in ids_in(chunk, places)]
 
     def has_news(self) -> bool:
         return any(self._unsent)
@@ -89,7 +87,7 @@ class Marks:
         return frame
 
     def say_again(self) -> None:
-        """For a new neighbour, all is news, but for each `HERE` that has gone."""
+        """A frame may have been lost, so all is news, but for each `HERE` that has gone."""
         self._unsent[:] = self.known
 
     def _alike(self, chunk: int) -> tuple[int, int]:

@@ -1,33 +1,29 @@
-"""Which of a mote's votes are *prompt*. Those come in the order in which their waves were called.
+"""A mote votes for pages only in the order in which they were closed, though waves overlap.
 
-A verdict rests on that order, though pages overlap and no clock is trusted. A wave is *called* when its owner
-makes its first offer. model/order.pml checks these rules.
+A verdict rests on that (docs/store.md), and on this: the second page that a mote stores after the drone's
+visit was closed after that visit. Neither trusts a clock. model/order.pml checks both.
 """
 
 
 class VoteOrder:
-    """One for each boot. Waves go by their names."""
+    """One for each boot. Votes and visits are counted from then."""
 
     def __init__(self) -> None:
-        self._last = b""  # the wave of the last prompt vote
-        self._has_voted_since: dict[bytes, bool] = {}  # promptly, since it joined each wave that it is in
+        self.votes = 0
+        self.last = b""  # the page of the last vote
+        self._visits_before_vote = 0  # before that
+        self._visits_before_close = 0  # and those that surely came before its page was closed
 
-    def join(self, wave: bytes) -> None:
-        """Before the mote's first report under a new nonce."""
-        self._has_voted_since[wave] = False
+    def take_turn(self, page: bytes, before: list[bytes], early: tuple[int, int] | None, visits: int) -> bool:
+        """Whether the mote may store its share of that page, which it then does.
 
-    def leave(self, wave: bytes) -> None:
-        self._has_voted_since.pop(wave, None)
-
-    def take_turn(self, wave: bytes, is_early: bool, called_before: list[bytes]) -> bool:
-        """Whether the vote that is about to be written is prompt.
-
-        The wave's offer says whether this mote's report `is_early`, and names waves `called_before` it.
+        Its offer names pages that were closed `before`. If the offer shows that the mote had joined by the
+        close, `early` is the mote's votes and visits as it joined.
         """
-        if not is_early or wave not in self._has_voted_since:
+        votes_then, visits_then = early or (-1, 0)
+        visits_then = max(visits_then, self._visits_before_close)
+        if not (votes_then == self.votes or self.last in before) or visits_then < self._visits_before_vote:
             return False
-        if self._has_voted_since[wave] and self._last not in called_before:
-            return False
-        self._last = wave
-        self._has_voted_since = {other: True for other in self._has_voted_since if other != wave}
+        self.votes += 1
+        self.last, self._visits_before_vote, self._visits_before_close = page, visits, visits_then
         return True

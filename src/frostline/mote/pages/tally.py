@@ -1,10 +1,10 @@
 """An owner's count of the votes for one page under one roster, and the test of its seal.
 
-It lives in RAM, and ends with the owner's boot or roster. Another owner begins with an empty one.
+It lives in RAM, and ends with the owner's boot or roster.
 journal/page-round.md has the proof, and model/pages.pml checks it.
 """
 
-from frostline.formats.marks import CHUNK_BYTES, DOUBLED, HERE, HOLDS, PROMPT, SURE, count
+from frostline.formats.marks import CHUNK_BYTES, DOUBLED, HERE, HOLDS, SURE, count
 from frostline.mote.pages.marks import Marks
 from frostline.mote.seal_bound import backed_needed
 
@@ -21,52 +21,54 @@ class Tally:
         self._in_service = in_service
         self._quorum = quorum
         self._holders = holders
-        self._roster = sum(count(self._members_in(at)) for at in range(-(-len(members) // CHUNK_BYTES)))
+        self.members = sum([count(self._members_in(at)) for at in range(-(-len(members) // CHUNK_BYTES))])
+
+    def ids(self) -> int:
+        """Every member has a lower one."""
+        members = self._members.rstrip(b"\0")
+        return 8 * (len(members) - 1) + len(bin(members[-1])) - 2 if members else 0
+
+    def present(self) -> int:
+        """The motes that can vote, as far as this wave has shown."""
+        return sum(self._count(HERE))
 
     def absent(self) -> int:
-        """The members that cannot vote, as far as this wave has shown."""
-        return self._roster - self._count(self._marks.known)[0]
+        """The members that are not among those."""
+        return self.members - self._count(HERE)[0]
+
+    def voters(self) -> int:
+        return self._count(HOLDS)[0]
+
+    def needed(self, blind_max: int, spare_holders: int) -> int:
+        """So many voters seal it. The two bounds are those of the page's own coding (thin_bound.py)."""
+        voters, strangers = self._count(HOLDS)
+        return self._needed(blind_max, spare_holders, strangers, voters - self._count(SURE)[0])
 
     def is_sealed(self, blind_max: int, spare_holders: int) -> bool:
-        """`blind_max` and `spare_holders` are those of the page's own coding (thin_bound.py)."""
-        having = self._marks.having
-        voters, strangers = self._count(having[HOLDS])
-        in_doubt = voters - self._count(having[SURE])[0]
-        needed = backed_needed(
-            self._in_service,
-            self._roster,
-            self._quorum,
-            blind_max,
-            self._holders,
-            spare_holders,
-            strangers,
-            in_doubt,
+        return self.voters() >= self.needed(blind_max, spare_holders)
+
+    def could_seal(self, blind_max: int, spare_holders: int, in_doubt: int) -> bool:
+        """If all that are present voted, of whom so many doubt their rosters."""
+        members, strangers = self._count(HERE)
+        return members >= self._needed(blind_max, spare_holders, strangers, in_doubt)
+
+    def _needed(self, blind_max: int, spare: int, strangers: int, in_doubt: int) -> int:
+        return backed_needed(
+            self._in_service, self.members, self._quorum, blind_max, self._holders, spare, strangers, in_doubt
         )
-        return voters >= needed and self.has_enough_in_order()
 
-    def has_enough_in_order(self) -> bool:
-        """Whether every quorum has a prompt voter, by which a verdict knows of the page."""
-        return self._roster - self._count(self._marks.having[PROMPT])[0] < self._quorum
+    def begin_wave(self) -> None:
+        """Votes are kept, but a doubled place counts again only if it is heard once and votes anew."""
+        having = self._marks.having
+        for chunk, doubled in enumerate(having[DOUBLED]):
+            having[HOLDS][chunk] &= ~doubled
+            having[SURE][chunk] &= ~doubled
+            having[HERE][chunk] = having[DOUBLED][chunk] = 0
 
-    def begin_wave(self) -> bool:
-        """The owner floods again. Returns whether this wave asks for prompt votes, in place of the last's.
-
-        Votes are kept. A doubled place loses its own, and counts again if it is heard once and votes anew.
-        """
-        marks = self._marks
-        is_called_anew = not self.has_enough_in_order()
-        for chunk, doubled in enumerate(marks.having[DOUBLED]):
-            for mark in HOLDS, SURE, PROMPT:
-                marks.having[mark][chunk] &= ~doubled
-            if is_called_anew:
-                marks.having[PROMPT][chunk] = 0
-            marks.having[HERE][chunk] = marks.having[DOUBLED][chunk] = 0
-        return is_called_anew
-
-    def _count(self, chunks: list[int]) -> tuple[int, int]:
-        """The members in a set and the others, without the doubled."""
+    def _count(self, mark: int) -> tuple[int, int]:
+        """The members that have it and the others, without the doubled."""
         members = others = 0
-        for chunk, places in enumerate(chunks):
+        for chunk, places in enumerate(self._marks.having[mark]):
             single = places & ~self._marks.having[DOUBLED][chunk]
             listed = self._members_in(chunk)
             members += count(single & listed)

@@ -71,15 +71,15 @@ class TreeRounds(Rounds):
         if not has_resumed:
             self.election.await_first_round()
 
-    def take_frame(self, sender: int, frame: bytes) -> bool:
+    def take_frame(self, sender: int, frame: bytes) -> bool | None:
         """Most frames are codewords for others, which are not worth opening."""
         current = self.election.round
         first = frame[0] if frame else 0
         is_repeated = first & REPEATED != 0
         if not first & CODED or (current and current.wants_codeword(sender, first & BATCH_BITS, is_repeated)):
-            return False
+            return None
         self.parts.radio.skip(sender, frame)
-        return True
+        return False
 
     def receive(self, sender: int, message: Message) -> None:
         if isinstance(message, TreeBeacon):

@@ -24,6 +24,7 @@ class Pages:
 
     def __init__(self, store: Store) -> None:
         self.recent: list[bytes] = []  # the names of the last few
+        self.visits = 0  # of the drone, in this boot
         self._store = store
         self._stream = store.pages
         self._has_written = False  # in this boot
@@ -59,6 +60,11 @@ class Pages:
             positions.append(self._add(record, now_s))
         return positions
 
+    def reads_back(self, positions: list[int]) -> bool:
+        """Whether the share that was stored there is still sound."""
+        entries = [self._stream.entry_at(position) for position in positions]
+        return all(one is not None and one.is_sure for one in entries)
+
     def add_copy(self, copy: bytes, now_s: int) -> None:
         """It takes only room that is to spare."""
         if len(copy) > RECORD_BYTES_MAX or len(copy) + OVERHEAD_BYTES > self._store.spare_bytes():
@@ -81,6 +87,7 @@ class Pages:
 
     def note_visit(self, latest_s: int, now_s: int) -> None:
         """One that follows another would date nothing better."""
+        self.visits += 1
         if not self._is_dated:
             self._add(page_log.visit_record(latest_s), now_s)
             self._is_dated = True

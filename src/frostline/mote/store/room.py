@@ -18,14 +18,22 @@ RECORD_HEAD_BYTES = 21  # of a share's entry: its framing, kind and name, and th
 PAGE_BYTES_MIN = 48  # that any page with a fresh reading earns, or a light load would run up an excess
 _MARGIN_HOURS = 2  # beyond the window: the hour in which it begins, and a flight's length
 _BLOCK_ROOM_BYTES = ROOM_END - ROOM_START - ENTRY_BYTES_MAX // 2  # no entry spans two blocks
-_PAGES_IN_TEN_HOURS = 11
 
 
 class Room:
-    """`batch_bytes` is what a mote stores of a full batch in fair weather, which has `batch_readings`."""
+    """`batch_bytes` is what a mote stores of a full batch in fair weather, which has `batch_readings`.
+
+    An hour has `hour_pages`, and one in ten has one more.
+    """
 
     def __init__(
-        self, flash_bytes: int, window_s: int, readings_per_hour: int, batch_readings: int, batch_bytes: int
+        self,
+        flash_bytes: int,
+        window_s: int,
+        readings_per_hour: int,
+        batch_readings: int,
+        batch_bytes: int,
+        hour_pages: int = 1,
     ) -> None:
         self.flash_bytes = flash_bytes
         self.kept_s = window_s + _MARGIN_HOURS * HOUR_S
@@ -33,9 +41,11 @@ class Room:
         self.segment_bytes = flash_bytes // BLOCK_BYTES // SEGMENTS * _BLOCK_ROOM_BYTES  # of entries
         self._readings_per_hour = readings_per_hour
         sums_bytes = -(-readings_per_hour * batch_bytes // batch_readings)
-        heads = 1 + sums_bytes // ENTRY_BYTES_MAX
+        heads = 1 + sums_bytes // (hour_pages * ENTRY_BYTES_MAX)
         page_bytes = heads * RECORD_HEAD_BYTES + batch_bytes // 2  # its last batch is rounded up
-        self.hour_bytes = max(sums_bytes + page_bytes * _PAGES_IN_TEN_HOURS // 10, 2 * PAGE_BYTES_MIN)
+        self.hour_bytes = max(
+            sums_bytes + page_bytes * (10 * hour_pages + 1) // 10, (hour_pages + 1) * PAGE_BYTES_MIN
+        )
         hours = self.kept_s // HOUR_S
         left = self._shared_bytes - hours * self.hour_bytes
         self.pending_max = max(left, READING_SEGMENTS_MIN * self.segment_bytes) // READING_FOOTPRINT

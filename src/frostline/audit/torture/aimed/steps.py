@@ -10,19 +10,19 @@ from contextlib import suppress
 from pathlib import Path
 
 from frostline.audit.torture.fault_schedule import Table
-from frostline.formats import frames
+from frostline.formats import frames, hops, waves
 from frostline.formats.survey import HOUR_S
 from frostline.testbed.eavesdropping import kinds_in
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 
-_STEPS = (
-    frames.TreeBeacon,
-    frames.SubtreeReport,
-    frames.Assignment,
-    frames.Coded,
-    frames.Vote,
-    frames.Decision,
+_STEPS = (  # the message of each, in either round
+    (frames.TreeBeacon, waves.Wave),
+    (frames.SubtreeReport, waves.Report),
+    (frames.Assignment, waves.Offer),
+    (frames.Coded, hops.Fragment),
+    (frames.Vote, waves.Offer),
+    (frames.Decision, waves.Outcome),
 )
 _PATIENCE_HOURS = 2
 
@@ -39,7 +39,7 @@ def hour_of_a_step(table: Table, folder: Path, protocol: str, after: float, rng:
 
     def tap(at_s: float, _sender: int, frame: bytes, _receivers: list[int]) -> None:
         nonlocal to_come
-        if at_s >= after * HOUR_S and step in kinds_in(frame, scenario.link_layer):
+        if at_s >= after * HOUR_S and any(kind in step for kind in kinds_in(frame, scenario.link_layer)):
             to_come -= 1
             if not to_come:
                 raise _Reached

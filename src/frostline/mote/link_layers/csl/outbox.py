@@ -73,6 +73,8 @@ class Queue:
         self.sent = messages or None
 
     def note_acknowledged(self) -> None:
+        for parcel in self.sent or ():
+            parcel.is_acknowledged = True
         self.sent = None
         self.is_keep_alive = self.has_clashed = False
         self.tries = 0

@@ -1,0 +1,75 @@
+"""The frames that carry the messages of waves.py, over a link or along a *way* of up to three hops.
+
+byte 0    24, plus the place of its kind in `KINDS`
+byte 1    the motes on the way (4 bits), and the sender's place among them (4 bits)
+way       the ids of all but the sender, from the origin to the target, in two bytes each
+body      of a message: 0 or `UNANSWERED` and the message, or the count of its fragments and its digest
+MAC       4 bytes under the mesh key, which bind the sender too
+"""
+
+from typing import Final
+
+from frostline.coding.primitives import compare_digest
+from frostline.formats.limits import FRAME_MAC_BYTES, mac
+from frostline.formats.waves import Links, Offer, Outcome, Report, Wave
+
+
+class Fragment:
+    """Its body is the first two bytes of a long message's digest, its number, and that part of it."""
+
+
+class Missing:
+    """It answers a message. Its body is the digest, and a bit for each fragment that has yet to come."""
+
+
+KINDS: Final[tuple[type, ...]] = Wave, Report, Offer, Outcome, Links, Fragment, Missing
+FIRST_KIND: Final = 24  # after those of frames.py, and before those of csl.py
+UNANSWERED: Final = 255  # the link layer's acknowledgement will do
+DIGEST_BYTES: Final = 4
+TAG_BYTES: Final = 2
+FRAGMENT_BYTES: Final = 101  # what a frame has room for on the longest way
+SHORT_BYTES_MAX: Final = 83  # of a message that fits a call of `csl` there
+FRAGMENTS_MAX: Final = 48  # a whole batch and its offer, in one train
+MISSING_BYTES: Final = FRAGMENTS_MAX // 8
+_WAY_MAX: Final = 4
+
+
+class Hop:
+    """A frame that the mote at place `at` of its `way` sends to the next."""
+
+    def __init__(self, kind: type, way: list[int], at: int, body: bytes) -> None:
+        self.kind = kind
+        self.way = way
+        self.at = at
+        self.body = body
+
+    def pack(self, key: bytes) -> bytes:
+        sender = self.way[self.at]
+        ids = b"".join([mote.to_bytes(2, "big") for mote in self.way if mote != sender])
+        signed = bytes((FIRST_KIND + KINDS.index(self.kind), len(self.way) << 4 | self.at)) + ids + self.body
+        return signed + _mac_of(key, sender, signed)
+
+
+def is_hop(frame: bytes) -> bool:
+    return bool(frame) and 0 <= frame[0] - FIRST_KIND < len(KINDS)
+
+
+def open_hop(key: bytes, sender: int, receiver: int, frame: bytes) -> Hop | None:
+    """Of a frame that `is_hop`. None unless it is authentic, and for that receiver."""
+    motes, at = divmod(frame[1], 16) if len(frame) > 1 else (0, 0)
+    if not at + 1 < motes <= _WAY_MAX or int.from_bytes(frame[2 + 2 * at : 4 + 2 * at], "big") != receiver:
+        return None
+    signed = frame[:-FRAME_MAC_BYTES]
+    if len(signed) <= 2 * motes or not compare_digest(frame[-FRAME_MAC_BYTES:], _mac_of(key, sender, signed)):
+        return None
+    way = [frame[start] << 8 | frame[start + 1] for start in range(2, 2 * motes, 2)]
+    way.insert(at, sender)
+    return Hop(KINDS[frame[0] - FIRST_KIND], way, at, signed[2 * motes :])
+
+
+def digest_of(key: bytes, message: bytes) -> bytes:
+    return mac(key, b"message", message, DIGEST_BYTES)
+
+
+def _mac_of(key: bytes, sender: int, signed: bytes) -> bytes:
+    return mac(key, b"hop", sender.to_bytes(4, "big") + signed, FRAME_MAC_BYTES)

@@ -1,0 +1,232 @@
+"""The messages of the round of pages (journal/page-round.md). hops.py has the frames that carry them.
+
+Each is a few fields of a fixed size, then integers of seven bits to a byte, and then whatever is left.
+A docstring's "I" is the sender.
+"""
+
+from typing import Final
+
+from frostline.formats.malformed import Malformed
+from frostline.formats.packing import pack_integers, split_integers, unpack_integers
+from frostline.formats.page_log import CUT_READING_BYTES_MAX, PAGE_NAME_BYTES
+
+NONCE_BYTES: Final = 5  # so that a match by chance among a mote's waves is rarer than 2⁻³²
+RANK_BYTES: Final = 2  # before a reading in cargo. The lowest goes first
+CARGO_BYTES: Final = RANK_BYTES + CUT_READING_BYTES_MAX
+CERTAIN: Final = 127  # as a chance
+
+
+class _Reader:
+    def __init__(self, raw: bytes) -> None:
+        self.rest = raw
+
+    def take(self, size: int) -> bytes:
+        if len(self.rest) < size:
+            raise Malformed("a message ends early")
+        taken, self.rest = self.rest[:size], self.rest[size:]
+        return taken
+
+    def integers(self, count: int) -> tuple[int, ...]:
+        values, self.rest = split_integers(self.rest, count)
+        if len(values) < count:
+            raise Malformed("a message ends early")
+        return values
+
+
+class Forecast:
+    """What one turn has found, by which the next goes."""
+
+    def __init__(self, can_seal: int, reach: int, fresh: int, old: int, load: int, wear: int) -> None:
+        self.can_seal = can_seal
+        self.reach = reach  # the members that were present
+        self.fresh = fresh  # the chance with which a fresh reading may go
+        self.old = old
+        self.load = load  # the mean mote's frames of the last hour
+        self.wear = wear  # and its radio's mJ of the last days
+
+    def pack(self) -> bytes:
+        return pack_integers((self.can_seal, self.reach, self.fresh, self.old, self.load, self.wear))
+
+
+class Outcome:
+    """A page has sealed, or its owner has given it up. So many members were known to hold it."""
+
+    def __init__(self, name: bytes, is_sealed: int, holders: int, sample: int = 0) -> None:
+        self.name = name
+        self.is_sealed = is_sealed
+        self.holders = holders
+        self.sample = sample  # of those, unless it sealed (mote/store/spreading.py)
+
+    def pack(self) -> bytes:
+        return self.name + pack_integers((self.is_sealed, self.holders, self.sample))
+
+
+def _outcome_in(reader: _Reader) -> Outcome:
+    name = reader.take(PAGE_NAME_BYTES)
+    return Outcome(name, *reader.integers(3))
+
+
+def parse_outcome(raw: bytes) -> Outcome:
+    return _outcome_in(_Reader(raw))
+
+
+class Wave:
+    """You may join through me. The waves of one page have its `name`, and differ in `repeat`."""
+
+    def __init__(self, name: bytes, turn: int, precedence: int, repeat: int, forecast: Forecast) -> None:
+        self.name = name
+        self.turn = turn
+        self.precedence = precedence  # among rival owners of a turn, the lowest wins
+        self.repeat = repeat
+        self.forecast = forecast
+        self.is_closed = 0  # the page, as the wave began
+        self.roster_version = 0
+        self.roster_mark = b""
+        self.due_in_s = 0  # the next turn. This and the outcomes are each sender's own
+        self.outcomes: list[Outcome] = []
+
+    def rank(self) -> tuple[int, int, bytes, int]:
+        """A mote follows the highest."""
+        return self.turn, -self.precedence, self.name, self.repeat
+
+    def pack(self) -> bytes:
+        own = self.turn, self.precedence, self.repeat, self.is_closed, self.roster_version, self.due_in_s
+        head = self.name + pack_integers(own + (len(self.roster_mark), len(self.outcomes)))
+        return (
+            head + self.forecast.pack() + self.roster_mark + b"".join([one.pack() for one in self.outcomes])
+        )
+
+
+def parse_wave(raw: bytes) -> Wave:
+    reader = _Reader(raw)
+    name = reader.take(PAGE_NAME_BYTES)
+    turn, precedence, repeat, is_closed, version, due_in_s, mark_bytes, outcomes = reader.integers(8)
+    wave = Wave(name, turn, precedence, repeat, Forecast(*reader.integers(6)))
+    wave.is_closed, wave.due_in_s = is_closed, due_in_s
+    wave.roster_version, wave.roster_mark = version, reader.take(mark_bytes)
+    wave.outcomes = [_outcome_in(reader) for _ in range(outcomes)]
+    return wave
+
+
+# A report's sums, by their places in its list. Each mote's part goes once, like `HERE`.
+MOTES: Final = 0
+DOUBTING: Final = 1  # motes that may have lost a roster
+FRESH: Final = 2  # readings that were free to go
+OLD: Final = 3
+EARNING: Final = 4  # readings that go for the first time, and so earn their room (mote/store/room.py)
+LOAD: Final = 5
+WEAR: Final = 6
+SUMS: Final = 7
+
+
+class Report:
+    """What is news of my branch. The first, which is empty, makes me your child under that `nonce`."""
+
+    def __init__(self, name: bytes, repeat: int, nonce: bytes, number: int) -> None:
+        self.name = name
+        self.repeat = repeat
+        self.nonce = nonce
+        self.number = number  # from 1
+        self.has_more = 1  # so wait for me
+        self.has_source = 0  # so tell me the outcome
+        self.affords = 0  # the readings in a page that the branch's large relays have frames for
+        self.sums = [0] * SUMS
+        self.candidates: list[int] = []  # for the next owner: a score, and below it 16 bits of id
+        self.parts = b""  # marks.py
+        self.cargo: list[bytes] = []
+
+    def pack(self) -> bytes:
+        fields = [self.repeat, self.number, self.has_more, self.has_source, self.affords]
+        fields += [len(self.candidates), len(self.parts), len(self.cargo)] + self.sums + self.candidates
+        return self.name + self.nonce + pack_integers(fields) + self.parts + b"".join(self.cargo)
+
+
+def parse_report(raw: bytes) -> Report:
+    reader = _Reader(raw)
+    name, nonce = reader.take(PAGE_NAME_BYTES), reader.take(NONCE_BYTES)
+    repeat, number, has_more, has_source, affords, candidates, parts_bytes, readings = reader.integers(8)
+    report = Report(name, repeat, nonce, number)
+    report.has_more, report.has_source, report.affords = has_more, has_source, affords
+    report.sums = list(reader.integers(SUMS))
+    report.candidates = list(reader.integers(candidates))
+    report.parts = reader.take(parts_bytes)
+    report.cargo = [reader.take(CARGO_BYTES) for _ in range(readings)]
+    return report
+
+
+class Terms:
+    """What an owner fixes as it closes a page. With no `batches` there is no page, and nothing is stored."""
+
+    def __init__(self, forecast: Forecast) -> None:
+        self.forecast = forecast  # whose `can_seal` is also this page's
+        self.batches = 0
+        self.ids = 0  # every lower one has a share
+        self.plan = 0  # its number (mote/thin_bound.py)
+        self.symbol_bytes = 0  # of each batch but the last
+        self.last_symbol_bytes = 0
+        self.max_age_hours = 0
+        self.earning = 0  # the sum of that name
+        self.twin = 0  # one more than an id that two devices have, or 0
+        self.sample = 0  # of those present, if there is no page and none could seal
+        self.heirs: list[int] = []  # who start the next turn, in order
+        self.before: list[bytes] = []  # pages that were closed before this one
+
+    def pack(self) -> bytes:
+        fields = [self.batches, self.ids, self.plan, self.symbol_bytes, self.last_symbol_bytes, self.sample]
+        fields += [self.max_age_hours, self.earning, self.twin, len(self.heirs), len(self.before)]
+        return self.forecast.pack() + pack_integers(fields + self.heirs) + b"".join(self.before)
+
+
+def _terms_in(reader: _Reader) -> Terms:
+    terms = Terms(Forecast(*reader.integers(6)))
+    terms.batches, terms.ids, terms.plan, terms.symbol_bytes, terms.last_symbol_bytes = reader.integers(5)
+    terms.sample, terms.max_age_hours, terms.earning, terms.twin, heirs, before = reader.integers(6)
+    terms.heirs = list(reader.integers(heirs))
+    terms.before = [reader.take(PAGE_NAME_BYTES) for _ in range(before)]
+    return terms
+
+
+class Offer:
+    """For the child with that `nonce`: the terms, and some of what its branch wants (mote/pages/page.py)."""
+
+    def __init__(self, nonce: bytes, number: int, echo: int, terms: Terms) -> None:
+        self.nonce = nonce
+        self.number = number  # from 1
+        self.echo = echo  # your last report that came before the page was closed, or 0
+        self.terms = terms
+        self.has_more = 0  # another follows at once
+        self.batch = 0  # one more than the number of the batch that `data` is, or 0 if it is pieces
+        self.data = b""
+
+    def pack(self) -> bytes:
+        head = self.nonce + pack_integers((self.number, self.echo, self.has_more, self.batch))
+        return head + self.terms.pack() + self.data
+
+
+def parse_offer(raw: bytes) -> Offer:
+    reader = _Reader(raw)
+    nonce = reader.take(NONCE_BYTES)
+    number, echo, has_more, batch = reader.integers(4)
+    offer = Offer(nonce, number, echo, _terms_in(reader))
+    offer.has_more, offer.batch, offer.data = has_more, batch, reader.rest
+    return offer
+
+
+class Links:
+    """The percentage that each of my best links delivers, by neighbour. If it `asks`, tell me yours."""
+
+    def __init__(self, asks: int, percents: dict[int, int]) -> None:
+        self.asks = asks
+        self.percents = percents
+
+    def pack(self) -> bytes:
+        return pack_integers(
+            [self.asks] + [field for link in sorted(self.percents.items()) for field in link]
+        )
+
+
+def parse_links(raw: bytes) -> Links:
+    fields = unpack_integers(raw)
+    if len(fields) % 2 == 0:
+        raise Malformed("a list of links ends early")
+    return Links(fields[0], {fields[at]: fields[at + 1] for at in range(1, len(fields), 2)})

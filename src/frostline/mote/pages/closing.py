@@ -1,0 +1,148 @@
+"""Closing a page: its coding, the readings that it takes, and the forecast for the next turn.
+
+The owner's own flash stands for any mote's. Nothing here looks at a weight, and no seal rests on any of it.
+"""
+
+from typing import Final
+
+from frostline.formats.batch import AGE_HOURS_MAX, BatchName, pack_batch
+from frostline.formats.limits import HOUR_S
+from frostline.formats.marks import DOUBLED, HERE, PLACES_MAX
+from frostline.formats.share import HEAD_BYTES_MAX, SLICES_MAX, SUMS_MAX, WIDTH_BYTES_MAX
+from frostline.formats.waves import (
+    CERTAIN,
+    DOUBTING,
+    EARNING,
+    FRESH,
+    LOAD,
+    MOTES,
+    OLD,
+    RANK_BYTES,
+    WEAR,
+    Forecast,
+    Terms,
+)
+from frostline.mote import thin_bound
+from frostline.mote.events import Obstacle
+from frostline.mote.pages.branch import Branch
+from frostline.mote.pages.context import Context
+from frostline.mote.pages.page import SUMS_BYTES_MAX, places_for
+from frostline.mote.pages.stakes import age_minutes
+from frostline.mote.pages.tally import Tally
+from frostline.mote.seal_bound import usual_slack
+from frostline.mote.store.spreading import sample_of
+from frostline.mote.thin_bound import PART_BYTES_MAX, Plan
+
+_SPARE_SHARE: Final = 6  # of the votes that a quorum leaves, one in so many may fail to come
+_USUAL_PERIODS: Final = 2  # of traffic, which a page may take on when the flash has nothing to spare
+_TWINS_MAX: Final = 4  # more doubled ids are likelier the branch of a relay that rebooted
+
+
+def sample_with(mote: Context, branch: Branch, mark: int) -> int:
+    """With stripes there is none, since each page would seem to have other holders than the last."""
+    sample = 0
+    for one in branch.marks.listed(mark) if mote.config.stripes == 1 else []:
+        sample |= sample_of(one, mote.config.deployed)
+    return sample
+
+
+class Closing:
+    """What the owner would make of its wave as it stands."""
+
+    def __init__(self, mote: Context, branch: Branch, tally: Tally) -> None:
+        self._mote = mote
+        self._branch = branch
+        self._tally = tally
+        self._ids = max(tally.ids(), branch.marks.ids())
+        self._places = places_for(self._ids, mote.config.stripes)
+        store = mote.state.store
+        batches = max(-(-len(branch.cargo) // mote.shape.readings), 1)
+        self._most_bytes = store.room.batch_bytes + store.spare_bytes() // batches
+        self._sealing = self._plan_to_seal(self._most_bytes, branch.sums[DOUBTING])
+        self.can_seal = self._sealing is not None
+
+    def _plan_for(self, absent: int, most_bytes: int) -> Plan | None:
+        """It spares as many votes as cost no more flash."""
+        shape, quorum = self._mote.shape, self._mote.config.quorum
+        plan = thin_bound.choose_with_slack(self._places, absent, shape, quorum, most_bytes)
+        spare = (quorum - absent) // _SPARE_SHARE
+        while plan and spare > usual_slack(quorum):
+            if roomy := thin_bound.choose(
+                self._places, quorum - 1 - absent - spare, shape, quorum, plan.batch_bytes
+            ):
+                return roomy
+            spare //= 2
+        return plan
+
+    def _plan_to_seal(self, most_bytes: int, doubting: int) -> Plan | None:
+        absent = self._tally.absent()
+        plan = self._plan_for(absent, most_bytes) if absent < self._mote.config.quorum else None
+        if plan is None:
+            return None
+        spare_holders = thin_bound.spare_holders(self._mote.config.holders, plan.coding)
+        return plan if self._tally.could_seal(plan.blind_max(), spare_holders, doubting) else None
+
+    def _plan_to_store(self) -> Plan:
+        """Any quorum of its holders decodes it. Fewer may share few rows, so each then mixes them all."""
+        mote, present = self._mote, max(self._tally.present(), 1)
+        if present >= mote.config.quorum and (usual := self._plan_for(0, mote.state.store.room.batch_bytes)):
+            return usual
+        roster = self._tally.members
+        plan = thin_bound.choose_unsealed(present, roster, mote.shape, mote.config.quorum, self._most_bytes)
+        return Plan(self._places, mote.shape, plan.number % (SLICES_MAX * SUMS_MAX))
+
+    def obstacle(self) -> Obstacle:
+        if self.can_seal:
+            return (
+                Obstacle.RELAY_BUDGET if self._branch.affords() < len(self._branch.cargo) else Obstacle.NONE
+            )
+        if self._plan_to_seal(PART_BYTES_MAX, self._branch.sums[DOUBTING]):
+            return Obstacle.FLASH_FULL
+        return Obstacle.ROSTER_IN_DOUBT if self._plan_to_seal(PART_BYTES_MAX, 0) else Obstacle.TOO_FEW_MOTES
+
+    def close(self, before: list[bytes]) -> tuple[Terms, list[bytes]]:
+        """The terms and the batches. A mote that is alone would only store its readings beside themselves."""
+        branch, plan = self._branch, self._sealing or self._plan_to_store()
+        room = min(branch.affords(), self._flash_batches(plan) * self._mote.shape.readings)
+        cargo = branch.cargo[:room] if branch.motes() > 1 else []
+        terms = Terms(self._forecast(room))
+        terms.heirs = [one % PLACES_MAX for one in reversed(branch.candidates)]
+        twins = branch.marks.listed(DOUBLED)
+        terms.twin = twins[0] + 1 if 0 < len(twins) <= _TWINS_MAX else 0
+        if not cargo:
+            terms.sample = 0 if self.can_seal else sample_with(self._mote, branch, HERE)
+            return terms, []
+        terms.ids, terms.plan, terms.before = self._ids, plan.number, before
+        terms.earning = branch.sums[EARNING]
+        terms.max_age_hours = min(-(-max([age_minutes(one) for one in cargo]) // 60), AGE_HOURS_MAX)
+        return terms, self._pack(terms, [one[RANK_BYTES:] for one in cargo])
+
+    def _flash_batches(self, plan: Plan) -> int:
+        """Thick shares and a backlog may take only what is to spare."""
+        mote, store = self._mote, self._mote.state.store
+        usual_bytes = _USUAL_PERIODS * mote.config.stripes * mote.period_s * store.room.hour_bytes // HOUR_S
+        room_bytes = max(store.page_room_bytes(mote.state.now_s) - HEAD_BYTES_MAX, 0)
+        fitting = min(room_bytes, SUMS_BYTES_MAX) // (plan.batch_bytes + WIDTH_BYTES_MAX)
+        return min(1 + (usual_bytes + store.spare_bytes()) // store.room.batch_bytes, fitting)
+
+    def _forecast(self, room: int) -> Forecast:
+        """The chances admit a little more than a page, so however much waits, a turn lifts about one."""
+        sums, tally = self._branch.sums, self._tally
+        room = max(room, self._mote.page_readings // 2)  # the next turn has other relays
+        fresh = min(1 + CERTAIN * 12 * room // (10 * sums[FRESH] + 10), CERTAIN)
+        old = min(1 + CERTAIN * max(11 * room - 10 * sums[FRESH], 0) // (10 * sums[OLD] + 10), CERTAIN)
+        load, wear = sums[LOAD] // sums[MOTES], sums[WEAR] // sums[MOTES]
+        return Forecast(int(self.can_seal), tally.members - tally.absent(), fresh, old, load, wear)
+
+    def _pack(self, terms: Terms, readings: list[bytes]) -> list[bytes]:
+        """All but the last are padded to one length, so that the terms need only two."""
+        key, shape = self._mote.config.mesh_key, self._mote.shape
+        batches: list[bytes] = []
+        for at in range(0, len(readings), shape.readings):
+            name = BatchName.unpack(self._branch.wave.name + bytes((len(batches), terms.max_age_hours)))
+            batches.append(pack_batch(key, name, readings[at : at + shape.readings], shape.coefficient_bytes))
+        longest = max([len(batch) for batch in batches])
+        terms.batches = len(batches)
+        terms.symbol_bytes = longest // shape.generation_size
+        terms.last_symbol_bytes = len(batches[-1]) // shape.generation_size
+        return [batch + bytes(longest - len(batch)) for batch in batches[:-1]] + batches[-1:]

@@ -1,0 +1,60 @@
+"""What every part of the round may use of its mote, and the sizes that follow from the survey."""
+
+from math import sqrt
+from typing import TYPE_CHECKING, Final
+
+from frostline.formats.limits import HOUR_S
+from frostline.formats.waves import CARGO_BYTES
+from frostline.mote.pages.page import BATCHES_MAX
+
+if TYPE_CHECKING:
+    from frostline.formats.survey import MoteConfig
+    from frostline.mote.batch_shape import BatchShape
+    from frostline.mote.rounds import RoundParts
+
+PAGES: Final = "pages"  # the protocol
+PERIOD_MAX_S: Final = 20 * 60  # two turns may fail, and a reading still seals within 90 minutes
+_PERIOD_MIN_S: Final = 4 * 60  # a wave takes longer, and a mote has room for only a few
+_WAVES_BYTES: Final = 38_400  # of a mote's 64 KB, for all that grows with the survey
+_ID_BITS: Final = 5  # of that, for each mote's marks
+_USUAL_PERCENT: Final = 63  # of a page. The rest clears a backlog within twice its wait
+_AIR_BYTES_PER_MJ: Final = 555
+
+
+def held_bytes_max(config: "MoteConfig") -> int:
+    """Of cargo, batches and pieces, in all of a mote's waves."""
+    return max(_WAVES_BYTES - _ID_BITS * config.deployed // 8, _WAVES_BYTES // 2)
+
+
+def page_readings(config: "MoteConfig", shape: "BatchShape") -> int:
+    """The most that a page has."""
+    return min(held_bytes_max(config) // (CARGO_BYTES * shape.readings), BATCHES_MAX) * shape.readings
+
+
+def period_s(config: "MoteConfig", shape: "BatchShape") -> int:
+    """From one turn to the next. Nothing ever hurries it."""
+    filled_s = _USUAL_PERCENT * page_readings(config, shape) * (HOUR_S // 100) // config.readings_per_hour
+    return min(max(filled_s, _PERIOD_MIN_S), PERIOD_MAX_S)
+
+
+class Context:
+    def __init__(self, parts: "RoundParts") -> None:
+        self.config = config = parts.config
+        self.shape = shape = parts.shape
+        self.rng = parts.rng
+        self.timers = parts.timers
+        self.radio = parts.radio
+        self.state = parts.state
+        self.roster = parts.roster
+        self.source = parts.source
+        self.telemetry = parts.telemetry
+        self.page_readings = page_readings(config, shape)
+        self.period_s = period_s(config, shape)
+        self.crossing_s = 60 + int(4 * sqrt(config.deployed))  # for a flood to cross the basin
+
+    def now_s(self) -> int:
+        return int(self.timers.now_s)
+
+    def wear_mj(self) -> int:
+        """What its radio has spent in the last days."""
+        return int(self.radio.layer.air_bytes) // _AIR_BYTES_PER_MJ

@@ -1,0 +1,152 @@
+"""One turn at its owner: when to close the page, when to flood again, and the outcome.
+
+The one repair is another wave. It mends a dead relay, a reboot, a lost branch and a change of roster alike.
+"""
+
+from collections.abc import Callable
+from typing import Final
+
+from frostline.formats.marks import HOLDS
+from frostline.formats.reading import tick_of
+from frostline.formats.waves import Forecast, Outcome, Wave
+from frostline.mote.events import Obstacle, RoundDecided
+from frostline.mote.pages.branch import Branch
+from frostline.mote.pages.closing import Closing, sample_with
+from frostline.mote.pages.context import PERIOD_MAX_S, Context
+from frostline.mote.pages.page import Page
+from frostline.mote.pages.stakes import Stakes, number_of, word_for
+from frostline.mote.pages.tally import Tally
+from frostline.mote.pages.timetable import Timetable
+from frostline.mote.thin_bound import spare_holders
+
+_REPEATS_MAX: Final = 2  # each costs every mote about 20 frames
+_STILL_S: Final = 90  # with next to no news, after the last child has been given up
+_CLOSE_BY_S: Final = 15 * 60  # whatever is still awaited. A page's name allows for readings up to 30 minutes
+_LOOK_EVERY_S: Final = 10
+_SHORT_SHARE: Final = 16  # of a quorum. So many fewer than in the last turn are not waited for
+
+
+class Owner:
+    """`join` makes the mote's own branch of a wave, which has yet to be started."""
+
+    def __init__(
+        self, mote: Context, stakes: Stakes, timetable: Timetable, join: Callable[[Wave], Branch]
+    ) -> None:
+        stripes, last = mote.config.stripes, timetable.forecast
+        self._mote = mote
+        self._stakes = stakes
+        self._join = join
+        self._turn = timetable.turn + 1
+        self._precedence = timetable.precedence
+        self._stripe = self._turn % stripes
+        nonce = mote.rng.randrange((1 << 32) // stripes) * stripes + self._stripe
+        self.name = tick_of(mote.state.clock.wall_s).to_bytes(3, "big") + nonce.to_bytes(4, "big")
+        can_seal = int(bool(last.can_seal) and stakes.failures < 2)  # or each turn would store them all again
+        self._forecast = Forecast(can_seal, last.reach, last.fresh, last.old, last.load, last.wear)
+        self._began_s = self._news_s = mote.now_s()
+        self._counted = 0  # marks, at that news
+        self._blind_max = 0
+        self._obstacle = Obstacle.NONE
+        self._wave: tuple[Branch, Tally] | None = None
+
+    def flood(self) -> None:
+        """Votes outlast a wave, but not a roster. It raises `OSError` if the roster cannot be read."""
+        mote, config, roster = self._mote, self._mote.config, self._mote.roster
+        members = roster.members_of(self._stripe)
+        last = self._wave[0] if self._wave else None
+        wave = Wave(
+            self.name, self._turn, self._precedence, last.wave.repeat + 1 if last else 0, self._forecast
+        )
+        wave.roster_version, wave.roster_mark = roster.version, roster.mark
+        wave.is_closed = int(last is not None and last.page is not None)
+        wave.due_in_s = max(self._began_s + mote.period_s - mote.now_s(), 0)
+        branch = self._join(wave)
+        if last and last.page:
+            branch.take_terms(last.page.terms, 0)
+            branch.page = last.page
+            if roster.is_standing(last.wave.roster_version, last.wave.roster_mark):
+                branch.marks = last.marks
+        in_service = roster.electorate(self._stripe).in_service
+        tally = Tally(branch.marks, members, in_service, config.quorum, config.holders)
+        tally.begin_wave()
+        self._wave, self._news_s, self._counted = (branch, tally), mote.now_s(), 0
+        branch.start()
+
+    def look(self) -> None:
+        """After each event of its wave, and now and then."""
+        if not self._wave or self._wave[0].is_stopped or self._wave[0].is_over():
+            self._wave = None
+            return
+        mote, (branch, tally) = self._mote, self._wave
+        mote.timers.after(_LOOK_EVERY_S, self.look)
+        counted = tally.present() + tally.voters()
+        if branch.is_busy() or counted > self._counted + mote.config.quorum // 100:
+            self._counted, self._news_s = counted, mote.now_s()
+        is_still = mote.now_s() >= self._news_s + _STILL_S
+        if not mote.roster.is_standing(branch.wave.roster_version, branch.wave.roster_mark):
+            if self._may_repeat(branch):
+                self.flood()
+            else:
+                self._decide(branch, tally, False)
+        elif branch.page:
+            self._count(branch, tally, branch.page, is_still)
+        else:
+            self._gather(branch, tally, is_still)
+
+    def _may_repeat(self, branch: Branch) -> bool:
+        within_s = PERIOD_MAX_S if branch.page else _CLOSE_BY_S - self._mote.crossing_s
+        return branch.wave.repeat < _REPEATS_MAX and self._mote.now_s() < self._began_s + within_s
+
+    def _gather(self, branch: Branch, tally: Tally, is_still: bool) -> None:
+        mote = self._mote
+        short = min(self._forecast.reach, tally.members) - (tally.members - tally.absent())
+        is_all = not branch.is_busy() and short <= mote.config.quorum // _SHORT_SHARE
+        if not (is_all or is_still or mote.now_s() >= self._began_s + _CLOSE_BY_S):
+            return
+        closing = Closing(mote, branch, tally)
+        if not (closing.can_seal or is_all or branch.wave.repeat) and self._may_repeat(branch):
+            self.flood()
+            return
+        self._obstacle = closing.obstacle()
+        terms, batches = closing.close(self._stakes.closed_in(self._stripe))
+        branch.close(terms)
+        if branch.page:
+            for number, batch in enumerate(batches):
+                branch.page.add_batches(number, batch)
+            self._blind_max = branch.page.plan.blind_max()
+        else:
+            self._tell(Outcome(self.name, int(closing.can_seal), 0), 0, tally, 0)
+        branch.step()
+
+    def _count(self, branch: Branch, tally: Tally, page: Page, is_still: bool) -> None:
+        if not page.terms.forecast.can_seal:
+            if not branch.is_busy():
+                self._decide(branch, tally, False)
+        elif tally.is_sealed(self._blind_max, self._spare_holders(page)):
+            self._decide(branch, tally, True)
+        elif is_still and self._may_repeat(branch):
+            self.flood()
+        elif is_still:
+            self._obstacle = Obstacle.TOO_FEW_VOTES
+            self._decide(branch, tally, False)
+
+    def _spare_holders(self, page: Page) -> int:
+        return spare_holders(self._mote.config.holders, page.plan.coding)
+
+    def _decide(self, branch: Branch, tally: Tally, is_sealed: bool) -> None:
+        """Only this boot of this mote counts the page, so one that it gives up never seals."""
+        sample = 0 if is_sealed else sample_with(self._mote, branch, HOLDS)
+        outcome, page = Outcome(self.name, int(is_sealed), tally.voters(), sample), branch.page
+        self._wave = None
+        if page:
+            self._tell(
+                outcome, page.terms.batches, tally, tally.needed(self._blind_max, self._spare_holders(page))
+            )
+            self._stakes.take_outcome(outcome)
+            branch.step()
+
+    def _tell(self, outcome: Outcome, batches: int, tally: Tally, needed: int) -> None:
+        counts = batches, batches * outcome.is_sealed, tally.members - tally.absent(), outcome.holders, needed
+        self._mote.telemetry.report(
+            RoundDecided(number_of(self.name), word_for(outcome), self._obstacle, *counts)
+        )

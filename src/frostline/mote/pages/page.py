@@ -1,0 +1,155 @@
+"""A closed page in a mote's RAM: all its batches, or the *pieces* that the mote's branch wants.
+
+A piece is all that one mote needs of a page: its id in two bytes, the count of its receipts in one, its sums
+of each batch, and a *receipt* for each of its readings that the page has.
+"""
+
+from typing import TYPE_CHECKING, Final
+
+from frostline.coding import outer
+from frostline.coding.gf65536 import times_y
+from frostline.coding.primitives import combine
+from frostline.coding.shares import sums_of, weights_of
+from frostline.formats.batch import AGE_HOURS_MAX, bodies_of
+from frostline.formats.limits import mac
+from frostline.formats.malformed import Malformed
+from frostline.formats.marks import PLACES_MAX
+from frostline.formats.reading import BODY_BYTES, source_of
+from frostline.formats.share import pack_shares
+from frostline.formats.waves import Terms
+from frostline.mote.store.pages import SHARE_BYTES_MAX
+from frostline.mote.thin_bound import PART_BYTES_MAX, Plan
+
+if TYPE_CHECKING:
+    from frostline.formats.survey import MoteConfig
+    from frostline.mote.batch_shape import BatchShape
+
+BATCHES_MAX: Final = 64  # which binds only where a batch has a reading or a few
+SUMS_BYTES_MAX: Final = 3_400  # in a piece, so that it fits a message with its receipts
+RECEIPTS_MAX: Final = 128  # in a piece, and so the readings that one source may offer
+RECEIPT_BYTES: Final = 6  # any of those matches another's by chance less often than 2⁻³²
+_HEAD_BYTES: Final = 3
+
+
+def stripe_of_page(name: bytes, stripes: int) -> int:
+    return int.from_bytes(name[3:], "big") % stripes
+
+
+def places_for(ids: int, stripes: int) -> int:
+    """The motes of one stripe among so many. Each run of `stripes` ids has one mote of each."""
+    return -(-ids // stripes)
+
+
+class Page:
+    """Raises `Malformed` unless the terms are those of a page that has batches."""
+
+    def __init__(self, config: "MoteConfig", shape: "BatchShape", name: bytes, terms: Terms) -> None:
+        sizes = terms.symbol_bytes, terms.last_symbol_bytes
+        if not (
+            0 < terms.batches <= BATCHES_MAX
+            and 0 < terms.ids <= PLACES_MAX
+            and terms.max_age_hours <= AGE_HOURS_MAX
+            and all(0 < size <= shape.symbol_bytes and size % shape.degree == 0 for size in sizes)
+        ):
+            raise Malformed("no page has these terms")
+        self.name = name
+        self.terms = terms
+        self.plan = Plan(places_for(terms.ids, config.stripes), shape, terms.plan)
+        if self.plan.batch_bytes > PART_BYTES_MAX:
+            raise Malformed("no page has this plan")
+        self.batches: list[bytes] = []
+        self._config = config
+        self._symbol_bytes = [sizes[0]] * (terms.batches - 1) + [sizes[1]]
+        self._part_bytes = [
+            self.plan.coding.sums * self.plan.coding.width_of(one) for one in self._symbol_bytes
+        ]
+        self._receipts_start = _HEAD_BYTES + sum(self._part_bytes)
+        # So many pieces are as long as the batches.
+        self.pieces_max = shape.generation_size * sum(self._symbol_bytes) // self._receipts_start
+        self._pieces: dict[int, bytes] = {}
+        self._receipts: dict[int, bytes] = {}  # by source, from the batches
+
+    @property
+    def is_whole(self) -> bool:
+        return len(self.batches) == self.terms.batches
+
+    def add_batches(self, first: int, data: bytes) -> None:
+        """They must come in order."""
+        while data and first == len(self.batches) < self.terms.batches:
+            size = self.plan.coding.generation_size * self._symbol_bytes[first]
+            if len(data) < size:
+                raise Malformed("a batch ends early")
+            for body in bodies_of(data[:size]):
+                source = source_of(body)
+                self._receipts[source] = self._receipts.get(source, b"") + self.receipt_of(body)
+            self.batches.append(data[:size])
+            first, data = first + 1, data[size:]
+
+    def add_pieces(self, data: bytes) -> None:
+        at = 0
+        while at + _HEAD_BYTES < len(data):
+            end = at + self._receipts_start + RECEIPT_BYTES * data[at + 2]
+            if end > len(data):
+                raise Malformed("a piece ends early")
+            self._pieces[data[at] << 8 | data[at + 1]] = data[at:end]
+            at = end
+
+    def held_bytes(self) -> int:
+        return sum([len(data) for data in self.batches + list(self._pieces.values())])
+
+    def release(self) -> None:
+        self.batches, self._pieces, self._receipts = [], {}, {}
+
+    def has_piece(self, mote: int) -> bool:
+        return self.is_whole or mote in self._pieces
+
+    def piece_bytes(self, mote: int) -> int:
+        return len(self._pieces.get(mote, b"")) or self._receipts_start + len(self._receipts_for(mote))
+
+    def take_piece(self, mote: int) -> bytes:
+        """One that came from the parent is given only once."""
+        return self._pieces.pop(mote, b"") or self._make_piece(mote)
+
+    def _receipts_for(self, mote: int) -> bytes:
+        return self._receipts.get(mote, b"")[: RECEIPTS_MAX * RECEIPT_BYTES]
+
+    def _make_piece(self, mote: int) -> bytes:
+        receipts = self._receipts_for(mote)
+        sums = self._sums_for(mote) if mote < self.terms.ids else bytes(sum(self._part_bytes))
+        return mote.to_bytes(2, "big") + bytes((len(receipts) // RECEIPT_BYTES,)) + sums + receipts
+
+    def _sums_for(self, mote: int) -> bytes:
+        coding = self.plan.coding
+        weights = weights_of(self._config.mesh_key, self.name, mote, coding)
+        rows = [
+            outer.row(row, coding.generation_size, coding.degree)
+            for row in coding.rows_of(self._row_of(mote))
+        ]
+        halves = [[row, times_y(row)] if coding.degree > 1 else [row] for row in rows]
+        parts = []
+        for batch in self.batches:
+            symbols = [b"".join([combine(half, batch) for half in row]) for row in halves]
+            parts.append(sums_of(coding, weights, symbols))
+        return b"".join(parts)
+
+    def _row_of(self, mote: int) -> int:
+        return self.plan.row_of(mote // self._config.stripes)
+
+    # The mote's own piece
+
+    def receipt_of(self, reading: bytes) -> bytes:
+        return mac(self._config.mesh_key, b"receipt", self.name + reading[:BODY_BYTES], RECEIPT_BYTES)
+
+    def receipts_in(self, piece: bytes) -> list[bytes]:
+        return [
+            piece[at : at + RECEIPT_BYTES] for at in range(self._receipts_start, len(piece), RECEIPT_BYTES)
+        ]
+
+    def shares_in(self, piece: bytes) -> list[bytes]:
+        """As they go on flash."""
+        parts, at = [], _HEAD_BYTES
+        for size in self._part_bytes:
+            parts.append(piece[at : at + size])
+            at += size
+        row = self._row_of(self._config.mote)
+        return pack_shares(self.plan.coding, row, self.terms.max_age_hours, parts, SHARE_BYTES_MAX)

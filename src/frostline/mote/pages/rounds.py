@@ -1,0 +1,209 @@
+"""The round of pages as its mote sees it: which waves it follows, and where each message goes.
+
+timetable.py  when a turn is due;  owner.py, closing.py, tally.py  a turn at its owner
+branch.py     a mote in a wave;  flood.py  passing it on;  child.py  serving a branch;  marks.py  its sets
+stakes.py     the mote's own readings, shares and votes;  order.py  their order;  page.py  the coding
+courier.py    getting a message to a neighbour;  ways.py  round a link that fails
+"""
+
+from contextlib import suppress
+from typing import Final
+
+from frostline.formats import waves
+from frostline.formats.hops import is_hop
+from frostline.formats.malformed import Malformed
+from frostline.formats.records import HintRecord, to_signed, to_unsigned
+from frostline.formats.waves import Links, Offer, Outcome, Report, Wave
+from frostline.mote.events import RoundJoined, RoundStarted, StartReason
+from frostline.mote.pages.branch import Branch
+from frostline.mote.pages.context import Context, held_bytes_max
+from frostline.mote.pages.courier import Courier, Transfer
+from frostline.mote.pages.owner import Owner
+from frostline.mote.pages.stakes import Stakes, number_of
+from frostline.mote.pages.timetable import AWAKE_S, Timetable
+from frostline.mote.rounds import RoundParts, Rounds
+
+_WAVES_MAX: Final = 3  # at the shortest period so many overlap
+_WAVE_LIFE_S: Final = 50 * 60  # longer than any wait for the next turn. It bounds only RAM
+_HELLOS_FOR_A_STRANGER: Final = 3  # each of which is answered in turn, until the link is known
+_DOZING_S: Final = 2.0  # between samples, at a mote for which few wait
+_RELAYED_MIN: Final = 8  # motes, for a relay to stay awake
+_SAMPLES_FOR_S: Final = 8 * 60  # after a wave's last event here, by when it has mostly gone on or failed
+
+
+class PageRounds(Rounds):
+    """Every 20 minutes or sooner an owner floods, gathers a page of readings, and counts the votes for it."""
+
+    def __init__(self, parts: RoundParts) -> None:
+        self._parts = parts
+        self._mote = mote = Context(parts)
+        self._courier = Courier(mote.radio, mote.timers, mote.rng, self._take_message)
+        self._stakes = Stakes(mote, parts.on_missed)
+        self._timetable = Timetable(mote, self._start_turn)
+        self._branches: list[Branch] = []  # by rank, the highest last
+        self._owner: Owner | None = None
+        self._has_asked_for_links = False  # in the last wave
+
+    def is_in_round(self) -> bool:
+        return bool(self._branches)
+
+    def last_vote(self) -> int:
+        return number_of(self._stakes.order.last)
+
+    # The mote's calls
+
+    def resume(self) -> bool:
+        """Its hint has only the link layer's part, since any neighbour tells the turn."""
+        hint, radio = self._mote.state.hint, self._mote.radio
+        if not (hint and hint.fields) or len(hint.fields) != radio.layer.hint_fields:
+            return False
+        return radio.layer.resume_time(tuple([to_signed(field) for field in hint.fields]), ())
+
+    def start(self, has_resumed: bool) -> None:
+        self._timetable.start()
+
+    def tend(self) -> None:
+        mote = self._mote
+        self._drop([one for one in self._branches if mote.now_s() > one.joined_s + _WAVE_LIFE_S])
+        if self._branches and (time := mote.radio.layer.time_hint()):
+            hint = HintRecord(tuple([to_unsigned(field) for field in time]))
+            if hint != mote.state.hint:
+                with suppress(OSError):
+                    mote.state.write(hint)
+
+    def note_hello(self, sender: int) -> None:
+        """Two motes that meet long after their boots measure their link now."""
+        radio = self._mote.radio
+        if radio.says_hellos and sender in radio.neighbours.table and not radio.neighbours[sender].is_known:
+            self._parts.say_hello(_HELLOS_FOR_A_STRANGER)
+
+    def on_clock_gap(self) -> None:
+        """A page that it closed now might have readings of hours that its name does not show."""
+        own = self._mote.config.mote
+        self._drop([one for one in self._branches if one.parent == own and not one.terms])
+
+    def on_key_change(self) -> None:
+        self._drop(list(self._branches))
+        self._stakes.forget()
+        self._timetable.turn = 0
+        self._timetable.start()
+
+    def take_frame(self, sender: int, frame: bytes) -> bool | None:
+        return self._courier.take_frame(sender, frame) if is_hop(frame) else None
+
+    # Messages
+
+    def _take_message(self, sender: int, kind: type, raw: bytes) -> None:
+        with suppress(Malformed, OSError):  # a failing flash loses this message, and no more
+            if kind is Wave:
+                self._take_wave(sender, waves.parse_wave(raw))
+            elif kind is Report:
+                self._take_report(sender, waves.parse_report(raw))
+            elif kind is Offer:
+                self._take_offer(sender, waves.parse_offer(raw))
+            elif kind is Outcome:
+                self._take_outcome(waves.parse_outcome(raw))
+            else:
+                self._take_links(sender, waves.parse_links(raw))
+        for branch in self._branches if kind is Report or kind is Offer else []:
+            if self.held_bytes() > held_bytes_max(self._mote.config):
+                branch.release()
+
+    def held_bytes(self) -> int:
+        return sum([branch.held_bytes() for branch in self._branches])
+
+    def _take_wave(self, sender: int, wave: Wave) -> None:
+        """A mote follows the highest wave, and answers a lower one with it."""
+        best = self._branches[-1] if self._branches else None
+        if best and wave.rank() < best.wave.rank():
+            best.flood.call(sender)
+            return
+        for outcome in wave.outcomes:
+            self._take_outcome(outcome)
+        if best and wave.rank() == best.wave.rank():
+            best.flood.note_joined(sender)
+        else:
+            self._mote.telemetry.report(RoundJoined(number_of(wave.name), sender))
+            self._join(wave, sender).start()
+            self._parts.note_version(sender, wave.roster_version)
+
+    def _take_report(self, sender: int, report: Report) -> None:
+        for branch in self._branches:
+            if branch.wave.name == report.name and branch.wave.repeat == report.repeat:
+                branch.take_report(sender, report)
+
+    def _take_offer(self, sender: int, offer: Offer) -> None:
+        for branch in self._branches:
+            if branch.parent == sender and branch.nonce == offer.nonce:
+                branch.take_offer(offer)
+
+    def _take_outcome(self, outcome: Outcome) -> None:
+        if self._stakes.take_outcome(outcome):
+            for branch in self._branches:
+                if branch.wave.name == outcome.name:
+                    self._mote.timers.after(0, branch.step)  # unless the wave that told of it replaces that
+
+    def _take_links(self, sender: int, links: Links) -> None:
+        self._courier.ways.take_list(sender, links.percents)
+        if links.asks:
+            self._tell_links(sender, 0)
+
+    def _tell_links(self, neighbour: int, asks: int) -> None:
+        if not self._courier.is_sending(neighbour, Links):
+            message = Links(asks, self._courier.ways.own_list()).pack()
+            Transfer(self._courier, neighbour, Links, message, is_brief=True)
+
+    # Waves
+
+    def _start_turn(self) -> None:
+        mote, timetable = self._mote, self._timetable
+        reason = StartReason.ITS_TURN if timetable.is_heir else StartReason.ELECTED
+        self._owner = Owner(mote, self._stakes, timetable, lambda wave: self._join(wave, mote.config.mote))
+        timetable.start()  # in case the flash fails
+        self._owner.flood()
+        mote.telemetry.report(RoundStarted(number_of(self._owner.name), reason))
+
+    def _join(self, wave: Wave, parent: int) -> Branch:
+        """It replaces the last of its own name, and any rival whose page is not known to be closed."""
+        peers = self._branches[-1].peers() if self._branches else []
+        rivals = [one for one in self._branches if one.wave.turn == wave.turn and not one.terms]
+        for rival in rivals:
+            if not (wave.is_closed and rival.wave.name == wave.name):
+                self._stakes.withdraw(rival.wave.name)
+        self._drop(
+            [one for one in self._branches if one in rivals or one.wave.name == wave.name or one.is_over()]
+        )
+        self._drop(self._branches[: 1 - _WAVES_MAX])
+        self._timetable.follow(wave)
+        self._has_asked_for_links = False
+        if self._mote.radio.says_hellos:  # the round's own frames measure no link
+            self._parts.say_hello(1)
+        branch = Branch(
+            self._mote, self._courier, self._stakes, self._timetable, wave, parent, peers, self._on_step
+        )
+        self._branches.append(branch)
+        return branch
+
+    def _drop(self, branches: list[Branch]) -> None:
+        for branch in branches:
+            branch.stop()
+            self._branches.remove(branch)
+
+    def _on_step(self) -> None:
+        periods = [period for period in [self._period_for(branch) for branch in self._branches] if period]
+        for_s = _SAMPLES_FOR_S if periods else 0
+        self._mote.radio.layer.expect_calls("sampling", min(periods + [_DOZING_S]), 0, for_s)
+        if self._owner:
+            self._mote.timers.after(0, self._owner.look)
+        if not (self._has_asked_for_links or self._branches[-1].flood.is_busy):
+            self._has_asked_for_links = True
+            for neighbour in self._courier.ways.unlisted():
+                self._tell_links(neighbour, 1)
+
+    def _period_for(self, branch: Branch) -> float:
+        """Between the samples that this wave needs, or 0 if it needs none."""
+        if branch.is_busy():
+            return AWAKE_S
+        if branch.is_over() or branch.is_cut_off or (branch.terms and not branch.has_source()):
+            return 0.0
+        return AWAKE_S if branch.motes() >= _RELAYED_MIN else _DOZING_S

@@ -1,0 +1,246 @@
+"""All that the round takes from a mote's flash, and all that it puts there: readings, shares and seals.
+
+The order of the writes is what makes a seal safe. A share is synced and read back before each vote for it,
+and a reading is sealed only on a receipt for it in a page, and the news that this page has sealed.
+"""
+
+from collections.abc import Callable
+from contextlib import suppress
+from typing import TYPE_CHECKING, Final
+
+from frostline.formats.limits import HOUR_S
+from frostline.formats.marks import HOLDS, SURE
+from frostline.formats.waves import CERTAIN, EARNING, FRESH, OLD, RANK_BYTES, Outcome, Terms, Wave
+from frostline.mote.events import RoundEnded, TwinFound
+from frostline.mote.pages.context import Context
+from frostline.mote.pages.order import VoteOrder
+from frostline.mote.pages.page import RECEIPTS_MAX, Page, stripe_of_page
+from frostline.mote.store.store import NoRoom
+
+if TYPE_CHECKING:
+    from frostline.mote.state import OwnReading
+
+_STAKES_MAX: Final = 8  # pages, which at the shortest period is as long as a reading is held back
+_TOLD_MAX: Final = 2  # outcomes in a wave, and earlier pages in an offer. One may have passed a mote by
+_FRESH_S: Final = 75 * 60  # an older reading cannot seal within 90 minutes
+_AWAITS_RECEIPT_S: Final = 12 * 60  # most pages have been served by then, and the next usual turn is later
+_AWAITS_OUTCOME_S: Final = 30 * 60  # later than that turn, so that a slow page is not stored twice
+_IS_OLD: Final = 1 << 15  # in a rank. Below it is the age in minutes, counted down
+
+
+def number_of(name: bytes) -> int:
+    """What events call a page by."""
+    return int.from_bytes(name[3:], "big")
+
+
+def word_for(outcome: Outcome) -> str:
+    return "SEALED" if outcome.is_sealed else "STORED_UNSEALED"
+
+
+def age_minutes(cargo: bytes) -> int:
+    return _IS_OLD - 1 - int.from_bytes(cargo[:RANK_BYTES], "big") % _IS_OLD
+
+
+class _Stake:
+    """What one boot knows of one page."""
+
+    def __init__(self, name: bytes) -> None:
+        self.name = name
+        self.is_closed = False
+        self.offered: list[OwnReading] = []
+        self.receipted: list[OwnReading] | None = None  # once its piece has come
+        self.offered_s = 0
+        self.positions: list[int] = []  # of its share
+        self.batches = 0  # as a bitmap, if the page could seal
+        self.outcome: Outcome | None = None
+
+
+class Stakes:
+    """`on_missed` is told when a page has sealed without this mote."""
+
+    def __init__(self, mote: Context, on_missed: Callable[[], None]) -> None:
+        self.order = VoteOrder()
+        self.failures = 0  # pages in a row that did not seal
+        self._mote = mote
+        self._on_missed = on_missed
+        self._stakes: list[_Stake] = []  # the newest last
+        self._was_named = False  # as a twin, by the last page
+
+    def _stake_in(self, name: bytes) -> _Stake:
+        for stake in self._stakes:
+            if stake.name == name:
+                return stake
+        self._stakes = self._stakes[1 - _STAKES_MAX :] + [_Stake(name)]
+        return self._stakes[-1]
+
+    def forget(self) -> None:
+        """Its receipts and outcomes may be forged."""
+        self._stakes = []
+
+    def outcome_of(self, name: bytes) -> Outcome | None:
+        for stake in self._stakes:
+            if stake.name == name:
+                return stake.outcome
+        return None
+
+    def news(self) -> list[Outcome]:
+        return [stake.outcome for stake in self._stakes if stake.outcome][-_TOLD_MAX:]
+
+    def closed_in(self, stripe: int) -> list[bytes]:
+        """The last pages of that stripe that are known to be closed."""
+        stripes = self._mote.config.stripes
+        closed = [stake.name for stake in self._stakes if stake.is_closed]
+        return [name for name in closed if stripe_of_page(name, stripes) == stripe][-_TOLD_MAX:]
+
+    # Readings
+
+    def has_readings_in(self, name: bytes) -> bool:
+        return bool(self._stake_in(name).offered)
+
+    def withdraw(self, name: bytes) -> None:
+        """That page will hardly be closed, so its readings are free."""
+        self._stake_in(name).offered = []
+
+    def offer_readings(self, wave: Wave, sums: list[int]) -> list[bytes]:
+        """The mote's own cargo. It counts its readings in `sums`."""
+        mote, stake = self._mote, self._stake_in(wave.name)
+        if wave.is_closed or stake.is_closed or not mote.source.pending_count or not mote.state.works():
+            return []
+        fresh, old = self._free_readings(bool(wave.forecast.can_seal))
+        sums[FRESH], sums[OLD] = len(fresh), len(old)
+        admitted = self._admit(fresh, wave.forecast.fresh) + self._admit(old, wave.forecast.old)
+        admitted = admitted[: min(RECEIPTS_MAX, mote.page_readings)]
+        stake.offered, stake.offered_s = sorted(admitted, key=lambda one: one.address), mote.now_s()
+        cargo = []
+        for reading in admitted:
+            if raw := mote.state.readable(reading):
+                minutes = min(max(int(mote.source.age_max_s(reading)) // 60 + 1, 0), _IS_OLD - 1)
+                rank = _IS_OLD * (reading not in fresh) + _IS_OLD - 1 - minutes
+                cargo.append(rank.to_bytes(RANK_BYTES, "big") + raw)
+        if cargo:
+            sums[EARNING] = mote.source.note_assignment(stake.offered)
+        return sorted(cargo)
+
+    def _free_readings(self, can_seal: bool) -> "tuple[list[OwnReading], list[OwnReading]]":
+        """The fresh and the old. A backlog is stored again only while the flash has room to spare."""
+        mote, store = self._mote, self._mote.state.store
+        held: list[int] = []
+        for stake in self._stakes:
+            wait_s = _AWAITS_RECEIPT_S if stake.receipted is None else _AWAITS_OUTCOME_S
+            if mote.now_s() < stake.offered_s + wait_s:
+                held += [
+                    one.address for one in (stake.offered if stake.receipted is None else stake.receipted)
+                ]
+        try:
+            chosen, _ = mote.source.choose(can_seal, float(store.spare_bytes() > store.room.batch_bytes))
+        except OSError:
+            return [], []
+        free = [one for one in chosen if one.address not in held]
+        since_s = mote.state.now_s - _FRESH_S
+        return [one for one in free if one.created > since_s], [one for one in free if one.created <= since_s]
+
+    def _admit(self, readings: "list[OwnReading]", chance: int) -> "list[OwnReading]":
+        return readings[: (len(readings) * chance + self._mote.rng.randrange(CERTAIN)) // CERTAIN]
+
+    # Shares and votes
+
+    def _can_store(self, name: bytes) -> bool:
+        config, state = self._mote.config, self._mote.state
+        return (
+            stripe_of_page(name, config.stripes) == config.stripe and state.works() and not state.is_disowned
+        )
+
+    def can_vote(self, wave: Wave) -> bool:
+        """A mote that has moved to a newer roster backs no seal under the old, so that the old one closes."""
+        return self._can_store(wave.name) and not self._mote.roster.rules_out(
+            wave.roster_version, wave.roster_mark
+        )
+
+    def vote(self, wave: Wave) -> int:
+        """Its marks, or 0 if it has none to cast."""
+        positions = self._stake_in(wave.name).positions
+        with suppress(OSError):
+            if positions and self.can_vote(wave) and self._mote.state.pages.reads_back(positions):
+                return HOLDS if self._mote.roster.is_in_doubt else HOLDS | SURE
+        return 0
+
+    def take_terms(self, name: bytes, terms: Terms) -> None:
+        stake = self._stake_in(name)
+        self._mote.source.note_decision([])
+        if not stake.is_closed:
+            self._note_twin(name, terms.twin == self._mote.config.mote + 1)
+        if terms.batches:
+            stake.is_closed = True
+        else:
+            stake.offered, self.failures = [], 0
+            if not terms.forecast.can_seal:
+                self._mote.source.note_spread([], max(terms.forecast.reach, 1), terms.sample)
+
+    def _note_twin(self, name: bytes, is_named: bool) -> None:
+        """A reboot, its own or a relay's, can double a lone device once. Twice running is a twin."""
+        state = self._mote.state
+        is_named = is_named and state.now_s > state.remembers_since_s + HOUR_S
+        if is_named:
+            self._mote.telemetry.report(TwinFound(number_of(name), self._was_named))
+            if self._was_named:
+                with suppress(OSError):
+                    state.disown()
+        self._was_named = is_named
+
+    def take_piece(self, page: Page, piece: bytes, early: tuple[int, int] | None) -> None:
+        """`early` is as `VoteOrder` takes it."""
+        state, stake, terms = self._mote.state, self._stake_in(page.name), page.terms
+        receipts = page.receipts_in(piece)
+        stake.receipted = [
+            one for one in stake.offered if page.receipt_of(state.readable(one) or b"") in receipts
+        ]
+        has_share = self._mote.config.mote < terms.ids and self._can_store(page.name)
+        if has_share and self.order.take_turn(page.name, terms.before, early, state.pages.visits):
+            can_seal = bool(terms.forecast.can_seal)
+            with suppress(OSError, NoRoom):
+                stake.positions = state.pages.add_share(
+                    page.name, page.shares_in(piece), can_seal, state.now_s
+                )
+                stake.batches = ((1 << terms.batches) - 1) * can_seal
+                state.store.note_fresh(terms.earning)
+                state.store.save_marks()
+        self._settle(stake)
+
+    # Outcomes
+
+    def take_outcome(self, outcome: Outcome) -> bool:
+        """Return whether it is news."""
+        mote, stake = self._mote, self._stake_in(outcome.name)
+        if stake.outcome:
+            return False
+        stake.outcome, stake.is_closed = outcome, True
+        self.failures = 0 if outcome.is_sealed else self.failures + 1
+        if (
+            outcome.is_sealed
+            and outcome.name not in mote.state.pages.recent
+            and self._can_store(outcome.name)
+        ):
+            self._on_missed()
+        self._settle(stake)
+        return True
+
+    def _settle(self, stake: _Stake) -> None:
+        """The outcome and the piece may come in either order."""
+        mote, outcome, receipted = self._mote, stake.outcome, stake.receipted
+        if outcome is None or receipted is None:
+            return
+        offered, batches = stake.offered, stake.batches
+        stake.offered, stake.receipted, stake.batches = [], [], 0
+        sealed = receipted if outcome.is_sealed else []
+        with suppress(OSError, NoRoom):
+            mote.source.seal(sealed)
+            mote.source.note_decision(receipted)
+            if not outcome.is_sealed:
+                mote.source.note_spread(receipted, max(outcome.holders, 1), outcome.sample)
+            if batches:
+                passed = batches if outcome.is_sealed else 0
+                mote.state.pages.note_outcome(stake.name, stake.positions, batches, passed, mote.state.now_s)
+        held_back = max(mote.source.pending_count + len(sealed) - len(offered), 0)
+        mote.telemetry.report(
+            RoundEnded(number_of(stake.name), word_for(outcome), len(offered), len(sealed), held_back)
+        )

@@ -1,0 +1,81 @@
+"""When the next turn is due, and when this mote would start it. All times are relative."""
+
+from collections.abc import Callable
+from math import log
+from typing import Final
+
+from frostline.formats.marks import PLACES_MAX
+from frostline.formats.waves import CERTAIN, Forecast, Terms, Wave
+from frostline.mote.pages.context import Context
+
+HEIRS: Final = 3  # each waits a crossing longer than the last, and anybody else longer than all
+AWAKE_S: Final = 0.5  # between samples, while calls are expected at any moment
+_ELECTION_CROSSINGS: Final = 2  # over which the others' waits are spread
+_LEAD_S: Final = (
+    5  # by which an heir's neighbours sample before it calls, since each has its own idea of when
+)
+_DISCOVERY_S: Final = 4 * 60  # after a boot, by when `csl` has measured the links
+_HELLOS_S: Final = 13 * 60  # or Hellos have, where the link layer does not
+_LINK_FRAMES: Final = 50  # of the last hour count against a candidate as much as a sound link counts for it
+_LINK_MJ: Final = 60  # and so does this much wear
+_SCORE_MID: Final = 64
+
+
+class Timetable:
+    """`on_due` is called when this mote is to start a turn."""
+
+    def __init__(self, mote: Context, on_due: Callable[[], None]) -> None:
+        self.turn = 0  # of the last wave that it joined
+        self.forecast = Forecast(1, mote.roster.size() // mote.config.stripes, CERTAIN, CERTAIN, 0, 0)
+        self.precedence = 0  # that its own wave would have
+        self.is_heir = False
+        self._mote = mote
+        self._on_due = on_due
+        self._due_s = 0
+
+    def start(self) -> None:
+        """It knows of no turn. If others do, they answer its wave with theirs."""
+        self._due_s = self._mote.now_s() + (_HELLOS_S if self._mote.radio.says_hellos else _DISCOVERY_S)
+        self._wait(self._election_s())
+
+    def due_in_s(self) -> int:
+        return max(self._due_s - self._mote.now_s(), 0)
+
+    def follow(self, wave: Wave) -> None:
+        mote = self._mote
+        self.turn, self.forecast, self.is_heir = wave.turn, wave.forecast, False
+        self._due_s = mote.now_s() + min(wave.due_in_s, mote.period_s)
+        self._wait(HEIRS * mote.crossing_s + self._election_s())
+
+    def take_terms(self, wave: Wave, terms: Terms) -> None:
+        mote, forecast = self._mote, terms.forecast
+        if forecast.can_seal:
+            mote.radio.layer.note_connected(forecast.reach < mote.roster.size() // mote.config.stripes)
+        if wave.turn == self.turn:
+            self.forecast = forecast
+            if mote.config.mote in terms.heirs[:HEIRS]:
+                self.is_heir = True
+                self._wait(terms.heirs.index(mote.config.mote) * mote.crossing_s)
+
+    def _election_s(self) -> int:
+        """So few are early that the first is mostly alone."""
+        mote = self._mote
+        share = 1 + log(1 - mote.rng.random()) / log(mote.config.deployed + 1)
+        return max(int(_ELECTION_CROSSINGS * mote.crossing_s * share), 0)
+
+    def _wait(self, delay_s: int) -> None:
+        """A part that cannot seal yields to one that can."""
+        mote = self._mote
+        longest_s = (HEIRS + _ELECTION_CROSSINGS) * mote.crossing_s
+        self.precedence = delay_s + (0 if self.forecast.can_seal else longest_s)
+        mote.timers.after(self.due_in_s() + _LEAD_S + delay_s, self._on_due)
+        mote.radio.layer.expect_calls("awaiting", AWAKE_S, self.due_in_s(), longest_s)
+
+    def candidacy(self, forecast: Forecast) -> list[int]:
+        """As a report has it. A mote that may have lost its roster, or cannot read it, does not stand."""
+        mote, neighbours = self._mote, self._mote.radio.neighbours
+        if mote.roster.is_in_doubt or mote.state.is_failing:
+            return []
+        score = _SCORE_MID + sum([neighbours.is_sound(one) for one in neighbours.table])
+        score -= mote.radio.budget.spent() // _LINK_FRAMES + (mote.wear_mj() - forecast.wear) // _LINK_MJ
+        return [min(max(score, 0), 2 * _SCORE_MID) * PLACES_MAX + mote.config.mote]

@@ -1,0 +1,82 @@
+"""Whole meshes under `--protocol pages`."""
+
+import pytest
+
+from frostline.formats.limits import HOUR_S
+from frostline.formats.waves import Offer
+from frostline.mote.events import RoundDecided, RoundStarted
+from frostline.mote.pages.context import PAGES
+from frostline.testbed.eavesdropping import kind_of
+from tests.support.small_mesh import breaches, play_mesh
+
+BENCH = {"motes": 15, "k": 30, "quorum": 10, "holders": 4, "neighbours": 6, "hours": 4}
+
+
+def waits_minutes(run, from_hour=0, until_hour=3):
+    entries = [one for one in run.ledger if from_hour <= one.offer.at_s / HOUR_S < until_hour]
+    entries = [
+        one for one in entries if one.outcome == "accepted" and one.offer.mote not in run.runner.faults.dead
+    ]
+    assert entries and all(one.state == "sealed" for one in entries)
+    return [(one.sealed_at_s - one.offer.at_s) / 60 for one in entries]
+
+
+def count(run, kind):
+    return sum(core.telemetry.count(kind) for core in run.mesh.cores.values())
+
+
+@pytest.mark.parametrize("model", ["ideal", "board"])
+def test_a_bench_seals_in_each_turn_and_a_flight_confirms_it(tmp_path, model):
+    run = play_mesh(
+        tmp_path, PAGES, **BENCH, radio={"model": model, "neighbours": 6, "loss": 0.1}, flight=[{"at": 3.9}]
+    )
+    assert max(waits_minutes(run)) < 25
+    assert count(run, RoundDecided) == 12
+    assert not breaches(tmp_path)
+
+
+def test_the_readings_of_an_owner_that_dies_as_it_closes_seal_in_a_later_turn(tmp_path):
+    offers = []
+
+    def tap(at_s, sender, frame, _heard):
+        if at_s > HOUR_S and kind_of(frame) is Offer:
+            offers.append((at_s, sender))
+
+    play_mesh(tmp_path / "trial", PAGES, tap=tap, **BENCH)
+    death = {"at": (offers[0][0] + 0.001) / HOUR_S, "kind": "destroy", "motes": [offers[0][1]]}
+    run = play_mesh(tmp_path / "run", PAGES, **BENCH, fault=[death], flight=[{"at": 3.9}])
+    assert 25 < max(waits_minutes(run)) < 90
+    assert not breaches(tmp_path / "run")
+
+
+def test_two_halves_seal_nothing_apart_and_have_one_timetable_once_they_meet(tmp_path):
+    split = {"at": 1, "kind": "partition", "motes": list(range(7)), "until": 3}
+    keys = BENCH | {
+        "quorum": 6,
+        "k": 15,
+        "neighbours": 14,
+        "hours": 6,
+        "flight": [{"at": 2.9, "fraction": 1.0}, {"at": 5.9}],
+    }
+    run = play_mesh(tmp_path, PAGES, **keys, fault=[split])
+    assert not [one for one in run.ledger if one.state == "sealed" and 1.1 < one.sealed_at_s / HOUR_S < 3]
+    assert max(waits_minutes(run, 1, 3)) < 180 and max(waits_minutes(run, 4, 5)) < 25
+    assert count(run, RoundStarted) < 3 * (6 + 2) + 5
+    assert not breaches(tmp_path)
+
+
+@pytest.mark.parametrize(
+    "kind", [{"kind": "crash"}, {"kind": "rollback", "to": 0.5}, {"kind": "freeze"}], ids=str
+)
+def test_sealing_resumes_after_all_have_been_down(tmp_path, kind):
+    run = play_mesh(tmp_path, PAGES, **BENCH, fault=[{"at": 1, "until": 1.5, **kind}], flight=[{"at": 3.9}])
+    assert max(waits_minutes(run, 1.5)) < 45
+    assert not breaches(tmp_path)
+
+
+def test_after_a_landslide_readings_wait_for_the_roll_call(tmp_path):
+    slide = {"at": 1, "kind": "destroy", "motes": list(range(9, 15))}
+    keys = BENCH | {"quorum": 5, "k": 15, "neighbours": 14, "hours": 6, "flight": [{"at": 4}, {"at": 5.9}]}
+    run = play_mesh(tmp_path, PAGES, **keys, fault=[slide])
+    assert 60 <= min(waits_minutes(run, 1)) <= max(waits_minutes(run, 1)) < 240
+    assert not breaches(tmp_path)
