@@ -18,6 +18,7 @@ from frostline.formats.survey import MoteConfig
 from frostline.mote.events import RepairEnded, RepairStarted, Telemetry
 from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
 from frostline.mote.link.transceiver import Transceiver
+from frostline.mote.refill_proxy import RefillProxy
 from frostline.mote.state import State
 from frostline.mote.store.store import NoRoom
 from frostline.mote.time.timers import STEP_S, Timers
@@ -65,6 +66,7 @@ class Refill:
         self._telemetry = telemetry
         self._announce = announce
         self._retransmitter = Retransmitter(timers)
+        self._proxy = RefillProxy(config, radio)
         self._heeds_news_until_s = 0  # in monotonic time
         self._retries_left = 0
         self._newcomer = -1  # the last neighbour to tell of a gain
@@ -110,14 +112,18 @@ class Refill:
 
     # Serving
 
-    def _serves(self, sender: int, to: int) -> bool:
-        if to == self._config.mote and not has_frames_to_spare(self._radio):
-            self._radio.send(Summary(sender, self._config.stripe, is_busy=1), (sender,))
+    def _serves(self, sender: int, to: int, stripe: int, carry: Callable[[], bool]) -> bool:
+        """Whether it is to answer from its own flash. `carry` passes the request on, if it can."""
+        if to != self._config.mote:
             return False
-        return to == self._config.mote
+        is_own, is_free = stripe == self._config.stripe, has_frames_to_spare(self._radio)
+        if not (is_free and (is_own or carry())):
+            self._radio.send(Summary(sender, stripe, is_busy=1), (sender,))
+        return is_free and is_own
 
     def on_summary_request(self, sender: int, request: SummaryRequest) -> None:
-        if self._serves(sender, request.to):
+        carry = partial(self._proxy.carry_summary_request, sender, request)
+        if self._serves(sender, request.to, request.stripe, carry):
             held = self._held()
             newest = min(max(held, default=_AFTER_ALL).start_tick, tick_of(self._state.clock.wall_s))
             since, before = (newest - _REFILLED_S // TICK_S, 0), (request.before_tick, request.before_nonce)
@@ -129,7 +135,8 @@ class Refill:
 
     def on_copy_request(self, sender: int, request: CopyRequest) -> None:
         name = RoundName(request.start_tick, request.nonce)
-        if name.is_valid() and self._serves(sender, request.to):
+        carry = partial(self._proxy.carry_copy_request, sender, request, _PIECES_AT_ONCE)
+        if name.is_valid() and self._serves(sender, request.to, name.nonce % self._config.stripes, carry):
             records = [record for record in self._recent() if page_log.name_in(record) == name.pack()]
             items = b"".join([page_log.pack_item(record, 0) for record in dict.fromkeys(records)])
             pieces = max(-(-len(items) // _PIECE_BYTES), 1)
@@ -144,10 +151,14 @@ class Refill:
             self._timers.after(_RETRY_S, self._begin)
             return
         config, neighbours = self._config, self._radio.neighbours
-        peers = [
-            one for one in neighbours.usable() or neighbours.table if config.stripe_of(one) == config.stripe
-        ]
-        peers.sort(key=lambda one: (one != self._newcomer, neighbours.link_cost(one)))
+        peers = sorted(
+            neighbours.usable() or neighbours.table,
+            key=lambda one: (
+                config.stripe_of(one) != config.stripe,
+                one != self._newcomer,
+                neighbours.link_cost(one),
+            ),
+        )
         self._telemetry.report(RepairStarted(self._retries_left < _RETRIES_IN_VAIN))
         self._peers, self._finished, self._copies = [config.mote] + peers[:_TRIED_MAX], 0, 0
         self._next_peer()
@@ -196,6 +207,9 @@ class Refill:
         self._timers.after(_GAP_S, self._ask)
 
     def on_summary(self, sender: int, summary: Summary) -> None:
+        if summary.stripe != self._config.stripe:
+            self._proxy.on_summary(sender, summary)
+            return
         if self._peers[:1] != [sender] or summary.to != self._config.mote:
             return
         if summary.is_busy:
@@ -208,6 +222,7 @@ class Refill:
             self._ask_soon()
 
     def on_copy(self, sender: int, copy: Copy) -> None:
+        self._proxy.on_copy(sender, copy)
         if self._peers[:1] != [sender] or not self._lacking:
             return
         if (copy.nonce, copy.number) != (self._lacking[0].nonce, self._piece):
