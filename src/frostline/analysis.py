@@ -108,6 +108,8 @@ class SurveyData:
             self.name = archive.survey_name()
             self.motes = self._motes_of(archive)
             chosen = self.motes.index if motes is None else sorted(set(map(self._id_of, motes)))
+            archive.check(None if motes is None else chosen)
+            self.motes = self._motes_of(archive)  # again, since that may have found damage
             self._readings = {mote: list(archive.readings_of(mote)) for mote in chosen}
             hours = pd.DataFrame(archive.every_hour(), columns=HourSummary._fields)
             self._flown_s = max((flight.at_s for flight in archive.flights()), default=0)

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from frostline.drone.archive import Archive
+from tests.drone.archives import close_early
 from tests.support.desk import Desk
 
 FILE, LOG = "archive.sqlite", "archive.sqlite-wal"
@@ -59,6 +60,7 @@ def fly_and_watch(desk: Desk, patch: pytest.MonkeyPatch) -> list[Folder]:
 @pytest.mark.parametrize("share", range(4))
 def test_no_backup_of_a_killed_flight_hides_or_loses_a_reading(tmp_path: Path, monkeypatch, share: int):
     desk, drone = Desk(tmp_path, monkeypatch), tmp_path / "drone"
+    close_early(monkeypatch, 1)  # so that closing blocks is among the writes
     desk.provision()
     desk.start(*range(6))
     backups: list[tuple[Folder, set[str]]] = []

@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from frostline.drone.archive_file import fingerprint_of
-from frostline.drone.archive_tables import ARCHIVE_FORMAT
+from frostline.drone.archive.record import fingerprint_of
+from frostline.drone.archive.tables import ARCHIVE_FORMAT
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
 from tests.drone.flights import EARLIER

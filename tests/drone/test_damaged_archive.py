@@ -26,6 +26,7 @@ from frostline.errors import UserError
 from frostline.formats.batch import BatchName
 from frostline.formats.health import Battery
 from frostline.formats.survey import Survey
+from tests.drone.archives import close_early
 from tests.drone.flights import EARLIER, SURVEY, WIDTH, Basin, fly, made_up
 from tests.drone.synthetic import draw_batch
 from tests.support.commands import frostline
@@ -128,6 +129,8 @@ def test_a_page_that_the_disk_cannot_read_is_damage_like_any_other(path: Path, m
     readings, _ = held(path)
     bad, inode = path.read_bytes().index(readings[0].payload) // PAGE_BYTES * PAGE_BYTES, path.stat().st_ino
     pread = os.pread
+    with path.open("r+b") as file:  # SQLite's own reads cannot be patched, and fail on this instead
+        os.pwrite(file.fileno(), b"\xff", bad)
 
     def failing(file: int, size: int, at: int) -> bytes:
         if os.fstat(file).st_ino == inode and at <= bad < at + size:
@@ -355,9 +358,11 @@ def damage(raw: bytes, rng: random.Random) -> bytes:
     return bytes(image)
 
 
-@pytest.mark.parametrize("seed", range(21))
-def test_any_damage_gives_the_right_data_or_is_named(tmp_path: Path, seed: int) -> None:
+@pytest.mark.parametrize("seed", range(27))
+def test_any_damage_gives_the_right_data_or_is_named(tmp_path: Path, monkeypatch, seed: int) -> None:
     """A hundred damages a seed. The third flight leaves a gap, which no damage may close."""
+    if seed >= 21:
+        close_early(monkeypatch)
     survey, path = Survey("basin", 6, 10, "guided", bytes(32)), tmp_path / "drone" / "archive.sqlite"
     reports = {mote: report(mote, Battery(3_600, 90 - mote)) for mote in range(6)}
     for hour, since in (3, 0), (6, 2), (9, 7), (12, 8):

@@ -13,7 +13,7 @@ from frostline.device.first_image import first_image, prepare_flash
 from frostline.device.flash import open_flash
 from frostline.drone import visit_client
 from frostline.drone.archive import open_archive, open_for_flight
-from frostline.drone.archive_tables import ARCHIVE_FORMAT
+from frostline.drone.archive.tables import ARCHIVE_FORMAT
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats import frames, records, visit
@@ -122,21 +122,6 @@ def test_a_newer_archive_is_refused_and_left_alone(tmp_path: Path) -> None:
     with pytest.raises(NewerFormat, match=said), open_for_flight(path):
         pass
     assert path.read_bytes() == before
-
-
-@pytest.mark.parametrize("former", [3, 4, 5, 6])
-def test_a_former_archive_is_whole_and_its_next_write_bars_older_programs(tmp_path: Path, former: int):
-    path = tmp_path / "archive.sqlite"
-    altered_archive(path, f"PRAGMA user_version = {former}; UPDATE head SET format = {former}")
-    before = path.read_bytes()
-    with open_archive(path) as archive:
-        assert len(archive.flights()) == 1 and not archive.damage() and path.read_bytes() == before
-    with open_for_flight(path) as archive, archive.saving():
-        archive.begin_flight(SURVEY, (), 6.0)
-    with open_archive(path) as archive:
-        assert len(archive.flights()) == 2 and not archive.damage()
-    with closing(sqlite3.connect(path)) as connection:
-        assert connection.execute("SELECT * FROM pragma_user_version, head").fetchone()[:2] == (7, 7)
 
 
 def test_an_archive_from_before_formats_were_numbered_is_brought_up_to_date(tmp_path: Path) -> None:

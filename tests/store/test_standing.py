@@ -61,7 +61,7 @@ def test_damage_that_a_visit_has_dated_is_no_new_loss_at_the_next_boot(tmp_path,
 @pytest.mark.parametrize("lacks_a_batch", [False, True])
 def test_a_mote_off_the_roster_is_backed_only_by_a_whole_share(tmp_path, monkeypatch, lacks_a_batch) -> None:
     def add(maker: ShareMaker, number: int, solved: bytes) -> None:
-        if not (number and maker is desk.hosts[6].mote.election.round.participant._maker):
+        if not (number and maker is desk.hosts[6].mote.rounds.election.round.participant._maker):
             take(maker, number, solved)
 
     desk, take = started(tmp_path, monkeypatch, *SIX), ShareMaker.add

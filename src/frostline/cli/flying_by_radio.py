@@ -37,9 +37,9 @@ from frostline.device.coprocessor.line import line_opener
 from frostline.device.drone_radio import DroneRadio, DroneTraffic
 from frostline.device.radio import DRONE, RadioDown, open_radio
 from frostline.drone.archive import ARCHIVE, Archive, open_for_flight
-from frostline.drone.archive_file import awaits_upgrade, kept_before_upgrade
+from frostline.drone.archive.file import awaits_upgrade, kept_before_upgrade
 from frostline.drone.clock_check import ClockCheck
-from frostline.drone.coverage import spans_of
+from frostline.drone.coverage import id_ranges
 from frostline.drone.encounters import Encounters
 from frostline.drone.flight import WAY_ON, Flight, FlightSetup, find_a_mote
 from frostline.drone.rosters import Rosters
@@ -418,16 +418,11 @@ def radio_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]
         of_the_link.append(
             f"NO KEY YET: motes {some_motes(owed, geography)} missed a change of key, and are cut off."
             " Check that they are still yours, and not retired in a flight that this archive lacks. Then fly"
-            f" over them with --give-key {_id_ranges(owed)}, and with --roll-call if one has written them off"
+            f" over them with --give-key {id_ranges(owed)}, and with --roll-call if one has written them off"
         )
     of_the_link += *_unvisited_lines(facts, geography), *_clock_lines(facts, geography)
     of_the_link += _upkeep_lines(facts, geography)
     yield from lines_of(facts, of_the_link, advice_of(facts, geography), geography)
-
-
-def _id_ranges(motes: Sequence[int]) -> str:
-    """All of them, as an option takes them."""
-    return ",".join(f"{first}-{last}" if last > first else str(first) for first, last in spans_of(motes))
 
 
 def _outage_lines(facts: Mapping[str, Any]) -> Iterator[str]:

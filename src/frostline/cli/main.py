@@ -20,6 +20,7 @@ _SECTIONS = {
     | dict.fromkeys(["provision", "mote"], "device")
     | {"site": "site", "sensor": "sensor", "radios": "radios"},
     "Bring the readings home": dict.fromkeys(["fly", "export", "health"], "drone")
+    | {"archive": "archive"}
     | dict.fromkeys(["decode", "inspect"], "decode"),
     "Watch a survey": {"watch": "watch"},
     "See whether the promises held": dict.fromkeys(["check", "report", "torture"], "audit"),

@@ -11,19 +11,28 @@ _LOGGED_EVERY_S = 20
 @contextmanager
 def progress_bar(name: str, hours: float) -> Iterator[Callable[[float], None]]:
     """Yields a function that takes the survey hour reached."""
+    with _bar(name, "hour {task.completed:.1f} of {task.total:g}", hours) as show:
+        yield lambda hour: show(hour, hours)
+
+
+@contextmanager
+def counting_bar(name: str, things: str) -> Iterator[Callable[[float, float], None]]:
+    """Yields a function that takes how many are done, and of how many."""
+    with _bar(name, f"{{task.completed:,}} of {{task.total:,}} {things}", 0) as show:
+        yield show
+
+
+@contextmanager
+def _bar(name: str, text: str, total: float) -> Iterator[Callable[[float, float], None]]:
     from rich.console import Console
     from rich.progress import BarColumn, Progress, TextColumn, TimeRemainingColumn
 
     console = Console(stderr=True)
-    columns = (
-        TextColumn("{task.description}", markup=False),
-        BarColumn(),
-        TextColumn("hour {task.completed:.1f} of {task.total:g}"),
-        TimeRemainingColumn(),
-    )
+    title = TextColumn("{task.description}", markup=False)
+    columns = title, BarColumn(), TextColumn(text), TimeRemainingColumn()
     with Progress(*columns, console=console, transient=True, disable=not console.is_terminal) as progress:
-        task = progress.add_task(name, total=hours)
-        yield lambda hour: progress.update(task, completed=hour)
+        task = progress.add_task(name, total=total)
+        yield lambda done, of: progress.update(task, completed=done, total=of)
 
 
 @contextmanager

@@ -91,6 +91,7 @@ class Collector:
         self._logs: dict[int, MoteLog] = {}
         self._left: dict[int, set[bytes]] = {}  # by mote: short ids of sealed readings that were not fetched
         self._whole: set[int] = set()  # of `reaching`: those whose last run reaches that far by itself
+        self._listed_since_s: dict[int, float] = {}  # by mote: from when it last listed its own readings
         self._judged_at = 0  # so many motes that reach
         self._stripes: list[Coverage] = []  # as of `cover`
         self._frontier: list[bytes] = []
@@ -132,7 +133,10 @@ class Collector:
     def pull_own(self, client: VisitClient, sealed_too: bool) -> Dialogue[None]:
         """The mote's own readings that the archive lacks, or does not know to have sealed."""
         mote = client.mote
-        request = LogRequest(READINGS, 0, HEADS, _SINCE_THE_NOTICE * self._sent_its_last_notice(client))
+        is_recent = self._sent_its_last_notice(client)
+        # One with an earlier stamp is at worst fetched again.
+        self._listed_since_s[mote] = self._starts.visited_s[mote] - HOUR_S if is_recent else -inf
+        request = LogRequest(READINGS, 0, HEADS, _SINCE_THE_NOTICE * is_recent)
         listings, end = yield from read_listings(client, request, self._survey.flash_bytes)
         has_any = any(short_id for listing in listings for short_id, _ in listing.heads)
         are_sealed = self._own_in_archive(mote) if has_any else {}
@@ -164,7 +168,7 @@ class Collector:
         return {
             page_log.short_id_in(page_log.cut_reading(raw_of(one.reading, one.payload))): one.state
             == "sealed"
-            for one in self._archive.readings_of(mote)
+            for one in self._archive.recent_readings_of(mote, self._listed_since_s[mote]).rows()
         }
 
     def _take_own(self, mote: int, items: list[Item]) -> None:

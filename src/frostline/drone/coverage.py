@@ -7,7 +7,9 @@ time later. So a flight *confirms* an hour if flights cover all the time from it
 That stays true whatever happens afterwards, and is the hour's verdict.
 """
 
-from collections.abc import Mapping, Sequence
+from bisect import bisect_left
+from collections.abc import Iterable, Mapping, Sequence
+from functools import cached_property
 from itertools import groupby
 from math import ceil, floor, inf
 from typing import NamedTuple
@@ -83,10 +85,16 @@ class CoverChain:
         self.unwatched_s = unwatched_s  # no flight can cover the hours before a real survey's first
         self.fetched_s = fetched_s  # a take-off that left nothing behind, though no cover shows it
         self.backs_s: list[float] = []
+        ends_s: list[float] = []  # of the covers that no other outdoes at both ends, in order
+        reaches_s: list[float] = []  # how far back each of those reaches, which is then in order too
         for cover in covers:
-            earlier = zip(covers, self.backs_s, strict=False)
-            joined = [back_s for before, back_s in earlier if cover.since_s <= before.until_s]
-            self.backs_s.append(min([cover.since_s, *joined]))
+            first = bisect_left(ends_s, cover.since_s)
+            back_s = min([cover.since_s, *reaches_s[first : first + 1]])
+            self.backs_s.append(back_s)
+            place = bisect_left(ends_s, cover.until_s)
+            if place == len(ends_s) or back_s < reaches_s[place]:
+                outdone = slice(bisect_left(reaches_s, back_s, hi=place), place)
+                ends_s[outdone], reaches_s[outdone] = [cover.until_s], [back_s]
 
     @property
     def hours(self) -> range:
@@ -100,13 +108,20 @@ class CoverChain:
 
     def complete_until(self, hour: int) -> int | None:
         """The last flight before which every seal of this hour is known to be archived, if there is one."""
-        start_s = hour * HOUR_S
-        last = None
-        for flight, (cover, back_s) in enumerate(zip(self.covers, self.backs_s, strict=True)):
-            is_at_the_same_instant = last is not None and cover.at_s == self.covers[last].at_s
-            if back_s <= start_s <= cover.at_s or is_at_the_same_instant:
-                last = flight
-        return last
+        return self._confirmed_by.get(hour)
+
+    @cached_property
+    def _confirmed_by(self) -> dict[int, int]:
+        """By hour. Flights of one instant share their verdicts."""
+        last_at = {cover.at_s: flight for flight, cover in enumerate(self.covers)}
+        flights: dict[int, int] = {}
+        stop = self.hours.stop  # later flights have confirmed all that this one could, from here on
+        for cover, back_s in zip(reversed(self.covers), reversed(self.backs_s), strict=True):
+            if back_s < inf:
+                hours = range(max(ceil(back_s / HOUR_S), 0), min(floor(cover.at_s / HOUR_S) + 1, stop))
+                flights |= dict.fromkeys(hours, last_at[cover.at_s])
+                stop = min(stop, hours.start)
+        return flights
 
     def is_complete(self, hour: int) -> bool:
         return self.stands(hour, self.complete_until(hour))
@@ -129,6 +144,12 @@ def spans_of(hours: Sequence[int]) -> list[tuple[int, int]]:
     """The first and last of each run of hours."""
     runs = (list(run) for _, run in groupby(enumerate(hours), lambda pair: pair[1] - pair[0]))
     return [(run[0][1], run[-1][1]) for run in runs]
+
+
+def id_ranges(motes: Iterable[int]) -> str:
+    """All of them, as an option takes them."""
+    spans = spans_of(sorted(motes))
+    return ",".join(f"{first}-{last}" if last > first else str(first) for first, last in spans)
 
 
 def name_spans(spans: Sequence[Sequence[int]], calendar: Calendar = UNDATED) -> str:

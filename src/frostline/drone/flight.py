@@ -39,7 +39,8 @@ from frostline.mote.protocols import protocol_names
 TRIES_PER_REQUEST = 16
 _OPENINGS = 3  # of one visit, if the drone is paused or the link is slow while it opens
 WAY_ON = (
-    "fly with the survey's newest archive, or if that is lost, with --recover and the ids of all your motes"
+    "fly with the survey's newest archive (`frostline archive merge` adds another team's to this one), or if"
+    " that is lost, with --recover and the ids of all your motes"
 )
 
 _Result = TypeVar("_Result")
@@ -357,7 +358,7 @@ class Flight:
                 # What it found sealed stays as it was noted. Its clock and its horizons can add nothing.
                 missing = [one._replace(spoils=False, due_in_flights=None) for one in missing]
             archive.end_flight(cover, missing, self.decoder.window_start_s, tried_all)
-            archive.note_rounds(decoder.frontier() if is_upheld else (), ())
+            archive.keep_frontier(decoder.frontier() if is_upheld else ())
         if self._is_dated and self.rosters.unwatched_s is None:
             self._note_first_flight()
         self.rosters.note_ids(self._survey)
@@ -635,7 +636,7 @@ def find_a_mote(
 
 def why_old(motes: Collection[int]) -> str:
     if not motes:
-        return "damage has taken the archive's record of rosters"
+        return "damage has taken the archive's record of rosters, or a merge has found two that conflict"
     return f"mote {min(motes)} has a newer roster or key than the drone's, or one that it never made"
 
 

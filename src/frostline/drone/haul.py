@@ -12,6 +12,7 @@ from math import inf
 from typing import NamedTuple
 
 from frostline.drone.archive import Archive
+from frostline.drone.archive.series import period_of
 from frostline.drone.copies import Copies
 from frostline.drone.decode import Recovered
 from frostline.drone.pages import PageDecoder
@@ -105,24 +106,31 @@ class Haul:
         self._copies = Copies(survey)
         self._pages: dict[bytes, _Page] = {}
         self._open: dict[bytes, _Page] = {}  # those that have a decoder
-        for name, is_sealed in archive.batches().items():
-            page = self._page(name.pack()[: page_log.PAGE_NAME_BYTES])
-            page.rebuilt = page.decoded = page.rebuilt | 1 << name.number
-            page.marked_sealed |= is_sealed << name.number
-            page.ages[name.number] = name.max_age_hours
+        self._periods: set[int] = set()  # of which it has the archive's batches
+
+    def _known(self, name: bytes) -> _Page | None:
+        """From this flight or from the archive, which is asked only for the weeks that motes list."""
+        if (period := period_of(name)) not in self._periods:
+            self._periods.add(period)
+            for batch, is_sealed in self._archive.batches(period).items():
+                page = self._page(batch.pack()[: page_log.PAGE_NAME_BYTES])
+                page.rebuilt = page.decoded = page.rebuilt | 1 << batch.number
+                page.marked_sealed |= is_sealed << batch.number
+                page.ages[batch.number] = batch.max_age_hours
+        return self._pages.get(name)
 
     def _page(self, name: bytes) -> _Page:
-        return self._pages.get(name) or self._pages.setdefault(name, _Page(name))
+        return self._known(name) or self._pages.setdefault(name, _Page(name))
 
     def is_finished(self, name: bytes) -> bool:
         """Whether all of it that any mote has listed is rebuilt, and its outcome is known."""
-        page = self._pages.get(name)
+        page = self._known(name)
         return page is not None and not page.held & ~(
             page.rebuilt & (page.marked_sealed | page.said_unsealed.twice)
         )
 
     def has_sealed(self, name: bytes) -> bool:
-        page = self._pages.get(name)
+        page = self._known(name)
         return page is not None and bool(page.marked_sealed | page.said_sealed.twice)
 
     def note(self, mote: int, heads: Iterable[Item], now_s: float) -> None:
@@ -197,7 +205,7 @@ class Haul:
             for page in list(self._open.values()):
                 self._solve(page, at_any_cost=True)
         for name in list(self._copies.pages):
-            if name in self._open or name not in self._pages:
+            if name in self._open or not self._known(name):
                 found = self._copies.readings(name, self._archive.codewords(_key_of(name)), self.suspects)
                 self._archive.add_readings(
                     Recovered(*describe_reading(raw), "pending", "") for raw in list(found)
@@ -218,7 +226,7 @@ class Haul:
                     yield ShortBatch(page.name_of(number), max(rank, 1), sealed_by_s, is_polluted)
 
     def has_heard_of(self, name: BatchName) -> bool:
-        page = self._pages.get(name.pack()[: page_log.PAGE_NAME_BYTES])
+        page = self._known(name.pack()[: page_log.PAGE_NAME_BYTES])
         return page is not None and bool(page.held >> name.number & 1)
 
     def count_short(self) -> int:

@@ -4,9 +4,9 @@ Times are the readings' own. One whose time is in doubt still has its number, bu
 Nor does one that is stamped after the drone fetched it.
 """
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import accumulate
+from itertools import accumulate, pairwise, starmap
 from math import inf
 from typing import NamedTuple
 
@@ -37,21 +37,74 @@ class Proof(NamedTuple):
     refusals: list[Span]  # at least one reading was refused in each
 
 
-class _Numbered(NamedTuple):
+class Numbered(NamedTuple):
+    """All that a proof needs of a reading."""
+
     number: int
     follows_refusal: bool
     at_s: float | None
+    is_bridged: bool = False  # those since the one before are left out by `condensed`, and are not missing
+
+
+def numbered(reading: Recovered, fetched_by_s: float) -> Numbered:
+    salt = salt_of(reading.reading)
+    is_dated = not reading.is_in_doubt and reading.at_s <= fetched_by_s + _RIGHT_TO_S
+    return Numbered(
+        numbers.number_in(salt), numbers.follows_refusal(salt), reading.at_s if is_dated else None
+    )
+
+
+def condensed(earlier: Sequence[Numbered], new: Sequence[Numbered]) -> Sequence[Numbered] | None:
+    """The few that prove the same as all, in order. None if `earlier` has left out some that now matter.
+
+    A *run* has consecutive numbers, no refusal, and times that never go back. A proof rests on its ends, and
+    on its readings on either side of the time at which any run begins.
+    """
+    if not new:
+        return earlier
+    taken, new_s = sorted(one.number for one in new), _times_of(new)
+    for before, one in pairwise([*earlier[:1], *earlier]):
+        is_met = _has_any(taken, before.number if one.is_bridged else one.number, one.number)
+        if is_met or (one.is_bridged and _spans_any(new_s, before, one)):
+            return None
+    every = sorted([*earlier, *new], key=lambda one: one.number)
+    go_on = [False, *starmap(_goes_on, pairwise(every))]
+    starts_s = _times_of(one for one, goes_on in zip(every, go_on, strict=True) if not goes_on)
+    kept, is_within = every[:1], False
+    for (before, one), goes_on in zip(pairwise(every), go_on[1:], strict=True):
+        was_within, is_within = is_within, goes_on and not _spans_any(starts_s, before, one)
+        if was_within and is_within:
+            kept[-1] = Numbered(one.number, False, one.at_s, is_bridged=True)
+        else:
+            kept.append(one)
+    return kept
+
+
+def _goes_on(before: Numbered, one: Numbered) -> bool:
+    is_next = one.is_bridged or (one.number == before.number + 1 and not one.follows_refusal)
+    return is_next and before.at_s is not None and one.at_s is not None and before.at_s <= one.at_s
+
+
+def _spans_any(times_s: Sequence[float], before: Numbered, one: Numbered) -> bool:
+    return before.at_s != one.at_s and _has_any(times_s, before.at_s or 0, one.at_s or 0)
+
+
+def _has_any(in_order: Sequence[float], first: float, last: float) -> bool:
+    return bisect_left(in_order, first) < bisect_right(in_order, last)
+
+
+def _times_of(readings: Iterable[Numbered]) -> list[float]:
+    return sorted(one.at_s for one in readings if one.at_s is not None)
 
 
 def proof_of(readings: Iterable[Recovered], fetched_by_s: Callable[[str], float] = lambda _: inf) -> Proof:
-    numbered = []
-    for one in readings:
-        salt = salt_of(one.reading)
-        is_dated = not one.is_in_doubt and one.at_s <= fetched_by_s(one.reading) + _RIGHT_TO_S
-        at_s = one.at_s if is_dated else None
-        numbered.append(_Numbered(numbers.number_in(salt), numbers.follows_refusal(salt), at_s))
-    numbered.sort(key=lambda one: one.number)
-    times_s = sorted(one.at_s for one in numbered if one.at_s is not None)
+    every = (numbered(one, fetched_by_s(one.reading)) for one in readings)
+    return proof_by(sorted(every, key=lambda one: one.number))
+
+
+def proof_by(numbered: Sequence[Numbered]) -> Proof:
+    """They are in the order of their numbers."""
+    times_s = _times_of(numbered)
     proof = Proof([], [], [])
     for boot in _boots(numbered):
         first_s = next((one.at_s for one in boot if one.at_s is not None), -inf)
@@ -60,24 +113,26 @@ def proof_of(readings: Iterable[Recovered], fetched_by_s: Callable[[str], float]
     return Proof(sorted(proof.whole), sorted(proof.holes), sorted(proof.refusals))
 
 
-def _boots(numbered: Sequence[_Numbered]) -> Iterator[Sequence[_Numbered]]:
+def _boots(numbered: Sequence[Numbered]) -> Iterator[Sequence[Numbered]]:
     start = 0
     for end in range(1, len(numbered) + 1):
-        if end == len(numbered) or numbered[end].number - numbered[end - 1].number > _HOLE_MAX:
+        if end == len(numbered) or (
+            numbered[end].number - numbered[end - 1].number > _HOLE_MAX and not numbered[end].is_bridged
+        ):
             yield numbered[start:end]
             start = end
 
 
-def _add_boot(proof: Proof, boot: Sequence[_Numbered], after_s: float) -> None:
+def _add_boot(proof: Proof, boot: Sequence[Numbered], after_s: float) -> None:
     """It began after that time."""
     expected = boot[0].number - numbers.surely_before(boot[0].number)
     holes: list[tuple[int, int]] = []  # since the last reading that has a time
     has_refused, is_joined, is_run = False, False, False
     # A clock that was later set back may have been ahead, so its stamps end no whole span.
     least_s = [*accumulate((inf if one.at_s is None else one.at_s for one in reversed(boot)), min)]
-    for number, follows_refusal, at_s in (*boot, (boot[-1].number + 1, False, inf)):
+    for number, follows_refusal, at_s, is_bridged in (*boot, Numbered(boot[-1].number + 1, False, inf)):
         is_set_back = at_s != (least_s.pop() if least_s else inf)
-        if number > expected:
+        if number > expected and not is_bridged:
             holes.append((number - expected, expected))
         expected, has_refused = number + 1, has_refused or follows_refusal
         if at_s is None:

@@ -32,6 +32,7 @@ from frostline.formats.visit import KeyReport
 from frostline.mote.roster import digest_of, parts_of
 from frostline.mote.time.clock import LAST_S
 
+UNKNOWN_VISIT_S = -2  # stands for a missed visit of which the time is not known
 _LATELY_S = HOUR_S  # about a flight
 _AHEAD_S = 60  # a flight notes that it is in the air so far ahead, to spare a write at each visit
 _STEP_S_MIN = 10 * 60  # a smaller setting hardly changes how long a reading seems to have waited
@@ -124,9 +125,11 @@ class Rosters:
     doubted_s: dict[int, int] = field(default_factory=dict)  # by mote: it vouches for nothing before this
     # Of a record that proved old, or was lost:
     is_lost: bool = False
+    is_forked: bool = False  # a merge has found rival rosters or keys
     in_the_air_s: dict[int, int] = field(default_factory=dict)  # from and until when its sorties set clocks
     upholders: set[int] | None = None  # those met with no later roster, since one told of a flight it lacks
     missed_s: int = 0  # when that flight was, at the latest
+    missed_visits_s: set[int] = field(default_factory=set)  # one a minute, for a merge to account for
     shown_ids: dict[int, int] = field(default_factory=dict)  # by mote: how many it first knew of after it
     tells_ids_s: int = LAST_S  # flights since then have told the motes of ids, which earlier releases did not
     upheld_s: int = 0  # when they were last all, or it was recovered. Flights before that are allowed for
@@ -165,7 +168,7 @@ class Rosters:
 
     @property
     def is_old(self) -> bool:
-        return self.is_lost or bool(self.outdated_by)
+        return self.is_lost or self.is_forked or bool(self.outdated_by)
 
     @property
     def newest_key_epoch(self) -> int:
@@ -220,6 +223,7 @@ class Rosters:
                 met_s = self.set_s.get(mote, 0)
                 landings_s = (end_s for start_s, end_s in self.in_the_air_s.items() if start_s <= met_s + 1)
                 self.note_missed_flight(max(landings_s, default=0), take_off_s)
+            self.missed_visits_s.add(UNKNOWN_VISIT_S)
 
     def _has_missed_a_roll_call(self, told: KeyReport) -> bool:
         """Then so had the maker of its key, who can call none without meeting a mote that knows better."""
@@ -244,6 +248,10 @@ class Rosters:
     def note_missed_flight(self, visited_s: int, take_off_s: int) -> bool:
         """It may have called the roll, and retired motes. Return whether this is news."""
         before, shown_before = self.upholders, self.shown_ids
+        if self.may_lack_retirements and not self.missed_visits_s:  # by an earlier release
+            self.missed_visits_s.add(UNKNOWN_VISIT_S)
+        if is_new := self.missed_visits_s.isdisjoint(range(visited_s - _AHEAD_S, visited_s + _AHEAD_S)):
+            self.missed_visits_s.add(visited_s)
         if before is None:
             self.upholders, self.shown_ids = set(), {}
         elif any(self.missed_s <= own_s <= visited_s for own_s in self.in_the_air_s):  # so it is a second one
@@ -253,7 +261,7 @@ class Rosters:
         self.may_lack_retirements = True
         if visited_s < min(self.in_the_air_s, default=LAST_S):  # so its own first flight was not the survey's
             self.unwatched_s = 0
-        return (self.upholders, self.shown_ids) != (before, shown_before)
+        return is_new or (self.upholders, self.shown_ids) != (before, shown_before)
 
     def note_missed_ids(self, survey: Survey, ids: Mapping[int, int]) -> bool:
         """A missed flight that knew of more motes may have a roster of them. Return whether it is news."""
@@ -375,7 +383,7 @@ class Rosters:
         self._void_since(0)
         version = max(self.standing.version, self.strange_version) + _LEAP
         self.open = [_unknown_rosters(survey, version)]
-        self.presumed_closed, self.outdated_by, self.is_lost = [], set(), False
+        self.presumed_closed, self.outdated_by, self.is_lost, self.is_forked = [], set(), False, False
         self.upholders, self.recovered_version = None, version
         self.recovered_epoch, self.upheld_s = self.next_key_epoch, LAST_S  # `bring_back_to` dates it
         self.added.update(mote for mote in members if mote >= survey.deployed)
@@ -417,7 +425,7 @@ class Rosters:
         self.change_key(may_be_a_backup=True, leap=_LEAP)
         self.named, self.named_epoch, self.may_lack_retirements = members, self.next_key_epoch, False
         self.retire_the_unnamed(survey)
-        self.unnamed = set()
+        self.unnamed, self.missed_visits_s = set(), set()
         return members
 
     def upgrade(self, survey: Survey, versions: Mapping[int, int]) -> None:

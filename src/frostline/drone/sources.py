@@ -8,13 +8,13 @@ mote took a reading.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from itertools import groupby, starmap
+from itertools import accumulate, starmap
 from math import ceil, floor, inf
 from typing import NamedTuple
 
 from frostline.drone.archive import Archive, HealthRow, with_the_one_before
 from frostline.drone.coverage import name_spans
-from frostline.drone.numbered import Hole, Proof, Span, proof_of, without
+from frostline.drone.numbered import Hole, Proof, Span, proof_by, without
 from frostline.drone.rosters import Rosters, Spell
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
@@ -70,23 +70,23 @@ class HourDoubts(NamedTuple):
 
 def accounts_of(archive: Archive) -> dict[int, Account]:
     """By mote, for each that has given a report or a reading."""
-    firsts_s = archive.first_stamps_s()
+    summaries = archive.summaries()
     window_s = archive.window_s()
     rosters = archive.rosters() or Rosters.at_deployment(0)
-    accounts = {mote: Account(first_s, None, [], [(0, inf)]) for mote, first_s in firsts_s.items()}
-    for mote, rows in groupby(archive.health(), lambda row: row.mote):
-        accounts[mote] = _account_of(list(rows), firsts_s.get(mote, inf), window_s)
+    accounts = {
+        mote: _account_of(one.reports, one.first_s, window_s)
+        if one.reports
+        else Account(one.first_s, None, [], [(0, inf)])
+        for mote, one in summaries.items()
+    }
     for mote, spells in rosters.refusals.items():
         account = accounts.get(mote) or Account(spells[0][0], None, [], [(0, inf)])
         # Its counter spans all the time between two reports, and is needed only where the mote tells no more.
         counted = [one for one in account.refusals if not any(_meet(one, spell) for spell in spells)]
         accounts[mote] = account._replace(refusals=sorted([*counted, *starmap(Refusal, spells)]))
-    if (since_s := rosters.numbered_s) is not None:
-        landings_s = archive.landings_s()
-        for mote in firsts_s:
-            fetched_s = {one: landings_s.get(by, inf) for one, by in archive.fetching_flights(mote).items()}
-            numbered = (one for one in archive.readings_of(mote) if one.stamp_s >= since_s)
-            accounts[mote] = _with_proof(accounts[mote], proof_of(numbered, fetched_s.__getitem__))
+    for mote, one in summaries.items():
+        if one.readings and rosters.numbered_s is not None:
+            accounts[mote] = _with_proof(accounts[mote], proof_by(one.numbered))
     return dict(sorted(accounts.items()))
 
 
@@ -116,7 +116,7 @@ def _account_of(reports: Sequence[HealthRow], first_s: float, window_s: float) -
         faults = _faults(before) if before and is_same_boot else 0
         kept_since_s = max(row.heard_s - window_s, from_s if is_same_boot else row.booted_s)
         until_s = row.heard_s if _faults(row) > faults else kept_since_s
-        if until_s > from_s:
+        if until_s > from_s and not row.is_bridged:
             silences.append((from_s, until_s))
     heard_s = dated[-1].heard_s if dated else None
     booted_s = dated[0].booted_s if dated else reports[0].heard_s
@@ -133,7 +133,7 @@ def _refusals(reports: Sequence[HealthRow]) -> Iterator[Refusal]:
     """A report that has no date came at some time before the next that has one."""
     for place, (before, row) in enumerate(with_the_one_before(reports)):
         counted = before.vitals.readings_refused if before and row.continues(before) else 0
-        if readings := row.vitals.readings_refused - counted:
+        if (readings := row.vitals.readings_refused - counted) and not row.is_bridged:
             from_s = max(before.heard_s if before else 0, 0 if row.vitals.clock_gaps else row.booted_s)
             yield Refusal(
                 from_s, next((one.heard_s for one in reports[place:] if one.is_dated), inf), readings
@@ -149,11 +149,16 @@ def doubts_by_hour(accounts: Mapping[int, Account], hours: int) -> list[HourDoub
 
 
 def _count_by_hour(by_source: Iterable[Sequence[Span | Refusal | Hole]], hours: int) -> list[int]:
-    counts = [0] * hours
+    steps = [0] * (hours + 1)
     for spans in by_source:
-        for hour in {hour for span in spans for hour in _hours_of(span, hours)}:
-            counts[hour] += 1
-    return counts
+        counted = 0  # the hours before this
+        for start, stop in sorted(
+            (one.start, one.stop) for one in (_hours_of(span, hours) for span in spans)
+        ):
+            if (start := max(start, counted)) < stop:
+                steps[start] += 1
+                steps[counted := stop] -= 1
+    return list(accumulate(steps[:hours]))
 
 
 def _hours_of(span: Span | Refusal | Hole, hours: int) -> range:

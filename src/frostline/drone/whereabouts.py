@@ -7,13 +7,15 @@ has had no flight.
 """
 
 import os
+from collections.abc import Collection
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
 
 from frostline.atomic_write import atomic_writes
 from frostline.drone.archive import ARCHIVE, open_archive
-from frostline.drone.archive_file import fingerprint_of, stamp_of
+from frostline.drone.archive.images import stamp_of
+from frostline.drone.archive.record import fingerprint_of
 from frostline.errors import UserError
 from frostline.formats.survey import Survey
 from frostline.formats.survey_file import read_survey
@@ -25,11 +27,15 @@ NOTE = "archives.txt"
 def archive_at(given: str | Path) -> Path:
     """From the archive itself, the drone's folder, a run's or a survey's folder, or the survey's file."""
     path = Path(given)
-    if path.suffix == ".toml" and path.is_file():
-        return find_archive(path.parent, _survey_in(path))
-    if not path.is_dir():
-        return path
-    return find_archive(path, _survey_in(path / "survey.toml") if (path / "survey.toml").exists() else None)
+    if file := survey_file_at(path):
+        return find_archive(file.parent, _survey_in(file))
+    return find_archive(path, None) if path.is_dir() else path
+
+
+def survey_file_at(path: Path) -> Path | None:
+    """If that is one, or a run's or a survey's folder."""
+    file = path / "survey.toml" if path.is_dir() else path
+    return file if file.suffix == ".toml" and file.exists() else None
 
 
 def find_archive(home: Path, survey: Survey | None) -> Path:
@@ -47,7 +53,8 @@ def find_archive(home: Path, survey: Survey | None) -> Path:
     if len(found) > 1:
         raise UserError(
             f"this survey has archives in {' and '.join(map(str, found.values()))}, and must keep to one;"
-            " move all but the newest away, or name that one (to `fly`, as --out)"
+            " move all but the newest away, or name that one (to `fly`, as --out). `frostline archive merge`"
+            " makes one of them all"
         )
     if found:
         return found.popitem()[1] / ARCHIVE
@@ -84,10 +91,31 @@ def folder_to_fly_with(home: Path, survey: Survey, out: Path | None) -> Path:
     return out
 
 
-def note_folder(home: Path, survey: Survey, folder: Path) -> None:
+def folder_to_merge_into(home: Path, survey: Survey) -> Path:
+    """Its archive may be the one that is to be restored, but a folder that is gone may be on a card."""
+    noted = _noted_folders(home, survey)
+    if not noted:
+        return home if (home / ARCHIVE).exists() else home / DRONE_FOLDER
+    if not noted[-1].is_dir() and noted[-1] != (home / DRONE_FOLDER).resolve():
+        raise UserError(
+            f"this survey's archive was in {noted[-1]}, which is gone; put it back, or give --out"
+        )
+    return noted[-1]
+
+
+def note_merge(home: Path, survey: Survey, folder: Path, merged: Collection[Path]) -> None:
+    """Unless it lacks the survey's own archive, that folder takes the place of those."""
+    gone = {one.resolve() for one in (folder, *merged)}
+    if (noted := _noted_folders(home, survey)) and (noted[-1] in gone or not noted[-1].is_dir()):
+        with suppress(OSError):
+            note_folder(home, survey, folder, gone)
+
+
+def note_folder(home: Path, survey: Survey, folder: Path, instead_of: Collection[Path] = ()) -> None:
     noted, latest = _read_note(home), (folder.resolve(), _mark_of(survey))
-    if noted[-1:] != [latest]:
-        kept = [entry for entry in noted if entry not in (latest, (latest[0], ""))]
+    gone = {(one, mark) for one in (latest[0], *instead_of) for mark in (latest[1], "")}
+    kept = [entry for entry in noted if entry not in gone]
+    if noted != [*kept, latest]:
         lines = "".join(f"{os.path.relpath(one, home.resolve())}\t{mark}\n" for one, mark in [*kept, latest])
         with atomic_writes() as draft, draft(home / NOTE).open("wb") as file:
             file.write(os.fsencode(lines))
@@ -144,7 +172,7 @@ def _has_flights(folder: Path, survey: Survey | None) -> bool:
 
 @lru_cache(maxsize=16)
 def _had_flights(path: Path, _stamp: object, survey: Survey | None) -> bool:
-    """To open an archive is to check all of it, and `watch` asks at every request."""
+    """`watch` asks at every request."""
     with open_archive(path) as archive:
         return (not survey or archive.is_of(survey)) and bool(archive.chain().covers or archive.damage())
 

@@ -52,6 +52,7 @@ class ArchiveView:
     """It keeps only the readings that may be a mote's latest, since an archive may hold years of them."""
 
     def __init__(self, archive: Archive, metadata: SurveyMetadata) -> None:
+        archive.check_recent()
         self.name = archive.survey_name()
         self.damage = archive.damage()
         self.start = archive.start()

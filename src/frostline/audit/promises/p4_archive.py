@@ -149,6 +149,7 @@ class ArchiveIntegrity(Checker):
     def _export(self, path: Path) -> _Export:
         hours, readings = Path(self._scratch.name) / "hours.csv", Path(self._scratch.name) / "readings.csv"
         with open_archive(path) as archive, archive.snapshot():
+            archive.check()
             flown = [flight.at_s / HOUR_S for flight in archive.flights() if flight.finished]
             take_offs = [flight.at_s / HOUR_S for flight in archive.flights()]
             if not flown or archive.survey_name() != self.record.survey.name:

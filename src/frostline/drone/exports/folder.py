@@ -87,13 +87,14 @@ def write_exports(
     profiles = []
     flags: list[Flag] = []
     written: set[Path] = set()
-    with sole_writer(folder), archive.snapshot(), atomic_writes() as draft_of:
+    with sole_writer(folder), atomic_writes() as draft_of, archive.snapshot():
 
         def draft(path: Path) -> Path:
             require_replaceable(path, _opening_of(path))
             written.add(path)
             return draft_of(path)
 
+        archive.check()
         _require_no_loss(archive, folder)
         motes = archive.motes()
         for mote, place_m in zip(range(len(motes)), metadata.places_m or (), strict=False):

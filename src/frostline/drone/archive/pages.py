@@ -10,7 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, BinaryIO
 
-from frostline.drone.archive_tables import PAGE_BYTES, Row
+from frostline.drone.archive.tables import PAGE_BYTES, Row
 
 _TABLE_LEAF = 0x0D
 _LOCAL_MAX = PAGE_BYTES - 35  # of a record's bytes in its own page

@@ -1,0 +1,151 @@
+"""`frostline archive`: checking all of a drone's archive, and merging others into it."""
+
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import click
+
+from frostline.cli.decode import INCOMPLETE
+from frostline.cli.options import json_option, print_result
+from frostline.cli.progress import counting_bar
+from frostline.drone.archive import ARCHIVE, Archive, open_archive
+from frostline.drone.archive.checking import check_archive
+from frostline.drone.archive.file import awaits_upgrade, mend, sole_flight
+from frostline.drone.archive.merge import Merged, merge_archives
+from frostline.drone.coverage import id_ranges, name_spans
+from frostline.drone.whereabouts import archive_at, folder_to_merge_into, note_merge, survey_file_at
+from frostline.errors import UserError, writing
+from frostline.formats.dates import Calendar
+from frostline.formats.survey import Survey
+from frostline.formats.survey_file import read_survey
+
+
+@click.group()
+def archive() -> None:
+    """Check a drone's archive, or merge another team's or a backup into it.
+
+    \b
+    Examples:
+      frostline archive check glacier
+      frostline archive merge glacier backups/after-flight-1.sqlite
+    """
+
+
+@archive.command()
+@click.argument("given", type=Path, metavar="RUN|SURVEY|ARCHIVE")
+@click.option("--mend", "is_mended", is_flag=True, help="Repair the file, or take over an earlier release's.")
+@json_option
+def check(given: Path, is_mended: bool, as_json: bool) -> None:
+    """Check all of an archive, where other commands check only what they read.
+
+    Given a survey or a run, it also checks each reading by its source's MAC. Exits 1 if it finds damage.
+
+    \b
+    Example:
+      frostline archive check glacier
+    """
+    path, survey_file = archive_at(given), survey_file_at(given)
+    survey = read_survey(survey_file) if survey_file else None
+    with counting_bar("checking", "motes") as progress:
+        if is_mended and path.is_file():
+            with sole_flight(path):
+                mend(path.resolve(), survey, progress)
+        with open_archive(path, progress=progress) as opened, opened.snapshot():
+            found, damage = check_archive(opened, survey, progress), opened.damage()
+            gaps = list(_gap_lines(opened))
+    faults = list(damage)
+    if found.forged:
+        faults.append(
+            f"FORGED: {len(found.forged):,} readings, such as {found.forged[0]}, are not as their sources"
+            " signed them, though the checksums hold; use a backup in this archive's place"
+        )
+    if not found.is_index_true:
+        faults.append(f"WRONG INDEX: make it again with `frostline archive merge SURVEY {path}`")
+    how = "by its checksums and its sources' MACs" if survey else "by its checksums"
+    counts = f"{found.flights:,} flights, {found.readings:,} readings and {found.reports:,} health reports"
+    lines = [f"{path}: {counts}", *(faults or [f"it is whole, {how}"]), *gaps]
+    if awaits_upgrade(path):
+        lines.append("it is of an earlier release, and slow to read until a flight or --mend takes it over")
+    print_result({**found._asdict(), "damage": damage, "is_whole": not faults}, lines, as_json)
+    if faults:
+        sys.exit(INCOMPLETE)
+
+
+@archive.command()
+@click.argument("given", type=Path, metavar="SURVEY|RUN")
+@click.argument("others", type=archive_at, nargs=-1, required=True, metavar="ARCHIVE...")
+@click.option("--out", type=Path, metavar="DIR", help="The drone's folder.  [default: the survey's own]")
+@json_option
+def merge(given: Path, others: tuple[Path, ...], out: Path | None, as_json: bool) -> None:
+    """Add to a survey's archive all that others hold: another team's, or a backup's.
+
+    Any order gives the same archive, and the others are only read. Exits 1 if their orders to the mesh
+    conflict, and names the flight that settles that.
+
+    \b
+    Examples:
+      frostline archive merge glacier /media/card/drone
+      frostline archive merge glacier backups/after-flight-1.sqlite
+    """
+    if not (survey_file := survey_file_at(given)):
+        raise UserError(f"{given} has no survey.toml; name the survey first, and then the other archives")
+    survey = read_survey(survey_file)
+    folder = out or folder_to_merge_into(survey_file.parent, survey)
+    for other in others:
+        if not other.is_file():
+            raise UserError(f"{other}: there is no such archive")
+    with writing(folder):
+        folder.mkdir(parents=True, exist_ok=True)
+    with counting_bar("merging", "motes") as progress:
+        merged = merge_archives(folder / ARCHIVE, others, survey, progress)
+    note_merge(survey_file.parent, survey, folder, [other.parent for other in others])
+    with open_archive(folder / ARCHIVE) as opened:
+        lines = [*_merge_lines(merged, opened, survey), *opened.damage(), *_gap_lines(opened)]
+        facts = (
+            merged._asdict() | merged.orders._asdict() | {"gaps": opened.gaps(), "damage": opened.damage()}
+        )
+    rosters = merged.orders.rosters
+    facts["needs_recovery"] = rosters is not None and rosters.is_old
+    del facts["orders"], facts["rosters"]
+    print_result(facts, lines, as_json)
+    if facts["needs_recovery"]:
+        sys.exit(INCOMPLETE)
+
+
+def _merge_lines(merged: Merged, opened: Archive, survey: Survey) -> Iterator[str]:
+    rosters, rival_rosters, has_rival_keys, disputed = merged.orders
+    yield (
+        f"{opened.path}: gained {merged.flights:,} flights and {merged.readings:,} readings, and has"
+        f" {len(opened.flights()):,} and {sum(opened.reading_counts().values()):,};"
+        " give every team a copy"
+    )
+    if rosters and rosters.is_old:
+        versions = " and ".join(map(str, rival_rosters))
+        causes = [f"called the roll apart (rosters {versions})"] * bool(rival_rosters)
+        causes += ["changed the key apart"] * has_rival_keys
+        why = f"the teams {' and '.join(causes)}" if causes else "motes hold orders that it cannot go on from"
+        yield (
+            f"CONFLICT: {why}, so no flight covers any hour until one goes above all of those. Fly over the"
+            " whole basin with --recover and the motes that are still yours; this archive has"
+            f" {id_ranges(rosters.in_service(survey))} in service"
+        )
+    if disputed:
+        yield (
+            f"RETIRED BY ONE TEAM: motes {id_ranges(disputed)} are retired in only some archives, and stay"
+            " so; --reinstate any that are in service"
+        )
+    if merged.voided:
+        yield (
+            f"{merged.voided:,} flights may have counted motes that another team's roll call had written off,"
+            " and keep only what is certain of their covers"
+        )
+    if rosters and rosters.upholders is not None and not rosters.is_old:
+        yield "MISSED FLIGHT: some flight is in none of these archives; merge its own too, or meet all motes"
+    if merged.has_ended_a_flight:
+        yield "a flight that waited for another sortie has ended, and keeps its readings; begin a new one"
+
+
+def _gap_lines(opened: Archive) -> Iterator[str]:
+    if gaps := opened.gaps():
+        yield f"GAP: {name_spans(gaps, Calendar(opened.start()))} may lack sealed readings"

@@ -1,0 +1,87 @@
+"""Making a new archive of plain rows: those of a damaged one, of an earlier release's, or of a merge."""
+
+import sqlite3
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import closing, contextmanager
+from math import inf, nextafter
+from pathlib import Path
+from typing import NamedTuple
+
+from frostline.drone.archive.blocks import TIME
+from frostline.drone.archive.series import FLIGHT, SERIES, Closer, HourCounts, united
+from frostline.drone.archive.tables import COLUMNS, DERIVED, Row, Tables, create_tables, keep_checksums
+from frostline.drone.archive.updates import Archive
+from frostline.drone.coverage import Cover
+
+SMALL = [table for table in COLUMNS if table not in (*SERIES, "blocks", *DERIVED, "rosters_copy")]
+
+Progress = Callable[[int, int], object]  # is told how many steps are done, and of how many
+
+
+class Contents(NamedTuple):
+    """All the facts of an archive. Rows have no checksums."""
+
+    tables: dict[str, list[Row]]  # those of `SMALL`
+    sources: list[int]
+    rows_of: Callable[[str, int], Iterable[Row]]  # by series and source. A row may come twice
+
+
+@contextmanager
+def new_archive(path: Path) -> Iterator[Archive]:
+    """It is written in one commit, and is not synced."""
+    with closing(sqlite3.connect(path, isolation_level=None)) as connection:
+        connection.execute("PRAGMA synchronous = OFF")
+        create_tables(connection)
+        keep_checksums(connection)
+        archive = Archive(path, Tables(connection))
+        archive.tables.require(*COLUMNS)
+        with archive.saving():
+            yield archive
+            archive.settle()
+        connection.execute("PRAGMA journal_mode = WAL")
+
+
+def fill(archive: Archive, contents: Contents, progress: Progress = lambda *_: None) -> None:
+    """One source at a time, so that years of them need little memory."""
+    tables, hours = archive.tables, HourCounts()
+    for table in SMALL:
+        tables.insert(table, contents.tables.get(table, ()), "IGNORE")
+    tables.insert("rosters_copy", contents.tables.get("rosters", ()))
+    _number_without_holes(tables, contents.sources)
+    closer, settled = Closer(tables), archive.settled_flights()
+    brought, heard_s = Counter[int](), dict[int, float]()
+    loose: dict[str, list[Row]] = {table: [] for table in SERIES}
+    for done, mote in enumerate(contents.sources, 1):
+        readings, reports = both = [united(table, contents.rows_of(table, mote)) for table in SERIES]
+        hours.add(readings)
+        brought.update(row[FLIGHT["readings"]] for row in readings)
+        for _, flight, at_s, *_ in reports:
+            heard_s[flight] = max(at_s, heard_s.get(flight, -inf))
+        for table, rows in zip(SERIES, both, strict=True):
+            closed = set(closer.close(table, mote, rows, settled, is_first=True))
+            loose[table] += (row for row in rows if row not in closed)
+        progress(done, len(contents.sources))
+    closer.finish()
+    hours.save(tables)
+    for table in SERIES:  # in order of time, so that a page which is lost touches few hours
+        tables.insert(table, sorted(loose[table], key=lambda row: row[TIME]), "IGNORE")
+    filed_s = dict(tables.run("SELECT flight, at_s FROM flights WHERE is_undated"))
+    heard_s = {flight: filed_s.get(flight, at_s) for flight, at_s in heard_s.items()}
+    tables.insert("landings", ((one, heard_s.get(one), brought[one]) for one in sorted({*brought, *heard_s})))
+    _number_without_holes(tables, contents.sources)
+
+
+def _number_without_holes(tables: Tables, sources: list[int]) -> None:
+    """Motes and flights, whose rows damage may have taken."""
+
+    def last(column: str, *names: str) -> int:
+        query = "SELECT coalesce(max({}), -1) FROM {}"
+        return max(int(tables.run(query.format(column, table)).fetchone()[0]) for table in names)
+
+    motes = range(max([last("mote", "motes", "links"), *sources]) + 1)
+    tables.connection.executemany("INSERT OR IGNORE INTO motes (mote) VALUES (?)", zip(motes))
+    times_s, at_s = dict(tables.run("SELECT flight, at_s FROM flights")), 0.0
+    for flight in range(max(last("flight", "flights", "landings") + 1, last("flight", "damage"))):
+        at_s = times_s.get(flight, nextafter(at_s, inf))  # as an undated flight is filed
+        tables.insert("flights", [(flight, *Cover(at_s), 0, 0, None, 0, 0)], "IGNORE")

@@ -1,0 +1,48 @@
+"""Checking all of an archive, where other commands check only what they read."""
+
+from collections import Counter
+from contextlib import suppress
+from typing import NamedTuple
+
+from frostline.drone.archive import series
+from frostline.drone.archive.building import Progress
+from frostline.drone.archive.tables import Row, select
+from frostline.drone.archive.updates import Archive
+from frostline.formats.reading import describe_reading, is_authentic, raw_of
+from frostline.formats.survey import Survey
+
+
+class Checked(NamedTuple):
+    """What the check read, and found."""
+
+    flights: int
+    readings: int
+    reports: int
+    forged: list[str] | None  # readings that their sources did not sign so. None without the survey's key
+    is_index_true: bool
+
+
+def check_archive(archive: Archive, survey: Survey | None, progress: Progress) -> Checked:
+    """Every checksum and SQLite's own structure; then every block's rows, against the index and their MACs.
+
+    `Archive.damage` says afterwards what the checksums have shown.
+    """
+    archive.check()
+    hours, counts, reports, forged = series.HourCounts(), Counter[int](), 0, []
+    for done, mote in enumerate(archive.sources(), 1):
+        readings = series.rows_of(archive.tables, "readings", mote)
+        hours.add(readings)
+        counts[mote] = len({row[0] for row in readings})
+        reports += len(series.columns_of(archive.tables, "health", mote)[0])
+        forged += [row[0] for row in readings if survey and not _is_signed(survey, row)]
+        progress(done, len(archive.sources()))
+    indexed = {hour: sums for hour, *sums in archive.tables.run(select("hours"))}
+    is_true = indexed == hours and +counts == archive.reading_counts()
+    return Checked(len(archive.flights()), counts.total(), reports, forged if survey else None, is_true)
+
+
+def _is_signed(survey: Survey, row: Row) -> bool:
+    with suppress(ValueError, OverflowError):
+        raw = raw_of(row[0], row[3])
+        return describe_reading(raw) == row[:4] and is_authentic(survey, raw)
+    return False

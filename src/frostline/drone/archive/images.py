@@ -1,0 +1,239 @@
+"""Examining copies of an archive that may not be read in place, until one is known to be whole.
+
+SQLite does not tie its log to its file. It lays any log that it finds over the file, and writes the result
+back. So the two are examined as copies, the *images*: the file with the log laid over it, and the file alone.
+"""
+
+import errno
+import os
+import shutil
+import sqlite3
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
+from pathlib import Path
+from tempfile import TemporaryDirectory, gettempdir
+from typing import NamedTuple
+
+from frostline.drone.archive.building import Progress, new_archive
+from frostline.drone.archive.earlier import (
+    FIRST_WITH_CHECKSUMS,
+    is_earlier,
+    lacks_checksums,
+    take_over_damaged,
+    take_over_unchecked,
+    take_over_whole,
+)
+from frostline.drone.archive.record import fingerprint_of
+from frostline.drone.archive.salvage import HEAD_TYPES, head_of, open_as_it_is, salvage
+from frostline.drone.archive.tables import (
+    ALWAYS_READ,
+    APPLICATION_ID,
+    ARCHIVE_FORMAT,
+    PAGE_BYTES,
+    SCHEMA,
+    UNREADABLE,
+    Damaged,
+    Tables,
+)
+from frostline.errors import UserError
+from frostline.formats.survey import Survey
+from frostline.formats.version import NewerFormat
+
+LOG = "-wal"
+_LOG_HEADER_BYTES = 32  # which change whenever SQLite begins the log anew
+_COPIES_MAX = 30
+_CHUNK_BYTES = 256 * PAGE_BYTES
+# The fields of SQLite's header that never change, by their offsets.
+_HEADER = {
+    0: b"SQLite format 3\0" + PAGE_BYTES.to_bytes(2),
+    20: bytes([0, 64, 32, 32]),
+    44: (4).to_bytes(4) + bytes(8) + (1).to_bytes(4),
+    64: bytes(4),
+    68: APPLICATION_ID.to_bytes(4),
+}
+_JOURNAL_MODES = b"\2\2", b"\1\1"  # at offset 18: with a log, or without, as `VACUUM INTO` writes a copy
+
+
+class Images(NamedTuple):
+    own: list[Path]  # any of these may be the archive. The likeliest comes first
+    stray: list[Path]  # with a log that is of another state of the file. It can only add readings
+
+
+def stamp_of(path: Path) -> tuple[tuple[int, int, int], ...]:
+    """It changes when the file or its log does."""
+    stats = []
+    for file in path, beside(path.resolve(), LOG):
+        with suppress(FileNotFoundError):
+            stats.append(file.stat())
+    return tuple((stat.st_ino, stat.st_size, stat.st_ctime_ns) for stat in stats)
+
+
+@contextmanager
+def examining(path: Path, survey: Survey | None, progress: Progress) -> Iterator[tuple[Images, Path]]:
+    """The images, and a sound one. They are in `TMPDIR`, or beside the archive if only that has room."""
+    log_bytes = size_of(beside(path, LOG))
+    needed_bytes = (3 if log_bytes else 2) * (size_of(path) + log_bytes)  # enough to mend it
+    free_bytes = {
+        place: shutil.disk_usage(place).free
+        for place in (gettempdir(), str(path.parent))
+        if os.access(place, os.W_OK)
+    }
+    place = max(free_bytes, key=lambda place: min(free_bytes[place], needed_bytes), default=None)
+    with ExitStack() as stack:
+        try:
+            folder = Path(stack.enter_context(TemporaryDirectory(prefix=".frostline-", dir=place)))
+            images = _images(_copy(path, folder), folder)
+            sound = _sound_image(path, images, folder, survey, progress)
+        except (OSError, sqlite3.OperationalError) as error:
+            raise UserError(
+                f"cannot check a copy of {path} in {place} ({error}); if that is full, set TMPDIR to a folder"
+                f" with {needed_bytes:,} bytes free"
+            ) from error
+        yield images, sound
+
+
+def is_blank(path: Path, log: Path) -> bool:
+    """As an earlier release left it, if it was killed before it had made any table."""
+    if size_of(path) > PAGE_BYTES or size_of(log):
+        return False
+    raw = path.read_bytes()
+    return not raw or (len(raw) == PAGE_BYTES and raw.startswith(_HEADER[0]) and not any(raw[108:]))
+
+
+def _copy(path: Path, folder: Path) -> Path:
+    """A flight may be writing. The file and the log then go together unless the log was begun anew."""
+    copy, log = folder / "alone", beside(path, LOG)
+
+    def stamp() -> object:
+        with suppress(FileNotFoundError), log.open("rb") as file:
+            if header := file.read(_LOG_HEADER_BYTES):
+                return header
+        return stamp_of(path)
+
+    for _ in range(_COPIES_MAX):
+        before = stamp()
+        _copy_file(path, copy)
+        beside(copy, LOG).unlink(missing_ok=True)
+        with suppress(FileNotFoundError):
+            _copy_file(log, beside(copy, LOG))
+        if stamp() == before:
+            return copy
+    raise UserError(f"{path} changes faster than it can be read; try again when the flight has landed")
+
+
+def _copy_file(source: Path, copy: Path) -> None:
+    """A page that the disk cannot read becomes zeros, which the checksums then show."""
+
+    def read(at: int, size: int) -> bytes:
+        try:
+            return os.pread(file.fileno(), size, at)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            return read(at, PAGE_BYTES) if size > PAGE_BYTES else bytes(PAGE_BYTES)
+
+    with source.open("rb") as file, copy.open("wb") as written:
+        size = os.fstat(file.fileno()).st_size
+        while written.tell() < size and (chunk := read(written.tell(), _CHUNK_BYTES)):
+            written.write(chunk)
+
+
+def _images(alone: Path, folder: Path) -> Images:
+    if not size_of(log := beside(alone, LOG)):
+        return Images([alone], [])
+    logged = folder / "logged"
+    shutil.copyfile(alone, logged)
+    log.replace(beside(logged, LOG))
+    try:
+        with closing(sqlite3.connect(logged)) as connection:
+            connection.execute("PRAGMA synchronous = OFF")
+            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    except UNREADABLE as error:
+        if getattr(error, "sqlite_errorcode", 0) & 0xFF in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR):
+            raise  # which says nothing of the log
+        return Images([alone], [logged])
+    before, after = head_of(alone), head_of(logged)
+    is_its_own = after and (after.follows(before) if before else not lacks_checksums(alone))
+    return Images([logged, alone], []) if is_its_own else Images([alone], [logged])
+
+
+def _sound_image(path: Path, found: Images, folder: Path, survey: Survey | None, progress: Progress) -> Path:
+    """One of the images, or else one that is made of them."""
+    images, mended = [*found.own, *found.stray], folder / "mended"
+    for image in images:
+        _refuse_newer(path, image)
+    for image in found.own:
+        if _is_whole(image):
+            return image
+        if (head := head_of(image)) and FIRST_WITH_CHECKSUMS <= head.format < ARCHIVE_FORMAT:
+            with suppress(Damaged):
+                with new_archive(mended) as new:
+                    take_over_whole(image, new, progress)
+                return mended
+            mended.unlink()
+    with new_archive(mended) as new:
+        if head_of(images[0]) is None and any(map(lacks_checksums, images)):
+            is_its_own = survey and any(_is_of(one, survey) for one in images)
+            take_over_unchecked(images, new, survey if is_its_own else None, progress)
+        elif not (take_over_damaged if is_earlier(images[0]) else salvage)(images, new, progress):
+            raise UserError(
+                f"{path} is not a drone's archive, or is damaged beyond reading;"
+                " name another file, or move it away and restore a backup"
+            )
+    return mended
+
+
+def _refuse_newer(path: Path, image: Path) -> None:
+    """A later format has its number in the head too, or has no such head. So damage is not taken for one."""
+    header = _header_of(image)
+    found, head = int.from_bytes(header[60:64]), head_of(image)
+    if header[68:72] == _HEADER[68] and found > ARCHIVE_FORMAT and not (head and head.format != found):
+        raise NewerFormat(str(path), found, ARCHIVE_FORMAT)
+
+
+def has_todays_header(header: bytes) -> bool:
+    fields = _HEADER | {60: ARCHIVE_FORMAT.to_bytes(4)}
+    return (
+        all(header.startswith(field, at) for at, field in fields.items()) and header[18:20] in _JOURNAL_MODES
+    )
+
+
+def require_sound_start(tables: Tables) -> None:
+    """Check what every command reads. Raises `Damaged`."""
+    with suppress(TypeError, *UNREADABLE):
+        tables.run("PRAGMA writable_schema = OFF")
+        heads = [tuple(map(type, row)) for row in tables.run("SELECT * FROM head")]
+        schema = [sql for (sql,) in tables.run("SELECT sql FROM sqlite_master") if sql]
+        if schema == SCHEMA and heads == [HEAD_TYPES] and tables.head().format == ARCHIVE_FORMAT:
+            tables.require(*ALWAYS_READ)
+            return
+    raise Damaged
+
+
+def _is_whole(image: Path) -> bool:
+    if not has_todays_header(_header_of(image)) or size_of(image) % PAGE_BYTES:
+        return False
+    with suppress(Damaged), closing(open_as_it_is(image)) as connection:
+        require_sound_start(tables := Tables(connection))
+        tables.require_all()
+        return True
+    return False
+
+
+def _is_of(image: Path, survey: Survey) -> bool:
+    with suppress(*UNREADABLE), closing(open_as_it_is(image)) as connection:
+        return (fingerprint_of(survey),) in connection.execute("SELECT fingerprint FROM survey")
+    return False
+
+
+def beside(path: Path, suffix: str) -> Path:
+    return path.with_name(path.name + suffix)
+
+
+def size_of(path: Path) -> int:
+    return path.stat().st_size if path.exists() else 0
+
+
+def _header_of(image: Path) -> bytes:
+    with image.open("rb") as file:
+        return file.read(100)

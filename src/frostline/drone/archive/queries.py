@@ -1,0 +1,314 @@
+"""What an archive says of each source: its readings, its health reports, and their summary.
+
+Each query checks what it reads. One that comes upon damage goes on with a sound copy, whose verdicts allow
+for the loss. So whoever gives both readings and verdicts must `check` those readings first.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain, compress, pairwise
+from math import inf
+from operator import lt
+from pathlib import Path
+from statistics import median_low
+from typing import Any, NamedTuple
+
+import msgspec
+
+from frostline.drone.archive import series
+from frostline.drone.archive.blocks import MEMBERS_MAX, TIME
+from frostline.drone.archive.record import Record, fingerprint_of, of_another_survey, remembered
+from frostline.drone.archive.rows import HealthRow, MoteRow, Readings, with_the_one_before
+from frostline.drone.archive.series import FLIGHT, SERIES
+from frostline.drone.archive.summaries import Basis, Summary
+from frostline.drone.archive.tables import Row, Tables, checksum
+from frostline.drone.corrections import Correction, Doubt, corrected
+from frostline.drone.decode import HourSummary, Recovered
+from frostline.drone.verdicts import Verdict
+from frostline.formats.health import Battery, Vitals
+from frostline.formats.reading import is_authentic, raw_of
+from frostline.formats.survey import HOUR_S, Survey
+from frostline.geo.places import Places
+
+_RECENT_BLOCKS = 10_000  # that a flight checks: about a month's at k = 800, which motes may still hold
+_RECENT_PERIODS = 3  # of batches, likewise
+_READINGS_AT_ONCE = 400_000  # of all motes in order of time, which take about 200 MB
+
+
+class KeptSummary(NamedTuple):
+    """A row of `summaries`, with what shows how far it still holds."""
+
+    summary: Summary = Summary()
+    flights: int = 0  # it has the rows of so many
+    loose: tuple[int, ...] = (0, 0)  # by series: how many of those rows are
+    basis: int = 0  # a digest of all else that it rests on
+    totals: tuple[int, ...] | None = None  # of its mote's loose rows, unless it lacks some
+    closed_until_s: float = -inf  # no block has a later stamp
+
+
+_KEPT = msgspec.msgpack.Decoder(KeptSummary)
+
+
+class Queries(Record):
+    """The part of `Archive` that writes nothing."""
+
+    def __init__(self, path: Path, tables: Tables) -> None:
+        super().__init__(path, tables)
+        self._kept: tuple[object, dict[int, KeptSummary]] = None, {}  # and the connection that they are of
+
+    def is_of(self, survey: Survey) -> bool:
+        """One that has had no flight yet may become any survey's."""
+        if known := self._run("SELECT fingerprint FROM survey").fetchone():
+            return bool(known[0] == fingerprint_of(survey))
+        some = self.tables.some("readings", "1 LIMIT 1")  # that row was lost to damage
+        return all(is_authentic(survey, raw_of(row[0], row[3])) for row in some)
+
+    def require_of(self, survey: Survey) -> None:
+        if not self.is_of(survey):
+            raise of_another_survey(self.path, self.survey_name())
+
+    def check(self, motes: Iterable[int] | None = None) -> None:
+        """Find any damage to these motes' readings now, or to anything at all."""
+        if motes is None:
+            self.tables.require_all()
+            return
+        self.tables.require("hours", "summaries")
+        for mote in motes:
+            self.tables.require_part("readings", mote)
+            self.tables.require_part("blocks", mote)
+
+    def check_recent(self) -> None:
+        """Find any damage to what motes may still hold, and a flight could fetch again."""
+        self.tables.require("readings", "hours", "summaries", "links")
+        self.tables.require_newest("blocks", _RECENT_BLOCKS)
+        self.tables.require_newest("parities", _RECENT_BLOCKS // MEMBERS_MAX)
+        for period in sorted(self.tables.totals("batches"))[-_RECENT_PERIODS:]:
+            self.tables.require_part("batches", period)
+
+    # Readings
+
+    def columns_of(self, mote: int, from_s: float = -inf, until_s: float = inf) -> Readings:
+        """The mote's readings from the first time on and before the second, in order of time."""
+        stamps_s = (-inf, inf) if mote in self._corrections() else (from_s, until_s)
+        found = self._dated(series.columns_of(self.tables, "readings", int(mote), *stamps_s))
+        if not found.at_s or from_s <= found.at_s[0] <= found.at_s[-1] < until_s:
+            return found
+        are_within = [from_s <= at_s < until_s for at_s in found.at_s]
+        return Readings._make(list(compress(column, are_within)) for column in found)
+
+    def readings_of(self, mote: int) -> Iterator[Recovered]:
+        """In order of time."""
+        return self.columns_of(mote).rows()
+
+    def recent_readings_of(self, mote: int, since_s: float = inf) -> Readings:
+        """Its loose ones, among which are all that are pending, and those of its blocks since that time."""
+        closed = series.closed_blocks(self.tables, "readings", mote, since_s) if since_s < inf else []
+        return self._dated(series.joined("readings", closed, self.tables.rows("readings", mote)))
+
+    def readings(self) -> Iterator[Recovered]:
+        """In order of time."""
+        for from_s, until_s in self.stretches():
+            every = (self.columns_of(mote, from_s, until_s).rows() for mote in self.sources())
+            yield from sorted(chain.from_iterable(every), key=lambda one: one.at_s)
+
+    def stretches(self) -> list[tuple[float, float]]:
+        """They cut all time at whole hours, so that the readings of each fit in memory."""
+        cuts_s, count = [-inf], 0
+        for hour, readings in self._ask("hours", "hour, readings", "ORDER BY hour"):
+            if (count := count + readings) > _READINGS_AT_ONCE:
+                cuts_s, count = [*cuts_s, hour * HOUR_S], readings
+        return list(pairwise([*cuts_s, inf]))
+
+    def fetching_flights(self, mote: int) -> dict[str, int]:
+        """By reading of this mote: the flight that first brought it."""
+        found = self.columns_of(mote)
+        return dict(zip(found.reading, found.flight, strict=True))
+
+    def _dated(self, stored: Sequence[Sequence[Any]]) -> Readings:
+        """Of one mote. A reading's row keeps the time that was signed."""
+        if not any(stored):
+            return Readings()
+        if not all(map(lt, stored[TIME], stored[TIME][1:])):
+            stored = list(zip(*sorted(zip(*stored, strict=True), key=series.as_taken), strict=True))
+        *columns, flights = stored
+        found = Readings._make([*columns, *2 * [[False] * len(flights)], flights])
+        if not (corrections := self._corrections().get(found.mote[0])):
+            return found
+        rows = [
+            (*corrected(one, by, *corrections), by) for one, by in zip(found.rows(), flights, strict=True)
+        ]
+        return Readings._make(zip(*sorted(rows, key=lambda row: row[TIME]), strict=True))
+
+    @remembered("rosters")
+    def _corrections(self) -> dict[int, tuple[list[Correction], list[Doubt]]]:
+        record = self._rosters()
+        motes = sorted({*record.corrections, *record.doubts, *record.set_in_ram_s})
+        return {mote: (record.sound_corrections(mote), record.all_doubts(mote)) for mote in motes}
+
+    # Health reports
+
+    def health(self) -> Iterator[HealthRow]:
+        """Every report, by mote and then by flight."""
+        return chain.from_iterable(map(self.health_of, self.sources()))
+
+    def health_of(self, mote: int) -> list[HealthRow]:
+        return self._reports(series.rows_of(self.tables, "health", mote))
+
+    def reported_to(self, flight: int) -> list[int]:
+        """The motes that gave their health to this flight, which is the last."""
+        return [mote for (mote,) in self._ask("health", "mote", "WHERE flight = ?", flight)]
+
+    def _reports(self, rows: Iterable[Row]) -> list[HealthRow]:
+        undated, filed_s = self.undated_flights(), self._filed_s()
+        return [
+            HealthRow(mote, flight, at_s, Battery(mv, percent), Vitals(*vitals), at_s != undated.get(flight))
+            for mote, flight, heard_s, mv, percent, *vitals in sorted(rows, key=lambda row: row[1])
+            for at_s in [filed_s.get(flight, float(heard_s))]
+        ]
+
+    @remembered("flights")
+    def _filed_s(self) -> dict[int, float]:
+        """By flight that has lost its date. Its reports keep theirs only because blocks never change."""
+        return dict(self._run("SELECT flight, at_s FROM flights WHERE is_undated"))
+
+    # Summaries
+
+    @remembered()
+    def sources(self) -> list[int]:
+        """The motes that have given a reading or a report. Each keeps some of those loose."""
+        return sorted({mote for table in SERIES for mote in self.tables.totals(table)})
+
+    @remembered()
+    def summaries(self) -> dict[int, Summary]:
+        """By source."""
+        kept, flights = self._kept_summaries(), self.flights()
+        finished = {one.flight for one in flights if one.finished}
+        basis = Basis(self.window_s(), self._rosters().numbered_s, self.landings_s(), finished)
+        totals, summaries = [self.tables.totals(table) for table in SERIES], {}
+        for mote in self.sources():
+            one, its_totals = kept.get(mote, KeptSummary()), tuple(some.get(mote, 0) for some in totals)
+            if one.basis != self._basis_of(mote, one) or one.summary.longest_s > basis.window_s:
+                one = KeptSummary()
+            summaries[mote] = one.summary
+            if one.totals != its_totals:
+                kept[mote], summaries[mote] = self._brought_up(mote, one, basis, its_totals)
+        return summaries
+
+    def _kept_summaries(self) -> dict[int, KeptSummary]:
+        self.tables.require("summaries")
+        if self._kept[0] is not self.tables.connection:
+            rows = self._run("SELECT mote, record FROM summaries")
+            self._kept = self.tables.connection, {mote: _KEPT.decode(record) for mote, record in rows}
+        return self._kept[1]
+
+    def _basis_of(self, mote: int, kept: KeptSummary) -> int:
+        numbered_s = self._rosters().numbered_s
+        has_numbers = numbered_s is not None and numbered_s <= kept.summary.last_s
+        undated = [pair for pair in self.undated_flights().items() if pair[0] < kept.flights]
+        return checksum("summaries", [has_numbers and [numbered_s], undated, self._corrections().get(mote)])
+
+    def _brought_up(
+        self, mote: int, kept: KeptSummary, basis: Basis, totals: tuple[int, ...]
+    ) -> tuple[KeptSummary, Summary]:
+        """As far as flights have settled, and with all the rest too."""
+
+        def after(summary: Summary | None, rows: Sequence[Sequence[Row]]) -> Summary | None:
+            if not summary or not any(rows):
+                return summary
+            return summary.after(self._dated(list(zip(*rows[0], strict=True))), self._reports(rows[1]), basis)
+
+        settled, new, later, loose = self.settled_flights(), [], [], []
+        is_in_step = kept.flights <= settled
+        for table, counted in zip(SERIES, kept.loose, strict=True):
+            rows = self._rows_since(table, mote, kept.flights)
+            (count,) = self._run(f"SELECT count(*) FROM {table} WHERE mote = ?", (mote,)).fetchone()
+            is_in_step &= not kept.flights or count == counted + len(rows)
+            new.append([row for row in rows if row[FLIGHT[table]] < settled])
+            later.append([row for row in rows if row[FLIGHT[table]] >= settled])
+            loose.append(count - len(later[-1]))
+        if not is_in_step or not (summary := after(kept.summary if kept.flights else Summary(), new)):
+            return self._brought_up(mote, kept._replace(flights=0), basis, totals)
+        if not kept.flights:
+            query = "SELECT coalesce(max(last_s), ?) FROM blocks WHERE mote = ? AND what = 'readings'"
+            kept = kept._replace(closed_until_s=self._run(query, (-inf, mote)).fetchone()[0])
+        kept = KeptSummary(summary, settled, tuple(loose), 0, None if any(later) else totals, kept[-1])
+        whole = after(summary, later) or after(Summary(), [self._rows_since(one, mote, 0) for one in SERIES])
+        assert whole
+        return kept._replace(basis=self._basis_of(mote, kept)), whole
+
+    def _rows_since(self, table: str, mote: int, flight: int) -> list[Row]:
+        if not flight:
+            return series.rows_of(self.tables, table, mote)
+        self.tables.require_part(table, mote)
+        return [row[:-1] for row in self.tables.some(table, "mote = ? AND flight >= ?", mote, flight)]
+
+    @remembered("flights")
+    def settled_flights(self) -> int:
+        undated = self.undated_flights()
+        return series.settled_flights([(one.finished, one.flight in undated) for one in self.flights()])
+
+    # What the summaries say
+
+    def reading_counts(self) -> dict[int, int]:
+        """By mote, for those that have any."""
+        return {mote: one.readings for mote, one in self.summaries().items() if one.readings}
+
+    def counts_in_doubt(self) -> Counter[int]:
+        """By mote: its readings whose times are."""
+        return +Counter({mote: one.in_doubt for mote, one in self.summaries().items()})
+
+    def last_health(self) -> dict[int, HealthRow]:
+        """By mote, for those that ever gave a report."""
+        last = (row for one in self.summaries().values() for row in one.reports[-1:])
+        return {row.mote: row._replace(is_bridged=False) for row in last}
+
+    def emptied_s(self) -> dict[int, float]:
+        """By mote: when it last gave a flight all that it held. A report comes at the end of a visit."""
+        finished = {one.flight for one in self.flights() if one.finished}
+        emptied_s = {}
+        for before, row in with_the_one_before(
+            row for one in self.summaries().values() for row in one.reports
+        ):
+            errors = before.vitals.flash_errors if before and (row.is_bridged or row.continues(before)) else 0
+            if row.is_dated and row.flight in finished and row.vitals.flash_errors == errors:
+                emptied_s[row.mote] = row.heard_s
+        return emptied_s
+
+    def motes(self) -> list[MoteRow]:
+        """By id, up to the last that has a reading, even if no flight was told of that one."""
+        rows = {row.mote: row for row in self._listed_motes()}
+        every = range(max([*rows, *self.reading_counts()], default=-1) + 1)
+        return [rows.get(mote) or MoteRow(mote, None, None, "unvisited", None) for mote in every]
+
+    def places(self) -> Places:
+        positions_m = [None if x is None or y is None else (x, y) for _, x, y, *_ in self.motes()]
+        return Places(positions_m, self.geography())
+
+    def hours(self) -> list[HourSummary]:
+        """From the survey's start to the last take-off."""
+        return self.every_hour()[: len(self.chain().hours)]
+
+    @remembered()
+    def every_hour(self) -> list[HourSummary]:
+        """With the later ones from which a long flight has brought readings. The next flight judges those."""
+        counts = {hour: counts for hour, *counts in self._ask("hours", "hour, readings, pending")}
+        for mote in self._corrections().keys() & self.summaries().keys():
+            for hour, moved in self.summaries()[mote].moved:
+                counts.setdefault(hour, [0, 0])[0] += moved
+            for one in self.recent_readings_of(mote).rows():
+                if one.is_corrected and one.state == "pending":
+                    counts[int(one.stamp_s // HOUR_S)][1] -= 1
+                    counts[int(one.at_s // HOUR_S)][1] += 1
+        verdicts: list[Verdict] = [one.verdict for one in self.judged()]
+        # A clock that runs ahead stamps hours that have yet to begin.
+        heard_s = self._last_heard_s()
+        last = max((hour for hour in counts if counts[hour][0] and hour * HOUR_S <= heard_s), default=-1)
+        while len(verdicts) <= last:
+            verdicts.append("unconfirmed")
+        return [HourSummary(hour, one, *counts.get(hour, (0, 0))) for hour, one in enumerate(verdicts)]
+
+    def _last_heard_s(self) -> float:
+        """An undated flight has only the motes' clocks to go by."""
+        heard = [(row.health, row.is_dated) for row in self._listed_motes() if row.health]
+        clocks_s = [one.heard_s + (one.clock_error_s or 0) for one, is_dated in heard if not is_dated]
+        return max([median_low(clocks_s or [0]), *(one.heard_s for one, _ in heard)])

@@ -1,0 +1,341 @@
+"""What an archive says of its survey, its flights and their verdicts. Opening it has checked these tables."""
+
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from datetime import UTC, datetime
+from functools import wraps
+from math import inf, nextafter
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from frostline.drone.archive.rows import ArchivedFlight, Health, HourVerdict, MissingBatch, MoteRow
+from frostline.drone.archive.series import period_of
+from frostline.drone.archive.tables import LAST_HOUR, STRUCTURE, Row, Tables, select
+from frostline.drone.coverage import Cover, CoverChain, date_of, name_spans, spans_of
+from frostline.drone.rosters import Rosters
+from frostline.errors import UserError
+from frostline.formats.batch import BatchName
+from frostline.formats.dates import Calendar
+from frostline.formats.frames import RoundName
+from frostline.formats.health import Link
+from frostline.formats.survey import HOUR_S, Survey, mac
+from frostline.geo.geography import UNKNOWN, Geography
+
+_Self = TypeVar("_Self", bound="Record")
+_Answer = TypeVar("_Answer")
+
+
+def fingerprint_of(survey: Survey) -> bytes:
+    return mac(survey.master_key, b"archive", b"", 16)
+
+
+def of_another_survey(path: Path, name: str) -> UserError:
+    return UserError(f"{path} belongs to another survey ({name}); name another archive")
+
+
+def remembered(*tables: str) -> Callable[[Callable[[_Self], _Answer]], Callable[[_Self], _Answer]]:
+    """Until one of these changes, or any if none is named. Whoever asks must leave the answer as it is."""
+    parts = f"SELECT total FROM totals WHERE name IN ({', '.join(map(repr, tables))})"
+    state_query = parts if tables else "SELECT total FROM head"
+
+    def remembering(query: Callable[[_Self], _Answer]) -> Callable[[_Self], _Answer]:
+        @wraps(query)
+        def ask(record: _Self) -> _Answer:
+            # It is asked again if it came upon damage.
+            while (state := record.tables.run(state_query).fetchall()) != record.answers.get(query, [0])[0]:
+                record.answers[query] = state, query(record)
+            answer: _Answer = record.answers[query][1]
+            return answer
+
+        return ask
+
+    return remembering
+
+
+class Record:
+    """The part of `Archive` that reads no reading and no health report."""
+
+    def __init__(self, path: Path, tables: Tables) -> None:
+        self.path = path
+        self.tables = tables
+        self.answers: dict[object, Sequence[Any]] = {}
+        self._run = tables.run
+
+    @contextmanager
+    def snapshot(self) -> Iterator[None]:
+        """All that a reader reads is of one instant, even while a flight is saving. This makes sure of it."""
+        yield
+        self.tables.require_unchanged()
+
+    def survey_name(self) -> str:
+        return "".join(name for (name,) in self._run("SELECT name FROM survey"))
+
+    def damage(self) -> list[str]:
+        """What it was found to have lost, since before its last flight. Each is a line for the user."""
+        query = """
+            SELECT flight, what, first_hour, last_hour FROM damage
+            WHERE flight + 1 >= (SELECT count(*) FROM flights) ORDER BY 1, 3"""
+        rows = self._run(query).fetchall()
+        if not rows:
+            return []
+        tables = sorted({what for _, what, *_ in rows} - {"readings", STRUCTURE})
+        lost = [f"some of its {', '.join(tables)}"] if tables else []
+        if any(last == LAST_HOUR for *_, last in rows):
+            lost.append("perhaps readings of any hour")
+        elif spans := [span for _, what, *span in rows if what == "readings"]:
+            lost.append(f"readings of {name_spans(spans, Calendar(self.start()))}")
+        has_flown = self._run(
+            "SELECT 1 FROM flights WHERE finished AND flight >= ?", (rows[-1][0],)
+        ).fetchone()
+        way_on = (
+            "a flight has since fetched again what it could, and only a GAP may still lack readings"
+            if has_flown
+            else "restore a backup with `frostline archive merge`, or fly at once: a flight fetches again"
+            " what the motes still hold"
+        )
+        told = f"it lost {', and '.join(lost)}; {way_on}" if lost else "all that it held could still be read"
+        if self.tables.is_a_copy and not lost:
+            told += "; `frostline archive check --mend` repairs the file"
+        return [f"DAMAGED: {self.path} was found damaged: {told}"]
+
+    def has_lost_its_rosters(self) -> bool:
+        was_damaged = self._run("SELECT 1 FROM damage WHERE what = 'rosters'").fetchone()
+        return bool(was_damaged) and self.rosters() is None
+
+    def start(self) -> datetime | None:
+        """When hour 0 was. A scenario that names no `start` has no such time."""
+        row = self._run("SELECT unix_s FROM start").fetchone()
+        return datetime.fromtimestamp(row[0], UTC) if row else None
+
+    def depths_m(self) -> tuple[float, ...]:
+        """Of the probe's sensors, if the survey declares them."""
+        return tuple(depth_m for (depth_m,) in self._run("SELECT depth_m FROM depths ORDER BY 1"))
+
+    def geography(self) -> Geography:
+        """As the last flight that knew any was told it."""
+        row = self._run("SELECT record FROM geography").fetchone()
+        try:
+            return msgspec.json.decode(row[0], type=Geography) if row else UNKNOWN
+        except msgspec.DecodeError as error:
+            raise UserError(f"{self.path}: its record of places is damaged ({error})") from error
+
+    def rosters(self) -> Rosters | None:
+        """The record as it was last kept, or None before the first flight."""
+        row = self._run("SELECT record FROM rosters").fetchone()
+        try:
+            return msgspec.json.decode(row[0], type=Rosters) if row else None
+        except msgspec.DecodeError as error:
+            raise UserError(f"{self.path}: its record of rosters is damaged ({error})") from error
+
+    def paused(self) -> bytes | None:
+        """What its latest sortie left, if the last flight has yet to end."""
+        query = """
+            SELECT record FROM paused JOIN flights USING (flight)
+            WHERE NOT finished AND flight = (SELECT max(flight) FROM flights)"""
+        self.tables.require("paused")
+        return next((record for (record,) in self._run(query).fetchall()), None)
+
+    @remembered("flights")
+    def undated_flights(self) -> dict[int, float]:
+        """When each is filed, which is just after the flight before. Damage may have taken the date."""
+        ats_s = [0.0, *(cover.at_s for cover in self.chain().covers)]
+        return {
+            flight: at_s for flight, at_s in enumerate(ats_s[1:]) if at_s == nextafter(ats_s[flight], inf)
+        }
+
+    def links(self) -> Iterator[tuple[int, Link]]:
+        """Each mote's, as it last told them."""
+        return ((mote, Link(*link)) for mote, *link, _ in self._ask("links", "*", "ORDER BY 1, 2"))
+
+    def window_s(self) -> float:
+        """An earlier release noted only where a flight's window began, once that was after hour 0."""
+        if window_s := self._rosters().window_s:
+            return window_s
+        spans_s = self._run("SELECT at_s - given_up_s FROM flights WHERE given_up_s > 0")
+        return min((span_s // HOUR_S * HOUR_S for (span_s,) in spans_s), default=inf)
+
+    @remembered()
+    def judged(self) -> list[HourVerdict]:
+        """By hour, from hour 0 to that of the last flight."""
+        chain = self.chain()
+        last = len(chain.covers) - 1
+        rosters = self._rosters()
+        if rosters.upholders is not None and chain.covers and chain.covers[-1].since_s == inf:
+            # The flights since a missed one may have met only motes that it wrote off.
+            covers = doubted(chain.covers, rosters.missed_s, rosters)
+            chain = CoverChain(covers, chain.unwatched_s)
+        since = self.damaged_hours()
+        chains = {first: chain.without_those_before(first) for first in set(since.values())}
+        ranks = Counter[int]()
+        due: dict[int, int] = {}  # by hour: the first flight that lacked a batch which had sealed before it
+        query = "SELECT name, first_hour, last_hour, iif(spoils, 0, due_at_flight), rank FROM missing"
+        for name, first_hour, last_hour, flight, rank in self._run(query).fetchall():
+            was_rebuilt = self._is_batch_in_doubt(name)
+            for hour in range(max(first_hour, 0), min(last_hour + 1, chain.hours.stop)):
+                if hour in since or not was_rebuilt:  # or else its readings of this hour are still here
+                    ranks[hour] += rank
+                    if flight is not None:
+                        due[hour] = min(flight, due.get(hour, flight))
+        judged = []
+        for hour in chain.hours:
+            until = (chains[since[hour]] if hour in since else chain).complete_until(hour)
+            if until is not None and until >= due.get(hour, inf):
+                until = None
+            # What sealed in mid-flight is the next flight's to fetch, and no loss yet.
+            is_lacking = hour in due and until != last
+            if until is not None and chain.stands(hour, until) and not is_lacking:
+                judged.append(HourVerdict("complete", until, 0, chain.covers[until].at_s))
+            elif ranks[hour] or is_lacking:  # a flight that was killed has noted no rank
+                judged.append(HourVerdict("undecodable", until, ranks[hour]))
+            else:
+                is_early = hour * HOUR_S < chain.unwatched_s and until is None
+                is_early &= hour not in due and hour not in since
+                judged.append(HourVerdict("unconfirmed", until, 0, is_early=is_early))
+        return judged
+
+    def gaps(self) -> list[tuple[int, int]]:
+        """The first and last of each run of hours that are not complete, but for the early ones."""
+        return spans_of([hour for hour, one in enumerate(self.judged()) if one.is_gap])
+
+    def early_hours(self) -> list[tuple[int, int]]:
+        """Likewise of the hours before a real survey's first flight, for which no mote can vouch."""
+        return spans_of([hour for hour, one in enumerate(self.judged()) if one.is_early])
+
+    def early_lines(self) -> list[str]:
+        """Those hours in words, if there are any."""
+        if not (spans := self.early_hours()):
+            return []
+        line = (
+            f"before the first flight: {name_spans(spans, Calendar(self.start()))} cannot be confirmed,"
+            " since no mote vouches for the time before the drone met it"
+        )
+        if self.was_first_flight_late():
+            line += "; what the motes took over a window before it may have been erased"
+        return [line]
+
+    def was_first_flight_late(self) -> bool:
+        """Whether some of those hours had left the window by then."""
+        return any(last * HOUR_S >= self.window_s() for _, last in self.early_hours())
+
+    def unwatched_hours(self) -> int:
+        return sum(one.is_early for one in self.judged())
+
+    @remembered("flights", "rosters")
+    def chain(self) -> CoverChain:
+        rosters = self._rosters()
+        query = "SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"
+        covers = [
+            Cover(at_s, rosters.slow_clocks.latest_s(since_s, date_of(at_s)), in_round_s)
+            for at_s, since_s, in_round_s in self._run(query)
+        ]
+        if rosters.reopened_s is not None:  # as a merge leaves it, for the next flight to write
+            covers = doubted(covers, rosters.reopened_s, rosters)
+        return CoverChain(covers, rosters.unwatched_s or 0, max(rosters.claimed_s, rosters.emptied_s))
+
+    def given_up_s(self) -> float:
+        """A flight that called every mote has failed to close any gap before this."""
+        return float(self._run("SELECT coalesce(max(given_up_s), 0) FROM flights").fetchone()[0])
+
+    def needed_s(self) -> float:
+        """How far back the next flight must cover to leave no gap, but for those that were given up."""
+        chain = self.chain()
+        from_s = max(self.given_up_s(), chain.unwatched_s)
+        needed_s = [chain.covered_until_s(from_s)]
+        for flight, first_hour, last_hour in self._run("SELECT flight, first_hour, last_hour FROM damage"):
+            if max(first_hour * HOUR_S, from_s) < (last_hour + 1) * HOUR_S:
+                later = chain.without_those_before(flight)
+                needed_s.append(later.covered_until_s(max(first_hour * HOUR_S, from_s)))
+        return min(needed_s)
+
+    @remembered()
+    def _listed_motes(self) -> list[MoteRow]:
+        retired = self._rosters().retired
+        filed_s = set(self.undated_flights().values())
+        return [
+            MoteRow(
+                mote,
+                x,
+                y,
+                "retired" if mote in retired else state,
+                None if health[0] is None else Health(*health),
+                health[0] not in filed_s,
+            )
+            for mote, x, y, state, *health in self._run(f"{select('motes')} ORDER BY mote")
+        ]
+
+    def flights(self) -> list[ArchivedFlight]:
+        new = dict(self._run("SELECT flight, readings FROM landings"))
+        return [
+            ArchivedFlight(flight, at_s, bool(finished), new.get(flight, 0))
+            for flight, at_s, finished in self._run("SELECT flight, at_s, finished FROM flights ORDER BY 1")
+        ]
+
+    def times_in_the_air(self) -> list[tuple[float, float]]:
+        """By flight that had a health report: its take-off, and the last of them."""
+        query = "SELECT at_s, heard_s FROM flights JOIN landings USING (flight) WHERE heard_s NOTNULL"
+        return self._run(query).fetchall()
+
+    @remembered()
+    def landings_s(self) -> dict[int, float]:
+        """By flight: when all its readings had come. For an undated one only a later flight can tell."""
+        undated, last_reports_s = self.undated_flights(), dict(self.times_in_the_air())
+        landings_s, by_s = {}, inf
+        for flight, at_s in self._run("SELECT flight, at_s FROM flights ORDER BY 1 DESC"):
+            by_s = landings_s[flight] = by_s if flight in undated else max(at_s, last_reports_s.get(at_s, 0))
+        return landings_s
+
+    def batches(self, period: int | None = None) -> dict[BatchName, bool]:
+        """Those that were rebuilt, of one `period_of` or of all, and whether each is known to have sealed."""
+        periods = self.tables.totals("batches") if period is None else [period]
+        rows = (row for one in periods for row in self.tables.rows("batches", one))
+        return {BatchName.unpack(name): bool(sealed) for name, sealed, in_doubt, *_ in rows if not in_doubt}
+
+    def _is_batch_in_doubt(self, name: bytes) -> bool:
+        return bool(
+            self.tables.some("batches", "period = ? AND name = ? AND is_in_doubt", period_of(name), name)
+        )
+
+    def names_of_codewords(self) -> set[BatchName]:
+        return {BatchName.unpack(name) for (name,) in self._ask("codewords", "DISTINCT name")}
+
+    def codewords(self, name: BatchName) -> list[tuple[int, bytes]]:
+        """Each with its mote, of a batch that is not yet rebuilt."""
+        return self._ask("codewords", "mote, row", "WHERE name = ?", name.pack())
+
+    def frontiers(self) -> list[tuple[int, RoundName]]:
+        """The pages that each flight left to the next (page_cover.py)."""
+        rows = self._ask("frontiers", "flight, start_tick, nonce")
+        return [(flight, RoundName(*name)) for flight, *name in rows]
+
+    def maybe_sealed(self) -> list[MissingBatch]:
+        """The batches that the last flight failed to decode, and that nobody knew to have sealed."""
+        rows = self._run(f"{select('missing')} WHERE NOT spoils AND due_at_flight IS NULL")
+        return [MissingBatch(BatchName.unpack(name), *others) for name, *others in rows]
+
+    def first_sound_flight(self) -> int:
+        """Damage may have taken some of what the flights before it fetched."""
+        query = "SELECT coalesce(max(flight), 0) FROM damage WHERE what != ?"
+        return int(self._run(query, (STRUCTURE,)).fetchone()[0])
+
+    def damaged_hours(self) -> dict[int, int]:
+        """By hour that may have lost readings to damage: the first flight after that."""
+        hours = self.chain().hours
+        rows = self._run("SELECT flight, first_hour, last_hour FROM damage ORDER BY flight")
+        return {hour: flight for flight, first, last in rows for hour in hours[max(first, 0) : last + 1]}
+
+    def _ask(self, table: str, columns: str, rest: str = "", *values: Any) -> list[Row]:
+        """Of a table that opening the archive has not checked."""
+        self.tables.require(table)
+        return self._run(f"SELECT {columns} FROM {table} {rest}", values).fetchall()
+
+    @remembered("rosters")
+    def _rosters(self) -> Rosters:
+        return self.rosters() or Rosters.at_deployment(0)
+
+
+def doubted(covers: Sequence[Cover], from_s: float, rosters: Rosters) -> list[Cover]:
+    certain_s = rosters.certain_since_s
+    return [one.doubted_from(from_s, certain_s.get(flight, inf)) for flight, one in enumerate(covers)]

@@ -1,0 +1,129 @@
+"""What the archive gives and takes. Times are survey seconds."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Literal, NamedTuple
+
+from frostline.drone.decode import Recovered
+from frostline.drone.verdicts import Verdict
+from frostline.formats.batch import BatchName
+from frostline.formats.health import Battery, Vitals
+from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
+
+
+class Readings(NamedTuple):
+    """Many readings, as a column for each field of `Recovered`."""
+
+    reading: Sequence[str] = ()
+    mote: Sequence[int] = ()
+    at_s: Sequence[float] = ()
+    payload: Sequence[bytes] = ()
+    state: Sequence[Literal["sealed", "pending"]] = ()
+    batch: Sequence[str] = ()
+    is_corrected: Sequence[bool] = ()
+    is_doubted: Sequence[bool] = ()
+    flight: Sequence[int] = ()  # that first brought it
+
+    def rows(self) -> Iterator[Recovered]:
+        return map(Recovered._make, zip(*self[:-1], strict=True))
+
+
+class Health(NamedTuple):
+    """What a mote told of itself when it was last heard."""
+
+    heard_s: float
+    pending: int  # its own readings that await a seal
+    codewords: int
+    room_bytes: int | None  # of flash. This and the next two are not in a finished run's record
+    neighbours: int | None
+    clock_error_s: float | None  # its stamps' lead on true time
+    roster_version: int
+
+
+# A silent mote did not answer when it was last called. A retired one is called no more.
+MoteState = Literal["current", "behind", "silent", "unvisited", "retired"]
+
+
+class MoteRow(NamedTuple):
+    """A mote as the archive knows it."""
+
+    mote: int
+    x: float | None  # metres. The drone need not know where its motes are
+    y: float | None
+    state: MoteState
+    health: Health | None  # None if it was never heard
+    is_dated: bool = True  # or else `health` has the time at which it is filed, and the clock's lead on that
+
+    @property
+    def heard_s(self) -> float | None:
+        return self.health.heard_s if self.health and self.is_dated else None
+
+
+class HealthRow(NamedTuple):
+    """One mote's health report to one flight."""
+
+    mote: int
+    flight: int
+    heard_s: float
+    battery: Battery
+    vitals: Vitals
+    is_dated: bool = True  # or else it came at some unknown time after `heard_s`
+    is_bridged: bool = False  # in a summary: nothing happened since the one before (summaries.py)
+
+    @property
+    def erase_cycles(self) -> float:
+        """Of each block of its flash."""
+        return round(self.vitals.blocks_written * BLOCK_BYTES / FLASH_BYTES, 2)
+
+    @property
+    def booted_s(self) -> float:
+        """At the latest, since its uptime leaves out any gap of its clock."""
+        return self.heard_s - self.vitals.up_s
+
+    def continues(self, before: "HealthRow") -> bool:
+        """Whether both are of one boot of one mote, so that their counts can be compared."""
+        has_counted_on = all(now >= then for now, then in zip(self.vitals, before.vitals, strict=True))
+        was_up = self.booted_s <= before.heard_s + 1 or not (self.is_dated and before.is_dated)
+        may_have_stalled = self.vitals.clock_gaps > before.vitals.clock_gaps
+        return self.mote == before.mote and has_counted_on and (was_up or may_have_stalled)
+
+
+class ArchivedFlight(NamedTuple):
+    """A flight as the archive knows it. One that was killed is not `finished`."""
+
+    flight: int
+    at_s: float
+    finished: bool
+    new_readings: int
+
+
+class MissingBatch(NamedTuple):
+    """A batch that a flight left short of rank, and the hours that it may have held."""
+
+    name: BatchName
+    first_hour: int
+    last_hour: int
+    spoils: bool  # the flights' cover says that it should have decoded, so that cover is not to be trusted
+    rank: int  # that it lacks
+    # Of one that is known to have sealed: 0 if it had by this flight's take-off, and else 1, for the next's.
+    due_in_flights: int | None = None
+
+
+class HourVerdict(NamedTuple):
+    """All that the archive says of an hour, but for its counts of readings."""
+
+    verdict: Verdict
+    complete_until_flight: int | None  # it lacks nothing that sealed before this flight
+    missing_rank: int
+    complete_as_of_s: float | None = None  # that flight's take-off, if the hour is complete
+    is_early: bool = False  # it is unconfirmed, and began before the survey's first flight had landed
+
+    @property
+    def is_gap(self) -> bool:
+        return self.verdict != "complete" and not self.is_early
+
+
+def with_the_one_before(rows: Iterable[HealthRow]) -> Iterator[tuple[HealthRow | None, HealthRow]]:
+    before = None
+    for row in rows:
+        yield before, row
+        before = row

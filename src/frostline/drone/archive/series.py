@@ -1,0 +1,134 @@
+"""Each source's readings and health reports, as stored: the newest in loose rows, and the rest in blocks.
+
+A flight writes loose rows, each request's in one commit. They are closed later, once nothing can change
+them. A pending reading therefore stays loose. Rows here are plain tuples, with the times that were signed.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from math import inf
+from typing import Any
+from zlib import crc32
+
+from frostline.drone.archive import blocks
+from frostline.drone.archive.blocks import TIME
+from frostline.drone.archive.tables import COLUMNS, SUM_MASK, Row, Tables, checksum, into
+from frostline.formats.survey import HOUR_S
+
+SERIES = "readings", "health"
+FLIGHT = {table: COLUMNS[table].index("flight") for table in SERIES}
+STATE, BATCH = map(COLUMNS["readings"].index, ("state", "batch"))
+
+Columns = list[list[Any]]
+
+_ADD_TO_HOUR = f"""
+INSERT {into("hours")} ON CONFLICT DO UPDATE
+SET readings = readings + excluded.readings, pending = pending + excluded.pending,
+ids = (ids + excluded.ids) & {SUM_MASK}, states = states + excluded.states
+"""
+
+
+def as_taken(reading: Row) -> Row:
+    """The key of a source's readings. Within a stamp an id counts up, with no leading zeros."""
+    return reading[TIME], len(reading[0]), reading[0]
+
+
+def digest_of_id(reading: str) -> int:
+    return checksum("hours", reading)
+
+
+class HourCounts(defaultdict[int, list[int]]):
+    """What is yet to be added to the table `hours`. Its sums show which hours have lost or changed rows."""
+
+    def __init__(self) -> None:
+        super().__init__(lambda: [0, 0, 0, 0])
+
+    def add(self, readings: Iterable[Row], sign: int = 1) -> None:
+        for row in readings:
+            counts, digest = self[int(row[TIME] / HOUR_S)], digest_of_id(row[0])
+            counts[0] += sign
+            counts[1] += sign * (row[STATE] == "pending")
+            counts[2] = (counts[2] + sign * digest) & SUM_MASK
+            counts[3] += sign * crc32((row[STATE] + row[BATCH]).encode(), digest)
+
+    def save(self, tables: Tables) -> None:
+        tables.connection.executemany(_ADD_TO_HOUR, ((hour, *self[hour]) for hour in sorted(self)))
+
+
+class Closer:
+    """Writes blocks, and with `finish` their parities."""
+
+    def __init__(self, tables: Tables) -> None:
+        self._tables = tables
+        self._unguarded: list[Row] = []
+
+    def close(self, table: str, mote: int, rows: Iterable[Row], settled: int, is_first: bool) -> list[Row]:
+        """Return those that have gone into blocks. Flights from `settled` on may still change theirs."""
+        final = [row for row in rows if row[FLIGHT[table]] < settled]
+        if table == "readings":
+            final = sorted((row for row in final if row[STATE] == "sealed"), key=as_taken)
+        else:
+            final.sort(key=lambda row: row[FLIGHT[table]])
+        groups = blocks.in_blocks(table, mote, final, is_first)
+        made = [blocks.block_of(table, mote, group) for group in groups]
+        self._tables.insert("blocks", made)
+        self._unguarded += made
+        if len(self._unguarded) >= 4 * blocks.MEMBERS_MAX * blocks.STRIDE_MIN:
+            self.finish()
+        return [row for group in groups for row in group]
+
+    def finish(self) -> None:
+        self._tables.insert("parities", blocks.parities_of(self._unguarded))
+        self._unguarded = []
+
+
+def closed_blocks(tables: Tables, table: str, mote: int, from_s: float, until_s: float = inf) -> list[Row]:
+    """Those that may have rows of these times. The caller checks the part, if it must have them all."""
+    where = "mote = ? AND what = ? AND last_s >= ? AND first_s <= ?"
+    return tables.some("blocks", where, mote, table, from_s, until_s)
+
+
+def columns_of(tables: Tables, table: str, mote: int, from_s: float = -inf, until_s: float = inf) -> Columns:
+    """All the mote's rows of these times, and perhaps others, in no certain order."""
+    tables.require_part(table, mote)
+    tables.require_part("blocks", mote)
+    where = f"mote = ? AND {COLUMNS[table][TIME]} BETWEEN ? AND ?"
+    loose = tables.some(table, where, mote, from_s, until_s)
+    return joined(table, closed_blocks(tables, table, mote, from_s, until_s), loose)
+
+
+def joined(table: str, closed: Iterable[Row], loose: Iterable[Row]) -> Columns:
+    columns: Columns = [[] for _ in COLUMNS[table]]
+    for piece in *map(blocks.columns_in, closed), zip(*loose, strict=True):
+        for column, more in zip(columns, piece, strict=False):  # which drops the checksums
+            column += more
+    return columns
+
+
+def rows_of(tables: Tables, table: str, mote: int) -> list[Row]:
+    return list(zip(*columns_of(tables, table, mote), strict=True))
+
+
+def period_of(name: bytes) -> int:
+    """Of a batch or a page: 15 days, by the first byte of its name."""
+    return int.from_bytes(name[:1])
+
+
+def united(table: str, rows: Iterable[Row]) -> list[Row]:
+    """Each of one mote's readings, or its report to each flight, once. The order of `rows` is no matter."""
+    if table == "health":
+        return list({row[1]: row for row in sorted(rows, key=lambda row: (*row[:3], row[5:]))}.values())
+    by_id: dict[str, Row] = {}
+    for row in rows:
+        if (other := by_id.setdefault(row[0], row)) is not row:
+            best = min(row, other, key=lambda one: (one[STATE] != "sealed", not one[BATCH], one[BATCH]))
+            by_id[row[0]] = (*best[:-1], min(row[-1], other[-1]))
+    return sorted(by_id.values(), key=as_taken)
+
+
+def settled_flights(flights: Sequence[tuple[bool, bool]]) -> int:
+    """So many will bring nothing more, and have a known landing. Each is: finished, and undated."""
+    count = len(flights) - (bool(flights) and not flights[-1][0])
+    while count and flights[count - 1][1]:
+        count -= 1
+    return count

@@ -1,0 +1,297 @@
+"""The archive's tables, and the checksums that tie them together (docs/formats.md, "The archive").
+
+Each row ends in a checksum of its table's name and its values. `totals` has the sum of these for each *part*:
+a table, or one mote's rows of it. `head` has the sum of all. Triggers keep the three in step with every
+write. So a part that adds up is as the head's commit left it, whatever has become of the rest of the file,
+and a command need check only the parts that it reads.
+"""
+
+import sqlite3
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from hashlib import blake2b
+from typing import Any, NamedTuple, TypeVar
+
+from msgspec.msgpack import encode
+
+from frostline.formats.health import Battery, Vitals
+
+APPLICATION_ID = 0x46524F32  # "FRO2"
+ARCHIVE_FORMAT = 8  # SQLite's `user_version`. Raise it also when a record gains a field that must not be lost
+PAGE_BYTES = 4096
+LAST_HOUR = 1 << 32  # later than any
+STRUCTURE = "structure"  # damage that cost no fact
+SUM_MASK = (1 << 62) - 1  # so that SQLite can add two sums
+UNREADABLE = sqlite3.Error, UnicodeError, MemoryError  # what SQLite makes of a damaged file
+
+Row = tuple[Any, ...]
+Part = tuple[str, int]  # a table, and the value of its column in `PARTS`, or 0
+_Result = TypeVar("_Result")
+
+# Every value is in its row's own record, and none in SQLite's rowid, so that a row can be read from any page.
+# A table only ever gains columns at its end.
+_TABLES = {
+    "survey": "name TEXT, fingerprint BLOB",
+    "start": "unix_s REAL",
+    "depths": "depth_m REAL",
+    "geography": "record TEXT",
+    "rosters": "record TEXT",
+    "flights": "flight INT PRIMARY KEY, at_s REAL, since_s REAL, in_round_s INT, finished INT,"
+    " given_up_s REAL, began_s REAL, is_undated INT, saves INT",
+    "frontiers": "flight INT, start_tick INT, nonce INT",
+    "paused": "flight INT, record BLOB",
+    "missing": "name BLOB, first_hour INT, last_hour INT, spoils INT, rank INT, due_at_flight INT",
+    "damage": "flight INT, what TEXT, first_hour INT, last_hour INT, ids INT",
+    "motes": "mote INT PRIMARY KEY, x REAL, y REAL, state TEXT DEFAULT 'unvisited', heard_s REAL,"
+    " pending INT, codewords INT, room_bytes INT, neighbours INT, clock_error_s REAL, roster_version INT",
+    "health": f"mote INT, flight INT, heard_s REAL, {' INT, '.join(Battery._fields + Vitals._fields)} INT",
+    "links": "mote INT, neighbour INT, percent_in INT, percent_out INT",
+    "readings": "reading TEXT PRIMARY KEY, mote INT, at_s REAL, payload BLOB, state TEXT, batch TEXT,"
+    " flight INT",
+    "blocks": "mote INT, what TEXT, first_s REAL, last_s REAL, content BLOB",
+    "parities": "members BLOB, content BLOB",
+    "batches": "name BLOB, sealed INT, is_in_doubt INT, period INT",
+    "awaiting_seal": "name BLOB, reading TEXT",
+    "codewords": "name BLOB, mote INT, row BLOB",
+    "branches": "record BLOB",
+    "hours": "hour INT PRIMARY KEY, readings INT, pending INT, ids INT, states INT",
+    "landings": "flight INT PRIMARY KEY, heard_s REAL, readings INT",
+    "summaries": "mote INT PRIMARY KEY, record BLOB",
+    "rosters_copy": "record TEXT",  # no flight can fetch this record again
+}
+COLUMNS = {table: [column.split()[0] for column in text.split(", ")] for table, text in _TABLES.items()}
+TYPES = {table: [column.split()[1] for column in text.split(", ")] for table, text in _TABLES.items()}
+PARTS = {"readings": "mote", "health": "mote", "blocks": "mote", "batches": "period"}
+DERIVED = "parities", "hours", "landings", "summaries"  # they can be made again from the others
+OF_VERDICTS = "flights", "frontiers", "missing", "damage"  # any hour may rest on any of their rows
+DECLARED = "survey", "start", "depths", "geography"
+ALWAYS_READ = *DECLARED, "rosters", "flights", "landings", "missing", "damage", "motes"
+SCHEMA = [
+    "CREATE TABLE head (format INT, total INT, session BLOB, began_at_total INT, changes INT)",
+    "CREATE TABLE totals (name TEXT, part INT, total INT, PRIMARY KEY (name, part))",
+    # The default counts as 0 and is as long as a checksum, so that no row grows once it is placed.
+    *(
+        f"CREATE TABLE {table} ({text}, checksum INT DEFAULT {SUM_MASK + 1})"
+        for table, text in _TABLES.items()
+    ),
+    "CREATE INDEX readings_by_mote ON readings (mote, flight)",
+    "CREATE INDEX blocks_by_mote ON blocks (mote, what, last_s, first_s)",
+    "CREATE INDEX missing_by_name ON missing (name)",
+    "CREATE UNIQUE INDEX health_once ON health (mote, flight)",
+    "CREATE UNIQUE INDEX link_once ON links (mote, neighbour)",
+    "CREATE UNIQUE INDEX batch_once ON batches (period, name)",
+    "CREATE UNIQUE INDEX awaiting_once ON awaiting_seal (name, reading)",
+    "CREATE UNIQUE INDEX codeword_once ON codewords (name, mote, row)",
+]
+_HASHES = {table: blake2b(digest_size=8, person=table.encode()) for table in _TABLES}
+
+
+class Damaged(Exception):
+    """Some part of the file does not add up."""
+
+
+class Head(NamedTuple):
+    """Which state of the archive this is. A *session* is all that one program writes between its opening and
+    its closing of the file."""
+
+    format: int
+    total: int
+    session: bytes
+    began_at_total: int
+    changes: int
+
+    def follows(self, other: "Head") -> bool:
+        if self.session == other.session:
+            return self.changes >= other.changes
+        return self.began_at_total == other.total
+
+
+class Totals(defaultdict[Part, int]):
+    """The sums of rows' checksums, by part."""
+
+    def __init__(self) -> None:
+        super().__init__(int)
+
+    def add(self, part: Part, amount: int) -> None:
+        self[part] = (self[part] + amount) & SUM_MASK
+
+    def of_all(self) -> int:
+        return sum(self.values()) & SUM_MASK
+
+    def differing_from(self, other: "Totals") -> set[Part]:
+        return {part for part in {*self, *other} if self.get(part, 0) != other.get(part, 0)}
+
+
+class Tables:
+    """A connection that gives only checked rows. Plain SQL may read a table once it has passed `require`.
+
+    At the first damage it goes on with the sound copy that `mend` returns, or else raises `Damaged`.
+    """
+
+    def __init__(
+        self, connection: sqlite3.Connection, checked: Iterable[str] = (), is_a_copy: bool = False
+    ) -> None:
+        self.connection = connection
+        self.is_a_copy = is_a_copy  # which is known to be whole
+        self.mend: Callable[[], sqlite3.Connection] | None = None
+        self.require_unchanged: Callable[[], None] = lambda: None  # by a program that heeds no lock
+        self._checked: set[str | Part] = set(checked)
+
+    def run(self, query: str, values: Sequence[Any] | dict[str, Any] = ()) -> sqlite3.Cursor:
+        return self.connection.execute(query, values)
+
+    def insert(self, table: str, rows: Iterable[Sequence[Any]], on_conflict: str = "ABORT") -> None:
+        self.connection.executemany(f"INSERT OR {on_conflict} {into(table)}", rows)
+
+    def replace(self, table: str, rows: Iterable[Sequence[Any]]) -> None:
+        self.run(f"DELETE FROM {table}")
+        self.insert(table, rows)
+
+    def head(self) -> Head:
+        return Head(*self.run("SELECT * FROM head").fetchone())
+
+    def totals(self, table: str) -> dict[int, int]:
+        return dict(self.run("SELECT part, total FROM totals WHERE name = ? AND total", (table,)))
+
+    def total(self, table: str, part: int) -> int:
+        query = "SELECT coalesce(sum(total), 0) FROM totals WHERE name = ? AND part = ?"
+        return int(self.run(query, (table, part)).fetchone()[0])
+
+    def require(self, *tables: str) -> None:
+        for table in "totals", *tables:
+            if table not in self._checked and not self.is_a_copy:
+                self._mending(self._check_table, table)
+
+    def require_all(self) -> None:
+        for table in COLUMNS:
+            for part in self.totals(table) if table in PARTS else ():
+                self.require_part(table, part)
+            self.require(*[table] * (table not in PARTS))
+        self._mending(self._check_structure, "1")
+
+    def require_part(self, table: str, part: int) -> None:
+        if self._checked.isdisjoint([table, (table, part)]) and not self.is_a_copy:
+            self.rows(table, part)
+
+    def require_newest(self, table: str, count: int) -> None:
+        """Of a table that only grows. Its rows are numbered from 1, which shows any that is lacking."""
+        self._mending(self._check_newest, table, count)
+
+    def require_room(self) -> None:
+        """A damaged list of free pages would have new rows written over old ones."""
+        self._mending(self._check_structure, "sqlite_schema")
+
+    def rows(self, table: str, part: int) -> list[Row]:
+        """All of the part. Each ends in its checksum."""
+        return self._mending(self._read_part, table, part)
+
+    def some(self, table: str, where: str, *values: Any) -> list[Row]:
+        """Each is checked, but only `require` or `require_part` can show that none is lacking."""
+        return self._mending(self._read, table, where, values)
+
+    def _mending(self, read: Callable[..., _Result], *arguments: Any) -> _Result:
+        try:
+            return read(*arguments)
+        except (Damaged, TypeError, *UNREADABLE) as error:
+            if not self.mend:
+                raise Damaged from error
+        self.connection, self.is_a_copy, self.mend = self.mend(), True, None
+        return read(*arguments)
+
+    def _read(self, table: str, where: str, values: Sequence[Any]) -> list[Row]:
+        rows = self.run(f"SELECT * FROM {table} WHERE {where}", values).fetchall()
+        _sum_of(table, rows)
+        return rows
+
+    def _read_part(self, table: str, part: int) -> list[Row]:
+        rows = self.run(f"SELECT * FROM {table} WHERE {PARTS[table]} = ?", (part,)).fetchall()
+        if _sum_of(table, rows) != self.total(table, part):
+            raise Damaged
+        self._checked.add((table, part))
+        return rows
+
+    def _check_table(self, table: str) -> None:
+        self._check_structure(table)
+        if table == "totals":
+            found = sum(total for (total,) in self.run("SELECT total FROM totals"))
+            recorded = self.head().total
+        else:
+            found = _sum_of(table, self.run(f"SELECT * FROM {table}"))
+            recorded = sum(self.totals(table).values()) & SUM_MASK
+        if found & SUM_MASK != recorded:
+            raise Damaged
+        self._checked.add(table)
+
+    def _check_newest(self, table: str, count: int) -> None:
+        (last,) = self.run(f"SELECT coalesce(max(rowid), 0) FROM {table}").fetchone()
+        if last <= count:
+            self._check_table(table)
+        elif len(self._read(table, "rowid > ?", [last - count])) != count:
+            raise Damaged
+
+    def _check_structure(self, what: str) -> None:
+        if self.run(f"PRAGMA integrity_check({what})").fetchall() != [("ok",)]:
+            raise Damaged
+
+
+def select(table: str) -> str:
+    return f"SELECT {', '.join(COLUMNS[table])} FROM {table}"
+
+
+def into(table: str) -> str:
+    """What follows the verb of an insert."""
+    return f"INTO {table} ({', '.join(COLUMNS[table])}) VALUES ({', '.join('?' * len(COLUMNS[table]))})"
+
+
+def checksum(table: str, values: object) -> int:
+    digest = _HASHES[table].copy()
+    digest.update(encode(values))
+    return int.from_bytes(digest.digest(), signed=True)
+
+
+def _sum_of(table: str, rows: Iterable[Row]) -> int:
+    total = 0
+    for row in rows:
+        if checksum(table, row[:-1]) != row[-1]:
+            raise Damaged
+        total += row[-1]
+    return total & SUM_MASK
+
+
+def create_tables(connection: sqlite3.Connection) -> None:
+    connection.executescript(
+        f"PRAGMA page_size = {PAGE_BYTES}; PRAGMA auto_vacuum = NONE; BEGIN; {'; '.join(SCHEMA)};"
+        f" INSERT INTO head VALUES ({ARCHIVE_FORMAT}, 0, x'', 0, 0);"
+        f" PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {ARCHIVE_FORMAT}; END"
+    )
+
+
+def keep_checksums(connection: sqlite3.Connection) -> None:
+    """The triggers are this connection's alone, so what another program writes shows as damage."""
+    connection.create_function("checksum_of", -1, lambda table, *row: checksum(table, row))
+    connection.execute("PRAGMA recursive_triggers = ON")  # so that a row which is replaced counts as deleted
+    connection.execute("PRAGMA secure_delete = ON")  # so that no row which was deleted is found in the pages
+    connection.execute("PRAGMA temp_store = MEMORY")
+    for table, columns in COLUMNS.items():
+        listed = ", ".join(columns)
+        mark = f"UPDATE {table} SET checksum = checksum_of('{table}', {listed}) WHERE rowid = NEW.rowid;"
+        less = f"- (OLD.checksum & {SUM_MASK})"
+        bodies = {
+            "INSERT": mark,
+            f"UPDATE OF {listed}": mark,
+            "UPDATE OF checksum": _tally(table, f"(NEW.checksum & {SUM_MASK}) {less}"),
+            "DELETE": _tally(table, less),
+        }
+        for number, (event, body) in enumerate(bodies.items()):
+            connection.execute(
+                f"CREATE TEMP TRIGGER {table}_{number} AFTER {event} ON {table} BEGIN {body} END"
+            )
+
+
+def _tally(table: str, amount: str) -> str:
+    part = f"OLD.{PARTS[table]}" if table in PARTS else "0"
+    added = f"total = (total + {amount}) & {SUM_MASK}"
+    return f"""
+        INSERT INTO totals VALUES ('{table}', {part}, ({amount}) & {SUM_MASK})
+        ON CONFLICT DO UPDATE SET {added};
+        UPDATE head SET {added}, changes = changes + 1;"""

@@ -1,0 +1,300 @@
+"""What a flight writes to its archive.
+
+Writes are made inside `saving()`, which is all or nothing, so a flight that is killed leaves an archive that
+the next one simply continues.
+"""
+
+import secrets
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from itertools import starmap
+from math import inf, isfinite, nextafter
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from frostline.drone.archive import blocks, series
+from frostline.drone.archive.blocks import TIME
+from frostline.drone.archive.queries import KeptSummary, Queries
+from frostline.drone.archive.record import doubted, fingerprint_of
+from frostline.drone.archive.rows import Health, HealthRow, MissingBatch, MoteState
+from frostline.drone.archive.series import BATCH, SERIES, STATE, Closer, HourCounts, period_of
+from frostline.drone.archive.tables import Row, Tables, into, select
+from frostline.drone.coverage import Cover
+from frostline.drone.decode import Recovered
+from frostline.drone.rosters import Rosters
+from frostline.errors import UserError
+from frostline.formats.batch import BatchName
+from frostline.formats.dates import Calendar
+from frostline.formats.frames import RoundName
+from frostline.formats.health import Link
+from frostline.formats.survey import HOUR_S, Survey
+from frostline.geo.geography import Geography, Point
+
+# A flight that is not told a mote's place leaves the one that an earlier flight was told.
+_PLACE_MOTE = """
+INSERT INTO motes (mote, x, y) VALUES (?, ?, ?) ON CONFLICT DO UPDATE
+SET x = coalesce(excluded.x, x), y = coalesce(excluded.y, y)
+"""
+_ADD_TO_LANDING = f"""
+INSERT {into("landings")} ON CONFLICT DO UPDATE SET readings = readings + excluded.readings,
+heard_s = coalesce(max(heard_s, excluded.heard_s), heard_s, excluded.heard_s)
+"""
+_AWAITS_A_SEAL = "(state = 'pending' OR batch = '')"
+
+
+class Archive(Queries):
+    """The queries and updates of an open archive. `open_archive` makes one."""
+
+    def __init__(self, path: Path, tables: Tables) -> None:
+        super().__init__(path, tables)
+        self._flight = -1
+        self._has_saved = False
+
+    @contextmanager
+    def saving(self) -> Iterator[None]:
+        """What is written inside is on disk when it ends, or none of it is."""
+        self._run("BEGIN IMMEDIATE")
+        try:
+            with self.tables.connection:
+                if not self._has_saved:  # so that a later program can tell which file the log belongs to
+                    query = "UPDATE head SET session = ?, began_at_total = total"
+                    self._run(query, (secrets.token_bytes(16),))
+                yield
+        except BaseException:
+            self._kept = None, {}
+            raise
+        self._has_saved = True
+
+    def keep_rosters(self, rosters: Rosters) -> None:
+        """The record is on disk when this returns. Do not call it inside `saving`."""
+        with self.saving():
+            for table in "rosters", "rosters_copy":
+                self.tables.replace(table, [(msgspec.json.encode(rosters).decode(),)])
+            # By which a merge tells the later of two copies that were made during one flight.
+            self._run("UPDATE flights SET saves = saves + 1 WHERE flight = (SELECT max(flight) FROM flights)")
+        # So that a copy of this one file, without SQLite's log beside it, has the record too.
+        self._run("PRAGMA wal_checkpoint(PASSIVE)")
+
+    def begin_flight(
+        self, survey: Survey, places_m: Sequence[Point | None], at_s: float, is_provisional: bool = False
+    ) -> int:
+        """A provisional time stands until `date_flight` or `undate_flight`, so a killed flight keeps it."""
+        self.require_of(survey)
+        if self._flight >= 0:  # a testbed makes many flights before it closes the archive
+            self.settle()
+        self._run("DELETE FROM branches")  # it goes on from them all
+        began_s = at_s
+        self._declare("survey", [(survey.name, fingerprint_of(survey))])
+        self._declare("start", [] if survey.hour_0_unix_s is None else [(survey.hour_0_unix_s,)])
+        self._declare("depths", zip(survey.depths_m))
+        self.place_motes(places_m or [None] * survey.motes)
+        self._flight, last_s = self._run("SELECT count(*), coalesce(max(at_s), 0) FROM flights").fetchone()
+        if is_provisional:
+            at_s = max(at_s, nextafter(last_s, inf))  # two flights of one instant would share their verdicts
+        if at_s < last_s:
+            last = Calendar.of(survey).when(last_s / HOUR_S, "g")
+            raise UserError(f"{self.path} already has a later flight, at {last}; name another archive")
+        self._run(f"INSERT {into('flights')}", (self._flight, *Cover(at_s), 0, 0, began_s, 0, 0))
+        return int(self._flight)
+
+    def keep_paused(self, record: bytes) -> None:
+        """Do not call this inside `saving`."""
+        with self.saving():
+            self.tables.replace("paused", [(self._flight, record)])
+
+    def resume_flight(self, places_m: Sequence[Point | None]) -> int:
+        """In place of `begin_flight`, for one that is `paused`. Motes may have been added meanwhile."""
+        self.place_motes(places_m)
+        (self._flight,) = self._run("SELECT max(flight) FROM flights").fetchone()
+        return int(self._flight)
+
+    def date_flight(self, at_s: float) -> list[int]:
+        """Return the earlier flights that are dated after it. They lose their dates, and cover nothing."""
+        query = "SELECT flight FROM flights WHERE at_s > ? AND flight < ? ORDER BY 1"
+        misdated = [flight for (flight,) in self._run(query, (at_s, self._flight))]
+        for flight in misdated:
+            self.undate_flight(flight)
+        self._run("UPDATE flights SET at_s = ? WHERE flight = ?", (at_s, self._flight))
+        return misdated
+
+    def undate_flight(self, flight: int) -> float:
+        """File it, and the motes' reports to it, just after the flight before. Return that time."""
+        query = "SELECT coalesce(max(at_s), 0) FROM flights WHERE flight < ?"
+        at_s: float = nextafter(self._run(query, (flight,)).fetchone()[0], inf)
+        query = """
+            UPDATE flights SET at_s = ?, since_s = ?, in_round_s = ?, given_up_s = 0, is_undated = 1
+            WHERE flight = ?"""
+        self._run(query, (*Cover(at_s), flight))
+        # A visit that was begun again is later than its health report.
+        query = """
+            UPDATE motes SET heard_s = :at_s, clock_error_s = clock_error_s + heard_s - :at_s
+            WHERE (mote, heard_s) IN (SELECT mote, heard_s FROM health WHERE flight = :flight)
+            OR mote IN (SELECT mote FROM health GROUP BY mote HAVING max(flight) = :flight)
+            AND heard_s >= (SELECT min(heard_s) FROM health WHERE flight = :flight)"""
+        self._run(query, {"at_s": at_s, "flight": flight})
+        self._run("UPDATE health SET heard_s = ? WHERE flight = ?", (at_s, flight))
+        self._run("UPDATE landings SET heard_s = ? WHERE flight = ? AND heard_s NOTNULL", (at_s, flight))
+        return at_s
+
+    def void_covers(self, from_s: float, rosters: Rosters) -> None:
+        """The flights since then may have counted motes that a roster which could still seal had left out."""
+        covers = list(
+            starmap(Cover, self._run("SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"))
+        )
+        query = "UPDATE flights SET since_s = ?, in_round_s = ?, given_up_s = 0 WHERE flight = ?"
+        for flight, left in enumerate(doubted(covers, from_s, rosters)):
+            if left != covers[flight]:
+                self._run(query, (*left[1:], flight))
+
+    def keep_geography(self, geography: Geography) -> None:
+        self.tables.replace("geography", [(msgspec.json.encode(geography).decode(),)])
+
+    def note_mote(self, mote: int, state: MoteState, health: Health | None) -> None:
+        self._run("UPDATE motes SET state = ? WHERE mote = ?", (state, mote))
+        if health:
+            columns = ", ".join(f"{field} = ?" for field in Health._fields)
+            self._run(f"UPDATE motes SET {columns} WHERE mote = ?", (*health, mote))
+
+    def note_health(self, row: HealthRow, links: Iterable[Link]) -> None:
+        values = (row.mote, row.flight, row.heard_s, *row.battery, *row.vitals)
+        self._run(f"INSERT OR REPLACE {into('health')}", values)
+        self._run(_ADD_TO_LANDING, (row.flight, row.heard_s, 0))
+        self._run("DELETE FROM links WHERE mote = ?", (row.mote,))
+        rows = ((row.mote, *link) for link in links)
+        self.tables.connection.executemany(f"INSERT OR REPLACE {into('links')}", rows)
+
+    def add_codeword(self, name: BatchName, mote: int, row: bytes) -> None:
+        self._run(f"INSERT OR IGNORE {into('codewords')}", (name.pack(), mote, row))
+
+    def add_readings(self, readings: Iterable[Recovered]) -> None:
+        """A reading is kept once: sealed if anyone says so, and with a sealed batch's name if it has one."""
+        counts, added = HourCounts(), 0
+        for one in readings:
+            if row := self._run(f"{select('readings')} WHERE reading = ?", one[:1]).fetchone():
+                if row[STATE] == "pending" and (one.state == "sealed" or not row[BATCH]):
+                    self._restate(row, one.state, one.batch, counts)
+            elif not self._is_closed(one):
+                self._run(f"INSERT {into('readings')}", (*one[: BATCH + 1], self._flight))
+                counts.add([one])
+                added += 1
+        counts.save(self.tables)
+        if added:
+            self._run(_ADD_TO_LANDING, (self._flight, None, added))
+
+    def _is_closed(self, one: Recovered) -> bool:
+        if one.at_s > self._kept_summaries().get(one.mote, KeptSummary()).closed_until_s:
+            return False
+        self.tables.require_part("blocks", one.mote)
+        closed = series.closed_blocks(self.tables, "readings", one.mote, one.at_s, one.at_s)
+        return any(one.reading in blocks.columns_in(block)[0] for block in closed)
+
+    def _restate(self, row: Row, state: str, batch: str, counts: HourCounts) -> None:
+        self._run("UPDATE readings SET state = ?, batch = ? WHERE reading = ?", (state, batch, row[0]))
+        counts.add([row], -1)
+        counts.add([(*row[:STATE], state, batch)])
+
+    def add_batch(self, name: BatchName, readings: Sequence[Recovered]) -> None:
+        """A rebuilt batch. Its readings stay pending until `seal_batch`, perhaps in a later flight."""
+        packed = name.pack()
+        self.add_readings(readings)
+        self._run(
+            f"INSERT {into('batches')} ON CONFLICT DO UPDATE SET sealed = 0, is_in_doubt = 0",
+            (packed, 0, 0, period_of(packed)),
+        )
+        awaiting = ((packed, found.reading) for found in readings)
+        self.tables.connection.executemany(f"INSERT OR IGNORE {into('awaiting_seal')}", awaiting)
+        self.drop_codewords(name)
+        self.note_found(name)
+
+    def drop_codewords(self, name: BatchName) -> None:
+        self._run("DELETE FROM codewords WHERE name = ?", (name.pack(),))
+
+    def note_lacking(self, name: BatchName) -> None:
+        """It has sealed, so no later flight is complete without it. `end_flight` may say more."""
+        packed, hours = name.pack(), name.hours()
+        self._run("DELETE FROM missing WHERE name = ? AND NOT spoils AND due_at_flight IS NULL", (packed,))
+        if not self._run("SELECT 1 FROM missing WHERE name = ?", (packed,)).fetchone():
+            row = packed, hours.start, hours.stop - 1, False, 0, self._flight + 1
+            self._run(f"INSERT {into('missing')}", row)
+
+    def note_found(self, name: BatchName) -> None:
+        """All the readings of this batch are here."""
+        self._run("DELETE FROM missing WHERE name = ?", (name.pack(),))
+
+    def seal_batch(self, name: BatchName) -> None:
+        packed = name.pack()
+        counts, awaiting = HourCounts(), "SELECT reading FROM awaiting_seal WHERE name = ?"
+        query = f"{select('readings')} WHERE {_AWAITS_A_SEAL} AND reading IN ({awaiting})"
+        for row in self._run(query, (packed,)).fetchall():
+            self._restate(row, "sealed", str(name), counts)
+        counts.save(self.tables)
+        self._run("DELETE FROM awaiting_seal WHERE name = ?", (packed,))
+        self._run("UPDATE batches SET sealed = 1 WHERE period = ? AND name = ?", (period_of(packed), packed))
+
+    def end_flight(
+        self, cover: Cover, missing: Iterable[MissingBatch], window_start_s: int, tried_all: bool
+    ) -> None:
+        """After a flight that `tried_all` motes, later ones stop trying to close gaps before its window."""
+        query = "UPDATE flights SET since_s = ?, in_round_s = ?, finished = 1 WHERE flight = ?"
+        self._run(query, (*cover[1:], self._flight))
+        if tried_all and isfinite(cover.since_s):
+            self._run("UPDATE flights SET given_up_s = ? WHERE flight = ?", (window_start_s, self._flight))
+        # A batch that is known to have sealed stays missing until it is found, whoever later flights meet.
+        self._run("DELETE FROM missing WHERE NOT spoils AND due_at_flight IS NULL")
+        for name, first_hour, last_hour, spoils, rank, due_in_flights in missing:
+            packed = name.pack()
+            if spoils or due_in_flights is not None:  # in place of what this flight noted on its way
+                query = "DELETE FROM missing WHERE name = ? AND due_at_flight > ?"
+                self._run(query, (packed, self._flight))
+            if not self._run("UPDATE missing SET rank = ? WHERE name = ?", (rank, packed)).rowcount:
+                due = None if due_in_flights is None else self._flight + due_in_flights
+                self._run(f"INSERT {into('missing')}", (packed, first_hour, last_hour, spoils, rank, due))
+            elif spoils:
+                query = """
+                    UPDATE missing SET spoils = 1, first_hour = min(first_hour, ?),
+                    last_hour = max(last_hour, ?) WHERE name = ?"""
+                self._run(query, (first_hour, last_hour, packed))
+
+    def keep_frontier(self, pages: Iterable[RoundName]) -> None:
+        self.tables.insert("frontiers", ((self._flight, *name) for name in pages))
+
+    def place_motes(self, places_m: Sequence[Point | None]) -> None:
+        rows = ((mote, *(place or (None, None))) for mote, place in enumerate(places_m))
+        self.tables.connection.executemany(_PLACE_MOTE, rows)
+
+    def _declare(self, table: str, rows: Iterable[Sequence[Any]]) -> None:
+        """What the survey says of itself is kept as it was first told, or told again after damage."""
+        if not self._run(select(table)).fetchone():
+            self.tables.replace(table, rows)
+
+    def settle(self) -> None:
+        """Close the blocks that are full, and keep the summaries. Closing the archive does this."""
+        self.summaries()
+        kept, closer = self._kept_summaries(), Closer(self.tables)
+        stored = dict(self._run("SELECT mote, record FROM summaries"))
+        for mote in self.sources():
+            for table in SERIES:
+                kept[mote] = self._close(closer, table, mote, kept[mote])
+            if (record := msgspec.msgpack.encode(kept[mote])) != stored.get(mote):
+                self.tables.insert("summaries", [(mote, record)], "REPLACE")
+        closer.finish()
+        awaiting = f"SELECT 1 FROM readings WHERE reading = awaiting_seal.reading AND {_AWAITS_A_SEAL}"
+        self._run(f"DELETE FROM awaiting_seal WHERE NOT EXISTS ({awaiting})")
+
+    def _close(self, closer: Closer, table: str, mote: int, kept: KeptSummary) -> KeptSummary:
+        place, query = SERIES.index(table), "SELECT 1 FROM blocks WHERE mote = ? AND what = ?"
+        is_first = not self._run(query, (mote, table)).fetchone()
+        if kept.loose[place] < blocks.next_size(table, mote, is_first) + blocks.LOOSE_MIN[table]:
+            return kept
+        rows = (row[:-1] for row in self.tables.rows(table, mote))
+        closed = closer.close(table, mote, rows, kept.flights, is_first)
+        key = "reading = ? AND mote = ?" if table == "readings" else "mote = ? AND flight = ?"
+        self.tables.connection.executemany(f"DELETE FROM {table} WHERE {key}", (row[:2] for row in closed))
+        if table == "readings":
+            kept = kept._replace(closed_until_s=max([kept.closed_until_s, *(row[TIME] for row in closed)]))
+        return kept._replace(
+            loose=tuple(count - len(closed) * (at == place) for at, count in enumerate(kept.loose)),
+            totals=kept.totals and tuple(self.tables.total(one, mote) for one in SERIES),
+        )
