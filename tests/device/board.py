@@ -19,9 +19,9 @@ from frostline.drone.rosters import Rosters
 from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
 from frostline.formats.reading import stamp_s_of
 from frostline.formats.survey import Survey
-from frostline.mote.state import OwnReading
 from tests.support.bench import free_radio
 from tests.support.mote_host import SEGMENT_READINGS, _OneKey
+from tests.support.stored import pending_on
 
 CONFIG = Survey("bench", 4, 4, "guided", bytes(32), 48, 3, 2).config_of(0)
 FULL = "ab" * 64  # a payload with no zeros to leave out
@@ -78,8 +78,7 @@ class Board:
         return self.submit()["reading"]
 
     def seal(self):
-        pending = self.mote.state.store.readings.pending()
-        self.mote.source.seal([OwnReading(b"", 0, one.position) for one in pending])
+        self.mote.source.seal(pending_on(self.mote))
         self.wait(1)
 
     def fill(self):

@@ -3,13 +3,14 @@
 from pathlib import Path
 
 import pytest
-from frostline.mote.storage.store import Store, deploy
 
 from frostline.device.clock_setting import ClockSetting
 from frostline.mote.events import Telemetry
 from frostline.mote.retry import succeeds
-from frostline.testbed.flash import MemoryFlash
-from tests.mote.test_small_board import RETENTION
+from frostline.mote.sizes import room_of
+from frostline.mote.state import State
+from frostline.testbed.flash import MemoryFlash, deployed
+from tests.device.board import CONFIG
 
 
 class Board(MemoryFlash):
@@ -25,7 +26,7 @@ class Board(MemoryFlash):
             raise OSError("it cannot sync")
 
     def boot(self, path: Path) -> int:
-        self.store = Store(self, 0, RETENTION, Telemetry())
+        self.store = State(CONFIG, self, room_of(CONFIG), 0, Telemetry())
         self.setting = ClockSetting(path, self.store)
         return self.store.clock.correction_s
 
@@ -42,8 +43,7 @@ def path(tmp_path: Path) -> Path:
 
 @pytest.fixture
 def board(path: Path) -> Board:
-    board = Board()
-    deploy(board)
+    board = Board(deployed())
     board.boot(path)
     board.is_failing = True
     board.set_clock(-18_000)

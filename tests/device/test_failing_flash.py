@@ -95,21 +95,24 @@ def test_with_a_block_that_cannot_be_read_it_boots_and_writes_nothing(board, mon
     assert board.ask(do="status")["pending"] == 100
 
 
-@pytest.mark.parametrize("failed", range(1, 8))
+@pytest.mark.parametrize("before", range(5))
 @pytest.mark.parametrize("lasts", [False, True])
-def test_a_reading_that_was_refused_is_not_pending_after_a_boot(failed: int, lasts: bool) -> None:
-    """A sync fails at every try, or until the test mends it. The seventh is that of the reading itself."""
+def test_a_reading_that_was_refused_is_not_pending_after_a_boot(before: int, lasts: bool) -> None:
+    """A sync fails at every try, or until the test mends it. It is so many `before` the reading's own."""
 
     def sync() -> None:
         syncs.append(None)
         (fail if 0 <= len(syncs) - failed < _TRIES or (lasts and len(syncs) > failed) else chip.sync)()
 
-    chip, syncs = MemoryFlash(deployed()), []
+    sound, syncs = MoteHost(FailingFlash(MemoryFlash(deployed()), "nothing")), []
+    sound.flash.sync = lambda: syncs.append(None)
+    sound.offer()
+    chip, failed, syncs = MemoryFlash(deployed()), len(syncs) - before, []
     host = MoteHost(FailingFlash(chip, "nothing"))
     host.flash.sync = sync
     with pytest.raises(Refused) as refusal:
         host.offer()
-    assert ("may have kept" in str(refusal.value)) == (lasts and failed == 7)
+    assert ("may have kept" in str(refusal.value)) == (lasts and not before)
     for _ in range(3 * lasts):
         with pytest.raises(Refused, match="does not work yet"):
             host.offer()

@@ -7,10 +7,10 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from frostline.drone.index_cache import IndexCache
 
 from frostline.drone.archive import open_archive
 from frostline.drone.rosters import Rosters
+from frostline.drone.streams import Sections
 from frostline.drone.visit_client import VisitClient, VisitFailed
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
@@ -1653,13 +1653,13 @@ def test_flights_of_an_archive_that_then_proves_old_put_the_next_off_no_more(nin
 def test_a_closing_that_is_made_certain_hides_no_seal_from_before(tmp_path, monkeypatch, breaks_off: bool):
     """Motes 0 to 2 seal under the first roster after it has closed on the silence of 1 and 2."""
 
-    def read_index(cache: IndexCache, client: VisitClient):
+    def read_index(cache: Sections, client: VisitClient):
         index = yield from read(cache, client)
         if breaks_off and client.mote == 0:
             raise VisitFailed
         return index
 
-    desk, read = deploy(tmp_path, monkeypatch, 5, holders=2), IndexCache.read_index
+    desk, read = deploy(tmp_path, monkeypatch, 5, holders=2), Sections.read_index
     desk.provision("--add", 1)
     desk.start(5)
     desk.fly("--trust-clock")
@@ -1671,7 +1671,7 @@ def test_a_closing_that_is_made_certain_hides_no_seal_from_before(tmp_path, monk
     reading = desk.seal(1)
     assert desk.now_s < 5.9 * HOUR_S and record_of(desk).presumed_closed
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(IndexCache, "read_index", read_index)
+        patch.setattr(Sections, "read_index", read_index)
         desk.fly("--trust-clock", route=[3, 4, 5, 0])
     assert not record_of(desk).presumed_closed
     desk.fly("--trust-clock", "--reinstate", "1,2", route=[3, 4, 5])

@@ -3,7 +3,6 @@
 from pathlib import Path
 
 import pytest
-from frostline.mote.storage.log import number_in_header
 
 from frostline import analysis
 from frostline.csv_files import rows_of
@@ -15,13 +14,13 @@ from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
 from frostline.formats.visit import TimeSync
 from frostline.mote.time.clock import LAST_S
-from frostline.mote.visit import MoteView
-from frostline.testbed.flash import snapshot_of
+from frostline.mote.view import MoteView
 from tests.support.bench import SIX
 from tests.support.commands import frostline
 from tests.support.desk import Desk
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import FailingFlash, fail
+from tests.support.stored import blocks_of, registers_of
 
 MINUTE_HOURS = 1 / 60
 PROFILE = ProbeLayout([0, 1]).pack([-1.5, -3.0], None)
@@ -29,11 +28,6 @@ PROFILE = ProbeLayout([0, 1]).pack([-1.5, -3.0], None)
 
 class _Killed(BaseException):
     """Ends a flight at once."""
-
-
-def blocks_in_order(image: bytes) -> list[int]:
-    numbers = {block: number_in_header(held, block) for block, held in enumerate(snapshot_of(image)) if held}
-    return sorted(numbers, key=numbers.__getitem__)
 
 
 def begun(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, lead_hours: float) -> Desk:
@@ -45,18 +39,19 @@ def begun(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, lead_hours: float) ->
 
 
 def after_a_loss(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, lead_hours: float = 5) -> Desk:
-    """Mote 2 has been set, has lost its two newest blocks, and is up again."""
+    """Mote 2 has been set, has lost both blocks of its registers, and is up again."""
     desk = begun(tmp_path, monkeypatch, lead_hours)
-    while len(blocks_in_order(bytes(desk.hosts[2].flash.image))) < 3:  # so that the loss is no wipe
+    for _ in range(3):
         for _ in range(8):
             desk.awake()[2].offer()
         desk.seal(2)
     desk.fly("--trust-clock")
     assert abs(desk.error_s(2)) < 60
+    blocks = blocks_of(registers_of(desk.hosts[2]))
     desk.kill(2)
     flash = tmp_path / "motes/2/flash"
     with flash.open("r+b") as file:
-        for block in blocks_in_order(flash.read_bytes())[-2:]:
+        for block in blocks:
             file.seek(block * BLOCK_BYTES)
             file.write(b"\xff" * BLOCK_BYTES)
     desk.start(2, lead_hours=lead_hours)
@@ -342,3 +337,25 @@ def test_a_flight_after_the_surveys_ten_years_collects_and_dates_nothing(tmp_pat
     facts = desk.facts()
     with open_archive(tmp_path / "drone/archive.sqlite") as archive:
         assert {one.reading for one in archive.readings()} == {*desk.sealed} and not facts["is_dated"]
+
+
+@pytest.mark.parametrize("loss", ["newest block", "wipe", "rollback", "never written"])
+@pytest.mark.parametrize("lead_hours", [5, -400_000])
+def test_the_next_visit_corrects_the_times_after_other_losses(tmp_path, monkeypatch, loss, lead_hours):
+    desk = begun(tmp_path, monkeypatch, lead_hours)
+    desk.wait(9 * HOUR_S)
+    flash, stream = desk.hosts[2].flash, desk.hosts[2].mote.state.store.registers._stream
+    before = bytes(flash.image)
+    with monkeypatch.context() as failing:
+        if loss == "never written":
+            failing.setattr(flash, "program", fail)
+        desk.fly("--trust-clock")
+    for segment in stream.segments[-1:] if loss == "newest block" else ():
+        flash.erase(segment.place)
+    flash.image[:] = {"wipe": b"\xff" * len(before), "rollback": before}.get(loss, flash.image)
+    desk.kill(2)
+    desk.start(2, lead_hours=lead_hours)
+    first = offer(desk)
+    desk.wait(3 * HOUR_S)
+    assert dating_of(desk, first, offer(desk)) == ["corrected"] * 2
+    assert dating_of(desk, first, offer(desk)) == ["corrected", "stamped"]

@@ -1,4 +1,4 @@
-"""Real daemons with thin shares and a window of a month, by the commands that a person would use."""
+"""Real daemons with a window of a month, by the commands that a person would use."""
 
 import shutil
 
@@ -8,11 +8,11 @@ from frostline.csv_files import rows_of
 from frostline.formats.survey_file import read_survey
 from frostline.mote.sizes import shape_of, usual_bytes
 from tests.device.test_asleep import seal
-from tests.support.bench import SIX, Bench
+from tests.support.bench import Bench
 from tests.support.commands import frostline, program
 from tests.support.sleeping_bench import SleepingBench
 
-MONTH = "--protocol", "guided", "--window-hours", 720
+MONTH = "--window-hours", 720
 CODED = "--motes", 16, "--readings-per-hour", 12, "--quorum", 10, "--holders", 6
 
 pytestmark = pytest.mark.usefixtures("met_at_once")
@@ -28,7 +28,6 @@ def exported(bench, out):
 def test_a_window_that_needs_a_larger_flash_says_how_large(tmp_path):
     options = "survey", "new", tmp_path, *CODED, *MONTH
     assert program(*options).stderr.endswith("or make `flash_bytes` 524288\n")
-    assert "only --protocol thin" in program("survey", "new", tmp_path, *SIX, "--flash-bytes", 524288).stderr
     frostline(*options, "--flash-bytes", 524288)
     assert read_survey(tmp_path / "survey.toml").flash_bytes == 524288
 

@@ -1,4 +1,4 @@
-"""Motes with thin shares, provisioned and flown as devices, in histories that cost the other store data."""
+"""Motes that are provisioned and flown as devices, in histories that once cost data."""
 
 from random import Random
 
@@ -7,20 +7,16 @@ import pytest
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
 from frostline.mote.ports import Refused
 from frostline.mote.store.stream import LOSS
-from tests.device.test_lost_setting import dating_of, offer
 from tests.support.bench import SIX
 from tests.support.seasons_on_a_desk import fates, offer_steadily, share_sealed, started
 from tests.support.small_mesh import fail
 
-DEFAULT_PROTOCOL = *SIX, "--protocol", "guided"
 ALL = range(6)
 
 
 @pytest.fixture
 def begin(tmp_path, monkeypatch):
-    return lambda *options, motes=ALL: started(
-        tmp_path, monkeypatch, *DEFAULT_PROTOCOL, *options, motes=motes
-    )
+    return lambda *options, motes=ALL: started(tmp_path, monkeypatch, *SIX, *options, motes=motes)
 
 
 def restart(desk, *motes):
@@ -104,29 +100,6 @@ def test_boards_that_are_set_up_again_from_copies_confirm_nothing_from_before(be
     desk.fly("--trust-clock")
     readings, hours = desk.export()
     assert lost not in readings and hours[1] == "unconfirmed"
-
-
-@pytest.mark.parametrize("loss", ["newest block", "all registers", "wipe", "rollback", "never written"])
-@pytest.mark.parametrize("lead_hours", [5, -400_000])
-def test_the_next_visit_corrects_the_times_after_a_lost_setting(begin, monkeypatch, loss, lead_hours):
-    desk = begin(motes=[0, 1, 3, 4, 5])
-    desk.start(2, lead_hours=lead_hours)
-    desk.wait(9 * HOUR_S)
-    flash, stream = desk.hosts[2].flash, desk.hosts[2].mote.state.store.registers._stream
-    before = bytes(flash.image)
-    with monkeypatch.context() as failing:
-        if loss == "never written":
-            failing.setattr(flash, "program", fail)
-        desk.fly("--trust-clock")
-    for segment in {"newest block": stream.segments[-1:], "all registers": stream.segments}.get(loss, ()):
-        flash.erase(segment.place)
-    flash.image[:] = {"wipe": b"\xff" * len(before), "rollback": before}.get(loss, flash.image)
-    desk.kill(2)
-    desk.start(2, lead_hours=lead_hours)
-    first = offer(desk)
-    desk.wait(3 * HOUR_S)
-    assert dating_of(desk, first, offer(desk)) == ["corrected"] * 2
-    assert dating_of(desk, first, offer(desk)) == ["corrected", "stamped"]
 
 
 def test_sealing_goes_on_near_k_with_no_flight_though_busy_motes_miss_rounds(begin):
