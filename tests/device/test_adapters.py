@@ -112,10 +112,10 @@ def test_a_first_image_that_was_cut_short_is_finished(tmp_path: Path) -> None:
 
 def test_a_flash_keeps_its_owner_lap_after_lap(rng: Random) -> None:
     flash = ImageFlash(first_image(CONFIG))
-    store = Mote(CONFIG, flash, rng, 0.0).store
+    store = Mote(CONFIG, flash, rng, 0.0).state
     for _ in range(FLASH_BYTES // 8):  # a record takes more than 16 bytes
         store.save_state()
-    store = Mote(CONFIG, flash, rng, 0.0).store
+    store = Mote(CONFIG, flash, rng, 0.0).state
     assert (store.owner, store.is_first_boot) == (owner_record(CONFIG), False)
 
 

@@ -72,14 +72,15 @@ def test_a_late_first_flight_returns_all_and_leaves_no_gap(desk: Desk) -> None:
     assert list(desk.export()[1].values()) == [*["unconfirmed"] * 10, "complete", "complete"]
 
 
-def test_a_late_first_flight_says_that_readings_may_have_been_erased(desk: Desk, monkeypatch) -> None:
-    """With room for three rounds, those beyond the window are evicted."""
-    monkeypatch.setattr("frostline.mote.storage.store.ROUNDS_MAX", 3)
+def test_a_late_first_flight_says_that_readings_may_have_been_erased(desk: Desk, rng) -> None:
+    """With little room, pages from before the window are erased."""
+    for mote, host in desk.hosts.items():
+        del host.mote.state.store.chip.free[12 if mote == 1 else 9 :]
     lost = desk.seal(0)
     desk.kill(0)
-    while desk.now_s < 9 * HOUR_S:
+    while desk.now_s < 24 * HOUR_S:
         for _ in range(20):
-            desk.awake()[1].offer()
+            desk.awake()[1].offer(rng.randbytes(64))
         desk.wait(HOUR_S)
     desk.fly()
     assert lost not in desk.export()[0]

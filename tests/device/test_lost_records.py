@@ -262,7 +262,7 @@ def test_a_backup_admits_no_wiped_mote_until_it_is_upheld(nine: Desk) -> None:
     nine.start(1)
     for route, is_admitted in ([0, 1], False), (range(9), False), ([1], True):
         nine.fly("--trust-clock", route=route)
-        assert nine.hosts[1].mote.freshness.membership_in(0, 0).is_admitted == is_admitted
+        assert nine.hosts[1].mote.roster.is_in_doubt != is_admitted
 
 
 def test_a_stale_copy_is_not_flown_with_while_the_noted_archive_is_there(desk: Desk) -> None:
@@ -643,11 +643,11 @@ def test_a_backup_from_while_a_recovery_waits_excuses_no_later_roster(seven: Des
 
 
 def forge_a_roster(desk: Desk, version: int, motes: Sequence[int] = range(7)) -> None:
-    for freshness in (desk.hosts[mote].mote.freshness for mote in motes):
+    for held in (desk.hosts[mote].mote.roster for mote in motes):
         for part in parts_of(replace(Roster.everyone(7), version=version)):
-            if roster := freshness.roster.take(part):
-                freshness.adopt(roster)
-        assert freshness.roster.version == version
+            if roster := held.take(part):
+                held.commit(roster)
+        assert held.version == version
 
 
 @pytest.mark.parametrize("is_forged_first", [False, True])
@@ -1156,7 +1156,7 @@ def test_no_mote_joins_a_roster_before_the_others_are_told_of_its_id(desk: Desk,
     said = desk.fly("--trust-clock", "--roll-call", *["--sortie", "2/2"] * has_sorties).stdout
     assert "join at the next roll call" in said and 6 not in record_of(desk).standing
     assert desk.facts("--trust-clock", "--roll-call")["roster"]["motes"] == 7
-    assert {host.mote.store.ids for host in desk.hosts.values()} == {7}
+    assert {host.mote.state.ids for host in desk.hosts.values()} == {7}
 
 
 def test_a_mote_that_a_recovery_overlooked_is_believed_once(desk: Desk) -> None:
@@ -1653,8 +1653,8 @@ def test_flights_of_an_archive_that_then_proves_old_put_the_next_off_no_more(nin
 def test_a_closing_that_is_made_certain_hides_no_seal_from_before(tmp_path, monkeypatch, breaks_off: bool):
     """Motes 0 to 2 seal under the first roster after it has closed on the silence of 1 and 2."""
 
-    def read_index(cache: Sections, client: VisitClient):
-        index = yield from read(cache, client)
+    def read_index(cache: Sections, client: VisitClient, tick: int):
+        index = yield from read(cache, client, tick)
         if breaks_off and client.mote == 0:
             raise VisitFailed
         return index

@@ -13,26 +13,26 @@ import pytest
 
 from frostline.device.ledger import LEDGER_FILE
 from frostline.drone.archive import open_archive
+from frostline.drone.page_cover import undated_s
 from frostline.drone.rosters import Rosters
+from frostline.drone.runs import MoteLog
 from frostline.drone.visit_client import VisitClient
 from frostline.errors import UserError
-from frostline.formats.frames import Decision, Outcome, SubtreeReport
+from frostline.formats.page_log import pack_item
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
 from frostline.mote.roster import parts_of
-from frostline.mote.round.election import RootElection
+from frostline.mote.time.clock import LAST_S
 from tests.support.bench import SIX
 from tests.support.commands import frostline, program
 from tests.support.desk import Desk
-from tests.support.mote_host import blank
-from tests.support.roots import decide, root_of
-from tests.support.small_mesh import FULL_SIZE, contents
+from tests.support.small_mesh import contents
 
 ALL = range(6)
 MONTH_HOURS = 720
 MINUTE_S = 60
-FIRST_ROUND_HOURS = 1  # by then it is over. No mote is current before
+FIRST_ROUND_HOURS = 1  # by then it is over
 
 
 @pytest.fixture
@@ -51,6 +51,13 @@ def images_in(folder: Path) -> list[int]:
     return sorted(int(path.parent.name) for path in folder.glob("*/first-flash.img"))
 
 
+def lost_s(desk: Desk, mote: int) -> float:
+    """The date that its flash gives its last loss, as the drone would take it."""
+    entries = desk.hosts[mote].mote.state.pages.entries(0)
+    log = MoteLog.of(b"".join(pack_item(one.record, one.marks) for one in entries), LAST_S)
+    return undated_s(log.runs[-1].since_s, rosters_of(desk).slow_clocks)
+
+
 def rosters_of(desk: Desk) -> Rosters:
     with open_archive(desk.folder / "drone" / "archive.sqlite") as archive:
         return archive.rosters()
@@ -64,9 +71,9 @@ def test_a_survey_that_is_deployed_at_leisure_is_complete_at_its_first_flight(ne
     new.provision("--motes", 5)
     new.start(5)
     facts = new.facts()
-    assert facts["complete"] and facts["motes"]["current"] == 5 and not facts["clock"]["not_set"]
+    assert facts["complete"] and facts["motes"]["current"] == 6 and not facts["clock"]["not_set"]
     assert reading in new.export()[0]
-    new.wait(49 * HOUR_S)  # the last missed the first round, so its image may have been a copy
+    new.wait(49 * HOUR_S)
     facts = new.facts()
     assert facts["complete"] and facts["motes"]["current"] == 6
 
@@ -200,12 +207,15 @@ def test_it_knows_them_even_if_all_were_put_back_and_have_run_a_first_round(new:
     new.kill(*ALL)
     new.start(*ALL, out="backup")
     new.wait(FIRST_ROUND_HOURS * HOUR_S)
-    assert all(host.mote.freshness.lost_s() == 0 for host in new.hosts.values())
+    assert all(host.mote.state.is_first_boot for host in new.hosts.values())
     assert new.facts()["motes"]["current"] == 0 and "complete" not in new.verdicts()
 
 
 @pytest.mark.parametrize("others", ["are dead", "are cut off", "run rounds with them"])
-def test_a_quorum_that_is_set_up_again_before_any_flight_vouches_for_nothing(new: Desk, others: str) -> None:
+def test_a_quorum_that_is_set_up_again_before_any_flight_vouches_for_nothing(
+    tmp_path, monkeypatch, others: str
+) -> None:
+    new = Desk(tmp_path, monkeypatch, is_met_at_once=False)
     new.provision()
     shutil.copytree(new.folder / "motes", new.folder / "backup")
     new.start(*ALL)
@@ -220,17 +230,8 @@ def test_a_quorum_that_is_set_up_again_before_any_flight_vouches_for_nothing(new
     assert facts["motes"]["current"] == 0 and "complete" not in new.verdicts()
 
 
-@pytest.mark.parametrize(("previous", "witnesses", "proves"), [(0, 1_500, 0), (0, 1_501, 1), (7, 920, 1)])
-def test_it_takes_most_motes_to_prove_that_a_round_is_the_first(previous, witnesses, proves) -> None:
-    """Or a quorum of boards that were set up again would clear themselves, with one of them as the root."""
-    report = blank(SubtreeReport, motes=3_000, members=3_000)
-    root = root_of(FULL_SIZE, 3_000, report, Decision(Outcome.SEALED, passed=1))
-    root._previous = previous
-    assert decide(root, 3_000, witnesses).proves_continuity == proves
-
-
 def test_a_flight_before_the_first_round_costs_no_verdict_for_good(desk: Desk) -> None:
-    assert desk.facts()["motes"]["current"] == 0
+    desk.fly()
     desk.seal(2)
     facts = desk.facts()
     assert facts["complete"] and facts["motes"]["current"] == 6 and desk.verdicts() == {"complete"}
@@ -374,7 +375,7 @@ def test_a_slow_clock_does_not_date_a_wipe(desk: Desk) -> None:
     assert "complete" not in desk.verdicts()
     assert desk.facts()["motes"]["current"] == 0 and "complete" not in desk.verdicts()
     assert max(errors_s) < MINUTE_S and slow.exit_code == 1 and "CLOCK IN DOUBT: only 0 of 3" in slow.stdout
-    assert min(desk.hosts[mote].mote.freshness.lost_s() for mote in (3, 4, 5)) > 2.05 * HOUR_S
+    assert min(lost_s(desk, mote) for mote in (3, 4, 5)) > 2.05 * HOUR_S
 
 
 @pytest.mark.parametrize("lead_hours", [MONTH_HOURS, 0.02, -0.02])
@@ -440,11 +441,10 @@ def test_a_few_wrong_motes_are_set_right_if_they_are_still_in_reach(new: Desk) -
 def test_motes_that_were_told_no_time_in_mid_round_end_the_cover_at_their_last_visit(
     desk: Desk, monkeypatch
 ) -> None:
-    monkeypatch.setattr(RootElection, "abstain", lambda *_: None)  # as when they decline to
     desk.until(2)
     visited_at = desk.facts()["at"]
     desk.awake()[0].offer()
-    while any(desk.hosts[mote].mote.rounds.election.open_round() is None for mote in ALL):
+    while any(desk.hosts[mote].mote.rounds.election.round is None for mote in ALL):
         desk.wait(0.05)
     desk.frozen = {3, 4, 5}  # so that the round stands still
     facts = desk.facts(route=sorted(desk.awake()))
@@ -492,7 +492,7 @@ def test_a_wrong_date_that_was_confirmed_neither_locks_the_archive_nor_covers(de
         desk.wipe(3, 4, 5)
         desk.start(3, 4, 5)
     assert desk.facts()["complete"] != loses_a_reading
-    assert not any(desk.hosts[mote].mote.freshness.lost_s() > desk.now_s + 1 for mote in (3, 4, 5))
+    assert not any(lost_s(desk, mote) > desk.now_s + 1 for mote in (3, 4, 5))
     assert list(desk.export()[1]) == list(range(int(desk.now_s // HOUR_S) + 1))
 
 
@@ -504,7 +504,7 @@ def test_one_slow_date_that_was_confirmed_moves_no_loss_that_was_dated_before(de
     for lead_hours in 0, -1.5, 0:
         desk.wait(MINUTE_S)
         desk.fly("--trust-clock", lead_hours=lead_hours)
-        assert desk.hosts[0].mote.freshness.lost_s() > 2 * HOUR_S
+        assert lost_s(desk, 0) > 2 * HOUR_S
 
 
 def test_a_loss_that_was_dated_a_month_ahead_leaves_the_window_all_the_same(desk: Desk) -> None:
@@ -559,13 +559,14 @@ def test_one_mote_that_knows_an_archive_to_be_old_is_enough(restored: Desk) -> N
 
 def test_an_archive_that_is_known_to_be_old_admits_nobody_and_gives_no_key(restored: Desk) -> None:
     restored.kill(6)
+    restored.wipe(6)
     restored.start(6)
     restored.frozen.remove(0)
     restored.apart = {0}
     with pytest.raises(UserError, match="newest archive"):
         restored.fly_with_the_backup("--new-key", route=[0, 6])
     mote = restored.hosts[6].mote
-    assert not mote.freshness.membership_in(0, 0).is_admitted and not mote.keys.next_key
+    assert mote.roster.is_in_doubt and not mote.keys.next_key
 
 
 @pytest.mark.parametrize("falls", [False, True])

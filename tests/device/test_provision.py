@@ -13,7 +13,7 @@ from frostline.device.settings_file import read_settings
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey, write_survey
 from frostline.mote.mote import Mote
-from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.sizes import shape_of
 from tests.support.bench import SIX, Bench
 from tests.support.commands import frostline
 
@@ -24,7 +24,7 @@ def test_a_mote_gets_two_keys_and_only_the_owner_can_read_any(tmp_path: Path) ->
     assert all(path.stat().st_mode & 0o077 == 0 for path in tmp_path.rglob("*"))
     provisioned = read_settings(bench.folder(2) / "mote.toml").config
     assert replace(provisioned, shape=None) == survey.config_of(2)
-    assert provisioned.shape == astuple(PROTOCOLS[survey.protocol].choose_shape(survey.config_of(2)))
+    assert provisioned.shape == astuple(shape_of(replace(survey.config_of(2), shape=None)))
     given = b"".join(path.read_bytes() for path in bench.folder(2).iterdir())
 
     def has(key: bytes) -> bool:
@@ -46,7 +46,7 @@ def test_the_first_image_is_a_new_motes_and_is_made_only_once(tmp_path: Path, rn
     bench = Bench(tmp_path)
     flash = ImageFlash((bench.folder(2) / "first-flash.img").read_bytes())
     config = read_survey(bench.survey).config_of(2)
-    assert [Mote(config, flash, rng, 0.0).store.is_first_boot for _ in range(2)] == [True, False]
+    assert [Mote(config, flash, rng, 0.0).state.is_first_boot for _ in range(2)] == [True, False]
     told = frostline("provision", bench.survey, "--motes", 2, "--again", "--out", tmp_path / "again").stdout
     assert "given no first image: 2." in told
     assert [path.name for path in (tmp_path / "again" / "2").iterdir()] == ["mote.toml"]

@@ -28,7 +28,7 @@ class Pages:
         self._store = store
         self._stream = store.pages
         self._has_written = False  # in this boot
-        self._is_dated = False  # the last record is a visit of this boot
+        self._dated_s = -1  # the time in the last record, if that is a visit of this boot
         for one in self._stream.entries(max(self._stream.end // BLOCK_BYTES - 1, 0) * BLOCK_BYTES):
             if one.record and one.record[0] & KIND_BITS == page_log.SHARE:
                 self._note_name(page_log.name_in(one.record))
@@ -40,7 +40,7 @@ class Pages:
 
     def _add(self, record: bytes, now_s: int) -> int:
         marked = record if self._has_written else bytes((record[0] | AFTER_BOOT,)) + record[1:]
-        self._is_dated = False
+        self._dated_s = -1
         position = self._store.add_to_pages(marked, now_s)
         self._has_written = True
         return position
@@ -86,16 +86,16 @@ class Pages:
                 self._stream.set_flag(position)
 
     def note_visit(self, latest_s: int, now_s: int) -> None:
-        """One that follows another would date nothing better."""
+        """One that follows another would date nothing better, unless that drone's clock was fast."""
         self.visits += 1
-        if not self._is_dated:
+        if not 0 <= self._dated_s <= latest_s:
             self._add(page_log.visit_record(latest_s), now_s)
-            self._is_dated = True
+            self._dated_s = latest_s
 
     def disown(self) -> None:
         """Seals may have counted another device under this id, so nothing so far vouches for anything."""
         self._store.registers.put(DISOWNED, self._stream.end.to_bytes(_POSITION_BYTES, "big"))
-        self._has_written = self._is_dated = False
+        self._has_written, self._dated_s = False, -1
 
     def entries(self, start: int) -> Iterator[Entry]:
         """For the drone. A boot that has yet to write anything ends the last run too."""
