@@ -22,6 +22,7 @@ from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.met_at_once import meet_at_once
 from tests.support.mote_host import MoteHost
+from tests.support.seasons_on_a_desk import offer_steadily
 
 WINDOW_HOURS = 3
 
@@ -1782,3 +1783,9 @@ def test_a_roster_that_a_missed_flight_opens_does_not_make_the_next_overdue(tmp_
     miss_a_flight(desk, "--trust-clock")
     said = desk.fly("--trust-clock").stdout
     assert "OVERDUE" not in said
+
+
+def test_verdicts_outlast_a_recovery_though_their_flights_read_only_new_pages(desk: Desk) -> None:
+    offer_steadily(desk, 4, range(1, 49), flies_every=8)
+    desk.fly("--trust-clock", "--recover", "0-5")
+    assert desk.as_of().keys() == set(range(45))

@@ -54,7 +54,9 @@ def images_in(folder: Path) -> list[int]:
 def lost_s(desk: Desk, mote: int) -> float:
     """The date that its flash gives its last loss, as the drone would take it."""
     entries = desk.hosts[mote].mote.state.pages.entries(0)
-    log = MoteLog.of(b"".join(pack_item(one.record, one.marks) for one in entries), LAST_S)
+    log = MoteLog.of(
+        b"".join(pack_item(one.record, one.marks) for one in entries), LAST_S, desk.now_s - 48 * HOUR_S
+    )
     return undated_s(log.runs[-1].since_s, rosters_of(desk).slow_clocks)
 
 
@@ -438,19 +440,23 @@ def test_a_few_wrong_motes_are_set_right_if_they_are_still_in_reach(new: Desk) -
     assert not new.facts()["clock"]["not_set"] and max(abs(new.error_s(mote)) for mote in ALL) < MINUTE_S
 
 
-def test_motes_that_were_told_no_time_in_mid_round_end_the_cover_at_their_last_visit(
-    desk: Desk, monkeypatch
-) -> None:
+def test_motes_that_were_told_no_time_in_mid_round_end_the_cover_by_their_last_visit(desk: Desk) -> None:
     desk.until(2)
     visited_at = desk.facts()["at"]
-    desk.awake()[0].offer()
-    while any(desk.hosts[mote].mote.rounds.election.round is None for mote in ALL):
+    reading = desk.awake()[0].offer()
+    elections = [host.mote.rounds.election for host in desk.hosts.values()]
+    while not all(one.running and one.running.report for one in elections):
         desk.wait(0.05)
     desk.frozen = {3, 4, 5}  # so that the round stands still
     facts = desk.facts(route=sorted(desk.awake()))
     assert facts["clock"]["not_set"] == [0, 1, 2] and facts["complete"] and facts["at"] > 2.3
     with open_archive(desk.folder / "drone" / "archive.sqlite") as archive:
-        assert archive.chain().covers[-1].until_s == pytest.approx(visited_at * HOUR_S, abs=5)
+        assert archive.chain().covers[-1].until_s <= visited_at * HOUR_S + 5
+    desk.frozen = set()
+    desk.seal(1)
+    desk.kill(0)
+    desk.fly()
+    assert reading in desk.export()[0] and desk.verdicts() == {"complete"}
 
 
 def test_motes_may_drift_by_100_ppm_from_when_they_were_last_set(new: Desk) -> None:
@@ -492,7 +498,7 @@ def test_a_wrong_date_that_was_confirmed_neither_locks_the_archive_nor_covers(de
         desk.wipe(3, 4, 5)
         desk.start(3, 4, 5)
     assert desk.facts()["complete"] != loses_a_reading
-    assert not any(lost_s(desk, mote) > desk.now_s + 1 for mote in (3, 4, 5))
+    assert not any(lost_s(desk, mote) > desk.now_s + 2 for mote in (3, 4, 5))
     assert list(desk.export()[1]) == list(range(int(desk.now_s // HOUR_S) + 1))
 
 

@@ -20,7 +20,7 @@ from frostline.drone.next_flight import unfetched_since_s
 from frostline.drone.page_cover import (
     Starts,
     assigned_after_s,
-    certain_since_s,
+    certain_coverages,
     coverages,
     earlier_frontiers,
     frontier_pages,
@@ -76,6 +76,7 @@ class Collector:
         self.reaching: set[int] = set()  # the motes that the rosters let count for all that is needed
         self.window_start_s = window_start_s(survey, at_s)
         self.needed_s = needed_s(archive, flight)
+        self.certain_frontier: list[bytes] = []  # as of `certain_since_s`
         self._survey = survey
         self._rosters = rosters
         self._archive = archive
@@ -107,7 +108,7 @@ class Collector:
         for tick in self._starts.tick_for(mote), 0:
             index = yield from self._sections.read_index(client, tick)
             read_s = date_of(client.now_s())
-            log = MoteLog.of(index.items, read_s)
+            log = MoteLog.of(index.items, read_s, self.window_start_s)
             pages = [page for series in log.series for page in series]
             if self._starts.is_far_enough(mote, tick, pages):
                 break
@@ -216,7 +217,7 @@ class Collector:
         self._indexes = msgspec.msgpack.decode(zlib.decompress(heard.indexes), type=dict[int, _Read])
         with self._archive.saving():
             for mote, (items, read_s, _) in self._indexes.items():
-                self._logs[mote] = MoteLog.of(items, read_s)
+                self._logs[mote] = MoteLog.of(items, read_s, self.window_start_s)
                 heads = page_log.parse_items(items)
                 unfinished = [one for one in heads if not self._haul.is_finished(page_log.name_in(one[0]))]
                 self._haul.note(mote, unfinished, read_s)
@@ -275,7 +276,16 @@ class Collector:
             return inf
         on_rosters_s = {mote: end.horizon_s for mote, end in self.heard.items() if end}
         now_s = max((self._indexes[mote].at_s for mote in on_rosters_s), default=0)
-        return undated_s(certain_since_s(survey, self._logs, on_rosters_s, now_s), self._rosters.slow_clocks)
+        certain_s = dict(self._rosters.certain_frontiers if survey.motes <= self._rosters.certain_ids else ())
+        frontiers = [
+            Frontier(page, max(certain_s[page], one.horizon_s))
+            for one in earlier_frontiers(self._archive, self._flight)
+            for page in one.pages
+            if page in certain_s
+        ]
+        stripes = certain_coverages(survey, self._logs, on_rosters_s, now_s, frontiers)
+        self.certain_frontier = [page for one in stripes for page in frontier_pages(one)]
+        return undated_s(max((one.horizon_s for one in stripes), default=inf), self._rosters.slow_clocks)
 
     def current(self) -> set[int]:
         """As of `cover`: the motes that count for all of the window that earlier flights have not fetched."""

@@ -364,6 +364,7 @@ class Flight:
         self.rosters.note_ids(self._survey)
         if cover.since_s < inf and certain_s < inf:
             self.rosters.certain_since_s[self.number] = certain_s
+            self.rosters.certain_frontiers = [(page, certain_s) for page in decoder.certain_frontier]
         awaited = self._note_fetched(cover)
         self.rosters.newly_retired = set()
         self._keep(self.rosters)

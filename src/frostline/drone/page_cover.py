@@ -38,20 +38,24 @@ def coverages(
     return [Coverage(some, on_rosters_s, survey.stripe_quorum, now_s, frontiers) for some in stripes]
 
 
-def certain_since_s(
-    survey: Survey, logs: Mapping[int, MoteLog], on_rosters_s: Mapping[int, float], now_s: float
-) -> float:
-    """The horizon of all motes but half a quorum, one of which has whatever sealed under any roster.
+def certain_coverages(
+    survey: Survey,
+    logs: Mapping[int, MoteLog],
+    on_rosters_s: Mapping[int, float],
+    now_s: float,
+    frontiers: Sequence[Frontier],
+) -> list[Coverage]:
+    """By stripe, of all motes but half a quorum, one of which has whatever sealed under any roster.
 
-    No frontier helps it, since a frontier rests on the rosters.
+    There are none if too few were met. The frontiers must be of such coverages, since others rest on rosters.
     """
-    horizons_s = []
+    stripes = []
     for stripe, size in Counter(map(survey.stripe_of, range(survey.motes))).items():
         some = {mote: logs[mote] for mote in on_rosters_s if survey.stripe_of(mote) == stripe}
         if len(some) < (enough := size - survey.stripe_quorum // 2):
-            return inf
-        horizons_s.append(Coverage(some, on_rosters_s, enough, now_s).horizon_s)
-    return max(horizons_s)
+            return []
+        stripes.append(Coverage(some, on_rosters_s, enough, now_s, frontiers))
+    return stripes
 
 
 def frontier_pages(coverage: Coverage) -> list[bytes]:

@@ -147,6 +147,7 @@ class Rosters:
     named_epoch: int = 0  # of the key that was made then
     unnamed: set[int] = field(default_factory=set)  # they are retired only since their ids are new since
     certain_since_s: dict[int, float] = field(default_factory=dict)  # by flight: its cover under any roster
+    certain_frontiers: list[tuple[bytes, float]] = field(default_factory=list)  # the last one's
     certain_ids: int = 0  # that those flights knew of
     # Of what was fetched where no cover shows it. These bear on the deadline, and on no verdict:
     holders: set[int] | None = None  # they may hold what no flight has fetched. None for all in service
@@ -528,7 +529,7 @@ class Rosters:
     def note_ids(self, survey: Survey) -> None:
         """A roster of motes that a flight did not know of may have sealed with none that it met."""
         if (ids := max(survey.motes, self.known_ids)) > self.certain_ids:
-            self.certain_since_s, self.certain_ids = {}, ids
+            self.certain_since_s, self.certain_frontiers, self.certain_ids = {}, [], ids
 
     def reinstate(self, survey: Survey, motes: Iterable[int]) -> None:
         """Take a retirement back. The mote rejoins at the next roll call that it answers."""

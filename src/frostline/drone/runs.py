@@ -42,8 +42,12 @@ class MoteLog:
     unsealed: set[bytes] = field(default_factory=set)  # pages of which it knows that no batch sealed
 
     @classmethod
-    def of(cls, items: bytes, visited_s: int) -> "MoteLog":
-        """`visited_s` is the latest true time at which the items can have been read."""
+    def of(cls, items: bytes, visited_s: int, window_start_s: float = inf) -> "MoteLog":
+        """`visited_s` is the latest true time at which the items can have been read.
+
+        If a run's visits are out of order, one drone's clock was wrong. The later time then stands, until
+        the earlier has left the window.
+        """
         log, undated, opened = cls(), list[bytes](), b""
         for record, item_marks in page_log.parse_items(items):
             before, is_unsure = item_marks & page_log.BEFORE_BITS, item_marks & page_log.UNSURE
@@ -59,8 +63,9 @@ class MoteLog:
                 continue
             if kind == page_log.VISIT:
                 at_s = page_log.time_in(record) if record else visited_s
-                log.runs[-1].since_s = min(log.runs[-1].since_s, at_s)
-                log.dates_s.update(dict.fromkeys(undated, at_s))
+                if (run := log.runs[-1]).since_s == inf or at_s < window_start_s:
+                    run.since_s = min(run.since_s, at_s)
+                log.dates_s.update(dict.fromkeys(undated, max(at_s, run.since_s)))
                 undated = []
             elif kind == page_log.SHARE:
                 opened = name if marks & OPENS_SHARE else opened
