@@ -9,6 +9,7 @@ import pytest
 
 from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
+from frostline.drone.collector import Collector
 from frostline.drone.rosters import Rosters
 from frostline.drone.sources import Account, accounts_of
 from frostline.drone.visit_client import VisitClient, VisitFailed
@@ -68,7 +69,7 @@ def test_a_healthy_survey_is_whole_up_to_its_last_flight(desk: Desk) -> None:
 @pytest.mark.parametrize("then", ["stays up", "restarts", "tells only its counter"])
 def test_refusals_are_named_beside_hours_that_are_complete(desk: Desk, monkeypatch, then: str) -> None:
     desk.until(3.2)
-    refused = flood(desk, 2, 1_100)
+    refused = flood(desk, 2, 3_000)
     if then == "restarts":
         desk.kill(2)
         desk.start(2)
@@ -165,7 +166,7 @@ def test_nor_one_that_was_frozen_at_a_time_that_it_cannot_tell(desk: Desk, has_r
 
 @pytest.mark.parametrize("mishap", ["flash", "visit"])
 def test_nor_one_whose_readings_the_visit_did_not_get(desk: Desk, monkeypatch, mishap: str) -> None:
-    def nothing(client: VisitClient, _: object):
+    def nothing(*_: object):
         yield b""
         raise VisitFailed
 
@@ -176,7 +177,7 @@ def test_nor_one_whose_readings_the_visit_did_not_get(desk: Desk, monkeypatch, m
     if mishap == "flash":
         monkeypatch.setattr(desk.hosts[4].flash, "read", fail)
     else:
-        monkeypatch.setattr(VisitClient, "fetch_readings", nothing)
+        monkeypatch.setattr(Collector, "pull_own", nothing)
     assert "SILENT" in desk.fly("--trust-clock", "--wait", 0.3).stdout
     assert not whole_hours(desk, 4)
 

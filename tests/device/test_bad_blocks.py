@@ -10,9 +10,9 @@ from frostline.csv_files import rows_of
 from frostline.device.clock import SurveyClock
 from frostline.device.sensor import NoDaemon, NoReply, NotAccepted
 from frostline.errors import UserError
-from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S
+from frostline.formats.survey import BLOCK_BYTES, HOUR_S
 from frostline.formats.survey_file import read_survey
-from tests.support.bench import Bench, wait_until
+from tests.support.bench import Bench, blocks_of_stream, wait_until
 from tests.support.commands import frostline
 
 # Runs the program. Reads that touch the block whose number is in the first argument's file fail.
@@ -30,7 +30,7 @@ runpy.run_path(sys.argv[0], run_name="__main__")
 
 
 class BadBench(Bench):
-    """Mote 0 runs alone. It has a reading in block 0, and another in block 1."""
+    """Mote 0 runs alone. It has a reading in the block `older`, and another in `newer`."""
 
     def __enter__(self) -> "BadBench":
         self.bad = self.motes / "bad"
@@ -39,9 +39,10 @@ class BadBench(Bench):
         self.launcher = [sys.executable, "-c", WITH_A_BAD_BLOCK, str(self.bad)]
         self.start(0)
         self.first = self.sensor(0).submit(b"first")
-        while self.flash.read_bytes()[BLOCK_BYTES + 1] == 0xFF:
+        while len(blocks := blocks_of_stream(self.flash.read_bytes(), "readings")) < 2:
             self.sensor(0).submit(b"filler")
         self.last = self.sensor(0).submit(b"last")
+        self.older, self.newer = blocks
         return self
 
     def restart(self) -> None:
@@ -76,12 +77,12 @@ def test_a_daemon_gives_the_rest_of_its_log_and_drops_nothing_of_a_block_that_ma
             return not bench.sensor(0).status()["troubles"]
         return False
 
-    bench.bad.write_text("0")
+    bench.bad.write_text(str(bench.older))
     bench.restart()
     before = bench.flash.read_bytes()
-    with pytest.raises(NotAccepted, match="block 0 cannot be read"):
+    with pytest.raises(NotAccepted, match=f"block {bench.older} cannot be read"):
         bench.sensor(0).submit(b"refused")
-    with pytest.raises(UserError, match="block 0 cannot be read"):
+    with pytest.raises(UserError, match=f"block {bench.older} cannot be read"):
         bench.sensor(0).fate(bench.first)
     assert bench.last in bench.flown_home() and bench.flash.read_bytes() == before
     bench.bad.write_text("")
@@ -91,12 +92,13 @@ def test_a_daemon_gives_the_rest_of_its_log_and_drops_nothing_of_a_block_that_ma
 
 
 def test_a_mote_goes_on_with_a_copy_that_lacks_the_bad_block(bench: BadBench) -> None:
-    bench.bad.write_text("0")
+    bench.bad.write_text(str(bench.older))
     bench.restart()
     assert "`dd bs=4096 count=64 conv=noerror,sync`" in bench.sensor(0).status()["troubles"][0]
     bench.kill(0)
     copy = bench.flash.with_name("copy")
-    copy.write_bytes(bench.flash.read_bytes()[BLOCK_BYTES:].rjust(FLASH_BYTES, b"\0"))  # as that makes it
+    image, at = bench.flash.read_bytes(), bench.older * BLOCK_BYTES
+    copy.write_bytes(image[:at] + bytes(BLOCK_BYTES) + image[at + BLOCK_BYTES :])  # as that makes it
     copy.replace(bench.flash)
     bench.bad.write_text("")
     bench.start(0)
@@ -117,7 +119,7 @@ def test_a_clock_that_is_set_while_the_flash_takes_nothing_stays_set(bench: BadB
 
     clock, sound = SurveyClock.of(read_survey(bench.survey)), bench.launcher[2]
     bench.launcher[2] = "import time; now = time.time; time.time = lambda: now() + 18_000" + sound
-    bench.bad.write_text("1")
+    bench.bad.write_text(str(bench.newer))
     bench.restart()
     assert not is_right()
     bench.flown_home()

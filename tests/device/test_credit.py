@@ -12,7 +12,7 @@ def test_an_hour_of_asking_is_paid_for_durably_and_leaves_the_mesh_its_frames(ho
         granted_s += credit.grant_s(True, host.mote.clock.monotonic_s)
         host.wait(5)
     assert 15 < granted_s <= 0.04 * host.reboot().mote.radio.budget.spent()
-    assert host.mote.radio.budget.spent() < 0.6 * FRAMES_PER_HOUR
+    assert host.mote.radio.budget.spent() - len(host.sent) < 0.57 * FRAMES_PER_HOUR
 
 
 def test_only_a_turn_with_a_proven_request_has_it_free(host: MoteHost) -> None:

@@ -49,6 +49,11 @@ def dated_s(reading: str) -> int:
     return int(reading.split("-")[1], 16) * TICK_S
 
 
+def set_clock(mote: Mote, true_s: int) -> None:
+    mote.clock.synchronise(mote.clock.sample(), true_s, true_s)
+    mote.state.save_setting()
+
+
 def connect(sensor: Sensor) -> socket.socket:
     link = socket.socket(socket.AF_UNIX)
     link.settimeout(PATIENCE_S)
@@ -191,10 +196,10 @@ def test_a_boot_without_the_coprocessors_clock_misdates_nothing(
             patch.setattr(time, "time", lambda: real() - lead_s * wrong.startswith("system"))
             mote = boot(open_line)._mote
             mote.clock.is_in_doubt = False
-            mote.store.save_setting()
+            mote.state.save_setting()
             if wrong != "system, unflown":
                 true_s = round(real() - settings.start_unix_s)
-                mote.freshness.synchronise(mote.clock.sample(), true_s, true_s)
+                set_clock(mote, true_s)
         if not is_kept:
             (tmp_path / "radio-lead.txt").write_bytes(b"damaged")
         with firmware(pauses, 0) as open_line:
@@ -231,7 +236,7 @@ def test_a_doubt_outlasts_a_restart_by_which_the_systems_clock_is_right_again(
             with firmware(pauses, 0, 1_800) as open_line:
                 mote = boot(open_line)._mote
                 mote.clock.is_in_doubt = False
-                mote.store.save_setting()
+                mote.state.save_setting()
             if fails != "nothing":
                 patch.setattr(flash, "program", fail)
             if fails == "the whole disk":
@@ -253,8 +258,8 @@ def boot(tmp_path: Path) -> Iterator[Callable[..., daemon.Daemon]]:
     def boot(open_line: Callable[[], Line], speed: float = 1) -> daemon.Daemon:
         settings = MoteSettings("bench", "guided", start_s, speed, replace(CONFIG, link_layer=LINK_LAYER))
         made = daemon.Daemon(settings, flash, open_line, listener, MoteFolder(tmp_path))
-        if not (clock := made._mote.clock).visits:
-            made._mote.freshness.synchronise(clock.sample(), round(clock.wall_s), round(clock.wall_s))
+        if not (clock := made._mote.clock).visited_s:
+            set_clock(made._mote, round(clock.wall_s))
         return made
 
     start_s = int(time.time()) - 2 * HOUR_S
@@ -395,7 +400,7 @@ def reply_after_a_hold(folder: Path, hold_s: float) -> tuple[dict[str, Any], flo
 
 def test_on_a_bench_a_reading_that_waits_out_a_short_hold_is_refused_and_counted(tmp_path: Path) -> None:
     reply, offered_s, held = reply_after_a_hold(tmp_path, 2)
-    ((first_s, last_s, count),) = held._mote.store.refusals
+    ((first_s, last_s, count),) = held._mote.source.refusals
     assert reply["held_up"] and count == 1 and first_s - 20 <= offered_s <= last_s
 
 

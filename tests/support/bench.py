@@ -8,7 +8,10 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
+from frostline.device.image_flash import ImageFlash
 from frostline.device.sensor import NoDaemon, NoReply, Sensor
+from frostline.mote.store.chip import Chip
+from frostline.mote.store.store import streams_on
 from tests.support.commands import PROGRAM, frostline
 
 SIX = "--motes", 6, "--readings-per-hour", 6, "--quorum", 3, "--holders", 3
@@ -92,3 +95,9 @@ def _collect(daemon: subprocess.Popen[str], lines: list[str]) -> None:
     with daemon.stderr:
         for line in daemon.stderr:
             lines.append(line)
+
+
+def blocks_of_stream(image: bytes, stream: str) -> list[int]:
+    """Oldest first, on the usual flash."""
+    streams = streams_on(Chip(ImageFlash(image), len(image), print))
+    return [one.place for one in streams[("registers", "pages", "readings").index(stream)].segments]

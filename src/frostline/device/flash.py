@@ -68,7 +68,7 @@ class _Device:
         if self._bad_blocks:
             if not has_store(image := self._read(0, self.size)):
                 raise OSError(errno.EIO, self.last_error)
-            self.is_partial = may_be_in_use(image)
+            self.is_partial = may_be_in_use(image, self._bad_blocks)
 
     def beyond(self) -> bytes:
         """The rest of a chip that is larger than this mote needs, which another may have used."""

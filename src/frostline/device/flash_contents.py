@@ -3,7 +3,7 @@
 Each block is read by itself, so a flash is known whatever size it was made for.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 
 from frostline.device.image_flash import ImageFlash
@@ -13,7 +13,7 @@ from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.store import registers
 from frostline.mote.store.chip import Chip
 from frostline.mote.store.store import REGISTERS, streams_on
-from frostline.mote.store.stream import LOSS, Stream
+from frostline.mote.store.stream import Stream
 
 
 def has_store(image: bytes) -> bool:
@@ -41,14 +41,25 @@ def records_in(block: bytes, index: int) -> set[bytes]:
     return set(_records_in(_by_blocks(_LoneBlock(block)), index))
 
 
-def may_be_in_use(image: bytes) -> bool:
-    """Of the blocks that could not be read: any may be, unless the pages and the readings are whole."""
-    streams = streams_on(Chip(ImageFlash(image), len(image), lambda _: None))
-    saved, pages, readings, _ = streams
-    return (
-        not (saved.segments and pages.segments and readings.segments)
-        or any(stream.has_lost_newest for stream in streams)
-        or any(one.before == LOSS for stream in (pages, readings) for one in stream.entries())
+def may_be_in_use(image: bytes, bad: Collection[int]) -> bool:
+    """Of the blocks that could not be read: any may be, unless the pages and the readings lack no block.
+
+    A stream that seems empty may lie wholly in them, unless they are beyond all that has been used, since
+    segments are first taken in the order of their places.
+    """
+    chip = Chip(ImageFlash(image), len(image), lambda _: None)
+    saved, pages, readings, _ = streams = streams_on(chip)
+    if not saved.segments or any(stream.has_lost_newest for stream in streams):
+        return True
+    used = sum(stream.segments[-1].number + 1 for stream in streams if stream.segments)
+    if min(bad) // chip.blocks_each >= used + len(bad):
+        return False
+    headers = filter(None, map(chip.header_at, range(0, len(image), BLOCK_BYTES)))
+    found = {(header.stream, header.block) for header in headers}
+    return not all(
+        (streams.index(stream), block) in found
+        for stream in (pages, readings)
+        for block in range(stream.end // BLOCK_BYTES + 1)
     )
 
 

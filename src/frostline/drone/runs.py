@@ -38,7 +38,7 @@ class MoteLog:
 
     runs: list[Run] = field(default_factory=lambda: [Run()])
     series: list[list[bytes]] = field(default_factory=lambda: [[]])  # of pages that are surely in order
-    dates_s: dict[bytes, int] = field(default_factory=dict)  # by page: it was assigned by then
+    dates_s: dict[bytes, float] = field(default_factory=dict)  # by page: it was assigned by then
     unsealed: set[bytes] = field(default_factory=set)  # pages of which it knows that no batch sealed
 
     @classmethod
