@@ -19,13 +19,13 @@ from tests.drone.overflight import Killed
 from tests.support.commands import assert_one_line, frostline, program, shown_on_a_terminal
 from tests.support.small_mesh import breaches, play_mesh
 
-# The program itself, which is killed inside the transaction of its hundredth codeword.
+# The program itself, which is killed inside the transaction of its eleventh share, of about twenty.
 DOOMED = """
 import itertools, os, signal
 from frostline.cli.main import main
 from frostline.drone.archive import Archive
 add, calls = Archive.add_codeword, itertools.count(1)
-Archive.add_codeword = lambda *given: add(*given) or next(calls) < 100 or os.kill(os.getpid(), signal.SIGKILL)
+Archive.add_codeword = lambda *given: add(*given) or next(calls) < 11 or os.kill(os.getpid(), signal.SIGKILL)
 main()
 """
 
@@ -79,7 +79,8 @@ def test_it_says_what_is_missing_and_flying_there_mends_it(run: Path, tmp_path: 
     assert result.returncode == 1 and "5 undecodable" in result.stdout and "0 lacks " in result.stdout
     assert f"--route {tmp_path / 'next.csv'}" in result.stdout
     mended = facts(run, tmp_path, "--route", str(tmp_path / "next.csv"), "--reach", "10")
-    assert {hour["verdict"] for hour in mended["hours"]} == {"unconfirmed"}
+    verdict = "complete" if mended["motes"]["current"] >= mended["quorum"] else "unconfirmed"
+    assert {hour["verdict"] for hour in mended["hours"]} == {verdict}
     assert_has_all_that_sealed(run, tmp_path)
     assert not (tmp_path / "next.csv").exists()
 

@@ -368,12 +368,12 @@ def test_no_fault_between_sorties_hides_a_reading_or_writes_off_a_mote_that_answ
         assert {one["verdict"] for one in last["hours"]} == {"complete"} or last["motes"]["current"] < 6
         desk.sealed = {reading: hour for at_s, reading, hour in seals if at_s <= last["at"] * HOUR_S}
         complete += "complete" in desk.verdicts()  # which fails if such an hour lacks one of those
-    for _ in range(2):  # the sorties' own motes may all along have been no quorum that stayed up
+    assert complete or seed == 0  # whose sorties meet no quorum that stayed up
+    for _ in range(2):
         desk.wait(HOUR_S)
         desk.fly("--trust-clock", "--roll-call")
     desk.sealed = {reading: hour for _, reading, hour in seals}
     assert "complete" in desk.verdicts()
-    print("COMPLETE", complete)
 
 
 @pytest.mark.parametrize("route", [[0], THIRDS[2]], ids=["a mote that the first set", "other motes"])
