@@ -7,6 +7,8 @@ import pytest
 
 from frostline.errors import Malformed
 from frostline.formats.frames import (
+    ACCEPTED_MAX,
+    BATCHES_MAX,
     CODED_BYTES,
     FRAGMENT_BYTES,
     HELPERS_MAX,
@@ -23,6 +25,8 @@ from frostline.formats.frames import (
 )
 from frostline.formats.records import RECORDS, FlashRecord, KeyRecord
 from frostline.formats.survey import FRAME_BYTES
+from frostline.mote.round.aggregate import VoteCount
+from frostline.mote.store.spreading import SAMPLE_BITS
 from tests.fuzz.hostile import invent
 from tests.support.mote_host import blank
 
@@ -80,3 +84,11 @@ def test_bytes_that_are_no_record_are_malformed() -> None:
     for bad in b"", b"\x7f", raw[:-1], raw[:2], raw[:1] + b"\xff" * 20:
         with pytest.raises(Malformed):
             RECORDS.unpack(bad)
+
+
+def test_the_longest_votes_fit_a_frame() -> None:
+    """At 30,000 motes, in a round that can seal and in one that cannot."""
+    sealing = VoteCount([30_000] + [0] * (BATCHES_MAX - 1), 30_000, ACCEPTED_MAX)
+    storing = VoteCount([0] * BATCHES_MAX, 30_000, ACCEPTED_MAX, (1 << SAMPLE_BITS) - 1)
+    for count in sealing, storing:
+        assert len(pack_frame(KEY, ROUND, 7, 0, count.as_vote(1 << 34))) <= FRAME_BYTES

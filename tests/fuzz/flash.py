@@ -55,7 +55,6 @@ def _try_image(rng: random.Random, reached: Counter[str], ways: Sequence[_Way] =
         flash, rng.choice([0.0, 2.6 * HOUR_S, 1e9]), recorded.survey.config_of(mote), protocol, rng
     )
     assert_within_caps(host.mote)
-    assert way is not _lost_blocks or not host.visit(2.6 * HOUR_S).current
     reached[way.__name__.strip("_")] += 1
     accepted = None
     payload = min((payload for source, payload in recorded.offered if source == mote), default=None)
@@ -64,6 +63,7 @@ def _try_image(rng: random.Random, reached: Counter[str], ways: Sequence[_Way] =
             accepted = host.offer(payload)
     host.wait(1)
     assert_no_wrong_value(host, recorded, 0, rng)
+    assert way is not _lost_blocks or host.visit().horizon_s > 0
     if rng.random() < _LIVES_ON:
         reached["lived on"] += 1
         heard = [event for event in recorded.traces[mote].events if event.method == "receive_frame"]

@@ -97,7 +97,7 @@ def _mislead_the_drone(
     for file in files:
         stock = AnswerView(file.roster_version, file.page_items, file.reading_items)
         servings[file.mote] = VisitServer(survey.key_of(file.mote), stock, rng)
-    liar = servings[files[rng.randrange(3)].body.mote]
+    liar = servings[files[rng.randrange(3)].mote]
     liar.__class__, liar.lies = _Captured, lies
     roster = Roster.of(max(file.roster_version for file in files), servings, survey.deployed)
     rosters = Rosters(roster, key_epoch=key_epochs[0], next_key_epoch=key_epochs[1])

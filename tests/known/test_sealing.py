@@ -1,15 +1,12 @@
 """Open bugs that make seals or refills late."""
 
 import json
-from dataclasses import replace
 from math import inf
 from pathlib import Path
 
 from frostline.formats.survey import HOUR_S
-from frostline.formats.survey_file import pack_survey, read_survey
 from frostline.mote.mote import Mote
 from tests.support.commands import program
-from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
 from tests.support.refill import refill_after_an_outage, refill_of_a_full_window
 from tests.support.small_mesh import breaches, play_mesh, small_mesh
@@ -22,20 +19,6 @@ def test_three_hundred_motes_seal_in_time_on_links_that_lose_half_of_all_frames(
     found = breaches(tmp_path)
     with promised():
         assert not found
-
-
-@known_bug("S3")
-def test_a_survey_of_an_earlier_version_that_has_grown_seals_through_as_many_deaths(tmp_path, monkeypatch):
-    desk = Desk(tmp_path, monkeypatch, ("--motes", 30, "--readings-per-hour", 30))
-    desk.survey.write_bytes(pack_survey(replace(read_survey(desk.survey), shape=None)))
-    desk.provision()
-    desk.provision("--add", 6)
-    desk.start(*range(36))
-    desk.seal(0)
-    assert desk.facts("--trust-clock", "--roll-call")["roster"]["motes"] == 36
-    desk.kill(*range(10, 20))  # two thirds of the quorum
-    with promised():
-        desk.seal(0)
 
 
 @known_bug("S4")

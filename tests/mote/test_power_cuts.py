@@ -175,7 +175,7 @@ def assert_kept(host: MoteHost, promised: Promised) -> None:
     answer = host.visit()
     assert promised.accepted <= {reading_id(own.raw) for own in answer.readings}
     assert promised.sealed <= {reading_id(own.raw) for own in answer.readings if own.sealed}
-    assert promised.sealed <= {notice.reading for notice in host.notices}
+    assert all(map(host.mote.source.is_sealed, promised.sealed))
     assert promised.voted <= {(held.name, held.share) for held in answer.shares}
     assert promised.roster_version <= answer.roster_version
     assert not answer.current

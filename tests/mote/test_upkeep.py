@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -24,11 +25,13 @@ from frostline.formats.frames import (
 )
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
+from frostline.formats.survey_file import pack_survey, read_survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.roster import parts_of
 from frostline.testbed.event_queue import Priority
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
+from tests.support.desk import Desk
 from tests.support.small_mesh import MOTES, breaches, play_mesh, small_mesh
 from tests.support.stub_motes import scenario
 
@@ -214,3 +217,15 @@ def test_a_search_does_not_put_the_next_key_to_use(tmp_path: Path) -> None:
     simulator = play_mesh(tmp_path, hours=1.5, fault=[asleep, wipe], flight=flights, radio=links)
     assert {core.keys.key for core in simulator.mesh.cores.values()} == {simulator.survey.mesh_key}
     assert sum(bool(core.keys.next_key) for core in simulator.mesh.cores.values()) > 20
+
+
+def test_a_survey_of_an_earlier_version_that_has_grown_seals_through_as_many_deaths(tmp_path, monkeypatch):
+    desk = Desk(tmp_path, monkeypatch, ("--motes", 30, "--readings-per-hour", 30))
+    desk.survey.write_bytes(pack_survey(replace(read_survey(desk.survey), shape=None)))
+    desk.provision()
+    desk.provision("--add", 6)
+    desk.start(*range(36))
+    desk.seal(0)
+    assert desk.facts("--trust-clock", "--roll-call")["roster"]["motes"] == 36
+    desk.kill(*range(10, 20))  # two thirds of the quorum
+    desk.seal(0)

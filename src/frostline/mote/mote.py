@@ -284,6 +284,8 @@ class Mote:
         self.rounds.note_hello(sender)
         if hello.flags & frames.HELLO_NEW:
             self.rounds.expect(sender)
+        if hello.flags & frames.HELLO_REPAIRED:
+            self._refill.on_neighbour_gained(sender)
 
     # Upkeep
 
