@@ -12,7 +12,7 @@ The same mistake was in three more places:
 - A header of an earlier lap counted as that block's header.
 - A block that had been dropped could come back, join the log, and take the room that compaction needs.
 
-**The fix.** The blocks vouch for each other, by [links](../docs/flash-log.md#links). A block's first link has a checksum of the entry before it, and a drop is a link that names the new oldest block.
+**The fix.** The blocks vouch for each other, by links. A block's first link has a checksum of the entry before it, and a drop is a link that names the new oldest block.
 A block that lacks that entry is lost, and so is one that is missing with no link to drop it. The store treats both as it treated a lost block.
 
 Asking only for the next mark of each block was the cheaper way. It misses the newest block, a copy that stops inside a block, and a block from before a rollback.

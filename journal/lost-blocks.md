@@ -22,7 +22,7 @@ Tests written for the other ways to lose a block found three more faults at that
 | a superblock | two of 64 blocks, and their wear | it can be lost too |
 | a mark in the neighbouring block, at each end | two programs and two syncs in a block's life | a mark is one byte |
 
-**Choice.** The marks ([docs/flash-log.md](../docs/flash-log.md#lost-blocks)). They are the commit markers of the two headers, which nothing read, so the flash holds as much as before.
+**Choice.** The marks (docs/flash-log.md of 0.3.0). They are the commit markers of the two headers, which nothing read, so the flash holds as much as before.
 A lost block at either end stays in the log until it is dropped. So every loss is one case, a block of the log with no header, and no power cut can remove the evidence before the state records it.
 Two rules went: that more than one orphan block is damage, and the search for a newest block by its entries' checksums. A lost block in the middle is now news at one boot, where it was at every boot.
 

@@ -1,6 +1,6 @@
 # Repair without a claim to be complete
 
-[docs/repair.md](../docs/repair.md) says what stands.
+docs/repair.md of 0.3.0 says what stands.
 
 ## The problem, and how we knew
 When a root died in mid-round, 400 motes sent 3,133 to 4,102 summary requests to copy fewer than 220 codewords. One seed in eight was over the limit of `tests/mote/test_refill.py`.

@@ -1,4 +1,4 @@
-"""Booting: going on with the mesh time that is on flash (mote/hints.py), or starting afresh.
+"""Booting: going on with the mesh time that is on flash (mote/round/hints.py), or starting afresh.
 
 The clock may have jumped while the mote was down, and so may the clocks of a whole region. So a recalled time
 is *doubted* until it agrees with one that is not, or a round replaces it. Meanwhile no neighbour takes it.

@@ -151,7 +151,7 @@ class LinkLayer:
     def rejoin(self) -> None:
         """The mote has been out of touch with the mesh for long, and can now be understood again."""
 
-    # Across a reboot (mote/hints.py)
+    # Across a reboot (mote/round/hints.py)
 
     def time_hint(self) -> tuple[int, ...] | None:
         """What it would need of its time after a reboot. With None, the mote keeps no hint at all."""

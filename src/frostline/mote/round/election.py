@@ -137,7 +137,7 @@ class RootElection:
         if opening_s and self._config.mote == _OPENING_ROOT:
             self._timers.after(opening_s, self._take_turn)
 
-    # Across a reboot (mote/hints.py)
+    # Across a reboot (mote/round/hints.py)
 
     @property
     def last_decision(self) -> Decision | None:
