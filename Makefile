@@ -9,7 +9,7 @@ PAGES := *.md benchmarks/README.md checks/*.md rivals/README.md docs journal exa
 
 # All that a survey team uses, without the developers' tools, and without the minutes of compiling.
 install: .venv/program
-	$(PIP) --editable '.[analysis,gis,netcdf,terrain,watch]'
+	$(PIP) --editable '.[analysis,gis,netcdf,parquet,terrain,watch]'
 
 setup: .venv/ready compiled
 

@@ -1,6 +1,8 @@
 """An archive as pandas tables and as an xarray dataset. `load` opens one (docs/analysis.md)."""
 
+import sys
 import warnings
+from array import array
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from datetime import datetime
@@ -14,7 +16,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, get_args
 
 import numpy as np
 
-from frostline.drone.archive import Archive, HourVerdict, open_archive
+from frostline.drone.archive import Archive, HourVerdict, Readings, open_archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.decode import HourSummary, Recovered
 from frostline.drone.exports.boreholes import (
@@ -27,6 +29,7 @@ from frostline.drone.exports.boreholes import (
     name_times_in_doubt,
 )
 from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.drone.exports.profiles import Profiles, profiles_of
 from frostline.drone.sources import HourDoubts, accounts_of, doubts_by_hour, source_lines
 from frostline.drone.verdicts import Verdict
 from frostline.drone.whereabouts import archive_at
@@ -110,7 +113,7 @@ class SurveyData:
             chosen = self.motes.index if motes is None else sorted(set(map(self._id_of, motes)))
             archive.check(None if motes is None else chosen)
             self.motes = self._motes_of(archive)  # again, since that may have found damage
-            self._readings = {mote: list(archive.readings_of(mote)) for mote in chosen}
+            self._readings = {mote: _compact(archive.columns_of(mote)) for mote in chosen}
             hours = pd.DataFrame(archive.every_hour(), columns=HourSummary._fields)
             self._flown_s = max((flight.at_s for flight in archive.flights()), default=0)
             gaps = archive.gaps()
@@ -127,7 +130,7 @@ class SurveyData:
         self._gaps = name_spans(gaps, self._metadata.calendar) if gaps else ""
         if gaps:  # promise 4
             warnings.warn(f"GAP: {self._gaps} may lack sealed readings", SurveyWarning, stacklevel=3)
-        if in_doubt := sum(one.is_in_doubt for readings in self._readings.values() for one in readings):
+        if in_doubt := sum(sum(readings.are_in_doubt()) for readings in self._readings.values()):
             warnings.warn(
                 f"{name_times_in_doubt(in_doubt)}; see `time_in_doubt`", SurveyWarning, stacklevel=3
             )
@@ -138,7 +141,11 @@ class SurveyData:
 
         sources = set(self.motes.index[self.motes["readings"] > 0])
         holdings = Holdings(
-            lambda mote: self._readings.get(mote, ()), sources, self._accounts, self._flown_s, self._metadata
+            lambda mote: self._readings.get(mote, Readings()).rows(),
+            sources,
+            self._accounts,
+            self._flown_s,
+            self._metadata,
         )
         return SiteData(
             site, holdings, self._readings, lambda line: warnings.warn(line, SurveyWarning, stacklevel=3)
@@ -151,7 +158,7 @@ class SurveyData:
         return self._site
 
     def __repr__(self) -> str:
-        counts = [len(readings) for readings in self._readings.values() if readings]
+        counts = [len(readings.at_s) for readings in self._readings.values() if readings.at_s]
         complete = (self.hours["verdict"] == "complete").sum()
         return (
             f"<{self.name}: {sum(counts):,} readings from {len(counts):,} of {len(self.motes):,} motes;"
@@ -161,32 +168,37 @@ class SurveyData:
     @cached_property
     def readings(self) -> pd.DataFrame:
         """Every payload as bytes, by the time at which its mote took it."""
-        readings = [one for of_mote in self._readings.values() for one in of_mote]
-        table = self._table_of(readings, self._times([one.at_s for one in readings]))
-        table.insert(2, "payload", [one.payload for one in readings])
-        table["time_in_doubt"] = np.array([one.is_in_doubt for one in readings], bool)
-        table["stamp"] = self._times(one.stamp_s for one in readings)
-        table["reading"] = [one.reading for one in readings]
-        return table.sort_index(kind="stable")
+        every = self._readings.values()
+        ats_s = _joined((one.at_s for one in every), float)
+        stamps_s = (
+            one.at_s if not any(one.is_corrected) else [row.stamp_s for row in one.rows()] for one in every
+        )
+        order = np.argsort(np.floor(ats_s), kind="stable") if self._metadata.start else np.arange(len(ats_s))
+        motes, are_sealed = _joined((one.mote for one in every), int), _joined(map(_are_sealed, every), bool)
+        table = self._table_of(motes[order], ats_s[order], are_sealed[order], self._times(ats_s[order]))
+        table.insert(2, "payload", _joined((one.payload for one in every), object)[order])
+        table["time_in_doubt"] = _joined((one.are_in_doubt() for one in every), bool)[order]
+        table["stamp"] = self._times(_joined(stamps_s, float)[order])
+        table["reading"] = _joined((one.reading for one in every), object)[order]
+        return table
 
     @cached_property
     def temperatures(self) -> pd.DataFrame:
         """By the sensor's own time, if it gave one. A value that it lacked is NaN."""
         profiles, values_c, depths_m = self._profiles
-        table = profiles.iloc[np.repeat(np.arange(len(profiles)), len(depths_m))].copy()
+        order = profiles.index.argsort(kind="stable")
+        table = profiles.take(np.repeat(order, len(depths_m)))
         table.insert(2, "depth_m", np.tile(depths_m, len(profiles)))
-        table.insert(3, "temperature_c", values_c.ravel())
-        flags = np.full(values_c.shape, "", object)
-        for row, one in enumerate(self._measurements.found):
-            for flag in one.flags:
-                flags[row, slice(None) if flag.depth_m is None else depths_m.index(flag.depth_m)] = flag.flag
-        table["flag"] = pd.Categorical(flags.ravel(), dtype=_FLAGS)
-        return table.sort_index(kind="stable")
+        table.insert(3, "temperature_c", values_c[order].ravel())
+        names = list(_FLAGS.categories)
+        codes = _joined((one.flag_codes(depths_m, names).ravel() for one in self._by_mote.values()), np.int8)
+        table["flag"] = pd.Categorical.from_codes(codes.reshape(values_c.shape)[order].ravel(), dtype=_FLAGS)
+        return table
 
     @cached_property
     def flags(self) -> pd.DataFrame:
         """Error codes, the rival values of each conflict, and impossible times, as the sensors gave them."""
-        flags = [flag for one in self._measurements.found for flag in one.flags]
+        flags = [flag for one in self._by_mote.values() for flag in one.flags]
         types = {"mote": int, "time": _TIME, "depth_m": float, "value_c": float, "flag": _FLAGS}
         table = pd.DataFrame(flags, columns=Flag._fields).astype(types)
         return table.set_index("time").sort_index(kind="stable")
@@ -206,11 +218,11 @@ class SurveyData:
         """
         if self._site and mote in self._site:
             return self._site.series(str(mote))
-        profiles, values_c, depths_m = self._profiles
+        depths_m = pd.Index(self._probe.depths_m, name="depth_m")
         if (number := self._id_of(mote)) not in self._readings:
             raise UserError(f"mote {mote} was not loaded; add it to `motes`")
-        rows = (profiles["mote"] == number).to_numpy()
-        return pd.DataFrame(values_c[rows], profiles.index[rows], pd.Index(depths_m, name="depth_m"))
+        profiles = self._by_mote[number]
+        return pd.DataFrame(profiles.values_c, _in_utc(profiles.times_s).rename("time"), depths_m)
 
     def to_xarray(self, every: str | None = None) -> "xarray.Dataset":
         """Temperatures by mote, time and depth. With `every`, such as "1h" or "1D", each period's mean."""
@@ -339,30 +351,46 @@ class SurveyData:
 
     @cached_property
     def _measurements(self) -> _Measurements:
-        left_out: LeftOut = Counter()
+        """With an object for each, which only a dataset needs."""
         found, lacking = [], []
         for mote, readings in self._readings.items():
-            its_own: LeftOut = Counter()
-            series = measurements_of(readings, self._metadata, self._probe, its_own)
+            left_out: LeftOut = Counter()
+            series = measurements_of(readings.rows(), self._metadata, self._probe, left_out)
             found += series
-            left_out += its_own
-            if its_own["clashing"] or its_own["undated"] or any(one.is_in_doubt for one in series):
+            if left_out["clashing"] or left_out["undated"] or any(one.is_in_doubt for one in series):
                 lacking.append(mote)
+        return _Measurements(found, lacking)
+
+    @cached_property
+    def _by_mote(self) -> dict[int, Profiles]:
+        left_out: LeftOut = Counter()
+        by_mote = {
+            mote: profiles_of(readings, self._metadata, self._probe, left_out)
+            for mote, readings in self._readings.items()
+        }
         for words in name_left_out(left_out["other_payloads"], left_out["clashing"], left_out["undated"]):
             warnings.warn(f"only in `readings`: {words}", SurveyWarning, stacklevel=6)
-        for line in name_flags(flag for one in found for flag in one.flags):
+        for line in name_flags(flag for one in by_mote.values() for flag in one.flags):
             warnings.warn(f"{line}; see `flags`", SurveyWarning, stacklevel=6)
-        return _Measurements(found, lacking)
+        return by_mote
 
     @cached_property
     def _profiles(self) -> tuple[pd.DataFrame, Any, tuple[float, ...]]:
         """A row for each measurement; the °C of each by depth; and the depths."""
-        depths_m, found = self._probe.depths_m, self._measurements.found
-        times = pd.DatetimeIndex([one.time for one in found], dtype=_TIME)
-        values_c = np.array([one.temperatures_c for one in found], float).reshape(-1, len(depths_m))
-        table = self._table_of(list(map(self._least_sure, found)), times)
-        table["time_in_doubt"] = np.array([one.is_in_doubt for one in found], bool)
-        return table, values_c, depths_m
+        depths_m, by_mote = self._probe.depths_m, self._by_mote
+        every, ats_s, are_sealed = by_mote.values(), [], []
+        for mote, profiles in by_mote.items():
+            ats_s.append(np.array(self._readings[mote].at_s)[profiles.readings])
+            are_sealed.append(_are_sealed(self._readings[mote])[profiles.readings])
+            for row, measurement in profiles.unusual.items():
+                least = self._least_sure(measurement)
+                ats_s[-1][row], are_sealed[-1][row] = least.at_s, least.state == "sealed"
+        motes = np.repeat(np.array(list(by_mote), int), [len(one.times_s) for one in every])
+        times = _in_utc(_joined((one.times_s for one in every), float))
+        table = self._table_of(motes, _joined(ats_s, float), _joined(are_sealed, bool), times)
+        table["time_in_doubt"] = _joined((one.are_in_doubt for one in every), bool)
+        values_c = _joined((one.values_c.ravel() for one in every), float)
+        return table, values_c.reshape(-1, len(depths_m)), depths_m
 
     def _least_sure(self, measurement: Measurement) -> Recovered:
         """A profile that was merged is sealed, or of a complete hour, only if all its readings are."""
@@ -374,19 +402,18 @@ class SurveyData:
         )
         return least._replace(state="sealed" if all(one.state == "sealed" for one in readings) else "pending")
 
-    def _table_of(self, readings: list[Recovered], times: pd.DatetimeIndex) -> pd.DataFrame:
-        motes = self.motes.loc[[one.mote for one in readings]]
-        hours = np.array([one.at_s // HOUR_S for one in readings], int)
+    def _table_of(self, motes: Any, ats_s: Any, are_sealed: Any, times: pd.DatetimeIndex) -> pd.DataFrame:
+        hours = (ats_s // HOUR_S).astype(int)
         columns = {
-            "mote": motes.index.to_numpy(int),
-            "name": pd.Categorical(motes["name"]),
-            "state": pd.Categorical([one.state for one in readings], ["pending", "sealed"]),
+            "mote": motes,
+            "name": pd.Categorical(self.motes["name"]).take(motes).remove_unused_categories(),
+            "state": pd.Categorical.from_codes(are_sealed.astype(np.int8), ["pending", "sealed"]),
             "hour": hours,
             # A clock that runs ahead stamps hours of which no flight can be sure yet.
             "verdict": self.hours["verdict"].reindex(hours, fill_value="unconfirmed").array,
-            **{key: motes[key].to_numpy() for key in _OF_A_MOTE[1:]},
+            **{key: self.motes[key].to_numpy()[motes] for key in _OF_A_MOTE[1:]},
         }
-        return pd.DataFrame(columns, times.rename("time"))
+        return pd.DataFrame(columns, times.rename("time"), copy=False)
 
     def _motes_of(self, archive: Archive) -> pd.DataFrame:
         geography, counts, rows = archive.geography(), archive.reading_counts(), archive.motes()
@@ -402,13 +429,37 @@ class SurveyData:
             readings=[counts.get(row.mote, 0) for row in rows],
         )
 
-    def _times(self, ats_s: Iterable[float]) -> pd.DatetimeIndex:
+    def _times(self, ats_s: Any) -> pd.DatetimeIndex:
         start = self._metadata.start
-        unix_s = np.fromiter(ats_s, float) + (start.timestamp() if start else np.nan)
-        return pd.to_datetime(np.floor(unix_s), unit="s", utc=True).astype(_TIME)
+        return _in_utc(np.asarray(ats_s, float) + (start.timestamp() if start else np.nan))
 
     def _id_of(self, mote: int | str) -> int:
         found = self.motes.index[(self.motes["name"] if isinstance(mote, str) else self.motes.index) == mote]
         if not len(found):
             raise UserError(f"{self.name} has no mote {mote!r}; `motes` lists their ids and names")
         return int(found[0])
+
+
+def _compact(readings: Readings) -> Readings:
+    """So that only an id and a payload are objects of their own."""
+    states: Any = list(map(sys.intern, readings.state))
+    return readings._replace(
+        mote=array("i", readings.mote),
+        at_s=array("d", readings.at_s),
+        state=states,
+        batch=list(map(sys.intern, readings.batch)),
+        flight=array("i", readings.flight),
+    )
+
+
+def _are_sealed(readings: Readings) -> Any:
+    return np.array(readings.state, object) == "sealed"
+
+
+def _joined(columns: Iterable[Any], kind: Any) -> Any:
+    return np.concatenate([np.empty(0, kind), *(np.asarray(column, kind) for column in columns)])
+
+
+def _in_utc(unix_s: Any) -> pd.DatetimeIndex:
+    """NaN is no time."""
+    return pd.DatetimeIndex(np.floor(unix_s).astype("datetime64[s]"), tz="UTC")

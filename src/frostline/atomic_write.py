@@ -42,10 +42,11 @@ def in_the_way(path: Path) -> UserError:
 
 
 @contextmanager
-def atomic_writes() -> Iterator[Callable[[Path], Path]]:
+def atomic_writes(may_drop: bool = False) -> Iterator[Callable[[Path], Path]]:
     """Yields a function that says where to write a file aside. They take their places once all are written.
 
-    So a full disk, or any other failure, leaves what was there as it was.
+    So a full disk, or any other failure, leaves what was there as it was. With `may_drop`, so does
+    deleting a draft.
     """
     drafts: dict[Path, Path] = {}
 
@@ -56,7 +57,8 @@ def atomic_writes() -> Iterator[Callable[[Path], Path]]:
     try:
         yield draft
         for path, aside in drafts.items():
-            aside.replace(path)
+            if not may_drop or aside.exists():
+                aside.replace(path)
     finally:
         for aside in drafts.values():
             aside.unlink(missing_ok=True)

@@ -20,6 +20,7 @@ from frostline.formats.health import Battery, Vitals
 from frostline.formats.survey import HOUR_S
 from tests.drone.archives import SURVEY, add_flight, close_early, reading, season, spoil, stored, told
 from tests.support.commands import frostline
+from tests.watch.watching import Watched
 
 
 @pytest.fixture
@@ -84,6 +85,14 @@ def test_a_lost_block_costs_its_hours_and_shows_only_to_those_who_read_it(path):
         data = load(path, motes=[0])
     assert "DAMAGED" in str(caught[0].message) and len(data.readings) == data.motes["readings"][0] == 44
     assert list(data.hours.index[data.hours["verdict"] != "complete"]) == [0, 1, 2, 3]
+
+
+def test_a_page_that_comes_upon_old_damage_says_so_at_once(path, monkeypatch):
+    monkeypatch.setattr(queries, "_RECENT_BLOCKS", 16)
+    spoil(path, first_block(path, 4))
+    client = Watched(path).client
+    pages = ("".join(client.get(f"/state?mote={mote}").json["panels"].values()) for mote in (4, 1))
+    assert ["DAMAGED" in page for page in pages] == [True, True]
 
 
 def test_a_flight_that_comes_upon_old_damage_mends_it_and_the_next_goes_on(path, monkeypatch):

@@ -98,7 +98,12 @@ def test_survey_hours_become_utc_times(export):
 
 def test_what_is_not_declared_is_not_invented(export):
     export()
-    assert sorted(contents(Path("out"))) == ["hours.csv", "motes.geojson", "readings.csv"]
+    assert sorted(contents(Path("out"))) == [
+        ".frostline-export",
+        "hours.csv",
+        "motes.geojson",
+        "readings.csv",
+    ]
     assert {row["time"] for row in rows("readings.csv")} == {""}
     assert [tuple(feature["geometry"]["coordinates"]) for feature in features()] == PLACES_M
 
@@ -256,7 +261,8 @@ def test_a_second_export_into_a_folder_is_refused_until_the_first_has_ended(expo
     assert refusals and all("another command is writing into out; wait" in one for one in refusals)
     first = sorted(contents(Path("out")))
     export(*DECLARED)
-    assert sorted(contents(Path("out"))) == first and not list(Path("out").glob(".*"))
+    assert sorted(contents(Path("out"))) == first
+    assert list(Path("out").glob(".*")) == [Path("out/.frostline-export")]
 
 
 def test_an_exports_own_points_are_taken_as_a_layout(export):

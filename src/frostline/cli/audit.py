@@ -19,6 +19,7 @@ from frostline.cli.options import (
     seeds_option,
 )
 from frostline.cli.progress import status_line
+from frostline.cli.real_survey import is_real, report_on
 from frostline.cli.run import hour_seconds_option, protocol_option, radio_options
 from frostline.errors import UserError
 
@@ -62,10 +63,14 @@ def check(run: Path, archive: Path | None, as_json: bool, jobs: int | None) -> N
 def report(run: Path, quick: bool, as_json: bool, jobs: int | None) -> None:
     """Write RUN/report.html, which works offline: what came home, the promises, a map, energy, batteries.
 
-    It exits 0 whatever the page says; `frostline check` is the command that fails on a breach.
+    It exits 0 whatever the page says; `frostline check` is the command that fails on a breach. Given a
+    real survey's folder, it writes what the drone's archive knows of its hours, motes and flights.
 
     For example: frostline report runs/small
     """
+    if is_real(run):
+        report_on(run, as_json)
+        return
     from frostline.audit.workers import cores
     from frostline.report.fates import headline
     from frostline.report.run_report import RunReport

@@ -1,6 +1,7 @@
 """`frostline fly`, which fills the drone's archive, and `export` and `health`, which read it."""
 
 import math
+import re
 import sys
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
@@ -31,10 +32,11 @@ from frostline.drone.coverage import name_spans
 from frostline.drone.exports.boreholes import name_left_out, name_times_in_doubt
 from frostline.drone.exports.folder import Exported, write_exports
 from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.drone.exports.selection import Selection
 from frostline.drone.sources import Account, accounts_of, source_lines
 from frostline.drone.whereabouts import archive_at, folder_to_fly_with
 from frostline.errors import UserError
-from frostline.formats.dates import Calendar
+from frostline.formats.dates import Calendar, checked_start
 from frostline.formats.origin import Origin
 from frostline.formats.probe import probe_at
 from frostline.formats.survey import HOUR_S
@@ -337,6 +339,18 @@ def _health_cells(told: Mapping[str, Any], calendar: Calendar) -> list[object]:
 @click.option("--out", required=True, type=Path, metavar="DIR", help="The folder for the files.")
 @site_option
 @click.option("--gtnp", is_flag=True, help="Write the site file's boreholes as GTN-P's CSV too.")
+@click.option("--from", "since", metavar="TIME", help="Only from this time on: ISO 8601, or a survey hour.")
+@click.option("--until", metavar="TIME", help="Only before this time.")
+@click.option(
+    "--borehole",
+    "boreholes",
+    multiple=True,
+    metavar="NAME",
+    help="Only this borehole of the site file, or the mote with this id or name. Repeat it for more.",
+)
+@click.option(
+    "--parquet", is_flag=True, help="Write the readings, temperatures, hours and health as Parquet too."
+)
 @start_option
 @click.option("--places", type=Path, metavar="FILE", help="A layout, if the archive lacks the motes' places.")
 @click.option("--trust-layout", is_flag=True, help="Your word that it is right, where the archive differs.")
@@ -355,6 +369,10 @@ def export(
     out: Path,
     site_file: Path | None,
     gtnp: bool,
+    since: str | None,
+    until: str | None,
+    boreholes: tuple[str, ...],
+    parquet: bool,
     start: datetime | None,
     places: Path | None,
     trust_layout: bool,
@@ -364,13 +382,14 @@ def export(
     outline: Path | None,
     as_json: bool,
 ) -> None:
-    """Write a drone's archive as CSV, NetCDF and GeoJSON.
+    """Write a drone's archive as CSV, Parquet, NetCDF and GeoJSON.
 
     Name the archive, the drone's folder, or a survey or a run that `frostline fly` has flown over.
 
     \b
     Examples:
       frostline export glacier --out exports --netcdf
+      frostline export glacier --out august --from 2026-08-01 --until 2026-09-01 --borehole 17
       frostline export runs/small --out exports --start 2023-09-01 \\
         --depths 0,0.2,0.5,1 --netcdf --origin -145.58,65.41
     """
@@ -379,7 +398,6 @@ def export(
     site = site_at(site_file, source, path := archive_at(source))
     if gtnp and not site:
         raise UserError("--gtnp writes a site file's boreholes; give --site too")
-    of_site = SiteExport(site, out, netcdf, gtnp)
     with open_archive(path) as archive, status_line() as say:
         positions_m, known = _places(archive.places(), places, trust_layout)
         places_m = list(filter(None, positions_m))
@@ -390,16 +408,53 @@ def export(
             raise UserError(
                 "--netcdf writes ground temperatures; give --depths too, as in --depths 0,0.2,0.5"
             )
+        chosen = Selection(
+            _seconds(since, "--from", metadata, -math.inf), _seconds(until, "--until", metadata, math.inf)
+        )
+        if chosen.from_s >= chosen.until_s:
+            raise UserError(f"--from {since} is not before --until {until}; swap them, or leave one out")
+        only = [
+            name if site and name in site.stations else _mote_named(name, archive, metadata)
+            for name in boreholes
+        ]
+        if only:
+            chosen = chosen._replace(
+                motes=tuple(sorted(set(map(int, site.as_motes(only) if site else only))))
+            )
+        of_site = SiteExport(site, out, netcdf, gtnp, only)
         also = partial(of_site.write, partial(Holdings.of, archive, metadata), say=say)
-        exported = write_exports(archive, metadata, out, netcdf, say, also)
+        exported = write_exports(archive, metadata, out, netcdf, say, also, chosen, parquet)
     if site:  # it names the payloads that neither has read
         exported = exported._replace(other_payloads=0)
     lines = [*_summary(exported, out, metadata.calendar), *of_site.lines]
+    if site and (since or until):
+        lines.append("--from and --until do not cut the site's files, which have their whole records")
     print_result(exported._asdict() | ({"site": of_site.lines} if of_site.lines else {}), lines, as_json)
     if not places_m and not as_json:
         click.echo("the motes have no places; --places gives them")
     elif metadata.origin is None and not as_json:
         click.echo("places are in the basin's metres; --origin or --outline gives longitude and latitude")
+
+
+def _seconds(text: str | None, option: str, metadata: SurveyMetadata, default_s: float) -> float:
+    if text is None:
+        return default_s
+    if re.fullmatch(r"\d{1,6}(\.\d*)?", text):
+        return float(text) * HOUR_S
+    time = checked_start(text, option)
+    if not metadata.start:
+        raise UserError(
+            f"{option} is a date, and this survey's hour 0 has none; give --start, or a survey hour"
+        )
+    return (time - metadata.start).total_seconds()
+
+
+def _mote_named(text: str, archive: Archive, metadata: SurveyMetadata) -> int:
+    """A team's name outranks an id, since that is what the team calls a borehole."""
+    for names in metadata.names, [str(row.mote) for row in archive.motes()]:
+        if text and text in names:
+            return names.index(text)
+    raise UserError(f"--borehole: none is called {text!r}; `frostline health` lists the motes' ids and names")
 
 
 def _origin(given: Origin | None, known: Origin | None) -> Origin | None:
@@ -437,7 +492,7 @@ def _places(known: Places, path: Path | None, is_trusted: bool) -> Places:
 def _summary(exported: Exported, out: Path, calendar: Calendar) -> Iterator[str]:
     verdicts = ", ".join(f"{count} {verdict}" for verdict, count in sorted(exported.hours.items()))
     yield f"{out / 'readings.csv'}: {exported.readings:,} readings"
-    yield f"{out / 'hours.csv'}: {verdicts or 'none, for no flight has begun'}"
+    yield f"{out / 'hours.csv'}: {verdicts or 'none, for no flight has begun in that time'}"
     yield from exported.damage
     if exported.gaps:
         yield f"GAP: {name_spans(exported.gaps, calendar)} may lack sealed readings"
@@ -455,6 +510,8 @@ def _summary(exported: Exported, out: Path, calendar: Calendar) -> Iterator[str]
     yield from (f"{words}; see flags.csv" for words in exported.flagged)
     if exported.times_in_doubt:
         yield f"{name_times_in_doubt(exported.times_in_doubt)}; `dating` in readings.csv marks them"
+    if exported.unchanged:
+        yield f"left {exported.unchanged:,} of an earlier export's files as they were, since they still hold"
     if exported.removed:
         yield (
             f"removed {len(exported.removed):,} of an earlier export's files that this one does not renew,"

@@ -24,6 +24,7 @@ from frostline.cli.options import (
     wait_option,
 )
 from frostline.cli.progress import status_line
+from frostline.cli.real_survey import is_real, show_status
 from frostline.cli.run import verbose_option
 from frostline.errors import UserError
 from frostline.formats.dates import Calendar
@@ -149,14 +150,21 @@ def up(
 
 
 @click.command()
-@mesh_argument
+@click.argument("run", type=Path, metavar="RUN|SURVEY")
 @click.option("--archive", type=Path, metavar="FILE", help="The drone's, if no flight has noted where it is.")
 @json_option
-def status(mesh: LiveMesh, archive: Path | None, as_json: bool) -> None:
+def status(run: Path, archive: Path | None, as_json: bool) -> None:
     """Show a live mesh's time, motes, readings, faults and next flight. Exits 1 if it is down.
+
+    Of a real survey it shows what the drone's archive knows, and exits 1 if that is damaged or has a gap, if
+    the next flight is overdue, or if nothing seals.
 
     For example: frostline status runs/live
     """
+    if is_real(run):
+        show_status(run, archive, as_json)
+        return
+    mesh = LiveMesh(run)
     found = mesh.status()
     due = None
     try:
@@ -182,6 +190,7 @@ def _next_flight(run: Path, given: Path | None, hour: float) -> "NextFlight":
     with open_archive(path) as archive, archive.snapshot():
         if not archive.is_of(survey):
             raise UserError(f"{path} belongs to another survey; name this mesh's with --archive")
+        archive.check_recent()
         for line in archive.damage():
             click.echo(line, err=True)
         return next_flight(survey, archive.chain(), hour * HOUR_S, archive.damaged_hours())

@@ -7,6 +7,7 @@ from pathlib import Path
 import click
 
 from frostline.cli.options import Number, depths_option, site_option, start_option
+from frostline.cli.real_survey import BATTERY_DAYS
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError, how_to_install
@@ -30,7 +31,7 @@ from frostline.watch.watcher import Sources, Watcher
 @click.option(
     "--battery-days",
     type=Number(min=0),
-    default=180,
+    default=BATTERY_DAYS,
     show_default=True,
     metavar="D",
     help="Replace a battery that will not last so long. Give the time until the trip after the next.",

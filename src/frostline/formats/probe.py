@@ -6,7 +6,7 @@ covers the depths, so that another instrument's bytes are never read as temperat
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from itertools import pairwise
@@ -16,12 +16,13 @@ from zlib import crc32
 from frostline.errors import Malformed
 from frostline.formats.survey import PAYLOAD_BYTES
 
-_CHECK_BYTES = 4
+CHECK_BYTES = 4
 _TIME_BYTES = 4
-_VALUE_BYTES = 3
-DEPTHS_MAX = (PAYLOAD_BYTES - _CHECK_BYTES - _TIME_BYTES) // _VALUE_BYTES
-_STEPS_PER_DEGREE = 10_000  # finer than any thermistor, so that a logger's decimals come back as they were
-_MISSING = -(1 << 23)
+VALUE_BYTES = 3
+VALUES_START = CHECK_BYTES + _TIME_BYTES
+DEPTHS_MAX = (PAYLOAD_BYTES - CHECK_BYTES - _TIME_BYTES) // VALUE_BYTES
+STEPS_PER_DEGREE = 10_000  # finer than any thermistor, so that a logger's decimals come back as they were
+MISSING = -(1 << 23)
 DEGREES_MAX = 800  # either side of zero; three bytes hold a little more
 # No ground is so cold or so warm. Sensors' error codes lie beyond it: 85, -99.99, -127, -327.68, -9999.
 MEASURED_C_MAX = 75
@@ -70,30 +71,40 @@ class ProbeLayout:
         """None or NaN is a missing value. Without `time`, exports go by the mote's stamp."""
         if len(temperatures_c) != len(self.depths_m):
             raise ValueError(f"{len(temperatures_c)} temperatures were given for {len(self.depths_m)} depths")
-        values = b"".join(_steps(value).to_bytes(_VALUE_BYTES, signed=True) for value in temperatures_c)
-        body = (seconds_of(time).to_bytes(_TIME_BYTES) + values).ljust(PAYLOAD_BYTES - _CHECK_BYTES, b"\0")
+        values = b"".join(_steps(value).to_bytes(VALUE_BYTES, signed=True) for value in temperatures_c)
+        body = (seconds_of(time).to_bytes(_TIME_BYTES) + values).ljust(PAYLOAD_BYTES - CHECK_BYTES, b"\0")
         return self._check(body) + body
 
     def unpack(self, payload: bytes) -> Profile:
-        body = payload[_CHECK_BYTES:]
+        body = payload[CHECK_BYTES:]
         if len(payload) != PAYLOAD_BYTES or not payload.startswith(self._check(body)):
             raise Malformed("the payload was not packed for these depths")
         seconds = own_time_s(payload)
-        starts = range(_TIME_BYTES, _TIME_BYTES + len(self.depths_m) * _VALUE_BYTES, _VALUE_BYTES)
-        values = (int.from_bytes(body[start : start + _VALUE_BYTES], signed=True) for start in starts)
+        starts = range(_TIME_BYTES, _TIME_BYTES + len(self.depths_m) * VALUE_BYTES, VALUE_BYTES)
+        values = (int.from_bytes(body[start : start + VALUE_BYTES], signed=True) for start in starts)
         return Profile(
-            tuple(None if steps == _MISSING else steps / _STEPS_PER_DEGREE for steps in values),
+            tuple(None if steps == MISSING else steps / STEPS_PER_DEGREE for steps in values),
             datetime.fromtimestamp(seconds, UTC) if seconds else None,
         )
 
+    def has_packed(self, payloads: Iterable[bytes]) -> bool:
+        """Whether `unpack` would take them all."""
+        seed = self._seed()
+        return all(
+            len(one) == PAYLOAD_BYTES and crc32(one[CHECK_BYTES:], seed) == int.from_bytes(one[:CHECK_BYTES])
+            for one in payloads
+        )
+
     def _check(self, body: bytes) -> bytes:
-        declared = ",".join(f"{depth:.{_DEPTH_DECIMALS}f}" for depth in self.depths_m)
-        return crc32(declared.encode() + body).to_bytes(_CHECK_BYTES)
+        return crc32(body, self._seed()).to_bytes(CHECK_BYTES)
+
+    def _seed(self) -> int:
+        return crc32(",".join(f"{depth:.{_DEPTH_DECIMALS}f}" for depth in self.depths_m).encode())
 
 
 def own_time_s(payload: bytes) -> int:
     """The sensor's time, or 0 for none. It is quick and unchecked, so only `unpack` says that it is one."""
-    return int.from_bytes(payload[_CHECK_BYTES : _CHECK_BYTES + _TIME_BYTES])
+    return int.from_bytes(payload[CHECK_BYTES : CHECK_BYTES + _TIME_BYTES])
 
 
 def probe_at(depths_m: Sequence[float]) -> ProbeLayout | None:
@@ -108,10 +119,10 @@ def name_depths(depths_m: Sequence[float]) -> str:
 
 def _steps(temperature_c: float | None) -> int:
     if temperature_c is None or math.isnan(temperature_c):
-        return _MISSING
+        return MISSING
     if abs(temperature_c) > DEGREES_MAX:
         raise ValueError(f"{temperature_c} °C is beyond ±{DEGREES_MAX}; give None for a missing value")
-    return round(temperature_c * _STEPS_PER_DEGREE)
+    return round(temperature_c * STEPS_PER_DEGREE)
 
 
 def seconds_of(time: datetime | None) -> int:

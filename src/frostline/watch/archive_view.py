@@ -84,6 +84,7 @@ class ArchiveView:
         self.late: set[int] = set()  # motes, when last heard
         stamps_s = []
         rosters = archive.rosters()
+        self.is_old = rosters is not None and rosters.is_old
         for mote in self.reading_counts:
             readings = list(archive.readings_of(mote))
             fetched_s = self.fetch_times_s(archive, mote)

@@ -62,6 +62,8 @@ def application(watcher: Watcher) -> Flask:
         if request.args.get("seen") == view.version:
             return Response(status=204)
         said = page_state(watcher, view, templates, request.args)
+        if watcher.has_met_damage and (later := watcher.view()) is not view:  # as it read those motes
+            said = page_state(watcher, later, templates, request.args)
         return Response(msgspec.json.encode(said), mimetype="application/json")
 
     @app.get("/replace.csv")

@@ -32,7 +32,7 @@ class SiteView:
         self._site, self._archive, self._metadata = site, archive, metadata
         self._shown = lru_cache(maxsize=_CURVES_MAX)(self._work_out)
         listed = list(site.stations.values())[:_LISTED_MAX]
-        with self._holdings() as holdings:
+        with self._holdings(listed) as holdings:
             rows = [tables.station_row(history_of(site, one, holdings)) for one in listed]
             self._stations = _by_heading(tables.STATIONS, rows)
             self._unread = list(unread_in(site, holdings))
@@ -48,7 +48,7 @@ class SiteView:
         return {"site": str(panels.site_panel()), "station": str(panels.station_panel())}, shown.get("figure")
 
     def _work_out(self, station: Station, field: str) -> dict[str, Any]:
-        with self._holdings() as holdings:
+        with self._holdings([station]) as holdings:
             history = history_of(self._site, station, holdings)
         channels, drawn = history.series.channels, _drawn(history)
         if station.kind == "borehole":
@@ -74,11 +74,12 @@ class SiteView:
         }
 
     @contextmanager
-    def _holdings(self) -> Iterator[Holdings]:
+    def _holdings(self, stations: Iterable[Station]) -> Iterator[Holdings]:
         if self._archive is None:
             yield Holdings(lambda _: (), (), {}, 0, SurveyMetadata())
             return
         with open_archive(self._archive) as archive, archive.snapshot():
+            archive.check({mote for one in stations for mote in one.motes})  # before their accounts are read
             yield Holdings.of(archive, self._metadata.or_else(archive.start(), archive.depths_m()))
 
 

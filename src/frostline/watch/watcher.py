@@ -55,6 +55,7 @@ class Watcher:
         self._archive: ArchiveView | None = None
         self._needs_archive = True  # it was named, or has been seen, so its absence is not "no flight yet"
         self._archived: set[str] = set()
+        self.has_met_damage = False
         self._view: View | None = None
         self.site: SiteView | str | None = None  # or why its file cannot be read
 
@@ -79,6 +80,10 @@ class Watcher:
         with open_archive(archive_at(self._sources.archive)) as archive, archive.snapshot():
             fetched_s = view.archive.fetch_times_s(archive, mote)
             archived = list(archive.readings_of(mote))
+            if archive.tables.is_a_copy and archive.damage() != view.archive.damage:  # in an old block
+                with self._lock:
+                    self.has_met_damage = True
+                    self._stamps["archive"] = None
         return shown_readings(archived, offered, view.metadata, fetched_s, flags_of(archived, view.metadata))
 
     def _declared(self) -> SurveyMetadata:
@@ -112,7 +117,12 @@ class Watcher:
             with open_archive(path) as archive, archive.snapshot():
                 if self._survey and not archive.is_of(self._survey):
                     raise UserError(f"{path} belongs to another survey; move it away, or give --archive")
+                if self.has_met_damage:
+                    archive.check()
+                    self.has_met_damage = archive.tables.is_a_copy
                 self._archive = ArchiveView(archive, self._declared())
+                if archive.damage() != self._archive.damage:  # which it came upon after the verdicts
+                    self._archive = ArchiveView(archive, self._declared())
                 if self._follower:
                     self._archived = {one.reading for one in archive.readings()}
         self._stamps["archive"] = stamp

@@ -145,11 +145,27 @@ class Queries(Record):
         motes = sorted({*record.corrections, *record.doubts, *record.set_in_ram_s})
         return {mote: (record.sound_corrections(mote), record.all_doubts(mote)) for mote in motes}
 
+    def version_of(self, mote: int) -> object:
+        """It changes with any of the mote's readings or reports, or with their times."""
+        totals = [self.tables.total(table, mote) for table in (*SERIES, "blocks")]
+        return totals, self._corrections().get(mote), self.undated_flights()
+
     # Health reports
 
     def health(self) -> Iterator[HealthRow]:
         """Every report, by mote and then by flight."""
         return chain.from_iterable(map(self.health_of, self.sources()))
+
+    def health_columns_of(self, mote: int) -> list[list[Any]]:
+        """Those of the table, in the order of flights, with None as the time of a report that has no date."""
+        columns = series.columns_of(self.tables, "health", mote)
+        if self.undated_flights().keys().isdisjoint(columns[1]) and columns[1] == sorted(columns[1]):
+            return columns
+        rows = (
+            (mote, one.flight, one.heard_s if one.is_dated else None, *one.battery, *one.vitals)
+            for one in self.health_of(mote)
+        )
+        return list(map(list, zip(*rows, strict=True)))
 
     def health_of(self, mote: int) -> list[HealthRow]:
         return self._reports(series.rows_of(self.tables, "health", mote))

@@ -13,7 +13,7 @@ import msgspec
 
 from frostline.drone.archive.rows import ArchivedFlight, Health, HourVerdict, MissingBatch, MoteRow
 from frostline.drone.archive.series import period_of
-from frostline.drone.archive.tables import LAST_HOUR, STRUCTURE, Row, Tables, select
+from frostline.drone.archive.tables import LAST_HOUR, STRUCTURE, Row, Tables, checksum, select
 from frostline.drone.coverage import Cover, CoverChain, date_of, name_spans, spans_of
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
@@ -272,6 +272,12 @@ class Record:
             ArchivedFlight(flight, at_s, bool(finished), new.get(flight, 0))
             for flight, at_s, finished in self._run("SELECT flight, at_s, finished FROM flights ORDER BY 1")
         ]
+
+    def lineage(self, flights: int) -> int:
+        """It stays the same for as long as the archive has just what its first so many flights brought."""
+        query = "SELECT began_s, landings.* FROM landings LEFT JOIN flights USING (flight) WHERE flight < ?"
+        others = (self._run(select(table)).fetchall() for table in ("survey", "damage"))
+        return checksum("flights", [self._run(query, (flights,)).fetchall(), *others])
 
     def times_in_the_air(self) -> list[tuple[float, float]]:
         """By flight that had a health report: its take-off, and the last of them."""

@@ -1,17 +1,19 @@
 """What the archive gives and takes. Times are survey seconds."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from functools import cache
 from typing import Literal, NamedTuple
 
 from frostline.drone.decode import Recovered
 from frostline.drone.verdicts import Verdict
 from frostline.formats.batch import BatchName
 from frostline.formats.health import Battery, Vitals
+from frostline.formats.reading import is_marked_in_doubt
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 
 
 class Readings(NamedTuple):
-    """Many readings, as a column for each field of `Recovered`."""
+    """One mote's readings, as a column for each field of `Recovered`."""
 
     reading: Sequence[str] = ()
     mote: Sequence[int] = ()
@@ -25,6 +27,16 @@ class Readings(NamedTuple):
 
     def rows(self) -> Iterator[Recovered]:
         return map(Recovered._make, zip(*self[:-1], strict=True))
+
+    def are_in_doubt(self) -> list[bool]:
+        """As `Recovered.is_in_doubt`, which is asked only if the drone or some id has a doubt."""
+        if any(self.is_doubted) or any(map(is_marked_in_doubt, self._longest_ids())):
+            return [one.is_in_doubt for one in self.rows()]
+        return [False] * len(self.reading)
+
+    def _longest_ids(self) -> list[str]:
+        """Of one mote's, a marked one is longer than any other."""
+        return [max(self.reading, key=len)] if self.reading else []
 
 
 class Health(NamedTuple):
@@ -71,8 +83,7 @@ class HealthRow(NamedTuple):
 
     @property
     def erase_cycles(self) -> float:
-        """Of each block of its flash."""
-        return round(self.vitals.blocks_written * BLOCK_BYTES / FLASH_BYTES, 2)
+        return erase_cycles_of(self.vitals.blocks_written)
 
     @property
     def booted_s(self) -> float:
@@ -120,6 +131,12 @@ class HourVerdict(NamedTuple):
     @property
     def is_gap(self) -> bool:
         return self.verdict != "complete" and not self.is_early
+
+
+@cache
+def erase_cycles_of(blocks_written: int) -> float:
+    """Of each block of a mote's flash."""
+    return round(blocks_written * BLOCK_BYTES / FLASH_BYTES, 2)
 
 
 def with_the_one_before(rows: Iterable[HealthRow]) -> Iterator[tuple[HealthRow | None, HealthRow]]:

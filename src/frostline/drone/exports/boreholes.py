@@ -14,7 +14,6 @@ from pathlib import Path
 from typing import Literal, NamedTuple
 
 from frostline.csv_files import write_rows
-from frostline.drone.archive import Archive, MoteRow
 from frostline.drone.decode import Recovered
 from frostline.drone.exports.metadata import SurveyMetadata, iso
 from frostline.errors import Malformed, UserError
@@ -69,28 +68,7 @@ class Borehole(NamedTuple):
     flags: Sequence[Flag] = ()
 
 
-def read_boreholes(
-    archive: Archive, motes: Sequence[MoteRow], metadata: SurveyMetadata, left_out: LeftOut
-) -> Iterator[tuple[int, Borehole]]:
-    """Each mote that has a profile, one at a time, so that years of them need little memory."""
-    if metadata.probe is None:
-        return
-    survey = archive.survey_name()
-    site_ids = _site_ids([f"{survey}-{metadata.geography.title(row.mote)}" for row in motes])
-    for (mote, x_m, y_m, *_), site_id in zip(motes, site_ids, strict=True):
-        found = measurements_of(archive.readings_of(mote), metadata, metadata.probe, left_out)
-        if series := {one.time: one.temperatures_c for one in found}:
-            place = (
-                metadata.origin.locate(x_m, y_m)
-                if metadata.origin and x_m is not None and y_m is not None
-                else None
-            )
-            in_doubt = [one.time for one in found if one.is_in_doubt]
-            flags = [flag for one in found for flag in one.flags]
-            yield mote, Borehole(site_id, place, metadata.probe.depths_m, series, in_doubt, flags)
-
-
-def _site_ids(names: Sequence[str]) -> list[str]:
+def site_ids(names: Sequence[str]) -> list[str]:
     """`tsp` cannot read a name with "=" or a line break. Where hyphens would make two alike, "+" is "%2B"."""
     plain = [re.sub(r"\W+", "-", name) for name in names]
     counts = Counter(plain)
@@ -209,18 +187,3 @@ def name_left_out(other_payloads: int, clashing: int, undated: int) -> Iterator[
 
 def name_times_in_doubt(readings: int) -> str:
     return f"TIME IN DOUBT: {readings:,} readings are from motes that may have lost their clocks' setting"
-
-
-def write_tsp(borehole: Borehole, path: Path) -> None:
-    """The wide table that `tsp.read_tsp` reads."""
-    facts = {"indexing_variable": "depth", "site_id": borehole.name}
-    if borehole.place:
-        longitude, latitude = borehole.place
-        facts |= {"longitude": f"{longitude:.7f}", "latitude": f"{latitude:.7f}"}
-    if borehole.in_doubt:
-        facts["times_in_doubt"] = " ".join(f"{iso(time)}" for time in borehole.in_doubt)
-    if conflicts := dict.fromkeys(flag.time for flag in borehole.flags if flag.flag == "conflict"):
-        facts["times_in_conflict"] = " ".join(f"{iso(time)}" for time in conflicts)
-    rows = ((iso(time), *temperatures_c) for time, temperatures_c in borehole.series.items())
-    preamble = "".join(f"# {key}={value}\n" for key, value in facts.items())
-    write_rows(path, preamble + ",".join(["timestamp", *map(str, borehole.depths_m)]), rows)

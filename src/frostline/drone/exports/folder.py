@@ -1,36 +1,37 @@
 """An export's folder: every file that the site's declarations allow, all of one instant of the archive."""
 
+import filecmp
 import re
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Sequence
+from contextlib import ExitStack, closing
+from functools import partial
+from importlib.metadata import version
+from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
-from frostline.atomic_write import atomic_writes, begins_as, require_replaceable, sole_writer
-from frostline.csv_files import rows_of
-from frostline.drone.archive import Archive
-from frostline.drone.exports.boreholes import (
-    Borehole,
-    Flag,
-    LeftOut,
-    name_flags,
-    read_boreholes,
-    write_flags,
-    write_tsp,
-)
+import msgspec
+
+from frostline.atomic_write import atomic_writes, begins_as, in_the_way, sole_writer
+from frostline.drone.archive import Archive, MoteRow
+from frostline.drone.exports.boreholes import Flag, LeftOut, name_flags, site_ids, write_flags
+from frostline.drone.exports.earlier import NOTE, Made, Note, digest_of, require_no_loss, stamp_of
 from frostline.drone.exports.geojson import write_motes
 from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.drone.exports.profiles import profiles_of
+from frostline.drone.exports.selection import EVERYTHING, Selection
 from frostline.drone.exports.tables import (
     write_health,
     write_hours,
     write_links,
     write_missing,
     write_readings,
+    write_tsp,
 )
 from frostline.drone.sources import accounts_of, source_lines
-from frostline.errors import UserError
-from frostline.formats.probe import probe_at
-from frostline.formats.survey import HOUR_S
+from frostline.errors import UserError, writing
+from frostline.formats.probe import ProbeLayout, probe_at
 
 # How each file of an export begins, by its name or else its suffix. A run or a team may have a namesake.
 _OPENINGS = {
@@ -44,6 +45,9 @@ _OPENINGS = {
     ".csv": rb"# indexing_variable=depth\n# site_id=",
     ".nc": rb"CDF.*frostline export",
 }
+_TEMPERATURES = "temperatures.parquet"
+_PARQUET = "readings.parquet", "hours.parquet", "health.parquet", _TEMPERATURES
+_FOOTER_BYTES = 16_384
 _NOT_ALWAYS = "health", "links", "missing", "flags"  # tables that an export leaves out if they would be empty
 
 
@@ -67,6 +71,71 @@ class Exported(NamedTuple):
     damage: list[str]
     removed: list[str]  # files of an earlier export that this one has no successor to
     flagged: list[str]  # in words; flags.csv has each
+    unchanged: int  # files of an earlier export that are left as they are
+
+
+class _Files:
+    """Those of one export. Each is drafted, or else kept as the earlier export made it."""
+
+    def __init__(self, folder: Path, draft_of: Callable[[Path], Path], *options: object) -> None:
+        self.folder = folder
+        self.earlier = Note.of(folder)
+        self.places: dict[Path, Path] = {}  # by file: where its content is, until all take their places
+        self._made: dict[str, tuple[str, dict[str, int]]] = {}
+        self._draft_of = draft_of
+        self._options = digest_of(version("frostline"), *options)
+
+    def draft(self, name: str) -> Path:
+        if (path := self.folder / name).is_file() and path.stat().st_size and not _is_an_exports(path):
+            raise in_the_way(path)
+        return self.draft_unchecked(path)
+
+    def draft_unchecked(self, path: Path) -> Path:
+        self.places[path] = self._draft_of(path)
+        return self.places[path]
+
+    def keep(self, name: str, source: object) -> Made | None:
+        """The earlier file, if it was made from the same."""
+        made = self.earlier.files.get(name)
+        if not made or made.digest != digest_of(self._options, source):
+            return None
+        self.places[self.folder / name] = self.folder / name
+        self.note(name, source, made.counts)
+        return made
+
+    def note(self, name: str, source: object, counts: dict[str, int] | None = None) -> None:
+        self._made[name] = digest_of(self._options, source), counts or {}
+
+    def renew(self, name: str, source: object, write: Callable[[Path], None]) -> None:
+        if not self.keep(name, source):
+            write(self.draft(name))
+            self.note(name, source)
+
+    def finish(self, archive: Archive) -> int:
+        """Drop the drafts that change nothing, and draft the note. Return how many files stay."""
+        for path in self.places:
+            self._drop_if_alike(path)
+        unchanged, flights = sum(path == place for path, place in self.places.items()), len(archive.flights())
+        files = {
+            name: Made(digest, stamp_of(self.places[self.folder / name]), counts)
+            for name, (digest, counts) in self._made.items()
+        }
+        with writing(note := self.folder / NOTE):
+            self.draft_unchecked(note).write_bytes(
+                msgspec.json.encode(Note(flights, archive.lineage(flights), files))
+            )
+        self._drop_if_alike(note)
+        return unchanged
+
+    def _drop_if_alike(self, path: Path) -> None:
+        filecmp.clear_cache()
+        if (
+            self.places[path] != path
+            and path.is_file()
+            and filecmp.cmp(self.places[path], path, shallow=False)
+        ):
+            self.places[path].unlink()
+            self.places[path] = path
 
 
 def write_exports(
@@ -76,80 +145,144 @@ def write_exports(
     netcdf: bool = False,
     say: Callable[[str], None] = lambda _: None,
     also: Callable[[Callable[[Path], Path]], None] = lambda _: None,
+    chosen: Selection = EVERYTHING,
+    parquet: bool = False,
 ) -> Exported:
     """`also` adds files of the same instant. It is given the function that says where to draft each."""
-    writers: dict[str, Callable[[Borehole, Path], None]] = {"csv": write_tsp}
-    if netcdf:
-        from frostline.drone.exports.netcdf import write_netcdf
-
-        writers["nc"] = write_netcdf
-    left_out: LeftOut = Counter()
-    profiles = []
-    flags: list[Flag] = []
-    written: set[Path] = set()
-    with sole_writer(folder), atomic_writes() as draft_of, archive.snapshot():
-
-        def draft(path: Path) -> Path:
-            require_replaceable(path, _opening_of(path))
-            written.add(path)
-            return draft_of(path)
-
-        archive.check()
-        _require_no_loss(archive, folder)
+    if parquet:
+        from frostline.drone.exports.parquet import convert
+    with sole_writer(folder), atomic_writes(may_drop=True) as draft_of, archive.snapshot():
+        say("checking the archive")
+        archive.check(chosen.motes)
+        files = _Files(folder, draft_of, metadata, chosen)
+        _require_no_loss(archive, files)
         motes = archive.motes()
         for mote, place_m in zip(range(len(motes)), metadata.places_m or (), strict=False):
             x_m, y_m = place_m or (None, None)
             motes[mote] = motes[mote]._replace(x=x_m, y=y_m)
-        for mote, borehole in read_boreholes(archive, motes, metadata, left_out):
-            say(f"writing boreholes: mote {mote:,} of {len(motes):,}")
-            profiles.append(len(borehole.series))
-            flags += borehole.flags
-            for suffix, write in writers.items():
-                write(borehole, draft(folder / "boreholes" / f"mote-{mote}.{suffix}"))
-        # The survey's own depths must not keep other payloads from being exported.
-        if (
-            left_out.keys() == {"other_payloads"}
-            and not profiles
-            and metadata.probe != probe_at(archive.depths_m())
-        ):
-            raise UserError(
-                f"no payload in {archive.path} was packed for these --depths; give the sensors' own"
+        counts, flags = Counter[str](), list[Flag]()
+        if metadata.probe:
+            counts, flags = _write_boreholes(
+                archive, motes, metadata, metadata.probe, chosen, files, netcdf, parquet, say
             )
         if flags:
-            write_flags(flags, draft(folder / "flags.csv"))
-        write_readings(archive, metadata, draft(folder / "readings.csv"))
-        write_hours(archive, metadata, draft(folder / "hours.csv"))
-        write_motes(archive, motes, metadata, draft(folder / "motes.geojson"))
-        accounts = accounts_of(archive)
-        if reporting := len(archive.last_health()):
-            write_health(archive, metadata, draft(folder / "health.csv"))
-            write_links(archive, draft(folder / "links.csv"))
+            write_flags(flags, files.draft("flags.csv"))
+        sources = chosen.among(archive.sources())
+        source = digest_of(*map(archive.version_of, sources))
+        say("writing readings.csv")
+        if made := files.keep("readings.csv", source):
+            counts.update(made.counts)
+        else:
+            counts.update(written := write_readings(archive, metadata, files.draft("readings.csv"), chosen))
+            files.note("readings.csv", source, written)
+        write_hours(archive, metadata, files.draft("hours.csv"), chosen)
+        motes = [motes[mote] for mote in chosen.among(range(len(motes)))]
+        write_motes(archive, motes, metadata, files.draft("motes.geojson"))
+        every_account = accounts_of(archive)
+        accounts = {mote: every_account[mote] for mote in chosen.among(every_account)}
+        if reporting := len(chosen.among(archive.last_health())):
+            say("writing health.csv")
+            files.renew("health.csv", source, lambda path: write_health(archive, metadata, path, chosen))
+            write_links(archive, files.draft("links.csv"), chosen)
         if has_accounts := bool(reporting) or any(one.proved or one.holes for one in accounts.values()):
-            write_missing(accounts, metadata, draft(folder / "missing.csv"))
-        also(draft_of)
+            write_missing(accounts, metadata, files.draft("missing.csv"))
+        for name, made_of in ("readings", source), ("health", source), ("hours", archive.tables.head().total):
+            if parquet and (table := files.places.get(folder / f"{name}.csv")):
+                say(f"writing {name}.parquet")
+                files.renew(f"{name}.parquet", made_of, partial(convert, table))
+        also(files.draft_unchecked)
+        hours = [one for one in archive.every_hour() if chosen.has_hour(one.hour)]
         return Exported(
-            readings=sum(archive.reading_counts().values()),
+            readings=counts["readings"],
             motes=len(motes),
-            hours=dict(Counter(hour.verdict for hour in archive.every_hour())),
+            hours=dict(Counter(hour.verdict for hour in hours)),
             gaps=archive.gaps(),
             early_hours=archive.early_hours(),
             remarks=archive.early_lines() + source_lines(accounts, archive),
-            boreholes=len(profiles),
-            profiles=sum(profiles),
-            other_payloads=left_out["other_payloads"],
-            clashing=left_out["clashing"],
-            undated=left_out["undated"],
-            times_in_doubt=archive.counts_in_doubt().total(),
+            boreholes=counts["boreholes"],
+            profiles=counts["profiles"],
+            other_payloads=counts["other_payloads"],
+            clashing=counts["clashing"],
+            undated=counts["undated"],
+            times_in_doubt=counts["times_in_doubt"],
             motes_with_health=reporting,
             sources=len(accounts) * has_accounts,
             damage=archive.damage(),
-            removed=_remove_stale(folder, written),
+            unchanged=files.finish(archive),
+            removed=_remove_stale(folder, files.places),
             flagged=list(name_flags(flags)),
         )
 
 
-def _opening_of(path: Path) -> bytes:
-    return _OPENINGS.get(path.name) or _OPENINGS[path.suffix]
+def _write_boreholes(
+    archive: Archive,
+    motes: Sequence[MoteRow],
+    metadata: SurveyMetadata,
+    probe: ProbeLayout,
+    chosen: Selection,
+    files: _Files,
+    netcdf: bool,
+    parquet: bool,
+    say: Callable[[str], None],
+) -> tuple[Counter[str], list[Flag]]:
+    """One mote at a time, so that years of them need little memory."""
+    if netcdf:
+        from frostline.drone.exports.netcdf import write_netcdf
+    counts, flags, sources = Counter[str](), list[Flag](), chosen.among(archive.sources())
+    names = site_ids([f"{archive.survey_name()}-{metadata.geography.title(row.mote)}" for row in motes])
+    start_s = metadata.start.timestamp() if metadata.start else 0
+    with ExitStack() as stack:
+        table, source = None, digest_of(*map(archive.version_of, sources))
+        if parquet and not files.keep(_TEMPERATURES, source):
+            from frostline.drone.exports.parquet import Temperatures
+
+            stack.enter_context(writing(files.folder / _TEMPERATURES))
+            table = stack.enter_context(closing(Temperatures(files.draft(_TEMPERATURES), probe.depths_m)))
+        for mote, x_m, y_m, *_ in (motes[mote] for mote in sources):
+            say(f"writing boreholes: mote {mote:,} of {len(motes):,}")
+            own = [f"boreholes/mote-{mote}.{suffix}" for suffix in ["csv", "nc"][: 1 + netcdf]]
+            its_version = archive.version_of(mote)
+            kept = [made for name in own if (made := files.keep(name, its_version))]
+            if len(kept) == len(own) and not table:
+                counts.update(kept[0].counts)
+                continue
+            left_out: LeftOut = Counter()
+            # A profile is chosen by its own time, unless nothing relates that to the survey's hours.
+            readings = archive.columns_of(mote, *((-inf, inf) if metadata.start else chosen[:2]))
+            profiles = profiles_of(readings, metadata, probe, left_out)
+            if metadata.start:
+                profiles = profiles.between(start_s + chosen.from_s, start_s + chosen.until_s)
+            its_counts = {str(key): count for key, count in left_out.items()}
+            if len(profiles.times_s):
+                its_counts |= {"boreholes": 1, "profiles": len(profiles.times_s)}
+                place = None if x_m is None or y_m is None else metadata.geography.locate(x_m, y_m)
+                write_tsp(profiles, names[mote], place, probe.depths_m, files.draft(own[0]))
+                if netcdf:
+                    write_netcdf(
+                        profiles.as_borehole(names[mote], place, probe.depths_m), files.draft(own[1])
+                    )
+                if table:
+                    table.add(mote, profiles)
+                for name in own:  # flags are found anew each time, and may depend on the present
+                    files.note(name, None if profiles.flags else its_version, its_counts)
+            counts.update(its_counts)
+            flags += profiles.flags
+        if table:
+            files.note(_TEMPERATURES, None if flags else source)
+    # The survey's own depths must not keep other payloads from being exported.
+    if counts.keys() == {"other_payloads"} and probe != probe_at(archive.depths_m()):
+        raise UserError(f"no payload in {archive.path} was packed for these --depths; give the sensors' own")
+    return counts, flags
+
+
+def _is_an_exports(path: Path) -> bool:
+    if path.suffix != ".parquet":
+        return begins_as(path, _OPENINGS.get(path.name) or _OPENINGS[path.suffix])
+    if not path.is_file():
+        return False
+    with path.open("rb") as file:  # such a file describes itself at its end
+        file.seek(max(path.stat().st_size - _FOOTER_BYTES, 0))
+        return b"frostline export" in file.read()
 
 
 def _remove_stale(folder: Path, written: Collection[Path]) -> list[str]:
@@ -159,48 +292,21 @@ def _remove_stale(folder: Path, written: Collection[Path]) -> list[str]:
     )
     stale = [
         path
-        for path in (*(folder / f"{name}.csv" for name in _NOT_ALWAYS), *sorted(boreholes))
-        if path not in written and begins_as(path, _opening_of(path))
+        for path in (
+            *(folder / f"{name}.csv" for name in _NOT_ALWAYS),
+            *(folder / name for name in _PARQUET),
+            *sorted(boreholes),
+        )
+        if path not in written and _is_an_exports(path)
     ]
     for path in stale:
         path.unlink()
     return [str(path.relative_to(folder)) for path in stale]
 
 
-def _require_no_loss(archive: Archive, folder: Path) -> None:
-    """An earlier export may be the only copy of what a damaged, restored or new archive lacks."""
-    for earlier, what, lost in _losses(archive, folder):
-        if lost:
-            raise UserError(
-                f"{archive.path} lacks {lost:,} {what} that {earlier} has, as if it was damaged, restored"
-                " or of another survey; keep that export, and choose another --out"
-            )
-
-
-def _losses(archive: Archive, folder: Path) -> Iterator[tuple[Path, str, int]]:
-    if rows := _earlier_rows(path := folder / "readings.csv"):
-        held = {found.reading for found in archive.readings()}
-        yield path, "readings", sum(row["reading"] not in held for row in rows)
-    if rows := _earlier_rows(path := folder / "health.csv"):
-        # After a restore a later flight has the same number. A flight may also replace a report of its own.
-        take_offs_s = {one.flight: one.at_s for one in archive.flights()}
-        earliest = {
-            (str(one.mote), str(one.flight)): min(one.heard_s, take_offs_s.get(one.flight, 0)) / HOUR_S
-            for one in archive.health()
-        }
-        kept = (_is_since(row["at"], earliest.get((row["mote"], row["flight"]))) for row in rows)
-        yield path, "health reports", len(rows) - sum(kept)
-
-
-def _is_since(at: str, hour: float | None) -> bool:
-    """An undated flight's report has no time."""
-    try:
-        return hour is not None and (not at or float(at) >= round(hour, 5))
-    except ValueError:
-        return False
-
-
-def _earlier_rows(path: Path) -> list[dict[str, str]]:
-    """A row that was cut short before the end of its time holds nothing worth keeping."""
-    rows = rows_of(path) if begins_as(path, _opening_of(path)) else []
-    return [row for row in rows if list(row.values())[3] is not None]
+def _require_no_loss(archive: Archive, files: _Files) -> None:
+    earlier = files.earlier
+    has_only_grown = earlier.lineage == archive.lineage(earlier.flights)
+    for path in files.folder / "readings.csv", files.folder / "health.csv":
+        if _is_an_exports(path) and not (has_only_grown and path.name in earlier.files):
+            require_no_loss(archive, path)

@@ -1,0 +1,53 @@
+"""`status` and `report` of a survey of real devices, which has no record but its drone's archive."""
+
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from frostline.cli.options import print_result
+
+if TYPE_CHECKING:
+    from frostline.watch.view import View
+
+IN_TROUBLE = 1
+BATTERY_DAYS = 180  # that a battery must last, unless `watch` is told otherwise
+
+
+def is_real(source: Path) -> bool:
+    """Whether that is such a survey's folder or file, or a drone's folder or archive, and so no run."""
+    from frostline.drone.archive import ARCHIVE
+    from frostline.drone.whereabouts import survey_file_at
+    from frostline.formats.survey_file import read_survey
+    from frostline.record.log import EVENTS
+
+    if file := survey_file_at(source):
+        return not file.with_name(EVENTS).exists() and read_survey(file).start_unix_s is not None
+    return source.is_file() or (source / ARCHIVE).is_file()
+
+
+def show_status(source: Path, archive: Path | None, as_json: bool) -> None:
+    from frostline.watch.survey_status import status_facts, status_lines
+
+    facts = status_facts(view := _view_of(source, archive))
+    print_result(facts, status_lines(view), as_json)
+    if facts["troubles"]:
+        sys.exit(IN_TROUBLE)
+
+
+def report_on(source: Path, as_json: bool) -> None:
+    from frostline.watch.survey_status import status_facts, status_lines, write_report
+
+    path = (source if source.is_dir() else source.parent) / "report.html"
+    write_report(view := _view_of(source, None), path)
+    print_result(
+        {"report": str(path), **status_facts(view)}, [*status_lines(view), f"report: {path}"], as_json
+    )
+
+
+def _view_of(source: Path, archive: Path | None) -> "View":
+    from frostline.cli.watch import sources_at
+    from frostline.drone.exports.metadata import SurveyMetadata
+    from frostline.watch.motes import Thresholds
+    from frostline.watch.watcher import Watcher
+
+    return Watcher(sources_at(source, archive), SurveyMetadata(), Thresholds(BATTERY_DAYS, None)).view()

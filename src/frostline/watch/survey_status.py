@@ -1,0 +1,89 @@
+"""What `status` and `report` say of a real survey, which is known only by its drone's archive."""
+
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from frostline.drone.coverage import name_spans
+from frostline.formats.survey import HOUR_S
+from frostline.report.page import counted, write_page
+from frostline.watch.outlook import outlook_of
+from frostline.watch.view import View
+
+_NAMED_MAX = 8
+
+
+def status_facts(view: View) -> dict[str, Any]:
+    archive = view.archive
+    return {
+        "survey": view.name,
+        "hour": view.hour,
+        "flights": len(archive.flights) if archive else 0,
+        "last_flight_at": archive.hour if archive and archive.flights and archive.is_dated else None,
+        "readings": view.archived,
+        "hours": dict(Counter(hour.label for hour in view.hours)),
+        "gaps": view.gaps,
+        "motes": dict(archive.visits) if archive else {},
+        "to_replace": {one.mote: one.defect and one.defect.value for one in view.to_replace},
+        "next_flight": view.next_flight._asdict() if view.next_flight else None,
+        "troubles": list(troubles(view)),
+        "remarks": list(remarks(view)),
+    }
+
+
+def status_lines(view: View) -> list[str]:
+    return [*overview(view), *troubles(view), *remarks(view)]
+
+
+def overview(view: View) -> Iterator[str]:
+    archive, when = view.archive, view.calendar.when
+    if archive and archive.flights:
+        last = archive.flights[-1]
+        yield (
+            f"{view.name} at {when(view.hour)}: {counted(view.archived, 'reading')} from"
+            f" {counted(len(archive.reading_counts), 'mote')}, in {counted(len(archive.flights), 'flight')}"
+        )
+        date = f"at {when(last.at_s / HOUR_S)}" if archive.is_dated else "undated"
+        end = "" if last.finished else "; it has not landed"
+        yield f"last flight: {date}, with {counted(last.new_readings, 'new reading')}{end}"
+        yield f"hours: {_tally(Counter(hour.label for hour in view.hours))}"
+        yield f"motes, as last heard: {_tally(archive.visits)}"
+    else:
+        yield f"{view.name} at {when(view.hour)}: no flight yet, so nothing is known of its motes"
+    if view.next_flight:
+        yield f"next flight: {'now, since nothing seals' if view.stoppage else view.next_flight.describe()}"
+
+
+def troubles(view: View) -> Iterator[str]:
+    """What the team must act on, or bear in mind when it uses the readings."""
+    yield from view.archive.damage if view.archive else ()
+    if view.archive and view.archive.is_old:
+        yield "OLD ARCHIVE: its flights cover nothing; merge the newest into it, or fly with --recover"
+    if view.next_flight and view.next_flight.hours_left < 0:
+        yield f"OVERDUE: the next flight was due {-view.next_flight.hours_left:g} hours ago"
+    if view.gaps:
+        yield f"GAP: {name_spans(view.gaps, view.calendar)} may lack sealed readings"
+    if view.stoppage:
+        yield f"NOT SEALING: {'. '.join(view.stoppage)}"
+    if (outlook := outlook_of(view)).lacks_a_quorum:
+        yield f"NO QUORUM: only {counted(outlook.standing, 'mote')} answered when last called"
+
+
+def remarks(view: View) -> Iterator[str]:
+    yield from view.archive.source_lines if view.archive else ()
+    for line in view.waiting:
+        yield f"pending: {counted(line.readings, 'reading')} on {counted(line.motes, 'mote')}. {line.cause}"
+    for defect, count in view.defects.items():
+        named = [view.geography.label(one.mote) for one in view.to_replace if one.defect is defect]
+        more = f" and {count - _NAMED_MAX:,} more" if count > _NAMED_MAX else ""
+        yield f"to replace, {defect.value}: motes {', '.join(named[:_NAMED_MAX])}{more}"
+
+
+def write_report(view: View, path: Path) -> None:
+    lines = {one.__name__: list(one(view)) for one in (overview, troubles, remarks)}
+    write_page(path, "survey.html", view=view, **lines)
+
+
+def _tally(counts: Counter[Any]) -> str:
+    return ", ".join(f"{count:,} {kind}" for kind, count in counts.most_common())
