@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 
 from frostline.audit.check import check_run
-from frostline.drone.archive import Archive, open_archive
+from frostline.drone.archive import Archive, Readings, open_archive
 from frostline.drone.decode import HourSummary
 from frostline.drone.flight import Flight
 from frostline.formats.survey import HOUR_S
@@ -76,8 +76,13 @@ def test_a_flight_that_keeps_quiet_about_a_gap(run: Path, monkeypatch: pytest.Mo
 
 
 def test_readings_that_are_not_brought_home(run: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    readings = Archive.readings
-    monkeypatch.setattr(Archive, "readings", lambda self: iter(list(readings(self))[1:]))
+    columns_of = Archive.columns_of
+
+    def without_the_first(archive, mote, *span):
+        first = min(archive.reading_counts(), key=lambda one: archive.summaries()[one].first_s)
+        return Readings._make(column[mote == first :] for column in columns_of(archive, mote, *span))
+
+    monkeypatch.setattr(Archive, "columns_of", without_the_first)
     assert "not brought home" in breaches_of(run, "A")
 
 

@@ -9,7 +9,9 @@ from pathlib import Path
 import pytest
 
 from frostline.drone.archive import Archive
-from tests.drone.archives import close_early
+from frostline.drone.archive.merge import merge_archives
+from frostline.formats.survey_file import read_survey
+from tests.drone.archives import close_early, told
 from tests.support.desk import Desk
 
 FILE, LOG = "archive.sqlite", "archive.sqlite-wal"
@@ -103,6 +105,19 @@ def test_no_backup_of_a_killed_flight_hides_or_loses_a_reading(tmp_path: Path, m
             assert desk.fly("--trust-clock").exit_code == 0
             readings, hours = desk.export()
             assert set(desk.sealed) <= readings and set(hours.values()) == {"complete"}
+
+
+def test_a_copy_from_any_moment_of_a_flight_merges_into_what_it_became(tmp_path: Path, monkeypatch) -> None:
+    desk, drone, copy = Desk(tmp_path, monkeypatch), tmp_path / "drone", tmp_path / "copy"
+    desk.provision()
+    desk.start(*range(6))
+    desk.fly()
+    desk.seal(0)
+    kills = fly_and_watch(desk, monkeypatch)
+    for killed in kills[::5]:
+        put(killed, copy)
+        merge_archives(copy / FILE, [drone / FILE], read_survey(desk.survey))
+        assert told(copy / FILE) == told(drone / FILE)
 
 
 def test_a_killed_flights_log_lends_no_verdict_to_an_older_backup(tmp_path: Path, monkeypatch) -> None:

@@ -14,10 +14,11 @@ from pathlib import Path
 import pytest
 
 from frostline.csv_files import rows_of
-from frostline.drone.archive import open_for_flight
+from frostline.drone.archive import Archive, open_for_flight
 from frostline.drone.archive.file import awaits_upgrade
+from frostline.drone.archive.merge import merge_archives
 from frostline.drone.archive.tables import ARCHIVE_FORMAT
-from tests.drone.archives import spoil, stored, told
+from tests.drone.archives import SURVEY, spoil, stored, told
 from tests.drone.flights import EARLIER
 from tests.support.commands import frostline
 
@@ -120,3 +121,10 @@ def test_damage_to_one_of_0_3_0_is_not_given_fresh_checksums(tmp_path, harm):
     assert after["readings"] == readings[1:] and after["damage"] and after["rosters"].retired == {5}
     assert after["judged"][int(readings[0].at_s // 3600)].is_gap
     assert path.with_name("backup.sqlite.damaged-1").exists()
+
+
+def test_its_own_backup_merges_into_it_and_adds_nothing(path, tmp_path, monkeypatch):
+    monkeypatch.setattr(Archive, "is_of", lambda *_: True)  # its survey's file was not kept
+    before = told(path)
+    merged = merge_archives(path, [tmp_path / "backup.sqlite"], SURVEY)
+    assert merged[:2] == (0, 0) and told(path) == before and not awaits_upgrade(path)

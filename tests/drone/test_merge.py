@@ -97,6 +97,20 @@ def test_a_backup_gives_back_lost_flights_and_a_lost_record(path):
     assert told(in_every_order([path, backup])) == before
 
 
+def test_but_no_lost_cover_that_a_later_flight_may_have_voided(path):
+    backup = copy_of(path, "backup")
+    spoil(path, stored(path)["flights"][1][-1].to_bytes(8, signed=True))
+    add_flight(path, 36, since=30)
+    assert all(one.is_gap for one in told(in_every_order([path, backup]))["judged"][:30])
+
+
+def test_what_made_one_team_doubt_the_motes_voids_the_others_flights_too(path):
+    other = add_flight(copy_of(path, "other"), 36)
+    with open_for_flight(add_flight(path, 48, since=48)) as archive:
+        archive.keep_rosters(replace(archive.rosters(), doubted_s=dict.fromkeys(range(6), 48 * HOUR_S)))
+    assert all(one.is_gap for one in told(in_every_order([path, other]))["judged"][24:48])
+
+
 def test_an_older_backups_record_is_known_to_have_missed_a_flight(path):
     backup = copy_of(path, "backup")
     spoil(add_flight(path, 36), b'"standing"')

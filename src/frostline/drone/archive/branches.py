@@ -97,10 +97,23 @@ def overtaken(tips: Sequence[Branch]) -> Iterable[tuple[FlightKey, float, float]
     for one in tips:
         for other in tips:
             own, theirs = one.rosters, other.rosters
-            if own and (unknown := other.beyond(one)) and not (theirs and _allows_for_rosters(own, other)):
+            if not own or not (unknown := other.beyond(one)):
+                continue
+            has_doubts = theirs is not None and _has_further_doubts(theirs, own)
+            if has_doubts or not (theirs and _allows_for_rosters(own, other)):
                 certain_s = own.certain_since_s if own.certain_ids >= (theirs or own).certain_ids else {}
                 for key in one.beyond(other):
-                    yield key, min(unknown)[0], certain_s.get(one.flights.index(key), inf)
+                    yield (
+                        key,
+                        0 if has_doubts else min(unknown)[0],
+                        certain_s.get(one.flights.index(key), inf),
+                    )
+
+
+def _has_further_doubts(record: Rosters, other: Rosters) -> bool:
+    """Whether it has allowed for some roster that neither of them knows, and that may be of any age."""
+    is_doubting = any(at_s > other.doubted_s.get(mote, 0) for mote, at_s in record.doubted_s.items())
+    return is_doubting or record.recovered_epoch > other.recovered_epoch
 
 
 def combined(tips: Sequence[Branch], numbers: Mapping[FlightKey, int], survey: Survey) -> Orders:
@@ -201,6 +214,8 @@ def _renumbered(branch: Branch, record: Rosters, numbers: Mapping[FlightKey, int
 
 
 def _pool(merged: Rosters, records: Sequence[Rosters]) -> None:
+    if any(one.certain_ids > merged.certain_ids for one in records):
+        merged.certain_frontiers = []
     for record in records:
         for field in _LATEST:
             known = getattr(merged, field)
@@ -250,7 +265,9 @@ def _pool_by_last_visit(merged: Rosters, kept: Sequence[tuple[Branch, Rosters]])
             merged.boards = {} if merged.boards is UNSET else merged.boards
             met = {board for _, one in kept for board in (one.boards_of(mote).own, *one.boards_of(mote).left)}
             left = met - {last.boards[mote].own, b""}
-            merged.boards[mote] = last.boards[mote]._replace(left=tuple(sorted(left)))
+            merged.boards[mote] = last.boards[mote]._replace(
+                left=tuple(sorted(left)), is_awaited=any(one.boards_of(mote).is_awaited for _, one in kept)
+            )
 
 
 def _pool_doubts(merged: Rosters, records: Sequence[Rosters]) -> None:

@@ -64,7 +64,8 @@ def merge_archives(
             archive.require_of(survey)
             archive.check()
         own = archives[: path.exists()]
-        with replacing(path, is_kept=any(one.tables.is_a_copy for one in own)) as draft:
+        is_kept = any(one.tables.is_a_copy or one.damaged_hours() for one in archives)
+        with replacing(path, is_kept) as draft:
             with new_archive(draft) as new:
                 merge = _Merge(archives)
                 orders = combined(merge.tips, merge.numbers, survey)
@@ -182,7 +183,10 @@ class _Merge:
         left, healers = set(), []
         for own, tables in zip(self._branches, self._tables, strict=True):
             for flight, what, first, last, ids in tables["damage"]:
-                then = own._replace(flights=own.flights[:flight], steps=own.steps[:flight])
+                until = (
+                    None if what == "flights" else flight
+                )  # a later one may have voided a lost row's cover
+                then = own._replace(flights=own.flights[:until], steps=own.steps[:until])
                 whole = [
                     other
                     for other, its in zip(self._branches, self._tables, strict=True)
