@@ -7,7 +7,8 @@ import pytest
 
 from frostline.audit.history import History
 from frostline.audit.record import FlightRow
-from frostline.report.fates import Fate, count_fates, headline
+from frostline.report.fates import count_fates, headline
+from frostline.report.states import Fate
 from tests.report.test_pending import MOTES, OLD, STRIP, fault
 
 SEALED = OLD._replace(sealed_at=6)

@@ -18,9 +18,10 @@ from frostline.mote.events import (
     RoundEnded,
     RoundLeft,
 )
-from frostline.report.pending import Cause, why_pending
+from frostline.report.pending import why_pending
 from frostline.report.reasons import last_reasons
 from frostline.report.run_report import RunReport
+from frostline.report.states import Cause
 from tests.audit.records import roll_call, strip
 from tests.report.runs import simulate
 

@@ -9,7 +9,8 @@ from frostline.csv_files import rows_of
 from frostline.formats.health import Battery
 from frostline.formats.survey import HOUR_S
 from frostline.report.readings import Readings
-from frostline.report.run_map import STATES, states_at
+from frostline.report.run_map import states_at
+from frostline.report.states import STATES
 from tests.support.bench import wait_until
 from tests.support.commands import frostline
 from tests.support.live_mesh import live_mesh

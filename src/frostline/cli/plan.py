@@ -5,7 +5,7 @@ import sys
 from functools import partial
 from itertools import count
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, get_args
+from typing import TYPE_CHECKING, Any
 
 import click
 
@@ -26,7 +26,6 @@ from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.formats.survey import DIRECT, MOTES_MAX
 from frostline.geo.geography import Point
-from frostline.testbed.scenario.resolved import GradeName
 
 if TYPE_CHECKING:
     from frostline.plan.flights import Flights
@@ -59,7 +58,7 @@ _POSITIVE = Number(0, 1e9, min_open=True)
 )
 @click.option("--links", type=Path, metavar="CSV", help="Or a layout's measured links: src,dst,delivery.")
 @click.option(
-    "--shadowing", type=click.Choice(get_args(GradeName)), help="How uneven links are; rough by default."
+    "--shadowing", type=click.Choice(["rough", "harsh"]), help="How uneven links are; rough by default."
 )
 @click.option(
     "--loss", type=Number(0, 1), metavar="P", help="Or all links in range miss this share of frames."

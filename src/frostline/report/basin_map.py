@@ -13,9 +13,8 @@ from typing import Literal, NamedTuple
 
 import numpy as np
 import shapely
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
-from frostline.audit.record import Points
 from frostline.geo.geography import UNKNOWN, Geography, Point
 from frostline.report.relief import Relief
 
@@ -74,7 +73,7 @@ class Moment(NamedTuple):
 class BasinMap:
     """The motes' places, the ground under them, and all that can be painted on them."""
 
-    positions_m: Points
+    positions_m: NDArray[np.float64]
     ground: shapely.Geometry
     layers: Sequence[Layer]
     pins: Sequence[Pin] = ()
@@ -98,7 +97,7 @@ class BasinMap:
         }
 
 
-def ground_under(positions_m: Points, range_m: float) -> shapely.Geometry:
+def ground_under(positions_m: NDArray[np.float64], range_m: float) -> shapely.Geometry:
     """The ground that motes cover, with the gaps that two more of them could bridge."""
     range_m = max(range_m, 1)
     covered = shapely.union_all(shapely.buffer(shapely.points(positions_m), 1.5 * range_m, quad_segs=3))

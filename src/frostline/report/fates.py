@@ -2,59 +2,20 @@
 
 import math
 from collections import Counter
-from collections.abc import Container, Iterable, Sequence
-from enum import Enum
+from collections.abc import Container, Sequence
 from functools import cache
-from typing import Literal, NamedTuple, get_args
+from typing import get_args
 
 from frostline.audit.history import History
 from frostline.audit.record import DATA_LOSSES, DEATHS, LedgerRow
 from frostline.report.page import counted
-
-Whereabouts = Literal["home", "basin", "doubt", "lost"]
-
-
-class Fate(Enum):
-    """Where a reading is, and what a project's leader is told of it."""
-
-    HOME = "home", "Came home", "The drone has them, each verified, whether or not they had sealed."
-    SEALED = "basin", "Sealed, and waiting for a flight", "They are saved across the basin."
-    UNOPENED = "basin", "Not looked at", "Which of them the flights brought was not looked at."
-    PENDING = "basin", "Not sealed yet", "Each is on its own mote, which goes on trying to seal it."
-    TOO_OLD = "doubt", "Sealed, but not fetched in time", "The motes may still hold them. Fly soon."
-    TOO_FEW = "doubt", "Sealed, but too few motes are left", "Fewer than a quorum live, so they may be lost."
-    UNSOUND = "doubt", "Sealed, but too many motes lack data", "Fewer than a quorum are sure to give them."
-    ORPHANED = "doubt", "Their mote died or lost data", "They had not sealed, so they may be lost."
-    UNANSWERED = "doubt", "Offered, with no reply", "The mote went down just then, and may have kept them."
-    EXPIRED_UNOPENED = "doubt", "Expired, unless a flight took them", "What it brought was not looked at."
-    EXPIRED = "lost", "Never sealed", "They waited for over a window, and their motes needed the room."
-    REFUSED = "lost", "Never stored", "The mote was down, dead or full, and did not take them."
-
-    def __init__(self, whereabouts: Whereabouts, label: str, remark: str) -> None:
-        self.whereabouts = whereabouts
-        self.label = label
-
-
-class FateCount(NamedTuple):
-    """The readings that have one fate."""
-
-    fate: str
-    whereabouts: Whereabouts
-    label: str
-    remark: str
-    readings: int
+from frostline.report.states import Fate, FateCount, Whereabouts, tally
 
 
 def count_fates(
     history: History, home: Container[str] | None, unopened: Sequence[float] = ()
 ) -> list[FateCount]:
     return tally(fates_of(history, home, unopened))
-
-
-def tally(fates: Iterable[Fate]) -> list[FateCount]:
-    """A line for each fate that occurs."""
-    counts = Counter(fates)
-    return [FateCount(fate.name.lower(), *fate.value, counts[fate]) for fate in Fate if counts[fate]]
 
 
 def fates_of(history: History, home: Container[str] | None, unopened: Sequence[float]) -> list[Fate]:

@@ -8,8 +8,6 @@ that its source reported since it took the reading (`reasons.py`).
 import math
 from collections import Counter, defaultdict
 from collections.abc import Container, Mapping, Sequence
-from enum import Enum
-from typing import NamedTuple
 
 import numpy as np
 
@@ -19,35 +17,7 @@ from frostline.audit.promises.p7_liveness import FAST_TIER, SLOW_TIER
 from frostline.audit.record import DEATHS, LedgerRow
 from frostline.mote.seal_bound import fewest_holders
 from frostline.report.reasons import StatedReason
-
-
-class Cause(Enum):
-    """What holds a reading up, and what will come of it."""
-
-    DEAD = "Its source is dead", "Only a source seals. The drone returns the reading if it had been spread."
-    LOST = "Its source lost flash", "A wipe, a rollback or damage may have taken it before it sealed."
-    DOWN = "Its source is down", "It goes on when the mote boots or thaws."
-    SPLIT = "The basin is split", "No roll call cures this. Place motes across the gap."
-    CUT_OFF = "Its source is cut off", "It goes on when good links join the mote to the largest part."
-    TOO_FEW = "Too few motes are left", "A seal needs more holders than are alive and joined."
-    SILENT = "Too many motes are silent", "Fly a roll call over the whole basin to write the dead off."
-    YOUNG = "It is not due yet", "It is within the time that is promised for sealing."
-    NECK = "A neck is out of frames", "It waits for the budget. A plan says where motes would help."
-    BACKLOG = "It is in a backlog", "The way is clear again, and old readings follow new ones."
-    BURST = "Its hour had more than k", "The surplus waits for spare frames and flash."
-    OVERDUE = "Overdue", "No fault or load explains the delay."
-
-
-class Waiting(NamedTuple):
-    """The pending readings that have one cause."""
-
-    cause: str
-    outlook: str
-    readings: int
-    motes: int
-    oldest_hours: float
-    recovered: int  # by some flight
-    reasons: dict[str, int]  # that their sources gave, each with its count of readings, the largest first
+from frostline.report.states import Cause, Waiting
 
 
 def why_pending(

@@ -16,15 +16,9 @@ from frostline.drone.archive import open_archive
 from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError
 from frostline.formats.dates import Calendar
-from frostline.report.basin_map import BasinMap, Layer, Moment, Pin, Ramp, Style, ground_under
+from frostline.report.basin_map import BasinMap, Layer, Moment, Pin, Ramp, ground_under
 from frostline.report.charts import (
-    BLUE,
-    GREY,
     ORANGE,
-    PALE,
-    PURPLE,
-    RED,
-    TEAL,
     Axis,
     Chart,
     Curve,
@@ -33,6 +27,7 @@ from frostline.report.charts import (
 from frostline.report.energy import Energy, energy_ramp
 from frostline.report.page import counted
 from frostline.report.readings import Readings
+from frostline.report.states import DEAD, STATES, VISITS
 from frostline.testbed.live.folder import is_live
 from frostline.testbed.scenario.placement import range_for
 
@@ -40,25 +35,7 @@ _HOURS_SHOWN_MAX = 200  # a longer run is shown every so many hours
 _FAULTS_NAMED_MAX = 8
 _TIMELINE_POINTS = 600
 _USUAL_NEIGHBOURS = 10
-_DEAD = Style("dead", "#4a5563", "cross")
-STATES = (
-    Style("nothing to seal", PALE, "speck"),
-    Style("all sealed", BLUE),
-    Style("some never sealed", "#8c564b", "diamond"),
-    Style("pending", "#f0a63a"),
-    Style("pending 90+ min", RED, "diamond"),
-    Style("cut off", PURPLE, "ring"),
-    Style("down", GREY, "ring"),
-    _DEAD,
-)
-VISITS = {
-    "unvisited": Style("not pulled", PALE, "speck"),
-    "current": Style("pulled", TEAL),
-    "behind": Style("behind", ORANGE, "diamond"),
-    "silent": _DEAD._replace(label="silent"),
-    "retired": Style("retired", GREY, "ring"),
-}
-_PULLS = VISITS["unvisited"], VISITS["current"], VISITS["behind"], _DEAD
+_PULLS = VISITS["unvisited"], VISITS["current"], VISITS["behind"], DEAD
 DEEDS = {
     "destroy": "destroyed",
     "drained": "out of battery",
@@ -194,7 +171,7 @@ def states_at(history: History, readings: Readings, hour: float) -> NDArray[np.i
 
 def _pulls(history: History, hour: float) -> NDArray[np.intp]:
     """An index of `_PULLS` for each mote."""
-    pulls = _dead(history, hour) * _PULLS.index(_DEAD)
+    pulls = _dead(history, hour) * _PULLS.index(DEAD)
     flown = [flight for flight in history.record.flights if flight.at <= hour]
     for mote, is_current in flown[-1].current.items() if flown else ():
         pulls[mote] = 1 if is_current else 2

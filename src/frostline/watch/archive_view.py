@@ -5,18 +5,18 @@ from collections.abc import Iterator
 from itertools import groupby
 from math import inf
 
-from frostline.audit.promises.p7_liveness import SLOW_TIER
 from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, Health, HealthRow, MoteRow
 from frostline.drone.decode import Recovered
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.sources import accounts_of, doubts_by_hour, source_lines
 from frostline.formats.reading import is_clamped
 from frostline.formats.survey import HOUR_S, Survey
-from frostline.mote.seal_bound import fewest_holders
-from frostline.report.pending import Cause, Waiting
+from frostline.mote.seal_bound import fewest_holders, most_silent
+from frostline.report.states import Cause, Waiting
 from frostline.watch.batteries import flat_at
 from frostline.watch.profiles import is_ahead, may_be_latest
 
+_LATE_S = 3 * HOUR_S  # the longest that promise 7 lets a reading wait
 _MEASURING_S = 15 * 60  # after its boot, a mote's Hellos take about so long to tell a good link
 
 # An archive cannot tell who is dead, so its causes are fewer than a run's, and less sure.
@@ -164,7 +164,7 @@ class ArchiveView:
         in_service = max(len(self.motes), survey.motes) - self.visits["retired"]
         if in_service - self.visits["silent"] < fewest_holders(in_service, 0, survey.holders):
             return _TOO_FEW
-        return _STALLED if 6 * self.silent_members > SLOW_TIER.silent_sixths * survey.quorum else None
+        return _STALLED if self.silent_members > most_silent(survey.quorum) else None
 
     def _troubles(self, rows: list[MoteRow]) -> Iterator[tuple[str, int]]:
         reported = [row for row in rows if row.mote in self.reports]
@@ -183,7 +183,7 @@ def _has_waited_long(health: Health | None, readings: list[Recovered], leads_s: 
         for one in readings
         if one.state == "pending" and not is_clamped(one.at_s)
     ]
-    return any(wait_s > SLOW_TIER.hours * HOUR_S for wait_s in sorted(waits_s)[: health.pending])
+    return any(wait_s > _LATE_S for wait_s in sorted(waits_s)[: health.pending])
 
 
 def _least_wait_s(since_stamp_s: float, lead_s: float) -> float:

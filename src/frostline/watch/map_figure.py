@@ -4,7 +4,7 @@ from collections.abc import Callable, Mapping, Sequence
 
 from frostline.report.basin_map import Style
 from frostline.report.charts import GREY, ORANGE, PALE, PURPLE, RED
-from frostline.report.run_map import STATES, VISITS
+from frostline.report.states import STATES, VISITS
 from frostline.watch.figures import FROZEN_TO_THAWED, GROUND, INK, Figure, as_text, figure_of
 from frostline.watch.motes import Defect, MoteFigures
 from frostline.watch.view import View

@@ -1,7 +1,10 @@
 """What the testbed knows of a run at its latest hour. No real survey knows as much between flights."""
 
+import json
 from collections import Counter
 from collections.abc import Container, Sequence
+from contextlib import suppress
+from pathlib import Path
 from typing import Literal
 
 import numpy as np
@@ -9,19 +12,31 @@ import numpy as np
 from frostline.audit.history import History
 from frostline.audit.necks import binding_necks, lasting_split
 from frostline.audit.promises.p7_liveness import SLOW_TIER
-from frostline.audit.record import DEATHS
+from frostline.audit.record import DEATHS, FaultRow
 from frostline.formats.survey import HOUR_S
 from frostline.report.energy import Energy
-from frostline.report.fates import Fate, fates_of, tally
-from frostline.report.pending import Cause, stoppage_of, why_pending
+from frostline.report.fates import fates_of
+from frostline.report.gaps import gaps_of_flights
+from frostline.report.pending import stoppage_of, why_pending
 from frostline.report.readings import Readings
 from frostline.report.reasons import last_reasons
-from frostline.report.run_map import STATES, states_at
+from frostline.report.run_map import states_at
+from frostline.report.states import STATES, Cause, Fate, tally
+from frostline.testbed.live.control import is_attended
+from frostline.testbed.live.folder import home_of, is_live, read_checkpoint
 from frostline.watch.follower import RunFollower
 from frostline.watch.rounds import rounds_of
 
-FATES = "sealed", "pending", "expired", "refused", "unknown"  # of a reading that was offered
 Phase = Literal["running", "stopped", "finished", "unfinished"]  # the first two are a live mesh's
+
+
+def clock_of(run: Path) -> tuple[float, Phase]:
+    """The run's hour as far as it is known, and what it is doing."""
+    if is_live(run):
+        return read_checkpoint(run).now_s / HOUR_S, "running" if is_attended(home_of(run)) else "stopped"
+    with suppress(FileNotFoundError, ValueError, KeyError):
+        return float(json.loads((run / "run.json").read_text())["hours"]), "finished"
+    return 0, "unfinished"
 
 
 class MeshView:
@@ -89,3 +104,10 @@ class MeshView:
                 waiting = self.sealed_only if entry.state == "sealed" else self.unsealed_only
                 counts = waiting if fate.whereabouts == "basin" else self.missing
                 counts[int(entry.offer.at_s / HOUR_S)] += 1
+
+    def deaths_of(self, mote: int) -> list[FaultRow]:
+        return self.history.faults_of(mote, DEATHS)
+
+    def gaps(self) -> list[tuple[int, int]]:
+        """Those that the run's own flights leave."""
+        return gaps_of_flights(self.record)

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import Any, get_args
+from typing import TYPE_CHECKING, Any, get_args
 
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
@@ -10,15 +10,16 @@ from prometheus_client.registry import Collector
 
 from frostline.drone.verdicts import Verdict
 from frostline.formats.survey import HOUR_S
-from frostline.report.fates import Whereabouts
-from frostline.report.pending import Cause
-from frostline.report.run_map import STATES, VISITS
+from frostline.report.states import STATES, VISITS, Cause, Whereabouts
 from frostline.watch.archive_view import CAUSES, ArchiveView
-from frostline.watch.mesh_view import FATES, MeshView
 from frostline.watch.motes import Defect
 from frostline.watch.rounds import RoundOutcome
 from frostline.watch.view import NOT_FETCHED, View
 
+if TYPE_CHECKING:  # it needs the testbed, and a real survey has none
+    from frostline.watch.mesh_view import MeshView
+
+_FATES = "sealed", "pending", "expired", "refused", "unknown"  # of a reading that was offered
 _MOTE_LABELS = "mote", "name"
 _VERDICTS = *get_args(Verdict), NOT_FETCHED
 
@@ -69,13 +70,13 @@ def _of_any(view: View) -> Iterator[Metric]:
     yield _counts("motes_to_replace", "Motes that the next trip should replace.", "reason", reasons, defects)
 
 
-def _of_the_mesh(mesh: MeshView) -> Iterator[Metric]:
+def _of_the_mesh(mesh: "MeshView") -> Iterator[Metric]:
     yield _gauge("mesh_running", "1 while a live mesh is up.", mesh.phase == "running")
     states = [style.label for style in STATES]
     yield _counts("motes", "Motes, as the testbed sees them.", "state", states, Counter(mesh.states))
     yield _gauge("silent_motes", "Motes of the roster outside the largest part.", mesh.history.silent[-1])
     yield _gauge("quorum_motes", "How many motes decode everything.", mesh.record.survey.quorum)
-    yield _counts("readings", "Readings that sensors have offered.", "state", FATES, mesh.fates)
+    yield _counts("readings", "Readings that sensors have offered.", "state", _FATES, mesh.fates)
     places = Counter(fate.whereabouts for _, fate in mesh.ledger)
     yield _counts("offered_readings", "The same, by where they are.", "where", get_args(Whereabouts), places)
     oldest_hours = max((line.oldest_hours for line in mesh.waiting), default=0)

@@ -3,12 +3,13 @@
 import math
 from collections.abc import Iterator
 from enum import Enum
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
-from frostline.audit.record import DEATHS
 from frostline.formats.survey import HOUR_S
 from frostline.watch.archive_view import ArchiveView
-from frostline.watch.mesh_view import MeshView
+
+if TYPE_CHECKING:  # it needs the testbed, and a real survey has none
+    from frostline.watch.mesh_view import MeshView
 
 
 class Thresholds(NamedTuple):
@@ -47,7 +48,7 @@ class MoteFigures(NamedTuple):
 
 
 def mote_figures(
-    mesh: MeshView | None, archive: ArchiveView | None, limits: Thresholds, hour: float
+    mesh: "MeshView | None", archive: ArchiveView | None, limits: Thresholds, hour: float
 ) -> list[MoteFigures]:
     """By id, at this hour. Where both know a figure, the testbed's is the newer."""
     count = mesh.record.survey.motes if mesh else len(archive.motes) if archive else 0
@@ -79,7 +80,7 @@ def _with_archive(figures: MoteFigures, archive: ArchiveView, hour: float) -> Mo
     )
 
 
-def _with_mesh(figures: MoteFigures, mesh: MeshView) -> MoteFigures:
+def _with_mesh(figures: MoteFigures, mesh: "MeshView") -> MoteFigures:
     mote = figures.mote
     life_hours = float(mesh.life_hours[mote])
     left_hours = None if math.isnan(life_hours) else max(life_hours - mesh.record.hours, 0)
@@ -93,11 +94,11 @@ def _with_mesh(figures: MoteFigures, mesh: MeshView) -> MoteFigures:
 
 
 def _defects(
-    figures: MoteFigures, mesh: MeshView | None, archive: ArchiveView | None, limits: Thresholds
+    figures: MoteFigures, mesh: "MeshView | None", archive: ArchiveView | None, limits: Thresholds
 ) -> Iterator[Defect]:
     mote = figures.mote
     if mesh:
-        for death in mesh.history.faults_of(mote, DEATHS):
+        for death in mesh.deaths_of(mote):
             yield Defect.DRAINED if death.kind == "drained" else Defect.DESTROYED
     elif archive and figures.visit == "silent":  # the testbed knows whether such a mote is dead
         yield Defect.SILENT

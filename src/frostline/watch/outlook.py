@@ -3,7 +3,7 @@
 from math import inf
 from typing import NamedTuple
 
-from frostline.report.fates import Fate, FateCount
+from frostline.report.states import Fate, FateCount
 from frostline.watch.archive_view import LATE
 from frostline.watch.motes import Defect
 from frostline.watch.view import View

@@ -16,7 +16,7 @@ from frostline.formats.probe import Profile, own_time_s
 from frostline.formats.reading import is_clamped
 from frostline.formats.survey import HOUR_S
 from frostline.record.ledger import LedgerEntry
-from frostline.report.fates import Fate, Whereabouts
+from frostline.report.states import Fate, Whereabouts
 
 _BREAK_STEPS = 1.75  # of the usual step: less than one missed profile, and more than a sensor's jitter
 _INTERVAL_STEPS = 4  # so many long steps in a row are a new interval, and fewer are missed profiles

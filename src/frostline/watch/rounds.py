@@ -2,11 +2,13 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
-from frostline.audit.history import History
 from frostline.formats.frames import Outcome
 from frostline.mote.events import MoteEvent, Obstacle, RoundDecided, RoundEnded, RoundLeft, RoundStarted
+
+if TYPE_CHECKING:
+    from frostline.audit.history import History
 
 RoundOutcome = Literal["under way", "sealed", "partly sealed", "not sealed", "nothing to seal", "abandoned"]
 
@@ -45,7 +47,7 @@ class Round:
         return _OBSTACLES.get(self.decision.obstacle, "") if self.decision else ""
 
 
-def rounds_of(events: Iterable[tuple[float, int, MoteEvent]], history: History) -> list[Round]:
+def rounds_of(events: Iterable[tuple[float, int, MoteEvent]], history: "History") -> list[Round]:
     """In the order of their starts."""
     events = list(events)  # of a cluster's run they are in order for each mote only
     rounds = {event.round: Round(mote, at) for at, mote, event in events if isinstance(event, RoundStarted)}

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from functools import cached_property
 from itertools import groupby
 from math import ceil, inf
-from typing import Literal, NamedTuple
+from typing import TYPE_CHECKING, Literal, NamedTuple
 
 from frostline.drone.coverage import CoverChain, name_spans
 from frostline.drone.exports.metadata import SurveyMetadata
@@ -14,12 +14,13 @@ from frostline.drone.next_flight import NextFlight, next_flight
 from frostline.drone.verdicts import Verdict
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.geo.geography import UNKNOWN, Point
-from frostline.report.gaps import gaps_of_flights
-from frostline.report.pending import Waiting
+from frostline.report.states import Waiting
 from frostline.watch.archive_view import ArchiveView
-from frostline.watch.mesh_view import MeshView
 from frostline.watch.motes import Defect, MoteFigures, Thresholds, mote_figures
 from frostline.watch.profiles import ShownReading, latest_of, shown_readings
+
+if TYPE_CHECKING:  # it needs the testbed, and a real survey has none
+    from frostline.watch.mesh_view import MeshView
 
 NOT_FETCHED: Literal["not fetched"] = "not fetched"  # later than the archive's last take-off
 EARLY = "before the first flight"
@@ -63,7 +64,7 @@ class View:
         self,
         hour: float,
         survey: Survey | None,
-        mesh: MeshView | None,
+        mesh: "MeshView | None",
         archive: ArchiveView | None,
         metadata: SurveyMetadata,
         thresholds: Thresholds,
@@ -226,7 +227,7 @@ class View:
         """The archive's. Without one, those that a run's own flights leave."""
         if self.archive:
             return self.archive.gaps
-        return gaps_of_flights(self.mesh.record) if self.mesh else []
+        return self.mesh.gaps() if self.mesh else []
 
     @property
     def gap_hours(self) -> int:

@@ -1,10 +1,8 @@
 """Keeps a `View` of a run, a survey or an archive up to date with the disk."""
 
-import json
 import threading
-from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from frostline.device.clock import SurveyClock
 from frostline.drone.archive import open_archive
@@ -17,15 +15,15 @@ from frostline.formats.survey_file import read_survey
 from frostline.record.log import EVENTS
 from frostline.record.mote_events import MOTE_EVENTS
 from frostline.sites.site_file import find_site, read_site
-from frostline.testbed.live.control import is_attended
-from frostline.testbed.live.folder import home_of, is_live, read_checkpoint
 from frostline.watch.archive_view import ArchiveView
-from frostline.watch.follower import RunFollower
-from frostline.watch.mesh_view import MeshView, Phase
 from frostline.watch.motes import Thresholds
 from frostline.watch.profiles import ShownReading, flags_of, shown_readings
 from frostline.watch.site_view import SiteView
 from frostline.watch.view import View
+
+if TYPE_CHECKING:  # they need the testbed, which is loaded only for a run's folder
+    from frostline.watch.follower import RunFollower
+    from frostline.watch.mesh_view import Phase
 
 _CLOCK_DECIMALS = 2  # of an hour, so that a real survey's view lasts 36 s
 
@@ -101,7 +99,10 @@ class Watcher:
         is_restored = self._follower and self._follower.log.is_outdated()
         if path and ((stamp := _stamp(path)) != self._stamps.get("survey") or is_restored):
             self._survey = read_survey(path)
-            self._follower = RunFollower(run, self._survey) if run else None
+            if run:
+                from frostline.watch.follower import RunFollower
+
+                self._follower = RunFollower(run, self._survey)
             self._stamps = {"survey": stamp}
             self._needs_archive = self._sources.archive != path
 
@@ -143,21 +144,21 @@ class Watcher:
                 )
             self._stamps["site"], self._view = stamp, None
 
-    def _clock(self) -> tuple[float, Phase]:
+    def _clock(self) -> tuple[float, "Phase"]:
         """The present hour as far as it is known, and what a run is doing."""
         if not (run := self._sources.run):
             is_real = self._survey and self._survey.start_unix_s is not None
             now_s = SurveyClock.of(self._survey).now_s() if self._survey and is_real else 0
             return max(round(now_s / HOUR_S, _CLOCK_DECIMALS), 0), "unfinished"
-        if is_live(run):
-            return read_checkpoint(run).now_s / HOUR_S, "running" if is_attended(home_of(run)) else "stopped"
-        with suppress(FileNotFoundError, ValueError, KeyError):
-            return float(json.loads((run / "run.json").read_text())["hours"]), "finished"
-        return 0, "unfinished"
+        from frostline.watch.mesh_view import clock_of
 
-    def _new_view(self, hour: float, phase: Phase) -> View:
+        return clock_of(run)
+
+    def _new_view(self, hour: float, phase: "Phase") -> View:
         mesh = None
         if self._follower:
+            from frostline.watch.mesh_view import MeshView
+
             self._follower.catch_up()
             flown_s = [flight.at_s for flight in self._archive.flights] if self._archive else []
             mesh = MeshView(self._follower, hour, phase, self._archived, flown_s)
