@@ -112,12 +112,12 @@ def test_far_north_no_sortie_outlasts_the_endurance(tmp_path: Path) -> None:
 
 
 def test_the_flash_budget_does_not_depend_on_how_many_hours_are_simulated(tmp_path: Path) -> None:
-    """Scaled up from three hours, it took 280 KB. A run of a whole window takes 200."""
+    """Flash is metered in whole blocks, so a few hours of it cannot be scaled up."""
     proposal = read_proposal(CIRQUE, Options(122, 488, range_m=140), "ideal")
     for hours in 2, 3:
         play(proposal.scenario, proposal.site, hours, tmp_path / str(hours), lambda _: None)
         budgets = {one.name: one for one in CalmRun(proposal.site, tmp_path / str(hours)).budgets}
-        assert budgets["Flash"][1:3] == (True, "48 hours take 201 of 226 KB")
+        assert budgets["Flash"][1:3] == (True, "48 hours take 10 of the 190 KB that they may")
 
 
 def test_a_radio_that_sleeps_is_in_reach_for_two_calls(tmp_path: Path) -> None:

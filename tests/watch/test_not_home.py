@@ -15,7 +15,7 @@ from tests.support.bench import wait_until
 from tests.support.commands import frostline
 from tests.support.live_mesh import live_mesh
 from tests.support.small_mesh import play_mesh
-from tests.watch.watching import PROBE, Watched, real_survey, record_flight, report
+from tests.watch.watching import PROBE, Watched, real_survey, record_flight, report, short_of_room
 
 
 def test_readings_that_are_lost_or_still_on_their_mote_are_counted_and_on_no_line(tmp_path: Path) -> None:
@@ -58,13 +58,10 @@ def test_readings_that_are_lost_or_still_on_their_mote_are_counted_and_on_no_lin
 
 
 @pytest.mark.parametrize("kind", ["partition", "crash"], ids=["expired", "refused"])
-def test_a_mote_whose_series_has_holes_is_not_called_all_sealed(
-    tmp_path: Path, monkeypatch, kind: str
-) -> None:
-    monkeypatch.setattr("frostline.mote.source.pending_max", lambda _: 4)  # so that new ones need the room
+def test_a_mote_whose_series_has_holes_is_not_called_all_sealed(tmp_path: Path, kind: str) -> None:
     fault = {"kind": kind, "at": 1, "until": 6, "motes": [0]}
     settings = {"motes": 12, "neighbours": 11, "readings_per_hour": 12, "quorum": 5, "holders": 3}
-    play_mesh(tmp_path, fault=[fault], hours=9, window_hours=3, **settings)
+    play_mesh(tmp_path, factory=short_of_room(4), fault=[fault], hours=9, window_hours=3, **settings)
     ledger = [row for row in rows_of(tmp_path / "ledger.csv") if row["mote"] == "0"]
     holes = [row for row in ledger if row["expired_at"] or row["outcome"] != "accepted"]
     history = Watched(tmp_path).watcher.view().mesh.history

@@ -18,7 +18,7 @@ from tests.drone.flights import fly, real
 from tests.report.runs import MOTES, SLID
 from tests.support.commands import frostline, told_in_json
 from tests.support.small_mesh import contents, play_mesh, small_mesh, uncount_lines
-from tests.watch.watching import Watched, samples_in
+from tests.watch.watching import Watched, samples_in, short_of_room
 
 
 def destroyed_in(run: Path) -> set[int]:
@@ -199,13 +199,18 @@ def test_a_run_whose_flights_were_not_all_looked_at_is_not_called_free_of_troubl
     assert "No sign of trouble" in Watched(tmp_path).words("header")
 
 
-def test_nor_are_expired_readings_called_lost_before_a_flight_is_looked_at(
-    tmp_path: Path, monkeypatch
-) -> None:
-    monkeypatch.setattr("frostline.mote.source.pending_max", lambda _: 5)  # so that new ones need the room
+def test_nor_are_expired_readings_called_lost_before_a_flight_is_looked_at(tmp_path: Path) -> None:
     cut = {"kind": "partition", "at": 1, "until": 8, "motes": [0, 1, 2]}
     settings = {"motes": 12, "neighbours": 11, "readings_per_hour": 24, "quorum": 5, "holders": 3}
-    play_mesh(tmp_path, fault=[cut], hours=8, window_hours=4, flight=[{"at": 7.9}], **settings)
+    play_mesh(
+        tmp_path,
+        factory=short_of_room(5),
+        fault=[cut],
+        hours=8,
+        window_hours=4,
+        flight=[{"at": 7.9}],
+        **settings,
+    )
     header = Watched(tmp_path).words("header")
     assert "Expired, unless a flight took them" in header and "Never sealed" not in header
     assert set(told_in_json("report", tmp_path, "--quick")["readings"]) >= {"expired_unopened"}

@@ -81,10 +81,11 @@ def test_a_sensor_without_a_clock_keeps_the_hours_before_its_motes_silence(desk:
     with pytest.warns(SurveyWarning, match="SILENT: motes 0 "):
         data = load(desk.folder / "drone")
     [silence] = data.sources.query("mote == 0").itertuples()
-    assert (silence.kind, silence[3]) == ("silent", data.motes.heard[0])
+    last_numbered = start_of(desk) + timedelta(hours=6)  # it follows the one before, so none lies between
+    assert (silence.kind, silence[3]) == ("silent", last_numbered)
     assert re.search("had sealed by then. 3 0 1 ", Watched(desk.survey).words("hours"))
-    assert list(data.hours.silent_sources[3:8]) == [0, 0, 1, 1, 1]
-    assert re.search(r"Silent: from .*\(hour 5.6\d\) on", Watched(desk.survey).words("mote", mote=0))
+    assert list(data.hours.silent_sources[3:8]) == [0, 0, 0, 1, 1]
+    assert re.search(r"Silent: from .*\(hour 6.00\) on", Watched(desk.survey).words("mote", mote=0))
 
 
 def test_an_hour_of_which_the_logger_still_has_rows_is_not_complete(desk: Desk) -> None:
@@ -95,10 +96,10 @@ def test_an_hour_of_which_the_logger_still_has_rows_is_not_complete(desk: Desk) 
 
 
 def test_refusals_stand_beside_the_verdicts_and_leave_no_period_whole(desk: Desk) -> None:
-    taken, offered = 0, 1_800
+    taken, offered = 0, 3_600
     for row in reversed(range(offered)):  # so that the series reaches the hour's end
         with suppress(Refused):
-            hand_over(desk, past_hour(desk), {row / 30: 1})
+            hand_over(desk, past_hour(desk), {row / 60: 1})
             taken += 1
     desk.until(4)
     desk.fly()

@@ -22,6 +22,8 @@ from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import pack_survey
 from frostline.geo.geography import UNKNOWN, Geography, Point
+from frostline.mote.ports import ReadingEvent
+from frostline.thin.mote import ThinMote
 from frostline.watch.motes import Thresholds
 from frostline.watch.server import application
 from frostline.watch.watcher import Watcher
@@ -130,3 +132,28 @@ def record_flight(
             for at, mote, payload in readings
         )
         archive.end_flight(Cover(at_s, since * HOUR_S), [], max(int(at_s) - survey.window_s, 0), True)
+
+
+def short_of_room(pending_max: int) -> type[ThinMote]:
+    """Motes that tell of expiry as if so few pending readings filled their flash, which holds thousands."""
+
+    class ShortOfRoom(ThinMote):
+        def __init__(self, *arguments) -> None:
+            self.taken_s, self.expired = {}, set()
+            super().__init__(*arguments)
+
+        def submit_reading(self, payload: bytes, clock_s: float) -> str:
+            pending = [one for one in self.taken_s if one not in self.expired and self.source.is_pending(one)]
+            if len(pending) >= pending_max and clock_s - self.taken_s[pending[0]] > self.config.window_s:
+                self.expired.add(pending[0])
+                self.notices.append(ReadingEvent(pending[0], "expired"))
+            self.taken_s[reading := super().submit_reading(payload, clock_s)] = clock_s
+            return reading
+
+        def _end_call(self) -> None:
+            super()._end_call()
+            self.notices[:] = [
+                one for one in self.notices if one[1] == "expired" or one[0] not in self.expired
+            ]
+
+    return ShortOfRoom

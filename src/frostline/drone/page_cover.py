@@ -52,7 +52,7 @@ def certain_coverages(
     stripes = []
     for stripe, size in Counter(map(survey.stripe_of, range(survey.motes))).items():
         some = {mote: logs[mote] for mote in on_rosters_s if survey.stripe_of(mote) == stripe}
-        if len(some) < (enough := size - survey.stripe_quorum // 2):
+        if len(some) < (enough := max(size - survey.stripe_quorum // 2, 1)):
             return []
         stripes.append(Coverage(some, on_rosters_s, enough, now_s, frontiers))
     return stripes
