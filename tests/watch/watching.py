@@ -22,8 +22,8 @@ from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import pack_survey
 from frostline.geo.geography import UNKNOWN, Geography, Point
+from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent
-from frostline.thin.mote import ThinMote
 from frostline.watch.motes import Thresholds
 from frostline.watch.server import application
 from frostline.watch.watcher import Watcher
@@ -134,10 +134,10 @@ def record_flight(
         archive.end_flight(Cover(at_s, since * HOUR_S), [], max(int(at_s) - survey.window_s, 0), True)
 
 
-def short_of_room(pending_max: int) -> type[ThinMote]:
+def short_of_room(pending_max: int) -> type[Mote]:
     """Motes that tell of expiry as if so few pending readings filled their flash, which holds thousands."""
 
-    class ShortOfRoom(ThinMote):
+    class ShortOfRoom(Mote):
         def __init__(self, *arguments) -> None:
             self.taken_s, self.expired = {}, set()
             super().__init__(*arguments)
