@@ -47,7 +47,9 @@ def _mistakes_at_the_desk(rig):
         edited = shutil.copytree(rig.survey.parent, desk / setting) / rig.survey.name
         edited.write_text(edited.read_text().replace(f"\n{setting} = ", f"\n{setting} = 1"))
         _note(
-            rig, f"{setting} is edited", attempt("fly", edited, "--radio", "udp:1", "--out", desk / "drone")
+            rig,
+            f"{setting} is edited",
+            attempt("fly", edited, "--radio", rig.air.radio(DRONE), "--out", desk / "drone"),
         )
     for name, survey in ("again", rig.survey), ("from a copy", _copy_of(rig.survey, desk / "copy")):
         for word in (), ("--again",):
@@ -84,7 +86,7 @@ def _lost_blocks_and_a_slow_clock(rig):
     rig.cut_off(*_FAR_END)
     rig.kill(*_FAR_END)
     for mote in _FAR_END:
-        rig.lose_block(mote, -(mote % 2))
+        rig.lose_block(mote, mote // 2 % 3, -(mote % 2))
     rig.start(*_FAR_END)
     rig.air.let_the_drone_reach(_FAR_END)
     rig.fly(clock_off=-1)

@@ -5,6 +5,7 @@ import math
 import random
 import shutil
 import signal
+import struct
 import subprocess
 import sys
 import threading
@@ -27,6 +28,7 @@ HOURLY = 60  # k, all of which is offered
 WINDOW = 4
 SPEED = 120
 _BLOCK_BYTES = 4096
+_HEADER = struct.Struct(">12xBI")  # a block's stream, and its number in that (docs/store.md)
 WITH_A_WRONG_CLOCK = """
 import runpy, sys, time
 true_time, lead_s = time.time, float(sys.argv.pop(1))
@@ -228,11 +230,12 @@ class Rig(ExitStack):
         for mote, image in images.items():
             self.flash(mote).write_bytes(image)
 
-    def lose_block(self, mote, place):
-        """One of its written blocks reads as erased. No log has wrapped here, so 0 is the oldest."""
+    def lose_block(self, mote, stream, place):
+        """A block of its registers (0), pages (1) or readings (2) reads as erased. Place 0 is the oldest."""
         self._note("blocks", [mote])
         image = bytearray(self.flash(mote).read_bytes())
-        start = range(0, len(image.rstrip(b"\xff")), _BLOCK_BYTES)[place]
+        headers = sorted((*_HEADER.unpack_from(image, at), at) for at in range(0, len(image), _BLOCK_BYTES))
+        start = [at for its_stream, _, at in headers if its_stream == stream][place]
         image[start : start + _BLOCK_BYTES] = b"\xff" * _BLOCK_BYTES
         self.flash(mote).write_bytes(image)
 

@@ -19,13 +19,18 @@ from tests.drone.overflight import Killed
 from tests.support.commands import assert_one_line, frostline, program, shown_on_a_terminal
 from tests.support.small_mesh import breaches, play_mesh
 
-# The program itself, which is killed inside the transaction of its eleventh share, of about twenty.
+# The program itself, which is killed inside a transaction, once its shares amount to a hundred payloads.
 DOOMED = """
-import itertools, os, signal
+import os, signal
 from frostline.cli.main import main
 from frostline.drone.archive import Archive
-add, calls = Archive.add_codeword, itertools.count(1)
-Archive.add_codeword = lambda *given: add(*given) or next(calls) < 11 or os.kill(os.getpid(), signal.SIGKILL)
+add, sizes = Archive.add_codeword, []
+def add_and_die(*given):
+    add(*given)
+    sizes.append(len(given[-1]))
+    if sum(sizes) >= 100 * 64:
+        os.kill(os.getpid(), signal.SIGKILL)
+Archive.add_codeword = add_and_die
 main()
 """
 

@@ -1,5 +1,6 @@
 """Runs inside an observer, and cuts its power at a chosen point: all that it has not synced is lost."""
 
+import json
 import os
 import signal
 import sys
@@ -27,11 +28,21 @@ def before(function: str, call: int) -> None:
     def counted(*arguments: object) -> object:
         if next(calls) == call:
             with power:
-                for path in home.rglob("*.*"):
-                    if path.stat().st_size > (size := synced_bytes.get(path, 0)):
-                        path.write_bytes(path.read_bytes()[: size + 3] + bytes(100))
-                os.kill(os.getpid(), signal.SIGKILL)
+                sizes = json.dumps({str(path): size for path, size in synced_bytes.items()})
+                # This ends the other threads, which would write on behind the cut.
+                os.execv(sys.executable, [sys.executable, __file__, str(home), sizes])
         return original(*arguments)
 
     os.fsync = os.fdatasync = sync
     setattr(resolve_name(owner), name, counted)
+
+
+def _lose_the_unsynced(home: Path, synced_bytes: dict[str, int]) -> None:
+    for path in home.rglob("*.*"):
+        if path.stat().st_size > (size := synced_bytes.get(str(path), 0)):
+            path.write_bytes(path.read_bytes()[: size + 3] + bytes(100))
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+if __name__ == "__main__":
+    _lose_the_unsynced(Path(sys.argv[1]), json.loads(sys.argv[2]))

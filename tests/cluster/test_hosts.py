@@ -188,7 +188,7 @@ def test_an_observer_with_an_old_disk_does_not_call_the_roll_again(tmp_path: Pat
 
 @pytest.mark.parametrize("kind", ["OfferMade", "Finalised"])
 def test_a_record_with_a_hole_is_not_judged(tmp_path: Path, kind: str) -> None:
-    with LocalCluster(tmp_path, 1, 5, Mote, motes=8, k=4, quorum=5, holders=2) as cluster:
+    with LocalCluster(tmp_path, 1, 5, Beacon, motes=8, k=4, quorum=5, holders=2) as cluster:
         cluster.start(OBSERVER, 0)
         wait_until(lambda: cluster.events(0, Finalised))
         cluster.wait_for_hours(0.1, 0)

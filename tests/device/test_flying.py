@@ -145,8 +145,8 @@ def test_a_flight_that_hears_nobody_gives_up_and_writes_nobody_off(tmp_path: Pat
     [
         ([], "give --radio too"),
         (["--radio", "lora"], "make it wpan:INTERFACE"),
-        (["--radio", "udp:47000", "--route", "lawnmower"], "--route means nothing with --radio"),
-        (["--radio", "udp:47000", "--wait", "0"], "above 0"),
+        (["--radio", free_radio(), "--route", "lawnmower"], "--route means nothing with --radio"),
+        (["--radio", free_radio(), "--wait", "0"], "above 0"),
     ],
 )
 def test_misuse_gets_one_line(tmp_path: Path, options: list[str], mend: str) -> None:

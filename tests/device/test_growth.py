@@ -35,13 +35,11 @@ def test_the_batches_of_larger_surveys_leave_room_too(tmp_path: Path, monkeypatc
 
 
 def test_an_earlier_survey_keeps_its_shape_and_is_told_its_limit(tmp_path: Path, monkeypatch) -> None:
-    desk = Desk(
-        tmp_path, monkeypatch, ("--motes", 12, "--readings-per-hour", 96, "--quorum", 6, "--window-hours", 24)
-    )
+    desk = Desk(tmp_path, monkeypatch, THIRTY)
     desk.survey.write_bytes(pack_survey(replace(read_survey(desk.survey), shape=None)))
     desk.provision()
-    desk.provision("--add", 6)
-    desk.start(*range(18))
+    desk.provision("--add", 16)
+    desk.start(*range(46))
     reading = desk.seal(0)
     assert "sealing may stop" in desk.fly("--trust-clock", "--roll-call").stdout
     assert reading in desk.export()[0]
