@@ -10,10 +10,10 @@ from tests.support.small_mesh import fail
 def test_a_fast_clock_expires_no_reading_within_its_window(host: MoteHost) -> None:
     """The clock runs 1.7 times as fast as it should, and the mote needs the room after 30 hours of the 48."""
     host.tell_time(0)
-    reading = host.offer()
+    host.offer_a_segment()
     host.wait(1.7 * 30 * HOUR_S)
     with promised():
-        assert reading not in host.expired_for_room()
+        assert not host.expired_for_room()
 
 
 @known_bug("A15")

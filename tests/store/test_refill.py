@@ -71,6 +71,29 @@ def test_a_region_refills_from_its_edge(tmp_path):
     assert len(wiped) > 15 and all(pages <= copied_pages(run, one) | own_pages(run, one) for one in wiped)
 
 
+def test_a_mote_whose_nearest_neighbours_were_wiped_too_asks_the_others(tmp_path, monkeypatch):
+    desk = started(tmp_path, monkeypatch, *SIX, "--motes", 9, motes=range(9))
+    reading = desk.seal(8)
+    desk.kill(*range(8))
+    desk.wipe(*range(8))
+    desk.start(*range(8))
+    desk.wait(3 * HOUR_S)
+    desk.kill(*range(1, 9))
+    desk.fly("--trust-clock")
+    assert desk.export()[0] == {reading}
+
+
+def test_a_running_mote_finds_damage_and_refills(tmp_path, monkeypatch):
+    desk = started(tmp_path, monkeypatch, *SIX)
+    readings = {desk.seal(mote) for mote in (0, 1, 2)}
+    host = desk.hosts[5]
+    host.flash.erase(host.mote.state.store.pages.segments[0].place)
+    desk.wait(3 * HOUR_S)
+    desk.kill(*range(5))
+    desk.fly("--trust-clock")
+    assert desk.export()[0] == readings
+
+
 def test_copies_take_no_room_that_is_not_to_spare(tmp_path, monkeypatch):
     monkeypatch.setattr(Store, "spare_bytes", lambda _: 0)
     run = played(tmp_path, **KEYS, hours=11.2, fault=[WIPE], flight=[{"at": 11.1}])

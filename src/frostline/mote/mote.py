@@ -330,3 +330,4 @@ class Mote:
             neighbours.refresh()
             self._layer.air_bytes *= _LOAD_KEPT
             self._discovery.tell_news()
+            self._refill.scrub()

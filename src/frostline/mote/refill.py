@@ -25,7 +25,7 @@ from frostline.mote.time.timers import STEP_S, Timers
 
 _REFILLED_S = 50 * HOUR_S  # the newest 48 hours, and the time that their first readings took to seal
 _PEERS = 3  # that must have nothing more, since two may lack the same
-_TRIED_MAX = 5  # neighbours in one refill
+_TRIED_MAX = 12  # neighbours in one refill
 _LISTED_MAX = 9  # names, so that they fit a frame
 _PIECE_BYTES = 90
 _PIECES_AT_ONCE = 8
@@ -72,6 +72,7 @@ class Refill:
         self._newcomer = -1  # the last neighbour to tell of a gain
         self._peers: list[int] = []  # the first is being asked. There are none between refills
         self._finished = 0  # peers that had nothing more
+        self._short = 0  # of those, whose lists fitted a frame. They cost little, and may have been wiped
         self._copies = 0
         self._before: RoundName | None = None  # where the peer's list goes on
         self._lacking: list[RoundName] = []  # the first is being fetched
@@ -90,6 +91,12 @@ class Refill:
         if self._state.now_s < self._heeds_news_until_s:
             self._newcomer = sender
             self._timers.within(_NEWS_DELAY_S, self._begin)
+
+    def scrub(self) -> None:
+        """Once an hour, since a flash may be damaged while its mote runs."""
+        with suppress(OSError):
+            if self._state.pages.scrub(self._state.now_s - _REFILLED_S):
+                self.start(_NEWS_DELAY_S)
 
     # What it holds
 
@@ -161,6 +168,7 @@ class Refill:
         )
         self._telemetry.report(RepairStarted(self._retries_left < _RETRIES_IN_VAIN))
         self._peers, self._finished, self._copies = [config.mote] + peers[:_TRIED_MAX], 0, 0
+        self._short = 0
         self._next_peer()
 
     def _next_peer(self) -> None:
@@ -168,7 +176,7 @@ class Refill:
         self._timers.cancel(self._ask)
         del self._peers[0]
         self._before, self._lacking, self._piece, self._unstored = _AFTER_ALL, [], 0, b""
-        if self._peers and self._finished < _PEERS:
+        if self._peers and self._finished - self._short < _PEERS:
             self._ask()
         else:
             self._end(will_retry=self._finished < _PEERS)
@@ -219,6 +227,7 @@ class Refill:
             names = [name for name in listed if name.is_valid() and name < before]
             self._lacking = sorted(set(names) - self._held())
             self._before = min(names) if names and summary.older else None
+            self._short += before == _AFTER_ALL and not self._before
             self._ask_soon()
 
     def on_copy(self, sender: int, copy: Copy) -> None:

@@ -28,7 +28,7 @@ from frostline.mote.time.clock import LAST_S, Clock
 
 SHORT_OUTAGE_S = 12 * 60  # a boot so soon after the last save counts the time between
 _IDS_BYTES = 7  # as many as a request can give
-_STATE_FIELDS = 6  # before the budget's
+_STATE_FIELDS = 8  # before the budget's
 _NO_STATE = (0,) * _STATE_FIELDS
 
 _Record = TypeVar("_Record", HintRecord, KeyRecord, OwnerRecord)
@@ -53,12 +53,15 @@ class State:
         is_untouched = not (fields or store.has_data or saved.is_damaged)
         self.is_first_boot = is_untouched and bool(saved.get(registers.DEPLOYED)) and not config.is_added
         self.has_stale_state = saved.may_be_stale(registers.STATE)  # a newer one may have been lost
-        monotonic_s, then_s, setting, version, is_disowned, visited_s = fields[:_STATE_FIELDS] or _NO_STATE
+        monotonic_s, then_s, setting, version, is_disowned, visited_s, stamp_s, aged_s = (
+            fields[:_STATE_FIELDS] or _NO_STATE
+        )
         self.frames = fields[_STATE_FIELDS:]  # the transmit budget's
         self._is_disowned = bool(is_disowned)
         self.is_on_another_board = False  # than its id's, as its host has been told
         self.down_s = hardware_s - to_signed(then_s)
         self.clock = self._resume_clock(monotonic_s, self.down_s, hardware_s, setting)
+        store.resume_ages(stamp_s, aged_s or self.now_s, self.now_s)
         self.saved_setting = setting if fields else None
         self.clock.visited_s = visited_s
         is_in_doubt = self.has_stale_state or not (fields or (is_untouched and saved.get(registers.DEPLOYED)))
@@ -117,7 +120,8 @@ class State:
     def save_state(self) -> None:
         clock = self.clock
         fields = self.now_s, to_unsigned(int(clock.hardware_s)), clock.setting, self.roster_version
-        packed = pack_integers(fields + (self._is_disowned, clock.visited_s) + self.frames)
+        ages = self.store.ages(self.now_s)
+        packed = pack_integers(fields + (self._is_disowned, clock.visited_s) + ages + self.frames)
         self._registers.put(registers.STATE, packed)
         self.saved_correction_s, self.saved_setting = clock.correction_s, clock.setting
 

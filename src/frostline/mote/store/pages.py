@@ -27,6 +27,7 @@ class Pages:
         self.visits = 0  # of the drone, in this boot
         self._store = store
         self._stream = store.pages
+        self._watched = self._stream.end, 0  # from this position on there should be so many records
         self._has_written = False  # in this boot
         self._dated_s = -1  # the time in the last record, if that is a visit of this boot
         for one in self._stream.entries(max(self._stream.end // BLOCK_BYTES - 1, 0) * BLOCK_BYTES):
@@ -43,6 +44,7 @@ class Pages:
         self._dated_s = -1
         position = self._store.add_to_pages(marked, now_s)
         self._has_written = True
+        self._watched = self._watched[0], self._watched[1] + 1
         return position
 
     def add_share(
@@ -76,6 +78,20 @@ class Pages:
         for one in self._stream.entries(self._stream.start_by(since_s), skips_unread=True):
             if one.record and one.is_sure:
                 yield one.record
+
+    def scrub(self, since_s: int) -> bool:
+        """Return whether any of the watched records has gone, and watch those since that time."""
+        start, count = self._watched
+        stream, new_start = self._stream, self._stream.start_by(since_s)
+        if not (count and stream.segments and stream.start_of(stream.segments[0]) <= start):
+            start, count = new_start, 0  # they made room
+        left = new_count = 0
+        for one in stream.entries(min(start, new_start)):
+            if one.record:
+                left += one.position >= start
+                new_count += one.position >= new_start
+        self._watched = new_start, new_count
+        return left < count
 
     def note_outcome(self, name: bytes, positions: list[int], held: int, sealed: int, now_s: int) -> None:
         """`held` and `sealed` are bitmaps of batches."""

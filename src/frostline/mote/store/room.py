@@ -63,6 +63,6 @@ class Room:
         return max(by_rate, PAGE_BYTES_MIN) if fresh_readings else 0
 
     def longest_window_hours(self) -> int:
-        """It leaves a tenth of a window to spare, or no backlog could ever seal."""
+        """It leaves a twentieth of a window to spare, or no backlog could ever seal."""
         page_bytes = self._shared_bytes - READING_SEGMENTS_MIN * self.segment_bytes
-        return (page_bytes // self.hour_bytes - _MARGIN_HOURS) * 10 // 11
+        return (page_bytes // self.hour_bytes - _MARGIN_HOURS) * 20 // 21

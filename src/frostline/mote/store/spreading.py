@@ -42,7 +42,7 @@ class Spreading:
         self.until = 0  # every pending reading before this has been stored by other motes
         self._spans: list[tuple[int, int, int]] = []
         self._last = 0, 0  # the company of the last round since the boot
-        self._rest = 0  # rounds in which nothing goes again, after a try that reached only the old company
+        self._rest = 0  # rounds in a row that must want readings again, after a try that reached nobody new
         self._last_rest = 0
         with suppress(Malformed, IndexError):
             saved = unpack_integers(store.registers.get(registers.SPREAD))
@@ -85,8 +85,10 @@ class Spreading:
         if count:
             spans.append((self.until, motes, sample))
             self.until = readings.stream.end if rest < 0 else rest
-        self._last, self._rest = (motes, sample), max(self._rest - 1, 0)
+        self._last = motes, sample
         self._keep(spans)
+        is_due = any(self._is_outgrown(span, motes, sample) for span in self._spans)
+        self._rest = max(self._rest - 1, 0) if is_due else self._last_rest
         if gains:
             self._rest = self._last_rest = 0 if all(gains) else 2 * self._last_rest + 2
 

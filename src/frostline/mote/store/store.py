@@ -69,7 +69,7 @@ class Store:
         settled, expired, fetched, excess = self._saved_marks()
         self.pages.note = excess
         self.readings = Readings(streams[_READINGS], settled, expired, fetched)
-        self.newest_stamp_s = max([0] + [one.stamp_s for stream in streams for one in stream.segments[-1:]])
+        self.newest_stamp_s = max([stream.newest_stamp_s for stream in streams])
         self._streams = streams
         self.old_before_s: int | None = None  # by a host's second clock, if any. No later reading expires
         self.has_data = any(stream.segments for stream in streams[_PAGES:])
@@ -91,6 +91,21 @@ class Store:
         marks = pack(_MARKS, readings.settled, readings.expired, readings.fetched, self.pages.note)
         if marks != self.registers.get(registers.MARKS):
             self.registers.put(registers.MARKS, marks)
+
+    def ages(self, now_s: int) -> tuple[int, int]:
+        """For `resume_ages` at a boot: the readings' newest stamp, and the time by their stamps."""
+        stream = self.readings.stream
+        return stream.newest_stamp_s, now_s - stream.lag_s
+
+    def resume_ages(self, stamp_s: int, saved_s: int, now_s: int) -> None:
+        """Readings age only while the mote runs with them.
+
+        An outage may be a jump of the clock, and what was saved with other readings is of another history.
+        """
+        stream = self.readings.stream
+        stream.lag_s = max(
+            now_s - (saved_s if stamp_s == stream.newest_stamp_s else stream.newest_stamp_s), 0
+        )
 
     # Writing. Each may raise `NoRoom`.
 

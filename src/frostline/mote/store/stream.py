@@ -54,6 +54,7 @@ class Stream:
 
     def __init__(self, chip: Chip, kind: int) -> None:
         self.segments: list[Segment] = []  # oldest first
+        self.lag_s = 0  # of its stamps behind monotonic time
         self.segment_bytes = chip.blocks_each * BLOCK_BYTES
         self.note = 0  # for the headers of new blocks
         self.has_lost_newest = False  # blocks, as the boot found
@@ -108,10 +109,14 @@ class Stream:
     def start_of(self, segment: Segment) -> int:
         return segment.number * self.segment_bytes
 
+    @property
+    def newest_stamp_s(self) -> int:
+        return self.segments[-1].stamp_s if self.segments else 0
+
     def age_s(self, segment: Segment, now_s: int) -> int:
         """Its last entry is at least so old. The newest segment has no age."""
         later = self.segments.index(segment) + 1
-        return now_s - self.segments[later].stamp_s if later < len(self.segments) else 0
+        return now_s - self.lag_s - self.segments[later].stamp_s if later < len(self.segments) else 0
 
     def start_by(self, at_s: int) -> int:
         """Of the last block that was opened by then, or else of the first."""
@@ -292,7 +297,7 @@ class Stream:
     def open_block(self, now_s: int) -> None:
         self.settle()
         chip, block = self._chip, self._block + 1
-        header = Header(self._kind, block, self._link, now_s, self.note)
+        header = Header(self._kind, block, self._link, now_s - self.lag_s, self.note)
         address = self._address_of(block)
         if address >= 0:
             chip.open_block(address, header)
