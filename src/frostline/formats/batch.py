@@ -68,6 +68,12 @@ def batch_capacity(generation_size: int, symbol_bytes: int) -> int:
     return next((count for count in counts if count * BODY_BYTES + syndrome_bytes(count) <= room), 0)
 
 
+def trimmed_bytes(readings: int, record_bytes: int) -> int:
+    """The most content of a batch whose payloads have that mean length without their trailing zeros."""
+    each_bytes = 1 + _SHORTEST + record_bytes
+    return _HEAD_BYTES + 1 + readings * each_bytes + syndrome_bytes(readings) + _DIGEST_BYTES
+
+
 def pack_batch(mesh_key: bytes, name: BatchName, readings: Sequence[bytes], generation_size: int) -> bytes:
     """It is trimmed only if that makes it shorter, so `batch_capacity` holds either way."""
     if any(len(reading) != READING_BYTES for reading in readings):

@@ -68,6 +68,7 @@ class MoteConfig:
     # Of a batch: its symbols, the bytes in one, and those in a coefficient. Without it, a mote works it out.
     shape: tuple[int, int, int] | None = None
     flash_bytes: int = FLASH_BYTES
+    record_bytes: int = PAYLOAD_BYTES
 
     @property
     def is_added(self) -> bool:
@@ -117,6 +118,7 @@ class Survey:
     testbed_start_unix_s: int | None = None  # the date given to hour 0 in the testbed. No clock follows it
     shape: tuple[int, int, int] | None = None  # of a batch, if not the one that suits the number deployed
     flash_bytes: int = FLASH_BYTES  # of each mote
+    record_bytes: int = PAYLOAD_BYTES  # of the mean payload without its trailing zeros, for sizing the flash
 
     @property
     def hour_0_unix_s(self) -> int | None:
@@ -183,4 +185,5 @@ class Survey:
             link_layer=self.link_layer,
             shape=self.shape,
             flash_bytes=self.flash_bytes,
+            record_bytes=self.record_bytes,
         )

@@ -100,6 +100,7 @@ def _constants(survey: Survey) -> dict[str, object]:
         "holders": survey.holders,
         **({"shape": list(survey.shape)} if survey.shape else {}),
         **({} if survey.flash_bytes == FLASH_BYTES else {"flash_bytes": survey.flash_bytes}),
+        **({} if survey.record_bytes == PAYLOAD_BYTES else {"record_bytes": survey.record_bytes}),
         **(striped if survey.stripes > 1 else {}),
         **({} if survey.start_unix_s is None else {"start_unix_s": survey.start_unix_s}),
         **({} if survey.clock_speed == 1 else {"clock_speed": float(survey.clock_speed)}),

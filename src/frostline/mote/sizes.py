@@ -3,8 +3,10 @@
 from functools import lru_cache
 
 from frostline.coding import outer
+from frostline.formats.batch import trimmed_bytes
 from frostline.formats.frames import CODED_BYTES
-from frostline.formats.survey import HOUR_S, MoteConfig
+from frostline.formats.share import SUMS_MAX
+from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
 from frostline.mote import thin_bound
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.rows import NAME_BYTES
@@ -32,7 +34,11 @@ def room_of(config: MoteConfig, protocol: str = "") -> Room:
     """With no protocol, under the default."""
     k, shape = config.stripe_readings_per_hour, shape_of(config)
     pages = -(-HOUR_S // (period_s(config, shape) * config.stripes)) if protocol == PAGES else 1
-    return Room(config.flash_bytes, config.window_s, k, shape.readings, usual_bytes(config), pages)
+    full_bytes = filled_bytes = usual_bytes(config)
+    if config.record_bytes < PAYLOAD_BYTES:  # each sum is rounded up to a byte
+        symbol_bytes = -(-trimmed_bytes(shape.readings, config.record_bytes) // shape.generation_size)
+        filled_bytes = min(full_bytes * symbol_bytes // shape.symbol_bytes + SUMS_MAX, full_bytes)
+    return Room(config.flash_bytes, config.window_s, k, shape.readings, full_bytes, pages, filled_bytes)
 
 
 @lru_cache(maxsize=4)  # simulated motes share a process, and so the work

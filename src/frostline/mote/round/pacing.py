@@ -34,6 +34,7 @@ _WARY_PERIOD_S = 35 * 60  # no closer, or three rounds would draw on one hour's 
 _SECOND_TREE_S = 14 * 60
 _SPACING_S_PER_CODEWORD = 2.4  # so that a round of an hour's batches is not followed within 20 minutes
 _CALLED_SLOTS = 1.6  # times as long, since a fork must call each of its peers twice for a batch
+_FULL_ROUND_SHARE = 0.8  # of the batches that a round can take, which narrow ones soon come to
 _FORK_MARGIN = 0.85  # since the next tree's busiest fork may be busier
 _CAUTIOUS_GROWTH = 1.1
 _FADING_PERIOD_S = 25 * 60  # a round is then slow, and half of what it costs is not for its batches
@@ -288,7 +289,7 @@ class Pacing:
         period_s = min(
             _SEAL_WITHIN_S - _ROUNDS_TO_SEAL * took_s,
             self._period_max_s(backed) / stripes,
-            max(filling_s, _PERIOD_MIN_S / stripes),
+            max(min(filling_s, _FULL_ROUND_SHARE * BATCHES_MAX * self._batch_s), _PERIOD_MIN_S / stripes),
         )
         if self._is_addressed:
             period_s = min(period_s, self._period_with_calls_s(assignment, took_s) / stripes)

@@ -138,7 +138,7 @@ class TreeRounds(Rounds):
         """Its own flash stands for any mote's. Thick shares and a backlog may take only what is to spare."""
         parts, store = self.parts, self.parts.state.store
         usual_bytes, spare_bytes = store.room.batch_bytes, store.spare_bytes()
-        usual = 1 + _USUAL_HOURS * store.room.hour_bytes // usual_bytes
+        usual = 1 + _USUAL_HOURS * store.room.hour_bytes // store.room.filled_bytes
         room = FlashRoom(
             batches=usual + spare_bytes // usual_bytes,
             spare_batches=spare_bytes // usual_bytes,

@@ -24,6 +24,7 @@ class Room:
     """`batch_bytes` is what a mote stores of a full batch in fair weather, which has `batch_readings`.
 
     An hour has `hour_pages`, and one in ten has one more.
+    If the survey's records are short, a batch of as many takes only `filled_bytes`.
     """
 
     def __init__(
@@ -34,15 +35,17 @@ class Room:
         batch_readings: int,
         batch_bytes: int,
         hour_pages: int = 1,
+        filled_bytes: int = 0,
     ) -> None:
         self.flash_bytes = flash_bytes
         self.kept_s = window_s + _MARGIN_HOURS * HOUR_S
         self.batch_bytes = batch_bytes
+        self.filled_bytes = filled_bytes = filled_bytes or batch_bytes
         self.segment_bytes = flash_bytes // BLOCK_BYTES // SEGMENTS * _BLOCK_ROOM_BYTES  # of entries
         self._readings_per_hour = readings_per_hour
-        sums_bytes = -(-readings_per_hour * batch_bytes // batch_readings)
+        sums_bytes = -(-readings_per_hour * filled_bytes // batch_readings)
         heads = 1 + sums_bytes // (hour_pages * ENTRY_BYTES_MAX)
-        page_bytes = heads * RECORD_HEAD_BYTES + batch_bytes // 2  # its last batch is rounded up
+        page_bytes = heads * RECORD_HEAD_BYTES + filled_bytes // 2  # its last batch is rounded up
         self.hour_bytes = max(
             sums_bytes + page_bytes * (10 * hour_pages + 1) // 10, (hour_pages + 1) * PAGE_BYTES_MIN
         )
