@@ -24,6 +24,16 @@ A fifth of the time now goes by the window's hours. For 120 motes at k = 40 and 
 Flights over dense sites are up to 5 times as long. At first the way out and home slowed down with them, and the long tongue's far end was out of reach on 25 minutes.
 So with an endurance, those legs are flown at full speed but for one range, and motes that are passed only then do not count as reached.
 
+## With thin shares
+A mote now holds a twelfth of that, and the drone no longer sits out each lost frame. But a window may be a month. So a visit is given 0.5 s, and 1 s for each 12,000 bytes of a window's shares and of the usual mote's own readings.
+
+| run, one seed each | given, s | first visit, s | next ones that gave shares, s | living motes missed |
+| --- | --: | --: | --: | --: |
+| 64 motes, k = 40, 24 hours | 1.1 | 1.25 | 0.3 to 0.6 | 0 |
+| 12 motes, k = 72 of 25 bytes, 202 hours | 46 | 25 | 20 | 0 |
+
+The first mote also gives every page's head. A month at k = 800 is given 15 s, where [a flight that hovers](thin-flight.md) spends about 6 s on a mote's shares, with no back-off. That month was not flown along a plan's route.
+
 ## Not done
 - **Slow down only for the first visits.** All of a flight's long visits take about 50 minutes. But they begin where the living motes do, and a landslide may have taken the route's first quarter. By estimate, a roll call that is slow over its first 40% would take half as long.
 - **Hover until the visits end.** That is the real cure, and needs the drone's program to command the autopilot.

@@ -229,3 +229,8 @@ def test_a_k_that_is_too_much_for_one_stripe_is_told_of_the_next_that_is_carried
     with pytest.raises(UserError, match="1000 or less, or 1200, which takes one more stripe"):
         check_settings(survey_of(3_001, 1_100, quorum=920))
     check_settings(survey_of(3_001, 1_200, quorum=920))
+
+
+def test_a_survey_whose_batches_cannot_be_narrowed_to_grow_is_told_its_limit(tmp_path: Path) -> None:
+    settings = "--motes", 1_000, "--readings-per-hour", 1_000, "--quorum", 52, "--flash-bytes", 2**20
+    assert "up to 1,209 motes in service" in frostline("survey", "new", tmp_path, *settings).stdout

@@ -154,7 +154,7 @@ def test_the_flash_needed_is_not_lowered_by_hours_that_have_expired(tmp_path: Pa
         radio.writelines(f"{hour},0,0,0,0,0,0,{240 * 1024},0\n" for hour in (47, 199))
     (flash,) = (budget for budget in CalmRun(site, run).budgets if budget.name == "Flash")
     assert not flash.holds
-    assert "take 245 of" in flash.detail
+    assert "take 212 of the 199" in flash.detail
 
 
 def test_hours_past_the_end_of_a_scenarios_readings_are_refused(tmp_path: Path) -> None:
@@ -211,7 +211,7 @@ def test_an_outline_gets_its_origin_and_the_links_that_its_options_ask_for() -> 
         (OUTLINE, Options(1, 9, range_m=200), "no link delivers half"),
         (OUTLINE, Options(None, 9, range_m=5), "a survey has 65,533 at most"),
         (OUTLINE.with_suffix(".toml"), Options(loss=0), "--loss is given"),
-        (OUTLINE, Options(200, 50, 300, window_hours=200), "`window_hours` is 200"),
+        (OUTLINE, Options(200, 50, 300, window_hours=2_000), "`window_hours` is 2000"),
         (Path("absent.csv"), Options(readings_per_hour=9), "absent.csv"),
     ],
 )

@@ -18,9 +18,11 @@ from frostline.cli.options import (
     parse_origin,
     parse_pair,
     print_json,
+    refuse_options,
 )
 from frostline.cli.progress import status_line
 from frostline.cli.run import radio_options
+from frostline.cli.sampling_options import Words, flash_option, sampling_options, visited_option
 from frostline.drone.missions import SPEED_M_S
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
@@ -43,11 +45,14 @@ _POSITIVE = Number(0, 1e9, min_open=True)
 @click.command()
 @click.argument("site", type=given_or_shipped)
 @click.option("--motes", type=_COUNT, metavar="N", help="For an outline; by default as many as it needs.")
+@sampling_options
+@visited_option
 @click.option("-k", "--readings-per-hour", type=_COUNT, metavar="K", help="What the survey is sized for.")
 @depths_option("The thermistors' depths in metres. The survey keeps them, so no later command needs them.")
 @click.option("--quorum", type=_COUNT, metavar="Q", help="Any this many motes decode; ⌈1.15 k⌉ by default.")
 @click.option("--window-hours", type=_COUNT, metavar="H", help="How long readings are kept; 48 by default.")
 @click.option("--holders", type=_COUNT, metavar="N", help="The fewest motes behind a seal; 40 by default.")
+@flash_option
 @click.option(
     "--range-m", type=_POSITIVE, metavar="M", help="The radio's: half of all frames arrive this far."
 )
@@ -144,7 +149,10 @@ def plan(
     too few for the default quorum and holders, it takes ones that fit. Exits 1 unless every budget holds, and
     then looks for a range or a number of motes that passes.
 
-    For example: frostline plan scenarios/cirque.geojson -k 40 --range-m 140 --motes 170
+    \b
+    Examples:
+      frostline plan scenarios/cirque.geojson -k 40 --range-m 140 --motes 170
+      frostline plan boreholes.csv --every 10min --visited monthly --range-m 300
     """
     from frostline.audit.workers import cores
     from frostline.plan.flights import Drone, Flights
@@ -155,7 +163,13 @@ def plan(
     from frostline.report.standing_cost import SLEEP_UA
 
     out = out or next(path for number in count(1) if not (path := Path(f"runs/plan-{number}")).exists())
+    words = Words.take(given)
     options = Options(**given)
+    if site.suffix == ".toml":
+        refuse_options(Words._fields, "with a scenario")
+    elif any(words):
+        every = partial(words.sampling, k=options.readings_per_hour, depths=options.depths)
+        options = options._replace(every=every, window_hours=words.window_hours(options.window_hours))
     read = partial(read_proposal, site, radio=radio, link_layer=link_layer, origin=origin)
     with status_line(is_logged=not as_json) as say:
         proposal = read(options, say=say)

@@ -3,7 +3,7 @@
 import time
 from dataclasses import replace
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import click
 
@@ -14,6 +14,7 @@ from frostline.cli.options import (
     given_or_shipped,
     refuse_options,
 )
+from frostline.cli.sampling_options import Words, flash_option, sampling_options, visited_option
 from frostline.errors import UserError
 from frostline.formats.limits import FLASH_BYTES
 from frostline.formats.probe import name_depths
@@ -24,13 +25,16 @@ if TYPE_CHECKING:
     from frostline.inputs.layouts import Layout
 
 _POSITIVE = click.IntRange(min=1)
+_rate_option = click.option(
+    "--readings-per-hour", type=_POSITIVE, metavar="K", help="In place of --every: of all motes together."
+)
 
 
 @click.group()
 def survey() -> None:
-    """Make a survey for real devices.
+    """Make a survey for real devices, or change its rate.
 
-    For example: frostline survey new glacier --motes 300 --readings-per-hour 80
+    For example: frostline survey new glacier --boreholes 12 --every 10min --visited monthly
     """
 
 
@@ -46,7 +50,9 @@ def survey() -> None:
 @click.option(
     "--layout", type=Path, metavar="FILE", help="Or their places and names, as in a plan's plan.gpkg."
 )
-@click.option("--readings-per-hour", type=_POSITIVE, metavar="K", help="Of all motes together.")
+@sampling_options
+@visited_option
+@_rate_option
 @depths_option("The thermistors' depths in metres. The survey keeps them, so no later command needs them.")
 @click.option("--quorum", type=_POSITIVE, metavar="N", help="Any so many motes decode; 1.15 K by default.")
 @click.option(
@@ -58,10 +64,8 @@ def survey() -> None:
 @click.option(
     "--window-hours",
     type=_POSITIVE,
-    default=DEFAULT_WINDOW_HOURS,
     metavar="H",
-    show_default=True,
-    help="How long before a flight the readings must still be there.",
+    help="In place of --visited: how long the motes must keep a sealed reading; 48 by default.",
 )
 @click.option(
     "--speed",
@@ -84,14 +88,7 @@ def survey() -> None:
     show_default=True,
     help="The rounds by which the motes seal their readings.",
 )
-@click.option(
-    "--flash-bytes",
-    type=_POSITIVE,
-    default=FLASH_BYTES,
-    metavar="N",
-    show_default=True,
-    help="Of each mote. Any multiple of that up to 16 MB.",
-)
+@flash_option
 def new(
     folder: Path,
     scenario: Path | None,
@@ -101,31 +98,40 @@ def new(
     depths: tuple[float, ...] | None,
     quorum: int | None,
     holders: int | None,
-    window_hours: int,
+    window_hours: int | None,
     speed: float,
     radio: str,
     protocol: str,
-    flash_bytes: int,
+    flash_bytes: int | None,
+    **given: Any,
 ) -> None:
     """Make a survey's keys and constants, in FOLDER/survey.toml. Its hour 0 is now.
 
-    If the motes are too few for the default quorum and holders, it takes ones that fit, and says so.
+    Say how often the site logs and is visited, and it works out the settings and names the flash to buy.
 
     \b
     Examples:
+      frostline survey new glacier --site site.toml --visited monthly
+      frostline survey new glacier --boreholes 12 --every 10min --visited monthly
       frostline survey new glacier --scenario runs/plan-1/scenario.toml
       frostline survey new bench --motes 6 --readings-per-hour 6 --quorum 3 --holders 3
     """
     from frostline.device.coprocessor.port import LINK_LAYER
     from frostline.device.provision import new_master_key
     from frostline.inputs.layouts import load_layout
+    from frostline.plan.sampling import sized
+    from frostline.plan.sizing import settled
+    from frostline.sites.site_file import SITE_FILE
 
     link_layer = LINK_LAYER if radio == "coprocessor" else DIRECT
     if scenario:
         _new_as_planned(folder, scenario, depths, speed, link_layer, protocol)
         return
-    if readings_per_hour is None:
-        raise UserError("give --readings-per-hour, or a plan's --scenario, which has it")
+    words = Words.take(given)
+    if not (readings_per_hour or any(words)):
+        raise UserError("give --every or --readings-per-hour, or a plan's --scenario, which has it")
+    if not layout:
+        motes = motes or words.motes
     places = load_layout(layout, "--layout: ") if layout else None
     if places and motes is None:
         motes = len(places.positions_m)
@@ -134,17 +140,27 @@ def new(
     made = Survey(
         name=click.format_filename(folder.resolve().name),
         deployed=motes,
-        readings_per_hour=readings_per_hour,
+        readings_per_hour=readings_per_hour or 1,
         protocol=protocol,
         master_key=new_master_key(),
-        window_hours=window_hours,
-        flash_bytes=flash_bytes,
+        window_hours=words.window_hours(window_hours) or DEFAULT_WINDOW_HOURS,
+        flash_bytes=flash_bytes or FLASH_BYTES,
         link_layer=link_layer,
         start_unix_s=int(time.time()),
         clock_speed=speed,
         depths_m=depths or (),
     )
+    if any(words):
+        made = sized(made, words.sampling(motes, readings_per_hour, depths), quorum, holders, flash_bytes)
+    else:
+        made = settled(made, quorum, holders)
+    kept, site = folder / SITE_FILE, words.site_file and words.site_file.read_bytes()
+    if site and kept.exists() and kept.read_bytes() != site:
+        raise UserError(f"{kept} is where the survey keeps its site's file; rename the one there")
     _create(folder, made, places, quorum, holders)
+    if site and not kept.exists():
+        kept.write_bytes(site)
+        click.echo(f"The site's file is now {kept}. Edit that copy, which later commands find by themselves.")
 
 
 def _new_as_planned(
@@ -181,9 +197,10 @@ def _create(
     from frostline.device.provision import SURVEY_FILE, create_survey
     from frostline.inputs.layouts import MOTES_FILE, write_layout
     from frostline.mote.settings import shaped_to_grow
-    from frostline.plan.sizing import describe_settings, settled
+    from frostline.plan.sampling import describe_size
+    from frostline.plan.sizing import describe_settings
 
-    made = shaped_to_grow(settled(replace(made, shape=None), quorum, holders))
+    made = shaped_to_grow(made)
     if places and (folder / MOTES_FILE).exists() and not (folder / SURVEY_FILE).exists():
         raise UserError(
             f"{folder / MOTES_FILE} is where the survey keeps its own layout; rename the one there"
@@ -195,5 +212,40 @@ def _create(
     if made.depths_m:
         click.echo(f"Its readings are temperatures at {name_depths(made.depths_m)} m.")
     click.echo("Keep it secret, and keep a copy: no reading can be recovered without it.")
-    click.echo("\n".join(describe_settings(made, quorum, holders)))
+    click.echo("\n".join([*describe_size(made), *describe_settings(made, quorum, holders)]))
     caution_about(made)
+
+
+@survey.command()
+@click.argument("survey_file", metavar="SURVEY", type=Path)
+@sampling_options
+@_rate_option
+def change(survey_file: Path, readings_per_hour: int | None, **given: Any) -> None:
+    """Let a running survey take readings more often, or longer ones. Its quorum and its window stay.
+
+    Describe all that it is to log from now on. A lower rate needs no change.
+
+    For example: frostline survey change glacier --every 5min
+    """
+    from frostline.device.files import write_private
+    from frostline.device.ledger import sole_provisioner
+    from frostline.device.provision import SURVEY_FILE
+    from frostline.formats.survey_file import pack_survey, read_survey
+    from frostline.plan.sampling import describe_size, quickened
+
+    path = survey_file / SURVEY_FILE if survey_file.is_dir() else survey_file
+    words = Words.take(given)
+    read_survey(path)  # before anything is written beside it
+    with sole_provisioner(path.resolve().parent):
+        before = read_survey(path)
+        sampling = words.sampling(before.deployed, readings_per_hour, before.depths_m, before.record_bytes)
+        after = quickened(before, sampling.k, sampling.record_bytes)
+        if after != before:
+            write_private(path.resolve(), pack_survey(after))
+    click.echo("\n".join(describe_size(after)))
+    click.echo(
+        f"That is enough for {sampling.k:,} of {sampling.record_bytes} bytes, so nothing was changed."
+        if after == before
+        else f"Run `frostline provision {path} --again --out DIR`. Give each mote its new mote.toml, keep its"
+        " flash, and restart it, in any order. Then set the loggers."
+    )

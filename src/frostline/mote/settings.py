@@ -48,6 +48,29 @@ def check_settings(survey: Survey, where: str = "") -> None:
             raise UserError(where + refusal)
 
 
+def is_accepted(survey: Survey) -> bool:
+    try:
+        check_settings(survey)
+    except UserError:
+        return False
+    return True
+
+
+def most_readings_per_hour(survey: Survey) -> int:
+    """That it could seal and hold if all else stayed as it is: its batches, stripes, quorum and window."""
+    fixed = replace(survey, shape=astuple(shape_of(survey.config_of(0))), chosen_quorum=survey.quorum)
+
+    def can_take(k: int) -> bool:
+        other = replace(fixed, readings_per_hour=k)
+        if other.stripes != survey.stripes:
+            return other.stripes < survey.stripes
+        is_carried = _is_carried(other) and _is_carried_at_its_quorum(other) and _has_few_batches(other)
+        is_carried |= k <= survey.readings_per_hour
+        return is_carried and other.window_hours <= longest_window_hours(other)
+
+    return last_that(1, max(_CARRIED_BY_THE_LARGEST, survey.readings_per_hour), can_take)
+
+
 def most_in_service(deployed: int) -> int:
     """How far a basin may grow. Its batches keep one shape for all its life."""
     return deployed + -(-deployed // 2)
@@ -74,7 +97,7 @@ def most_suited(survey: Survey) -> int:
     grown = most_in_service(survey.deployed)
     if not _has_room(survey):
         return grown
-    return _last(survey.deployed, grown, lambda motes: _has_room(survey, motes))
+    return last_that(survey.deployed, grown, lambda motes: _has_room(survey, motes))
 
 
 def is_enough(survey: Survey, roster: int, joined: int) -> bool:
@@ -146,7 +169,7 @@ def _has_room(survey: Survey, motes: int = 0) -> bool:
 
 def _highest_quorum(survey: Survey) -> int:
     """A seal takes a majority, which must be left when as many are silent as promise 7 allows."""
-    return _last(1, survey.deployed, lambda quorum: 2 * most_silent(quorum) < survey.deployed)
+    return last_that(1, survey.deployed, lambda quorum: 2 * most_silent(quorum) < survey.deployed)
 
 
 def _quorum_too_high(survey: Survey) -> str | None:
@@ -169,25 +192,24 @@ def _stripes_too_small(survey: Survey) -> str | None:
     k = survey.readings_per_hour
     if survey.chosen_quorum is None or fits(k):
         return None
+    most = last_that(1, k, fits)
     return (
         f"{k:,} readings an hour take {survey.stripes} stripes, and each needs {STRIPE_MOTES_MIN} motes to be"
-        f" surely spread over the basin; add motes, or make `readings_per_hour` {_last(1, k, fits)} or less"
+        f" surely spread over the basin; add motes, or make `readings_per_hour` {most} or less"
     )
 
 
 def _quorum_too_low(survey: Survey) -> str | None:
     def has_room(quorum: int, k: int) -> bool:
         other = replace(survey, chosen_quorum=quorum, readings_per_hour=k)
-        most = max(_CARRIED_AT_THE_LOWEST * other.stripe_quorum // _LOWEST_QUORUM, _CARRIED_AT_ANY_QUORUM)
-        is_carried = other.deployed <= _SMALL_MOTES or k <= most * other.stripes
-        return is_carried and bool(_narrowed(other, other.deployed))
+        return _is_carried_at_its_quorum(other) and bool(_narrowed(other, other.deployed))
 
     k = survey.readings_per_hour
     if survey.chosen_quorum is None or has_room(survey.quorum, k):
         return None
     highest = min(_highest_quorum(survey), _SEARCHED_QUORUM_MAX * survey.stripes)
-    lowest = 1 + _last(survey.quorum, highest, lambda one: not has_room(one, k))
-    most_readings = _last(1, k, lambda one: has_room(survey.quorum, one))
+    lowest = 1 + last_that(survey.quorum, highest, lambda one: not has_room(one, k))
+    most_readings = last_that(1, k, lambda one: has_room(survey.quorum, one))
     higher = f"make it {lowest} or more, or " if lowest <= highest else ""
     return (
         f"`quorum` is {survey.quorum}, which is too few for {k:,} readings an hour;"
@@ -210,7 +232,7 @@ def _too_many_holders(survey: Survey) -> str | None:
 
     if can_be_found(survey.holders):
         return None
-    most = _last(1, survey.holders, can_be_found)
+    most = last_that(1, survey.holders, can_be_found)
     mend = f"make `holders` {most} or less" if most else "add motes"
     return f"a seal takes {survey.holders:,} holders, too many for a basin of {survey.deployed:,}; {mend}"
 
@@ -231,6 +253,11 @@ def _is_carried(survey: Survey) -> bool:
     in_proportion = -(-_CARRIED_BY_THE_LARGEST * min(motes, _LARGEST_MOTES) // _LARGEST_MOTES)
     by_its_stripes = _CARRIED_BY_THE_SMALL if motes <= _SMALL_MOTES else _CARRIED_BY_A_STRIPE * survey.stripes
     return k <= min(max(_CARRIED, in_proportion), by_its_stripes)
+
+
+def _is_carried_at_its_quorum(survey: Survey) -> bool:
+    most = max(_CARRIED_AT_THE_LOWEST * survey.stripe_quorum // _LOWEST_QUORUM, _CARRIED_AT_ANY_QUORUM)
+    return survey.deployed <= _SMALL_MOTES or survey.readings_per_hour <= most * survey.stripes
 
 
 def _too_many_readings(survey: Survey) -> str | None:
@@ -256,7 +283,7 @@ def _window_too_long(survey: Survey) -> str | None:
     if fits(survey):
         return None
     longest = longest_window_hours(shaped(survey))
-    fewer = _last(1, k, lambda one: fits(replace(survey, readings_per_hour=one)))
+    fewer = last_that(1, k, lambda one: fits(replace(survey, readings_per_hour=one)))
     sizes = range(survey.flash_bytes, FLASH_BYTES_MAX + 1, FLASH_BYTES)
     larger = next((one for one in sizes if fits(replace(survey, flash_bytes=one))), 0)
     return (
@@ -267,6 +294,6 @@ def _window_too_long(survey: Survey) -> str | None:
     )
 
 
-def _last(first: int, last: int, holds: Callable[[int], bool]) -> int:
+def last_that(first: int, last: int, holds: Callable[[int], bool]) -> int:
     """By bisection, a value from `first` to `last` that holds while the next does not, or `first` - 1."""
     return first - 1 + bisect_left(range(first, last + 1), True, key=lambda value: not holds(value))

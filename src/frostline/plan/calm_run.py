@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
+from statistics import median
 from typing import NamedTuple
 
 from frostline.audit.promises.p7_liveness import FAST_TIER, PERCENT_IN_TIME
@@ -13,10 +14,12 @@ from frostline.formats.cc2420 import ON_S_PER_HOUR
 from frostline.formats.survey import FRAMES_PER_HOUR
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.settings import longest_window_hours
 from frostline.mote.sizes import room_of
+from frostline.mote.store.chip import SEGMENTS
+from frostline.mote.store.room import DATA_SEGMENTS, Room
 from frostline.plan.site import Site
 from frostline.plan.sizing import survivors_of
+from frostline.plan.visits import own_bytes_an_hour
 from frostline.record.figures import figures_of
 from frostline.report.energy import Energy
 from frostline.report.page import counted
@@ -88,14 +91,24 @@ class CalmRun:
         return Budget("Radio time", holds, detail, "widen the necks, or lower k")
 
     def _flash(self) -> Budget:
-        """A window's shares, as the motes reckon them. Their own readings make way, and so do not count."""
+        """A window's shares, as the motes reckon them. Their own readings make way, and so do not count.
+
+        Flash is metered in whole blocks, so a few hours of it cannot be scaled up. A run that lasts a window
+        shows what that took.
+        """
         survey = self.record.survey
-        hour_kb = room_of(survey.config_of(0), survey.protocol).hour_bytes / 1024
-        hours, longest = survey.window_hours, longest_window_hours(survey)
-        detail = (
-            f"{hours:,} hours take {hours * hour_kb:,.0f} of the {longest * hour_kb:,.0f} KB that they may"
-        )
-        return Budget("Flash", hours <= longest, detail, "raise --flash-bytes, or shorten the window")
+        room, hours = room_of(survey.config_of(0), survey.protocol), survey.window_hours
+        needed_kb = max(hours * room.hour_bytes, self._metered_window_bytes(room)) / 1024
+        most_kb = room.longest_window_hours() * room.hour_bytes / 1024
+        detail = f"{hours:,} hours take {needed_kb:,.0f} of the {most_kb:,.0f} KB that they may"
+        return Budget("Flash", needed_kb <= most_kb, detail, "raise --flash-bytes, or shorten the window")
+
+    def _metered_window_bytes(self, room: Room) -> float:
+        """The least that the usual mote's pages took in the first window, since later the store erases."""
+        survey, hours = self.record.survey, self.record.survey.window_hours
+        used_bytes = [row.flash_bytes for row in self.record.radio if row.hour == hours - 1]
+        segments = median(used_bytes or [0]) / survey.flash_bytes * SEGMENTS - (SEGMENTS - DATA_SEGMENTS)
+        return segments * room.segment_bytes - hours * own_bytes_an_hour(survey)
 
     def _sealing(self) -> Budget:
         due = [row for row in self.record.ledger if row.at + FAST_TIER.hours <= self.record.hours]

@@ -12,7 +12,7 @@ from frostline.device.radio import DRONE
 from frostline.errors import UserError
 from frostline.formats.cc2420 import POWER_DBM
 from frostline.formats.origin import Origin
-from frostline.formats.survey import DEFAULT_WINDOW_HOURS, MOTES_MAX
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS, FLASH_BYTES, MOTES_MAX
 from frostline.geo.geography import Geography
 from frostline.geo.terrain import Terrain, bounds_around, load_terrain
 from frostline.inputs.layouts import DEFAULT_BATTERY_J, load_layout
@@ -26,6 +26,7 @@ from frostline.plan.grid import PLANNED_MAX, motes_needed, spread
 from frostline.plan.landslides import BURIED_PERCENT
 from frostline.plan.load_model import LinkGraph
 from frostline.plan.radio import Radio, gain_needed_db, range_of
+from frostline.plan.sampling import Sampling, describe_size, sized
 from frostline.plan.site import Site
 from frostline.plan.sizing import describe_settings, settled, survivors_of
 from frostline.testbed.scenario.resolve import load_scenario
@@ -59,6 +60,8 @@ class Options(NamedTuple):
     terrain: Path | None = None
     antenna_m: float | None = None
     buried_percent: int | None = None
+    flash_bytes: int | None = None
+    every: Callable[[int], Sampling] | None = None  # for so many motes, if a team's own words say it
 
 
 @dataclass(frozen=True)
@@ -103,9 +106,8 @@ class Proposal:
 
     def describe_settings(self) -> list[str]:
         survey = self.scenario.survey(DEFAULT_PROTOCOL, b"")
-        if self.is_scenario:
-            return describe_settings(survey, survey.quorum, survey.holders)
-        return describe_settings(survey, self.options.quorum, self.options.holders)
+        given = survey if self.is_scenario else self.options
+        return [*describe_size(survey), *describe_settings(survey, given.quorum, given.holders)]
 
     def describe_ground(self) -> str:
         if not self.terrain:
@@ -186,7 +188,7 @@ def _of_outline(path: Path, options: Options, origin: Origin | None, say: Callab
     terrain = _terrain(options, geography, np.reshape(ground.bounds, (2, 2)))
     radio = _radio(options, terrain)
     # Settings that were fitted to the number of motes cannot call for more.
-    is_fitted = scenario != _scenario(path, options, None)
+    is_fitted = options.every or scenario != _scenario(path, options, None)
     needed = motes_needed(
         ground, radio, None if is_fitted else scenario.survey(DEFAULT_PROTOCOL, b""), scenario.seed, say
     )
@@ -259,21 +261,35 @@ def _terrain(options: Options, geography: Geography, places_m: ArrayLike) -> Ter
 
 def _scenario(path: Path, options: Options, motes: int | None) -> ResolvedScenario:
     """It has no motes yet. Its settings are for so many, or for as many as the settings call for."""
-    if options.readings_per_hour is None:
-        raise UserError("-k is missing; give the readings an hour that the survey is sized for")
+    if not (options.readings_per_hour or options.every):
+        raise UserError("-k is missing; give the readings an hour that the survey is sized for, or --every")
+    if options.every and not motes:
+        raise UserError("--motes is missing; an outline that is not sized by -k alone needs their number")
     scenario = ResolvedScenario(
         path.stem,
         1 if options.seed is None else options.seed,
         0,
-        options.readings_per_hour,
+        options.readings_per_hour or 1,
         Basin([], [], []),
         window_hours=options.window_hours or DEFAULT_WINDOW_HOURS,
         link_layer=DEFAULT_SLEEPING,
         depths_m=options.depths or (),
+        flash_bytes=options.flash_bytes or FLASH_BYTES,
     )
     survey = replace(scenario.survey(DEFAULT_PROTOCOL, b""), deployed=motes or MOTES_MAX)
-    survey = settled(survey, options.quorum, options.holders)
-    return replace(scenario, chosen_quorum=survey.chosen_quorum, holders=survey.holders)
+    if options.every:
+        sampling = options.every(survey.deployed)
+        survey = sized(survey, sampling, options.quorum, options.holders, options.flash_bytes)
+    else:
+        survey = settled(survey, options.quorum, options.holders)
+    return replace(
+        scenario,
+        readings_per_hour=survey.readings_per_hour,
+        record_bytes=survey.record_bytes,
+        flash_bytes=survey.flash_bytes,
+        chosen_quorum=survey.chosen_quorum,
+        holders=survey.holders,
+    )
 
 
 def _radio(options: Options, terrain: Terrain | None) -> Radio:

@@ -1,11 +1,13 @@
 """The loss that a survey's quorum and holders survive, and settings that fit a small survey."""
 
 from dataclasses import replace
+from itertools import chain
+from math import inf
 
-from frostline.errors import UserError
-from frostline.formats.survey import DEFAULT_HOLDERS, Survey, quorum_of
+from frostline.formats.survey import DEFAULT_HOLDERS, MoteConfig, Survey, quorum_of
 from frostline.mote.seal_bound import fewest_holders, most_silent, usual_slack
-from frostline.mote.settings import check_settings, is_enough, most_in_service, most_suited, shaped_to_grow
+from frostline.mote.settings import is_accepted, is_enough, most_in_service, most_suited, shaped_to_grow
+from frostline.mote.sizes import room_of, usual_bytes
 
 LOST_PERCENT = 40  # promise 2
 
@@ -30,10 +32,16 @@ def fewest_motes(survey: Survey, at_least: int = 1) -> int:
 def settled(survey: Survey, quorum: int | None, holders: int | None) -> Survey:
     """With these settings. One that is None takes its default, unless nothing could then ever seal."""
     usual = _with(survey, quorum or quorum_of(survey.readings_per_hour), holders or DEFAULT_HOLDERS)
-    if max(usual.quorum, fewest_holders(usual.deployed, 0, usual.holders)) <= usual.deployed:
+    if _may_seal(usual):
         return usual
     fitted = _candidates(survey, quorum, holders)
-    return next(filter(_fits, fitted), fitted[0])  # the check of that one says what else must change
+    usable = chain(filter(_fits, fitted), filter(is_accepted, fitted))
+    return next(usable, fitted[0])  # the check of that one says what else must change
+
+
+def sturdiest(survey: Survey, quorum: int | None, holders: int | None) -> Survey:
+    """A setting that is None gives way, if sealing could then resume after the promised loss."""
+    return next(filter(_fits, [survey, *_candidates(survey, quorum, holders)]), survey)
 
 
 def _candidates(survey: Survey, quorum: int | None, holders: int | None) -> list[Survey]:
@@ -52,12 +60,12 @@ def _with(survey: Survey, quorum: int, holders: int) -> Survey:
     return replace(survey, chosen_quorum=None if is_default else quorum, holders=holders)
 
 
+def _may_seal(survey: Survey) -> bool:
+    return max(survey.quorum, fewest_holders(survey.deployed, 0, survey.holders)) <= survey.deployed
+
+
 def _fits(survey: Survey) -> bool:
-    try:
-        check_settings(survey)
-    except UserError:
-        return False
-    return _outlasts_the_loss(shaped_to_grow(survey))
+    return is_accepted(survey) and _outlasts_the_loss(shaped_to_grow(survey))
 
 
 def _outlasts_the_loss(survey: Survey) -> bool:
@@ -76,14 +84,31 @@ def better_settings(survey: Survey) -> str | None:
     return next(map(_as_options, filter(_fits, _candidates(survey, None, None))), None)
 
 
+def _hours_of_room(survey: Survey, silent: int) -> float:
+    """For which the flash can spare what shares must take while so many motes are silent."""
+    config = survey.config_of(0)
+    excess_bytes = hourly_excess_bytes(config, silent // survey.stripes)
+    return room_of(config, survey.protocol).spare_bytes / excess_bytes if excess_bytes > 0 else inf
+
+
+def hourly_excess_bytes(config: MoteConfig, absent: int) -> float:
+    """By which shares are thicker than in fair weather."""
+    room = room_of(config)
+    return room.hour_bytes * (usual_bytes(config, absent) / room.batch_bytes - 1)
+
+
 def describe_settings(survey: Survey, quorum: int | None, holders: int | None) -> list[str]:
     """For a person. `survey` is what `settled` made of this quorum and these holders."""
     motes, usual_quorum = survey.deployed, quorum_of(survey.readings_per_hour)
     lines = []
-    if (survey.quorum, survey.holders) != (quorum or usual_quorum, holders or DEFAULT_HOLDERS):
+    usual = _with(survey, quorum or usual_quorum, holders or DEFAULT_HOLDERS)
+    if (survey.quorum, survey.holders) != (usual.quorum, usual.holders):
+        fault = (
+            f"would not seal after a loss of {LOST_PERCENT}%" if _may_seal(usual) else "could seal nothing"
+        )
         lines.append(
-            f"With a quorum of {quorum or usual_quorum:,} and {holders or DEFAULT_HOLDERS} holders,"
-            f" {motes:,} motes could seal nothing. So this survey has {_as_options(survey)}."
+            f"With a quorum of {usual.quorum:,} and {usual.holders} holders, {motes:,} motes {fault}."
+            f" So this survey has {_as_options(survey)}."
         )
     silent = next(
         (n for n in range(most_silent(survey.quorum), -1, -1) if is_enough(survey, motes, motes - n)), None
@@ -99,6 +124,11 @@ def describe_settings(survey: Survey, quorum: int | None, holders: int | None) -
     )
     if alive < motes - silent:
         lines[-1] += f" With more, they may wait for the drone's roll call, which needs {alive:,} alive."
+    if (hours := _hours_of_room(survey, silent)) < survey.window_hours:
+        lines.append(
+            f"With {silent:,} dead a seal takes more flash, so after about {int(hours):,} hours"
+            " readings wait for a roll call. A larger flash puts that off."
+        )
     if (most := most_suited(survey)) < most_in_service(motes):
         lines.append(f"With this quorum and window, that holds for up to {most:,} motes in service.")
     if better := better_settings(survey):

@@ -9,8 +9,12 @@ _OPENING_S = 0.5
 _BYTES_PER_S = 12_000
 
 
+def own_bytes_an_hour(survey: Survey) -> float:
+    """At most, of the usual mote's own readings."""
+    return READING_FOOTPRINT * survey.readings_per_hour / survey.deployed
+
+
 def longest_visit_s(survey: Survey) -> float:
     """While the drone still lacks a whole window: a mote's share of that, and the usual mote's readings."""
-    own_bytes = READING_FOOTPRINT * survey.readings_per_hour / survey.deployed
-    hour_bytes = room_of(survey.config_of(0), survey.protocol).hour_bytes + own_bytes
+    hour_bytes = room_of(survey.config_of(0), survey.protocol).hour_bytes + own_bytes_an_hour(survey)
     return _OPENING_S + survey.window_hours * hour_bytes / _BYTES_PER_S

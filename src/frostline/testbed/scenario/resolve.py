@@ -91,6 +91,7 @@ def _resolve(scenario: Scenario, path: Path, protocol: str) -> ResolvedScenario:
         depths_m=_depths(scenario, path),
         may_grow=scenario.may_grow,
         flash_bytes=scenario.flash_bytes,
+        record_bytes=scenario.record_bytes,
         start_unix_s=_start(scenario, path),
         board=scenario.radio.board,
     ).on_radio(scenario.radio.model, scenario.radio.link_layer)

@@ -110,6 +110,7 @@ class ResolvedScenario:
     board: Board | None = None  # if that radio is the board
     may_grow: bool = False  # its batches are those of real devices, even if no mote is added
     flash_bytes: int = FLASH_BYTES
+    record_bytes: int = PAYLOAD_BYTES  # the rest of a drawn payload is zeros
 
     def on_radio(self, radio: str | None, link_layer: str | None = None) -> "ResolvedScenario":
         """The same season on another radio or link layer. None leaves either as it is."""
@@ -147,6 +148,7 @@ class ResolvedScenario:
             master_key,
             *settings,
             flash_bytes=self.flash_bytes,
+            record_bytes=self.record_bytes,
         )
         survey = replace(
             survey, added=len(self.added_at_s), depths_m=self.depths_m, testbed_start_unix_s=self.start_unix_s
@@ -186,5 +188,10 @@ class ResolvedScenario:
         if each and is_full:
             sources = sources * each + sources[:more]
         return sorted(
-            Offer(start_s + rng.random() * HOUR_S, mote, rng.randbytes(PAYLOAD_BYTES)) for mote in sources
+            Offer(
+                start_s + rng.random() * HOUR_S,
+                mote,
+                rng.randbytes(self.record_bytes).ljust(PAYLOAD_BYTES, b"\0"),
+            )
+            for mote in sources
         )

@@ -16,7 +16,7 @@ from msgspec import Meta, Struct
 
 from frostline.errors import UserError
 from frostline.formats.board import Board
-from frostline.formats.survey import DEFAULT_HOLDERS, DEFAULT_WINDOW_HOURS, DIRECT, FLASH_BYTES
+from frostline.formats.survey import DEFAULT_HOLDERS, DEFAULT_WINDOW_HOURS, DIRECT, FLASH_BYTES, PAYLOAD_BYTES
 from frostline.inputs.text import read_text
 from frostline.mote.link_layers.table import LINK_LAYERS
 from frostline.testbed.faults import KEYS, KINDS
@@ -141,6 +141,9 @@ class Scenario(Struct):
     window_hours: Count = DEFAULT_WINDOW_HOURS
     holders: Count = DEFAULT_HOLDERS
     flash_bytes: Annotated[int, Meta(description="a whole number of bytes")] = FLASH_BYTES
+    record_bytes: Annotated[int, Meta(ge=1, le=PAYLOAD_BYTES, description="a whole number from 1 to 64")] = (
+        PAYLOAD_BYTES
+    )
     may_grow: Annotated[bool, Meta(description="true or false")] = False
     depths_m: Depths | None = None
     start: Time | None = None

@@ -1,0 +1,147 @@
+"""A survey in its team's words: what it logs, how often, and how often it is visited.
+
+The settings follow from those. journal/small-sites.md has the reasons.
+"""
+
+from dataclasses import astuple, replace
+from math import ceil
+from statistics import fmean
+from typing import NamedTuple
+
+from frostline.errors import UserError
+from frostline.formats.limits import FLASH_BYTES, FLASH_BYTES_MAX, HOUR_S
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS, Survey, quorum_of
+from frostline.mote.seal_bound import most_silent
+from frostline.mote.settings import (
+    is_accepted,
+    last_that,
+    longest_window_hours,
+    most_readings_per_hour,
+    shaped_to_grow,
+)
+from frostline.mote.sizes import room_of, shape_of
+from frostline.plan.sizing import hourly_excess_bytes, settled, sturdiest
+
+_LATE_SHARE = 0.2  # of the time between visits, by which weather may put one off
+_SPARE_HOURS = 12  # beyond the window, without which hours may come home unconfirmed
+_DYING_SHARE = 0.2  # of the motes, evenly over a window, through which sealing goes on (promise 2)
+_STAGES = 8  # of that, at which the shares' thickness is worked out
+
+
+class Sampling(NamedTuple):
+    """What the sensors offer. A record that is too long for one reading counts as several."""
+
+    readings_per_hour: float
+    record_bytes: int  # of the mean payload, without its trailing zeros
+    busiest_mote_per_hour: float
+
+    @property
+    def k(self) -> int:
+        return ceil(round(self.readings_per_hour, 6))
+
+
+def window_for(visit_hours: float) -> int:
+    return max(ceil(visit_hours * (1 + _LATE_SHARE)), DEFAULT_WINDOW_HOURS)
+
+
+def sized(
+    survey: Survey,
+    sampling: Sampling,
+    quorum: int | None = None,
+    holders: int | None = None,
+    flash_bytes: int | None = None,
+) -> Survey:
+    """It keeps its motes and its window. A setting that is None is worked out."""
+
+    def offered(k: int, window_hours: int = survey.window_hours) -> Survey:
+        other = replace(
+            survey,
+            readings_per_hour=k,
+            record_bytes=sampling.record_bytes,
+            window_hours=window_hours,
+            flash_bytes=flash_bytes or FLASH_BYTES_MAX,
+        )
+        return sturdiest(settled(other, quorum, holders), quorum, holders)
+
+    made = offered(sampling.k)
+    if is_accepted(made):
+        return made if flash_bytes else replace(made, flash_bytes=_chip_for(made, sampling))
+    most = last_that(1, sampling.k, lambda k: is_accepted(offered(k)))
+    if not most:  # so the rate is not at fault, and the check of the settings will say what is
+        return made
+    traffic = f"{sampling.k:,} readings an hour of {sampling.record_bytes} bytes"
+    fewer = f"sample less often, for {most:,} an hour at most"
+    if not is_accepted(brief := offered(sampling.k, 1)):
+        raise UserError(f"{survey.deployed:,} motes cannot seal {traffic} in time; {fewer}")
+    hours = last_that(1, survey.window_hours, lambda one: is_accepted(replace(brief, window_hours=one)))
+    raise UserError(
+        f"{name_bytes(made.flash_bytes)} of flash cannot hold {survey.window_hours:,} hours of {traffic};"
+        f" visit every {int(hours / (1 + _LATE_SHARE)):,} hours, or {fewer}"
+        + (", or leave --flash-bytes out" if made.flash_bytes < FLASH_BYTES_MAX else "")
+    )
+
+
+def _chip_for(survey: Survey, sampling: Sampling) -> int:
+    """The smallest that is ample, or else the largest. Chips come in powers of two."""
+    size = FLASH_BYTES
+    survey = shaped_to_grow(survey)
+    while size < FLASH_BYTES_MAX and not _is_ample(replace(survey, flash_bytes=size), sampling):
+        size *= 2
+    return size
+
+
+def _is_ample(survey: Survey, sampling: Sampling) -> bool:
+    """For the window, for the thicker shares while motes die, and for all that a mote logs while cut off."""
+    config = survey.config_of(0)
+    room = room_of(config, survey.protocol)
+    hours = room.kept_s / HOUR_S
+    dead = min(_DYING_SHARE * config.stripe_motes, most_silent(config.quorum))
+    stages = (int(dead * (1 + at) / _STAGES) for at in range(_STAGES))
+    return (
+        survey.window_hours + _SPARE_HOURS <= room.longest_window_hours()
+        and hours * fmean(hourly_excess_bytes(config, absent) for absent in stages) <= room.spare_bytes
+        and hours * sampling.busiest_mote_per_hour <= room.pending_max
+    )
+
+
+def quickened(survey: Survey, k: int, record_bytes: int) -> Survey:
+    """A running survey, for at least so many readings an hour of at least that length.
+
+    All that a seal, a verdict or a deadline rests on stays, so motes and files of either rate work together.
+    """
+    k, record_bytes = max(k, survey.readings_per_hour), max(record_bytes, survey.record_bytes)
+    if (k, record_bytes) == (survey.readings_per_hour, survey.record_bytes):
+        return survey
+    if getattr(survey, "is_former", False):  # its motes work out their batches from k
+        raise UserError(
+            "the rate of a survey that an earlier release made cannot be raised; begin a new survey"
+        )
+    longer = replace(survey, record_bytes=record_bytes, shape=astuple(shape_of(survey.config_of(0))))
+    if k > (most := most_readings_per_hour(longer)):
+        fits = survey.window_hours <= longest_window_hours(replace(longer, readings_per_hour=most + 1))
+        limit = (
+            f"seal only {most:,} in time" if fits else f"hold only {most:,} for {survey.window_hours:,} hours"
+        )
+        raise UserError(
+            f"that makes {k:,} readings an hour of {record_bytes} bytes, and these motes can {limit};"
+            " log less, or begin a new survey"
+        )
+    quorum = None if survey.quorum == quorum_of(k) else survey.quorum
+    return replace(longer, readings_per_hour=k, chosen_quorum=quorum)
+
+
+def describe_size(survey: Survey) -> list[str]:
+    """For a person: what it is sized for, the flash to buy, and how far its rate may rise."""
+    hours, most = survey.window_hours, most_readings_per_hour(survey)
+    lines = [
+        f"It is sized for {survey.readings_per_hour:,} readings an hour of {survey.record_bytes} bytes, and a"
+        f" visit at least every {hours:,} hours{f' ({hours // 24:,} days)' if hours > 72 else ''}."
+        f" Each mote needs {name_bytes(survey.flash_bytes)} of flash."
+    ]
+    if most > survey.readings_per_hour:
+        lines[0] += f" `frostline survey change` can later raise the rate to {most:,} an hour."
+    return lines
+
+
+def name_bytes(size: int) -> str:
+    return f"{size / 2**20:g} MB" if size >= 2**20 else f"{size / 2**10:g} KB"
