@@ -5,6 +5,7 @@ import json
 import random
 import subprocess
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -12,9 +13,11 @@ import pytest
 from frostline.coding.basis import combine
 from frostline.coding.share_system import coefficients_of
 from frostline.coding.shares import Coding, weights_of
+from frostline.formats import page_log
+from frostline.formats.answer import pack_answer, parse_answer
 from frostline.formats.reading import describe_reading, reading_id
 from frostline.formats.survey_file import write_survey
-from tests.drone.synthetic import SURVEY, answer_file, draw_batch, honest_files, scramble
+from tests.drone.synthetic import END, SURVEY, answer_file, draw_batch, honest_files, scramble
 from tests.support.commands import assert_one_line, program, shown_on_a_terminal
 
 BATCHES = [draw_batch(random.Random(hour), hour + 0.25) for hour in range(2)]
@@ -111,6 +114,16 @@ def test_inspect_prints_the_coefficients_of_an_hour():
     ]
     for flags, expected in [([], lines), (["--hour", "1"], lines[1:]), (["--hour", "2"], [])]:
         assert list(map(json.loads, program(*INSPECT, *flags, "one").stdout.splitlines())) == expected
+
+
+def test_inspect_lists_what_a_mote_has_refilled():
+    held = BATCHES[0].at_row(3)
+    copy = page_log.copy_record(5, page_log.share_record(held.page, held.share(5), 0))
+    answer = replace(parse_answer(SURVEY, answer_file(6, 2.5)), page_items=page_log.pack_item(copy, 0) + END)
+    Path("own").write_bytes(answer_file(5, 2.5, [held]))
+    Path("copy").write_bytes(pack_answer(SURVEY, answer))
+    own, copied = map(json.loads, program(*INSPECT, "own", "copy").stdout.splitlines())
+    assert copied == own | {"mote": 6, "copy_of": 5, "state": "open"}
 
 
 def test_a_decode_loads_no_heavy_library_and_no_other_command():

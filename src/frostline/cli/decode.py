@@ -19,7 +19,8 @@ from frostline.drone.decode import Decoded
 from frostline.drone.decode import decode as decode_answers
 from frostline.drone.decode_folder import write_decoded
 from frostline.errors import Malformed, UserError
-from frostline.formats.answer import HeldShare, parse_answer, state_of
+from frostline.formats import page_log
+from frostline.formats.answer import Answer, HeldShare, parse_answer, state_of
 from frostline.formats.batch import BatchName
 from frostline.formats.share import parse_share
 from frostline.formats.survey import Survey
@@ -102,6 +103,8 @@ def _print_decoded(decoded: Decoded, answers: int, quorum: int, as_json: bool) -
 def inspect(survey_path: Path, hour: int | None, paths: tuple[Path, ...]) -> None:
     """Print a JSON line for each codeword in answer files.
 
+    One that a mote has copied from a neighbour names its first holder as `copy_of`.
+
     For example: frostline inspect --survey RUN/survey.toml --hour 2 RUN/flights/0/17.bin
     """
     survey = read_survey(survey_path)
@@ -110,7 +113,7 @@ def inspect(survey_path: Path, hour: int | None, paths: tuple[Path, ...]) -> Non
     for path, raw in _read_files(paths):
         try:
             answer = parse_answer(survey, raw)
-            lines = _lines_of_shares(survey, answer.mote, answer.shares, hour)
+            lines = _lines_of(survey, answer, hour)
         except Malformed as error:
             _warn_ignored(path, str(error))
             continue
@@ -119,6 +122,14 @@ def inspect(survey_path: Path, hour: int | None, paths: tuple[Path, ...]) -> Non
     sys.stdout.buffer.flush()
     if not answers:
         raise _no_answers(survey_path)
+
+
+def _lines_of(survey: Survey, answer: Answer, hour: int | None) -> Iterator[dict[str, object]]:
+    yield from _lines_of_shares(survey, answer.mote, answer.shares, hour)
+    for owner, record in map(page_log.parse_copy, answer.copies):
+        share = HeldShare(page_log.name_in(record), record[page_log.NAMED_BYTES :], None)
+        for line in _lines_of_shares(survey, owner, [share], hour):
+            yield line | {"mote": answer.mote, "copy_of": owner}
 
 
 def _lines_of_shares(
