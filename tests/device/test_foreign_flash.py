@@ -48,7 +48,7 @@ def test_earlier_releases_find_a_format_that_they_refuse():
 
 
 def test_a_later_format_is_refused(tmp_path, monkeypatch):
-    monkeypatch.setattr(chip, "STORE_FORMAT", 9)
+    monkeypatch.setattr(chip, "FORMAT", 9)
     assert "has format 9, and this program knows only up to 8" in refusal(tmp_path, used(SMALL), SMALL)
 
 

@@ -23,7 +23,7 @@ from frostline.formats.survey_file import read_survey, write_survey
 from frostline.formats.version import FORMAT, NewerFormat
 from frostline.mote.events import VisitRefused
 from frostline.mote.store import entry
-from frostline.mote.store.chip import STORE_FORMAT, _seed_at
+from frostline.mote.store.chip import _seed_at
 from frostline.mote.visit import VisitServer
 from tests.drone.flights import EARLIER, fly, served_by
 from tests.support.mote_host import MoteHost
@@ -68,7 +68,7 @@ def test_a_layout_does_not_change_under_one_number() -> None:
     """If this fails, raise `FORMAT` and the purposes of the mesh's MACs, unless nothing can be misread."""
     kinds = [kind for module in (frames, records, visit) for kind in vars(module).values()]
     layouts = sorted({f"{kind.__name__}{kind._fields}" for kind in kinds if hasattr(kind, "_fields")})
-    assert (FORMAT, crc32(" ".join(layouts).encode())) == (7, 1850787988)
+    assert (FORMAT, crc32(" ".join(layouts).encode())) == (8, 1850787988)
 
 
 def test_a_frame_of_a_former_format_is_not_authentic() -> None:
@@ -98,11 +98,11 @@ def test_the_drone_refuses_a_newer_survey_file(tmp_path: Path) -> None:
 def test_a_mote_refuses_a_flash_on_which_one_block_is_newer(tmp_path: Path) -> None:
     config, address = SURVEY.config_of(0), 7 * BLOCK_BYTES
     image = bytearray(first_image(config))
-    header = b"\xff" + entry.pack(bytes([STORE_FORMAT, 0, 0, 0]), _seed_at(address))
+    header = b"\xff" + entry.pack(bytes([FORMAT, 0, 0, 0]), _seed_at(address))
     image[address : address + len(header)] = header
     path = tmp_path / "flash"
     path.write_bytes(image)
-    with closing(open_flash(path)) as flash, pytest.raises(NewerFormat, match=f"format {STORE_FORMAT + 1}"):
+    with closing(open_flash(path)) as flash, pytest.raises(NewerFormat, match=f"format {FORMAT + 1}"):
         prepare_flash(flash, config, tmp_path / "no image")
     assert path.read_bytes() == image
 

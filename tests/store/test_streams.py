@@ -10,7 +10,6 @@ from frostline.device.flash_contents import newest_format
 from frostline.formats.limits import FLASH_BYTES, HOUR_S
 from frostline.formats.version import FORMAT
 from frostline.mote.store import registers
-from frostline.mote.store.chip import STORE_FORMAT
 from frostline.mote.store.readings import reading_in
 from frostline.testbed.flash import MemoryFlash, PowerCut
 from tests.store.desk import CountingFlash, Desk, reading
@@ -55,7 +54,7 @@ def test_trailing_zeros_of_a_payload_take_no_flash():
 
 
 def test_a_release_that_lacks_this_store_sees_a_later_format():
-    assert newest_format(filled(1).flash.read(0, FLASH_BYTES)) == STORE_FORMAT >= FORMAT
+    assert newest_format(filled(1).flash.read(0, FLASH_BYTES)) == FORMAT
 
 
 @pytest.mark.parametrize("boots", [False, True])

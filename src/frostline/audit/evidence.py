@@ -20,11 +20,12 @@ from frostline.audit.share_matrix import ShareMatrix, batches_of
 from frostline.coding.shares import Coding
 from frostline.drone.decode import Decoded, decode
 from frostline.errors import Malformed
-from frostline.formats.answer import Answer, HeldShare, parse_answer
+from frostline.formats.answer import Answer, HeldShare
 from frostline.formats.batch import BatchName, places_in, unpack_batch
 from frostline.formats.page_log import name_in
 from frostline.formats.reading import reading_id
 from frostline.formats.survey import HOUR_S, Survey
+from frostline.upgrade.answers import parse_any_answer
 
 
 class DueReadings(NamedTuple):
@@ -76,7 +77,9 @@ class FlightEvidence:
         self._pages: dict[bytes, list[tuple[int, HeldShare]]] = defaultdict(list)  # until they are added
         for mote in flight.current:
             with suppress(Malformed):  # the mote then holds nothing, as the decoder will find too
-                self._read_shares(mote, parse_answer(self.record.survey, self.record.answer(flight, mote)))
+                self._read_shares(
+                    mote, parse_any_answer(self.record.survey, self.record.answer(flight, mote))
+                )
         for page in sorted(self._pages):
             self._add_page(page, self._pages.pop(page))
         self.everyone = self.decode("all answers", flight.current)

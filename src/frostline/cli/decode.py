@@ -20,11 +20,13 @@ from frostline.drone.decode import decode as decode_answers
 from frostline.drone.decode_folder import write_decoded
 from frostline.errors import Malformed, UserError
 from frostline.formats import page_log
-from frostline.formats.answer import Answer, HeldShare, parse_answer, state_of
+from frostline.formats.answer import Answer, HeldShare, state_of
 from frostline.formats.batch import BatchName
 from frostline.formats.share import parse_share
 from frostline.formats.survey import Survey
 from frostline.formats.survey_file import read_survey
+from frostline.upgrade.answers import parse_any_answer
+from frostline.upgrade.codewords import has_codewords, sums_in
 
 INCOMPLETE = 1
 _SUSPECTS_SHOWN_MAX = 20
@@ -112,7 +114,7 @@ def inspect(survey_path: Path, hour: int | None, paths: tuple[Path, ...]) -> Non
     answers = 0
     for path, raw in _read_files(paths):
         try:
-            answer = parse_answer(survey, raw)
+            answer = parse_any_answer(survey, raw)
             lines = _lines_of(survey, answer, hour)
         except Malformed as error:
             _warn_ignored(path, str(error))
@@ -139,6 +141,7 @@ def _lines_of_shares(
     for page, raw, sealed in shares:
         try:
             share = parse_share(raw)
+            former = {at: rows for at, _, rows in sums_in(survey, share)} if has_codewords(raw) else {}
         except Malformed as error:
             click.echo(f"frostline: ignoring a share of mote {mote}: {error}", err=True)
             continue
@@ -156,7 +159,8 @@ def _lines_of_shares(
                     "batch": str(name),
                     "state": state_of(sealed, name.number).name.lower(),
                 }
-                yield from ({**batch, "coefficients": one} for one in sums)
+                own = [list(coefficients) for coefficients, _ in former.get(name.number, ())]
+                yield from ({**batch, "coefficients": one} for one in own or sums)
 
 
 def _read_files(paths: Iterable[Path]) -> Iterator[tuple[Path, bytes]]:

@@ -76,7 +76,7 @@ def run_daemon(
         check_battery(battery)
     socket_path = socket_path or folder.socket
     deleted = folder.first_image, folder.fates, folder.clock_setting, folder.radio_lead, folder.ages
-    if flash_path and flash_path.resolve() in map(Path.resolve, deleted):
+    if flash_path and flash_path.resolve() in map(Path.resolve, (*deleted, folder.upgrade)):
         raise UserError(
             f"{flash_path} cannot be the flash, as the daemon deletes that file; leave --flash out"
         )

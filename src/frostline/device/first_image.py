@@ -12,14 +12,15 @@ from pathlib import Path
 from frostline.device.files import sync_folder
 from frostline.device.flash import DeviceFlash
 from frostline.device.flash_contents import has_store, newest_format, owner_of
+from frostline.device.folder import MoteFolder
 from frostline.device.image_flash import ERASED, ImageFlash
 from frostline.device.randomness import BootRandom
+from frostline.device.upgrade import former_owner, is_former, upgrade_mote
 from frostline.errors import UserError
 from frostline.formats.records import RECORDS, OwnerRecord
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, MoteConfig, mac
-from frostline.formats.version import NewerFormat
+from frostline.formats.version import FORMAT, NewerFormat
 from frostline.mote.state import State
-from frostline.mote.store.chip import STORE_FORMAT
 from frostline.mote.store.store import deploy
 
 _FINGERPRINT_BYTES = 8
@@ -49,13 +50,14 @@ def first_image(config: MoteConfig) -> bytes:
 def prepare_flash(flash: DeviceFlash, config: MoteConfig, image_path: Path) -> None:
     """Refuse the flash of another mote or release without writing. Move any first image onto it."""
     held = flash.read(0, flash.size)
-    owner = _owner_of(flash, held) or _owner_of(flash, held + flash.beyond())
+    owner = former_owner(held) or _owner_of(flash, held) or _owner_of(flash, held + flash.beyond())
     if owner is not None and owner != owner_record(config):
         whose = f"mote {owner.mote}" + (" under another key" if owner.mote == config.mote else "")
         raise UserError(
             f"wrong key: the flash {flash.path} belongs to {whose}, and these settings are for mote"
             f" {config.mote}. {_LEFT}"
         )
+    held = upgrade_mote(MoteFolder(image_path.parent), config, flash, held)
     if not image_path.exists():
         if not held.strip(ERASED):
             _log.warning("the flash is blank, so this mote is behind until it has caught up")
@@ -77,9 +79,9 @@ def prepare_flash(flash: DeviceFlash, config: MoteConfig, image_path: Path) -> N
 
 def _owner_of(flash: DeviceFlash, image: bytes) -> OwnerRecord | None:
     """Raises `UserError` if it is of another release, whose blocks this store would take for free ones."""
-    if (found := newest_format(image)) > STORE_FORMAT:
-        raise NewerFormat(f"the flash {flash.path}", found, STORE_FORMAT)
-    if 0 < found < STORE_FORMAT and not has_store(image):
+    if (found := newest_format(image)) > FORMAT:
+        raise NewerFormat(f"the flash {flash.path}", found, FORMAT)
+    if 0 < found < FORMAT and not (has_store(image) or is_former(image[: flash.size])):
         raise UserError(f"the flash {flash.path} has format {found}, and could not be upgraded. {_LEFT}")
     return owner_of(image)
 

@@ -11,6 +11,7 @@ class MoteFolder:
         self.settings = path / "mote.toml"
         self.first_image = path / "first-flash.img"  # the first start moves it onto the flash
         self.flash = path / "flash"  # unless the daemon is given another
+        self.upgrade = path / "upgrade.img"  # only while a former release's flash is being rewritten
         self.fates = path / "fates.txt"
         self.clock_setting = path / "clock.txt"  # only while the flash will not take it
         self.ages = path / "ages.txt"  # of its timestamps, by the system's uptime

@@ -21,6 +21,7 @@ from frostline.formats.survey_file import pack_survey, read_survey
 from frostline.mote.protocols import with_shape
 from frostline.mote.seal_bound import fewest_holders
 from frostline.mote.settings import check_settings
+from frostline.upgrade.shape import config_in
 
 SURVEY_FILE = "survey.toml"
 
@@ -195,7 +196,7 @@ def _draft_folders(
     make_private_folder(out)
     for mote in motes:
         folder = MoteFolder(out / str(mote))
-        config = with_shape(survey.config_of(mote))
+        config = with_shape(config_in(survey, mote))
         make_private_folder(folder.path)
         if mote in new:
             write_private(draft(folder.first_image), first_image(config))

@@ -1,7 +1,7 @@
 """`mote.toml`: one mote's constants, the mesh key and its own key. It holds no other secret."""
 
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from hashlib import blake2s
 from pathlib import Path
 from typing import Any, Literal
@@ -12,7 +12,8 @@ from frostline.device.clock import SurveyClock
 from frostline.device.files import require_private, write_private
 from frostline.errors import UserError
 from frostline.formats.survey import MoteConfig
-from frostline.formats.version import FORMAT, refuse_newer
+from frostline.formats.version import FORMAT, FORMER_FORMATS, refuse_newer
+from frostline.upgrade.shape import reshaped
 
 _HEADING = b"# Keep this secret, and do not edit it. `frostline provision` wrote it for one mote.\n"
 _CHECKSUM_BYTES = 8
@@ -53,7 +54,9 @@ def read_settings(path: Path) -> MoteSettings:
         # With one wrong digit in its own key, a mote would seal readings that the drone takes for forgeries.
         if values.pop("checksum", None) != _checksum(values):
             raise ValueError("a key or another setting is wrong, since it does not match the checksum")
-        return msgspec.convert(values, MoteSettings)
+        settings = msgspec.convert(values, MoteSettings)
+        is_former = values.get("format") in FORMER_FORMATS
+        return replace(settings, config=reshaped(settings.config)) if is_former else settings
     except OSError as error:
         raise UserError(f"{path}: {error.strerror}; give a folder that `frostline provision` made") from error
     except (ValueError, msgspec.DecodeError) as error:

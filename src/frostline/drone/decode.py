@@ -14,7 +14,7 @@ from frostline.drone.copies import Copies
 from frostline.drone.pages import Batch, PageDecoder
 from frostline.drone.verdicts import Failure, MoteReport, Verdict, judge_hours
 from frostline.errors import Malformed
-from frostline.formats.answer import Answer, BatchState, HeldShare, parse_answer, state_of
+from frostline.formats.answer import Answer, BatchState, HeldShare, state_of
 from frostline.formats.batch import BatchName
 from frostline.formats.page_log import PAGE_NAME_BYTES
 from frostline.formats.reading import (
@@ -25,6 +25,7 @@ from frostline.formats.reading import (
     stamp_s_of,
 )
 from frostline.formats.survey import HOUR_S, Survey
+from frostline.upgrade.answers import parse_any_answer
 
 
 class Recovered(NamedTuple):
@@ -95,7 +96,7 @@ def decode(survey: Survey, files: Iterable[bytes]) -> Decoded:
     ignored = []
     for place, raw in enumerate(files):
         try:
-            decoder.take(parse_answer(survey, raw))
+            decoder.take(parse_any_answer(survey, raw))
         except Malformed as error:
             ignored.append(Ignored(place, str(error)))
     verdicts = judge_hours(survey, decoder.answered, decoder.rebuild_all())

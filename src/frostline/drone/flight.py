@@ -381,11 +381,11 @@ class Flight:
         )
 
     def _note_numbering(self) -> None:
-        """Readings that came home before, in another format, have salts that only look like numbers."""
+        """The readings that a former release accepted have salts that only look like numbers."""
         kept = self._archive.rosters()
         since_s = kept.numbered_s if kept else None
         if since_s is None:
-            since_s = date_of(self.at_s) if self._archive.reading_counts() else 0
+            since_s = date_of(self.at_s) if self._survey.is_former else 0
         self.rosters.numbered_s = since_s
 
     def _uphold(self) -> bool:

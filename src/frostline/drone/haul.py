@@ -24,6 +24,7 @@ from frostline.formats.page_log import CANNOT_SEAL, FLAGGED, KIND_BITS, NAMED_BY
 from frostline.formats.reading import describe_reading
 from frostline.formats.share import parse_share
 from frostline.formats.survey import Survey
+from frostline.upgrade.codewords import shares_of_fetched
 
 _ALL_BATCHES = bytes((255, 0))  # after a page's name, under which the archive has its shares
 
@@ -107,6 +108,10 @@ class Haul:
         self._pages: dict[bytes, _Page] = {}
         self._open: dict[bytes, _Page] = {}  # those that have a decoder
         self._periods: set[int] = set()  # of which it has the archive's batches
+        self._half_decoded = defaultdict(list)  # by page: the batches that a former release left so
+        for name in sorted(archive.names_of_codewords()) if survey.is_former else ():
+            if name != _key_of(page_name := name.pack()[: page_log.PAGE_NAME_BYTES]):
+                self._half_decoded[page_name].append(name)
 
     def _known(self, name: bytes) -> _Page | None:
         """From this flight or from the archive, which is asked only for the weeks that motes list."""
@@ -249,6 +254,9 @@ class Haul:
         self._open[page.name] = page
         for mote, share in self._archive.codewords(_key_of(page.name)):
             self._add(page, mote, share)
+        for name in self._half_decoded.get(page.name, ()):
+            for mote, share in shares_of_fetched(self._survey, name, self._archive.codewords(name)):
+                self._add(page, mote, share)
         self._solve(page)
         return decoder
 

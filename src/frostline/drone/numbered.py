@@ -13,6 +13,7 @@ from typing import NamedTuple
 from frostline.drone.decode import Recovered
 from frostline.formats import numbers
 from frostline.formats.reading import salt_of
+from frostline.upgrade.numbering import has_numbers
 
 _HOLE_MAX = 1 << 16  # two boots are so near once in 250,000 times. A longer hole is taken for a restart
 _RIGHT_TO_S = 60  # a sound clock's stamps
@@ -102,11 +103,13 @@ def proof_of(readings: Iterable[Recovered], fetched_by_s: Callable[[str], float]
     return proof_by(sorted(every, key=lambda one: one.number))
 
 
-def proof_by(numbered: Sequence[Numbered]) -> Proof:
-    """They are in the order of their numbers."""
+def proof_by(numbered: Sequence[Numbered], met_s: float | None = None) -> Proof:
+    """They are in the order of their numbers. `met_s` is for a source that may have been upgraded."""
     times_s = _times_of(numbered)
     proof = Proof([], [], [])
     for boot in _boots(numbered):
+        if met_s is not None and not has_numbers(boot, met_s):
+            continue
         first_s = next((one.at_s for one in boot if one.at_s is not None), -inf)
         earlier = bisect_left(times_s, first_s)
         _add_boot(proof, boot, times_s[earlier - 1] if earlier else 0)

@@ -18,6 +18,7 @@ from frostline.errors import Malformed
 from frostline.formats.batch import BatchName, unpack_batch
 from frostline.formats.share import parse_share, row_place
 from frostline.formats.survey import Survey
+from frostline.upgrade.codewords import has_codewords, sums_in
 
 AGREEING_MIN = 3  # motes, before a flight asks no more for a batch: fewer could have made it up
 
@@ -102,7 +103,7 @@ class PageDecoder:
         self._mesh_key = survey.mesh_key
         self._suspects = suspects
         self._rng = Random(survey.master_key + name)  # the same shares decode alike, yet no mote foresees it
-        self._forms: dict[tuple[int, bytes, bytes], _Form] = {}
+        self._forms: dict[tuple[int, bytes, bytes] | _Variant, _Form] = {}
         self._last_forms: dict[tuple[int, bytes], _Form] = {}  # so that most shares need no parsing
         self._holding: dict[_Variant, list[_Form]] = defaultdict(list)
         self._groups: dict[tuple[_Variant, ...], _Group] = {}
@@ -113,6 +114,8 @@ class PageDecoder:
 
     def add(self, mote: int, raw: bytes) -> int:
         """Returns the batches that the share holds, as a bitmap. A mote may give several, or one again."""
+        if has_codewords(raw):
+            return self._add_codewords(mote, raw)
         start, end = row_place(raw)
         form = self._last_forms.get(likeness := (len(raw), raw[:start]))
         row = int.from_bytes(raw[start:end])
@@ -212,6 +215,25 @@ class PageDecoder:
                     form.columns[variant] = sum(share.widths[:number])
                     self._holding[variant].append(form)
         return self._forms[key]
+
+    def _add_codewords(self, mote: int, raw: bytes) -> int:
+        """Of a former release. Each has weights of its own, so each batch has a form of its own."""
+        try:
+            share = parse_share(raw)
+            batches = list(sums_in(self._survey, share))
+        except Malformed:
+            self.garbled.add(mote)
+            return 0
+        for number, coding, sums in batches if (mote, raw) not in self._seen else ():
+            variant = _Variant(number, len(sums[0][1]), share.max_age_hours, coding.fields())
+            if variant not in self._forms:
+                self._is_regrouped = False
+                self._forms[variant] = _Form(coding, b"", 1 << number, {variant: 0}, variant.width)
+                self._holding[variant].append(self._forms[variant])
+            self._forms[variant].shares.append(Given(mote, 0, sums))
+            self._forms[variant].motes.add(mote)
+        self._seen.add((mote, raw))
+        return share.held
 
     def _regroup(self) -> dict[tuple[_Variant, ...], _Group]:
         """The batches of which nothing has verified, with each share that has come fed to their systems."""

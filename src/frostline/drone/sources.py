@@ -85,8 +85,10 @@ def accounts_of(archive: Archive) -> dict[int, Account]:
         counted = [one for one in account.refusals if not any(_meet(one, spell) for spell in spells)]
         accounts[mote] = account._replace(refusals=sorted([*counted, *starmap(Refusal, spells)]))
     for mote, one in summaries.items():
-        if one.readings and rosters.numbered_s is not None:
-            accounts[mote] = _with_proof(accounts[mote], proof_by(one.numbered))
+        if one.readings and (since_s := rosters.numbered_s) is not None:
+            met_s = (row.heard_s for row in one.reports if row.is_dated and row.heard_s + 1 >= since_s)
+            proof = proof_by(one.numbered, min(met_s, default=inf) if since_s else None)
+            accounts[mote] = _with_proof(accounts[mote], proof)
     return dict(sorted(accounts.items()))
 
 

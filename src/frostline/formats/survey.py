@@ -119,6 +119,7 @@ class Survey:
     shape: tuple[int, int, int] | None = None  # of a batch, if not the one that suits the number deployed
     flash_bytes: int = FLASH_BYTES  # of each mote
     record_bytes: int = PAYLOAD_BYTES  # of the mean payload without its trailing zeros, for sizing the flash
+    is_former: bool = False  # a release up to 0.3.0 made it. Its stripes stay, and `shape` is that release's
 
     @property
     def hour_0_unix_s(self) -> int | None:
@@ -139,7 +140,7 @@ class Survey:
 
     @property
     def stripes(self) -> int:
-        if self.deployed <= UNSTRIPED_MOTES_MAX:
+        if self.deployed <= UNSTRIPED_MOTES_MAX and not self.is_former:
             return 1
         return stripes_for(self.readings_per_hour, self.deployed)
 
@@ -183,7 +184,7 @@ class Survey:
             holders=self.holders,
             has_default_quorum=self.quorum == quorum_of(self.readings_per_hour),
             link_layer=self.link_layer,
-            shape=self.shape,
+            shape=None if self.is_former else self.shape,
             flash_bytes=self.flash_bytes,
             record_bytes=self.record_bytes,
         )

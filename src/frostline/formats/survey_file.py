@@ -1,6 +1,7 @@
 """`survey.toml`: the keys and constants that a drone carries, and nothing about readings."""
 
 import json
+from collections.abc import Container
 from dataclasses import replace
 from math import inf
 from pathlib import Path
@@ -22,7 +23,7 @@ from frostline.formats.survey import (
     mac,
     quorum_of,
 )
-from frostline.formats.version import FORMAT, refuse_newer
+from frostline.formats.version import FORMAT, FORMER_FORMATS, refuse_newer
 
 _KEY_BYTES_MAX = 32  # BLAKE2s takes no more
 _MAC_BYTES = 8
@@ -52,6 +53,8 @@ def read_survey(path: Path) -> Survey:
 
 def _parse(values: dict[str, Any]) -> Survey:
     master_key = bytes.fromhex(msgspec.convert(values.get("master_key", ""), str))
+    implied = {"is_former": True} if values.get("format") in FORMER_FORMATS else {}
+    values = values | implied
     survey = msgspec.convert(values | {"master_key": master_key}, Survey)
     if not 1 <= survey.deployed <= SOURCES_MAX or survey.readings_per_hour < 1:
         raise ValueError(f"deployed must be from 1 to {SOURCES_MAX}, and readings_per_hour at least 1")
@@ -71,7 +74,7 @@ def _parse(values: dict[str, Any]) -> Survey:
     for key, expected in _constants(survey).items():
         if values.get(key) != expected:
             raise ValueError(f"{key} must be {expected}" if key in values else f"{key} is missing")
-    if values.get("mac") != _mac_of(survey):
+    if values.get("mac") != _mac_of(survey, implied):
         raise ValueError(
             "it does not match its mac, so it was edited, is damaged or is of an older release. The motes'"
             " settings, such as quorum and window_hours, cannot change; put the file back as it was"
@@ -79,9 +82,10 @@ def _parse(values: dict[str, Any]) -> Survey:
     return survey
 
 
-def _mac_of(survey: Survey) -> str:
+def _mac_of(survey: Survey, left_out: Container[str] = ()) -> str:
     """With other settings than the motes were given, the drone would call hours complete that are not."""
-    settings = json.dumps(_constants(survey), sort_keys=True)
+    signed = {key: value for key, value in _constants(survey).items() if key not in left_out}
+    settings = json.dumps(signed, sort_keys=True)
     return mac(survey.master_key, b"survey", settings.encode(), _MAC_BYTES).hex()
 
 
@@ -106,6 +110,7 @@ def _constants(survey: Survey) -> dict[str, object]:
         **({} if survey.clock_speed == 1 else {"clock_speed": float(survey.clock_speed)}),
         **({"depths_m": list(map(float, survey.depths_m))} if survey.depths_m else {}),
         **({} if testbed_start is None else {"testbed_start_unix_s": testbed_start}),
+        **({"is_former": True} if survey.is_former else {}),
         # These are written for outside readers. A file that disagrees was made for other formats than these.
         "field_polynomial": POLYNOMIAL,
         "payload_bytes": PAYLOAD_BYTES,

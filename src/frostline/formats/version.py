@@ -5,8 +5,10 @@ carries it in a place that no later format may move, so that an older program re
 """
 
 from frostline.errors import UserError
+from frostline.formats import limits
 
-FORMAT = 7  # raise it with any change of a layout that an older program would misread
+FORMAT = limits.FORMAT
+FORMER_FORMATS = range(2, 8)  # those of whole codewords in a ring log, which frostline.upgrade takes over
 
 
 class NewerFormat(UserError):

@@ -62,10 +62,10 @@ def best_shape(deployed: int, quorum: int, readings_per_hour: int, degree: int) 
         BatchShape(generation_size, symbol_bytes, degree)
         for generation_size in range(widest, widest - 1 - widest // 10, -1)
     ]
-    return max(shapes, key=lambda shape: shape.generation_size * _motes_per_row(deployed, shape, allowed))
+    return max(shapes, key=lambda shape: shape.generation_size * most_motes_per_row(deployed, shape, allowed))
 
 
-def _motes_per_row(motes: int, shape: BatchShape, blind_allowed: int) -> int:
+def most_motes_per_row(motes: int, shape: BatchShape, blind_allowed: int) -> int:
     """The most that keep blind sets this small if each stores a whole codeword, or else 0."""
     size, degree = shape.generation_size, shape.degree
     for motes_per_row in range(min(blind_allowed // max(size - 1, 1), motes), 0, -1):

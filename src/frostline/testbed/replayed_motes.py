@@ -18,7 +18,6 @@ from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed, UserError
 from frostline.formats import page_log
-from frostline.formats.answer import parse_answer
 from frostline.formats.frames import RosterPart
 from frostline.formats.health import Link
 from frostline.formats.survey import HOUR_S
@@ -33,6 +32,7 @@ from frostline.mote.visit import VisitServer
 from frostline.record.run_folder import ROSTERS, require_whole
 from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.random_streams import stream
+from frostline.upgrade.answers import parse_any_answer
 
 
 def fly_again(run: Path, number: int, archive_path: Path) -> FlightResult:
@@ -97,7 +97,7 @@ class ReplayedMotes:
 
     def _load(self, mote: int) -> VisitServer | None:
         try:
-            answer = parse_answer(self._survey, (self._folder / f"{mote}.bin").read_bytes())
+            answer = parse_any_answer(self._survey, (self._folder / f"{mote}.bin").read_bytes())
             view = AnswerView(answer.roster_version, answer.page_items, answer.reading_items)
         except (Malformed, FileNotFoundError):
             return None

@@ -75,7 +75,7 @@ class Summary(NamedTuple):
         new = [
             numbered(one, basis.landings_s.get(flight, inf))
             for one, flight in zip(rows, readings.flight, strict=True)
-            if since_s is not None and one.stamp_s >= since_s
+            if since_s is not None and basis.landings_s.get(flight, inf) + 1 >= since_s
         ]
         if (numbers := condensed(self.numbered, new)) is None:
             return None

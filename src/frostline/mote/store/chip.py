@@ -9,14 +9,13 @@ from struct import pack, unpack
 from typing import TYPE_CHECKING
 
 from frostline.coding.primitives import crc32
-from frostline.formats.limits import BLOCK_BYTES
+from frostline.formats.limits import BLOCK_BYTES, FORMAT
 from frostline.mote.store import entry
 
 if TYPE_CHECKING:
     from frostline.mote.ports import Flash
 
 SEGMENTS = 64
-STORE_FORMAT = 8
 _STAMP_BYTES = 4 + entry.OVERHEAD_BYTES
 _HEADER = ">BI4sII"
 _HEADER_BYTES = 17 + entry.OVERHEAD_BYTES
@@ -141,7 +140,7 @@ class Chip:
         if self.written_end(address, address + BLOCK_BYTES) > address:
             self._erase(address)
         # Every release looks here for the format, and refuses a flash of a later one than its own.
-        stamp = entry.pack(bytes((STORE_FORMAT - 1, 0, 0, 0)), _seed_at(address))
+        stamp = entry.pack(bytes((FORMAT - 1, 0, 0, 0)), _seed_at(address))
         first, second = [entry.pack(header.pack(), _seed_at(address + at)) for at in _HEADER_OFFSETS]
         self.write(address + 1, stamp + b"\xff" + first)
         self.write(address + ROOM_END + 1, second)

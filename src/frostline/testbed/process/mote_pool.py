@@ -16,6 +16,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
+from frostline.device.upgrade import upgrade_file
 from frostline.errors import UserError
 from frostline.formats.limits import FLASH_BYTES
 from frostline.formats.survey import Survey
@@ -31,6 +32,7 @@ from frostline.testbed.process.shared_state import OFF, SharedState
 from frostline.testbed.process.wire import Address
 from frostline.testbed.process.worker import RunFailed, Worker, ending, name_of
 from frostline.testbed.scenario.resolved import Basin
+from frostline.upgrade.shape import config_in
 
 
 class MotePool(ExitStack):
@@ -64,6 +66,7 @@ class MotePool(ExitStack):
             opened.callback(os.close, self.shared.descriptor)
             self.push(opened.pop_all())
         self.flash_bytes = FLASH_BYTES  # until it knows the survey
+        self._survey: Survey | None = None
         self._mote_links = dict(zip(motes, links, strict=False))
         self._shard_links = links[len(motes) : -1]
         self.client_link = links[-1]
@@ -96,7 +99,7 @@ class MotePool(ExitStack):
         clients: Collection[Address] = (),
     ) -> None:
         """Start the shards, and be ready to `wake` motes on their flash. `clients` may call them too."""
-        self.flash_bytes = survey.flash_bytes
+        self._survey, self.flash_bytes = survey, survey.flash_bytes
         self._folder.mkdir(exist_ok=True)
         shared = self.shared.descriptor
         own = self._mote_links
@@ -110,7 +113,7 @@ class MotePool(ExitStack):
         events = self._folder.with_name(MOTE_EVENTS)
         slots = {
             mote: MoteSlot(
-                survey.config_of(mote),
+                config_in(survey, mote),
                 survey.protocol,
                 link.fileno(),
                 self.flash_of(mote),
@@ -137,6 +140,8 @@ class MotePool(ExitStack):
                 self.flash_of(mote), self.flash_bytes
             ):  # somebody took it while the mote was down
                 put_image(self.flash_of(mote), ERASED * self.flash_bytes)
+            elif self._survey and self._survey.is_former:  # at each boot, since a snapshot may be older
+                upgrade_file(self.flash_of(mote), config_in(self._survey, mote))
         if refusal := self._fork_server.ask(ForkServer.boot, off):
             raise UserError(
                 f"cannot start a mote's process: {refusal}; raise `ulimit -u`, or use fewer motes"

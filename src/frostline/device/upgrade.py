@@ -1,0 +1,107 @@
+"""Taking over the flash of a former release, with a power cut allowed at any instant.
+
+A full flash has no room for a second copy of itself. So its old and new images first go into one file of the
+mote's folder. The flash is rewritten from that, from the beginning if need be, and the file is then deleted.
+"""
+
+import logging
+from pathlib import Path
+
+from frostline.device.files import sync_folder, write_private
+from frostline.device.flash import DeviceFlash
+from frostline.device.flash_contents import has_store, records_in
+from frostline.device.folder import MoteFolder
+from frostline.device.image_flash import ERASED, ImageFlash
+from frostline.device.settings_file import read_settings, write_settings
+from frostline.errors import UserError
+from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, mac
+from frostline.formats.records import OwnerRecord
+from frostline.formats.survey import MoteConfig
+from frostline.upgrade.flash import write_store
+from frostline.upgrade.former_mote import FormerMote
+from frostline.upgrade.ring import LOSS, has_ring, read_ring
+
+_MAC_BYTES = 8
+
+_log = logging.getLogger("frostline.mote")
+
+
+def is_former(image: bytes) -> bool:
+    """Beside today's blocks, former ones are only damage."""
+    return len(image) == FLASH_BYTES and not has_store(image) and has_ring(image)
+
+
+def former_owner(image: bytes) -> OwnerRecord | None:
+    """Without its life."""
+    owner = FormerMote(image).owner if is_former(image) else None
+    return owner and OwnerRecord(*owner)._replace(life=0)
+
+
+def upgraded(image: bytes, config: MoteConfig) -> bytes:
+    write_store(FormerMote(image), config, flash := ImageFlash())
+    return bytes(flash.image)
+
+
+def upgrade_file(path: Path, config: MoteConfig) -> None:
+    """The flash of a testbed's mote that is off, which can be replaced in one step."""
+    if is_former(held := path.read_bytes()):
+        write_private(path, upgraded(held, config))
+
+
+def upgrade_mote(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, held: bytes) -> bytes:
+    """The flash has `held`, and is no other mote's. Return what it has afterwards."""
+    old, new = _read_images(folder, config)
+    # The former release may have run again since those were saved.
+    if is_former(held) and not (old and {*read_ring(held).records} <= {LOSS, *read_ring(old).records}):
+        old, new = held, upgraded(held, config)
+    first = folder.first_image.read_bytes() if folder.first_image.exists() else b""
+    if is_former(first):
+        bits = int.from_bytes(first)
+        if held.strip(ERASED) and int.from_bytes(held) & bits == bits:  # its first start was cut short
+            old, new = held, upgraded(first, config)
+    elif not new:
+        return held
+    write_settings(folder.settings, read_settings(folder.settings))  # no former release starts from now on
+    if new:
+        write_private(folder.upgrade, old + new + _mac_of(old + new, config))
+    if is_former(first):
+        write_private(folder.first_image, upgraded(first, config))
+    if new:
+        held = held if _has_more(held, new) else _rewrite(flash, new)
+        folder.upgrade.unlink()
+        sync_folder(folder.path)
+    return held
+
+
+def _read_images(folder: MoteFolder, config: MoteConfig) -> tuple[bytes, bytes]:
+    if not folder.upgrade.exists():
+        return b"", b""
+    raw = folder.upgrade.read_bytes()
+    if raw[2 * FLASH_BYTES :] != _mac_of(raw[: 2 * FLASH_BYTES], config):
+        raise UserError(
+            f"{folder.upgrade} is damaged, or is another mote's. If an upgrade of this one was cut short, put"
+            f" the file's first {FLASH_BYTES:,} bytes back on the flash; then move the file away"
+        )
+    return raw[:FLASH_BYTES], raw[FLASH_BYTES : 2 * FLASH_BYTES]
+
+
+def _mac_of(images: bytes, config: MoteConfig) -> bytes:
+    return mac(config.own_key, b"upgrade", images, _MAC_BYTES)
+
+
+def _has_more(held: bytes, new: bytes) -> bool:
+    """Whether the mote has run on the new image, so that the file came back from a backup."""
+    return any(
+        records_in(held[at : at + BLOCK_BYTES], index) - records_in(new[at : at + BLOCK_BYTES], index)
+        for index, at in enumerate(range(0, FLASH_BYTES, BLOCK_BYTES))
+    )
+
+
+def _rewrite(flash: DeviceFlash, image: bytes) -> bytes:
+    for index, at in enumerate(range(0, FLASH_BYTES, BLOCK_BYTES)):
+        flash.erase(index)  # also one that reads as blank, since an erase that was cut short may
+        if block := image[at : at + BLOCK_BYTES].rstrip(ERASED):
+            flash.program(at, block)
+    flash.sync()
+    _log.info("the flash %s was of an earlier release, and has been upgraded", flash.path)
+    return image

@@ -1,0 +1,62 @@
+"""The shape of a former survey's batches, before the upgrade and after it."""
+
+from dataclasses import replace
+from functools import lru_cache
+
+from frostline.coding.outer import rows_in
+from frostline.formats.limits import HOUR_S
+from frostline.formats.survey import MoteConfig, Survey
+from frostline.mote.batch_shape import BatchShape
+from frostline.mote.protocols import DEFAULT_PROTOCOL, with_shape
+from frostline.mote.seal_bound import blind_at_full_rank, most_silent, usual_slack
+from frostline.mote.settings import shaped_to_grow
+from frostline.mote.sizes import best_shape, most_motes_per_row
+
+# Of the ring log.
+_CODEWORDS_BYTES = 220_120
+_CODEWORD_HEAD_BYTES = 20
+_INDEXED_S = 187 * HOUR_S
+_MARGIN_S = HOUR_S + 480
+
+
+def config_in(survey: Survey, mote: int) -> MoteConfig:
+    """As `Survey.config_of`. In a former survey it has the shape that upgraded motes have taken."""
+    return reshaped(survey.config_of(mote)) if survey.is_former else survey.config_of(mote)
+
+
+def reshaped(config: MoteConfig) -> MoteConfig:
+    """Thin shares might never seal in a former shape. Each mote works out the same new one by itself."""
+    return replace(config, shape=_todays_shape(replace(config, mote=0, stripe=0, own_key=b"", shape=None)))
+
+
+@lru_cache(maxsize=4)
+def _todays_shape(config: MoteConfig) -> tuple[int, int, int] | None:
+    if config.stripes == 1:
+        survey = Survey("", config.deployed, config.readings_per_hour, DEFAULT_PROTOCOL, b"")
+        quorum = None if config.has_default_quorum else config.quorum
+        survey = replace(survey, window_hours=config.window_s // HOUR_S, chosen_quorum=quorum)
+        config = shaped_to_grow(replace(survey, holders=config.holders)).config_of(0)
+    return with_shape(config).shape
+
+
+def former_shape(survey: Survey) -> BatchShape:
+    """A survey's file has it only if it is not the usual one."""
+    return BatchShape(*survey.shape) if survey.shape else _usual_shape(survey.config_of(0))
+
+
+@lru_cache(maxsize=4)
+def _usual_shape(config: MoteConfig) -> BatchShape:
+    motes, quorum, k = config.stripe_motes, config.quorum, config.stripe_readings_per_hour
+    plain, larger = (best_shape(motes, quorum, k, degree) for degree in (1, 2))
+    few, silent = quorum // 6, most_silent(quorum)
+    served = rows_in(1) * most_motes_per_row(motes - few, plain, quorum - 1 - usual_slack(quorum) - few)
+    goes_round = motes <= rows_in(1) or served >= motes - few
+    has_room = silent + blind_at_full_rank(max(motes - silent, 0), plain.generation_size) < quorum
+    longest_s = min(HOUR_S * _CODEWORDS_BYTES / _hour_bytes(plain, k), _INDEXED_S) - _MARGIN_S
+    stays = config.has_default_quorum and config.window_s <= longest_s // HOUR_S * HOUR_S
+    is_lean = _hour_bytes(plain, k) <= _hour_bytes(larger, k)
+    return plain if goes_round and has_room and (is_lean or stays) else larger
+
+
+def _hour_bytes(shape: BatchShape, readings_per_hour: int) -> float:
+    return (readings_per_hour / shape.readings + 1) * (_CODEWORD_HEAD_BYTES + shape.row_bytes)
