@@ -42,6 +42,7 @@ nav:
   - In the field:
       - docs/deploy.md
       - docs/loggers.md
+      - docs/sites.md
       - docs/upkeep.md
       - docs/drone.md
       - docs/threats.md

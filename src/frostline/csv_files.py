@@ -1,6 +1,7 @@
 """The CSV files that the program writes, and reads back. Those that people write go through `inputs`."""
 
 import csv
+import re
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import TypeVar
@@ -9,6 +10,7 @@ from frostline.atomic_write import atomic_writes
 from frostline.errors import UserError, writing
 
 Cells = Sequence[object]
+_FORMULA = re.compile(r"[\s']*[-=+@]")
 _Parsed = TypeVar("_Parsed")
 
 
@@ -19,9 +21,13 @@ def write_rows(path: Path, header: str, rows: Iterable[Cells]) -> None:
         csv.writer(file, lineterminator="\n").writerows(rows)
 
 
-def as_text(words: str) -> str:
-    """A person's words as a cell. A spreadsheet would run one that begins as a formula does."""
-    return f"'{words}" if words.lstrip().startswith(("=", "+", "-", "@")) else words
+def as_text(cell: object) -> object:
+    """For one that may hold a person's words. A spreadsheet would run those that begin as a formula does."""
+    return f"'{cell}" if isinstance(cell, str) and _FORMULA.match(cell) else cell
+
+
+def from_text(cell: str) -> str:
+    return cell.removeprefix("'") if _FORMULA.match(cell) else cell
 
 
 def append_rows(path: Path, rows: Iterable[Cells]) -> None:

@@ -190,7 +190,7 @@ def test_corrections_change_no_raw_value_and_are_named(camp):
     assert camp.series() == {0: [0.2, None, 2, 6.5], 1: [0.2, 2, None, 3.25], 2: [None, 2, None, None]}
     camp.export()
     assert [row[:5] for row in camp.rows("raw/Ridge.csv")] == raw
-    assert camp.rows("raw/Ridge.csv")[2] == [
+    assert camp.rows("raw/Ridge.csv")[2][:8] == [
         iso(2),
         "0",
         "-99.99",
@@ -238,6 +238,23 @@ def test_rival_values_are_all_kept_and_none_is_chosen_until_the_site_file_says_w
     ]
 
 
+def test_rows_that_went_in_with_a_wrong_zone_are_discarded_by_when_they_were_taken(camp):
+    file = table("0", {0: 1, 6: 2}).replace("Z", "")
+    camp.submit(0, file, hour=20)
+    camp.site.write_text(
+        ONE
+        + f'zone = "UTC-9"\n[[borehole.correction]]\nname = "zone"\ndiscard = true\ntaken_until = {iso(21)}'
+    )
+    camp.submit(0, file, hour=22)
+    camp.fly()
+    assert camp.series() == {9: [1, None, None], 15: [2, None, None]}
+    assert camp.gaps()[0][0] == 10
+    camp.export()
+    assert [(row[5], row[8]) for row in camp.rows("raw/Ridge.csv")] == [("withdrawn", iso(20))] * 2 + [
+        ("", iso(22))
+    ] * 2
+
+
 def test_each_value_has_a_flag(camp):
     camp.submit(0, table("0,0.5,2", {0: "1,1,1", 1: "31,-9999,", 24 * 365: "1,2,3"}))
     camp.fly()
@@ -245,7 +262,7 @@ def test_each_value_has_a_flag(camp):
     assert camp.series() == {1: [None] * 3}
     assert camp.load().site.flags("Ridge").values.tolist() == [["out_of_range", "error_code", "missing"]]
     assert "FLAGGED: 8 values are left out in Ridge" in camp.export()
-    assert [row[5:] for row in camp.rows("raw/Ridge.csv")] == [
+    assert [row[5:8] for row in camp.rows("raw/Ridge.csv")] == [
         ["not_deployed"] * 3,
         ["out_of_range", "error_code", ""],
         ["time_in_doubt"] * 3,
@@ -287,3 +304,5 @@ def test_a_survey_that_began_without_a_site_file_keeps_its_calls_and_gains_a_joi
     assert camp.load().borehole(0).values.tolist() == [[1, 2]]
     assert "UNREAD" not in camp.export()
     assert (camp.out / "boreholes/mote-0.csv").read_text().endswith(f"{iso(0)},1.0,2.0\n")
+    camp.site.write_text(camp.site.read_text().replace("[0, 1]", "[0, 2]", 1))
+    assert "UNREAD: 1 readings of mote 0" in camp.export()

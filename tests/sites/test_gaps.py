@@ -49,6 +49,15 @@ def test_time_between_deployments_and_a_mote_that_was_never_heard_are_gaps(camp)
     assert camp.gaps() == [(2, 4, 2, "not_deployed"), (4, 6, 4, "silent")]
 
 
+def test_a_discarded_time_is_a_gap_of_flagged_records(camp):
+    camp.site.write_text(
+        ONE + f'[[borehole.correction]]\nname = "flood"\ndiscard = true\nfrom = {iso(1)}\nuntil = {iso(3)}'
+    )
+    hourly(camp, 0, 1, 2, 3)
+    camp.fly(3.5)
+    assert camp.gaps() == [(1, 3, 2, "flagged")]
+
+
 def test_a_clock_that_jitters_leaves_no_gap(camp):
     camp.site.write_text(ONE + f"from = {iso(0)}\nuntil = {iso(4)}")
     hourly(camp, 0.01, 0.99, 2.02, 3.01)

@@ -33,6 +33,8 @@ def test_a_borehole_shows_its_gaps_and_flags_and_follows_each_edit(camp):
     assert "1 value as error_code" in page.words("station")
     assert page.traces("station")["0 m"]["y"] == [1, 2, None, None, 5]
     assert page.traces("station")["2 m"]["y"] == [-1, None, None, None, -1]
+    assert "No recent values have come from <b>" in page.words("header")
+    assert f"the record of Ridge for {iso(4)}" in page.words("readings", mote=0)
     assert "No borehole or sensor has that name" in page.words("site", station="Valley")
 
     camp.site.write_text(ONE + '[[borehole.correction]]\nname = "ice bath"\n"<b>" = 0.5')
@@ -42,6 +44,24 @@ def test_a_borehole_shows_its_gaps_and_flags_and_follows_each_edit(camp):
     assert "Corrected by ice bath" in page.words("station")
     camp.site.unlink()
     assert page.words("site") == ""
+
+
+def test_boreholes_are_set_beside_each_other_at_a_depth_that_they_share(camp):
+    camp.site.write_text(
+        ONE + ONE.replace("Ridge", "Valley").replace("mote = 0", "mote = 1").replace("0, 0.5, 2", "2, 9")
+    )
+    camp.submit(0, table("0,2", {24: "1,-1"}))
+    camp.submit(1, table("2,9", {24: "-2,-3"}))
+    camp.fly()
+    page = Watched(camp.folder)
+    assert "By itself Beside the others at 2 m" in page.words("site")
+    assert {name: trace["y"] for name, trace in page.traces("station", beside=2).items()} == {
+        "Ridge": [-1],
+        "Valley": [-2],
+    }
+    assert "No recent values" not in page.words("header")
+    camp.fly(30)
+    assert "No recent values have come from Ridge, Valley." in page.words("header")
 
 
 def test_a_long_record_is_drawn_as_means_that_bridge_no_long_gap(camp):

@@ -13,7 +13,7 @@ from rich.console import Console
 from rich.live import Live
 from rich.text import Text
 
-from frostline.csv_files import append_rows
+from frostline.csv_files import append_rows, as_text
 from frostline.drone.archive import ARCHIVE, Archive
 from frostline.drone.coverage import in_hours, name_spans
 from frostline.drone.flight import WAY_ON, Flight, FlightResult, FlightSetup, why_old
@@ -282,7 +282,7 @@ def add_visits(
     for order, (mote, *visit) in enumerate(map(astuple, flight.visits.values())):
         place_m = setup.positions_m[mote] if mote < len(setup.positions_m) else None
         degrees = setup.geography.locate(*place_m) if place_m else None
-        geography = setup.geography.name_of(mote), *(degrees or (None, None))
+        geography = as_text(setup.geography.name_of(mote)), *(degrees or (None, None))
         rows.append((*when, order, mote, *(place_m or (None, None)), *visit, *costs_of(mote), *geography))
     size = path.stat().st_size if path.exists() else 0
     try:

@@ -15,7 +15,7 @@ from difflib import get_close_matches
 from pathlib import Path
 from typing import NamedTuple
 
-from frostline.csv_files import write_rows
+from frostline.csv_files import as_text, write_rows
 from frostline.drone import mission_files, mission_path
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
@@ -96,7 +96,7 @@ def write_layout(path: Path, layout: Layout) -> None:
     """`load_layout` gives back the same metres and names, and the same degrees to a centimetre or two."""
     positions_m, batteries_j, geography = layout
     rows = (
-        (mote, *place_m, batteries_j[mote], *geography.cells(mote, place_m))
+        (mote, *place_m, batteries_j[mote], *map(as_text, geography.cells(mote, place_m)))
         for mote, place_m in enumerate(positions_m)
     )
     write_rows(path, ",".join([*_WRITTEN, *geography.columns()]), rows)

@@ -13,6 +13,7 @@ from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
+from frostline.csv_files import from_text
 from frostline.errors import UserError
 from frostline.inputs.text import read_lines
 
@@ -95,7 +96,7 @@ class Row:
 
     def text(self, column: str) -> str:
         """Empty if there is no such column."""
-        return self.cells.get(column, "").strip()
+        return from_text(self.cells.get(column, "").strip())
 
     def mote(self, column: str, motes: int) -> int:
         return mote_id(self.cells[column], motes, f"{self.where}`{column}`: ")

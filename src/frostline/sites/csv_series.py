@@ -67,11 +67,12 @@ def write_raw(history: History, _: About, path: Path) -> None:
 
     def cells(rows: slice) -> list[list[bytes]]:
         chosen = order[rows]
-        return list(
-            map(_lines, (raw.motes[chosen, None], raw.values[chosen], _FLAG_WORDS[history.raw_flags[chosen]]))
-        )
+        blocks = raw.motes[chosen, None], raw.values[chosen], _FLAG_WORDS[history.raw_flags[chosen]]
+        taken = [b"" if time == b"NaT" else time + b"Z" for time in _spelt(raw.taken_s[chosen])]
+        return [*map(_lines, blocks), taken]
 
-    _write(path, ["time", "mote", *names, *(f"flag_{name}" for name in names)], raw.times_s[order], cells)
+    headings = ["time", "mote", *names, *(f"flag_{name}" for name in names), "taken"]
+    _write(path, headings, raw.times_s[order], cells)
 
 
 def write_gtnp(history: History, _: About, path: Path) -> None:
@@ -120,8 +121,12 @@ def _write(
         file.write(f"{','.join(headings)}\n".encode())
         for first in range(0, len(times_s), _ROWS_AT_ONCE):
             rows = slice(first, first + _ROWS_AT_ONCE)
-            times = map(spelt, times_s[rows].astype("datetime64[s]").astype(bytes).tolist())
+            times = map(spelt, _spelt(times_s[rows]))
             file.writelines(b",".join(parts) + b"\n" for parts in zip(times, *cells(rows), strict=True))
+
+
+def _spelt(times_s: NDArray[Any]) -> list[bytes]:
+    return list(times_s.astype("datetime64[s]").astype(bytes).tolist())
 
 
 def _lines(table: NDArray[Any], missing: bytes = b"") -> list[bytes]:

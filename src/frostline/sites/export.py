@@ -123,4 +123,4 @@ def _write_table(path: Path, header: str, rows: Iterable[tables.Row]) -> None:
 def _cell(value: object) -> object:
     if isinstance(value, bool):
         return int(value)
-    return iso(value) if isinstance(value, datetime) else as_text(value) if isinstance(value, str) else value
+    return iso(value) if isinstance(value, datetime) else as_text(value)

@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from datetime import UTC, datetime
+from functools import partial
 from math import inf
 from typing import NamedTuple
 
@@ -20,8 +21,10 @@ from frostline.formats.probe import Profile
 from frostline.formats.reading import is_clamped
 from frostline.sites import records
 from frostline.sites.gaps import Arrival, Gap, between_deployments, gaps_in
-from frostline.sites.series import Flag, Raw, Series, series_of
-from frostline.sites.stations import Site, Station
+from frostline.sites.series import Flag, Raw, Series, has_a_slot, series_of
+from frostline.sites.stations import Deployment, Site, Station
+
+_PLAINLY_POSSIBLE_S = 86_400  # between a sensor's time and its mote's. Most records need no closer look
 
 
 class Holdings(NamedTuple):
@@ -80,6 +83,15 @@ class _Found(NamedTuple):
     last: Recovered
 
 
+class _Placed(NamedTuple):
+    """A profile at the survey's own depths."""
+
+    deployment: Deployment
+    time_s: int
+    is_in_doubt: bool
+    values: dict[float, float]
+
+
 def history_of(site: Site, station: Station, holdings: Holdings) -> History:
     layouts = {layout: one for one in station.deployments for layout in station.layouts(one)}
     by_layout: dict[int | None, list[Recovered]] = defaultdict(list)
@@ -88,7 +100,8 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
             layout = records.layout_in(reading.payload)
             by_layout[layout if layout in layouts else None].append(reading)
     whole, values = _survey_profiles(site, station, by_layout[None], holdings.metadata)
-    blocks, partial = [values], []
+    start_s = holdings.metadata.start.timestamp() if holdings.metadata.start else np.nan
+    blocks, in_part = [values], []
     for layout, deployment in layouts.items():
         readings, bodies = sorted(by_layout[layout], key=_as_taken), []
         alike = [
@@ -99,10 +112,12 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
         for time_s, body, places in records.join(one.payload for one in readings):
             first, last = readings[places[0]], readings[places[-1]]
             place = next((place for place, one in alike if one.from_s <= time_s < one.until_s), -1)
-            is_possible = is_possible_for(datetime.fromtimestamp(time_s, UTC), first, holdings.metadata)
+            is_possible = abs(time_s - start_s - first.at_s) < _PLAINLY_POSSIBLE_S or is_possible_for(
+                datetime.fromtimestamp(time_s, UTC), first, holdings.metadata
+            )
             found = _Found(time_s, place, not is_possible, first, last)
             if body is None:
-                partial.append(found)
+                in_part.append(found)
             else:
                 whole.append(found)
                 bodies.append(body)
@@ -116,15 +131,17 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
         [(one.time_s, one.first.mote, one.deployment, one.is_in_doubt) for one in whole], np.int64
     )
     times_s, motes, deployments, in_doubt = table.reshape(-1, 4).T
-    raw = Raw(times_s, motes, deployments, in_doubt.astype(bool), np.concatenate(blocks)[order])
+    taken_s = np.array([one.last.at_s for one in whole]) + start_s
+    raw = Raw(times_s, motes, deployments, in_doubt.astype(bool), taken_s, np.concatenate(blocks)[order])
     series, flags = series_of(station, raw)
     arrivals = defaultdict(list)
-    for one, has_value in zip(whole, (flags == Flag.good).any(axis=1).tolist(), strict=True):
-        if has_value or not one.is_in_doubt:
+    have_values, have_slots = (flags == Flag.good).any(axis=1).tolist(), has_a_slot(raw, flags).tolist()
+    for one, has_value, has_slot in zip(whole, have_values, have_slots, strict=True):
+        if has_slot:
             arrivals[one.deployment].append(
                 Arrival(one.time_s, "" if has_value else "flagged", one.first, one.last)
             )
-    for one in partial:
+    for one in in_part:
         if not one.is_in_doubt:
             arrivals[one.deployment].append(Arrival(one.time_s, "incomplete", one.first, one.last))
     return History(station, series, raw, flags, _gaps(station, arrivals, holdings))
@@ -152,36 +169,32 @@ def _gaps(station: Station, arrivals: Mapping[int, list[Arrival]], holdings: Hol
 def _survey_profiles(
     site: Site, station: Station, readings: Iterable[Recovered], metadata: SurveyMetadata
 ) -> tuple[list[_Found], NDArray[np.float64]]:
-    """Those that were packed for the survey's own depths, as before it had a site file.
-
-    They name no borehole, so each counts only where just one deployment has its mote, time and depths.
-    """
+    """Those that were packed for the survey's own depths, as before it had a site file."""
     found, rows = [], []
-    deployed = (
-        [one for other in site.stations.values() for one in other.deployments] if metadata.probe else []
-    )
-    motes = station.motes
-    deployed = [one for one in deployed if one.mote in motes]
     for reading in readings:
-        if not (metadata.probe and (profile := _profile_in(reading, metadata))):
-            continue
-        if not (time := profile.time or metadata.time_of(reading.at_s)):
-            continue
-        pairs = zip(metadata.probe.depths_m, profile.temperatures_c, strict=True)
-        values, time_s = {depth: value for depth, value in pairs if value is not None}, int(time.timestamp())
-        fits = [
-            one
-            for one in deployed
-            if one.mote == reading.mote and one.covers(time_s) and values.keys() <= set(one.channels)
-        ]
-        if len(fits) == 1 and fits[0] in station.deployments:
-            if profile.time:
-                is_in_doubt = not is_possible_for(time, reading, metadata)
-            else:
-                is_in_doubt = reading.is_in_doubt or is_clamped(reading.at_s)
-            found.append(_Found(time_s, station.deployments.index(fits[0]), is_in_doubt, reading, reading))
-            rows.append([values.get(depth) for depth in station.fields])
+        placed = _as_a_survey_profile(site, reading, metadata)
+        if placed and placed.deployment in station.deployments:
+            place = station.deployments.index(placed.deployment)
+            found.append(_Found(placed.time_s, place, placed.is_in_doubt, reading, reading))
+            rows.append([placed.values.get(depth) for depth in station.fields])
     return found, np.array(rows, float).reshape(-1, len(station.fields))
+
+
+def _as_a_survey_profile(site: Site, reading: Recovered, metadata: SurveyMetadata) -> _Placed | None:
+    """It names no borehole, so it counts only where just one deployment has its mote, time and depths."""
+    if not (metadata.probe and (profile := _profile_in(reading, metadata))):
+        return None
+    if not (time := profile.time or metadata.time_of(reading.at_s)):
+        return None
+    pairs = zip(metadata.probe.depths_m, profile.temperatures_c, strict=True)
+    values, time_s = {depth: value for depth, value in pairs if value is not None}, int(time.timestamp())
+    deployed = site.by_mote[reading.mote]
+    fits = [one for _, one in deployed if one.covers(time_s) and values.keys() <= set(one.channels)]
+    if profile.time:
+        is_in_doubt = not is_possible_for(time, reading, metadata)
+    else:
+        is_in_doubt = reading.is_in_doubt or is_clamped(reading.at_s)
+    return _Placed(fits[0], time_s, is_in_doubt, values) if len(fits) == 1 else None
 
 
 def _profile_in(reading: Recovered, metadata: SurveyMetadata) -> Profile | None:
@@ -191,18 +204,13 @@ def _profile_in(reading: Recovered, metadata: SurveyMetadata) -> Profile | None:
 
 
 def unread_in(site: Site, holdings: Holdings) -> Iterator[Unread]:
-    """Profiles at the survey's own depths are in their mote's series, so they never count."""
-    owners = {
-        layout: station
-        for station in site.stations.values()
-        for one in station.deployments
-        for layout in station.layouts(one)
-    }
+    """A mote that the site file does not name may have a series of its own, at the survey's depths."""
     for mote in holdings.motes:
         counts: Counter[Station | None] = Counter()
+        as_a_profile = partial(_as_a_survey_profile, site) if mote in site.by_mote else _profile_in
         for reading in holdings.readings_of(mote):
-            owner = owners.get(records.layout_in(reading.payload))
-            if owner or not _profile_in(reading, holdings.metadata):
+            owner = site.by_layout.get(records.layout_in(reading.payload))
+            if owner or not as_a_profile(reading, holdings.metadata):
                 counts[owner] += 1
         for owner, count in counts.items():
             if not owner or mote not in owner.motes:

@@ -19,12 +19,7 @@ class SiteLogger:
     """Reads the files of one logger. `name` is its own or its station's, where the mote has several."""
 
     def __init__(self, site: Site, mote: int, name: str | None, told: Told) -> None:
-        deployed = [
-            (station, one)
-            for station in site.stations.values()
-            for one in station.deployments
-            if one.mote == mote
-        ]
+        deployed = site.by_mote.get(mote, [])
         chosen = [(station, one) for station, one in deployed if name in (None, station.name, one.logger)]
         if not chosen:
             of = f" of {name!r:.70}" if name else ""

@@ -24,6 +24,7 @@ class Flag(IntEnum):
     not_deployed = 5
     out_of_range = 6
     conflict = 7
+    withdrawn = 8  # discarded by when it was taken. This outweighs all but `missing`
 
 
 class Raw(NamedTuple):
@@ -33,6 +34,7 @@ class Raw(NamedTuple):
     motes: NDArray[np.int64]
     deployments: NDArray[np.int64]  # its place among the station's, or -1 if none has that time
     in_doubt: NDArray[np.bool_]
+    taken_s: NDArray[np.float64]  # when a mote last took it. NaN in a survey without dates
     values: NDArray[np.float64]  # a column for each of the station's fields
 
 
@@ -60,8 +62,7 @@ def series_of(station: Station, raw: Raw) -> tuple[Series, NDArray[np.int8]]:
     moved_to = {change.moved_to for one in station.corrections for change in one.changes.values()}
     channels = sorted({*station.fields, *moved_to}) if station.kind == "borehole" else list(station.fields)
     judged = _judged(station, raw, channels)
-    is_misplaced = (raw.deployments < 0) | (raw.in_doubt & (judged.flags != Flag.good).all(axis=1))
-    rows = np.flatnonzero(~is_misplaced)
+    rows = np.flatnonzero(has_a_slot(raw, judged.flags))
     times_s, at_time = np.unique(raw.times_s[rows], return_inverse=True)
     cells = np.full(raw.values.shape, -1)  # of the series, where each raw value belongs
     cells[rows] = at_time[:, None] * len(channels) + judged.columns[rows]
@@ -85,15 +86,25 @@ def series_of(station: Station, raw: Raw) -> tuple[Series, NDArray[np.int8]]:
     return Series(times_s, kept, values[:, used], given[:, used], flags[:, used]), judged.flags
 
 
+def has_a_slot(raw: Raw, flags: NDArray[np.int8]) -> NDArray[np.bool_]:
+    """By record. The time of one that is in doubt or withdrawn may be wrong, so it makes no empty row."""
+    is_suspect = raw.in_doubt | (flags == Flag.withdrawn).any(axis=1)
+    has_a_value = ((flags == Flag.good) | (flags == Flag.conflict)).any(axis=1)
+    return np.asarray((raw.deployments >= 0) & (has_a_value | ~is_suspect))
+
+
 def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
     shape = raw.values.shape
     judged = _Judged(
         np.empty(shape), np.empty(shape, np.int8), np.empty(shape, np.int16), np.zeros(shape, np.int8)
     )
     spans = [(one.from_s <= raw.times_s) & (raw.times_s < one.until_s) for one in station.corrections]
+    for one, rows in zip(station.corrections, spans, strict=True):
+        rows &= (raw.taken_s < one.taken_until_s) | (one.taken_until_s == np.inf)
     for column, (channel, field) in enumerate(station.fields.items()):
         given = raw.values[:, column].copy()
-        values, in_doubt, discarded = given.copy(), raw.in_doubt.copy(), np.zeros(len(given), bool)
+        values, in_doubt = given.copy(), raw.in_doubt.copy()
+        discarded, withdrawn = np.zeros((2, len(given)), bool)
         judged.columns[:, column] = channels.index(channel)
         for correction, rows in zip(station.corrections, spans, strict=True):
             if not (change := correction.changes.get(channel)):
@@ -104,13 +115,15 @@ def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
                 judged.columns[rows, column] = channels.index(change.moved_to)
             if correction.keep:
                 judged.keeps[rows, column] = 1 if correction.keep == "first" else -1
-            discarded |= rows & correction.discard
+            if correction.discard:
+                (discarded if correction.taken_until_s == np.inf else withdrawn)[rows] = True
             in_doubt &= ~(rows & correction.trust_times)
         is_code = np.isin(given, field.error_codes)
         if station.kind == "borehole":
             is_code |= np.abs(given) > MEASURED_C_MAX
         reasons = {
             Flag.missing: np.isnan(given),
+            Flag.withdrawn: withdrawn,
             Flag.error_code: is_code,
             Flag.discarded: discarded,
             Flag.time_in_doubt: in_doubt,

@@ -31,6 +31,7 @@ from frostline.sites.stations import (
 SITE_FILE = "site.toml"
 _MEGABYTES_MAX = 2
 _TABLES_MAX = 100  # of one station's deployments, and of its corrections
+_CHANGES_MAX = 500_000  # since one short correction may be for every depth
 _YEARS = range(1971, 2106)  # that a payload can hold
 
 
@@ -42,7 +43,7 @@ def find_site(source: Path, archive: Path) -> Path | None:
         found = folder / SITE_FILE
         # A scenario may have that name too.
         if found.is_file() and not re.search(
-            r"^\s*\[?\s*basin\s*[]=.]", read_text(found, errors="replace"), re.M
+            r"^[ \t\[]*basin *[]=.]", read_text(found, errors="replace"), re.M
         ):
             return found
     return None
@@ -57,7 +58,12 @@ def site_at(given: str | Path | None, source: Path, archive: Path) -> Site | Non
 def read_site(path: str | Path) -> Site:
     table = convert(read_toml(Path(path), _MEGABYTES_MAX), schema.SiteTable, f"{path}: ")
     tables: list[schema.BoreholeTable | schema.SensorTable] = [*table.borehole, *table.sensor]
-    stations = [_station(one, f"{path}: {one.name}: ") for one in tables]
+    stations, changes = [], 0
+    for declared in tables:
+        stations.append(_station(declared, f"{path}: {declared.name}: "))
+        changes += sum(len(one.changes) for one in stations[-1].corrections)
+        if changes > _CHANGES_MAX:
+            raise UserError(f"{path}: its corrections name over {_CHANGES_MAX:,} depths, which is the limit")
     if not stations:
         raise UserError(f"{path}: it declares nothing; add a [[borehole]] or a [[sensor]]")
     _refuse_twice((name for one in stations for name in (one.name, *one.formerly)), f"{path}: the name ")
@@ -109,7 +115,9 @@ def _plain(name: str) -> str:
 def _fields(tables: Sequence[schema.FieldTable], where: str) -> dict[Channel, Field]:
     _refuse_too_many(len(tables), where)
     names = [one.name for one in tables]
-    _refuse_twice(["time", "mote", *names, *(f"flag_{name}" for name in names)], f"{where}the column ")
+    _refuse_twice(
+        ["time", "mote", "taken", *names, *(f"flag_{name}" for name in names)], f"{where}the column "
+    )
     return {one.name: _field(_plain(one.unit), one.range, one.error_codes, where) for one in tables}
 
 
@@ -192,7 +200,10 @@ def _correction(table: schema.CorrectionTable, declared: list[Channel], where: s
     changes = map(Change, for_each("gain", table.gain), for_each("offset", table.offset), targets)
     by_channel = dict(zip(channels, changes, strict=True))
     span = _span(table.start, table.until, where)
-    return Correction(table.name, *span, by_channel, table.discard, table.keep, table.trust_times)
+    taken_until_s = inf if table.taken_until is None else _time_s(table.taken_until, f"{where}`taken_until`")
+    return Correction(
+        table.name, *span, by_channel, table.discard, table.keep, table.trust_times, taken_until_s
+    )
 
 
 def _span(start: object, until: object, where: str) -> tuple[float, float]:

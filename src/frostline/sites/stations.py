@@ -7,6 +7,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from datetime import datetime, tzinfo
 from difflib import get_close_matches
+from functools import cached_property
 from typing import Any, Literal, NamedTuple
 
 from frostline.errors import UserError
@@ -69,6 +70,7 @@ class Correction(NamedTuple):
     discard: bool
     keep: Literal["first", "last"] | None  # of values in conflict
     trust_times: bool
+    taken_until_s: float  # it is only for records that their mote took before then
 
 
 @dataclass(frozen=True, eq=False)
@@ -155,6 +157,19 @@ class Site:
             likely = get_close_matches(str(name), self.stations, 1, 0)[0]
             raise UserError(f"the site file has no borehole or sensor {name!r:.70}; did you mean {likely}?")
         return self.stations[name]
+
+    @cached_property
+    def by_layout(self) -> dict[int, Station]:
+        deployed = ((station, one) for station in self.stations.values() for one in station.deployments)
+        return {layout: station for station, one in deployed for layout in station.layouts(one)}
+
+    @cached_property
+    def by_mote(self) -> dict[int, list[tuple[Station, Deployment]]]:
+        found: dict[int, list[tuple[Station, Deployment]]] = {}
+        for station in self.stations.values():
+            for one in station.deployments:
+                found.setdefault(one.mote, []).append((station, one))
+        return found
 
     def as_motes(self, names: Iterable[int | str]) -> list[int | str]:
         """With each station's name replaced by the ids of its motes."""

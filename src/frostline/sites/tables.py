@@ -18,7 +18,9 @@ STATIONS = (
 GAPS = "name,from,until,records,cause,mote,logger"
 DEPLOYMENTS = "name,mote,from,until,every,logger,channels"
 FIELDS = "name,field,unit,least,most"
-CORRECTIONS = "name,correction,from,until,channel,gain,offset,true_depth_m,discard,keep,trust_times"
+CORRECTIONS = (
+    "name,correction,from,until,channel,gain,offset,true_depth_m,discard,keep,trust_times,taken_until"
+)
 _NAMED_MAX = 8
 
 
@@ -68,7 +70,7 @@ def field_rows(station: Station) -> Iterator[Row]:
 
 
 def correction_rows(station: Station) -> Iterator[Row]:
-    for name, from_s, until_s, changes, *rest in station.corrections:
+    for name, from_s, until_s, changes, *rest, taken_until_s in station.corrections:
         for channel, (gain, offset, moved_to) in changes.items():
             true_depth_m = None if moved_to == channel else moved_to
             yield [
@@ -81,6 +83,7 @@ def correction_rows(station: Station) -> Iterator[Row]:
                 offset,
                 true_depth_m,
                 *rest,
+                time_of(taken_until_s),
             ]
 
 
@@ -106,7 +109,8 @@ def name_correction(correction: Correction) -> str:
             channel if isinstance(channel, str) else f"{name_channel(channel)} m"
         )
     each = "; ".join(f"{', '.join(channels)} {effect}" for effect, channels in by_effect.items())
-    return f"{correction.name}{name_span(correction)}: {each}"
+    taken = f" as taken until {iso(time)}" if (time := time_of(correction.taken_until_s)) else ""
+    return f"{correction.name}{name_span(correction)}{taken}: {each}"
 
 
 def remarks_on(station_rows: Iterable[Row]) -> Iterator[str]:

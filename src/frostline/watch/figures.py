@@ -183,8 +183,7 @@ def borehole_figure(series: Series, depths_m: Sequence[float], curves_m: Sequenc
     """Likewise for a site file's borehole, which may have too many depths to give each a line."""
     if not series.times:
         return None
-    places = list(map(depths_m.index, curves_m))
-    curves = series._replace(profiles=[one and [one[place] for place in places] for one in series.profiles])
+    curves = series.of_depths(list(map(depths_m.index, curves_m)))
     layout = {
         "xaxis": _time_axis(True) | {"anchor": "y2"},
         "yaxis": {"title": {"text": "°C"}, "domain": [0.54, 1]},

@@ -13,7 +13,7 @@ from frostline.watch import figures
 from frostline.watch.map_figure import layers_of, map_figure
 from frostline.watch.outlook import outlook_of
 from frostline.watch.profiles import latest_of, series_of
-from frostline.watch.site_view import SiteView
+from frostline.watch.site_view import SiteState, SiteView
 from frostline.watch.view import View
 from frostline.watch.watcher import Watcher
 
@@ -55,7 +55,7 @@ def page_state(
         "fates": tally(one.fate for one in readings),
         "traces": the_map["data"] if the_map else [],
         "view": view,
-        "has_site": bool(watcher.site),
+        "site": watcher.site if isinstance(watcher.site, SiteView) else None,
         "inf": inf,
         "layer": layer,
         "depth": depth,
@@ -69,6 +69,7 @@ def page_state(
         "version": view.version,
         "name": view.name,
         "layers": layers,
+        "compares_motes": bool(depths_m or not watcher.site),
         "layer": layer,
         "mote": mote,
         "ids": {key: ",".join(map(str, motes)) for key, motes in addressed.items() if None not in motes},
@@ -91,9 +92,9 @@ def page_state(
 
 def _site_state(
     site: SiteView | str | None, templates: jinja2.Environment, chosen: Mapping[str, str]
-) -> tuple[dict[str, str], figures.Figure | None]:
+) -> SiteState:
     if isinstance(site, SiteView):
-        return site.state(templates, chosen.get("station", ""), chosen.get("field", ""))
+        return site.state(templates, chosen)
     return {"site": f'<p class="alert">{escape(site)}</p>' if site else "", "station": ""}, None
 
 

@@ -198,6 +198,9 @@ class Series(NamedTuple):
     times: list[float]
     profiles: list[Sequence[float | None] | None]
 
+    def of_depths(self, places: Sequence[int]) -> "Series":
+        return self._replace(profiles=[one and [one[place] for place in places] for one in self.profiles])
+
     def by_depth(self) -> list[list[float | None]]:
         """A row for each of the probe's sensors, with a cell for each time."""
         depths = len(next(filter(None, self.profiles), ()))

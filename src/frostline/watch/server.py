@@ -11,6 +11,7 @@ import msgspec
 from flask import Flask, Response, abort, request
 from prometheus_client.exposition import CONTENT_TYPE_PLAIN_0_0_4
 
+from frostline.csv_files import as_text
 from frostline.drone.coverage import name_spans
 from frostline.errors import UserError
 from frostline.formats.dates import minute_of
@@ -96,5 +97,6 @@ def _replacements_csv(view: View) -> str:
         place_m = view.places_m[one.mote]
         percent = one.battery_percent and round(one.battery_percent, 1)
         told = one.mote, one.defect and one.defect.value, percent, one.battery_mv
-        table.writerow([*told, *(place_m or (None, None)), *view.geography.cells(one.mote, place_m)])
+        where = map(as_text, view.geography.cells(one.mote, place_m))
+        table.writerow([*told, *(place_m or (None, None)), *where])
     return text.getvalue()

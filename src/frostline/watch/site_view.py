@@ -1,6 +1,6 @@
 """A site file's boreholes and other sensors, as the page shows them."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import lru_cache
 from pathlib import Path
@@ -11,11 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from frostline.drone.archive import open_archive
-from frostline.drone.exports.metadata import SurveyMetadata
-from frostline.sites import tables
+from frostline.drone.exports.metadata import SurveyMetadata, iso
+from frostline.sites import records, tables
 from frostline.sites.gaps import CAUSES
 from frostline.sites.history import History, Holdings, history_of, unread_in
-from frostline.sites.stations import Site, Station
+from frostline.sites.stations import Site, Station, name_channel
 from frostline.watch import figures
 from frostline.watch.profiles import Series
 
@@ -24,28 +24,79 @@ _TIMES_MAX = 1_500  # of a chart, which has fewer pixels
 _CURVES_MAX = 8
 _MEAN_DECIMALS = 9
 
+SiteState = tuple[dict[str, str], figures.Figure | None]  # its panels, and its chart
+
 
 class SiteView:
     """Of one version of a site file and of an archive. `archive` is None before the first flight."""
 
     def __init__(self, site: Site, archive: Path | None, metadata: SurveyMetadata) -> None:
         self._site, self._archive, self._metadata = site, archive, metadata
-        self._shown = lru_cache(maxsize=_CURVES_MAX)(self._work_out)
-        listed = list(site.stations.values())[:_LISTED_MAX]
+        self._shown = lru_cache(maxsize=2 * len(figures.BOREHOLE_COLOURS))(self._work_out)
+        self.stopped: list[str] = []  # of those that are listed: the ones in a gap that lasts
+        rows, listed = [], list(site.stations.values())[:_LISTED_MAX]
         with self._holdings(listed) as holdings:
-            rows = [tables.station_row(history_of(site, one, holdings)) for one in listed]
-            self._stations = _by_heading(tables.STATIONS, rows)
-            self._unread = list(unread_in(site, holdings))
+            flown = holdings.metadata.time_of(holdings.flown_s)
+            for station in listed:
+                history = history_of(site, station, holdings)
+                rows.append(tables.station_row(history))
+                # One record may merely be on its way from the logger.
+                if flown and any(
+                    gap.until_s >= flown.timestamp() and gap.records > 1 and gap.mote is not None
+                    for gap in history.gaps
+                ):
+                    self.stopped.append(station.name)
+            self.unread = list(unread_in(site, holdings))
+        self._stations = _by_heading(tables.STATIONS, rows)
 
-    def state(
-        self, templates: jinja2.Environment, name: str, field: str
-    ) -> tuple[dict[str, str], figures.Figure | None]:
-        """The panels and the chart, of the station and the field that the reader chose."""
-        station = self._site.stations.get(name or self._stations[0]["name"])
-        shown = self._shown(station, field) if station else {}
-        context = {"site": self._site, "stations": self._stations, "unread": self._unread, "station": station}
-        panels: Any = templates.get_template("site.html").make_module(context | shown)
-        return {"site": str(panels.site_panel()), "station": str(panels.station_panel())}, shown.get("figure")
+    def name_payload(self, payload: bytes) -> str:
+        """Empty unless it is of a station."""
+        if not (station := self._site.by_layout.get(records.layout_in(payload))):
+            return ""
+        [record] = records.join([payload])
+        which = "a part of the record" if record.body is None else "the record"
+        return f"{which} of {station.name} for {iso(tables.time_of(record.time_s))}"
+
+    def state(self, templates: jinja2.Environment, chosen: Mapping[str, str]) -> SiteState:
+        """The reader may have `chosen` a `station`, its `field`, and a depth with the others `beside` it."""
+        station = self._site.stations.get(chosen.get("station") or self._stations[0]["name"])
+        context: dict[str, Any] = {
+            "site": self._site,
+            "stations": self._stations,
+            "unread": self.unread,
+            "station": station,
+        }
+        if station:
+            context |= self._shown(station, chosen.get("field", "") if station.kind == "sensor" else "")
+            context |= self._compared(station, chosen.get("beside", ""))
+        panels: Any = templates.get_template("site.html").make_module(context)
+        texts = {"site": str(panels.site_panel()), "station": str(panels.station_panel())}
+        return texts, context.get("figure")
+
+    def _compared(self, station: Station, beside: str) -> dict[str, Any]:
+        others = [
+            one for one in self._site.stations.values() if one is not station and one.kind == "borehole"
+        ]
+        shared = {
+            name_channel(depth): depth
+            for depth in station.fields
+            if any(depth in one.fields for one in others)
+        }
+        if beside not in shared:
+            return {"shared": shared, "beside": ""}
+        depth_m, curves = shared[beside], {}
+        alike = [station, *(one for one in others if depth_m in one.fields)]
+        for one in alike[: len(figures.BOREHOLE_COLOURS)]:
+            shown = self._shown(one, "")
+            if depth_m in shown["channels"] and shown["drawn"].times:
+                curves[one.name] = shown["drawn"].of_depths([shown["channels"].index(depth_m)])
+        figure, _ = figures.comparison_figures(curves, [depth_m], 0)
+        return {
+            "shared": shared,
+            "beside": beside,
+            "figure": figure,
+            "curves": dict(zip(curves, figures.BOREHOLE_COLOURS, strict=False)),
+        }
 
     def _work_out(self, station: Station, field: str) -> dict[str, Any]:
         with self._holdings([station]) as holdings:
@@ -63,7 +114,9 @@ class SiteView:
         causes = {word for gap in history.gaps for word in gap.cause.split()}
         return {
             "figure": figure,
-            "curves": curves if figure else {},
+            "drawn": drawn,
+            "channels": channels,
+            "curves": {f"{depth_m:g} m": colour for depth_m, colour in curves.items() if figure},
             "field": field,
             "has_means": len(history.series.times_s) > _TIMES_MAX,
             "gaps": _by_heading(tables.GAPS, tables.gap_rows(history)),

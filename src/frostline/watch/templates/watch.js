@@ -119,6 +119,7 @@ async function show(state) {
   if (element("workings").open) await draw(element("rounds-figure"), state.figures.rounds, 1);
   await draw(element("hours-figure"), state.figures.hours, 1);
   const hasMouse = matchMedia("(pointer: fine)").matches;
+  element("comparison").hidden = !state.compares_motes;
   element("site").hidden = !state.panels.site;
   await draw(element("station-figure"), state.figures.station, `${chosen.get("station")} ${chosen.get("field")}`, hasMouse && "zoom");
   await draw(element("temperatures-figure"), state.figures.temperatures, `mote ${state.mote}`, hasMouse && "zoom");
