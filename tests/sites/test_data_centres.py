@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from frostline.errors import UserError
-from tests.sites.camp import ABOUT, ONE, at, table
+from tests.sites.camp import ABOUT, ONE, at, iso, table
 from tests.support.commands import PROGRAM
 
 pytestmark = pytest.mark.filterwarnings("ignore:Missing pyRSKtools")
@@ -102,6 +102,16 @@ def test_a_name_stays_text(camp, name, file):
     series = camp.out / f"site/boreholes/{file}.csv"
     assert ",@" not in series.read_text() and ";" not in series.read_text()
     assert tsp.read_tsp(str(series)).values[0, 0] == 1
+
+
+def test_an_export_may_be_of_one_borehole_and_period(camp, exported):
+    camp.site.write_text(ONE + ONE.replace("Ridge", "Valley").replace("mote = 0", "mote = 1"))
+    camp.out = camp.folder / "part"
+    camp.export("--borehole", "Ridge", "--from", iso(1), "--until", iso(3), "--gtnp")
+    assert camp.rows("gtnp/Ridge.csv") == [["2025-08-01 01:00:00", "-999", "2.0", "3.0"]]
+    assert [row[0] for row in camp.rows("raw/Ridge.csv")] == [iso(1)]
+    assert [row[:3] for row in camp.rows("gaps.csv")] == [["Ridge", iso(2), iso(3)]]
+    assert len(camp.rows("stations.csv")) == 1
 
 
 def test_an_export_removes_its_own_stale_files_and_no_others(camp, exported):

@@ -3,7 +3,6 @@
 from frostline.csv_files import rows_of
 from frostline.geo.geography import Geography
 from frostline.inputs.layouts import load_layout
-from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.watch.watching import SURVEY, Watched, record_flight
 
@@ -12,9 +11,9 @@ CELLS = [*(f"'{name}" for name in NAMES[:-1]), "plain"]
 
 
 def test_in_a_surveys_layout_and_its_visits(tmp_path, monkeypatch):
-    rows = "".join(f"{name},-145.60{mote},65.4\n" for mote, name in enumerate(NAMES))
+    rows = "".join(f"{name},-145.60{mote},65.4\n" for mote, name in enumerate([*NAMES[:4], *CELLS[4:]]))
     (tmp_path / "layout.csv").write_text(f"name,longitude,latitude\n{rows}")
-    desk = Desk(tmp_path, monkeypatch, [*SIX, "--layout", tmp_path / "layout.csv"])
+    desk = Desk(tmp_path, monkeypatch, ["--readings-per-hour", 6, "--layout", tmp_path / "layout.csv"])
     assert [row["name"] for row in rows_of(tmp_path / "survey/motes.csv")] == CELLS
     assert load_layout(tmp_path / "survey/motes.csv", "").geography.names == NAMES
     desk.provision()

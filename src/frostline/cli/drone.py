@@ -421,14 +421,14 @@ def export(
             chosen = chosen._replace(
                 motes=tuple(sorted(set(map(int, site.as_motes(only) if site else only))))
             )
-        of_site = SiteExport(site, out, netcdf, gtnp, only)
+        of_site = SiteExport(site, out, netcdf, gtnp, only, chosen)
         also = partial(of_site.write, partial(Holdings.of, archive, metadata), say=say)
         exported = write_exports(archive, metadata, out, netcdf, say, also, chosen, parquet)
     if site:  # it names the payloads that neither has read
         exported = exported._replace(other_payloads=0)
     lines = [*_summary(exported, out, metadata.calendar), *of_site.lines]
-    if site and (since or until):
-        lines.append("--from and --until do not cut the site's files, which have their whole records")
+    if site and (since or until) and not metadata.start:
+        lines.append("without --start, --from and --until do not cut the site's files")
     print_result(exported._asdict() | ({"site": of_site.lines} if of_site.lines else {}), lines, as_json)
     if not places_m and not as_json:
         click.echo("the motes have no places; --places gives them")

@@ -7,6 +7,7 @@ from pathlib import Path
 from frostline.atomic_write import in_the_way, require_replaceable
 from frostline.csv_files import as_text, write_rows
 from frostline.drone.exports.metadata import iso
+from frostline.drone.exports.selection import EVERYTHING, Selection
 from frostline.errors import writing
 from frostline.sites import csv_series, tables
 from frostline.sites.history import History, Holdings, history_of, unread_in
@@ -29,9 +30,10 @@ class SiteExport:
         netcdf: bool = False,
         gtnp: bool = False,
         only: Collection[int | str] = (),
+        times: Selection = EVERYTHING,
     ) -> None:
         """`only` has the names of the stations to write, or the ids of their motes, if not all."""
-        self._only = set(only)
+        self._only, self._times = set(only), times
         self.lines: list[str] = []  # for the user, once it is written
         self._site, self._folder = site, out / "site"
         self._written: list[str] = []
@@ -79,6 +81,9 @@ class SiteExport:
         for station in chosen:
             say(f"writing the site: {len(stations):,} of {len(chosen):,}")
             history = history_of(site, station, holdings)
+            if start := holdings.metadata.start:  # or the times are survey hours, which no sensor knows
+                hour_0_s = start.timestamp()
+                history = history.between(hour_0_s + self._times.from_s, hour_0_s + self._times.until_s)
             stations.append(tables.station_row(history))
             gaps += tables.gap_rows(history)
             for pattern, write in self._writers_of(history):

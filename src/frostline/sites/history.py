@@ -53,6 +53,18 @@ class History(NamedTuple):
     raw_flags: NDArray[np.int8]
     gaps: list[Gap]
 
+    def between(self, from_s: float, until_s: float) -> "History":
+        """By the sensor's time. A gap that reaches into it stays as long as it is."""
+        times_s, channels, values, raw, flags = self.series
+        rows, given = ((from_s <= one) & (one < until_s) for one in (times_s, self.raw.times_s))
+        return History(
+            self.station,
+            Series(times_s[rows], channels, values[rows], raw[rows], flags[rows]),
+            Raw._make(one[given] for one in self.raw),
+            self.raw_flags[given],
+            [gap for gap in self.gaps if gap.from_s < until_s and from_s < gap.until_s],
+        )
+
     def flag_counts(self) -> dict[str, int]:
         """Of raw values that are not in the series."""
         counts = np.bincount(self.raw_flags.ravel(), minlength=len(Flag))
