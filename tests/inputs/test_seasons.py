@@ -10,7 +10,7 @@ from frostline.cli import logger_file
 from frostline.device.sensor import NotAccepted, Sensor
 from frostline.errors import UserError
 from frostline.formats.probe import ProbeLayout
-from tests.support.bench import SIX, Bench, wait_until
+from tests.support.bench import PATIENCE_S, SIX, Bench, wait_until
 from tests.support.commands import PROGRAM, frostline
 
 START = datetime(2025, 9, 1, tzinfo=UTC)
@@ -175,12 +175,20 @@ def test_a_growing_file_is_followed_through_restarts_and_a_new_file(tmp_path: Pa
 
 
 def test_a_real_mesh_takes_more_rows_than_a_mote_has_room_for(tmp_path: Path) -> None:
-    (path := tmp_path / "logger.csv").write_text(f"time,0\n{lines(*range(800))}")
-    with Bench(tmp_path, [*SIX, "--depths", "0"], speed=600) as bench:
-        bench.start(*range(6))
-        done = frostline("sensor", "submit", bench.folder(0), "--csv", path)
-        assert done.exit_code == 0 and "and waits" in done.stderr
-        assert "(0 new)" in frostline("sensor", "submit", bench.folder(0), "--csv", path).stdout
+    """The others start only once it waits, so no seal can make room before that."""
+    depths, rows = ",".join(map(str, range(18))), lines(*range(2_300)).replace("\n", ",-1.2345" * 17 + "\n")
+    (path := tmp_path / "logger.csv").write_text(f"time,{depths}\n{rows}")
+    with Bench(tmp_path, [*SIX, "--depths", depths], speed=600) as bench:
+        bench.start(0)
+        command = [PROGRAM, "sensor", "submit", bench.folder(0), "--csv", path]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as submitting:
+            try:
+                assert "and waits" in submitting.stderr.readline()
+                bench.start(*range(1, 6))
+                assert submitting.wait(PATIENCE_S) == 0
+            finally:
+                submitting.kill()
+        assert "(0 new)" in frostline(*command[1:]).stdout
         frostline("fly", bench.survey, "--radio", bench.radio, "--wait", 2, "--trust-clock")
     frostline("export", bench.survey, "--out", tmp_path / "out")
-    assert (tmp_path / "out/boreholes/mote-0.csv").read_text().endswith(f"0.0\n{lines(*range(800))}")
+    assert (tmp_path / "out/boreholes/mote-0.csv").read_text().endswith(f"17.0\n{rows}")

@@ -1,5 +1,6 @@
 """The dozen boreholes of docs/sites.md: by its commands on daemons, and through a whole month on a desk."""
 
+import json
 import re
 import runpy
 import shutil
@@ -71,6 +72,8 @@ def test_the_guide_works_as_it_is_written(tmp_path):
     shutil.copytree(ROOT / "examples", tmp_path / "examples")
     said = run_script(script_of(GUIDE), tmp_path, 3 * PATIENCE_S)
     assert_all_came_home(tmp_path)
+    motes = json.loads((tmp_path / "exports/motes.geojson").read_text())["features"]
+    assert motes[1]["geometry"]["coordinates"] == pytest.approx([-145.598, 65.401], abs=1e-6)
     assert "UNREAD" not in said and "a data centre will" not in said
 
 

@@ -118,10 +118,10 @@ def new(
     """
     from frostline.device.coprocessor.port import LINK_LAYER
     from frostline.device.provision import new_master_key
-    from frostline.inputs.layouts import load_layout
+    from frostline.inputs.layouts import layout_at, load_layout
     from frostline.plan.sampling import sized
     from frostline.plan.sizing import settled
-    from frostline.sites.site_file import SITE_FILE
+    from frostline.sites.site_file import SITE_FILE, read_site
 
     link_layer = LINK_LAYER if radio == "coprocessor" else DIRECT
     if scenario:
@@ -137,6 +137,8 @@ def new(
         motes = len(places.positions_m)
     elif places or motes is None:
         raise UserError("give one of --motes, which is their number, and --layout, which has their places")
+    if not places and words.site_file and (degrees := read_site(words.site_file).places_of(motes)):
+        places = layout_at(degrees, words.site_file)
     made = Survey(
         name=click.format_filename(folder.resolve().name),
         deployed=motes,

@@ -92,6 +92,14 @@ def load_places(path: Path, known: Places, motes: int, named_by: str = "") -> Pl
     return Places(list(map(placed.get, every)), geography)
 
 
+def layout_at(places: Sequence[Point], path: Path) -> Layout:
+    """From each mote's longitude and latitude, which that file gave."""
+    rows = [
+        Row({"longitude": f"{east:.8f}", "latitude": f"{north:.8f}"}, f"{path}: ") for east, north in places
+    ]
+    return _layout_of(rows, [""] * len(rows), path)
+
+
 def write_layout(path: Path, layout: Layout) -> None:
     """`load_layout` gives back the same metres and names, and the same degrees to a centimetre or two."""
     positions_m, batteries_j, geography = layout

@@ -16,7 +16,7 @@ from frostline.errors import UserError
 from frostline.inputs.text import MEGABYTES_MAX, read_text
 
 _Table = TypeVar("_Table", bound=Struct)
-_Wider = Mapping[type, Any]  # for a struct, a subclass with more keys that is read in its place
+_Wider = Mapping[Any, Any]  # for a struct, a subclass with more keys that is read in its place
 
 
 def read_toml(path: Path, megabytes_max: int = MEGABYTES_MAX) -> dict[str, Any]:

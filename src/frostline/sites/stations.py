@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from datetime import datetime, tzinfo
 from difflib import get_close_matches
 from functools import cached_property
+from itertools import takewhile
 from typing import Any, Literal, NamedTuple
 
 from frostline.errors import UserError
@@ -170,6 +171,12 @@ class Site:
             for one in station.deployments:
                 found.setdefault(one.mote, []).append((station, one))
         return found
+
+    def places_of(self, motes: int) -> list[tuple[float, float]]:
+        """Of the first so many, each at its first station that has one. It is empty unless all have."""
+        placed = ([one.place for one, _ in self.by_mote.get(mote, []) if one.place] for mote in range(motes))
+        places = [its_own[0] for its_own in takewhile(bool, placed)]
+        return places if len(places) == motes else []
 
     def as_motes(self, names: Iterable[int | str]) -> list[int | str]:
         """With each station's name replaced by the ids of its motes."""

@@ -4,12 +4,10 @@ The structs are the schema. Each key's type carries a description, which is the 
 Whatever needs the basin or another file to judge, such as a mote's id, is left to `resolve`.
 """
 
-import difflib
-import tomllib
 from collections.abc import Collection, Mapping
 from datetime import datetime
 from pathlib import Path
-from typing import Annotated, Any, Literal, TypeVar, get_args
+from typing import Annotated, Any, Literal, get_args
 
 import msgspec
 from msgspec import Meta, Struct
@@ -17,7 +15,7 @@ from msgspec import Meta, Struct
 from frostline.errors import UserError
 from frostline.formats.board import Board
 from frostline.formats.survey import DEFAULT_HOLDERS, DEFAULT_WINDOW_HOURS, DIRECT, FLASH_BYTES, PAYLOAD_BYTES
-from frostline.inputs.text import read_text
+from frostline.inputs.toml_tables import convert, read_toml
 from frostline.mote.link_layers.table import LINK_LAYERS
 from frostline.testbed.faults import KEYS, KINDS
 from frostline.testbed.scenario.resolved import GradeName
@@ -153,14 +151,11 @@ class Scenario(Struct):
     add: list[AddTable] = []
 
 
-_Table = TypeVar("_Table", bound=Struct)
+_WIDER = {FaultTable: _AnyFaultTable}
 
 
 def read_scenario(path: Path) -> Scenario:
-    try:
-        return scenario_from(tomllib.loads(read_text(path)), path)
-    except tomllib.TOMLDecodeError as error:
-        raise UserError(f"{path}: not valid TOML; mend this: {error}") from error
+    return scenario_from(read_toml(path), path)
 
 
 def radio_keys(link_layer: str, board: Board | None = None) -> dict[str, Any]:
@@ -178,7 +173,7 @@ def write_scenario(path: Path, table: Mapping[str, Any]) -> None:
 
 def scenario_from(table: Mapping[str, Any], path: Path) -> Scenario:
     """Check a scenario's tables. `path` is the name that errors give it."""
-    scenario = _convert(table, Scenario, f"{path}: ")
+    scenario = convert(table, Scenario, f"{path}: ", _WIDER)
     if scenario.basin.shape:
         if _given(scenario.basin) != ["motes", "shape"] or not scenario.radio.shadowing:
             raise UserError(f"{path}: basin: `shape` goes with `motes` and `shadowing` alone; remove it")
@@ -212,7 +207,7 @@ def scenario_from(table: Mapping[str, Any], path: Path) -> Scenario:
 
 def fault_from(table: Mapping[str, Any]) -> FaultTable:
     """Check one fault that is in no file."""
-    fault = _convert(table, FaultTable, "")
+    fault = convert(table, FaultTable, "", _WIDER)
     _check_event(fault, VAST, "")
     _check_fault(fault, "")
     return fault
@@ -242,36 +237,3 @@ def _check_fault(fault: FaultTable, where: str) -> None:
         raise UserError(f"{where}`until` is before `at`; make it {fault.at:g} or more")
     if fault.keys.get("to", 0) > fault.at:
         raise UserError(f"{where}`to` is after `at`; make it {fault.at:g} or less")
-
-
-def _convert(table: object, schema: type[_Table], where: str) -> _Table:
-    """Key by key, because msgspec's own message for a whole table would name no mend."""
-    schema = _AnyFaultTable if schema is FaultTable else schema
-    fields = {field.name: field for field in msgspec.structs.fields(schema)}
-    if not isinstance(table, Mapping):
-        raise UserError(f"{where}not a table; make it one, with keys among {', '.join(fields)}")
-    for key in table:
-        if key not in fields:
-            likely = difflib.get_close_matches(key, fields, n=1)
-            mend = f"did you mean `{likely[0]}`?" if likely else f"use only {', '.join(fields)}"
-            raise UserError(f"{where}unknown key `{key}`; {mend}")
-    for key, field in fields.items():
-        if field.required and key not in table:
-            raise UserError(f"{where}`{key}` is missing; add it")
-    return schema(**{key: _convert_value(table[key], fields[key].type, key, where) for key in table})
-
-
-def _convert_value(value: object, annotation: Any, key: str, where: str) -> object:
-    if type(None) in get_args(annotation):
-        annotation = get_args(annotation)[0]
-    if isinstance(annotation, type) and issubclass(annotation, Struct):
-        return _convert(value, annotation, f"{where}{key}: ")
-    inner, *metas = get_args(annotation)
-    if not metas:  # a list of tables
-        if not isinstance(value, list):
-            raise UserError(f"{where}`{key}` is not a list of tables; head each with [[{key}]]")
-        return [_convert(item, inner, f"{where}{key} {number}: ") for number, item in enumerate(value, 1)]
-    try:
-        return msgspec.convert(value, annotation)
-    except msgspec.ValidationError as error:
-        raise UserError(f"{where}`{key}` is {value!r:.60}; make it {metas[0].description}") from error
