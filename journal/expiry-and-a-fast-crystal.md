@@ -19,3 +19,15 @@ In both histories the flash has room for one reading fewer than were offered. So
 | **the mote's clock, and on a daemon the uptime too** | On a daemon no step of a clock, restart or rollback expires a reading early. Only a crystal that gains over two hours in a window does, which is 0.3% of a month, where a watch crystal is good to 0.02% |
 
 These were weighed on paper. The test of the fast crystal stays an expected failure.
+
+## The same holds for pages
+[Earnings](month-store.md#when-may-a-page-be-erased) keep a flash from filling within a window, whatever its clock says. But a round whose root dies leaves a page that may have sealed, and no mote can refuse or drop it.
+Any number of those can come, so they can fill any flash. A mote with a right clock must then erase its oldest page after a window, or sealing stops for good off the drone's route. One with a fast crystal does so early.
+A sealed reading is lost only if that befalls enough motes at once to leave a quorum short.
+
+## Two early expiries that could be mended
+The old store's tests found both when they were ported. Monotonic time counts an outage of under twelve minutes, so a clock that went to and fro across reboots aged readings by three hours.
+And registers that were copied from another history put it 30 hours ahead.
+
+The old store wrote a record for each such set-back. Now the readings' stream has a time of its own, which stands still while the mote is down, and is saved with the stamp of that stream's newest segment.
+A boot that finds another stamp there starts from that stamp. Each boot may put an expiry off by the eight minutes between two saves.

@@ -92,3 +92,8 @@ The store takes about 10,000 bytecodes for an hour's page, reading and state. Wi
 
 ## What the upgrade will need
 A flash of 0.3.0 is nearly full of whole codewords, whose blocks are of the same size. They can stay in place as a fifth stream that is only read, and goes first once it has left the window. They are no votes in any run.
+
+## Faults that showed once it was the default
+- The longest window was 2% to 4% shorter than 0.3.0's in 15 of 80 small surveys, so their scenarios were refused. It now leaves a twentieth to spare, and not a tenth: 968 hours at k = 800.
+- Nothing read the flash between flights, so damage to a running mote started no refill (8 of 120 torture seeds). A mote now counts the records of its last 50 hours once an hour.
+- A wiped mote gave up after three neighbours that had been wiped too. With 30% of 64 motes wiped, 1 seed of 24 left five motes without seven pages. A neighbour whose list fits one frame no longer counts, and all 24 refill what they lost.
