@@ -30,7 +30,7 @@ from frostline.mote.pages.page import SUMS_BYTES_MAX, places_for
 from frostline.mote.pages.stakes import age_minutes
 from frostline.mote.pages.tally import Tally
 from frostline.mote.seal_bound import usual_slack
-from frostline.mote.store.spreading import sample_of
+from frostline.mote.store.spreading import has_grown, sample_of
 from frostline.mote.thin_bound import PART_BYTES_MAX, Plan
 
 _SPARE_SHARE: Final = 6  # of the votes that a quorum leaves, one in so many may fail to come
@@ -101,10 +101,10 @@ class Closing:
         return Obstacle.ROSTER_IN_DOUBT if self._plan_to_seal(PART_BYTES_MAX, 0) else Obstacle.TOO_FEW_MOTES
 
     def close(self, before: list[bytes]) -> tuple[Terms, list[bytes]]:
-        """The terms and the batches. A mote that is alone would only store its readings beside themselves."""
+        """The terms and the batches."""
         branch, plan = self._branch, self._sealing or self._plan_to_store()
         room = min(branch.affords(), self._flash_batches(plan) * self._mote.shape.readings)
-        cargo = branch.cargo[:room] if branch.motes() > 1 else []
+        cargo = branch.cargo[:room] if self._is_worth_storing() else []
         terms = Terms(self._forecast(room))
         terms.heirs = [one % PLACES_MAX for one in reversed(branch.candidates)]
         twins = branch.marks.listed(DOUBLED)
@@ -116,6 +116,12 @@ class Closing:
         terms.earning = branch.sums[EARNING]
         terms.max_age_hours = min(-(-max([age_minutes(one) for one in cargo]) // 60), AGE_HOURS_MAX)
         return terms, self._pack(terms, [one[RANK_BYTES:] for one in cargo])
+
+    def _is_worth_storing(self) -> bool:
+        """Not by a mote alone, nor if readings have come again for the sake of motes that have gone since."""
+        last, quorum = self._branch.wave.forecast, self._mote.config.quorum
+        has_shrunk = not last.can_seal and has_grown(self._tally.present(), last.reach, quorum)
+        return self._branch.motes() > 1 and (self.can_seal or not has_shrunk)
 
     def _flash_batches(self, plan: Plan) -> int:
         """Thick shares and a backlog may take only what is to spare."""

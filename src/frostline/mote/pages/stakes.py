@@ -122,7 +122,7 @@ class Stakes:
         return sorted(cargo)
 
     def _free_readings(self, can_seal: bool) -> "tuple[list[OwnReading], list[OwnReading]]":
-        """The fresh and the old. A backlog is stored again only while the flash has room to spare."""
+        """The fresh and the old. A backlog goes again for its seal only while the flash has room to spare."""
         mote, store = self._mote, self._mote.state.store
         held: list[int] = []
         for stake in self._stakes:
@@ -131,8 +131,9 @@ class Stakes:
                 held += [
                     one.address for one in (stake.offered if stake.receipted is None else stake.receipted)
                 ]
+        has_room = not can_seal or store.spare_bytes() > store.room.batch_bytes
         try:
-            chosen, _ = mote.source.choose(can_seal, float(store.spare_bytes() > store.room.batch_bytes))
+            chosen, _ = mote.source.choose(can_seal, float(has_room))
         except OSError:
             return [], []
         free = [one for one in chosen if one.address not in held]

@@ -1,0 +1,147 @@
+"""The round of pages where links fail, and where a neighbour that has the key says odd things."""
+
+from random import Random
+
+import pytest
+
+from frostline.formats import hops, waves
+from frostline.formats.csl import MESSAGES_BYTES
+from frostline.formats.limits import FRAME_BYTES, HOUR_S
+from frostline.formats.malformed import Malformed
+from frostline.formats.survey import Survey
+from frostline.mote.events import RoundDecided, TwinFound
+from frostline.mote.pages.context import PAGES
+from frostline.mote.pages.courier import Transfer
+from frostline.mote.pages.rounds import PageRounds
+from tests.fuzz.hostile import mutate
+from tests.support.mote_host import MoteHost
+from tests.support.ram_tables import assert_within_caps
+
+SURVEY = Survey("seven", 7, 30, PAGES, bytes(32), chosen_quorum=3, holders=3)
+
+
+class Seven:
+    """Motes that all hear each other, but where `passes` says not."""
+
+    def __init__(self, ids=range(7)):
+        self.hosts = [
+            MoteHost(config=SURVEY.config_of(mote), protocol=PAGES, rng=Random(at))
+            for at, mote in enumerate(ids)
+        ]
+        self.passes = lambda sender, receiver, frame: True
+        self.now_s = 0.0
+
+    def wait(self, seconds):
+        until_s = self.now_s + seconds
+        while self.now_s < until_s:
+            while sender := next((host for host in self.hosts if host.sent), None):
+                frame, mote = sender.sent.pop(0), sender.config.mote
+                for host in self.hosts:
+                    if host.config.mote != mote and self.passes(mote, host.config.mote, frame):
+                        host.call("receive_frame", mote, frame)
+            first = min(self.hosts, key=lambda host: host.mote.wake_at_s)
+            self.now_s = min(max(self.now_s, first.mote.wake_at_s), until_s)
+            for host in self.hosts:
+                host.clock_s = self.now_s
+            first.call("handle_timer")
+
+    def sealed(self):
+        return {reading for host in self.hosts for reading, state in host.notices if state == "sealed"}
+
+    def count(self, kind):
+        return [host.mote.telemetry.count(kind) for host in self.hosts]
+
+
+def test_the_longest_frames_fit_and_only_their_next_mote_opens_them():
+    way, key = [1, 2, 65_535, 4], bytes(32)
+    fragment = hops.Hop(hops.Fragment, way, 1, bytes(hops.TAG_BYTES + 1 + hops.FRAGMENT_BYTES)).pack(key)
+    assert len(fragment) == FRAME_BYTES
+    assert (
+        len(hops.Hop(waves.Report, way, 0, bytes(1 + hops.SHORT_BYTES_MAX)).pack(key)) == MESSAGES_BYTES - 1
+    )
+    assert hops.open_hop(key, 2, 65_535, fragment).way == way
+    for wrong in (key, 3, 65_535), (key, 2, 4), (b"\1" * 32, 2, 65_535):
+        assert hops.open_hop(*wrong, fragment) is None
+    assert not any(hops.open_hop(key, 2, 65_535, fragment[:size]) for size in range(1, FRAME_BYTES))
+
+
+@pytest.mark.parametrize(
+    "parse", [waves.parse_wave, waves.parse_report, waves.parse_offer, waves.parse_outcome]
+)
+def test_a_message_that_ends_early_is_malformed(parse):
+    for size in range(10):
+        with pytest.raises(Malformed):
+            parse(bytes(size))
+
+
+@pytest.mark.parametrize(
+    "cut",
+    [set(), {(0, 1)}, {(0, 1), (1, 2), (1, 3), (1, 4), (0, 5), (0, 6)}],
+    ids=["link", "two hops", "three"],
+)
+def test_the_longest_message_crosses_a_lossy_way(cut):
+    mesh, rng, arrived, ends = Seven(), Random(1), [], []
+    mesh.wait(HOUR_S / 3)
+    mesh.passes = lambda a, b, _: (min(a, b), max(a, b)) not in cut and rng.random() > 0.15
+    couriers = [host.mote.rounds._courier for host in mesh.hosts]
+    couriers[1]._deliver = lambda *message: arrived.append(message)
+    message = rng.randbytes(hops.FRAGMENTS_MAX * hops.FRAGMENT_BYTES)
+    Transfer(couriers[0], 1, waves.Offer, message, ends.append)
+    mesh.hosts[0].call("handle_timer")
+    mesh.wait(450)
+    assert (arrived, ends) == ([(0, waves.Offer, message)], [True])
+
+
+def test_a_message_for_the_dead_is_given_up():
+    mesh, ends = Seven(), []
+    mesh.wait(HOUR_S / 3)
+    mesh.passes = lambda a, b, _: 1 not in (a, b)
+    Transfer(mesh.hosts[0].mote.rounds._courier, 1, waves.Outcome, b"frost", ends.append)
+    mesh.hosts[0].call("handle_timer")
+    mesh.wait(700)
+    assert ends == [False]
+
+
+def test_a_page_whose_offers_are_all_lost_seals_by_another_wave_and_is_stored_once():
+    mesh = Seven()
+    mesh.hosts[0].offer()
+    mesh.wait(HOUR_S / 3)
+    reading = mesh.hosts[0].offer()
+
+    def passes(sender, _receiver, frame):
+        is_offer = hops.is_hop(frame) and hops.KINDS[frame[0] - hops.FIRST_KIND] is waves.Offer
+        return not is_offer or mesh.hosts[sender].mote.rounds._branches[-1].wave.repeat
+
+    mesh.passes = passes
+    mesh.wait(HOUR_S / 2)
+    assert reading in mesh.sealed() and sum(mesh.count(RoundDecided)) == 2
+    assert {len(host.mote.state.pages.recent) for host in mesh.hosts} == {2}
+
+
+def test_twins_count_for_nothing_and_give_up_their_id():
+    mesh = Seven([*range(7), 6])
+    mesh.wait(3 * HOUR_S)
+    assert [host.mote.state.is_disowned for host in mesh.hosts] == [False] * 6 + [True] * 2
+    assert mesh.count(TwinFound)[:6] == [0] * 6
+
+    mesh = Seven([0, 1, 2, 3, 6, 6])  # five different votes would seal
+    mesh.hosts[0].offer()
+    mesh.wait(3 * HOUR_S)
+    assert not mesh.sealed()
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_no_garbled_message_under_the_key_stops_a_mote_or_overfills_it(monkeypatch, seed):
+    rng, take = Random(seed), PageRounds._take_message
+
+    def take_garbled(self, sender, kind, raw):
+        take(self, sender, kind, mutate(rng, raw) if rng.random() < 0.05 else raw)
+
+    monkeypatch.setattr(PageRounds, "_take_message", take_garbled)
+    mesh = Seven()
+    for _ in range(40):
+        rng.choice(mesh.hosts).offer(rng.randbytes(64))
+        mesh.wait(HOUR_S / 8)
+        for host in mesh.hosts:
+            assert_within_caps(host.mote)
+    assert mesh.sealed()
