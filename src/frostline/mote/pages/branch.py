@@ -28,12 +28,14 @@ from frostline.mote.pages.flood import Flood
 from frostline.mote.pages.marks import Marks
 from frostline.mote.pages.page import Page
 from frostline.mote.pages.stakes import Stakes
-from frostline.mote.pages.timetable import HEIRS, Timetable
+from frostline.mote.pages.timetable import HEIRS, Timetable, passed_on
 
 _CHILDREN_MAX: Final = 48  # as many as a mote has neighbours
 _PARTS_BYTES_MAX: Final = 900  # in a report. With its cargo, that fits a message
 _CARGO_MAX: Final = 46  # readings in a report
 _LATE_GAP_S: Final = 20  # between reports that nobody waits for, so that stragglers share them
+_HELD_UP_SHARE: Final = 40  # of a quorum. A straggler holds up no more, so a page can spare several such
+_HELD_UP_MIN: Final = 16  # motes
 _LOOK_EVERY_S: Final = 10  # while it waits
 _KEPT_FRAMES: Final = 120  # for serving and for votes, which neither cargo nor a page may take
 
@@ -58,8 +60,7 @@ class Branch:
         self.joined_s = mote.now_s()
         self.flood = Flood(mote, courier, self._pack_wave, self.step)
         self.marks = Marks(PLACES_MAX)
-        self.sums = [0] * SUMS  # this, the candidates and the cargo have yet to be reported
-        self.candidates: list[int] = []
+        self.sums = [0] * SUMS  # this and the cargo have yet to be reported
         self.cargo: list[bytes] = []
         self.terms: Terms | None = None
         self.page: Page | None = None
@@ -92,7 +93,6 @@ class Branch:
             self._wants_piece = not vote
         self.sums[MOTES], self.sums[DOUBTING] = 1, int(can_vote and mote.roster.is_in_doubt)
         self.sums[LOAD], self.sums[WEAR] = mote.radio.budget.spent(), mote.wear_mj()
-        self.candidates = self._timetable.candidacy(self.wave.forecast)
         self.flood.start(self.wave.forecast, self.parent == own, self._last_peers)
         self.flood.note_joined(self.parent)
         self.step()
@@ -156,7 +156,6 @@ class Branch:
             self._children.append(child)
         child.take_report(report)
         self.sums = [self.sums[at] + report.sums[at] for at in range(SUMS)]
-        self.candidates = sorted(self.candidates + report.candidates)[-HEIRS:]
         if not self.terms:
             self.cargo = sorted(self.cargo + report.cargo)[: self._mote.page_readings - self._lifted]
         self.step()
@@ -197,9 +196,9 @@ class Branch:
             self._stakes.take_piece(page, page.take_piece(own), self._as_joined if self._echo else None)
             if vote := self._stakes.vote(self.wave):
                 self.marks.add(own, vote)
-        if not self._is_being_served():
-            outcome = self._stakes.outcome_of(self.wave.name)
-            for child in self._children:
+        outcome, is_served = self._stakes.outcome_of(self.wave.name), not self._is_being_served()
+        for child in self._children:
+            if is_served or (page and child.takes_batches(page)):
                 child.serve(self.terms, self._echo, page, outcome)
         self._on_step()  # first, so that the report tells how often the mote will sample
         is_busy, can_report = self.is_busy(), self.parent != own and not self.is_cut_off
@@ -218,7 +217,10 @@ class Branch:
     def _is_report_due(self, is_busy: bool) -> bool:
         if not self._reports or self._has_rest or (self._is_awaited and not is_busy):
             return True
-        is_time = self._mote.now_s() >= self._reported_s + (REPORT_EVERY_S if is_busy else _LATE_GAP_S)
+        can_wait = is_busy and self.marks.news() <= max(
+            self._mote.config.quorum // _HELD_UP_SHARE, _HELD_UP_MIN
+        )
+        is_time = self._mote.now_s() >= self._reported_s + (REPORT_EVERY_S if can_wait else _LATE_GAP_S)
         return is_time and (self._is_awaited or self._has_news())
 
     def _report(self, is_busy: bool) -> None:
@@ -237,11 +239,19 @@ class Branch:
         """Readings that the mote has no frames for are dropped, and their sources send them again."""
         report.has_source, report.affords = int(self.has_source()), self.affords()
         report.sums, self.sums = self.sums, [0] * SUMS
-        report.candidates, self.candidates = self.candidates, []
+        is_most = 2 * self.motes() > self.wave.forecast.reach * self._mote.config.stripes
+        report.candidates = [] if self.terms else passed_on(self.candidates(), is_most)
         report.parts = self.marks.take_frame(_PARTS_BYTES_MAX)
         cargo = self.cargo[: self._spare_frames()]
         report.cargo, self.cargo = cargo[:_CARGO_MAX], cargo[_CARGO_MAX:]
         self._lifted += len(report.cargo)
+
+    def candidates(self) -> list[int]:
+        """For the next owner, the best last. A relay does not stand, since it has this page to pay for."""
+        found = [one for child in self._children for one in child.candidates]
+        return sorted(found + self._timetable.candidacy(self.wave.forecast) if len(found) < HEIRS else found)[
+            -HEIRS:
+        ]
 
     def _on_reported(self, has_arrived: bool) -> None:
         self._transfer = None

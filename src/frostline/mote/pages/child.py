@@ -8,11 +8,12 @@ from frostline.formats.waves import MOTES, Offer, Outcome, Report, Terms
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.courier import Courier, Transfer
 from frostline.mote.pages.page import Page
+from frostline.mote.pages.timetable import HEIRS
 
 REPORT_EVERY_S: Final = 90  # while a mote is waited for, to show that it lives
 SILENCE_S: Final = REPORT_EVERY_S + 150  # after which it is not. Most flickers end within the difference
 _WANTS_MAX: Final = 700  # ids. So many pieces are longer than any page, so the rest need no names
-_ECHOES_MAX: Final = 24  # reports of the parent's. A later one echoes what that one did
+_ECHOES_MAX: Final = 48  # reports of the parent's. A later one echoes what that one did
 _DATA_BYTES_MAX: Final = 4_200  # in an offer
 
 
@@ -28,6 +29,7 @@ class Child:
         self.motes = 0
         self.affords = 0
         self.has_source = False
+        self.candidates: list[int] = []
         self.wants: list[int] = []  # the motes of its branch that have yet to be sent their pieces
         self._mote = mote
         self._courier = courier
@@ -46,7 +48,7 @@ class Child:
     def take_report(self, report: Report) -> None:
         self.reports, self.affords = report.number, report.affords
         self.motes += report.sums[MOTES]
-        self.has_source = bool(report.has_source)
+        self.has_source, self.candidates = bool(report.has_source), report.candidates[-HEIRS:]
         self._is_ready = report.number > 1
         self._awaited_until_s = self._mote.now_s() + SILENCE_S if report.has_more else 0
         for marks, chunk, places in parse_parts(report.parts):
@@ -59,6 +61,10 @@ class Child:
             self._echoes.extend(bytes(number - 1 - len(self._echoes)))
             self._echoes.append(min(self.reports, _ECHOES_MAX))
 
+    def takes_batches(self, page: Page) -> bool:
+        """In place of pieces. It can then have each as soon as its parent does."""
+        return bool(page.batches) and (self._batches > 0 or len(self.wants) > max(page.pieces_max, 1))
+
     def serve(self, terms: Terms | None, echo: int, page: Page | None, outcome: Outcome | None) -> None:
         """Send what is next, if anything is. `echo` is what the parent's own offer had."""
         if self._transfer or not self._is_ready:
@@ -67,7 +73,7 @@ class Child:
             echo = min(echo, _ECHOES_MAX)
             echoed = self._echoes[echo - 1] if 0 < echo <= len(self._echoes) else 0
             offer = Offer(self.nonce, self._offers + 1, echoed, terms)
-            if page and page.is_whole and (self._batches or len(self.wants) > max(page.pieces_max, 1)):
+            if page and self.takes_batches(page):
                 self._fill_with_batches(offer, page)
             elif page and self.wants:
                 self._fill_with_pieces(offer, page)
@@ -86,7 +92,7 @@ class Child:
         offer.batch, offer.data = self._batches + 1, b"".join(batches)
         self._batches += len(batches)
         self.wants = []
-        offer.has_more = int(self._batches < len(page.batches))
+        offer.has_more = int(self._batches < page.terms.batches)
 
     def _fill_with_pieces(self, offer: Offer, page: Page) -> None:
         pieces: list[bytes] = []

@@ -106,7 +106,7 @@ class Closing:
         room = min(branch.affords(), self._flash_batches(plan) * self._mote.shape.readings)
         cargo = branch.cargo[:room] if self._is_worth_storing() else []
         terms = Terms(self._forecast(room))
-        terms.heirs = [one % PLACES_MAX for one in reversed(branch.candidates)]
+        terms.heirs = [one % PLACES_MAX for one in reversed(branch.candidates())]
         twins = branch.marks.listed(DOUBLED)
         terms.twin = twins[0] + 1 if 0 < len(twins) <= _TWINS_MAX else 0
         if not cargo:

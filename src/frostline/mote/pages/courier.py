@@ -29,13 +29,15 @@ if TYPE_CHECKING:
     from frostline.mote.link.transceiver import Transceiver
     from frostline.mote.time.timers import Timers
 
+AWAKE_S: Final = 0.5  # between samples, while calls are expected at any moment
+_HELPS_FOR_S: Final = 30  # after a frame, by when its answer has come back
 _GIVE_UP_S: Final = 450  # without progress: three times what most flickers last
 _PAUSE_MIN_S: Final = 6  # after all ways have failed. It grows by half each time
 _POLL_S: Final = 2  # long enough for a train and its answer
 _POLLS_FOR_A_REPLY: Final = 3  # where motes sleep: a reply that is lost is tried again at later samples
-_POLLS_FOR_A_HELPER: Final = 5  # more, since it may be sampling only every 7.5 s
-_TRIES: Final = 2  # of a way whose first hop the link layer acknowledges, and has itself tried six times
-_BARE_TRIES: Final = 6  # of any other
+_POLLS_FOR_A_HELPER: Final = 4  # more, since it may be sampling only every 7.5 s
+_TRIES: Final = 2  # of a link that acknowledges and does not answer. The link layer makes six of each
+_BARE_TRIES: Final = 6  # of any way, where it does not
 _RELAYED_MAX: Final = 24  # fragments at once, for which a helper has room
 _HELPER_FRAMES_MIN: Final = 200  # that a helper keeps for its own work
 _ARRIVING_MAX: Final = 6  # long messages
@@ -73,7 +75,7 @@ class Courier:
         radio = self.radio
         radio.skip(sender, frame)
         if sender in self.ways.silent:
-            self.ways.silent.remove(sender)
+            self.ways.note_heard(sender, int(self.timers.now_s))
         hop = hops.open_hop(radio.layer.mesh_key, sender, radio.mote, frame)
         if hop is None:
             return False
@@ -81,6 +83,7 @@ class Courier:
         hop.at += 1
         if hop.at + 1 < len(hop.way):
             if radio.budget.bulk_left() > _HELPER_FRAMES_MIN:
+                radio.layer.expect_calls("helping", AWAKE_S, 0, _HELPS_FOR_S)
                 self.put(hop)
         elif hop.kind is Fragment:
             if len(hop.body) > TAG_BYTES and hop.body[TAG_BYTES] < FRAGMENTS_MAX:
@@ -92,15 +95,15 @@ class Courier:
             if len(back) > 2 or self.last_way[-1:] == back[-1:]:
                 self.last_way = back
             if hop.kind is Missing:
-                self._take_answer(hop.way[0], hop.body)
+                self._take_answer(back, hop.body)
             else:
                 self._take_message(hop.kind, back, hop.body[0], hop.body[1:])
         return True
 
-    def _take_answer(self, origin: int, body: bytes) -> None:
+    def _take_answer(self, back: list[int], body: bytes) -> None:
         for transfer in list(self.transfers):
-            if transfer.to == origin and transfer.digest == body[:DIGEST_BYTES]:
-                transfer.take_answer(int.from_bytes(body[DIGEST_BYTES:], "little"))
+            if transfer.to == back[-1] and transfer.digest == body[:DIGEST_BYTES]:
+                transfer.take_answer(int.from_bytes(body[DIGEST_BYTES:], "little"), back)
 
     def _take_message(self, kind: type, back: list[int], count: int, rest: bytes) -> None:
         key, origin = self.radio.layer.mesh_key, back[-1]
@@ -168,7 +171,7 @@ class Transfer:
         if len(courier.last_way) > 2 and courier.last_way[-1] == to and not is_brief:
             self._ways.insert(0, courier.last_way)
         self._tries = self._polls = 0
-        self._has_sent_fragments = False  # in this try
+        self._has_sent_fragments = self._is_hasty = False  # in this try
         self._pause_s = _PAUSE_MIN_S
         self._progress_s = int(courier.timers.now_s)
         self._parcel: Parcel | None = None
@@ -185,7 +188,8 @@ class Transfer:
         if self._on_end:
             self._on_end(has_arrived)
 
-    def take_answer(self, missing: int) -> None:
+    def take_answer(self, missing: int, way: list[int]) -> None:
+        """It has come back along that way, which therefore works."""
         missing &= (1 << self._count) - 1
         has_gained = missing != self._missing and not missing & ~self._missing  # or it had to begin again
         self._missing = missing
@@ -193,7 +197,8 @@ class Transfer:
             self._tries, self._progress_s = 0, int(self._courier.timers.now_s)
         if not missing:
             self._end(True)
-        elif self._ways and (has_gained or not self._has_sent_fragments):
+        elif has_gained or not self._has_sent_fragments:
+            self._ways = [way] + [[way[0], self.to]] * (len(way) > 2)
             self._try(True)
 
     def _try(self, with_fragments: bool) -> None:
@@ -209,7 +214,9 @@ class Transfer:
             Hop(self.kind, way, 0, first + (self.digest if self._count else self._message))
         )
         self._has_sent_fragments = with_fragments
-        self._polls = _POLLS_FOR_A_REPLY + _POLLS_FOR_A_HELPER * (len(way) - 2)
+        # Where links fade all are awake, and another way is quicker than the link layer's last tries.
+        self._is_hasty = not self._is_brief and int(courier.timers.now_s) < courier.ways.fading_until_s
+        self._polls = _POLLS_FOR_A_REPLY + (1 if self._is_hasty else _POLLS_FOR_A_HELPER) * (len(way) - 2)
         courier.timers.after(_POLL_S, self._poll)
 
     def _poll(self) -> None:
@@ -219,17 +226,19 @@ class Transfer:
             self._try(False)
             return
         has_left = self._parcel is not None and self._parcel.is_acknowledged
-        self._polls -= has_left
+        is_calling = courier.radio.layer.is_calling(self._ways[0][1])
+        self._polls -= has_left or self._is_hasty
         if has_left and not self._is_answered:
             self._end(True)
         elif int(courier.timers.now_s) > self._progress_s + _GIVE_UP_S:
             courier.ways.forget(self.to)  # its list may be out of date
             self._end(False)
-        elif self._polls > 0 if has_left else courier.radio.layer.is_calling(self._ways[0][1]):
+        elif self._polls > 0 and (has_left or is_calling):
             courier.timers.after(_POLL_S, self._poll)
         else:
             self._tries += 1
-            if self._tries < (_TRIES * has_left if self._has_link_acks else _BARE_TRIES):
+            is_working = has_left and (len(self._ways[0]) == 2 or self._has_sent_fragments)
+            if self._tries < (_TRIES * is_working if self._has_link_acks else _BARE_TRIES):
                 self._try(False)
             elif self._is_brief:
                 self._end(False)

@@ -17,10 +17,11 @@ _WAIT_MAX_MS: Final = 40_000  # by then any other way has been taken
 _JOIN_MS: Final = 2_000  # after the last call, for a first report that was not sent as its reply
 _AGAIN_S: Final = 45  # until calls that failed are made again, since most flickers are short
 _PASSES: Final = 3
+_WAYS_ROUND_MIN: Final = 3  # of two better hops, for a link to be left out
 
 
 class Flood:
-    """Calls each neighbour that has not called. `on_done` is told when each has had one try."""
+    """Calls each neighbour that has not called. `on_done` is told when none is waited for."""
 
     def __init__(
         self, mote: Context, courier: Courier, pack: Callable[[], bytes], on_done: Callable[[], None]
@@ -33,22 +34,32 @@ class Flood:
         self._waiting: list[tuple[int, int]] = []  # when to call, in ms from the start, and whom
         self._at_ms = 0
         self._calls: dict[int, Transfer] = {}
+        self._awaited: list[int] = []  # until each has had one try
         self._failed: list[int] = []
         self._passes = 1
 
     def start(self, forecast: Forecast, is_owner: bool, peers: list[int]) -> None:
+        """Its `peers` in the last tree are called however their links seem, since those spanned the mesh.
+
+        It waits only for them and for those that it knows no better way to. Any other is seldom its child.
+        """
         mote, ways = self._mote, self._courier.ways
         mote.radio.neighbours.refresh()
         typical = int(100 * mote.radio.neighbours.typical_prr)
         load = max(mote.radio.budget.spent() - forecast.load, 0)
         doublings = min(max((mote.wear_mj() - forecast.wear) // _WEAR_MJ, 0), 4)
         toll_ms = 0 if is_owner else (_WEAR_MS << doublings) + load * load // (_LOAD_FRAMES**2 // 1_000)
-        for neighbour in ways.worth_flooding(peers):
+        ways_round = ways.ways_round()
+        for peer in peers:
+            ways_round[peer] = 0
+        self._awaited = [one for one in sorted(ways_round) if not ways_round[one]]
+        for neighbour in [one for one in ways_round if ways_round[one] < _WAYS_ROUND_MIN]:
             percent = min(ways.percent(neighbour), typical)
             link_ms = _RETRY_MS * typical * typical // (percent * percent) - _RETRY_MS
             self._waiting.append((min(_HOP_MS + link_ms + toll_ms, _WAIT_MAX_MS), neighbour))
         self._waiting.sort()
         self._call_next()
+        self._settle(-1)
 
     def _call_next(self) -> None:
         while self._waiting and self._waiting[0][0] <= self._at_ms:
@@ -56,7 +67,6 @@ class Flood:
         if self._waiting:
             self._mote.timers.after((self._waiting[0][0] - self._at_ms) / 1_000, self._call_next)
             self._at_ms = self._waiting[0][0]
-        self._settle()
 
     def call(self, neighbour: int) -> None:
         if neighbour not in self._calls:
@@ -67,12 +77,14 @@ class Flood:
 
     def _on_end(self, neighbour: int, has_arrived: bool) -> None:
         del self._calls[neighbour]
-        if not has_arrived:
+        if has_arrived:
+            self._courier.ways.note_heard(neighbour, self._mote.now_s())
+        else:
             self._courier.ways.note_silent(neighbour)
         if not has_arrived and neighbour not in self._failed and self._passes < _PASSES:
             self._failed.append(neighbour)
             self._mote.timers.within(_AGAIN_S, self._call_again)
-        self._settle()
+        self._settle(neighbour)
 
     def _call_again(self) -> None:
         self._passes += 1
@@ -86,10 +98,11 @@ class Flood:
         if neighbour in self._calls:
             self._calls.pop(neighbour).stop()
             self._mote.radio.layer.cancel(Wave, neighbour)
-        self._settle()
+        self._settle(neighbour)
 
-    def _settle(self) -> None:
-        if self.is_busy and not (self._waiting or self._calls):
+    def _settle(self, neighbour: int) -> None:
+        self._awaited = [one for one in self._awaited if one != neighbour]
+        if self.is_busy and not self._awaited:
             self._mote.timers.within(_JOIN_MS / 1_000, self._finish)
 
     def _finish(self) -> None:

@@ -15,6 +15,7 @@ from frostline.formats.marks import (
     HOLDS,
     PLACES_MAX,
     SURE,
+    count,
     ids_in,
     pack_part,
     parse_parts,
@@ -65,6 +66,10 @@ class Marks:
 
     def listed(self, mark: int) -> list[int]:
         return [one for chunk, places in enumerate(self.having[mark]) for one in ids_in(chunk, places)]
+
+    def news(self) -> int:
+        """Of how many places it has any."""
+        return sum([count(places) for places in self._unsent])
 
     def has_news(self) -> bool:
         return any(self._unsent)

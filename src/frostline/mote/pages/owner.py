@@ -44,6 +44,7 @@ class Owner:
         can_seal = int(bool(last.can_seal) and stakes.failures < 2)  # or each turn would store them all again
         self._forecast = Forecast(can_seal, last.reach, last.fresh, last.old, last.load, last.wear)
         self._began_s = self._news_s = mote.now_s()
+        self._short_s = 0  # when too few had last reported
         self._counted = 0  # marks, at that news
         self._blind_max = 0
         self._obstacle = Obstacle.NONE
@@ -100,7 +101,10 @@ class Owner:
     def _gather(self, branch: Branch, tally: Tally, is_still: bool) -> None:
         mote = self._mote
         short = min(self._forecast.reach, tally.members) - (tally.members - tally.absent())
-        is_all = not branch.is_busy() and short <= mote.config.quorum // _SHORT_SHARE
+        if short > mote.config.quorum // _SHORT_SHARE or not self._forecast.can_seal:  # so more may come
+            self._short_s = mote.now_s()
+        has_waited = not branch.is_busy() or mote.now_s() >= self._short_s + _STILL_S
+        is_all = has_waited and short <= mote.config.quorum // _SHORT_SHARE
         if not (is_all or is_still or mote.now_s() >= self._began_s + _CLOSE_BY_S):
             return
         closing = Closing(mote, branch, tally)

@@ -17,10 +17,10 @@ from frostline.formats.waves import Links, Offer, Outcome, Report, Wave
 from frostline.mote.events import RoundJoined, RoundStarted, StartReason
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.context import Context, held_bytes_max
-from frostline.mote.pages.courier import Courier, Transfer
+from frostline.mote.pages.courier import AWAKE_S, Courier, Transfer
 from frostline.mote.pages.owner import Owner
 from frostline.mote.pages.stakes import Stakes, number_of
-from frostline.mote.pages.timetable import AWAKE_S, Timetable
+from frostline.mote.pages.timetable import Timetable
 from frostline.mote.rounds import RoundParts, Rounds
 
 _WAVES_MAX: Final = 3  # at the shortest period so many overlap
@@ -202,7 +202,8 @@ class PageRounds(Rounds):
 
     def _period_for(self, branch: Branch) -> float:
         """Between the samples that this wave needs, or 0 if it needs none."""
-        if branch.is_busy():
+        may_help = self._mote.now_s() < self._courier.ways.fading_until_s and not branch.is_over()
+        if may_help or branch.is_busy():
             return AWAKE_S
         if branch.is_over() or branch.is_cut_off or (branch.terms and not branch.has_source()):
             return 0.0

@@ -7,9 +7,9 @@ from typing import Final
 from frostline.formats.marks import PLACES_MAX
 from frostline.formats.waves import CERTAIN, Forecast, Terms, Wave
 from frostline.mote.pages.context import Context
+from frostline.mote.pages.courier import AWAKE_S
 
 HEIRS: Final = 3  # each waits a crossing longer than the last, and anybody else longer than all
-AWAKE_S: Final = 0.5  # between samples, while calls are expected at any moment
 _ELECTION_CROSSINGS: Final = 2  # over which the others' waits are spread
 _LEAD_S: Final = (
     5  # by which an heir's neighbours sample before it calls, since each has its own idea of when
@@ -19,6 +19,16 @@ _HELLOS_S: Final = 13 * 60  # or Hellos have, where the link layer does not
 _LINK_FRAMES: Final = 50  # of the last hour count against a candidate as much as a sound link counts for it
 _LINK_MJ: Final = 60  # and so does this much wear
 _SCORE_MID: Final = 64
+_LINK_HOPS: Final = 2  # and so do so many hops from the middle
+
+
+def passed_on(candidates: list[int], is_most: bool) -> list[int]:
+    """Each hop counts against them, until they reach a mote whose branch `is_most` of the tree.
+
+    That mote is in the middle of the basin, from where a turn takes half as long as from an end.
+    """
+    step = PLACES_MAX * (_SCORE_MID if is_most else -1)
+    return [one + step for one in candidates if one + step >= 0]
 
 
 class Timetable:
@@ -78,4 +88,4 @@ class Timetable:
             return []
         score = _SCORE_MID + sum([neighbours.is_sound(one) for one in neighbours.table])
         score -= mote.radio.budget.spent() // _LINK_FRAMES + (mote.wear_mj() - forecast.wear) // _LINK_MJ
-        return [min(max(score, 0), 2 * _SCORE_MID) * PLACES_MAX + mote.config.mote]
+        return [min(max(score, 0), 2 * _SCORE_MID) * _LINK_HOPS * PLACES_MAX + mote.config.mote]

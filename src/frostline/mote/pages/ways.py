@@ -9,8 +9,8 @@ if TYPE_CHECKING:
 
 LINKS_MAX: Final = 12  # in one mote's list, which then fits a call
 _LISTS_MAX: Final = 24  # as many as `csl` has neighbours
-_DETOURS_MAX: Final = 4  # that are tried before a pause
-_WAYS_ROUND_MIN: Final = 3  # of two better hops, for a flood to leave a link out
+_DETOURS_MAX: Final = 3  # that are tried before the link is again, by when most flickers are over
+_FADING_S: Final = 30 * 60  # after a good link has failed and come back, so through the next turn
 _JITTER: Final = 200  # two hops' cost, so that each round of tries takes other ways
 
 
@@ -21,6 +21,7 @@ class Ways:
         self._radio = radio
         self._rng = rng
         self._lists: dict[int, dict[int, int]] = {}  # by neighbour
+        self.fading_until_s = 0
         self.silent: list[int] = []  # neighbours that did not answer a flood, and have not been heard since
 
     def percent(self, neighbour: int) -> int:
@@ -56,16 +57,22 @@ class Ways:
         if neighbour not in self.silent:
             self.silent = self.silent[1 - _LISTS_MAX :] + [neighbour]
 
-    def worth_flooding(self, peers: list[int]) -> list[int]:
-        """Its `peers` in the last tree are, however their links seem, since those were enough to span it."""
+    def note_heard(self, neighbour: int, now_s: int) -> None:
+        if neighbour in self.silent:
+            self.silent.remove(neighbour)
+            if self._radio.neighbours.is_good(neighbour):
+                self.fading_until_s = now_s + _FADING_S
+
+    def ways_round(self) -> dict[int, int]:
+        """By neighbour that is worth a call: how many ways of two better hops lead to it."""
         working = {mote: one for mote, one in self._working().items() if mote not in self.silent}
-        worth = list(peers)
+        counts = {}
         for mote in self._radio.neighbours.worth_calling():
             direct = self.percent(mote)
-            better = [via for via, first in working.items() if min(first, self._between(via, mote)) > direct]
-            if len(better) < _WAYS_ROUND_MIN and mote not in worth:
-                worth.append(mote)
-        return worth
+            counts[mote] = sum(
+                [min(first, self._between(via, mote)) > direct for via, first in working.items()]
+            )
+        return counts
 
     def detours(self, target: int) -> list[list[int]]:
         """The best few ways of two or three hops, each from this mote to that one."""
