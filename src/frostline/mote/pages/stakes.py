@@ -23,8 +23,7 @@ if TYPE_CHECKING:
 _STAKES_MAX: Final = 8  # pages, which at the shortest period is as long as a reading is held back
 _TOLD_MAX: Final = 2  # outcomes in a wave, and earlier pages in an offer. One may have passed a mote by
 _FRESH_S: Final = 75 * 60  # an older reading cannot seal within 90 minutes
-_AWAITS_RECEIPT_S: Final = 12 * 60  # most pages have been served by then, and the next usual turn is later
-_AWAITS_OUTCOME_S: Final = 30 * 60  # later than that turn, so that a slow page is not stored twice
+_HELD_BACK_S: Final = 30 * 60  # once offered. That is past the next turn, so a slow page is not stored twice
 _IS_OLD: Final = 1 << 15  # in a rank. Below it is the age in minutes, counted down
 
 
@@ -126,8 +125,7 @@ class Stakes:
         mote, store = self._mote, self._mote.state.store
         held: list[int] = []
         for stake in self._stakes:
-            wait_s = _AWAITS_RECEIPT_S if stake.receipted is None else _AWAITS_OUTCOME_S
-            if mote.now_s() < stake.offered_s + wait_s:
+            if mote.now_s() < stake.offered_s + _HELD_BACK_S:
                 held += [
                     one.address for one in (stake.offered if stake.receipted is None else stake.receipted)
                 ]
