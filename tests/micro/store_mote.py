@@ -21,7 +21,7 @@ class StoreMote:
         try:
             name = rng.randbytes(7)
             pages.note_outcome(name, pages.add_share(name, [rng.randbytes(180)], True, now_s), 1, 1, now_s)
-            store.note_fresh(800)
+            store.note_fresh(800, now_s)
             position = store.add_reading(rng.randbytes(78), now_s)
             if rng.randrange(9):
                 store.readings.seal(position)

@@ -99,15 +99,15 @@ def test_clocks_that_go_to_and_fro_make_a_full_flash_give_up_nothing_of_the_wind
     tmp_path: Path, step_s: int
 ) -> None:
     steps = [
-        {"at": 66 + n / 30, "kind": "skew", "hours": (-1) ** n * step_s / HOUR_S} for n in range(24 * 30)
+        {"at": 76 + n / 30, "kind": "skew", "hours": (-1) ** n * step_s / HOUR_S} for n in range(24 * 30)
     ]
-    sources = [n % 6 for n in range(90 * K)]
-    simulator = six_motes(tmp_path, sources, hours=90, window_hours=46, fault=steps)
+    sources = [n % 6 for n in range(100 * K)]
+    simulator = six_motes(tmp_path, sources, hours=100, window_hours=46, fault=steps)
     sealed = {}
-    for hour in range(1, 91):
+    for hour in range(1, 101):
         simulator.run_until(hour)
         sealed[hour] = held_rounds(simulator, 0)
-        if hour > 66:
+        if hour > 76:
             of_the_window = set().union(*(sealed[then] for then in range(hour - 46, hour)))
             assert of_the_window - sealed[hour - 47] <= sealed[hour]
-    assert sealed[66] - sealed[90], "the flash was not full"
+    assert sealed[76] - sealed[100], "the flash was not full"

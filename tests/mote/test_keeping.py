@@ -64,7 +64,8 @@ def test_only_a_new_reading_expires_old_ones_and_only_the_oldest() -> None:
             readings.append(host.offer())
     host.wait(5.9 * HOUR_S)
     with pytest.raises(Refused, match="no room"):
-        host.offer()
+        while True:
+            readings.append(host.offer())
     host.wait(9 * HOUR_S)
     assert not host.notices
     while not host.notices:

@@ -115,7 +115,7 @@ def test_thick_shares_stop_before_they_cost_the_window_whatever_the_clock_says()
         for _ in range(3 if desk.store.spare_bytes() >= 2 * 205 else 1):
             desk.store.add_to_pages(hour.to_bytes(4).ljust(199), desk.now_s)
             number += 1
-        desk.store.note_fresh(800)
+        desk.store.note_fresh(800, desk.now_s)
         if hour % 20 == 0:
             assert desk.pages()[0] <= max(hour - 720, 0)
     assert number > 1_600

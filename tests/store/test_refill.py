@@ -95,7 +95,7 @@ def test_a_running_mote_finds_damage_and_refills(tmp_path, monkeypatch):
 
 
 def test_copies_take_no_room_that_is_not_to_spare(tmp_path, monkeypatch):
-    monkeypatch.setattr(Store, "spare_bytes", lambda _: 0)
+    monkeypatch.setattr(Store, "spare_bytes", lambda *_: 0)
     run = played(tmp_path, **KEYS, hours=11.2, fault=[WIPE], flight=[{"at": 11.1}])
     assert own_pages(run, 3) and not copied_pages(run, 3)
 

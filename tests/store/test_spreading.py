@@ -120,7 +120,7 @@ def test_sources_that_keep_restarting_do_not_crowd_out_a_dead_motes_readings(tmp
 def test_rounds_in_which_a_source_was_alone_do_not_pass_for_having_spread_its_readings(
     tmp_path, monkeypatch
 ) -> None:
-    monkeypatch.setattr(Store, "spare_bytes", lambda _: 0)
+    monkeypatch.setattr(Store, "spare_bytes", lambda *_: 0)
     desk = started(tmp_path, monkeypatch, *SIX, "--motes", 14, motes=range(7))
     for mote in range(1, 7):
         desk.kill(mote)
@@ -142,7 +142,7 @@ def test_rounds_in_which_a_source_was_alone_do_not_pass_for_having_spread_its_re
 def test_what_two_motes_took_while_cut_off_is_spread_though_its_source_restarts_with_little_room(
     tmp_path, monkeypatch, hours_apart: int
 ) -> None:
-    monkeypatch.setattr(Store, "spare_bytes", lambda _: 0)
+    monkeypatch.setattr(Store, "spare_bytes", lambda *_: 0)
     desk = started(tmp_path, monkeypatch, *SIX, "--motes", 14, motes=range(7))
     desk.until(2)
     readings = []
@@ -161,7 +161,7 @@ def test_what_two_motes_took_while_cut_off_is_spread_though_its_source_restarts_
 def test_a_source_that_restarts_after_its_only_partner_has_died_spreads_what_the_two_held(
     tmp_path, monkeypatch
 ) -> None:
-    monkeypatch.setattr(Store, "spare_bytes", lambda _: 0)
+    monkeypatch.setattr(Store, "spare_bytes", lambda *_: 0)
     desk = started(tmp_path, monkeypatch, *SIX, "--motes", 14, motes=range(7))
     desk.until(2)
     readings = []
@@ -267,5 +267,5 @@ def test_nor_do_neighbours_that_come_and_go(rounds: int, times: int) -> None:
 def test_a_change_of_holders_waits_for_room_and_growth_does_not(monkeypatch) -> None:
     changed, grown = [[0, 1], *[[0, 2]] * 3], [[0, 1], *[range(4)] * 3]
     assert max(rounds_of(changed).values()) == 2
-    monkeypatch.setattr(Store, "spare_bytes", lambda _: 0)
+    monkeypatch.setattr(Store, "spare_bytes", lambda *_: 0)
     assert (max(rounds_of(changed).values()), max(rounds_of(grown).values())) == (1, 2)

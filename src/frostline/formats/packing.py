@@ -67,9 +67,6 @@ class Codec(Generic[Item]):
             return head
         return head + (bytes(item[-1]) if tail is bytes else pack_integers(item[-1]))
 
-    def is_kind(self, raw: bytes, kind: type[Item]) -> bool:
-        return bool(raw) and raw[0] == self._numbers[kind]
-
     def unpack(self, raw: bytes) -> Item:
         if not raw or raw[0] >= len(self._layouts):
             raise Malformed("unknown kind")

@@ -41,7 +41,6 @@ _REQUEST_MAC_BYTES = 8
 _REPLY_MAC_BYTES = 4  # on each frame, and again on the whole message
 _PART_BYTES = FRAME_BYTES - 1 - _REPLY_MAC_BYTES
 _LAST = 0x80
-TAIL_BYTES = FRAME_BYTES - 1 - _HEAD_BYTES_MAX - _REQUEST_MAC_BYTES - 16  # room after a request's numbers
 
 
 # Requests

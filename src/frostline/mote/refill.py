@@ -108,14 +108,14 @@ class Refill:
             elif record[0] & (KIND_BITS | CANNOT_SEAL) == SHARE:
                 yield page_log.copy_record(self._config.mote, record)
 
-    def _held(self) -> set[RoundName]:
-        held, opened = set(), b""
+    def _held(self) -> list[RoundName]:
+        held, opened = [], b""
         for record in self._recent():
             name = page_log.name_in(record)
             opened = name if record[0] & OPENS_SHARE else opened
             if record[0] & CLOSES_SHARE and opened == name:
-                held.add(RoundName(page_log.tick_in(name), int.from_bytes(name[3:])))
-        return held
+                held.append(RoundName(page_log.tick_in(name), int.from_bytes(name[3:])))
+        return sorted(set(held))
 
     # Serving
 
@@ -225,7 +225,7 @@ class Refill:
         elif (before := self._before) and summary.before_tick == before.start_tick and not self._lacking:
             listed = [RoundName(*fields) for fields in in_groups(summary.entries, 2)]
             names = [name for name in listed if name.is_valid() and name < before]
-            self._lacking = sorted(set(names) - self._held())
+            self._lacking = sorted(set(names) - set(self._held()))
             self._before = min(names) if names and summary.older else None
             self._short += before == _AFTER_ALL and not self._before
             self._ask_soon()

@@ -31,6 +31,7 @@ from frostline.mote.time.clock import HEARTBEAT_S, LAST_S
 from frostline.mote.time.stamps import Stamper
 
 CHOSEN_MAX = 960  # readings in one round, which is as many as it can take on in the best case
+_UPLOAD_SHARE = 0.75  # of the room for pending readings, so that an upload leaves some for the usual ones
 _YOUNG_MAX = 64  # whose ages are watched
 _RETOLD_AT_ONCE = 256
 _URGENT_S_MIN = 1.6 * HOUR_S  # a reading this young goes in every round that can seal,
@@ -60,6 +61,7 @@ class Source:
         self._telemetry = telemetry
         self._has_refused = False  # since the last reading
         self._refusal_writes = TokenBucket(_REFUSALS_SAVED_AT_ONCE, 1 / HEARTBEAT_S)
+        self._usual = TokenBucket(config.readings_per_hour, config.readings_per_hour / HOUR_S)
         self._spreading = Spreading(store, config.quorum)
         self._sent_until = self._spreading.until  # the pending before this have been in a round
         self._counted_until = self._readings.stream.end  # and those from here on are yet to earn their room
@@ -71,6 +73,7 @@ class Source:
         self._unanswered = 0  # rounds in a row, since `_unanswered_s`
         self._unanswered_s = self._asked_s = self._stalled_s = self._clock.monotonic_s
         self._backlog_before_s = -inf
+        self._decided_s = -inf  # of the last round that had its readings
         self._young: deque[tuple[int, float]] = deque(maxlen=_YOUNG_MAX)  # position, and time of acceptance
         for one in self._readings.pending(self._sent_until):
             self._young.append((one.position, self._clock.monotonic_s - self._age_s(one)))
@@ -113,7 +116,8 @@ class Source:
         )
         raw = sign_reading(self._config.own_key, self._config.mote, salt, at_s, payload)
         try:
-            position = self._store.add_reading(raw, self._state.now_s)
+            is_upload = self._usual.tokens(self._state.now_s) < 1
+            position = self._store.add_reading(raw, self._state.now_s, _UPLOAD_SHARE if is_upload else 1.0)
         except NoRoom:
             raise Refused("the flash has no room until pending readings seal") from None
         except OSError as error:
@@ -123,6 +127,7 @@ class Source:
             doubt = f"it may have kept the reading even so, as {reading_id(raw)}"
             raise Refused(f"the flash failed: {error}; {doubt}") from error
         self._use(salt)
+        self._usual.spend(self._state.now_s, float(not is_upload))
         self._has_refused = False
         self._young.append((position, clock.monotonic_s))
         return reading_id(raw)
@@ -212,21 +217,24 @@ class Source:
             for one in islice(wanted, CHOSEN_MAX)
             if one.position not in self._owed and self._age_s(one) >= self.age_min_s
         ]
-        return chosen, max(self.pending_count - len(self._owed) - sum(map(self._is_fresh, chosen)), 0)
+        fresh = sum(self._is_fresh(one.address, self._clock.age_s(one.created)) for one in chosen)
+        return chosen, max(self.pending_count - len(self._owed) - fresh, 0)
 
     def _urgent_s(self) -> float:
         now_s = self._clock.monotonic_s
         urgent_s = min(max(now_s - self._stalled_s, _URGENT_S_MIN), _URGENT_S_MAX)
         return min(urgent_s, now_s - self._backlog_before_s)
 
-    def _is_fresh(self, reading: OwnReading) -> bool:
-        return reading.address >= self._sent_until or self._clock.age_s(reading.created) < self._urgent_s()
+    def _is_fresh(self, position: int, age_s: float) -> bool:
+        """One that the store has moved lies among the new, but is older than the last decision."""
+        is_new = (
+            position >= self._sent_until and self._clock.monotonic_s - age_s > self._decided_s - _URGENT_S_MAX
+        )
+        return is_new or age_s < self._urgent_s()
 
     def _for_a_seal(self, backlog_share: float) -> Iterator[Entry]:
-        urgent_s = self._urgent_s()
         for one in self._readings.pending():
-            is_fresh = one.position >= self._sent_until or self._age_s(one) < urgent_s
-            if is_fresh or self._rng.random() < backlog_share:
+            if self._is_fresh(one.position, float(self._age_s(one))) or self._rng.random() < backlog_share:
                 yield one
 
     def _for_storing(self, backlog_share: float) -> Iterator[Entry]:
@@ -282,6 +290,7 @@ class Source:
     def note_decision(self, sent: list[OwnReading]) -> None:
         if sent:
             self._sent_until = max(self._sent_until, self._after(sent[-1]))
+            self._decided_s = self._clock.monotonic_s
         if self._unanswered:
             self._unanswered = 0
             self._save_sent()

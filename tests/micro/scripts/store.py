@@ -40,7 +40,7 @@ for first in range(0, 1_200, 300):
         position = store.add_reading(rng.randbytes(78), now_s)
         name = rng.randbytes(7)
         pages.note_outcome(name, pages.add_share(name, [rng.randbytes(180)], True, now_s), 1, 1, now_s)
-        store.note_fresh(800)
+        store.note_fresh(800, now_s)
         if hour % 9:
             store.readings.seal(position)
         store.registers.put(registers.STATE, rng.randbytes(40))

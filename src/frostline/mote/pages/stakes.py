@@ -129,7 +129,7 @@ class Stakes:
                 held += [
                     one.address for one in (stake.offered if stake.receipted is None else stake.receipted)
                 ]
-        has_room = not can_seal or store.spare_bytes() > store.room.batch_bytes
+        has_room = not can_seal or store.spare_bytes(mote.source.pending_count) > store.room.batch_bytes
         try:
             chosen, _ = mote.source.choose(can_seal, float(has_room))
         except OSError:
@@ -201,7 +201,7 @@ class Stakes:
                     page.name, page.shares_in(piece), can_seal, state.now_s
                 )
                 stake.batches = ((1 << terms.batches) - 1) * can_seal
-                state.store.note_fresh(terms.earning)
+                state.store.note_fresh(terms.earning, state.now_s)
                 state.store.save_marks()
         self._settle(stake)
 

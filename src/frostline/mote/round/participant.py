@@ -229,7 +229,7 @@ class Participant:
     def _note_outcome(self, assignment: Assignment, decision: Decision) -> None:
         own = self._state
         if self._held:
-            own.store.note_fresh(decision.accepted)
+            own.store.note_fresh(decision.accepted, own.now_s)
             with suppress(OSError, NoRoom):
                 if assignment.can_seal:
                     name = self.name.pack()

@@ -33,6 +33,7 @@ from frostline.mote.rounds import RoundParts, Rounds
 from frostline.mote.seal_bound import usual_slack
 from frostline.mote.time.timers import Timers
 
+_UNEVEN = 2  # times the mean backlog, which many motes may have while the root has none
 _USUAL_HOURS = 2  # of traffic, which a round may take on when there is nothing to spare
 
 
@@ -137,7 +138,8 @@ class TreeRounds(Rounds):
     ) -> Root:
         """Its own flash stands for any mote's. Thick shares and a backlog may take only what is to spare."""
         parts, store = self.parts, self.parts.state.store
-        usual_bytes, spare_bytes = store.room.batch_bytes, store.spare_bytes()
+        usual_bytes = store.room.batch_bytes
+        spare_bytes = store.spare_bytes(_UNEVEN * report.backlog // max(report.motes, 1))
         usual = 1 + _USUAL_HOURS * store.room.hour_bytes // store.room.filled_bytes
         room = FlashRoom(
             batches=usual + spare_bytes // usual_bytes,

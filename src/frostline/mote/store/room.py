@@ -2,8 +2,8 @@
 
 No clock can be trusted to say that a page has left the window. So the flash is kept from filling within one:
 each fresh reading that a page brings *earns* the bytes that it takes in fair weather, and what pages take
-beyond their earnings is their *excess*. While the excess of all pages on flash is under `spare_bytes`, a full
-flash holds a window's readings, and its oldest page is older than that whatever any clock said.
+beyond their earnings is their *excess*. While the excess since any page on flash is under `spare_bytes`, a
+full flash holds a window's readings, and its oldest page is older than that whatever any clock said.
 """
 
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
@@ -42,7 +42,7 @@ class Room:
         self.batch_bytes = batch_bytes
         self.filled_bytes = filled_bytes = filled_bytes or batch_bytes
         self.segment_bytes = flash_bytes // BLOCK_BYTES // SEGMENTS * _BLOCK_ROOM_BYTES  # of entries
-        self._readings_per_hour = readings_per_hour
+        self.readings_per_hour = readings_per_hour
         sums_bytes = -(-readings_per_hour * filled_bytes // batch_readings)
         heads = 1 + sums_bytes // (hour_pages * ENTRY_BYTES_MAX)
         page_bytes = heads * RECORD_HEAD_BYTES + filled_bytes // 2  # its last batch is rounded up
@@ -62,7 +62,7 @@ class Room:
         return (DATA_SEGMENTS - 1) * self.segment_bytes
 
     def earned_bytes(self, fresh_readings: int) -> int:
-        by_rate = fresh_readings * self.hour_bytes // self._readings_per_hour
+        by_rate = fresh_readings * self.hour_bytes // self.readings_per_hour
         return max(by_rate, PAGE_BYTES_MIN) if fresh_readings else 0
 
     def longest_window_hours(self) -> int:

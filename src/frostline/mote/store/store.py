@@ -9,7 +9,8 @@ from collections.abc import Callable, Iterator
 from struct import calcsize, pack, unpack
 from typing import TYPE_CHECKING
 
-from frostline.formats.limits import BLOCK_BYTES
+from frostline.formats.limits import BLOCK_BYTES, HOUR_S
+from frostline.mote.link.token_bucket import TokenBucket
 from frostline.mote.store import registers
 from frostline.mote.store.chip import SEGMENTS, Chip
 from frostline.mote.store.entry import OVERHEAD_BYTES
@@ -25,6 +26,7 @@ REGISTERS, _PAGES, _READINGS, _ROSTER = range(4)
 _MARKS = ">QQQI"
 PAGES_STREAM = _PAGES  # for those who read a flash from outside
 _EXCESS_WRAPS = 1 << 29  # the count runs on for ever, and only differences of it matter
+_EARNING_HOURS = 4  # of the usual rate, which one page may bring
 _FREE_MIN = 2  # before a stream of data may take one
 
 
@@ -71,6 +73,7 @@ class Store:
         self.readings = Readings(streams[_READINGS], settled, expired, fetched)
         self.newest_stamp_s = max([stream.newest_stamp_s for stream in streams])
         self._streams = streams
+        self._earners = TokenBucket(_EARNING_HOURS * room.readings_per_hour, room.readings_per_hour / HOUR_S)
         self.old_before_s: int | None = None  # by a host's second clock, if any. No later reading expires
         self.has_data = any(stream.segments for stream in streams[_PAGES:])
 
@@ -109,9 +112,10 @@ class Store:
 
     # Writing. Each may raise `NoRoom`.
 
-    def add_reading(self, raw: bytes, now_s: int) -> int:
+    def add_reading(self, raw: bytes, now_s: int, share: float = 1.0) -> int:
+        """It is refused once that share of the room for pending readings is taken."""
         record = record_of(raw, now_s)
-        if self._pending_of_window(now_s) >= self.room.pending_max:
+        if self._pending_of_window(now_s) >= share * self.room.pending_max:
             raise NoRoom
         self._make_room(self.readings.stream, len(record), now_s)
         self.save_marks()  # those on flash may lie beyond this reading, if the boot found blocks lost
@@ -134,18 +138,25 @@ class Store:
 
     # What pages may take
 
-    def note_fresh(self, readings: int) -> None:
-        """The last page brought so many that no earlier one had."""
+    def note_fresh(self, readings: int, now_s: int) -> None:
+        """The last page brought so many that no earlier one had. Those beyond the usual rate earn nothing."""
+        readings = min(readings, int(self._earners.tokens(now_s)))
+        self._earners.spend(now_s, readings)
         self._add_excess(-self.room.earned_bytes(readings))
 
     def _add_excess(self, size: int) -> None:
         self.pages.note = (self.pages.note + size) % _EXCESS_WRAPS
 
-    def spare_bytes(self) -> int:
-        """How much more pages may take than they earn."""
-        since = self.pages.note - self.pages.segments[0].note if self.pages.segments else 0
-        excess = (since + _EXCESS_WRAPS // 2) % _EXCESS_WRAPS - _EXCESS_WRAPS // 2
-        return max(self.room.spare_bytes - excess, 0)
+    def spare_bytes(self, pending: int = 0) -> int:
+        """How much more pages may take than they earn, on a mote that has so many pending readings."""
+        room = self.room
+        beyond = (
+            min(pending, room.pending_max) * READING_FOOTPRINT - READING_SEGMENTS_MIN * room.segment_bytes
+        )
+        # What older pages have saved is no credit, since they are the first to go.
+        note, half = self.pages.note, _EXCESS_WRAPS // 2
+        excess = max([0] + [(note - one.note + half) % _EXCESS_WRAPS - half for one in self.pages.segments])
+        return max(room.spare_bytes - excess - max(beyond, 0), 0)
 
     def page_room_bytes(self, now_s: int) -> int:
         """At least so much more fits beside the pages of the window."""
