@@ -1,12 +1,17 @@
 """From a logger's file to a borehole's series, through `submit`, `export` and `load`."""
 
+import subprocess
+
 import numpy as np
 import pytest
 
 from frostline.analysis import SurveyWarning, load
+from frostline.device.sensor import Sensor
 from frostline.errors import UserError
 from frostline.sites.site_file import read_site
 from tests.sites.camp import ONE, Camp, Killed, at, iso, table
+from tests.support.bench import SIX, Bench
+from tests.support.commands import PROGRAM, frostline
 
 DEPTHS = [number / 2 for number in range(64)]
 DEEP = ONE.replace("[0, 0.5, 2]", str(DEPTHS))
@@ -287,6 +292,14 @@ def test_another_sensor_comes_out_as_columns(camp):
     assert ["Mast", "depth", "cm", "0.0", "400.0"] in camp.rows("fields.csv")
 
 
+@pytest.mark.parametrize("cells", ['65.4,"1,013",80', "65,4;1.013;80"])
+def test_a_sensors_number_that_may_have_a_separator_of_thousands_is_refused(camp, cells):
+    camp.site.write_text(WEATHER)
+    head = f"time,Lat,depth,RH\n{iso(0)},".replace(",", ";" if ";" in cells else ",")
+    with pytest.raises(UserError, match=r"line 2: `depth` is '1.013', which may be 1\.013 or 1013"):
+        camp.submit(0, f"{head}{cells}\n")
+
+
 def test_a_survey_that_began_without_a_site_file_keeps_its_calls_and_gains_a_joined_record(
     tmp_path, monkeypatch
 ):
@@ -306,3 +319,25 @@ def test_a_survey_that_began_without_a_site_file_keeps_its_calls_and_gains_a_joi
     assert (camp.out / "boreholes/mote-0.csv").read_text().endswith(f"{iso(0)},1.0,2.0\n")
     camp.site.write_text(camp.site.read_text().replace("[0, 1]", "[0, 2]", 1))
     assert "UNREAD: 1 readings of mote 0" in camp.export()
+
+
+def test_a_real_command_that_is_killed_again_and_again_leaves_only_whole_records(tmp_path):
+    rows = {hour: [round(one + hour / 100, 4) for one in PROFILES[0]] for hour in range(150)}
+    (file := tmp_path / "logger.csv").write_text(
+        table(",".join(map(str, DEPTHS)), {hour: ",".join(map(str, row)) for hour, row in rows.items()})
+    )
+    (site := tmp_path / "deep.toml").write_text(DEEP)
+    with Bench(tmp_path, SIX, speed=1) as bench:
+        bench.start(0)
+        command = ["sensor", "submit", bench.folder(0), "--csv", file, "--site", site]
+        for pending in 1, 100, 250, None:
+            if pending is None:
+                assert frostline(*command).exit_code == 0
+            else:
+                with subprocess.Popen([PROGRAM, *command]) as submitting:
+                    while submitting.poll() is None and Sensor(bench.folder(0)).status()["pending"] < pending:
+                        pass
+                    submitting.kill()
+            frostline("fly", bench.survey, "--radio", bench.radio, "--wait", 2, "--trust-clock")
+            home = load(bench.survey, site=site).borehole("Ridge").values.tolist()
+            assert home == list(rows.values())[: len(home) if pending else None]

@@ -106,12 +106,18 @@ class Row:
         if number is None or not fits(number):
             grouped = ", with no separator of thousands" if _IN_GROUPS.fullmatch(cell) else ""
             raise UserError(f"{self.where}`{column}` is {cell!r:.20}; make it {mend}{grouped}")
-        if self._grouping in cell and _GROUPED.fullmatch(cell) and fits(1_000 * number):
-            raise UserError(
-                f"{self.where}`{column}` is {cell!r}, which may be {number:g} or {1_000 * number:g};"
-                " write it with no separator of thousands, or with a fourth decimal"
-            )
+        if (doubt := doubt_of_thousands(cell, number, self._grouping)) and fits(1_000 * number):
+            raise UserError(f"{self.where}`{column}` {doubt}")
         return number
+
+
+def doubt_of_thousands(cell: str, number: float, grouping: str) -> str:
+    if grouping not in cell or not _GROUPED.fullmatch(cell):
+        return ""
+    return (
+        f"is {cell!r}, which may be {number:g} or {1_000 * number:g};"
+        " write it with no separator of thousands, or with a fourth decimal"
+    )
 
 
 def read_rows(
@@ -126,7 +132,7 @@ def read_rows(
     separator = separator_of(lines)
     records = records_of(lines, separator, path)
     columns = _columns_in(records, path, header, fits)
-    grouping = _grouping_mark(records_of(lines, separator, path), separator)
+    grouping = grouping_mark(records_of(lines, separator, path), separator)
     for line, cells in records:
         where = f"{path}: line {line}: "
         if len(cells) < len(columns) or any(cells[len(columns) :]):
@@ -160,7 +166,7 @@ def _columns_in(
     raise UserError(f"{path}: the header is {','.join(widest).lower()!r:.60}; make it {header}")
 
 
-def _grouping_mark(records: Iterator[Record], separator: str) -> str:
+def grouping_mark(records: Iterator[Record], separator: str) -> str:
     """The point, if the table is seen to have decimal commas. Spreadsheets use semicolons for those."""
     if separator == ",":
         return ","

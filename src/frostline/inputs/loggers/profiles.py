@@ -15,7 +15,7 @@ from frostline.inputs.loggers.long_form import widened
 from frostline.inputs.loggers.table import HEADER, Table, read_table
 from frostline.inputs.loggers.times import UnclearDates, Written, in_zone, read_times
 from frostline.inputs.loggers.zones import ZONE_EXAMPLES, stated_in
-from frostline.inputs.tables import number_in
+from frostline.inputs.tables import doubt_of_thousands, number_in
 
 _UNIT_NAMES: dict[str | None, str] = {"C": "°C", "F": "°F", "K": "kelvin"}
 _CONVERTED_DECIMALS = 4
@@ -227,6 +227,7 @@ class _Reader:
         needed = max(times[-1], *(one.place for one in columns)) + 1
         unheaded = [place for place in range(times.stop, width) if not table.headings[place]]
         decimals = _Decimals()
+        grouping = table.grouping() if columns[0].field else ""  # no temperature has thousands
         for line, cells in table.rows:
             own = [cells[one.place] for one in columns] if len(cells) >= needed else []
             if line == table.unended and len(cells) <= needed and not (own and decimals.fit(cells[-1])):
@@ -240,8 +241,18 @@ class _Reader:
                 values = list(map(headed.value_in, own))
                 if table.unended:
                     decimals.note(own, values)
+                if grouping and self._may_have_thousands(line, own, values, columns, grouping):
+                    continue
                 if None not in values or self._are_marks(line, own, values, columns):
                     yield _Line(line, " ".join(cells[times.start : times.stop]), values)
+
+    def _may_have_thousands(
+        self, line: int, cells: list[str], values: list[float | None], columns: list[Column], grouping: str
+    ) -> bool:
+        for cell, value, column in zip(cells, values, columns, strict=True):
+            if value and (doubt := doubt_of_thousands(cell, value, grouping)):
+                self._faults[line] = f"`{column.heading:.50}` {doubt}"
+        return line in self._faults
 
     def _are_marks(
         self, line: int, cells: list[str], values: list[float | None], columns: list[Column]
@@ -249,7 +260,7 @@ class _Reader:
         """Of missing values, where the cells are no numbers."""
         for cell, value, column in zip(cells, values, columns, strict=True):
             if value is None and not headed.is_missing(cell):
-                mend = "make it a temperature, or leave it empty"
+                mend = f"make it a {'number' if column.field else 'temperature'}, or leave it empty"
                 self._faults[line] = f"`{column.heading:.50}` is {cell!r:.20}; {mend}"
                 return False
         return True

@@ -1,7 +1,7 @@
 """A logger's file as a table: its titles, its header with any rows of units, and its rows."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import chain, islice, takewhile
 from pathlib import Path
 from typing import NamedTuple
@@ -10,7 +10,7 @@ from frostline.errors import UserError
 from frostline.inputs.loggers import rbr
 from frostline.inputs.loggers.columns import depth_in
 from frostline.inputs.loggers.times import begins_as_a_date
-from frostline.inputs.tables import TITLE_ROWS_MAX, Record, number_in, records_of, separator_of
+from frostline.inputs.tables import TITLE_ROWS_MAX, Record, grouping_mark, number_in, records_of, separator_of
 from frostline.inputs.text import read_lines, read_text
 
 HEADER = "`time` and then depths in metres, each deeper than the last, such as time,0,0.2,0.5"
@@ -34,6 +34,7 @@ class Table(NamedTuple):
     rows: Iterator[Record]
     unended: int
     of_the_whole: list[int]  # the columns that name the borehole, a unit or the zone
+    grouping: Callable[[], str] = lambda: ","  # finds the mark that may set off thousands
 
 
 def read_table(path: Path) -> Table:
@@ -44,7 +45,7 @@ def read_table(path: Path) -> Table:
     lines = [line.strip("\0") for line in lines]  # as a power cut leaves them on a card
     if lines[0].startswith("RBR"):
         lines = rbr.as_csv(lines, path)
-    records = records_of(lines, separator_of(lines), path)
+    records = records_of(lines, separator := separator_of(lines), path)
     head = list(islice(records, TITLE_ROWS_MAX))
     at, time = _header_in(head, path)
     headings = head[at].cells[: max(place for place, cell in enumerate(head[at].cells) if cell) + 1]
@@ -79,6 +80,7 @@ def read_table(path: Path) -> Table:
         _alike(rows, {place: headings[place] for place in of_the_whole}, unended, path),
         unended,
         of_the_whole,
+        lambda: grouping_mark(records_of(lines, separator, path), separator),
     )
 
 
