@@ -24,7 +24,7 @@ def test_nor_does_it_erase_a_page_of_the_window_from_a_flash_that_failed_rounds_
     fill(host)
     pages = pages_on(host.mote)
     host.wait(1.7 * 30 * HOUR_S)
-    for tick in range(1_000, 1_005):
+    for tick in range(1_000, 1_020):
         store_page(host.mote, RoundName(tick, 0), BATCHES_MAX)
     with promised():
         assert pages <= pages_on(host.mote)
