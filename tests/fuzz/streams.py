@@ -113,7 +113,7 @@ def _mislead_a_refill(rng: random.Random, reached: Counter[str]) -> None:
             clock_s = max(min(mote.wake_at_s for mote in motes), clock_s) + 1e-6
             for mote in motes:
                 mote.handle_timer(clock_s)
-    reached["copied"] += any(map(is_copy, motes[0].state.pages.records_since(0)))
+    reached["copied"] += any(map(is_copy, filter(None, motes[0].state.pages.records_since(0))))
     _assert_no_wrong_value(motes[0], clock_s, rng)
 
 

@@ -5,7 +5,7 @@ import pytest
 from frostline.drone.decode import decode
 from frostline.formats import page_log
 from frostline.formats.answer import parse_answer
-from frostline.formats.limits import HOUR_S
+from frostline.formats.limits import BLOCK_BYTES, HOUR_S
 from frostline.formats.reading import TICK_S
 from frostline.mote.store.store import Store
 from tests.store.test_thin_mote import accepted, files_of, played
@@ -89,6 +89,21 @@ def test_a_running_mote_finds_damage_and_refills(tmp_path, monkeypatch):
     host = desk.hosts[5]
     host.flash.erase(host.mote.state.store.pages.segments[0].place)
     desk.wait(3 * HOUR_S)
+    desk.kill(*range(5))
+    desk.fly("--trust-clock")
+    assert desk.export()[0] == readings
+
+
+@pytest.mark.parametrize("flipped", [0x01, 0xFF])
+def test_so_it_does_if_the_damage_is_in_the_middle_of_a_share(tmp_path, monkeypatch, flipped):
+    desk = started(tmp_path, monkeypatch, *SIX)
+    readings = {desk.awake()[0].offer(bytes([number]) * 64) for number in range(1, 10)} | {desk.seal(0)}
+    host = desk.hosts[5]
+    stream = host.mote.state.store.pages
+    middle = next(one for one in stream.entries() if one.record[0] == page_log.SHARE)
+    host.flash.image[stream.segments[0].place * BLOCK_BYTES + middle.position + 20] ^= flipped
+    desk.wait(3 * HOUR_S)
+    assert any(page_log.is_copy(one.record) for one in stream.entries() if one.record)
     desk.kill(*range(5))
     desk.fly("--trust-clock")
     assert desk.export()[0] == readings

@@ -37,7 +37,7 @@ def vote_in(host: MoteHost, nonce: int, batches: int = 1) -> list[int]:
 
 
 def pages_on(mote: Mote, kinds: Iterable[int] = (page_log.SHARE, page_log.COPY)) -> set[RoundName]:
-    records = mote.state.pages.records_since(0)
+    records = filter(None, mote.state.pages.records_since(0))
     return {_name_in(record) for record in records if record[0] & page_log.KIND_BITS in kinds}
 
 

@@ -101,9 +101,11 @@ class Refill:
     # What it holds
 
     def _recent(self) -> Iterator[bytes]:
-        """Its own shares and its copies, all as copies, of pages that may have sealed."""
+        """Its own shares and its copies, all as copies, of pages that may have sealed. A break is empty."""
         for record in self._state.pages.records_since(self._state.now_s - 2 * _REFILLED_S):
-            if page_log.is_copy(record):
+            if not record:
+                yield record
+            elif page_log.is_copy(record):
                 yield page_log.copy_record(*page_log.parse_copy(record))
             elif record[0] & (KIND_BITS | CANNOT_SEAL) == SHARE:
                 yield page_log.copy_record(self._config.mote, record)
@@ -112,8 +114,8 @@ class Refill:
         held, opened = [], b""
         for record in self._recent():
             name = page_log.name_in(record)
-            opened = name if record[0] & OPENS_SHARE else opened
-            if record[0] & CLOSES_SHARE and opened == name:
+            opened = name if not record or record[0] & OPENS_SHARE else opened
+            if record and record[0] & CLOSES_SHARE and opened == name:
                 held.append(RoundName(page_log.tick_in(name), int.from_bytes(name[3:])))
         return sorted(set(held))
 

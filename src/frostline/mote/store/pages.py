@@ -74,8 +74,10 @@ class Pages:
         self._add(page_log.copy_record(*page_log.parse_copy(copy)), now_s)
 
     def records_since(self, since_s: int) -> Iterator[bytes]:
-        """The sure ones, from a block that was opened by then."""
+        """The sure ones, from a block that was opened by then, and an empty one at each break."""
         for one in self._stream.entries(self._stream.start_by(since_s), skips_unread=True):
+            if one.before:
+                yield b""
             if one.record and one.is_sure:
                 yield one.record
 
@@ -87,7 +89,7 @@ class Pages:
             start, count = new_start, 0  # they made room
         left = new_count = 0
         for one in stream.entries(min(start, new_start)):
-            if one.record:
+            if one.record and one.is_sure:
                 left += one.position >= start
                 new_count += one.position >= new_start
         self._watched = new_start, new_count
