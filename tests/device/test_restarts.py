@@ -11,7 +11,7 @@ from frostline.formats.survey import HOUR_S
 from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.mote_host import MoteHost
-from tests.support.seasons_on_a_desk import started
+from tests.support.seasons_on_a_desk import offer_steadily, started
 
 ALL = range(6)
 
@@ -175,3 +175,24 @@ def test_a_flight_that_takes_all_from_every_mote_puts_the_next_off(tmp_path, mon
         assert not facts["motes"]["current"] and desk.export()[1][0] == "unconfirmed"
         assert facts["next_flight"]["due_at"] == (hour + 6 if mote_5 == "is met" else due_at)
         assert facts["awaited"] == ([] if mote_5 == "is met" else [5])
+
+
+@pytest.mark.parametrize("fault", ["restart", "wipe", "rollback"])
+def test_a_mote_that_has_lost_pages_is_behind_though_earlier_flights_fetched_them(
+    tmp_path, monkeypatch, fault
+):
+    desk = started(tmp_path, monkeypatch, *SIX, "--window-hours", 24)
+    offer_steadily(desk, 2, range(1, 4), flies_every=3)
+    image = bytes(desk.hosts[5].flash.image)
+    offer_steadily(desk, 2, range(4, 13), flies_every=3)
+    desk.wait(2 * HOUR_S)
+    desk.kill(5)
+    if fault != "restart":
+        (tmp_path / "motes/5/flash").write_bytes(image if fault == "rollback" else b"\xff" * len(image))
+    desk.start(5)
+    current = []
+    for hour in range(15, 50, 5):
+        offer_steadily(desk, 2, range(hour, hour + 5))
+        current.append(desk.facts("--trust-clock")["motes"]["current"])
+    assert current[:4] == [6 if fault == "restart" else 5] * 4 and current[-2:] == [6, 6]
+    assert desk.verdicts() == {"complete"}

@@ -66,6 +66,7 @@ class _Read(NamedTuple):
     items: bytes
     at_s: int
     is_from_birth: bool  # it is all that the mote has written, and the mote has booted only once
+    is_partial: bool = False  # it begins a little before the mote's last visit
 
 
 class Collector:
@@ -115,7 +116,7 @@ class Collector:
         is_from_birth = bool(client.freshness.marks & IS_FIRST_BOOT) and not (
             tick or index.items[0] & BEFORE_BITS
         )
-        self._indexes[mote], self._logs[mote] = _Read(index.items, read_s, is_from_birth), log
+        self._indexes[mote], self._logs[mote] = _Read(index.items, read_s, is_from_birth, bool(tick)), log
         wanted: list[list[int]] = []
         if index.listings:
             with archive.saving():
@@ -216,7 +217,7 @@ class Collector:
         self.heard |= heard.ends
         self._indexes = msgspec.msgpack.decode(zlib.decompress(heard.indexes), type=dict[int, _Read])
         with self._archive.saving():
-            for mote, (items, read_s, _) in self._indexes.items():
+            for mote, (items, read_s, *_) in self._indexes.items():
                 self._logs[mote] = MoteLog.of(items, read_s, self.window_start_s)
                 heads = page_log.parse_items(items)
                 unfinished = [one for one in heads if not self._haul.is_finished(page_log.name_in(one[0]))]
@@ -288,10 +289,35 @@ class Collector:
         return undated_s(max((one.horizon_s for one in stripes), default=inf), self._rosters.slow_clocks)
 
     def current(self) -> set[int]:
-        """As of `cover`: the motes that count for all of the window that earlier flights have not fetched."""
-        horizons_s = {mote: at_s for one in self._stripes for mote, at_s in one.horizons_s(True).items()}
-        clocks = self._rosters.slow_clocks
-        return {mote for mote, at_s in horizons_s.items() if undated_s(at_s, clocks) <= self.window_start_s}
+        """As of `cover`: the motes that count for all of the window.
+
+        The record keeps the others' horizons, since the next flight may not read back as far as their losses.
+        """
+        kept, clocks = self._rosters.behind_s, self._rosters.slow_clocks
+        on_rosters_s = {mote: 0.0 for mote, end in self.heard.items() if end}  # so that only losses count
+        stripes, _ = self._judge(
+            {mote: self._log_with_its_past(mote) for mote in on_rosters_s}, on_rosters_s, ()
+        )
+        for mote, at_s in (pair for one in stripes for pair in one.horizons_s().items()):
+            kept.pop(mote, None)
+            if (at_s := undated_s(at_s, clocks)) > self.window_start_s:
+                kept[mote] = date_of(min(at_s, self._indexes[mote].at_s))
+        return {
+            mote
+            for one in self._stripes
+            for mote, at_s in one.horizons_s(True).items()
+            if undated_s(at_s, clocks) <= self.window_start_s and mote not in kept
+        }
+
+    def _log_with_its_past(self, mote: int) -> MoteLog:
+        log = self._logs[mote]
+        if not self._indexes[mote].is_partial:
+            return log
+        first, *later = log.runs
+        if later and not first.pages:  # a break before its first page was judged at an earlier visit
+            first, *later = later
+        since_s = min(first.since_s, self._rosters.behind_s.get(mote, 0))
+        return replace(log, runs=[replace(first, since_s=since_s), *later])
 
     def claimed_since_s(self) -> float:
         """How far back it has fetched all, if a mote's first boot was the survey's.

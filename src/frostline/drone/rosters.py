@@ -148,6 +148,7 @@ class Rosters:
     unnamed: set[int] = field(default_factory=set)  # they are retired only since their ids are new since
     certain_since_s: dict[int, float] = field(default_factory=dict)  # by flight: its cover under any roster
     certain_frontiers: list[tuple[bytes, float]] = field(default_factory=list)  # the last one's
+    behind_s: dict[int, int] = field(default_factory=dict)  # the horizon of each that was last behind
     certain_ids: int = 0  # that those flights knew of
     # Of what was fetched where no cover shows it. These bear on the deadline, and on no verdict:
     holders: set[int] | None = None  # they may hold what no flight has fetched. None for all in service
@@ -620,7 +621,7 @@ class Rosters:
 
     def bring_back_to(self, now_s: float) -> None:
         """All that is recorded has happened by now, whatever an earlier flight's clock said."""
-        for times_s in self.off_until_s, self.set_s, self.replaced_s, self.doubted_s:
+        for times_s in self.off_until_s, self.set_s, self.replaced_s, self.doubted_s, self.behind_s:
             times_s.update({mote: date_of(now_s) for mote, at_s in times_s.items() if at_s > now_s})
         self.upheld_s, self.missed_s = min(self.upheld_s, date_of(now_s)), min(self.missed_s, date_of(now_s))
         if max(self.claimed_s, self.emptied_s) > now_s:  # so it is not known when

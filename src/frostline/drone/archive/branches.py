@@ -27,7 +27,8 @@ from frostline.mote.roster import digest_of, parts_of
 
 FlightKey = tuple[float, int]  # the drone's clock at the take-off, and how many flights had that before
 
-_LATEST = "set_s", "replaced_s", "doubted_s", "off_until_s", "given_epochs", "in_the_air_s"  # by each key
+# By each key:
+_LATEST = "set_s", "replaced_s", "doubted_s", "behind_s", "off_until_s", "given_epochs", "in_the_air_s"
 _HIGHEST = "known_ids", "certain_ids", "strange_version", "strange_epoch", "tells_ids_s", "window_s"
 _OF_ANY = "retired", "added", "speaking", "newly_retired", "reflashed", "too_high"
 
