@@ -3,9 +3,7 @@
 A breach is a mote that gave a batch to one flight, and at a later one lacks it but gives an older one. Only
 the ledger dates a batch: its round came after the offer of each of its readings, and before each one's seal.
 
-A copy from a neighbour gives way to a mote's own codewords, whatever its age. So the batch that is gone
-must be of a round for which the mote was there. And a round that has been evicted is given again after a
-boot, if its blocks have yet to be erased. So the mote must have run without one since it was last asked.
+The batch that is gone must be of a round for which the mote was there, or the ledger could not date it.
 """
 
 import math
@@ -16,7 +14,7 @@ import numpy as np
 
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
-from frostline.audit.record import BOOTS, DATA_LOSSES, LedgerRow, Mask
+from frostline.audit.record import DATA_LOSSES, LedgerRow, Mask
 from frostline.audit.rosters import Hours
 from frostline.formats.answer import BatchState
 
@@ -36,7 +34,6 @@ class EvictionOrder:
         self.judged = 0  # codewords that were gone
         self._history = history
         self._held: dict[str, _Held] = {}  # by name
-        self._asked_at = np.zeros(history.record.survey.motes)
 
     def flaws(self, evidence: FlightEvidence) -> list[str]:
         record = self._history.record
@@ -49,11 +46,9 @@ class EvictionOrder:
         for name, held in self._held.items():
             oldest[given[name]] = np.minimum(oldest[given[name]], held.latest)
         harmed_until = self._harmed_until(evidence)
-        steady = answered & ~self._booted(evidence)
-        self._asked_at[answered] = evidence.flight.at
         flaws = []
         for name, held in self._held.items():
-            gone = held.holders & steady & ~given[name] & (harmed_until < held.earliest)
+            gone = held.holders & answered & ~given[name] & (harmed_until < held.earliest)
             held.holders[answered] = given[name][answered]
             if gone.any():
                 gone &= self._history.settled[self._history.intervals(held.earliest, held.latest)].all(axis=0)
@@ -78,12 +73,6 @@ class EvictionOrder:
             if batch.state == BatchState.SEALED and batch.name not in self._held:
                 hours = max(row.at for row in rows), min(row.sealed_at for row in rows)
                 self._held[batch.name] = _Held(*hours, history.record.mask([]))
-
-    def _booted(self, evidence: FlightEvidence) -> Mask:
-        """Since they were last asked."""
-        record = self._history.record
-        boots = (fault for fault in record.faults if fault.kind in BOOTS and fault.at <= evidence.drone_at)
-        return record.mask([mote for one in boots for mote in one.motes if one.until >= self._asked_at[mote]])
 
     def _harmed_until(self, evidence: FlightEvidence) -> Hours:
         """By mote: a fault may have taken what it had stored by then, or may hide it from this flight."""
