@@ -9,11 +9,14 @@ from frostline.audit.torture.settings import draw_settings
 from frostline.coding import shares
 from frostline.mote.refill import Refill
 from frostline.mote.store.pages import Pages
+from frostline.mote.store.stream import Stream
+from frostline.testbed.flash import MemoryFlash
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 from tests.audit.test_planted_bugs import plant
 from tests.audit.test_thin_runs import CAMP, VALLEY, few_seeds
 from tests.support.commands import frostline
+from tests.support.small_mesh import fail, small_mesh
 from tests.support.stub_motes import scenario
 
 
@@ -66,6 +69,23 @@ def test_shares_erased_with_room_to_spare(tmp_path):
 
     [breach] = monitored(tmp_path, CAMP, erase).breaches
     assert "was given up by mote 5, which had room" in breach
+
+
+def test_a_write_that_failed_and_landed_even_so_may_be_struck_out(tmp_path, monkeypatch):
+    def append(stream, record, now_s, append=Stream.append):
+        """Mote 5's first share is programmed, and its sync fails."""
+        if stream is not run.mesh.cores[5].state.store.pages or failed:
+            return append(stream, record, now_s)
+        with monkeypatch.context() as patch:
+            patch.setattr(MemoryFlash, "sync", lambda flash: failed.append(flash.write_out()) or fail())
+            return append(stream, record, now_s)
+
+    run, failed = small_mesh(tmp_path, **CAMP), []
+    monitor = Monitor.attached_to(run)
+    run.run_until(0.01)
+    monkeypatch.setattr(Stream, "append", append)
+    run.run()
+    assert monitor.finding().figures["codewords_erased"] and not monitor.finding().breaches
 
 
 def test_windows_of_a_month_are_drawn():

@@ -17,7 +17,7 @@ from frostline.audit.monitor.blind_search import BlindSetSearch, WatchedReadings
 from frostline.audit.monitor.erasures import Erasures
 from frostline.audit.monitor.foresight import Foresight
 from frostline.audit.monitor.holdings import Holdings, StoredBatch
-from frostline.audit.monitor.probe import is_full, last_vote
+from frostline.audit.monitor.probe import is_full, last_vote, page_being_taken_back
 from frostline.audit.promises.p1_durability import Quarters
 from frostline.audit.record import (
     BOOTS,
@@ -29,6 +29,7 @@ from frostline.audit.record import (
     read_flights,
 )
 from frostline.audit.share_matrix import bits_of
+from frostline.formats.page_log import PAGE_NAME_BYTES
 from frostline.formats.survey import HOUR_S
 from frostline.record.ledger import LedgerEntry
 from frostline.testbed.sim.simulator import Simulator
@@ -63,6 +64,7 @@ class Monitor:
         self._stops = sorted([*(at + _JUST_AFTER_HOURS for at in {math.inf, *times}), *just_before])
         self._faults = self._record.faults[::-1]  # those to come, the next one last
         self._seen = [_STRUCK] * self._survey.motes  # by mote: its flash's operations
+        self._unconfirmed = [b""] * self._survey.motes  # by mote: a page whose last write had failed then
         self._corrupted: set[int] = set()
         # The hours at which motes that have lost data are back, the next one last.
         self._returns = sorted({one.end for one in self._losses if one.kind != "destroy"}, reverse=True)
@@ -171,11 +173,15 @@ class Monitor:
                 if given_up := self._holdings.update(mote, flash.snapshot()):
                     self._see_losses(mote, given_up)
                 seen[mote] = flash.operations
+                self._unconfirmed[mote] = page_being_taken_back(self._simulator, mote)
 
     def _see_losses(self, mote: int, given_up: list[StoredBatch]) -> None:
         if self._seen[mote] != _STRUCK and mote not in self._corrupted:
             self._finding.count("codewords_erased", len(given_up))
-            for row, flaw in self._erasures.flaws(mote, given_up, is_full(self._simulator, mote)):
+            written = [
+                one for one in given_up if one.name.pack()[:PAGE_NAME_BYTES] != self._unconfirmed[mote]
+            ]
+            for row, flaw in self._erasures.flaws(mote, written, is_full(self._simulator, mote)):
                 self._note(_ERASED, [row], flaw)
             self._finding.figures["copies_erased_in_any_order"] = self._erasures.copies
         self._erasures.note_loss(mote, given_up)

@@ -111,6 +111,7 @@ class Durability(Checker):
             row.reading
             for row in evidence.owed
             if evidence.own_sealed.get(row.reading) is False
+            and row.sealed_at < evidence.flight.at  # a tie may be a seal just after the visit, rounded
             and not self.history.may_have_lost(row.mote, row.sealed_at, evidence.flight.at)
         ]
         self.finding.breach(f"{evidence.name}: sealed, but pending again at its source", forgotten)
