@@ -28,11 +28,13 @@ def test_wear_is_laid_over_what_a_seed_draws_without_it(tmp_path: Path, drawing:
 
 
 @pytest.mark.parametrize("seed", [1, 10])
-def test_a_season_fills_the_flash_and_keeps_every_promise(tmp_path: Path, seed: int) -> None:
+def test_a_season_fills_the_flash_or_lasts_weeks_and_keeps_every_promise(tmp_path: Path, seed: int) -> None:
     play = partial(as_written, protocol=DEFAULT_PROTOCOL)
     outcome = try_seed(Method(play, partial(aimed_draw.draw, wears=True)), tmp_path, False, seed)
     assert outcome.failures == []
-    assert any("held to the order of their seals" in note for note in outcome.findings["2"].notes)
+    assert any("held to the order of their seals" in note for note in outcome.findings["2"].notes) == (
+        seed == 1
+    )
 
 
 @pytest.mark.parametrize("pick", [min, max])

@@ -26,7 +26,7 @@ _TRIES = 10  # to stay within what safety assumes
 
 
 class Season(NamedTuple):
-    """A small basin that runs until its motes have no room left."""
+    """A small basin that runs until its motes have no room left, or have hundreds of pages."""
 
     name: str
     motes: int
@@ -38,15 +38,15 @@ class Season(NamedTuple):
     offers_an_hour: int
 
 
-_FULL_FLASH = Season("flash", 24, 56, 10, 5, (12, 24, 24), 100, 56)
-_FULL_INDEX = Season("index", 16, 6, 7, 4, (48, 168), 400, 3)
+_FULL_FLASH = Season("flash", 12, 56, 5, 3, (12, 24, 24), 100, 56)
+_SPARSE = Season("sparse", 16, 6, 7, 4, (48, 168), 400, 3)
 _FULL_FLASH_EVERY = 4  # seeds, and likewise:
-_FULL_INDEX_EVERY = 10
+_SPARSE_EVERY = 10
 
 
 def season_of(seed: int) -> Season | None:
-    if seed % _FULL_INDEX_EVERY == 0:
-        return _FULL_INDEX
+    if seed % _SPARSE_EVERY == 0:
+        return _SPARSE
     return _FULL_FLASH if seed % _FULL_FLASH_EVERY == 1 else None
 
 

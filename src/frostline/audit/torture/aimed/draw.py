@@ -34,7 +34,7 @@ _GRADES: tuple[GradeName, ...] = ("rough", "rough", "harsh")
 _WHOLE_WINDOW_EVERY = 12  # seeds, and likewise:
 _LOADED_EVERY = 30
 _LOAD = 7  # times k,
-_LOADED_HOURS = 24  # which fills the flash within so long
+_LOADED_HOURS = 24  # for so long
 _TURNS_CHANCE = 0.4
 _STEP_CHANCE = 0.35
 
