@@ -30,6 +30,7 @@ Two merges were weighed and not made.
 | A mote could make a flight fetch any number of shares of one batch | A visit takes two at most |
 | A flight flew on for up to a sixteenth of a quorum after it could have been sure | It also judges as soon as a quorum reach back by their last runs alone |
 | With stripes, a wiped mote with no neighbour of its own stripe never refilled: 2 of 9 in the test | A neighbour carries its requests two hops, as in 0.3.0 |
+| After a long partition, a quorum of `current` motes left four hours `unconfirmed`. Most were read only from the frontier on, so the cut-off side's pages seemed to have the most shares, and the chain passed the frontier by | A share of a frontier's page weighs as much as one of every page |
 | Covers no longer join across a round that was open at a flight and sealed nothing | Not mended; see below |
 
 A cover now joins the next through a page. Suppose that no page is stored after a quorum was wiped and visited, until after the last flight over the other motes, and that the next flight meets only the wiped.
@@ -42,7 +43,7 @@ It had become more lenient in ways that no test showed.
 - **The monitor called no mote `current`.** It now reads the motes' pages and applies the drone's rule, and foretells every judgement of five flights in its test.
 - **`current` is no longer all that a verdict rests on,** since a flight counts a mote for any stretch that its runs cover. So after each loss the adversary also picks among all running motes, and a flight over its blind quorum must not vouch for the reading.
 - **A lost block at a `place` came from a stream drawn for each mote.** So where a quorum was to lose its oldest pages, only about a third did. It now always comes from the pages.
-- **The wear seasons had ceased to fill the flash.** Seed 1 reached half of it, even when lengthened to 160 hours, since a wipe came between. With half the motes and half the quorum, each stores twice as much.
+- **The wear seasons had ceased to fill the flash.** Seed 1 reached half of it, even when lengthened to 160 hours, since a wipe came between. They now have 16 motes at k = 120, where each stores nearly three times as much.
   The overloaded seed 30 reaches 49 KB, and no longer claims to fill it.
 - **Three excuses served only the old store:** a full table of rounds, a full table of pending readings, and a boot that brought evicted rounds back.
 

@@ -29,7 +29,7 @@ class Basin:
         return {pulled.mote: pulled.current for pulled in self.drone.fly(motes, self, roll_call, briefs)}
 
     def versions(self) -> list[int]:
-        return [host.mote._view.report().roster_version for host in self.hosts]
+        return [host.mote.roster.version for host in self.hosts]
 
     def now_s(self) -> float:
         return self.clock_s

@@ -155,7 +155,7 @@ def test_a_roll_call_writes_off_the_dead_and_sealing_resumes(tmp_path: Path) -> 
     fly(real(simulator), tmp_path, range(120), roll_call=True)
     called = Roster.of(1, simulator.mesh.cores, 120)
     assert simulator.drone.rosters.standing == called
-    assert all(core._parts.roster.parts() == parts_of(called) for core in simulator.mesh.cores.values())
+    assert all(core.roster.parts() == parts_of(called) for core in simulator.mesh.cores.values())
     simulator.run_until(6.0)
     assert_true_to_ledger(fly(real(simulator), tmp_path, range(120)), simulator)
     forgetful = real(simulator)

@@ -127,6 +127,21 @@ def test_it_flies_on_past_a_current_quorum_until_it_joins_the_last_flight(
     assert not flown.outcome.gaps and len(flown.flight.visits) == SURVEY.quorum + 30
 
 
+def test_the_many_pages_of_a_cut_off_group_do_not_hide_the_frontier(
+    rng: random.Random, tmp_path: Path
+) -> None:
+    """Most motes are read only from the frontier on, so that group seems to have the most shares."""
+    apart, others = range(SURVEY.quorum, SURVEY.quorum + 40), QUORUM
+    sealed = [draw_batch(rng, hour + 0.2, WIDTH) for hour in range(9)]
+    unsealed = [draw_batch(rng, 1 + number / 4, WIDTH) for number in range(40)]
+    holdings = {mote: [batch.mix(rng) for batch in sealed] for mote in others}
+    assert fly(made_up(holdings, 10), tmp_path, others).verdicts == {"complete"}
+    holdings |= {
+        mote: [sealed[0].mix(rng), *(one.mix(rng, BatchState.UNSEALED) for one in unsealed)] for mote in apart
+    }
+    assert fly(made_up(holdings, 12), tmp_path, [*apart, *others]).verdicts == {"complete"}
+
+
 def test_every_batch_of_a_page_of_many_narrow_ones_is_fetched(rng: random.Random, tmp_path: Path) -> None:
     first = draw_batch(rng, 2.2, 2).name
     batches = [

@@ -65,7 +65,7 @@ def test_news_that_reached_nobody_is_told_by_the_next_flight_and_another_archive
     assert Overflight(simulator, 600).fly(tmp_path, roll_call=True, comes_back=False).briefed == set()
     flight = Overflight(simulator, 600).fly(tmp_path)
     assert judge(simulator, flight, tmp_path)["with_a_quorum"] and not flight.has_met_a_newer_roster
-    assert simulator.mesh.cores[0]._parts.roster.version == 1
+    assert simulator.mesh.cores[0].roster.version == 1
     stranger = Overflight(simulator, 600).fly(tmp_path / "run")
     assert (
         stranger.has_met_a_newer_roster and not judge(simulator, stranger, tmp_path / "run")["with_a_quorum"]
@@ -91,7 +91,7 @@ def test_a_flight_that_is_killed_at_any_request_breaks_no_promise(tmp_path: Path
             assert_true_to_ledger(simulator, archive)
             known = archive.rosters().standing.version if archive.rosters() else 0
         cores = [simulator.mesh.cores[mote] for mote in range(4, MOTES)]
-        assert max(core._parts.roster.version for core in cores) <= known
+        assert max(core.roster.version for core in cores) <= known
     assert judge(simulator, Overflight(simulator, 600).fly(tmp_path), tmp_path)["with_a_quorum"]
 
 

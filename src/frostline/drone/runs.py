@@ -102,7 +102,7 @@ class Coverage:
     ) -> None:
         self._logs = logs
         self._on_rosters_s = on_rosters_s
-        self.chain = _chain_of(logs.values(), min(_WITNESSES_OF_ORDER, quorum))
+        self.chain = _chain_of(logs.values(), min(_WITNESSES_OF_ORDER, quorum), frontiers)
         self._places = {page: place for place, page in enumerate(self.chain)}
         self._dates_s = self._dates_of_stretches(now_s)
         self._quorum = quorum
@@ -200,12 +200,17 @@ class Coverage:
         return stretches
 
 
-def _chain_of(logs: Iterable[MoteLog], witnesses: int) -> list[bytes]:
-    """Any series of pages, each of which a mote has before the next, is sound. This has the most shares."""
+def _chain_of(logs: Iterable[MoteLog], witnesses: int, frontiers: Sequence[Frontier]) -> list[bytes]:
+    """Any series of pages, each of which a mote has before the next, is sound. This has the most shares.
+
+    A log may have been read only from a frontier on, so a share of that page stands for all the others.
+    """
     shares, steps = Counter[bytes](), Counter[tuple[bytes, bytes]]()
     for log in logs:
         shares.update({page for series in log.series for page in series})
         steps.update({step for series in log.series for step in pairwise(series)})
+    for page in shares.keys() & {one.page for one in frontiers}:
+        shares[page] *= len(shares)
     earlier: dict[bytes, list[bytes]] = defaultdict(list, {page: [] for page in sorted(shares)})
     for (first, then), count in sorted(steps.items()):
         if count >= witnesses:

@@ -38,7 +38,7 @@ class Season(NamedTuple):
     offers_an_hour: int
 
 
-_FULL_FLASH = Season("flash", 12, 56, 5, 3, (12, 24, 24), 100, 56)
+_FULL_FLASH = Season("flash", 16, 120, 7, 4, (12, 24, 24), 70, 120)
 _SPARSE = Season("sparse", 16, 6, 7, 4, (48, 168), 400, 3)
 _FULL_FLASH_EVERY = 4  # seeds, and likewise:
 _SPARSE_EVERY = 10
