@@ -2,7 +2,6 @@
 
 import random
 from collections import Counter
-from itertools import count
 from pathlib import Path
 
 import pytest
@@ -10,6 +9,7 @@ import pytest
 from frostline.drone.archive import open_archive
 from frostline.formats.frames import RosterPart
 from frostline.formats.survey import HOUR_S
+from frostline.formats.visit import TimeSync
 from tests.drone.flights import kind_of_request
 from tests.drone.overflight import Killed, Overflight, assert_true_to_ledger, fly_through_torture, judge
 from tests.support.small_mesh import MOTES, small_mesh
@@ -79,10 +79,13 @@ def test_a_flight_that_is_killed_at_any_request_breaks_no_promise(tmp_path: Path
     simulator.run_until(1)
     kills = [(object, at) for at in random.Random(roster_parts).sample(range(400), 8)]
     for kind, at in [*kills, (RosterPart, roster_parts)]:
-        requests = count()
+        asked: list[type] = []
 
-        def kill(frame: bytes, kind: type = kind, at: int = at, requests: count = requests) -> None:
-            if issubclass(kind_of_request(frame), kind) and next(requests) == at:
+        def kill(frame: bytes, kind: type = kind, at: int = at, asked: list[type] = asked) -> None:
+            """Motes pass a roster on, so there may be few parts to send. It then dies so many visits on."""
+            asked.append(kind_of_request(frame))
+            briefed = asked[asked.index(RosterPart) :].count(TimeSync) if RosterPart in asked else 0
+            if sum(issubclass(one, kind) for one in asked) > at or (kind is RosterPart and briefed > at):
                 raise Killed
 
         with pytest.raises(Killed):
