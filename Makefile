@@ -5,7 +5,7 @@ PYTEST := $(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
 # The pages of the site, and the other files that they link to.
 PAGES := *.md benchmarks/README.md checks/*.md rivals/README.md docs journal examples LICENSE src/frostline/mote/events.py
 
-.PHONY: install setup compiled micropython demo lint quick test test-long docs blackbox history upgrade devices torture torture-aimed weathers model watch-check fuzz peers ns3 scale clean
+.PHONY: install setup compiled micropython demo lint quick test test-long docs blackbox history upgrade upgrade-fixtures devices torture torture-aimed weathers model watch-check fuzz peers ns3 scale clean
 
 # All that a survey team uses, without the developers' tools, and without the minutes of compiling.
 install: .venv/program
@@ -125,14 +125,23 @@ history: .venv/program
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history --motes 15 --quorum 10 --holders 8 --k 30 --skew 1.2 --burst-every 25 --undated \
 		--faults kill,pause,cut,wipe,rollback,blackout,pause_all,cut_all,wipe_all,rollback_all,copy,move $(WITH)
 
-# Release 0.2.0, which is taken from the history.
-.venv/0.2.0: | .venv/ready
-	rm -rf build/0.2.0 && mkdir -p build/0.2.0
-	git archive --output build/0.2.0.tar 8ac6b16 && tar -xf build/0.2.0.tar -C build/0.2.0
-	$(PIP) --no-build-isolation --no-deps --target $@ build/0.2.0
+# The earlier releases, which are taken from the history.
+COMMIT_0.2.0 := 8ac6b16
+COMMIT_0.3.0 := a1ef43ab
+.venv/0.2.0 .venv/0.3.0: .venv/%: | .venv/ready
+	rm -rf build/$* && mkdir -p build/$*
+	git archive --output build/$*.tar $(COMMIT_$*) && tar -xf build/$*.tar -C build/$*
+	$(PIP) --no-build-isolation --no-deps --target $@ build/$*
 
-upgrade: .venv/0.2.0
+upgrade: .venv/0.2.0 .venv/0.3.0
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.upgrade .venv/0.2.0
+	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.upgrade .venv/0.3.0 --coded
+
+# Each is named for its release and its season.
+upgrade-fixtures: .venv/0.2.0 .venv/0.3.0
+	for kept in $(CURDIR)/tests/upgrade/earlier/*.tar.xz; do name=$$(basename $$kept .tar.xz); \
+		(cd build/$${name%%-*} && PYTHONPATH=$$PWD/src:$$PWD $(abspath $(BIN))/python \
+		$(CURDIR)/tests/upgrade/make_earlier.py $${name#*-} $$kept) || exit; done
 
 # It does not install qemu and the other tools. If any is missing, it says how. SPEED=15 suits a slow machine.
 devices: .venv/program

@@ -1,1 +1,1 @@
-"""An upgrade from release 0.2.0, with real daemons and a real drone."""
+"""An upgrade from an earlier release, with real daemons and a real drone."""

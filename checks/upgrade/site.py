@@ -1,4 +1,4 @@
-"""Six daemons, their drone and their sensors. Each program may be of either release."""
+"""A survey's daemons, their drone and their sensors. Each program may be of either release."""
 
 import json
 import random
@@ -8,18 +8,28 @@ import time
 import tomllib
 from contextlib import ExitStack, closing
 from dataclasses import asdict, dataclass
+from typing import NamedTuple
 
 from checks.bench.air import DRONE, Air
 from checks.devices.daemons import answers, wait_until
 from checks.program import read_table
 from frostline.device.sensor import Sensor
 
-MOTES = range(6)
 SPEED = 120  # an hour takes 30 s, and the window 24 minutes
-SETTINGS = "--motes", 6, "--readings-per-hour", 12, "--quorum", 3, "--holders", 3, "--speed", SPEED
 _SEALS_WITHIN_HOURS = 12  # far more than is promised, since a busy machine makes seals late
 _DRONE_WAIT_S = 10  # real, for motes that are down
 _COMMAND_WITHIN_S = 300  # real
+
+
+class Size(NamedTuple):
+    motes: int
+    readings_per_hour: int
+    quorum: int
+    holders: int
+
+
+BENCH = Size(6, 12, 3, 3)  # each mote has a copy of every batch
+CODED = Size(15, 30, 10, 8)  # no one mote can decode any
 
 
 @dataclass
@@ -46,18 +56,21 @@ def run(program, *words, exits=(0,)):
 class Site(ExitStack):
     """All of a survey's files are in `folder`, so a copy of that is a survey of its own."""
 
-    def __init__(self, folder, lead_s=0, is_linked=True):
+    def __init__(self, folder, lead_s=0, is_linked=True, size=BENCH):
         """The programs' clocks are `lead_s` ahead. Motes that are not linked hear only the drone."""
         super().__init__()
         folder.mkdir(exist_ok=True)
         self.folder = folder
         self.lead_s = lead_s
+        self.size = size
+        self.motes = motes = range(size.motes)
+        self.quorums = motes[: size.quorum], motes[-size.quorum :]  # bare ones, which lack some sources
         self.survey = folder / "survey" / "survey.toml"
         self.archive = folder / "drone" / "archive.sqlite"
         self.running = {}
         record = folder / "readings.json"
         self.readings = [Reading(**one) for one in json.loads(record.read_text())] if record.exists() else []
-        links = {mote: [other for other in MOTES if other != mote and is_linked] for mote in MOTES}
+        links = {mote: [other for other in motes if other != mote and is_linked] for mote in motes}
         self.air = self.enter_context(closing(Air(links, seed=1)))
         self.callback(lambda: self.kill(list(self.running)))
 
@@ -70,7 +83,7 @@ class Site(ExitStack):
         """Of a site whose daemons are down. Unless they are linked, its motes cannot repair each other."""
         folder = self.folder.with_name(name)
         shutil.copytree(self.folder, folder, ignore=shutil.ignore_patterns("*.sock", "*.log", "exports"))
-        return Site(folder, self.lead_s, is_linked)
+        return Site(folder, self.lead_s, is_linked, self.size)
 
     # Daemons
 

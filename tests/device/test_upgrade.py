@@ -11,7 +11,7 @@ import pytest
 
 from checks.bench.rig import WITH_A_WRONG_CLOCK
 from checks.upgrade.site import SPEED, Site, run
-from checks.upgrade.steps import HALVES, all_at_once, bare_quorums_decode
+from checks.upgrade.steps import all_at_once, bare_quorums_decode
 from frostline.device.key_watch import KeyWatch
 from frostline.formats.frames import KINDS, Hello
 
@@ -42,9 +42,9 @@ def test_a_planted_loss_is_noticed(site: Site) -> None:
     """One half loses its flashes. It then lacks all that the drone had not fetched, and its own pending."""
     new = program_at(site)
     fetched = site.export(new)
-    for mote in HALVES[0]:
+    for mote in site.quorums[0]:
         (site.home(mote) / "flash").unlink()
-    lost = [one for one in site.readings if one.fate == "sealed" or one.mote in HALVES[0]]
+    lost = [one for one in site.readings if one.fate == "sealed" or one.mote in site.quorums[0]]
     assert list(bare_quorums_decode(new, site, "planted")) == [
         f"planted-0 lacks {one.id}, which is {one.fate}" for one in lost if one.id not in fetched
     ]

@@ -58,6 +58,15 @@ def test_a_run_is_flown_again(tmp_path: Path, release, name, quorum) -> None:
     assert [row["verdict"] for row in rows_of(tmp_path / "now" / "hours.csv")] == ["complete"] * 3
 
 
+@pytest.mark.parametrize(("release", "name"), [("0.2.0", "gf65536"), ("0.3.0", "gf256")])
+def test_a_run_is_checked_and_lost_answers_show(tmp_path: Path, release, name) -> None:
+    run = unpack(f"{release}-runs", tmp_path) / name
+    assert frostline("check", run).exit_code == 0
+    for answer in sorted((run / "flights" / "1").glob("*.bin"))[1:]:
+        answer.write_bytes((run / "flights" / "0" / answer.name).read_bytes())
+    assert frostline("check", run).exit_code == 1
+
+
 @each_release
 def test_a_live_mesh_comes_up_with_every_reading(tmp_path_factory, release) -> None:
     folder = unpack(f"{release}-live", tmp_path_factory.mktemp("up"))  # a socket's path must be short

@@ -45,3 +45,11 @@ def test_to_drop_the_mark_of_a_former_survey_is_an_edit(tmp_path: Path) -> None:
     path.write_text(path.read_text().replace("is_former = true\n", ""))
     with pytest.raises(UserError, match="does not match its mac"):
         read_survey(path)
+
+
+def test_the_rate_of_a_former_survey_is_not_raised(tmp_path: Path) -> None:
+    home = unpack("0.3.0-surveys", tmp_path) / "300-80-0"
+    before = (home / "survey.toml").read_bytes()
+    with pytest.raises(UserError, match="an earlier release made cannot be raised"):
+        frostline("survey", "change", home, "--readings-per-hour", 90)
+    assert (home / "survey.toml").read_bytes() == before

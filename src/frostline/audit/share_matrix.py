@@ -22,6 +22,7 @@ from frostline.formats.answer import BatchState, HeldShare, state_of
 from frostline.formats.batch import BatchName
 from frostline.formats.share import parse_share
 from frostline.formats.survey import Survey
+from frostline.upgrade.codewords import has_codewords, sums_in
 
 Bytes = NDArray[np.uint8]
 
@@ -140,15 +141,25 @@ class PageBatch(NamedTuple):
     content: bytes
 
 
+def _given(weights: dict[int, list[bytes]], mote: int, _coding: Coding) -> list[bytes]:
+    return weights[mote]
+
+
 def batches_of(survey: Survey, page: bytes, given: list[tuple[int, HeldShare]]) -> Iterator[PageBatch]:
     """One for each name, coding and width that some share of the page has."""
     decoder = PageDecoder(survey, page)
     forms: dict[tuple[Coding, int, bytes, int | None], dict[tuple[int, int], None]] = defaultdict(dict)
+    spelt_out: dict[int, dict[int, list[bytes]]] = defaultdict(dict)  # a former release's weights, by batch
     for mote, (_, raw, sealed) in given:
         decoder.add(mote, raw)
         with suppress(Malformed):
             share = parse_share(raw)
-            forms[share.coding, share.max_age_hours, share.widths, sealed][mote, share.row] = None
+            if not has_codewords(raw):
+                forms[share.coding, share.max_age_hours, share.widths, sealed][mote, share.row] = None
+                continue
+            for number, coding, sums in sums_in(survey, share):
+                forms[coding, share.max_age_hours, bytes(number) + b"\1", sealed][mote, 0] = None
+                spelt_out[number][mote] = [coefficients for coefficients, _ in sums]
     decoder.solve(at_any_cost=True)
     found = decoder.batches()
     batches = defaultdict(list)
@@ -160,7 +171,9 @@ def batches_of(survey: Survey, page: bytes, given: list[tuple[int, HeldShare]]) 
     systems: dict[frozenset[tuple[int, int]], dict[Coding, Sums]] = defaultdict(dict)
     for (name, coding, _), some in batches.items():
         entries = frozenset(entry for form in some for entry in forms[form])
-        if coding not in systems[entries]:
+        if name.number in spelt_out:
+            systems[entries][coding] = sums_of_page(coding, entries, partial(_given, spelt_out[name.number]))
+        elif coding not in systems[entries]:
             systems[entries][coding] = sums_of_page(coding, entries, weights)
         states = {state_of(form[3], name.number) for form in some}
         said = (state for state in (BatchState.SEALED, BatchState.UNSEALED) if state in states)

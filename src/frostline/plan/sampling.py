@@ -112,7 +112,7 @@ def quickened(survey: Survey, k: int, record_bytes: int) -> Survey:
     k, record_bytes = max(k, survey.readings_per_hour), max(record_bytes, survey.record_bytes)
     if (k, record_bytes) == (survey.readings_per_hour, survey.record_bytes):
         return survey
-    if getattr(survey, "is_former", False):  # its motes work out their batches from k
+    if survey.is_former:  # its motes work out their batches from k
         raise UserError(
             "the rate of a survey that an earlier release made cannot be raised; begin a new survey"
         )
