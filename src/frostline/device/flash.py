@@ -19,6 +19,7 @@ from frostline.device.image_flash import ERASED, ImageFlash, programmed
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, FLASH_BYTES_MAX
 from frostline.mote.retry import succeeds
+from frostline.upgrade.ring import has_ring
 
 # From the kernel's mtd/mtd-abi.h. The numbers of the ioctls are those of x86, Arm and RISC-V.
 _MEMGETINFO = 0x80204D01
@@ -67,6 +68,8 @@ class _Device:
         self._bad_blocks = {block for block in range(self.size // BLOCK_BYTES) if not self._can_read(block)}
         if self._bad_blocks:
             if not has_store(image := self._read(0, self.size)):
+                self.is_partial = has_ring(image)  # an upgrade would drop what they hold, so say the way on
+                _Device.check(self)
                 raise OSError(errno.EIO, self.last_error)
             self.is_partial = may_be_in_use(image, self._bad_blocks)
 
