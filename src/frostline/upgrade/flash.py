@@ -56,6 +56,7 @@ def write_store(former: FormerMote, config: MoteConfig, blank: Flash) -> None:
     store.readings.settled = store.readings.stream.end
     _append(store.readings.stream, others, least)
     store.save_marks()
+    state.save_state()  # again, since it names the readings whose ages it has
 
 
 def _write_state(former: FormerMote, state: State) -> None:
