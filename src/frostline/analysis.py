@@ -141,7 +141,7 @@ class SurveyData:
 
         sources = set(self.motes.index[self.motes["readings"] > 0])
         holdings = Holdings(
-            lambda mote: self._readings.get(mote, Readings()).rows(),
+            lambda mote: self._readings.get(mote, Readings()),
             sources,
             self._accounts,
             self._flown_s,

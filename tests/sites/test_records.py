@@ -29,8 +29,8 @@ def tables_of(values):
 
 def through_payloads(rows, pack, unpack):
     payloads = [one for hour, row in enumerate(rows) for one in records.split(LAYOUT, at(hour), pack(row))]
-    assert {(len(one), records.layout_in(one)) for one in payloads} == {(64, LAYOUT)}
-    return unpack([one.body for one in records.join(payloads)], len(rows[0]))
+    assert set(map(len, payloads)) == {64} and set(records.layouts_in(payloads)) == {LAYOUT}
+    return unpack(records.join(payloads).bodies, len(rows[0]))
 
 
 @given(tables_of(decimal(9, 6)))
@@ -77,7 +77,7 @@ def test_no_choice_of_parts_from_two_rival_records_makes_a_third():
     assert len(first) == len(second) == 3
     for count in range(7):
         for chosen in combinations(first + second, count):
-            whole = {one.body for one in records.join([*reversed(chosen), *chosen])} - {None}
+            whole = set(records.join([*reversed(chosen), *chosen]).bodies) - {None}
             assert whole == {
                 body for body, parts in zip(bodies, (first, second), strict=True) if set(parts) <= set(chosen)
             }

@@ -4,15 +4,15 @@ A gap is in the sensor's time, and a mote's account is in the time at which it t
 are offered in order, so what a gap lacks was due between the readings on either side of it.
 """
 
-from collections.abc import Iterator, Sequence
-from itertools import groupby
+from collections.abc import Iterator
+from itertools import pairwise
 from math import ceil, inf
-from typing import Literal, NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.drone.decode import Recovered
+from frostline.drone.archive import Readings
 from frostline.drone.sources import Account
 from frostline.formats import numbers
 from frostline.formats.reading import salt_of
@@ -42,78 +42,78 @@ class Gap(NamedTuple):
     logger: str
 
 
-class Arrival(NamedTuple):
-    """A record of which anything came home."""
+# A record of which anything came home. `first` and `last` are the places of its parts among the readings.
+ARRIVAL = np.dtype(
+    [
+        ("time_s", int),
+        ("deployment", int),
+        ("in_doubt", bool),
+        ("fault", np.int8),
+        ("first", int),
+        ("last", int),
+    ]
+)
+FAULTS = "", "flagged", "incomplete"  # the best first
 
-    time_s: int
-    fault: Literal["", "flagged", "incomplete"]  # the best sorts first
-    first: Recovered  # of its parts
-    last: Recovered
+
+class Causes:
+    """What one mote's account says of the time between two readings, up to the last take-off."""
+
+    def __init__(self, account: Account | None, readings: Readings, flown_s: float) -> None:
+        self._readings, self._flown_s = readings, flown_s
+        self._rows = list(account.rows()) if account else [("silent", -inf, inf, None, None)]
+        self._firsts_s, self._lasts_s = np.array([row[1:3] for row in self._rows]).reshape(-1, 2).T
+
+    def between(self, before: int | None, after: int | None) -> str:
+        """A file's rows may all have one stamp, so their numbers are asked first."""
+        ids, ats_s = self._readings.reading, self._readings.at_s
+        earlier = -inf if before is None else numbers.number_in(salt_of(ids[before]))
+        later = inf if after is None else numbers.number_in(salt_of(ids[after]))
+        if after is not None and later == earlier + 1:
+            return "refused" if numbers.follows_refusal(salt_of(ids[after])) else "not_offered"
+        ends_s = 0 if before is None else ats_s[before], self._flown_s if after is None else ats_s[after]
+        (from_s, until_s), found = sorted(ends_s), []
+        for row in np.flatnonzero((self._firsts_s <= until_s) & (from_s <= self._lasts_s)):
+            kind, first_s, last_s, _, number = self._rows[row]
+            # One that only touches an end is beside the gap, unless it is of that very instant.
+            is_within = from_s == until_s or first_s == last_s
+            if number is not None:
+                is_within &= (last_s > from_s or number > earlier) and (first_s < until_s or number < later)
+            if is_within or (first_s < until_s and from_s < last_s):
+                found.append(kind)
+        return " ".join(dict.fromkeys(found)) or "not_offered"
 
 
-def gaps_in(
-    deployment: Deployment, arrivals: Sequence[Arrival], account: Account | None, flown_s: float, due_s: float
-) -> Iterator[Gap]:
-    """The last flight took off at `flown_s` of the survey, which is `due_s` since 1970."""
-    every_s = deployment.every_s
-    in_order = sorted(arrivals, key=lambda one: one[:2])
-    slots = [next(rivals) for _, rivals in groupby(in_order, lambda one: one.time_s)]
+def gaps_in(deployment: Deployment, arrivals: NDArray[Any], causes: Causes, due_s: float) -> Iterator[Gap]:
+    """Of the slots before `due_s`, in no order."""
+    every_s, end_s = deployment.every_s, min(deployment.until_s, due_s)
+    arrivals = arrivals[np.argsort(arrivals["fault"], kind="stable")]
+    times_s, best = np.unique(arrivals["time_s"], return_index=True)
+    faults, firsts, lasts = (arrivals[key][best] for key in ("fault", "first", "last"))
 
-    def gap(from_s: float, records: int, cause: str) -> Gap:
-        until_s = min(from_s + records * every_s, deployment.until_s)
-        return Gap(int(from_s), int(until_s), records, cause, deployment.mote, deployment.logger)
+    def gap(from_s: float, records: float, cause: str, until_s: float | None = None) -> Gap:
+        until_s = min(until_s or from_s + records * every_s, deployment.until_s)
+        return Gap(int(from_s), int(until_s), int(records), cause, deployment.mote, deployment.logger)
 
-    end_s = min(deployment.until_s, due_s)
-    if not slots:
+    if not len(times_s):
         if -inf < deployment.from_s < end_s:
-            yield gap(
-                deployment.from_s,
-                ceil((end_s - deployment.from_s) / every_s),
-                _cause(None, None, account, flown_s),
-            )
+            records = ceil((end_s - deployment.from_s) / every_s)
+            yield gap(deployment.from_s, records, causes.between(None, None))
         return
-    if deployment.from_s > -inf and (records := int((slots[0].time_s - deployment.from_s) // every_s)):
-        yield gap(slots[0].time_s - records * every_s, records, _cause(None, slots[0], account, flown_s))
-    run: list[Arrival] = []  # of one fault, with no slot between them
-    for one, after in zip(slots, [*slots[1:], None], strict=True):
-        skips = after is not None and after.time_s - one.time_s > _LATE * every_s
-        if one.fault:
-            run.append(one)
-            if skips or not after or after.fault != one.fault:
-                yield gap(run[0].time_s, len(run), one.fault)._replace(
-                    until_s=min(one.time_s + every_s, after.time_s) if after else one.time_s + every_s
-                )
-                run = []
-        if after and skips:
-            records = round((after.time_s - one.time_s) / every_s) - 1
-            yield gap(one.time_s + every_s, records, _cause(one, after, account, flown_s))._replace(
-                until_s=after.time_s
-            )
-        elif not after and one.time_s + every_s < end_s:
-            records = ceil((end_s - one.time_s) / every_s) - 1
-            yield gap(one.time_s + every_s, records, _cause(one, None, account, flown_s))
-
-
-def _cause(before: Arrival | None, after: Arrival | None, account: Account | None, flown_s: float) -> str:
-    """A file's rows may all have one stamp, so their numbers are asked first."""
-    if account is None:
-        return "silent"
-    earlier = numbers.number_in(salt_of(before.last.reading)) if before else -inf
-    later = numbers.number_in(salt_of(after.first.reading)) if after else inf
-    if after and later == earlier + 1:
-        return "refused" if numbers.follows_refusal(salt_of(after.first.reading)) else "not_offered"
-    from_s, until_s = sorted([before.last.at_s if before else 0, after.first.at_s if after else flown_s])
-    found = []
-    for kind, first_s, last_s, _, number in account.rows():
-        if first_s > until_s or from_s > last_s:
-            continue
-        # One that only touches an end is beside the gap, unless it is of that very instant.
-        is_within = from_s == until_s or first_s == last_s
-        if number is not None:
-            is_within &= (last_s > from_s or number > earlier) and (first_s < until_s or number < later)
-        if is_within or (first_s < until_s and from_s < last_s):
-            found.append(kind)
-    return " ".join(dict.fromkeys(found)) or "not_offered"
+    if deployment.from_s > -inf and (records := (times_s[0] - deployment.from_s) // every_s):
+        yield gap(times_s[0] - records * every_s, records, causes.between(None, firsts[0]))
+    skips = np.diff(times_s) > _LATE * every_s
+    for slot in np.flatnonzero(skips):
+        before_s, after_s = times_s[slot : slot + 2]
+        cause = causes.between(lasts[slot], firsts[slot + 1])
+        yield gap(before_s + every_s, round((after_s - before_s) / every_s) - 1, cause, after_s)
+    for first, end in pairwise([0, *np.flatnonzero(skips | (np.diff(faults) != 0)) + 1, len(times_s)]):
+        if faults[first]:
+            until_s = min([times_s[end - 1] + every_s, *times_s[end : end + 1]])
+            yield gap(times_s[first], end - first, FAULTS[faults[first]], until_s)
+    if times_s[-1] + every_s < end_s:
+        records = ceil((end_s - times_s[-1]) / every_s) - 1
+        yield gap(times_s[-1] + every_s, records, causes.between(lasts[-1], None))
 
 
 def between_deployments(station: Station, due_s: float) -> Iterator[Gap]:

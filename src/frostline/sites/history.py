@@ -1,17 +1,17 @@
 """All that has come home of a station, from its motes' readings."""
 
-from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections import Counter
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
-from math import inf
-from typing import NamedTuple
+from itertools import chain, compress
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.drone.archive import Archive
+from frostline.drone.archive import Archive, Readings
 from frostline.drone.decode import Recovered
 from frostline.drone.exports.boreholes import is_possible_for
 from frostline.drone.exports.metadata import SurveyMetadata
@@ -20,9 +20,9 @@ from frostline.errors import Malformed
 from frostline.formats.probe import Profile
 from frostline.formats.reading import is_clamped
 from frostline.sites import records
-from frostline.sites.gaps import Arrival, Gap, between_deployments, gaps_in
+from frostline.sites.gaps import ARRIVAL, FAULTS, Causes, Gap, between_deployments, gaps_in
 from frostline.sites.series import Flag, Raw, Series, has_a_slot, series_of
-from frostline.sites.stations import Deployment, Site, Station
+from frostline.sites.stations import Channel, Deployment, Site, Station
 
 _PLAINLY_POSSIBLE_S = 86_400  # between a sensor's time and its mote's. Most records need no closer look
 
@@ -30,7 +30,7 @@ _PLAINLY_POSSIBLE_S = 86_400  # between a sensor's time and its mote's. Most rec
 class Holdings(NamedTuple):
     """What is needed of an archive."""
 
-    readings_of: Callable[[int], Iterable[Recovered]]
+    columns_of: Callable[[int], Readings]
     motes: Collection[int]  # that have any
     accounts: Mapping[int, Account]
     flown_s: float  # the last take-off
@@ -40,7 +40,7 @@ class Holdings(NamedTuple):
     def of(cls, archive: Archive, metadata: SurveyMetadata) -> "Holdings":
         flown_s = max((flight.at_s for flight in archive.flights()), default=0)
         return cls(
-            archive.readings_of, sorted(archive.reading_counts()), accounts_of(archive), flown_s, metadata
+            archive.columns_of, sorted(archive.reading_counts()), accounts_of(archive), flown_s, metadata
         )
 
 
@@ -85,16 +85,6 @@ class Unread(NamedTuple):
         return f"{said} fit nothing in the site file; if a name, depth, field or unit was edited, put it back"
 
 
-class _Found(NamedTuple):
-    """A record, whole or not."""
-
-    time_s: int
-    deployment: int  # as in `Raw`
-    is_in_doubt: bool
-    first: Recovered
-    last: Recovered
-
-
 class _Placed(NamedTuple):
     """A profile at the survey's own depths."""
 
@@ -104,92 +94,104 @@ class _Placed(NamedTuple):
     values: dict[float, float]
 
 
+_Found = tuple[NDArray[Any], NDArray[np.float64]]  # of `ARRIVAL`, and the values of those that are whole
+
+
 def history_of(site: Site, station: Station, holdings: Holdings) -> History:
+    """Every step is on columns, since a station may have a million readings."""
+    each = [holdings.columns_of(mote) for mote in station.motes]
+    readings = Readings._make(list(chain.from_iterable(parts)) for parts in zip(*each, strict=True))
+    ats_s, found = np.array(readings.at_s, float), records.layouts_in(readings.payload)
     layouts = {layout: one for one in station.deployments for layout in station.layouts(one)}
-    by_layout: dict[int | None, list[Recovered]] = defaultdict(list)
-    for mote in station.motes:
-        for reading in holdings.readings_of(mote):
-            layout = records.layout_in(reading.payload)
-            by_layout[layout if layout in layouts else None].append(reading)
-    whole, values = _survey_profiles(site, station, by_layout[None], holdings.metadata)
-    start_s = holdings.metadata.start.timestamp() if holdings.metadata.start else np.nan
-    blocks, in_part = [values], []
-    for layout, deployment in layouts.items():
-        readings, bodies = sorted(by_layout[layout], key=_as_taken), []
-        alike = [
-            (place, one)
-            for place, one in enumerate(station.deployments)
-            if one.channels == deployment.channels
-        ]
-        for time_s, body, places in records.join(one.payload for one in readings):
-            first, last = readings[places[0]], readings[places[-1]]
-            place = next((place for place, one in alike if one.from_s <= time_s < one.until_s), -1)
-            is_possible = abs(time_s - start_s - first.at_s) < _PLAINLY_POSSIBLE_S or is_possible_for(
-                datetime.fromtimestamp(time_s, UTC), first, holdings.metadata
-            )
-            found = _Found(time_s, place, not is_possible, first, last)
-            if body is None:
-                in_part.append(found)
-            else:
-                whole.append(found)
-                bodies.append(body)
-        unpack = records.unpack_profiles if station.kind == "borehole" else records.unpack_fields
-        blocks.append(np.full((len(bodies), len(station.fields)), np.nan))
-        columns = list(map(list(station.fields).index, deployment.channels))
-        blocks[-1][:, columns] = unpack(bodies, len(columns))
-    order = sorted(range(len(whole)), key=lambda row: _as_taken(whole[row].first))
-    whole = [whole[row] for row in order]
-    table = np.array(
-        [(one.time_s, one.first.mote, one.deployment, one.is_in_doubt) for one in whole], np.int64
+    others = np.flatnonzero(~np.isin(found, list(layouts)))
+    blocks = [_survey_profiles(site, station, readings, others, holdings.metadata)]
+    for layout, one in layouts.items():
+        places = np.flatnonzero(found == layout)
+        places = places[np.argsort(ats_s[places], kind="stable")]
+        blocks.append(_records(station, one.channels, readings, places, holdings.metadata))
+    arrivals, values = map(np.concatenate, zip(*blocks, strict=True))
+    whole = np.flatnonzero(arrivals["fault"] == 0)
+    order = _as_taken(readings, ats_s, arrivals["first"][whole])
+    whole, values = whole[order], values[order]
+    times_s, deployments, in_doubt, firsts, lasts = (
+        arrivals[key][whole] for key in ("time_s", "deployment", "in_doubt", "first", "last")
     )
-    times_s, motes, deployments, in_doubt = table.reshape(-1, 4).T
-    taken_s = np.array([one.last.at_s for one in whole]) + start_s
-    raw = Raw(times_s, motes, deployments, in_doubt.astype(bool), taken_s, np.concatenate(blocks)[order])
+    taken_s = ats_s[lasts] + _start_s(holdings.metadata)
+    raw = Raw(times_s, np.array(readings.mote, int)[firsts], deployments, in_doubt, taken_s, values)
     series, flags = series_of(station, raw)
-    arrivals = defaultdict(list)
-    have_values, have_slots = (flags == Flag.good).any(axis=1).tolist(), has_a_slot(raw, flags).tolist()
-    for one, has_value, has_slot in zip(whole, have_values, have_slots, strict=True):
-        if has_slot:
-            arrivals[one.deployment].append(
-                Arrival(one.time_s, "" if has_value else "flagged", one.first, one.last)
-            )
-    for one in in_part:
-        if not one.is_in_doubt:
-            arrivals[one.deployment].append(Arrival(one.time_s, "incomplete", one.first, one.last))
-    return History(station, series, raw, flags, _gaps(station, arrivals, holdings))
+    arrivals["fault"][whole[(flags != Flag.good).all(axis=1)]] = FAULTS.index("flagged")
+    have_slots = ~arrivals["in_doubt"] & (arrivals["deployment"] >= 0)
+    have_slots[whole] = has_a_slot(raw, flags)
+    return History(station, series, raw, flags, _gaps(station, arrivals[have_slots], readings, holdings))
 
 
-def _as_taken(reading: Recovered) -> tuple[float, str]:
-    """Within a tick, a boot's ids go by their numbers."""
-    return reading.at_s, reading.reading
-
-
-def _gaps(station: Station, arrivals: Mapping[int, list[Arrival]], holdings: Holdings) -> list[Gap]:
-    flown = holdings.metadata.time_of(holdings.flown_s)
-    latest_s = max(
-        (one.time_s for place, some in arrivals.items() if place >= 0 for one in some), default=-inf
+def _records(
+    station: Station,
+    channels: tuple[Channel, ...],
+    readings: Readings,
+    places: NDArray[np.intp],
+    metadata: SurveyMetadata,
+) -> _Found:
+    """From the readings at these places, which have one layout."""
+    times_s, bodies, firsts, lasts = records.join([readings.payload[place] for place in places.tolist()])
+    found = np.zeros(len(times_s), ARRIVAL)
+    found["time_s"], found["first"], found["last"], found["deployment"] = (
+        times_s,
+        places[firsts],
+        places[lasts],
+        -1,
     )
-    due_s = flown.timestamp() if flown else latest_s
+    found["fault"][[body is None for body in bodies]] = FAULTS.index("incomplete")
+    for place, one in enumerate(station.deployments):
+        if one.channels == channels:
+            found["deployment"][one.covers(times_s)] = place
+    leads_s = times_s - _start_s(metadata) - np.array(readings.at_s)[found["first"]]
+    for row in np.flatnonzero(~(np.abs(leads_s) < _PLAINLY_POSSIBLE_S)):
+        time, first = datetime.fromtimestamp(times_s[row], UTC), _reading_at(readings, places[firsts[row]])
+        found["in_doubt"][row] = not is_possible_for(time, first, metadata)
+    whole = [body for body in bodies if body is not None]
+    unpack = records.unpack_profiles if station.kind == "borehole" else records.unpack_fields
+    values = np.full((len(whole), len(station.fields)), np.nan)
+    values[:, list(map(list(station.fields).index, channels))] = unpack(whole, len(channels))
+    return found, values
+
+
+def _as_taken(readings: Readings, ats_s: NDArray[np.float64], places: NDArray[np.intp]) -> NDArray[np.intp]:
+    """The order of these. Within a tick, a boot's ids go by their numbers."""
+    ids = np.array([readings.reading[place] for place in places.tolist()], bytes)
+    return np.lexsort((ids, ats_s[places]))
+
+
+def _start_s(metadata: SurveyMetadata) -> float:
+    return metadata.start.timestamp() if metadata.start else np.nan
+
+
+def _reading_at(readings: Readings, place: int) -> Recovered:
+    return Recovered._make(getattr(readings, field)[place] for field in Recovered._fields)
+
+
+def _gaps(station: Station, arrivals: NDArray[Any], readings: Readings, holdings: Holdings) -> list[Gap]:
+    flown = holdings.metadata.time_of(holdings.flown_s)
+    due_s = flown.timestamp() if flown else arrivals["time_s"].max(initial=0)
     gaps = list(between_deployments(station, due_s))
     for place, one in enumerate(station.deployments):
-        gaps += gaps_in(
-            one, arrivals.get(place, []), holdings.accounts.get(one.mote), holdings.flown_s, due_s
-        )
+        causes = Causes(holdings.accounts.get(one.mote), readings, holdings.flown_s)
+        gaps += gaps_in(one, arrivals[arrivals["deployment"] == place], causes, due_s)
     return sorted(gaps, key=lambda gap: gap[:2])
 
 
 def _survey_profiles(
-    site: Site, station: Station, readings: Iterable[Recovered], metadata: SurveyMetadata
-) -> tuple[list[_Found], NDArray[np.float64]]:
+    site: Site, station: Station, readings: Readings, places: NDArray[np.intp], metadata: SurveyMetadata
+) -> _Found:
     """Those that were packed for the survey's own depths, as before it had a site file."""
     found, rows = [], []
-    for reading in readings:
-        placed = _as_a_survey_profile(site, reading, metadata)
+    for place in places.tolist() if metadata.probe else ():
+        placed = _as_a_survey_profile(site, _reading_at(readings, place), metadata)
         if placed and placed.deployment in station.deployments:
-            place = station.deployments.index(placed.deployment)
-            found.append(_Found(placed.time_s, place, placed.is_in_doubt, reading, reading))
+            deployment = station.deployments.index(placed.deployment)
+            found.append((placed.time_s, deployment, placed.is_in_doubt, 0, place, place))
             rows.append([placed.values.get(depth) for depth in station.fields])
-    return found, np.array(rows, float).reshape(-1, len(station.fields))
+    return np.array(found, ARRIVAL), np.array(rows, float).reshape(-1, len(station.fields))
 
 
 def _as_a_survey_profile(site: Site, reading: Recovered, metadata: SurveyMetadata) -> _Placed | None:
@@ -218,12 +220,13 @@ def _profile_in(reading: Recovered, metadata: SurveyMetadata) -> Profile | None:
 def unread_in(site: Site, holdings: Holdings) -> Iterator[Unread]:
     """A mote that the site file does not name may have a series of its own, at the survey's depths."""
     for mote in holdings.motes:
-        counts: Counter[Station | None] = Counter()
-        as_a_profile = partial(_as_a_survey_profile, site) if mote in site.by_mote else _profile_in
-        for reading in holdings.readings_of(mote):
-            owner = site.by_layout.get(records.layout_in(reading.payload))
-            if owner or not as_a_profile(reading, holdings.metadata):
-                counts[owner] += 1
+        readings = holdings.columns_of(mote)
+        owners = list(map(site.by_layout.get, records.layouts_in(readings.payload).tolist()))
+        counts = Counter(owners)
+        if counts[None] and holdings.metadata.probe:
+            as_a_profile = partial(_as_a_survey_profile, site) if mote in site.by_mote else _profile_in
+            others = compress(readings.rows(), (owner is None for owner in owners))
+            counts[None] -= sum(as_a_profile(one, holdings.metadata) is not None for one in others)
         for owner, count in counts.items():
-            if not owner or mote not in owner.motes:
+            if count and (not owner or mote not in owner.motes):
                 yield Unread(mote, count, owner.name if owner else "")

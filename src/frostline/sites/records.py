@@ -10,6 +10,7 @@ import math
 from collections.abc import Iterable, Sequence
 from datetime import datetime
 from decimal import Decimal
+from itertools import count
 from typing import NamedTuple
 from zlib import crc32
 
@@ -35,21 +36,23 @@ _POWERS = np.array([float(10**decimals) for decimals in range(_SCALES)])
 _RECORDS_AT_ONCE = 4_096
 
 
-class Record(NamedTuple):
-    """What some payloads of one layout make together."""
+class Records(NamedTuple):
+    """What some payloads of one layout make together: each record once, in the order of its first payload."""
 
-    time_s: int  # since 1970, by the sensor's clock
-    body: bytes | None  # None if it lacks a part
-    payloads: list[int]  # their places among those that were given
+    times_s: NDArray[np.int64]  # since 1970, by the sensor's clock
+    bodies: list[bytes | None]  # None if it lacks a part
+    firsts: list[int]  # the place of its first payload, among those that were given
+    lasts: list[int]
 
 
 def layout_of(name: str, channels: Iterable[str]) -> int:
     return int.from_bytes(hashlib.sha256("\n".join([name, *channels]).encode()).digest()[_CHECK])
 
 
-def layout_in(payload: bytes) -> int:
-    """Any other payload gives a number at random."""
-    return int.from_bytes(payload[_CHECK]) ^ crc32(payload[_CHECK.stop :])
+def layouts_in(payloads: Sequence[bytes]) -> NDArray[np.uint32]:
+    """Any other kind of payload gives a number at random."""
+    stop, number = _CHECK.stop, int.from_bytes
+    return np.array([number(payload[:stop]) ^ crc32(payload[stop:]) for payload in payloads], np.uint32)
 
 
 def split(layout: int, time: datetime, body: bytes) -> list[bytes]:
@@ -69,27 +72,33 @@ def _parts_of(body: bytes) -> list[bytes]:
     ]
 
 
-def join(payloads: Iterable[bytes]) -> list[Record]:
-    """Each record once, in the order of its first payload."""
-    places: dict[bytes, list[int]] = {}
-    parts: dict[bytes, dict[int, bytes]] = {}
-    for place, payload in enumerate(payloads):
-        key = payload[_TIME.start :]
-        if payload[_LAST]:
-            key = payload[_TIME.start : _NUMBER] + payload[_OF_THE_WHOLE]
-            parts.setdefault(key, {})[payload[_NUMBER]] = payload[_OF_THE_WHOLE.stop :]
-        places.setdefault(key, []).append(place)
-    records = []
-    for key, its_places in places.items():
-        time, last, rest = key[:4], key[4], key[5:]
-        body = _whole(parts[key], last, rest) if last else rest.rstrip(b"\0")
-        records.append(Record(int.from_bytes(time), body, its_places))
-    return records
+def join(payloads: Sequence[bytes]) -> Records:
+    """A record's key is its time, its last part's number, and then its body or the check of that."""
+    keys = [
+        one[_TIME.start : _NUMBER] + one[_OF_THE_WHOLE] if one[_LAST] else one[_TIME.start :]
+        for one in payloads
+    ]
+    parts = {
+        key + one[_NUMBER : _NUMBER + 1]: one[_OF_THE_WHOLE.stop :]
+        for key, one in zip(keys, payloads, strict=True)
+        if one[_LAST]
+    }
+    lasts = dict(zip(keys, count()))
+    firsts = dict(zip(reversed(keys), count(len(keys) - 1, -1)))
+    return Records(
+        np.frombuffer(b"".join([key[:4] for key in lasts]), ">u4").astype(np.int64),
+        [_whole(parts, key) if key[4] else key[5:].rstrip(b"\0") for key in lasts],
+        [firsts[key] for key in lasts],
+        list(lasts.values()),
+    )
 
 
-def _whole(parts: dict[int, bytes], last: int, check: bytes) -> bytes | None:
-    body = b"".join([parts.get(number, b"") for number in range(last + 1)]).rstrip(b"\0")
-    return body if len(parts) > last and crc32(body) == int.from_bytes(check) else None
+def _whole(parts: dict[bytes, bytes], key: bytes) -> bytes | None:
+    try:
+        body = b"".join([parts[key + number.to_bytes()] for number in range(key[4] + 1)]).rstrip(b"\0")
+    except KeyError:
+        return None
+    return body if crc32(body) == int.from_bytes(key[5:]) else None
 
 
 def pack_profile(temperatures_c: Sequence[float | None]) -> bytes:

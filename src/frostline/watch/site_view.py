@@ -10,7 +10,7 @@ import jinja2
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.drone.archive import open_archive
+from frostline.drone.archive import Readings, open_archive
 from frostline.drone.exports.metadata import SurveyMetadata, iso
 from frostline.sites import records, tables
 from frostline.sites.gaps import CAUSES
@@ -51,11 +51,11 @@ class SiteView:
 
     def name_payload(self, payload: bytes) -> str:
         """Empty unless it is of a station."""
-        if not (station := self._site.by_layout.get(records.layout_in(payload))):
+        if not (station := self._site.by_layout.get(records.layouts_in([payload]).item())):
             return ""
-        [record] = records.join([payload])
-        which = "a part of the record" if record.body is None else "the record"
-        return f"{which} of {station.name} for {iso(tables.time_of(record.time_s))}"
+        [time_s], [body], *_ = records.join([payload])
+        which = "a part of the record" if body is None else "the record"
+        return f"{which} of {station.name} for {iso(tables.time_of(time_s))}"
 
     def state(self, templates: jinja2.Environment, chosen: Mapping[str, str]) -> SiteState:
         """The reader may have `chosen` a `station`, its `field`, and a depth with the others `beside` it."""
@@ -129,7 +129,7 @@ class SiteView:
     @contextmanager
     def _holdings(self, stations: Iterable[Station]) -> Iterator[Holdings]:
         if self._archive is None:
-            yield Holdings(lambda _: (), (), {}, 0, SurveyMetadata())
+            yield Holdings(lambda _: Readings(), (), {}, 0, SurveyMetadata())
             return
         with open_archive(self._archive) as archive, archive.snapshot():
             archive.check({mote for one in stations for mote in one.motes})  # before their accounts are read
