@@ -48,7 +48,8 @@ class Drone:
         self.out = run.parent / "drone"
         self.log = run.parent / "drone.log"
         self.archives = []
-        self.stored = {}  # the readings in the archive's own table
+        self.stored = {}  # the readings in the archive's own table, which lacks those in closed blocks
+        self.count = 0  # of all that its flights brought
         self.dice = random.Random(run.parent.name)
 
     def fly(self, *options):
@@ -83,7 +84,10 @@ class Drone:
         record.archives = self.archives
         if self.log.exists() and "Traceback" in self.log.read_text():
             record.troubles.append("an interrupted flight ended in a traceback: see drone.log")
-        if self.archives[-1].readings != self.stored:
+        if (
+            not self.archives[-1].readings.items() >= self.stored.items()
+            or len(self.archives[-1].readings) != self.count
+        ):
             record.troubles.append("the export differs from the archive")
         return record
 
@@ -106,6 +110,7 @@ class Drone:
                 archive.take_offs = [at for (at,) in database.execute("SELECT at_s / 3600 FROM flights")]
                 rows = database.execute("SELECT reading, mote, payload, state FROM readings")
                 self.stored = {name: (mote, value.hex(), state) for name, mote, value, state in rows}
+                self.count = database.execute("SELECT total(readings) FROM landings").fetchone()[0]
         if archive.at >= 0:
             done = call("export", copy / "archive.sqlite", "--out", copy / "export")
             archive.says_gap = "GAP" in done.stdout + done.stderr

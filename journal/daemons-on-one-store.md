@@ -13,6 +13,7 @@ So each of those was played on the new store. Most needed nothing, or new names 
 | A blank block that could not be read made a daemon refuse every reading | two tests of `test_bad_blocks.py` | Any damage, or a stream that was still empty, passed for a sign that the block was in use | Only a missing block is such a sign, and none beyond all that has been used. A flash that has gone round has almost no free block, so there any still stops it |
 | From outside, a mote that had refilled seemed empty | the black-box season `blocks` | `inspect` left copies out | It lists them, with `copy_of` |
 | A wiped or rolled-back mote was `current` from its second flight on | the season `daemons`, in 10 of 60 cases | It was excused all that earlier flights had fetched. No verdict rested on that, but promise 2 does | The record keeps the horizon of each mote that is behind, for the part of its pages that the next flight does not read |
+| A sound survey had a `GAP` in the hour in which its first flight landed | `make devices`: 110 of 110 sealed readings came home, but the flight exited 1 | That flight was taken to end with its last health report, though it then went back to set clocks | It ends with the last setting |
 
 The first was nearly missed. Its old test lost only hour 0, which looked like a flaw of the fixture that dates a first meeting. A busy season was played only because mending the fixture did not help.
 The mend of the third brought the second out, since the slow visit was then written too.

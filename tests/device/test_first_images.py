@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from frostline.drone.archive import ARCHIVE, MissingBatch, open_archive
+from frostline.drone.flight import Flight
 from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.survey import HOUR_S
 from tests.support.bench import SIX
@@ -224,3 +225,19 @@ def test_copies_that_pass_for_a_new_survey_clear_no_other_motes_rollback(desk: D
     desk.fly(route=[3, 4, 5])
     readings, verdicts = desk.export()
     assert later in readings and lost not in readings and verdicts[1] == "unconfirmed"
+
+
+def test_a_first_flight_that_goes_back_to_set_clocks_in_the_next_hour_leaves_no_gap(desk: Desk, monkeypatch):
+    def brief_later(flight, *rest):
+        desk.until(2.1)
+        return brief(flight, *rest)
+
+    brief = Flight._brief
+    monkeypatch.setattr(Flight, "_brief", brief_later)
+    desk.until(1.9)
+    desk.fly()
+    assert desk.now_s > 2 * HOUR_S
+    desk.seal(0)
+    desk.until(4.5)
+    flown = desk.fly()
+    assert flown.exit_code == 0 and "GAP" not in flown.stdout

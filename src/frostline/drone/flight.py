@@ -404,7 +404,9 @@ class Flight:
             first = next(
                 one.flight for one in archive.flights() if one.finished and one.flight not in undated
             )
-            rosters.unwatched_s = whole_hour_s(date_of(archive.landings_s()[first]))
+            # After its last report it may have gone back to set clocks, and only that dates a mote's run.
+            set_s = max(rosters.set_s.values(), default=0) if first == self.number else 0
+            rosters.unwatched_s = whole_hour_s(date_of(max(archive.landings_s()[first], set_s)))
 
     def _note_fetched(self, cover: Cover) -> list[int]:
         """Move the deadline as far as this flight has earned. Return the motes that hold it back."""
