@@ -47,3 +47,20 @@ They did not show the one misreading that was found: a pressure of `1,013` becam
 
 ## A month
 The guide's daemons cannot wait a month in a test, so they take a month's files at once. A second test gives the same survey each row in its own hour, for 720 hours of simulated time between two flights, with mote 10 killed on the 16th. In both, `tsp` reads every value back from all three formats.
+
+## Speed
+Seconds for the example's site, from archives that were filled directly. One run each, on a machine with a load of about 25 on 32 cores. Ten years are 861,000 readings.
+
+| | a month | a year | ten years | ten years, at first (two runs) |
+| --- | --: | --: | --: | --: |
+| `export --netcdf --gtnp` | 1.3 | 2.8 | 24 | 31, 32 |
+| `load` of the deep borehole | 1.4 | 1.3 | 3.2 | 2.9, 3.7 |
+| `load` of all, with their gaps | 1.3 | 1.9 | 10 | 22, 27 |
+| the page's first state | 1.8 | 3.6 | 27 | 42, 43 |
+
+At first each record was an object. The one change is that a history is worked out on columns, and a year's files stayed the same byte for byte. None takes over 600 MB.
+The page is still the worst. By a profile, under a third of its time is the site's table, which reads every listed history again after each flight or edit.
+
+`frostline site` takes 0.5 s for 12 boreholes, 0.6 s for 120 and 3.6 s for 12,000, and refuses 40,000 in 0.4 s.
+`sensor submit --site` takes 1.3 s for 720 rows and 10 s for 8,760, into a real daemon. Of 87,600, a lone one with 8 MB took 64,073 and then waited for room; its cost stays at 0.7 to 0.9 ms a reading.
+Reading a file of 60 depths takes 1.7 s for 8,760 rows, 15 s for 87,600, and 47 s and 1 GB near the limit. One beyond it is refused in 0.5 s. That was not mended, and `--follow` pays it at each new row.
