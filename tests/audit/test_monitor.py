@@ -137,7 +137,7 @@ def test_a_vote_for_a_codeword_already_lost(tmp_path: Path, monkeypatch: pytest.
     def late(participant: Participant) -> Any:
         participant._store_share()
         if participant.config.mote % 3:
-            store = participant._own.store
+            store = participant._state.store
             store.chip._blank(store.pages.segments[-1].place)
         return vote(participant)
 
@@ -170,7 +170,7 @@ def letting_go(age_hours: float, pick: Callable[..., Any] = min) -> type[Mote]:
         def __init__(self, *arguments: Any) -> None:
             super().__init__(*arguments)
             stream, add = self.state.store.pages, self.state.pages.add_share
-            self.state.pages.add_share = lambda *share: stream.open_block(share[-1]) or add(*share)
+            self.state.pages.add_share = lambda *share: stream.open_block(self.state.now_s) or add(*share)
 
         def handle_timer(self, clock_s: float) -> None:
             super().handle_timer(clock_s)

@@ -82,8 +82,8 @@ def unsealed_only(view: MoteView, stream: int, start: int, entries: Any = MoteVi
     return (one for one in entries(view, stream, start) if stream == page_log.PAGES or not one.is_flagged)
 
 
-def as_if_unbroken(items: bytes, visited_s: int, read: Any = MoteLog.of) -> MoteLog:
-    log = read(items, visited_s)
+def as_if_unbroken(*given: Any, read: Any = MoteLog.of) -> MoteLog:
+    log = read(*given)
     return replace(log, runs=[Run(0, [page for run in log.runs for page in run.pages])])
 
 

@@ -54,7 +54,8 @@ class Foresight:
         if mote not in self._read or self._read[mote][0] != state:
             flash = self._simulator.mesh.flashes[mote]
             failures, flash.failures = flash.failures, {}  # or these reads would use up its draws
+            was_damaged = core.state.store.chip.is_damaged  # nor may the mote find damage by them
             items = pack_items((one.record, one.marks) for one in core.state.pages.entries(0))
-            flash.failures = failures
+            flash.failures, core.state.store.chip.is_damaged = failures, was_damaged
             self._read[mote] = state, MoteLog.of(items, LAST_S)
         return self._read[mote][1]
