@@ -6,11 +6,10 @@ import shutil
 import socket
 import struct
 
-from checks.history.record import FLASH_BYTES
-
 WRITES, SYNCS, READS = 1, 2, 4  # what can fail
 _BLOCK_BYTES = 4096
-_BLOCK_HEADER_BYTES = 4  # as its entry gives them (docs/flash-log.md)
+_HEADER = struct.Struct(">12xBI")  # a block's stream, and its number in that (docs/store.md)
+_STREAMS = 4
 _REPLY_WITHIN_S = 10
 
 
@@ -67,12 +66,13 @@ class Board:
             pass
         return image
 
-    def blocks_in_order(self):
-        """Of its log, oldest first."""
+    def streams(self):
+        """The blocks of each that has any, oldest first."""
         image = self.flash.read_bytes()
-        headers = [image[at : at + 6] for at in range(0, FLASH_BYTES, _BLOCK_BYTES)]
-        used = [block for block, header in enumerate(headers) if header[1] == _BLOCK_HEADER_BYTES]
-        return sorted(used, key=lambda block: headers[block][3:])
+        starts = enumerate(range(0, len(image), _BLOCK_BYTES))
+        headers = sorted((*_HEADER.unpack_from(image, at), block) for block, at in starts)
+        streams = ([block for own, _, block in headers if own == stream] for stream in range(_STREAMS))
+        return list(filter(None, streams))
 
     def fill_blocks(self, blocks, byte):
         with self.flash.open("r+b", buffering=0) as file:
@@ -83,7 +83,7 @@ class Board:
     def flip_bits(self, count, rng):
         with self.flash.open("r+b", buffering=0) as file:
             for _ in range(count):
-                file.seek(at := rng.randrange(FLASH_BYTES))
+                file.seek(at := rng.randrange(self.flash.stat().st_size))
                 byte = file.read(1)[0] ^ 1 << rng.randrange(8)
                 file.seek(at)
                 file.write(bytes([byte]))

@@ -228,8 +228,8 @@ class Faults:
 
     def blocks(self, boards, hours, rng):
         def lose():
-            if order := boards[0].blocks_in_order():
-                began, count = self._bench.now(), rng.choice([1, 1, 2, 4])
+            if streams := boards[0].streams():
+                began, count, order = self._bench.now(), rng.choice([1, 1, 2, 4]), rng.choice(streams)
                 blocks = rng.choice(
                     [order[:count], order[-count:], rng.sample(order, min(count, len(order)))]
                 )
