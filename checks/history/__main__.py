@@ -13,7 +13,7 @@ from checks.history import faults, flights
 from checks.history.judge import report
 from checks.history.load import play
 from checks.history.mutations import report_mutations
-from checks.history.record import read_record
+from checks.history.record import FLASH_BYTES, read_record
 
 _SETTINGS = [
     ("seed", 1, "Of all that is drawn."),
@@ -22,6 +22,7 @@ _SETTINGS = [
     ("quorum", 4, "Motes that must decode."),
     ("holders", 3, "Motes that a seal needs."),
     ("window", 12, "In hours."),
+    ("flash-bytes", FLASH_BYTES, "Of each mote."),
     ("protocol", "", "Of `survey new`, if not its default."),
     ("speed", 600, "Survey seconds to a real one."),
     ("hours", 30.0, "Of faults."),
@@ -48,6 +49,7 @@ def parse():
         parser.add_argument(f"--{name}", type=type(default), default=default, help=f"{text} [{default}]")
     parser.add_argument("--coprocessor", action="store_true", help="Radios that sleep, in place of UDP.")
     parser.add_argument("--undated", action="store_true", help="Offers to a paused daemon give no uptime_s.")
+    parser.add_argument("--in-order", action="store_true", help="Faults and flights take their kinds in turn.")
     parser.add_argument("--control", action="store_true", help="No faults, and plain flights.")
     parser.add_argument("--out", help="A new folder for the record. By default one is made in runs/.")
     parser.add_argument("--judge", metavar="DIR", help="Play nothing, and judge this record again.")

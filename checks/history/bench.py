@@ -13,7 +13,7 @@ from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from checks.history.board import Board
-from checks.history.record import EVENTS_FILE, FRAMES_FILE
+from checks.history.record import EVENTS_FILE, FLASH_BYTES, FRAMES_FILE
 from checks.history.relays import Air, Lines, emulator_hour
 from checks.program import PROGRAM, call
 
@@ -59,6 +59,7 @@ class Bench(ExitStack):
             "radio": "coprocessor" if options.coprocessor else "always-on",
         }
         settings |= {"protocol": options.protocol} if options.protocol else {}
+        settings |= {"flash-bytes": options.flash_bytes} if options.flash_bytes != FLASH_BYTES else {}
         call("survey", "new", self.survey.parent, *(f"--{name}={value}" for name, value in settings.items()))
         self._start_s = tomllib.loads(self.survey.read_text())["start_unix_s"]
         self.provision()
@@ -101,6 +102,10 @@ class Bench(ExitStack):
                     time.sleep(rng.uniform(0, 200) / self.options.speed)
                     return
             time.sleep(0.01)
+
+    def draw(self, kinds, rng):
+        """An endless series of them."""
+        return itertools.cycle(kinds) if self.options.in_order else iter(lambda: rng.choice(kinds), None)
 
     def now(self):
         return time.time(), self.hour()

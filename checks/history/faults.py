@@ -49,10 +49,11 @@ class Faults:
         rng = random.Random(f"{options.seed} faults")
         unfit = ("split", "lossy", "clock", "copy", "move") if options.coprocessor else ("emulator",)
         kinds = [kind for kind in options.faults.split(",") if kind and kind not in unfit]
+        drawn = bench.draw(kinds, rng)
         while bench.hour() < end:
             bench.sleep_until(min(end, bench.hour() + rng.expovariate(1 / options.fault_every)))
             if kinds:
-                self._begin(rng.choice(kinds), random.Random(rng.random()))
+                self._begin(next(drawn), random.Random(rng.random()))
 
     def _begin(self, kind, rng):
         hours = rng.choice([0, 0.1, 0.5, 1, 2, 4, rng.uniform(0, 1.3 * self._options.window)])

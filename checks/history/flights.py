@@ -19,12 +19,13 @@ class Flights:
     def fly_until(self, end):
         bench, options = self._bench, self._bench.options
         rng, every = random.Random(f"{options.seed} flights"), options.fly_every or options.window / 3
+        drawn = bench.draw(options.flights.split(","), rng)
         while (due := bench.hour() + every * rng.uniform(0.3, 1.5)) < end:
             bench.sleep_until(due)
             if self._drone.folder.exists():
                 backup = shutil.copytree(self._drone.folder, bench.new_path("backup"))
                 self._backups = [*self._backups[-3:], backup]
-            kind, own = rng.choice(options.flights.split(",")), random.Random(rng.random())
+            kind, own = next(drawn), random.Random(rng.random())
             getattr(self, kind)(["--trust-clock"] if own.random() < 0.3 else [], own)
 
     def plain(self, options, rng):

@@ -2,8 +2,6 @@
 
 from bisect import bisect_left
 
-from checks.history.record import FLASH_BYTES
-
 FRAMES_AN_HOUR = 1_500
 
 
@@ -20,7 +18,7 @@ def budgets_hold(history):
         most, at = max(counts, default=(0, 0))
         yield "C11 frames", most <= FRAMES_AN_HOUR, f"mote {mote} sent {most} from hour {history.hour_at(at)}"
     for end in history.of["end"]:
-        yield "C11 flash", max(end["flashes"]) <= FLASH_BYTES, end["flashes"]
+        yield "C11 flash", max(end["flashes"]) <= history.survey.flash_bytes, end["flashes"]
 
 
 def nothing_crashes(history):
