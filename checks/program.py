@@ -11,12 +11,12 @@ PROGRAM = Path(sys.executable).with_name("frostline")
 PATIENCE_S = 1500
 
 
-def attempt(*words, timeout_s=PATIENCE_S):
-    return subprocess.run([PROGRAM, *map(str, words)], capture_output=True, text=True, timeout=timeout_s)
+def attempt(*words, timeout_s=PATIENCE_S, program=PROGRAM):
+    return subprocess.run([program, *map(str, words)], capture_output=True, text=True, timeout=timeout_s)
 
 
-def call(*words, exits=(0,), timeout_s=PATIENCE_S):
-    done = attempt(*words, timeout_s=timeout_s)
+def call(*words, exits=(0,), **options):
+    done = attempt(*words, **options)
     if done.returncode not in exits or "Traceback" in done.stderr:
         raise RuntimeError(f"frostline {words[0]} exited {done.returncode}: {done.stderr[-600:]}")
     return done

@@ -9,7 +9,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from checks.history import faults, flights
+from checks.history import faults, flights, keeping
 from checks.history.judge import report
 from checks.history.load import play
 from checks.history.mutations import report_mutations
@@ -37,8 +37,19 @@ _SETTINGS = [
     ("aim", 0.5, "The share of faults that wait for a round."),
     ("longest", 999.0, "The hours that a fault may last."),
     ("at-once", 3, "No fault begins while so many motes have one."),
-    ("flights", flights.KINDS, "The kinds to draw from. There are also restore and lose."),
+    (
+        "flights",
+        flights.KINDS,
+        f"The kinds to draw from. There are also restore,lose,{','.join(keeping.KINDS)}.",
+    ),
     ("fly-every", 0.0, "In hours. With 0, a third of the window."),
+    (
+        "later-k",
+        0,
+        "What `survey change` makes k, a quarter of the way through the faults. With 0, it stays.",
+    ),
+    ("earlier", "", "The program of an earlier release, which begins the survey and is then upgraded."),
+    ("earlier-hours", 14.0, "Of kills, pauses and cuts under that release."),
     ("probe-every", 8.0, "Hours between tests of a bare quorum."),
 ]
 
@@ -49,7 +60,10 @@ def parse():
         parser.add_argument(f"--{name}", type=type(default), default=default, help=f"{text} [{default}]")
     parser.add_argument("--coprocessor", action="store_true", help="Radios that sleep, in place of UDP.")
     parser.add_argument("--undated", action="store_true", help="Offers to a paused daemon give no uptime_s.")
-    parser.add_argument("--in-order", action="store_true", help="Faults and flights take their kinds in turn.")
+    parser.add_argument(
+        "--in-order", action="store_true", help="Faults and flights take their kinds in turn."
+    )
+    parser.add_argument("--tend", action="store_true", help="Check the archive and renew one export, often.")
     parser.add_argument("--control", action="store_true", help="No faults, and plain flights.")
     parser.add_argument("--out", help="A new folder for the record. By default one is made in runs/.")
     parser.add_argument("--judge", metavar="DIR", help="Play nothing, and judge this record again.")

@@ -35,6 +35,7 @@ class Bench(ExitStack):
         super().__init__()
         self.root, self.options = root, options
         self.survey = root / "survey" / "survey.toml"
+        self.program, self.k = Path(options.earlier or PROGRAM).absolute(), options.k
         self.boards, self.threads = [], []
         self.air = self.lines = self.emulator = None
         self._lock, self._hour, self._serials = threading.RLock(), 0.0, itertools.count(1)
@@ -60,7 +61,8 @@ class Bench(ExitStack):
         }
         settings |= {"protocol": options.protocol} if options.protocol else {}
         settings |= {"flash-bytes": options.flash_bytes} if options.flash_bytes != FLASH_BYTES else {}
-        call("survey", "new", self.survey.parent, *(f"--{name}={value}" for name, value in settings.items()))
+        words = (f"--{name}={value}" for name, value in settings.items())
+        call("survey", "new", self.survey.parent, *words, program=self.program)
         self._start_s = tomllib.loads(self.survey.read_text())["start_unix_s"]
         self.provision()
         self.note("survey", **{name: value for name, value in vars(options).items() if name != "out"})
@@ -135,7 +137,7 @@ class Bench(ExitStack):
         return thread
 
     def spawn(self, *words, **options):
-        process = subprocess.Popen([PROGRAM, *map(str, words)], cwd=self.root, **options)
+        process = subprocess.Popen([self.program, *map(str, words)], cwd=self.root, **options)
         self.callback(process.wait)
         self.callback(process.kill)
         return process
@@ -146,7 +148,7 @@ class Bench(ExitStack):
     # Boards
 
     def provision(self, *options):
-        call("provision", self.survey, *options, "--out", self.root / "motes")
+        call("provision", self.survey, *options, "--out", self.root / "motes", program=self.program)
 
     def add_board(self):
         mote = len(self.boards)

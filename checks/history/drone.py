@@ -1,5 +1,6 @@
 """One flight with the export that follows it, and one probe of what a bare quorum holds."""
 
+import filecmp
 import json
 import shutil
 import subprocess
@@ -9,8 +10,9 @@ from checks.bench.air import DRONE
 from checks.history.bench import wait_until
 from checks.history.record import FRAMES_FILE, rows_of
 from checks.history.relays import Air
-from checks.program import attempt
+from checks.program import PROGRAM, attempt
 
+ARCHIVE = "archive.sqlite"
 _PATIENCE_S = 200
 _WAIT_ON_LINES_S = 40  # `fly --wait`, which counts the emulator's seconds there
 _CAPTURED = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
@@ -22,16 +24,26 @@ class Drone:
         self._bench = bench
         self.folder = bench.root / "drone"
         self.keyless = set()  # the motes that `fly` has asked the operator's word for
+        self.last_export = None  # its folder's name
 
     def reach(self, over, delivery=1.0):
         """None is every board. On co-processors it always reaches all."""
         for board in self._bench.boards if self._bench.air else ():
             self._bench.air.link_the_drone(board.mote, delivery if over is None or board in over else 0)
 
-    def fly(self, *options, over=None, delivery=1.0, wait_s=1.5, meanwhile=lambda process: None):
-        """`meanwhile` is given the drone's process, and names the mishap if it caused one."""
+    def fly(self, *options, over=None, delivery=1.0, wait_s=1.5, meanwhile=lambda process: None, team=None):
+        """`meanwhile` is given the drone's process, and names the mishap if it caused one.
+
+        `team` is the folder of a second team, which has its own copy of the survey's file.
+        """
         bench = self._bench
         self.reach(over, delivery)
+        if team:
+            self._fly_apart("team flight", team / bench.survey.name, team / "drone", options, wait_s)
+            return
+        if bench.program != PROGRAM:
+            self._fly_apart("earlier flight", bench.survey, self.folder, options, wait_s)
+            return
         if self.keyless and not {"--retire", "--recover"}.intersection(options):
             options = *options, "--give-key", ",".join(map(str, self.keyless))
         self.keyless = set()
@@ -59,11 +71,49 @@ class Drone:
             visits={row["mote"]: row["state"] for row in rows if int(row["flight"]) == facts["flight"]},
             errors=errors[-2000:],
         )
-        if (self.folder / "archive.sqlite").exists():
+        if (self.folder / ARCHIVE).exists():
             began, out = bench.now(), bench.new_path("export")
             done = _export(self.folder, out)
-            output = (done.stdout + done.stderr)[-2000:]
-            bench.note("export", began, folder=out.name, status=done.returncode, output=output)
+            bench.note("export", began, folder=out.name, status=done.returncode, output=_said(done))
+            self.last_export = out.name
+            if bench.options.tend:
+                self._tend(out)
+
+    def view(self, how, folder, **fields):
+        """Checks and exports any archive. Returns the name of the export's folder."""
+        began, out = self._bench.now(), self._bench.new_path("view")
+        check, done = attempt("archive", "check", folder / ARCHIVE), _export(folder, out)
+        fields |= {"check": check.returncode, "status": done.returncode, "said": done.stdout + done.stderr}
+        self._bench.note(
+            "view", began, how=how, of=folder.name, folder=out.name, output=_said(check), **fields
+        )
+        return out.name
+
+    def merge(self, survey, folder, how, may_conflict=False):
+        """Returns whether the teams' orders conflict."""
+        began, done = self._bench.now(), attempt("archive", "merge", survey, folder / ARCHIVE)
+        facts = {"status": done.returncode, "output": _said(done), "may_conflict": may_conflict}
+        self._bench.note("merge", began, how=how, **facts)
+        return "CONFLICT" in done.stdout
+
+    def _tend(self, fresh):
+        began, kept = self._bench.now(), self._bench.root / "renewed"
+        check, done = attempt("archive", "check", self._bench.survey), _export(self.folder, kept)
+        names = {path.name for folder in (fresh, kept) for path in folder.glob("[!.]*")}
+        differing = sorted(names - set(filecmp.cmpfiles(fresh, kept, names, shallow=False)[0]))
+        facts = {"check": check.returncode, "status": done.returncode, "differing": differing}
+        self._bench.note("tended", began, output=_said(check) + done.stderr, **facts)
+
+    def _fly_apart(self, kind, survey, folder, options, wait_s):
+        """Such a flight is judged only by its export."""
+        bench, began, out = self._bench, self._bench.now(), self._bench.new_path("view")
+        words = "--radio", bench.radio(DRONE), "--wait", wait_s if bench.air else _WAIT_ON_LINES_S, *options
+        done = attempt("fly", survey, "--out", folder, *words, timeout_s=_PATIENCE_S, program=bench.program)
+        rows = rows_of(folder / "visits.csv")
+        visits = {row["mote"]: row["state"] for row in rows if row["flight"] == rows[-1]["flight"]}
+        _export(folder, out, program=bench.program)
+        facts = {"options": options, "visits": visits, "status": done.returncode, "output": _said(done)}
+        bench.note(kind, began, folder=out.name, **facts)
 
 
 def probe(bench, boards):
@@ -83,8 +133,12 @@ def probe(bench, boards):
     bench.note("probe", began, motes=motes, visited=visited, taken=taken, folder=f"{folder.name}/export")
 
 
-def _export(drone_folder, out):
-    return attempt("export", drone_folder / "archive.sqlite", "--out", out, "--json", timeout_s=_PATIENCE_S)
+def _export(drone_folder, out, **options):
+    return attempt("export", drone_folder / ARCHIVE, "--out", out, "--json", timeout_s=_PATIENCE_S, **options)
+
+
+def _said(done):
+    return (done.stdout + done.stderr)[-2000:]
 
 
 def _fly_over(bench, copies, folder):

@@ -5,6 +5,7 @@ import signal
 import threading
 import time
 from collections import defaultdict
+from contextlib import contextmanager
 
 from checks.history.board import READS, SYNCS, WRITES
 
@@ -44,16 +45,40 @@ class Faults:
                 delivery = min([is_near, *(fault(a, b) for fault in faults)])
                 bench.air.link(a.mote, b.mote, delivery * (1 - self._options.loss))
 
-    def strike_until(self, end):
+    def strike_until(self, end, series="faults", kinds=""):
         bench, options = self._bench, self._options
-        rng = random.Random(f"{options.seed} faults")
+        rng = random.Random(f"{options.seed} {series}")
         unfit = ("split", "lossy", "clock", "copy", "move") if options.coprocessor else ("emulator",)
-        kinds = [kind for kind in options.faults.split(",") if kind and kind not in unfit]
+        kinds = [kind for kind in (kinds or options.faults).split(",") if kind and kind not in unfit]
         drawn = bench.draw(kinds, rng)
         while bench.hour() < end:
             bench.sleep_until(min(end, bench.hour() + rng.expovariate(1 / options.fault_every)))
             if kinds:
                 self._begin(next(drawn), random.Random(rng.random()))
+
+    @contextmanager
+    def holding(self, kind, boards):
+        """For a fault that is planned. It waits until no other has these boards."""
+        while True:
+            with self.lock:
+                if self.busy.isdisjoint(boards):
+                    self.busy.update(boards)
+                    break
+            time.sleep(0.05)
+        try:
+            with self._on_record(kind, boards):
+                yield
+        finally:
+            self.busy.difference_update(boards)
+
+    @contextmanager
+    def _on_record(self, kind, boards, **fields):
+        began, motes = self._bench.now(), [board.mote for board in boards]
+        self._bench.note("fault begins", fault=kind, motes=motes, **fields)
+        try:
+            yield
+        finally:
+            self._bench.note("fault", began, fault=kind, motes=motes)
 
     def _begin(self, kind, rng):
         hours = rng.choice([0, 0.1, 0.5, 1, 2, 4, rng.uniform(0, 1.3 * self._options.window)])
@@ -87,12 +112,8 @@ class Faults:
                 self.busy.difference_update(boards)
 
     def _strike(self, kind, boards, hours, rng):
-        began, motes = self._bench.now(), [board.mote for board in boards]
-        self._bench.note("fault begins", fault=kind, motes=motes, hours=hours)
-        try:
+        with self._on_record(kind, boards, hours=hours):
             getattr(self, kind)(boards, hours, rng)
-        finally:
-            self._bench.note("fault", began, fault=kind, motes=motes)
 
     def _in_turn(self, kind, boards, rng):
         """In groups that leave enough to seal. Each misses a round, and then has one."""

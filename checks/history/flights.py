@@ -6,6 +6,7 @@ import signal
 import time
 from contextlib import suppress
 
+from checks.history import keeping
 from checks.history.bench import SPARES, wait_until
 
 KINDS = "plain,plain,aimed,part,rollcall,killed,sigterm,paused,lossy,sorties,newkey,replace"
@@ -26,7 +27,10 @@ class Flights:
                 backup = shutil.copytree(self._drone.folder, bench.new_path("backup"))
                 self._backups = [*self._backups[-3:], backup]
             kind, own = next(drawn), random.Random(rng.random())
-            getattr(self, kind)(["--trust-clock"] if own.random() < 0.3 else [], own)
+            keeper = keeping.Keeping(bench, self._drone, self._faults.living, self._backups)
+            getattr(keeper if kind in keeping.KINDS else self, kind)(
+                ["--trust-clock"] if own.random() < 0.3 else [], own
+            )
 
     def plain(self, options, rng):
         self._drone.fly("--start-over", *options)

@@ -92,6 +92,13 @@ class History:
     def sealed_before(self, real):
         return [one for one in self.readings.values() if one.sealed_t < real]
 
+    def k_at(self, hour):
+        return max([self.survey.k, *(event["k"] for event in self.of["rate"] if event["h0"] <= hour)])
+
+    def side_exports(self):
+        """Those of copies, of other teams, and of an earlier release."""
+        return self.of["view"] + self.of["team flight"] + self.of["earlier flight"]
+
     def hour_at(self, real):
         return self._timed[min(bisect_left(self._timed, (real,)), len(self._timed) - 1)][1]
 
@@ -117,6 +124,14 @@ class History:
                 if fate["state"] == "sealed" and one.sealed_t == inf:
                     one.sealed_t, one.sealed_h = fate["t1"], fate["h1"]
 
+    def _renumbered(self, take_offs, last, merge):
+        """The other team's flight came just before the last of this archive, or just after."""
+        other = [event["t0"] for event in self.of["team flight"] if event["t0"] < merge["t0"]][-1]
+        if not last.has_landed:
+            return take_offs
+        numbered = enumerate(sorted([other, last.t0]), last.facts["flight"])
+        return take_offs | {str(number): take_off for number, take_off in numbered}
+
     def _follow_the_archive(self):
         before, first_sortie, take_offs = None, None, {}
         for flight in self.launched:
@@ -125,6 +140,9 @@ class History:
                 continue
             if before and any(before.t1 < event["t0"] <= flight.t0 for event in self.of["archive"]):
                 before, take_offs = None, {}  # it was lost or restored
+            for merge in self.of["merge"] if before else ():
+                if merge["how"] == "team" and before.t1 < merge["t0"] <= flight.t0:
+                    take_offs = self._renumbered(take_offs, before, merge)
             if "first" in flight.options:
                 first_sortie = flight
             flight.take_off_t = (first_sortie if "--sortie" in flight.options and first_sortie else flight).t0

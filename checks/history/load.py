@@ -4,6 +4,7 @@ import random
 from contextlib import suppress
 
 from checks.history.bench import Bench, wait_until
+from checks.history.changes import raise_the_rate, upgrade
 from checks.history.drone import Drone, probe
 from checks.history.faults import Faults
 from checks.history.flights import Flights
@@ -25,9 +26,12 @@ def play(root, options):
             bench.go(sensors.follow_fates, board)
         bench.go(sensors.offer)
         bench.sleep(_CALM_BEFORE_HOURS)
+        if options.earlier:
+            upgrade(bench, faults, drone)
 
-        end = bench.hour() + options.hours
+        end, changes_at = bench.hour() + options.hours, bench.hour() + options.hours / 4
         for thread in (
+            *([bench.go(raise_the_rate, bench, faults, changes_at)] if options.later_k else []),
             bench.go(faults.strike_until, end),
             bench.go(Flights(bench, drone, faults, sensors).fly_until, end),
             bench.go(sensors.upload_until, end),

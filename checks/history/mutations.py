@@ -182,7 +182,7 @@ MUTATIONS = {
     "D10 an hour stays complete": _unconfirm_the_oldest_of_the_last_flight,
     "D24 a deadline is true": _put_the_deadline_off,
     "D24 a flight over all puts the deadline off": _leave_the_deadline,
-    "D29 a missing reading is in a silence": _withhold(-60),
+    "D29 a missing reading is named, or in a silence": _withhold(-60),
     "D29 a sound source is not silent": _name_a_source("silent"),
     "D29 an offer that was not taken is in a silence": _answer_otherwise(down=1),
     "D30 a refusal is named, or in a silence": _answer_otherwise(refused="no room"),

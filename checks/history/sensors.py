@@ -20,12 +20,9 @@ class Sensors:
 
     def offer(self):
         bench, options = self._bench, self._bench.options
-        rng, step, due = (
-            random.Random(f"{options.seed} readings"),
-            1 / (options.k * options.load),
-            bench.hour(),
-        )
+        rng, due = random.Random(f"{options.seed} readings"), bench.hour()
         while not self.is_over.is_set():
+            step = 1 / (bench.k * options.load)
             bench.sleep_until(due := max(due, bench.hour() - step / 2) + step)
             boards = self._living()[: options.sources]
             weights = [place**-options.skew for place in range(1, len(boards) + 1)]

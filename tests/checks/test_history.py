@@ -57,7 +57,9 @@ def breaches(
     facts = LANDED | {"next_flight": {"due_at": due_at, "flash_until": 99}}
     flight = {"options": [], "delivery": 1, "mishap": None, "status": 0, "errors": "", "facts": facts}
     events = [
-        event(0, "survey", k=6, quorum=2, holders=2, window=12, speed=600, coprocessor=False),
+        event(
+            0, "survey", k=6, quorum=2, holders=2, window=12, speed=600, coprocessor=False, flash_bytes=2**18
+        ),
         *(event(0, kind, mote=mote, status=None) for kind in ("board", "start") for mote in MOTES),
         event(0.1, "submit", mote=0, payload=PAYLOAD, reply={"reading": "r"}),
         event(0.5, "fate", mote=0, reading="r", state="sealed"),
@@ -91,7 +93,7 @@ def test_a_sound_history_breaks_nothing(tmp_path: Path) -> None:
         ({"verdicts": ["complete", "unconfirmed"]}, "D9 a later hour is shown only for its readings"),
         ({"last_fate": "pending"}, "C1 a fate is final"),
         (offer(reading="unsealed"), "C32 a source gives all that it keeps, of the window"),
-        (offer(reading="unsealed"), "D29 a missing reading is in a silence"),
+        (offer(reading="unsealed"), "D29 a missing reading is named, or in a silence"),
         (offer(down=1), "D29 an offer that was not taken is in a silence"),
         (offer(refused="no room"), "D30 a refusal is named, or in a silence"),
         (offer(refused="no room"), "D30 refusals are counted"),

@@ -36,8 +36,21 @@ def complete_hides_nothing(history):
                 yield "C8 complete lacks no sealed reading", one.id in flight.rows, text
 
 
+def nor_does_any_other_archive(history):
+    for view in history.of["view"] + history.of["probe"]:
+        as_of, found = _as_of_in(view), {row["reading"] for row in view["readings"]}
+        for one in history.sealed_before(view["t0"]):
+            if all(one.sealed_h < as_of.get(floor(hour), -inf) for hour in (one.h0, one.h1)):
+                text = f"{view['folder']}: hour {floor(one.h0)} lacks {one.id}, sealed by {one.sealed_h}"
+                yield "D26 no copy or merge is falsely complete", one.id in found, text
+
+
 def _as_of(flight):
-    rows = (row for row in flight.export["hours"] if row["verdict"] == "complete")
+    return _as_of_in(flight.export)
+
+
+def _as_of_in(export):
+    rows = (row for row in export["hours"] if row["verdict"] == "complete")
     return {int(row["hour"]): float(row["complete_as_of"] or inf) for row in rows}
 
 
@@ -111,6 +124,7 @@ def a_current_quorum_completes(history):
 RULES = (
     exports_work,
     complete_hides_nothing,
+    nor_does_any_other_archive,
     a_verdict_is_dated_and_lasts,
     gaps_are_said_aloud,
     a_flight_tells_the_truth,

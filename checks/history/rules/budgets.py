@@ -26,11 +26,14 @@ def nothing_crashes(history):
     for flight in history.launched:
         is_sound = "Traceback" not in flight.errors and flight.mishap != "hung"
         yield name, is_sound, f"{flight.where}: {flight.errors[-300:]} {flight.mishap}"
-    for event in history.of["died"] + history.of["start"]:
+    for event in history.of["died"] + history.of["start"] + history.of["cut short"]:
         text = f"mote {event['mote']} had exited with {event['status']} by hour {event['h1']}"
         yield name, event["status"] is None, text
     for file, log in history.record.logs.items():
         yield name, "Traceback" not in log, f"{file}: {log[log.rfind('Traceback') :][:1500]}"
+    for event in history.side_exports() + history.of["merge"] + history.of["tended"]:
+        said = event["output"] + event.get("said", "")
+        yield name, "Traceback" not in said, f"{event['kind']} at hour {event['h0']}: {said[-600:]}"
     for event in history.of["harness"]:
         yield "(the load itself failed)", False, event["error"][-400:]
 

@@ -72,7 +72,7 @@ def _last_pending(one):
 
 def _is_overloaded(history):
     hourly = Counter(floor(event["h0"]) for event in history.of["submit"])
-    return max(hourly.values(), default=0) > history.survey.k + 2
+    return any(count > history.k_at(hour + 1) + 2 for hour, count in hourly.items())
 
 
 def _owed_until(history):

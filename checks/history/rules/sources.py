@@ -2,9 +2,10 @@
 
 import re
 from collections import Counter, defaultdict
+from itertools import pairwise
 from math import floor, inf
 
-_OWN_READINGS = 960  # that a mote keeps (docs/time.md)
+_OWN_BYTES = 110  # of flash for one of its own readings, with a share of all that holds none
 _OFFER_S = 1  # real, within which a daemon that runs has taken an offer
 _MINUTE = 1 / 60
 
@@ -18,7 +19,7 @@ def a_source_gives_all_that_it_keeps(history):
         for one in taken:
             if one.mote not in visited or one.t1 >= flight.take_off_t:
                 continue
-            may_be_short = counts[one.mote] > _OWN_READINGS or _may_be_full(history, flight, len(taken))
+            may_be_short = _may_be_full(history, flight, len(taken), counts[one.mote])
             is_pending = any(told["state"] == "pending" and told["t0"] > flight.t1 for told in one.fates)
             if (is_pending or not may_be_short) and not history.at("loss", one.mote, one.t0, flight.t1):
                 age = (
@@ -30,23 +31,24 @@ def a_source_gives_all_that_it_keeps(history):
                 yield f"C32 a source gives all that it keeps, {age}", one.id in flight.rows, text
 
 
-def _may_be_full(history, flight, readings):
+def _may_be_full(history, flight, readings, own):
     """The first flight says for how many hours a flash has room at k readings an hour."""
     first = history.flights[0].facts
     hours = first["next_flight"]["flash_until"] - first["at"]
-    return flight.h1 > hours or readings > hours * history.survey.k
+    used = max(flight.h1 / hours, readings / hours / history.survey.k)
+    return used + own * _OWN_BYTES / history.survey.flash_bytes > 1
 
 
 def what_is_missing_is_named(history):
     for flight in history.flights:
-        silences = _stretches(flight, "silent")
+        silences = _stretches(flight, "silent", "missing")
         heard = {int(mote) for other in history.flights if other.t0 <= flight.t0 for mote in other.visits}
         heard &= {int(row["mote"]) for row in flight.export["sources"]} if _is_begun_anew(history) else heard
         for one in history.readings.values():
             if one.t1 < flight.t1 and one.id not in flight.rows and one.mote in heard:
                 text = f"{flight.where}: {one.id} of hour {one.h0}, and its mote has {silences[one.mote]}"
                 yield (
-                    "D29 a missing reading is in a silence",
+                    "D29 a missing reading is named, or in a silence",
                     _touches(silences[one.mote], one.h0, one.h1),
                     text,
                 )
@@ -75,9 +77,7 @@ def refusals_are_named(history):
     unanswered = [event for event in history.of["submit"] if "lost" in event["reply"]]
     for flight in history.flights:
         silences, spells = _stretches(flight, "silent"), _stretches(flight, "refused")
-        told = Counter()
-        for row in flight.export["sources"]:
-            told[int(row["mote"])] += int(row["readings"] or 0)
+        told = _counts(flight, "refused")
         most = Counter(event["mote"] for event in refusals + unanswered if event["t0"] < flight.t1)
         for mote, count in told.items():
             text = f"{flight.where}: mote {mote} refused {most[mote]}, and not {count}"
@@ -107,7 +107,11 @@ def _has_true_time(history, mote, until):
 
 def they_stand_beside_the_verdict(history):
     for flight in history.flights:
-        for kind, column in ("silent", "silent_sources"), ("refused", "refusing_sources"):
+        for kind, column in (
+            ("silent", "silent_sources"),
+            ("refused", "refusing_sources"),
+            ("missing", "lacking_sources"),
+        ):
             stretches = _stretches(flight, kind)
             for row in flight.export["hours"] if stretches else ():
                 hour = int(row["hour"])
@@ -123,26 +127,91 @@ def they_stand_beside_the_verdict(history):
 
 
 def a_sound_source_is_not_silent(history):
-    """Or an archive that called all time silent would keep the rules above."""
+    """Or an archive that called all time silent would keep the rules above.
+
+    Each export is held to every span between two calm visits, however old, and whatever flights lie between.
+    """
+    visits, sound = {}, defaultdict(list)  # by mote: its last calm visit, and its sound spans
     for flight in history.flights:
-        before = flight.before
-        if not before or not (flight.is_clean and before.is_clean):
-            continue
-        silences = _stretches(flight, "silent")
+        if not flight.before:
+            visits, sound = {}, defaultdict(list)
         for mote in map(int, flight.visits):
-            is_met = history.is_calm_visit(flight, mote) and history.is_calm_visit(before, mote)
-            troubles = [fault["fault"] for fault in history.at("fault", mote, before.t0, flight.t1)]
-            is_sound = set(troubles) <= {"cut", "split", "lossy"} and not history.at("loss", mote)
-            is_sound &= not any(before.h0 <= hour <= flight.h1 for hour in _stalls(history, mote))
-            inner = before.h1 + 2 * _MINUTE, flight.h0 - 2 * _MINUTE
-            if is_met and is_sound and inner[0] < inner[1] and flight.h1 - before.h0 < history.survey.window:
-                text = f"{flight.where}: mote {mote} has {silences[mote]}"
-                yield "D29 a sound source is not silent", not _touches(silences[mote], *inner), text
+            if flight.is_clean and history.is_calm_visit(flight, mote):
+                if (before := visits.get(mote)) and _was_sound(history, mote, before, flight):
+                    sound[mote].append((max(before.h1, flight.h1 - history.survey.window), flight.h0))
+                visits[mote] = flight
+        yield from _not_silent("D29 a sound source is not silent", flight, sound)
 
 
-def _stalls(history, mote):
-    """The hours at which its daemon logged that it had been held up, as a busy machine may do to it."""
-    return map(float, re.findall(r"hour ([\d.]+): ClockGap", history.record.logs.get(f"{mote}.log", "")))
+def _was_sound(history, mote, before, flight):
+    """Damage may be found at any later time, but a wipe or a rollback is over at the next boot."""
+    troubles = {fault["fault"] for fault in history.at("fault", mote, before.t0, flight.t1)}
+    losses = [loss["how"] for loss in history.at("loss", mote, until=flight.t1)]
+    stalls = re.findall(r"hour ([\d.]+): ClockGap", history.record.logs.get(f"{mote}.log", ""))
+    has_stalled = any(before.h0 <= float(hour) <= flight.h1 for hour in stalls)  # on a busy machine
+    return (
+        troubles <= {"cut", "split", "lossy", "copy"}
+        and not {"flip", "blocks"} & {*losses}
+        and not has_stalled
+    )
+
+
+def _not_silent(name, flight, spans):
+    silences = _stretches(flight, "silent")
+    for mote, own in spans.items():
+        for first, last in own:
+            if (inner := (first + 2 * _MINUTE, last - 2 * _MINUTE))[0] < inner[1]:
+                text = f"{flight.where}: mote {mote} from hour {first} to {last} has {silences[mote]}"
+                yield name, not _touches(silences[mote], *inner), text
+
+
+def numbers_account_for_a_boot(history):
+    """Between two readings of one boot that are home, whatever befell the mote or the drone."""
+    boots = _boots(history)
+    refusals = defaultdict(list)
+    for event in history.of["submit"]:
+        if "refused" in event["reply"]:
+            refusals[event["mote"]].append(event)
+    for flight in history.flights:
+        whole, known, told = defaultdict(list), Counter(), _counts(flight, "missing")
+        for (mote, _), readings in boots.items():
+            home = [(place, one) for place, one in enumerate(readings) if one.id in flight.rows]
+            known[mote] += home[-1][0] - home[0][0] + 1 - len(home) if home else 0
+            for (first, a), (last, b) in pairwise(home):
+                near = readings[max(first - 1, 0) : last + 2]  # offers that overlap may be taken in any order
+                is_in_order = last == first + 1 and all(x.t1 < y.t0 for x, y in pairwise(near))
+                has_refused = any(a.t0 <= one["t1"] and one["t0"] <= b.t1 for one in refusals[mote])
+                if is_in_order and not has_refused and _is_dated_well(history, flight, a, b):
+                    whole[mote].append((a.h1, b.h0))
+        yield from _not_silent("D34 consecutive readings leave no silence", flight, whole)
+        offered = [*history.readings.values(), *history.unanswered.values()]
+        lacking = Counter(one.mote for one in offered if one.t0 < flight.t1 and one.id not in flight.rows)
+        for mote in known | told:
+            text = f"{flight.where}: mote {mote} lacks {known[mote]} to {lacking[mote]}, and not {told[mote]}"
+            yield "D34 each hole in the numbers is counted", told[mote] >= known[mote], text
+            yield "D34 no missing reading is made up", told[mote] <= lacking[mote], text
+
+
+def _boots(history):
+    """By mote and boot: its readings, in order. An earlier release numbered none."""
+    boots = defaultdict(list)
+    for one in sorted(history.readings.values(), key=lambda one: one.t0):
+        kills = [kill["t1"] for kill in history.at("kill", one.mote) if kill["t1"] < one.t0]
+        upgrades = history.faults("upgrade", one.mote)
+        if not history.of["earlier flight"] or (upgrades and kills and kills[-1] > upgrades[0]["t0"]):
+            boots[one.mote, len(kills)].append(one)
+    return boots
+
+
+def _is_dated_well(history, flight, *readings):
+    """Also, no offer that may have been taken unanswered lies between them."""
+    first, last = readings[0], readings[-1]
+    if any(one.mote == first.mote and first.t0 <= one.t0 <= last.t1 for one in history.unanswered.values()):
+        return False
+    rows = [(one, flight.rows[one.id]) for one in readings]
+    return all(
+        row.get("dating") != "in doubt" and abs(float(row["at"]) - one.h0) < _MINUTE for one, row in rows
+    )
 
 
 def an_id_is_bound_to_its_radio(history):
@@ -152,11 +221,20 @@ def an_id_is_bound_to_its_radio(history):
         yield "S22 another board exits, and says why", event["status"] and "--moved-to" in event["said"], text
 
 
-def _stretches(flight, kind):
+def _counts(flight, kind):
+    """Of readings, by mote."""
+    counts = Counter()
+    for row in flight.export["sources"]:
+        if row["kind"] == kind:
+            counts[int(row["mote"])] += int(row["readings"])
+    return counts
+
+
+def _stretches(flight, *kinds):
     """By mote, in survey hours."""
     stretches = defaultdict(list)
     for row in flight.export["sources"]:
-        if row["kind"] == kind:
+        if row["kind"] in kinds:
             stretches[int(row["mote"])].append((float(row["from"]), float(row["until"] or inf)))
     return stretches
 
@@ -172,5 +250,6 @@ RULES = (
     refusals_are_named,
     they_stand_beside_the_verdict,
     a_sound_source_is_not_silent,
+    numbers_account_for_a_boot,
     an_id_is_bound_to_its_radio,
 )

@@ -9,6 +9,7 @@ _LOOSE_SETTING_S = 0.3  # real
 def values(history):
     tables = [(flight.where, flight.export["readings"]) for flight in history.flights]
     tables += [(f"probe at hour {probe['h0']:.2f}", probe["readings"]) for probe in history.of["probe"]]
+    tables += [(view["folder"], view["readings"]) for view in history.side_exports()]
     seen = set()
     for where, rows in tables:
         yield "X1 each reading once", len({row["reading"] for row in rows}) == len(rows), where
