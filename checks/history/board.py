@@ -6,7 +6,7 @@ import shutil
 import socket
 import struct
 
-WRITES, SYNCS, READS = 1, 2, 4  # what can fail
+WRITES, SYNCS, READS, POWER = 1, 2, 4, 8  # what can fail. The last kills the daemon at its nth write
 _BLOCK_BYTES = 4096
 _HEADER = struct.Struct(">12xBI")  # a block's stream, and its number in that (docs/store.md)
 _STREAMS = 4

@@ -3,12 +3,12 @@
 import random
 import shutil
 import signal
-import time
 
 from checks.history.bench import wait_until
+from checks.history.board import POWER
 from checks.program import PROGRAM, call
 
-_UPGRADE_S = 20  # real, within which a daemon has begun to take its flash over
+_WRITES = 64  # that it takes at least to rewrite a flash
 
 
 def raise_the_rate(bench, faults, hour):
@@ -47,16 +47,15 @@ def upgrade(bench, faults, drone):
 
 
 def _cut_short(bench, board, rng):
-    saved = board.folder / "upgrade.img"
-    for _ in range(rng.randint(1, 3)):
-        watched = rng.choice([board.flash, board.folder / "mote.toml"])
-        before, process, limit = watched.stat().st_mtime_ns, bench.launch(board), time.time() + _UPGRADE_S
-        while watched.stat().st_mtime_ns == before and process.poll() is None and time.time() < limit:
-            time.sleep(0.001)
-        time.sleep(rng.choice([0, 0, 0.002, 0.01]))
-        status = process.poll()
-        process.kill()
-        process.wait()
-        bench.note("cut short", mote=board.mote, status=status, is_midway=saved.exists())
-        if not saved.exists():
-            return
+    for _ in range(rng.randint(1, 2)):
+        board.fail_disk(POWER, write := rng.randint(1, _WRITES))
+        status = bench.launch(board).wait(60)
+        is_midway = (board.folder / "upgrade.img").exists()
+        bench.note(
+            "cut short",
+            mote=board.mote,
+            write=write,
+            is_midway=is_midway,
+            status=None if status == -signal.SIGKILL else status,
+        )
+    board.fail_disk(0, 1)

@@ -10,6 +10,8 @@ from dataclasses import dataclass, field
 from math import inf
 from types import SimpleNamespace
 
+from checks.history.record import FLASH_BYTES
+
 
 @dataclass
 class Reading:
@@ -59,7 +61,7 @@ class History:
         self.of = defaultdict(list)  # events, by kind
         for event in sorted(record.events, key=lambda event: event["t1"]):
             self.of[event["kind"]].append(event)
-        self.survey = SimpleNamespace(**self.of["survey"][0])
+        self.survey = SimpleNamespace(**{"flash_bytes": FLASH_BYTES} | self.of["survey"][0])
         self._timed = sorted((event["t1"], event["h1"]) for event in record.events)
         self.last_hour = max(hour for _, hour in self._timed)
         self.readings = {}  # those that were accepted, by id

@@ -45,7 +45,7 @@ class Keeping:
             shutil.copytree(start, home / "drone")
         for team in rng.sample([home, None], 2):
             living = self._living()
-            over = rng.sample(living, len(living) - (1 if orders else rng.choice([0, 0, 4, 8])))
+            over = rng.sample(living, len(living) - (2 if orders else rng.choice([0, 0, 4, 8])))
             drone.fly("--start-over", *options, *orders, over=over, team=team)
             bench.sleep(rng.uniform(0, 1.5))
         parts, views = [drone.last_export, drone.view("team", home / "drone")], []
@@ -55,11 +55,13 @@ class Keeping:
             shutil.copytree(first, aside / "drone")
             drone.merge(aside, second, "aside", may_conflict=bool(orders))
             views.append(drone.view("merge", aside / "drone", parts=parts, same_as=views[:1]))
-        if drone.merge(bench.survey, home / "drone", "team", may_conflict=bool(orders)):
+        has_conflict = drone.merge(bench.survey, home / "drone", "team", may_conflict=bool(orders))
+        drone.last_export = drone.view("merge", drone.folder, parts=parts, same_as=views[:1])
+        if has_conflict:
             drone.fly("--recover", ",".join(str(board.mote) for board in self._living()), *options)
 
     def rivals(self, options, rng):
-        """Each team calls the roll, and misses a mote."""
+        """Each team calls the roll, and misses two motes."""
         self.teams(options, rng, ["--roll-call"])
 
     def remerged(self, options, rng):
@@ -67,7 +69,7 @@ class Keeping:
         self._restore(self._backups[0], options)
 
     def damaged(self, options, rng):
-        """The file is lost, cut short, put back to an old copy or loses pages. The newest backup is merged."""
+        """The file is lost, cut short, made old, or loses pages. The newest backup is merged."""
         path, how = self._drone.folder / ARCHIVE, rng.choice(["lost", "cut", "old", "pages", "pages"])
         size = path.stat().st_size
         if how == "lost":

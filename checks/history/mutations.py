@@ -157,7 +157,47 @@ def _restart_in_turn(record):
     _unconfirm(-2)(record)
 
 
-MUTATIONS = {
+def _spoil(kind, like, **fields):
+    """The last event of that kind which has the fields `like` gets these."""
+    return lambda record: _last(record, kind, lambda event: like.items() <= event.items()).update(fields)
+
+
+def _unconfirm_all(kind, **like):
+    def unconfirm(record):
+        for row in _last(record, kind, lambda event: like.items() <= event.items())["hours"]:
+            row["verdict"] = "unconfirmed"
+
+    return unconfirm
+
+
+def _name_a_short_silence(record):
+    """Of six minutes, long ago, and only in the last export."""
+    since = min(event["h1"] for event in record.events if event["kind"] == "flight") + 1
+    row = {"kind": "silent", "from": str(since), "until": str(since + 0.1), "readings": ""}
+    export = _last(record, "export")
+    export["sources"] += [row | {"mote": mote} for mote in {row["mote"] for row in export["sources"]}]
+
+
+# Each needs a record with such clients.
+OF_CLIENTS = {
+    "D26 no copy or merge is falsely complete": _spoil("view", {"how": "merge"}, readings=[]),
+    "D36 a merge loses no reading": _spoil("view", {"how": "merge"}, readings=[]),
+    "D36 a verdict outlasts a merge": _unconfirm_all("view", how="merge"),
+    "D36 any order merges alike": _spoil("view", {"how": "merge"}, sources=[]),
+    "D36 only rival orders conflict": _spoil("merge", {"may_conflict": False}, status=1, output="CONFLICT"),
+    "D37 a copy is whole, or known not to be": _spoil("view", {"how": "copy"}, check=0, readings=[]),
+    "D37 an export names what damage has cost": _spoil(
+        "view", {"how": "copy"}, check=1, status=0, said="", readings=[]
+    ),
+    "D38 a sound archive is called whole": _spoil("tended", {}, check=1),
+    "D39 a merged backup restores all": _spoil("view", {"how": "restore"}, sources=[]),
+    "O15 an upgrade keeps earlier verdicts": lambda record: (
+        _last(record, "upgrade") and _unconfirm_all("export")(record)
+    ),
+    "O15 an upgrade loses no reading": lambda record: _last(record, "upgrade") and _withhold(0)(record),
+    "X24 an export into an earlier one is as a new one": _spoil("tended", {}, differing=["hours.csv"]),
+}
+MUTATIONS = OF_CLIENTS | {
     "B1 a current quorum gives the window": _drop_from_exports,
     "C1 a fate is final": _take_a_seal_back,
     "C2 any quorum decodes": _halve_the_probes,
@@ -183,7 +223,7 @@ MUTATIONS = {
     "D24 a deadline is true": _put_the_deadline_off,
     "D24 a flight over all puts the deadline off": _leave_the_deadline,
     "D29 a missing reading is named, or in a silence": _withhold(-60),
-    "D29 a sound source is not silent": _name_a_source("silent"),
+    "D29 a sound source is not silent": _name_a_short_silence,
     "D29 an offer that was not taken is in a silence": _answer_otherwise(down=1),
     "D30 a refusal is named, or in a silence": _answer_otherwise(refused="no room"),
     "D30 no refusal is made up": _name_a_source("refused", "9999"),
@@ -192,6 +232,9 @@ MUTATIONS = {
     "D31 an hour shows its sources' troubles": _name_a_source("refused", "1"),
     "D32 calm hours between flights are complete": _unconfirm(-2),
     "D33 restarts in turn cost no verdict": _restart_in_turn,
+    "D34 consecutive readings leave no silence": _name_a_short_silence,
+    "D34 each hole in the numbers is counted": _withhold(-60),
+    "D34 no missing reading is made up": _name_a_source("missing", "1"),
     "S22 another board exits, and says why": _run_a_stranger(status=None),
     "S22 another board stores nothing": _run_a_stranger(has_written=True),
     "no crash or hang": lambda record: record.logs.update(planted="Traceback"),
@@ -199,7 +242,13 @@ MUTATIONS = {
 
 
 def is_caught(record, name):
-    MUTATIONS[name](mutant := copy.deepcopy(record))
+    """None if the record has no such client."""
+    try:
+        MUTATIONS[name](mutant := copy.deepcopy(record))
+    except IndexError:
+        if name in OF_CLIENTS:
+            return None
+        raise
     return name in judge(mutant)[1]
 
 
@@ -210,5 +259,5 @@ def report_mutations(record):
         return False
     caught = {name: is_caught(record, name) for name in MUTATIONS}
     for name, is_seen in caught.items():
-        print("caught" if is_seen else "MISSED", name)
-    return all(caught.values())
+        print({True: "caught", False: "MISSED", None: "no such client"}[is_seen], name)
+    return False not in caught.values()

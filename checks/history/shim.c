@@ -1,15 +1,16 @@
-/* Preloaded into a daemon, this gives it a wrong system clock, or a disk that fails.
+/* Preloaded into a daemon, this gives it a wrong system clock, a disk that fails, or a sudden death.
    The bench turns the knobs in the file that KNOBS names, while the daemon runs. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <signal.h>
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <time.h>
 #include <unistd.h>
 
-enum { WRITES = 1, SYNCS = 2, READS = 4 };
+enum { WRITES = 1, SYNCS = 2, READS = 4, POWER = 8 };
 static volatile struct { long long lead_ns, failing, one_in; } none, *knobs = &none;
 
 __attribute__((constructor)) static void begin(void) {
@@ -36,6 +37,8 @@ int clock_gettime(clockid_t id, struct timespec *now) {
 
 ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t at) {
     NEXT(pwrite64);
+    static long long writes;
+    if (knobs->failing & POWER && ++writes >= knobs->one_in) raise(SIGKILL);
     FAIL_IF(WRITES);
     return next(file, bytes, count, at);
 }

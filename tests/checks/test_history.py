@@ -57,9 +57,7 @@ def breaches(
     facts = LANDED | {"next_flight": {"due_at": due_at, "flash_until": 99}}
     flight = {"options": [], "delivery": 1, "mishap": None, "status": 0, "errors": "", "facts": facts}
     events = [
-        event(
-            0, "survey", k=6, quorum=2, holders=2, window=12, speed=600, coprocessor=False, flash_bytes=2**18
-        ),
+        event(0, "survey", k=6, quorum=2, holders=2, window=12, speed=600, coprocessor=False),
         *(event(0, kind, mote=mote, status=None) for kind in ("board", "start") for mote in MOTES),
         event(0.1, "submit", mote=0, payload=PAYLOAD, reply={"reading": "r"}),
         event(0.5, "fate", mote=0, reading="r", state="sealed"),
