@@ -160,8 +160,8 @@ class Bench(ExitStack):
         return (self.air or self.lines).radio(address)
 
     def with_eui64(self, radio, board):
-        """A co-processor tells its own."""
-        return f"{radio}@{board.eui64()}" if self.air else radio
+        """A co-processor tells its own, and an earlier release takes none."""
+        return f"{radio}@{board.eui64()}" if self.air and self.program == PROGRAM else radio
 
     def start_emulator(self):
         words = "radios", self.survey, "--socket", self.root / "radios.sock", "--loss", self.options.loss

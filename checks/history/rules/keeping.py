@@ -59,6 +59,8 @@ def copies_and_merges(history):
 
 def an_upgrade_keeps_the_archive(history):
     for upgrade in history.of["upgrade"] if history.flights else ():
+        was_one = any(event["is_midway"] for event in history.of["cut short"])
+        yield "(a daemon was killed in mid-upgrade)", was_one, "is that program of an earlier release?"
         earlier = history.of["earlier flight"][-1]
         complete = {int(row["hour"]) for row in earlier["hours"] if row["verdict"] == "complete"}
         for flight in history.flights[0], history.flights[-1]:
