@@ -44,6 +44,19 @@ def stranger(status=2, accepted=()) -> dict[str, object]:
     return {"more": [event(0.3, "stranger", mote=0, **facts)]}
 
 
+def tended(**facts: object) -> dict[str, object]:
+    return {"more": [event(0.9, "tended", check=0, status=0, differing=[], output="") | facts]}
+
+
+AROUND_A_LOST_ONE = {
+    "exported": [("r", 0, 0.1, PAYLOAD), ("t", 0, 0.6, PAYLOAD)],
+    "more": [
+        *offer(reading="s")["more"],
+        event(0.6, "submit", mote=0, payload=PAYLOAD, reply={"reading": "t"}),
+    ],
+}
+
+
 def breaches(
     folder: Path,
     exported=(("r", 0, 0.1, PAYLOAD),),
@@ -68,9 +81,11 @@ def breaches(
     ]
     (folder / EVENTS_FILE).write_text("".join(json.dumps(one) + "\n" for one in events))
     write_table(folder / "readings.csv", "reading,mote,at,payload", exported)
-    hours = [(hour, said, 0 if hour else len(exported), 0, as_of, 0, 1) for hour, said in enumerate(verdicts)]
+    hours = [
+        (hour, said, 0 if hour else len(exported), 0, as_of, 0, 1, 1) for hour, said in enumerate(verdicts)
+    ]
     columns = "hour,verdict,readings,complete_until_flight,complete_as_of,refusing_sources,silent_sources"
-    write_table(folder / "hours.csv", columns, hours)
+    write_table(folder / "hours.csv", f"{columns},lacking_sources", hours)
     write_table(folder / "missing.csv", "mote,kind,from,until,readings", [SILENT_SINCE_THE_VISIT, *sources])
     return set(judge(read_record(folder))[1])
 
@@ -98,6 +113,10 @@ def test_a_sound_history_breaks_nothing(tmp_path: Path) -> None:
         ({"sources": [(0, "refused", 0.3, 0.4, 1)]}, "D30 no refusal is made up"),
         ({"sources": [(0, "refused", 0.3, 0.4, 1)]}, "D31 an hour shows its sources' troubles"),
         ({"sources": [(0, "refused", 0.3, 0.4, 1)]}, "D31 a flight names the refusals of its window"),
+        ({"sources": [(0, "missing", 0.3, 0.4, 1)]}, "D34 no missing reading is made up"),
+        (AROUND_A_LOST_ONE, "D34 each hole in the numbers is counted"),
+        (tended(check=1), "D38 a sound archive is called whole"),
+        (tended(differing=["hours.csv"]), "X24 an export into an earlier one is as a new one"),
         ({"exported": []}, "D24 a deadline is true"),
         ({"due_at": 12}, "D24 a flight over all puts the deadline off"),
         (stranger(status=None), "S22 another board exits, and says why"),
@@ -106,6 +125,13 @@ def test_a_sound_history_breaks_nothing(tmp_path: Path) -> None:
 )
 def test_a_planted_breach_is_caught(tmp_path: Path, planted: dict[str, object], name: str) -> None:
     assert name in breaches(tmp_path, **planted)
+
+
+def test_numbers_leave_no_room_for_a_silence(tmp_path: Path) -> None:
+    consecutive = AROUND_A_LOST_ONE | {"more": AROUND_A_LOST_ONE["more"][1:]}
+    assert breaches(tmp_path, **consecutive) == set()
+    found = breaches(tmp_path, **consecutive, sources=[(0, "silent", 0.3, 0.4, "")])
+    assert found == {"D34 consecutive readings leave no silence"}
 
 
 def test_the_load_and_the_checker_import_nothing_of_the_vault() -> None:
