@@ -91,8 +91,20 @@ def test_a_page_that_comes_upon_old_damage_says_so_at_once(path, monkeypatch):
     monkeypatch.setattr(queries, "_RECENT_BLOCKS", 16)
     spoil(path, first_block(path, 4))
     client = Watched(path).client
-    pages = ("".join(client.get(f"/state?mote={mote}").json["panels"].values()) for mote in (4, 1))
-    assert ["DAMAGED" in page for page in pages] == [True, True]
+    pages = ("".join(client.get(f"/state?mote={mote}").json["panels"].values()) for mote in (1, 4, 1))
+    assert ["DAMAGED" in page for page in pages] == [False, True, True]
+
+
+def test_the_page_shows_the_same_latest_profiles_with_blocks(tmp_path, monkeypatch):
+    def latest(name):
+        backlog = [reading(0, 48 + hour, payload=reading(0, hour).payload) for hour in range(11)]
+        others = [reading(1, 48 + hour, payload=bytes(64)) for hour in range(11)]
+        path = add_flight(season(tmp_path / name), 60, [*backlog, *others, reading(2, 900)])
+        return Watched(path).watcher.view().last_readings
+
+    loose = latest("loose")
+    close_early(monkeypatch)
+    assert latest("closed") == loose and {int(one.at) for one in loose.values()} == {47}
 
 
 def test_a_flight_that_comes_upon_old_damage_mends_it_and_the_next_goes_on(path, monkeypatch):

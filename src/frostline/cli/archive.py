@@ -52,6 +52,8 @@ def check(given: Path, is_mended: bool, as_json: bool) -> None:
             with sole_flight(path):
                 mend(path.resolve(), survey, progress)
         with open_archive(path, progress=progress) as opened, opened.snapshot():
+            if survey:
+                opened.require_of(survey)
             found, damage = check_archive(opened, survey, progress), opened.damage()
             gaps = list(_gap_lines(opened))
     faults = list(damage)

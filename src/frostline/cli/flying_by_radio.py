@@ -22,6 +22,7 @@ from frostline.cli.flight_report import (
     traffic_line,
 )
 from frostline.cli.next_route import advice_of, write_next_route
+from frostline.cli.progress import counting_bar
 from frostline.cli.sorties import (
     Changes,
     Paused,
@@ -37,7 +38,7 @@ from frostline.device.coprocessor.line import line_opener
 from frostline.device.drone_radio import DroneRadio, DroneTraffic
 from frostline.device.radio import DRONE, RadioDown, open_radio
 from frostline.drone.archive import ARCHIVE, Archive, open_for_flight
-from frostline.drone.archive.file import awaits_upgrade, kept_before_upgrade
+from frostline.drone.archive.file import awaits_upgrade, kept_before_upgrade, mend, sole_flight
 from frostline.drone.clock_check import ClockCheck
 from frostline.drone.coverage import id_ranges
 from frostline.drone.encounters import Encounters
@@ -122,7 +123,9 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         raise UserError("--start-over begins a flight, and only the first --sortie does; leave one out")
     out = folder_to_fly_with(survey_path.parent, survey, out)
     make_drone_folder(out)
-    is_upgraded = awaits_upgrade(out / ARCHIVE)
+    if is_upgraded := awaits_upgrade(out / ARCHIVE):  # which takes minutes for a year of readings
+        with counting_bar("taking over the archive", "motes") as progress, sole_flight(out / ARCHIVE):
+            mend((out / ARCHIVE).resolve(), survey, progress)
     link, speed = _link_to(radio_spec, survey, clock)
     with (
         closing(link),

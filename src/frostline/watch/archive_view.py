@@ -2,13 +2,13 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import groupby
 from math import inf
 
-from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, Health, HealthRow, MoteRow
+from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, Health, MoteRow, Readings
 from frostline.drone.decode import Recovered
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.sources import accounts_of, doubts_by_hour, source_lines
+from frostline.formats.probe import own_time_s
 from frostline.formats.reading import is_clamped
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.seal_bound import fewest_holders, most_silent
@@ -86,13 +86,14 @@ class ArchiveView:
         rosters = archive.rosters()
         self.is_old = rosters is not None and rosters.is_old
         for mote in self.reading_counts:
-            readings = list(archive.readings_of(mote))
-            fetched_s = self.fetch_times_s(archive, mote)
+            found = _latest_and_pending(archive, mote, metadata, self._landings_s)
+            readings, flights = list(found.rows()), dict(zip(found.reading, found.flight, strict=True))
+            fetched_s = {reading: self._landings_s.get(flight, inf) for reading, flight in flights.items()}
             for one in may_be_latest(readings, metadata, fetched_s):
                 self.last_readings.append(one)
                 self.fetched_s[one.reading] = fetched_s[one.reading]
             stamps_s += [one.at_s for one in readings if not is_ahead(one.at_s, fetched_s[one.reading])][-1:]
-            leads_s = self._leads_s(archive, mote, rosters.steps.get(mote) if rosters else None)
+            leads_s = self._leads_s(flights, rosters.steps.get(mote) if rosters else None)
             if _has_waited_long(self.motes[mote].health, readings, leads_s):
                 self.late.add(mote)
         self.newest_at = max(stamps_s) / HOUR_S if stamps_s else None  # the hour of its latest reading
@@ -100,12 +101,8 @@ class ArchiveView:
         self.sound = {row.mote for row in members if row.state == "current"}
         # A retired mote is waited for like any other, until a roll call writes it off.
         self.silent_members = sum(row.state in _UNHEARD for row in members)
-        self.reports: dict[int, HealthRow] = {}  # each mote's last
-        self.flat_at: dict[int, float | None] = {}  # the hour at which its battery will be
-        for mote, rows in groupby(archive.health(), lambda row: row.mote):
-            reports = list(rows)
-            self.reports[mote] = reports[-1]
-            self.flat_at[mote] = flat_at(reports)
+        self.reports = archive.last_health()
+        self.flat_at = {mote: flat_at(one.discharge) for mote, one in archive.summaries().items()}  # as hours
         linked = {
             mote
             for mote, link in archive.links()
@@ -119,13 +116,13 @@ class ArchiveView:
         flights = archive.fetching_flights(mote)
         return {reading: self._landings_s.get(flight, inf) for reading, flight in flights.items()}
 
-    def _leads_s(self, archive: Archive, mote: int, step: tuple[int, int] | None) -> dict[str, int]:
+    def _leads_s(self, flights: dict[str, int], step: tuple[int, int] | None) -> dict[str, int]:
         """By reading that it may have stamped before its clock was last set from far out: by how far."""
         if step is None:
             return {}
         set_s, lead_s = step
         by_then = {one.flight for one in self.flights if one.at_s <= set_s}
-        return {one: lead_s for one, flight in archive.fetching_flights(mote).items() if flight in by_then}
+        return {one: lead_s for one, flight in flights.items() if flight in by_then}
 
     @property
     def is_sure_since_first_met(self) -> bool:
@@ -171,6 +168,27 @@ class ArchiveView:
         for counter, text in _TROUBLES.items():
             if troubled := [row for row in reported if getattr(self.reports[row.mote].vitals, counter)]:
                 yield text, _pending(troubled)
+
+
+def _latest_and_pending(
+    archive: Archive, mote: int, metadata: SurveyMetadata, landings_s: dict[int, float]
+) -> Readings:
+    """All the mote's readings, unless its last is plainly later than any in its blocks, by every clock."""
+    summary, probe = archive.summaries()[mote], metadata.probe
+    measured_s = at_s = summary.last_s
+    if probe and summary.last_own_s:
+        measured_s = summary.last_own_s - metadata.start.timestamp() if metadata.start else -inf
+    since_s = measured_s - HOUR_S  # for another logger's depths of that time
+    is_plain = (
+        not (summary.moved or summary.in_doubt or is_clamped(at_s)) and measured_s <= at_s + _VISIT_S_MAX
+    )
+    if is_plain and -inf < archive.closed_until_s(mote) < since_s:
+        found = archive.pending_or_since(mote, since_s)
+        payload = found.payload[-1]
+        is_latest = not probe or (probe.has_packed([payload]) and own_time_s(payload) == summary.last_own_s)
+        if is_latest and at_s <= landings_s.get(found.flight[-1], inf) + _VISIT_S_MAX:
+            return found
+    return archive.columns_of(mote)
 
 
 def _has_waited_long(health: Health | None, readings: list[Recovered], leads_s: dict[str, int]) -> bool:

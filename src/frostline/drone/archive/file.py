@@ -113,6 +113,14 @@ def awaits_upgrade(path: Path) -> bool:
     return False
 
 
+def seems_flown(path: Path, survey: Survey | None) -> bool:
+    """Unchecked, so that an earlier release's archive need not be taken over just to be found."""
+    with suppress(*UNREADABLE), closing(open_as_it_is(path)) as connection:
+        known = connection.execute("SELECT fingerprint FROM survey, flights LIMIT 1").fetchone()
+        return known is not None and (not survey or known == (fingerprint_of(survey),))
+    return False
+
+
 def kept_before_upgrade(path: Path, flights_s: Collection[float]) -> Path | None:
     """The archive as an earlier release left it, unless that lacks a flight of one of these times."""
     file = path.resolve()

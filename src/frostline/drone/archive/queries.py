@@ -4,9 +4,10 @@ Each query checks what it reads. One that comes upon damage goes on with a sound
 for the loss. So whoever gives both readings and verdicts must `check` those readings first.
 """
 
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import chain, compress, pairwise
+from itertools import chain, pairwise
 from math import inf
 from operator import lt
 from pathlib import Path
@@ -93,8 +94,12 @@ class Queries(Record):
         found = self._dated(series.columns_of(self.tables, "readings", int(mote), *stamps_s))
         if not found.at_s or from_s <= found.at_s[0] <= found.at_s[-1] < until_s:
             return found
-        are_within = [from_s <= at_s < until_s for at_s in found.at_s]
-        return Readings._make(list(compress(column, are_within)) for column in found)
+        within = slice(bisect_left(found.at_s, from_s), bisect_left(found.at_s, until_s))
+        return Readings._make(column[within] for column in found)
+
+    def closed_until_s(self, mote: int) -> float:
+        """None of the mote's blocks has a later stamp."""
+        return self._kept_summaries().get(mote, KeptSummary()).closed_until_s
 
     def readings_of(self, mote: int) -> Iterator[Recovered]:
         """In order of time."""
@@ -104,6 +109,12 @@ class Queries(Record):
         """Its loose ones, among which are all that are pending, and those of its blocks since that time."""
         closed = series.closed_blocks(self.tables, "readings", mote, since_s) if since_s < inf else []
         return self._dated(series.joined("readings", closed, self.tables.rows("readings", mote)))
+
+    def pending_or_since(self, mote: int, since_s: float) -> Readings:
+        """That time is after `closed_until_s`."""
+        self.tables.require_part("readings", mote)
+        rows = self.tables.some("readings", "mote = ? AND (at_s >= ? OR state = 'pending')", mote, since_s)
+        return self._dated(series.joined("readings", (), rows))
 
     def readings(self) -> Iterator[Recovered]:
         """In order of time."""

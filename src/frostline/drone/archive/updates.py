@@ -184,7 +184,7 @@ class Archive(Queries):
             self._run(_ADD_TO_LANDING, (self._flight, None, added))
 
     def _is_closed(self, one: Recovered) -> bool:
-        if one.at_s > self._kept_summaries().get(one.mote, KeptSummary()).closed_until_s:
+        if one.at_s > self.closed_until_s(one.mote):
             return False
         self.tables.require_part("blocks", one.mote)
         closed = series.closed_blocks(self.tables, "readings", one.mote, one.at_s, one.at_s)
