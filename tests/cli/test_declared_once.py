@@ -104,9 +104,12 @@ def test_the_depths_cannot_be_edited_and_an_older_surveys_file_is_as_it_was(tmp_
     path = tmp_path / "survey.toml"
     new = path.read_text()
     path.write_text(OF_RELEASE_0_2_0)
-    assert pack_survey(read_survey(path)).decode() == OF_RELEASE_0_2_0.replace(
-        "format = 2", f"format = {FORMAT}"
+    old = read_survey(path)
+    path.write_bytes(pack_survey(old))
+    marked = OF_RELEASE_0_2_0.replace("format = 2", f"format = {FORMAT}").replace(
+        "field_", "is_former = true\nfield_"
     )
+    assert path.read_text().split("mac =")[0] == marked.split("mac =")[0] and read_survey(path) == old
     for edited in (
         new.replace(" 0.5,", " 0.6,"),
         re.sub(r"(?s)depths_m = .*?\]", "", new),

@@ -306,7 +306,8 @@ class Collector:
             mote
             for one in self._stripes
             for mote, at_s in one.horizons_s(True).items()
-            if undated_s(at_s, clocks) <= self.window_start_s and mote not in kept
+            if undated_s(max(at_s, self._rosters.vouches_from_s(mote)), clocks) <= self.window_start_s
+            and mote not in kept
         }
 
     def _log_with_its_past(self, mote: int) -> MoteLog:

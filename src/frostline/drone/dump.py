@@ -135,5 +135,6 @@ def judged(context: VisitContext, answers: Iterable[Answer]) -> Iterator[Answer]
     on_rosters_s = {mote: answer.on_rosters_s for mote, answer in by_mote.items()}
     now_s = max((answer.visited_s for answer in by_mote.values()), default=0)
     for stripe in coverages(context.survey, logs, on_rosters_s, now_s):
-        for mote, horizon_s in stripe.horizons_s().items():
+        for mote, held_s in stripe.horizons_s().items():
+            horizon_s = max(held_s, context.rosters.vouches_from_s(mote))
             yield replace(by_mote[mote], horizon_s=horizon_s, current=horizon_s <= context.window_start_s)

@@ -645,6 +645,10 @@ class Rosters:
         is_in_doubt = any(one.was_overlooked and one.may_lack(mote) for one in self.open)
         return inf if is_in_doubt else self.doubted_s.get(mote, 0)
 
+    def vouches_from_s(self, mote: int) -> float:
+        """Nothing that the mote holds makes it count for an earlier time."""
+        return max(self.doubted_until_s(mote), self.replaced_s.get(mote, 0))
+
     def note_refusals(self, mote: int, told: Iterable[Spell]) -> bool:
         """Return whether it is news. The mote tells all that it remembers, and merges spells for room."""
         known = before = self.refusals.get(mote, [])

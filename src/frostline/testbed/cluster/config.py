@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 
 from frostline.errors import UserError
-from frostline.formats.survey import FLASH_BYTES, HOUR_S, mac
+from frostline.formats.survey import FLASH_BYTES, HOUR_S, PAYLOAD_BYTES, mac
 from frostline.testbed.faults import Corrupt
 from frostline.testbed.scenario.resolved import Basin, ResolvedScenario
 
@@ -96,6 +96,8 @@ def digest_of(scenario: ResolvedScenario, as_in_0_2_0: bool = False) -> str:
             del plain[name]
     if scenario.flash_bytes == FLASH_BYTES:
         del plain["flash_bytes"]
+    if scenario.record_bytes == PAYLOAD_BYTES:
+        del plain["record_bytes"]
     if scenario.board and not scenario.board.bytecode_us:
         del plain["board"]["bytecode_us"]
     for fault, fields in zip(scenario.faults, plain["faults"], strict=True):
