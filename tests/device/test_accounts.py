@@ -82,7 +82,7 @@ def test_refusals_are_named_beside_hours_that_are_complete(desk: Desk, monkeypat
     exported = frostline("export", desk.survey, "--out", desk.folder / "out")
     health = frostline("health", desk.survey, "--json")
     for said in flown.stdout, exported.stdout, health.stderr:
-        assert f"REFUSED: motes 2 refused {refused} readings" in said
+        assert f"REFUSED: motes 2 refused {refused:,} readings" in said
     assert [mote["refused"] for mote in json.loads(health.stdout)] == [0, 0, refused, 0, 0, 0]
     hours = range(1, 6) if then == "tells only its counter" else [3]
     assert column(desk, "refusing_sources") == [hour in hours for hour in range(7)]

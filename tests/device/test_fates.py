@@ -125,10 +125,9 @@ def test_the_fate_of_an_erased_reading_outlasts_a_disk_that_takes_no_writes(boar
         sealed = erased_for_room(board)
         board.seal()
         expired, *_ = board.fill()
-        board.wait(CONFIG.window_s + 3 * HOUR_S)
-        board.fill()
-        board.wait(CONFIG.window_s + 3 * HOUR_S)
-        board.fill()
+        for _ in range(3):
+            board.wait(CONFIG.window_s + 3 * HOUR_S)
+            board.fill()
         board.restart()
         assert (board.fate(sealed), board.fate(expired)) == ("sealed", "expired")
     for _ in range(2):

@@ -239,5 +239,5 @@ def test_a_first_flight_that_goes_back_to_set_clocks_in_the_next_hour_leaves_no_
     assert desk.now_s > 2 * HOUR_S
     desk.seal(0)
     desk.until(4.5)
-    flown = desk.fly()
+    flown = desk.fly("--trust-clock", route=range(3))  # which it had met before it trusted its clock
     assert flown.exit_code == 0 and "GAP" not in flown.stdout
