@@ -5,6 +5,7 @@ The mote judges nothing. It does not even know what it has lost, which the drone
 
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from math import ceil
 
 from frostline.formats import page_log, visit
 from frostline.formats.frames import RosterPart
@@ -156,7 +157,7 @@ class MoteView:
             with suppress(OSError, NoRoom):
                 state.save_setting()
                 # A page may have been stored since the opening, and that is all that the drone has dated.
-                state.pages.note_visit(sync.latest_s + int(self.open_for_s()) + 1, state.now_s)
+                state.pages.note_visit(sync.latest_s + ceil(self.open_for_s()), state.now_s)
         if sync.newest:
             self._roster.end_doubt(sync.newest - 1)
 
