@@ -1,6 +1,7 @@
 """Small likenesses of large surveys: stripes, with fewer readings to a stripe, and the larger field."""
 
 from dataclasses import replace
+from functools import cache, partial
 from pathlib import Path
 
 import pytest
@@ -9,6 +10,7 @@ from frostline.audit.check import check_run
 from frostline.drone.decode import decode
 from frostline.formats.frames import Decision, Outcome, SubtreeReport
 from frostline.formats.survey import HOUR_S, Survey
+from frostline.mote import sizes
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.sim.simulator import Simulator
 from tests.drone.flights import fly, real
@@ -88,7 +90,8 @@ def test_the_checker_catches_a_stripe_that_seals_against_the_whole_quorum(
     assert any("adversary" in breach for breach in breaches(tmp_path)["2"])
 
 
-def test_the_larger_field_keeps_every_promise_through_a_storm(tmp_path: Path) -> None:
+def test_the_larger_field_keeps_every_promise_through_a_storm(tmp_path: Path, monkeypatch) -> None:
+    monkeypatch.setattr(sizes, "_shape", cache(partial(sizes.best_shape, degree=2)))
     storm = [fault | {"fraction": 0.01} for fault in STORM]
     simulator = play_mesh(tmp_path, motes=600, k=20, hours=4.5, fault=storm, flight=[{"at": 4.5}])
     assert simulator.mesh.cores[0].shape.degree == 2
