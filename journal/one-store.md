@@ -37,7 +37,7 @@ The merge itself dropped two steps, and ported tests caught both: a boot gave a 
 | change | usual readings refused | the flash had no room from hour |
 | --- | --: | --: |
 | none: the upload *earned* room, and 438 KB seemed to be spare | 5 | 62 |
-| earnings are capped at k an hour; a root allows for the backlog's own room; an upload stops at three quarters of the room | 0 | 77 |
+| earnings are capped at k an hour; a root allows for the backlog's own room; an upload stops at three quarters of the room (since eased to leave room for an hour of readings, for it refused a week of rows on an empty flash; the tests still pass, the figures were not taken again) | 0 | 77 |
 | what older pages saved is no credit | 0 | 86 |
 | a pending reading that the store has moved is not new | 0 | the test passes |
 

@@ -234,7 +234,8 @@ class Life:
                 min([*hours, run.since_s / HOUR_S + 1]),
                 inf if run is runs[-1] else max([0, *hours]),
             )
-            assert hours == [hour for hour in self.voted if first <= hour <= last]
+            voted = [hour for hour in hours if hour in self.voted]  # a share may land as the power goes
+            assert voted == [hour for hour in self.voted if first <= hour <= last]
             assert all(sums[page] == BATCHES for page in run.pages)
 
 

@@ -40,7 +40,7 @@ def test_a_full_motes_refusals_outlast_the_power_and_laps_of_the_log(host: MoteH
     assert told(host) == []
     host.wait(HOUR_S)
     refused = 0
-    for _ in range(2_500):
+    for _ in range(3_000):
         try:
             host.offer()
         except Refused:

@@ -31,7 +31,6 @@ from frostline.mote.time.clock import HEARTBEAT_S, LAST_S
 from frostline.mote.time.stamps import Stamper
 
 CHOSEN_MAX = 960  # readings in one round, which is as many as it can take on in the best case
-_UPLOAD_SHARE = 0.75  # of the room for pending readings, so that an upload leaves some for the usual ones
 _YOUNG_MAX = 64  # whose ages are watched
 _RETOLD_AT_ONCE = 256
 _URGENT_S_MIN = 1.6 * HOUR_S  # a reading this young goes in every round that can seal,
@@ -117,7 +116,7 @@ class Source:
         raw = sign_reading(self._config.own_key, self._config.mote, salt, at_s, payload)
         try:
             is_upload = self._usual.tokens(self._state.now_s) < 1
-            position = self._store.add_reading(raw, self._state.now_s, _UPLOAD_SHARE if is_upload else 1.0)
+            position = self._store.add_reading(raw, self._state.now_s, is_upload)
         except NoRoom:
             raise Refused("the flash has no room until pending readings seal") from None
         except OSError as error:

@@ -112,10 +112,11 @@ class Store:
 
     # Writing. Each may raise `NoRoom`.
 
-    def add_reading(self, raw: bytes, now_s: int, share: float = 1.0) -> int:
-        """It is refused once that share of the room for pending readings is taken."""
+    def add_reading(self, raw: bytes, now_s: int, is_upload: bool = False) -> int:
+        """An upload leaves room for an hour of the usual readings, or a quarter of it if that is less."""
         record = record_of(raw, now_s)
-        if self._pending_of_window(now_s) >= share * self.room.pending_max:
+        kept = min(self.room.readings_per_hour, self.room.pending_max // 4) if is_upload else 0
+        if self._pending_of_window(now_s) >= self.room.pending_max - kept:
             raise NoRoom
         self._make_room(self.readings.stream, len(record), now_s)
         self.save_marks()  # those on flash may lie beyond this reading, if the boot found blocks lost
