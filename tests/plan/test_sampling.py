@@ -139,7 +139,7 @@ def test_a_rate_is_raised_mote_by_mote_and_either_file_flies(tmp_path: Path, mon
     desk.seal(0)
     desk.fly("--trust-clock")
     backup = desk.survey.read_bytes()
-    frostline("survey", "change", desk.survey, "--every", "10min")
+    frostline("survey", "change", desk.survey, "--every", "10min", "--record-bytes", 64)
     desk.provision("--again", out="new")
     for mote in range(6):
         new, old = (tmp_path / name / str(mote) / "mote.toml" for name in ("new", "motes"))

@@ -123,6 +123,6 @@ def test_an_export_removes_its_own_stale_files_and_no_others(camp, exported):
     assert (exported / "stations.csv").read_text() == before
     own = own.rename(own.with_name("notes.csv"))
     assert "removed 5 of an earlier export's files" in camp.export()
-    camp.site.unlink()
+    camp.site.write_text(ONE.replace("Ridge", "Empty"))
     camp.export()
-    assert [path for path in exported.rglob("*") if path.is_file()] == [own]
+    assert list(exported.glob("*/*")) == [own]

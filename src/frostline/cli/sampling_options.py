@@ -79,6 +79,10 @@ flash_option = click.option(
 )
 
 
+def _mean_of(lengths: list[int]) -> int:
+    return -(-sum(lengths) // len(lengths))
+
+
 class Words(NamedTuple):
     """None where the command was not given it."""
 
@@ -99,6 +103,13 @@ class Words(NamedTuple):
         if self.visited and given:
             raise UserError("--visited settles the window; leave --window-hours out")
         return window_for(self.visited) if self.visited else given
+
+    def require_a_length(self, mean_bytes: int) -> None:
+        """A survey keeps its readings' mean length, and not how many of them make a profile."""
+        profiles = map(profile_lengths, range(1, CHANNELS_MAX + 1))
+        may_be_split = any(len(one) > 1 and _mean_of(one) == mean_bytes for one in profiles)
+        if may_be_split and self.every and not (self.thermistors or self.record_bytes or self.site_file):
+            raise UserError("a long profile is several readings, so give --thermistors or --record-bytes too")
 
     def sampling(
         self, motes: int, k: int | None, depths: tuple[float, ...] | None, usual_bytes: int = PAYLOAD_BYTES
@@ -121,7 +132,7 @@ class Words(NamedTuple):
             each = k / boreholes
         else:
             raise UserError("--every is missing; say how often each borehole logs, as in --every 10min")
-        return Sampling(each * boreholes, -(-sum(lengths) // len(lengths)), each * -(-boreholes // motes))
+        return Sampling(each * boreholes, _mean_of(lengths), each * -(-boreholes // motes))
 
     @property
     def motes(self) -> int | None:

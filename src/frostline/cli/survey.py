@@ -227,7 +227,7 @@ def change(survey_file: Path, readings_per_hour: int | None, **given: Any) -> No
 
     Describe all that it is to log from now on. A lower rate needs no change.
 
-    For example: frostline survey change glacier --every 5min
+    For example: frostline survey change glacier --thermistors 5 --every 5min
     """
     from frostline.device.files import write_private
     from frostline.device.ledger import sole_provisioner
@@ -240,6 +240,8 @@ def change(survey_file: Path, readings_per_hour: int | None, **given: Any) -> No
     read_survey(path)  # before anything is written beside it
     with sole_provisioner(path.resolve().parent):
         before = read_survey(path)
+        if not before.depths_m:
+            words.require_a_length(before.record_bytes)
         sampling = words.sampling(before.deployed, readings_per_hour, before.depths_m, before.record_bytes)
         after = quickened(before, sampling.k, sampling.record_bytes)
         if after != before:

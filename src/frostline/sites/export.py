@@ -8,7 +8,7 @@ from frostline.atomic_write import in_the_way, require_replaceable
 from frostline.csv_files import as_text, write_rows
 from frostline.drone.exports.metadata import iso
 from frostline.drone.exports.selection import EVERYTHING, Selection
-from frostline.errors import writing
+from frostline.errors import UserError, writing
 from frostline.sites import csv_series, tables
 from frostline.sites.history import History, Holdings, history_of, unread_in
 from frostline.sites.stations import About, Site, name_stations
@@ -21,7 +21,7 @@ _DraftOf = Callable[[Path], Path]  # as `atomic_writes` gives it
 
 
 class SiteExport:
-    """`write` is the last step of an export. With no site it only removes an earlier one's files."""
+    """`write` is the last step of an export."""
 
     def __init__(
         self,
@@ -60,6 +60,11 @@ class SiteExport:
             with writing(listed):
                 draft.write_text("\n".join([_LIST_TITLE, *self._written, ""]), "utf-8")
             self._written.append(_LIST)
+        elif self._earlier:
+            raise UserError(
+                f"{self._folder} was made with a site file, and without that it is the only copy that can be"
+                " read; give --site, or choose another --out"
+            )
         self._remove(self._earlier.difference(self._written))
 
     def _write_site(

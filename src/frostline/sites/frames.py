@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 import pandas as pd
+from pandas.tseries.frequencies import to_offset
 
 from frostline.errors import UserError
 from frostline.sites import tables
@@ -65,6 +66,10 @@ class SiteData:
         """Of each period in UTC, such as "1D", "MS" or "YS". It is NaN unless every slot has a good value."""
         history = self._history(name)
         try:
+            if to_offset(every).rule_code.partition("-")[0].endswith("E"):
+                raise ValueError(
+                    "a period is labelled by its start, so this would begin on a month's last day"
+                )
             means = _frame(history, history.series.values).resample(every, closed="left", label="left").mean()
         except ValueError as error:
             raise UserError(

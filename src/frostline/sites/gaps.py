@@ -1,7 +1,8 @@
 """The slots of a station's interval that have no value, and what the archive knows of the cause.
 
 A gap is in the sensor's time, and a mote's account is in the time at which it took readings. A logger's rows
-are offered in order, so what a gap lacks was due between the readings on either side of it.
+are offered in order, so what a gap lacks was due between the readings on either side of it. But an older file
+may go in at any time, so any reading that is missing since may be of the gap too.
 """
 
 from collections.abc import Iterator
@@ -28,7 +29,7 @@ CAUSES = {
     "flagged": "Each record came home, but with no good value",
     "not_deployed": "The site file has no deployment for that time",
 }
-_LATE = 1.5  # intervals. A longer step has skipped a slot, and a shorter one is a clock's jitter
+_LATE = 1.5  # intervals. A step so long has skipped a slot, and a shorter one is a clock's jitter
 
 
 class Gap(NamedTuple):
@@ -59,12 +60,21 @@ FAULTS = "", "flagged", "incomplete"  # the best first
 class Causes:
     """What one mote's account says of the time between two readings, up to the last take-off."""
 
-    def __init__(self, account: Account | None, readings: Readings, flown_s: float) -> None:
-        self._readings, self._flown_s = readings, flown_s
+    def __init__(self, account: Account | None, readings: Readings, flown_s: float, start_s: float) -> None:
+        """`start_s` is the survey's hour 0 in the sensor's time, or NaN if it has no date."""
+        self._readings, self._flown_s, self._start_s = readings, flown_s, start_s
         self._rows = list(account.rows()) if account else [("silent", -inf, inf, None, None)]
         self._firsts_s, self._lasts_s = np.array([row[1:3] for row in self._rows]).reshape(-1, 2).T
+        self._last_loss_s = max((row[2] for row in self._rows if row[0] == "missing"), default=None)
 
-    def between(self, before: int | None, after: int | None) -> str:
+    def between(self, before: int | None, after: int | None, from_s: float) -> str:
+        """Of a gap that begins at `from_s`."""
+        cause = self._if_in_order(before, after)
+        if "missing" in cause or self._last_loss_s is None or self._last_loss_s + self._start_s < from_s:
+            return cause
+        return f"{cause} missing"
+
+    def _if_in_order(self, before: int | None, after: int | None) -> str:
         """A file's rows may all have one stamp, so their numbers are asked first."""
         ids, ats_s = self._readings.reading, self._readings.at_s
         earlier = -inf if before is None else numbers.number_in(salt_of(ids[before]))
@@ -98,14 +108,14 @@ def gaps_in(deployment: Deployment, arrivals: NDArray[Any], causes: Causes, due_
     if not len(times_s):
         if -inf < deployment.from_s < end_s:
             records = ceil((end_s - deployment.from_s) / every_s)
-            yield gap(deployment.from_s, records, causes.between(None, None))
+            yield gap(deployment.from_s, records, causes.between(None, None, deployment.from_s))
         return
     if deployment.from_s > -inf and (records := (times_s[0] - deployment.from_s) // every_s):
-        yield gap(times_s[0] - records * every_s, records, causes.between(None, firsts[0]))
-    skips = np.diff(times_s) > _LATE * every_s
+        yield gap(times_s[0] - records * every_s, records, causes.between(None, firsts[0], deployment.from_s))
+    skips = np.diff(times_s) >= _LATE * every_s
     for slot in np.flatnonzero(skips):
         before_s, after_s = times_s[slot : slot + 2]
-        cause = causes.between(lasts[slot], firsts[slot + 1])
+        cause = causes.between(lasts[slot], firsts[slot + 1], before_s + every_s)
         yield gap(before_s + every_s, round((after_s - before_s) / every_s) - 1, cause, after_s)
     for first, end in pairwise([0, *np.flatnonzero(skips | (np.diff(faults) != 0)) + 1, len(times_s)]):
         if faults[first]:
@@ -113,7 +123,7 @@ def gaps_in(deployment: Deployment, arrivals: NDArray[Any], causes: Causes, due_
             yield gap(times_s[first], end - first, FAULTS[faults[first]], until_s)
     if times_s[-1] + every_s < end_s:
         records = ceil((end_s - times_s[-1]) / every_s) - 1
-        yield gap(times_s[-1] + every_s, records, causes.between(lasts[-1], None))
+        yield gap(times_s[-1] + every_s, records, causes.between(lasts[-1], None, times_s[-1] + every_s))
 
 
 def between_deployments(station: Station, due_s: float) -> Iterator[Gap]:
@@ -148,6 +158,6 @@ def whole_periods(station: Station, series: Series, edges_s: NDArray[np.int64]) 
             & (ends_s - times_s[ends - 1] <= every_s)
         )
         periods = np.searchsorted(edges_s, times_s, "right") - 1
-        skips = (periods[1:] == periods[:-1]) & (np.diff(times_s) > _LATE * every_s[periods[1:]])
+        skips = (periods[1:] == periods[:-1]) & (np.diff(times_s) >= _LATE * every_s[periods[1:]])
         whole[periods[1:][skips], column] = False
     return whole

@@ -117,7 +117,8 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
         arrivals[key][whole] for key in ("time_s", "deployment", "in_doubt", "first", "last")
     )
     taken_s = ats_s[lasts] + _start_s(holdings.metadata)
-    raw = Raw(times_s, np.array(readings.mote, int)[firsts], deployments, in_doubt, taken_s, values)
+    turns = np.argsort(_as_taken(readings, ats_s, lasts))
+    raw = Raw(times_s, np.array(readings.mote, int)[firsts], deployments, in_doubt, taken_s, turns, values)
     series, flags = series_of(station, raw)
     arrivals["fault"][whole[(flags != Flag.good).all(axis=1)]] = FAULTS.index("flagged")
     have_slots = ~arrivals["in_doubt"] & (arrivals["deployment"] >= 0)
@@ -142,9 +143,10 @@ def _records(
         -1,
     )
     found["fault"][[body is None for body in bodies]] = FAULTS.index("incomplete")
+    motes = np.array(readings.mote, int)[np.stack([found["first"], found["last"]])]
     for place, one in enumerate(station.deployments):
-        if one.channels == channels:
-            found["deployment"][one.covers(times_s)] = place
+        if one.channels == channels:  # and on its mote: an earlier one may run on, out of the ground
+            found["deployment"][one.covers(times_s) & (motes == one.mote).any(axis=0)] = place
     leads_s = times_s - _start_s(metadata) - np.array(readings.at_s)[found["first"]]
     for row in np.flatnonzero(~(np.abs(leads_s) < _PLAINLY_POSSIBLE_S)):
         time, first = datetime.fromtimestamp(times_s[row], UTC), _reading_at(readings, places[firsts[row]])
@@ -175,7 +177,9 @@ def _gaps(station: Station, arrivals: NDArray[Any], readings: Readings, holdings
     due_s = flown.timestamp() if flown else arrivals["time_s"].max(initial=0)
     gaps = list(between_deployments(station, due_s))
     for place, one in enumerate(station.deployments):
-        causes = Causes(holdings.accounts.get(one.mote), readings, holdings.flown_s)
+        causes = Causes(
+            holdings.accounts.get(one.mote), readings, holdings.flown_s, _start_s(holdings.metadata)
+        )
         gaps += gaps_in(one, arrivals[arrivals["deployment"] == place], causes, due_s)
     return sorted(gaps, key=lambda gap: gap[:2])
 

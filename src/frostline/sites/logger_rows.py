@@ -92,8 +92,15 @@ class SiteLogger:
             _either(self._told.unit, one.unit, "unit"),
             one.columns if isinstance(one.columns, dict) else None,
             "`columns` in the site file",
+            {name: field.unit for name, field in self._station.fields.items()},
         )
         values = read_values(path, told)
+        has_codes = any(field.error_codes for field in self._station.fields.values())
+        if has_codes and (units := [unit for unit in values.units if unit not in (None, one.unit or "C")]):
+            raise UserError(
+                f"{path} is in {units[0]}, and once in °C an error code could pass for a temperature; add"
+                f' `unit = "{units[0]}"` to the deployment of {self._station.name} on mote {one.mote}'
+            )
         if others := [channel for channel in values.channels if channel not in one.channels]:
             raise UserError(
                 f"{path} has a column for {name_channel(others[0])} m, which {self._station.name} lacks on"

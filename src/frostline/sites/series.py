@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from frostline.formats.probe import MEASURED_C_MAX
+from frostline.inputs.loggers.columns import CONVERTED_DECIMALS, celsius
 from frostline.sites.stations import Channel, Station
 
 _CORRECTED_DECIMALS = 10  # finer than any sensor, and coarser than the noise of the arithmetic
@@ -35,6 +36,7 @@ class Raw(NamedTuple):
     deployments: NDArray[np.int64]  # its place among the station's, or -1 if none has that time
     in_doubt: NDArray[np.bool_]
     taken_s: NDArray[np.float64]  # when a mote last took it. NaN in a survey without dates
+    last_turns: NDArray[np.intp]  # its place in the order in which they were last taken
     values: NDArray[np.float64]  # a column for each of the station's fields
 
 
@@ -67,7 +69,9 @@ def series_of(station: Station, raw: Raw) -> tuple[Series, NDArray[np.int8]]:
     cells = np.full(raw.values.shape, -1)  # of the series, where each raw value belongs
     cells[rows] = at_time[:, None] * len(channels) + judged.columns[rows]
     cells[judged.flags == Flag.missing] = -1
-    chosen = _chosen(cells.ravel(), raw.values.ravel(), judged.flags.ravel(), judged.keeps.ravel())
+    chosen = _chosen(
+        cells.ravel(), raw.values.ravel(), judged.flags.ravel(), judged.keeps.ravel(), raw.last_turns
+    )
     shape, at = (len(times_s), len(channels)), cells.ravel()[chosen]
     values, given, flags = (
         np.full(shape, np.nan),
@@ -111,7 +115,7 @@ def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
                 continue
             if (change.gain, change.offset) != (1, 0):
                 values[rows] = np.round(change.gain * values[rows] + change.offset, _CORRECTED_DECIMALS) + 0.0
-            if change.moved_to != channel:
+            if correction.gives_depths:
                 judged.columns[rows, column] = channels.index(change.moved_to)
             if correction.keep:
                 judged.keeps[rows, column] = 1 if correction.keep == "first" else -1
@@ -119,6 +123,11 @@ def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
                 (discarded if correction.taken_until_s == np.inf else withdrawn)[rows] = True
             in_doubt &= ~(rows & correction.trust_times)
         is_code = np.isin(given, field.error_codes)
+        for place, deployment in enumerate(station.deployments):
+            if deployment.unit:
+                is_code |= (raw.deployments == place) & np.isin(
+                    given, _in_celsius(field.error_codes, deployment.unit)
+                )
         if station.kind == "borehole":
             is_code |= np.abs(given) > MEASURED_C_MAX
         reasons = {
@@ -135,14 +144,24 @@ def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
     return judged
 
 
+def _in_celsius(codes: Sequence[float], unit: str) -> list[float]:
+    """As a record has them."""
+    return [round(one, CONVERTED_DECIMALS) for code in codes if (one := celsius(code, unit)) is not None]
+
+
 def _chosen(
-    cells: NDArray[np.int64], given: NDArray[np.float64], flags: NDArray[np.int8], keeps: NDArray[np.int8]
+    cells: NDArray[np.int64],
+    given: NDArray[np.float64],
+    flags: NDArray[np.int8],
+    keeps: NDArray[np.int8],
+    last_turns: NDArray[np.intp],
 ) -> NDArray[np.intp]:
     """The raw value that stands for each cell that has any. It flags good ones that differ as conflicts."""
     found = np.flatnonzero(cells >= 0)
     has_rivals = np.bincount(cells[found])[cells[found]] > 1
     rivals = found[has_rivals]
-    in_turn = np.where(keeps[rivals] < 0, -rivals, rivals)
+    rows = rivals * len(last_turns) // len(cells)
+    in_turn = np.where(keeps[rivals] < 0, -1 - last_turns[rows], rivals)
     rivals = rivals[np.lexsort((in_turn, flags[rivals] != Flag.good, cells[rivals]))]
     _, firsts, of_cell = np.unique(cells[rivals], return_index=True, return_inverse=True)
     best, is_good = rivals[firsts][of_cell], flags[rivals] == Flag.good

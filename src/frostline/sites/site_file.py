@@ -202,7 +202,14 @@ def _correction(table: schema.CorrectionTable, declared: list[Channel], where: s
     span = _span(table.start, table.until, where)
     taken_until_s = inf if table.taken_until is None else _time_s(table.taken_until, f"{where}`taken_until`")
     return Correction(
-        table.name, *span, by_channel, table.discard, table.keep, table.trust_times, taken_until_s
+        table.name,
+        *span,
+        by_channel,
+        table.discard,
+        table.keep,
+        table.trust_times,
+        taken_until_s,
+        bool(moved_to),
     )
 
 

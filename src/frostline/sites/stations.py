@@ -72,6 +72,7 @@ class Correction(NamedTuple):
     keep: Literal["first", "last"] | None  # of values in conflict
     trust_times: bool
     taken_until_s: float  # it is only for records that their mote took before then
+    gives_depths: bool  # so that a depth which it leaves as declared undoes an earlier move
 
 
 @dataclass(frozen=True, eq=False)

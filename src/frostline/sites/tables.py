@@ -70,9 +70,9 @@ def field_rows(station: Station) -> Iterator[Row]:
 
 
 def correction_rows(station: Station) -> Iterator[Row]:
-    for name, from_s, until_s, changes, *rest, taken_until_s in station.corrections:
+    for name, from_s, until_s, changes, *rest, taken_until_s, gives_depths in station.corrections:
         for channel, (gain, offset, moved_to) in changes.items():
-            true_depth_m = None if moved_to == channel else moved_to
+            true_depth_m = moved_to if gives_depths else None
             yield [
                 station.name,
                 name,
@@ -99,7 +99,7 @@ def name_correction(correction: Correction) -> str:
         effects = {
             f"times {gain:.12g}": gain != 1,
             f"{'plus' if offset > 0 else 'minus'} {abs(offset):.12g}": offset,
-            f"moved to {name_channel(moved_to)} m": moved_to != channel,
+            f"moved to {name_channel(moved_to)} m": correction.gives_depths,
             "discarded": correction.discard,
             f"the {correction.keep} of rival values kept": correction.keep,
             "times trusted": correction.trust_times,

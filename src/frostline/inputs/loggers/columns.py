@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from frostline.inputs.tables import number_in
 
+CONVERTED_DECIMALS = 4
 # Converted to °C, these would pass for measurements.
 _CODES = {"F": {99.99, 99.999}, "K": {327.67, 327.68}}
 _COLDEST_F = -88  # so HOBO's -88.88 is a code, as are -99 and -100

@@ -14,11 +14,11 @@ from frostline.inputs.loggers.columns import Column
 from frostline.inputs.loggers.long_form import widened
 from frostline.inputs.loggers.table import HEADER, Table, read_table
 from frostline.inputs.loggers.times import UnclearDates, Written, in_zone, read_times
+from frostline.inputs.loggers.units import other_unit
 from frostline.inputs.loggers.zones import ZONE_EXAMPLES, stated_in
 from frostline.inputs.tables import doubt_of_thousands, number_in
 
 _UNIT_NAMES: dict[str | None, str] = {"C": "°C", "F": "°F", "K": "kelvin"}
-_CONVERTED_DECIMALS = 4
 _KELVIN = 200, 340  # of any ground
 
 
@@ -31,6 +31,7 @@ class Told(NamedTuple):
     unit: str | None = None  # C, F or K
     by_heading: Mapping[str, float | str] | None = None  # or the depth or field of just these columns
     depths_option: str = "--depths"  # what a message calls those
+    field_units: Mapping[str, str] | None = None  # that a site file declares
 
 
 UNTOLD = Told()
@@ -56,6 +57,7 @@ class Values(NamedTuple):
     faults: list[str]
     cut: str
     notes: list[str]
+    units: list[str | None]  # in which each column of temperatures was written
 
 
 class Logged(NamedTuple):
@@ -141,7 +143,7 @@ class _Reader:
 
     def values(self) -> Values:
         channels = [one.field or _depth_of(one) for one in self._columns]
-        return Values(channels, list(self._rows()), *self._texts())
+        return Values(channels, list(self._rows()), *self._texts(), [one.unit for one in self._columns])
 
     def _texts(self) -> tuple[list[str], str, list[str]]:
         faults = [f"{self._path}: line {line}: {self._faults[line]}" for line in sorted(self._faults)]
@@ -157,6 +159,12 @@ class _Reader:
                 )
             place = headings.index(_bare(heading))
             if isinstance(channel, str):
+                declared = (self._told.field_units or {}).get(channel, "")
+                if other := other_unit(declared, table.headings[place], [row[place] for row in table.below]):
+                    self._needs.append(
+                        f"`{heading:.60}` is in {other:.30}, and the site file has `{channel}` in {declared},"
+                        " so give this column a field in its own unit"
+                    )
                 columns.append(Column(place, heading, None, None, channel))
             else:
                 units = headed.units_in(
@@ -356,7 +364,7 @@ class _Reader:
                 if value_c is None or is_error_code(value_c):
                     codes.append((value, line.number))
                 if value_c is not None and unit != "C":
-                    values[place] = round(value_c, _CONVERTED_DECIMALS)
+                    values[place] = round(value_c, headed.CONVERTED_DECIMALS)
             yield time, line.number, values
         if codes:
             self._notes.append(
