@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from checks.history.drone import ARCHIVE
 
-KINDS = "copied", "teams", "rivals", "remerged", "damaged"
+KINDS = "copied", "teams", "rivals", "rival_keys", "remerged", "damaged"
 _COPIES = 3  # of those that are made in one flight, so many are looked at
 _PAGE_BYTES = 4096
 
@@ -43,9 +43,10 @@ class Keeping:
         shutil.copy(bench.survey, home)
         if start := self._backups[-1] if orders else rng.choice([self._backups[-1], self._backups[0], None]):
             shutil.copytree(start, home / "drone")
-        for team in rng.sample([home, None], 2):
+        for place, team in enumerate(rng.sample([home, None], 2)):
             living = self._living()
             over = rng.sample(living, len(living) - (2 if orders else rng.choice([0, 0, 4, 8])))
+            over = living[place::2] if "--new-key" in orders else over
             drone.fly("--start-over", *options, *orders, over=over, team=team)
             bench.sleep(rng.uniform(0, 1.5))
         parts, views = [drone.last_export, drone.view("team", home / "drone")], []
@@ -63,6 +64,10 @@ class Keeping:
     def rivals(self, options, rng):
         """Each team calls the roll, and misses two motes."""
         self.teams(options, rng, ["--roll-call"])
+
+    def rival_keys(self, options, rng):
+        """Each team hands a new key to its own half of the motes."""
+        self.teams(options, rng, ["--new-key"])
 
     def remerged(self, options, rng):
         """An old backup is merged into a sound archive."""

@@ -73,6 +73,7 @@ def _is_begun_anew(history):
 
 
 def refusals_are_named(history):
+    """Release 0.3.0 did not count an offer that was `held_up`."""
     refusals = [event for event in history.of["submit"] if "refused" in event["reply"]]
     unanswered = [event for event in history.of["submit"] if "lost" in event["reply"]]
     for flight in history.flights:
@@ -86,6 +87,7 @@ def refusals_are_named(history):
         for event in (event for event in refusals if event["t1"] < flight.take_off_t):
             mote, text = event["mote"], f"{flight.where}: mote {event['mote']} at hour {event['h0']}"
             is_kept = not history.at("loss", mote, event["t0"], flight.t1) and not history.at("disk", mote)
+            is_kept &= not (event["reply"].get("held_up") and history.faults("upgrade", mote, event["t1"]))
             owed[mote] += is_kept and history.is_calm_visit(flight, mote)
             if (silences[mote] or spells[mote]) and _has_true_time(history, mote, event["t1"]):
                 is_named = _touches(silences[mote] + spells[mote], event["h0"], _offered_by(history, event))
