@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter, defaultdict
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from math import floor, inf
 
 _OWN_BYTES = 110  # of flash for one of its own readings, with a share of all that holds none
@@ -179,9 +179,12 @@ def numbers_account_for_a_boot(history):
         for (mote, _), readings in boots.items():
             home = [(place, one) for place, one in enumerate(readings) if one.id in flight.rows]
             known[mote] += home[-1][0] - home[0][0] + 1 - len(home) if home else 0
-            for (first, a), (last, b) in pairwise(home):
+            stamps = (float(flight.rows[one.id]["at"]) for _, one in reversed(home[1:]))
+            least = reversed([*accumulate(stamps, min)])  # so a clock that is set back undoes a proof
+            for ((first, a), (last, b)), stamp in zip(pairwise(home), least, strict=True):
                 near = readings[max(first - 1, 0) : last + 2]  # offers that overlap may be taken in any order
                 is_in_order = last == first + 1 and all(x.t1 < y.t0 for x, y in pairwise(near))
+                is_in_order &= stamp == float(flight.rows[b.id]["at"])
                 has_refused = any(a.t0 <= one["t1"] and one["t0"] <= b.t1 for one in refusals[mote])
                 if is_in_order and not has_refused and _is_dated_well(history, flight, a, b):
                     whole[mote].append((a.h1, b.h0))
