@@ -97,3 +97,9 @@ A flash of 0.3.0 is nearly full of whole codewords, whose blocks are of the same
 - The longest window was 2% to 4% shorter than 0.3.0's in 15 of 80 small surveys, so their scenarios were refused. It now leaves a twentieth to spare, and not a tenth: 968 hours at k = 800.
 - Nothing read the flash between flights, so damage to a running mote started no refill (8 of 120 torture seeds). A mote now counts the records of its last 50 hours once an hour.
 - A wiped mote gave up after three neighbours that had been wiped too. With 30% of 64 motes wiped, 1 seed of 24 left five motes without seven pages. A neighbour whose list fits one frame no longer counts, and all 24 refill what they lost.
+- A share with a break in its middle passed for held, and one that was put right by a bit for sound, so neither was refilled (`--settings --seeds 228`).
+- The chain fell in two when two of the three motes that are read whole had missed neighbouring rounds, since only adjacent pages counted as a witness of order. The older half then won, and four hours lost their verdicts.
+  A step with one witness is now looked up in the other logs, and only the last two frontiers weigh more.
+- A stamp was disbelieved only if it lay after its flight's landing. So a clock that led by less than the flight shortened its source's silence. The source's own visit now bounds it.
+- `--aimed --wear --seeds 29` still fails the check of times, by 111 s. A flash took no writes from before the drone set its clock until its mote restarted. To the mote that is a rollback, which promise 4 excuses, but the checker does not take it for one.
+  An archive knows that the setting was in RAM, and corrects such times. A decode of one flight's answers cannot. Neither the checker nor the seed was changed.

@@ -167,3 +167,18 @@ def test_a_first_flight_puts_the_next_off_only_if_it_has_what_sealed(tmp_path, m
         desk.start(*met, out="motes" if loss == "wiped" else "copies")
     due_at = desk.facts("--trust-clock", route=sorted(met))["next_flight"]["due_at"]
     assert (sealed in desk.export()[0], due_at) == ((False, 48) if loss else (True, 53))
+
+
+def test_a_stamp_that_was_ahead_by_less_than_the_flight_shortens_no_silence(desk):
+    desk.kill(0)
+    desk.start(0, lead_hours=1)
+    offer(desk, 2, 2.5)
+    desk.until(3)
+    desk.fly("--trust-clock", "--sortie", "1/2", route=[0, 1, 2])
+    desk.apart = {0}
+    [late] = offer(desk, 3.2)
+    desk.until(5)
+    desk.fly("--trust-clock", "--sortie", "2/2", route=[3, 4, 5])
+    assert late not in desk.export()[0]
+    silent = [row for row in rows_of(desk.folder / "exports/missing.csv") if row["mote"] == "0"][-1]
+    assert float(silent["from"]) == pytest.approx(3, abs=0.01)

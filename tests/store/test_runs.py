@@ -164,6 +164,14 @@ def test_a_mote_that_was_named_as_a_twin_vouches_for_nothing_before():
     assert field.fly(range(QUORUM)).horizon_s > 0
 
 
+def test_the_chain_holds_where_its_few_witnesses_missed_neighbouring_rounds():
+    field = Field()
+    for absent in (), (), (0,), (1,), (), ():
+        field.seal(set(range(MOTES)).difference(absent))
+    chain = field.fly(range(3)).chain
+    assert (chain[0], chain[-1]) == (min(field.votes), max(field.votes))
+
+
 def test_one_mote_with_its_pages_out_of_order_spoils_nothing():
     field = Field()
     for _ in range(4):

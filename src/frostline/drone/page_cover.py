@@ -12,14 +12,13 @@ from typing import NamedTuple
 
 from frostline.drone.archive import Archive
 from frostline.drone.coverage import date_of
-from frostline.drone.runs import Coverage, Frontier, MoteLog
+from frostline.drone.runs import FRONTIER_PAGES, Coverage, Frontier, MoteLog
 from frostline.drone.slow_clocks import SlowClocks
 from frostline.drone.verdicts import WITNESSES_OF_A_SEAL
 from frostline.formats import page_log
 from frostline.formats.reading import tick_of
 from frostline.formats.survey import HOUR_S, Survey
 
-_FRONTIER_PAGES = 4  # the last of a chain up to its frontier, of which most motes have one
 _WHOLE_INDEXES = 3  # of each stripe. They show the order of older pages, for motes that missed the frontier
 _ROOT_LEAD_S = HOUR_S  # by which a page's name may be early. Beyond it, only unsealed pages can be missed
 
@@ -61,7 +60,7 @@ def certain_coverages(
 def frontier_pages(coverage: Coverage) -> list[bytes]:
     """What the archive is to keep. A frontier holds for the pages of the chain before it too."""
     frontier = coverage.frontier()
-    return coverage.chain[: coverage.chain.index(frontier.page) + 1][-_FRONTIER_PAGES:] if frontier else []
+    return coverage.chain[: coverage.chain.index(frontier.page) + 1][-FRONTIER_PAGES:] if frontier else []
 
 
 def assigned_after_s(page: bytes, logs: Mapping[int, MoteLog], visited_s: Mapping[int, float]) -> int:

@@ -8,11 +8,11 @@ A *horizon* is a true time. No sealed page that was assigned after it can be mis
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from graphlib import CycleError, TopologicalSorter
-from itertools import pairwise
+from itertools import islice, pairwise
 from math import inf
 from typing import NamedTuple
 
@@ -23,6 +23,7 @@ from frostline.formats import page_log
 from frostline.formats.page_log import AFTER_BOOT, CANNOT_SEAL, CLOSES_SHARE, KIND_BITS, OPENS_SHARE
 from frostline.mote.store.stream import LOSS, NOTHING
 
+FRONTIER_PAGES = 4  # the last of a chain up to its frontier, of which most motes have one
 _WITNESSES_OF_ORDER = 2  # so that no one mote can tie the chain in a knot
 
 
@@ -200,16 +201,27 @@ class Coverage:
         return stretches
 
 
-def _chain_of(logs: Iterable[MoteLog], witnesses: int, frontiers: Sequence[Frontier]) -> list[bytes]:
+def _has_in_order(log: MoteLog, first: bytes, then: bytes) -> bool:
+    """It may have pages between them which another witness missed."""
+    return any(first in series and then in series[series.index(first) + 1 :] for series in log.series)
+
+
+def _chain_of(logs: Collection[MoteLog], witnesses: int, frontiers: Sequence[Frontier]) -> list[bytes]:
     """Any series of pages, each of which a mote has before the next, is sound. This has the most shares.
 
-    A log may have been read only from a frontier on, so a share of that page stands for all the others.
+    A log may have been read only from a recent frontier on, so a share of that stands for all the others.
     """
     shares, steps = Counter[bytes](), Counter[tuple[bytes, bytes]]()
     for log in logs:
         shares.update({page for series in log.series for page in series})
         steps.update({step for series in log.series for step in pairwise(series)})
-    for page in shares.keys() & {one.page for one in frontiers}:
+    for step in [
+        step for step, count in steps.items() if count < witnesses <= min(shares[one] for one in step)
+    ]:
+        steps[step] = len(list(islice((log for log in logs if _has_in_order(log, *step)), witnesses)))
+    for page in list(dict.fromkeys(one.page for one in frontiers if one.page in shares))[
+        -2 * FRONTIER_PAGES :
+    ]:
         shares[page] *= len(shares)
     earlier: dict[bytes, list[bytes]] = defaultdict(list, {page: [] for page in sorted(shares)})
     for (first, then), count in sorted(steps.items()):
