@@ -33,7 +33,7 @@ The parts were built together, and their gains were not measured one by one, but
 
 | | 0.3.0, a year | a year | two days | ten years | aim |
 | --- | --: | --: | --: | --: | --: |
-| `fly`, until it listens | 223 s | 3.3 s | 1.8 s | 3.7 s | 2 s |
+| `fly`, until it listens | 224 s | 3.3 s | 1.8 s | 3.7 s | 2 s |
 | `health` | 228 s | 1.6 s | 1.7 s | 1.8 s | 3 s |
 | one borehole by `load` | 215 s | 1.8 s | 1.6 s | 3.8 s | 3 s |
 | a mote's page | 135 s | 0.7 s | 0.1 s | 7.4 s | 3 s |
