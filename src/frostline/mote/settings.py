@@ -11,11 +11,13 @@ from dataclasses import astuple, replace
 from functools import lru_cache
 
 from frostline.errors import UserError
-from frostline.formats.limits import FLASH_BYTES, FLASH_BYTES_MAX
+from frostline.formats.limits import FLASH_BYTES, FLASH_BYTES_MAX, ids_max
+from frostline.formats.marks import PLACES_MAX
 from frostline.formats.stripes import STRIPE_MOTES_MIN
 from frostline.formats.survey import DEFAULT_HOLDERS, Survey
 from frostline.mote import thin_bound
 from frostline.mote.batch_shape import BatchShape
+from frostline.mote.pages.context import PAGES
 from frostline.mote.seal_bound import backed_needed, fewest_holders, most_silent
 from frostline.mote.sizes import room_of, shape_of
 
@@ -43,7 +45,7 @@ def check_settings(survey: Survey, where: str = "") -> None:
     """
     survey = replace(survey, shape=None)  # as other settings would have another
     checks = [_quorum_too_high, _stripes_too_small, _quorum_too_low, _too_many_holders] * _is_chosen(survey)
-    for check in (_flash_unfit, *checks, _too_many_readings, _window_too_long):
+    for check in (_flash_unfit, _too_many_ids, *checks, _too_many_readings, _window_too_long):
         if refusal := check(survey):
             raise UserError(where + refusal)
 
@@ -235,6 +237,12 @@ def _too_many_holders(survey: Survey) -> str | None:
     most = last_that(1, survey.holders, can_be_found)
     mend = f"make `holders` {most} or less" if most else "add motes"
     return f"a seal takes {survey.holders:,} holders, too many for a basin of {survey.deployed:,}; {mend}"
+
+
+def _too_many_ids(survey: Survey) -> str | None:
+    if survey.protocol != PAGES or ids_max(survey.deployed) <= PLACES_MAX:
+        return None
+    return f"--protocol {PAGES} takes {PLACES_MAX - ids_max(0):,} motes at most; use the default protocol"
 
 
 def _flash_unfit(survey: Survey) -> str | None:

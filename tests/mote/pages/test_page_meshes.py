@@ -80,3 +80,13 @@ def test_after_a_landslide_readings_wait_for_the_roll_call(tmp_path):
     run = play_mesh(tmp_path, PAGES, **keys, fault=[slide])
     assert 60 <= min(waits_minutes(run, 1)) <= max(waits_minutes(run, 1)) < 240
     assert not breaches(tmp_path)
+
+
+def test_stripes_take_turns_and_each_seals_the_readings_of_all(tmp_path, monkeypatch):
+    monkeypatch.setattr("frostline.formats.stripes.READINGS_PER_STRIPE", 30)
+    monkeypatch.setattr("frostline.formats.survey.UNSTRIPED_MOTES_MAX", 0)
+    run = play_mesh(tmp_path, PAGES, motes=150, k=60, hours=1.5, flight=[{"at": 1.5}])
+    assert max(waits_minutes(run, 0, 1)) < 25
+    for mote, core in run.mesh.cores.items():
+        assert [name[-1] % 2 for name in core.state.pages.recent] == [run.survey.stripe_of(mote)] * 2
+    assert not breaches(tmp_path)
