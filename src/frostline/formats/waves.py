@@ -82,7 +82,8 @@ class Wave:
         self.is_closed = 0  # the page, as the wave began
         self.roster_version = 0
         self.roster_mark = b""
-        self.due_in_s = 0  # the next turn. This and the outcomes are each sender's own
+        self.due_in_s = 0  # the next turn. This and the rest are each sender's own
+        self.depth = 0  # its hops from the owner
         self.outcomes: list[Outcome] = []
 
     def rank(self) -> tuple[int, int, bytes, int]:
@@ -91,7 +92,7 @@ class Wave:
 
     def pack(self) -> bytes:
         own = self.turn, self.precedence, self.repeat, self.is_closed, self.roster_version, self.due_in_s
-        head = self.name + pack_integers(own + (len(self.roster_mark), len(self.outcomes)))
+        head = self.name + pack_integers(own + (self.depth, len(self.roster_mark), len(self.outcomes)))
         return (
             head + self.forecast.pack() + self.roster_mark + b"".join([one.pack() for one in self.outcomes])
         )
@@ -100,9 +101,9 @@ class Wave:
 def parse_wave(raw: bytes) -> Wave:
     reader = _Reader(raw)
     name = reader.take(PAGE_NAME_BYTES)
-    turn, precedence, repeat, is_closed, version, due_in_s, mark_bytes, outcomes = reader.integers(8)
+    turn, precedence, repeat, is_closed, version, due_in_s, depth, mark_bytes, outcomes = reader.integers(9)
     wave = Wave(name, turn, precedence, repeat, Forecast(*reader.integers(6)))
-    wave.is_closed, wave.due_in_s = is_closed, due_in_s
+    wave.is_closed, wave.due_in_s, wave.depth = is_closed, due_in_s, depth
     wave.roster_version, wave.roster_mark = version, reader.take(mark_bytes)
     wave.outcomes = [_outcome_in(reader) for _ in range(outcomes)]
     return wave

@@ -93,7 +93,7 @@ class Branch:
             self._wants_piece = not vote
         self.sums[MOTES], self.sums[DOUBTING] = 1, int(can_vote and mote.roster.is_in_doubt)
         self.sums[LOAD], self.sums[WEAR] = mote.radio.budget.spent(), mote.wear_mj()
-        self.flood.start(self.wave.forecast, self.parent == own, self._last_peers)
+        self.flood.start(self.wave.forecast, self.wave.depth, self._last_peers)
         self.flood.note_joined(self.parent)
         self.step()
 
@@ -267,9 +267,9 @@ class Branch:
         """The readings that this mote can pass on, and so can each relay below that a seal needs."""
         quorum, most = self._mote.config.quorum, self._mote.page_readings
         whole = 1 + quorum // 3  # about so many pieces are as long as the page
-        frames = 1  # for a hundred readings, of which each takes four fifths of a frame
+        frames = 1  # for a hundred readings, each of which takes about one with its calls
         for child in self._children:
-            frames += 8_000 * min(len(child.wants), whole) // (whole * self._courier.ways.percent(child.id))
+            frames += 10_000 * min(len(child.wants), whole) // (whole * self._courier.ways.percent(child.id))
             if 6 * child.motes > quorum:
                 most = min(most, child.affords)
         return min(most, 100 * self._spare_frames() // frames)

@@ -14,6 +14,10 @@ _LOAD_FRAMES: Final = 200  # beyond the usual, which cost a second. It grows as 
 _WEAR_MS: Final = 180  # at the usual wear. It doubles with each `_WEAR_MJ` more, four times at most
 _WEAR_MJ: Final = 45
 _WAIT_MAX_MS: Final = 40_000  # by then any other way has been taken
+# Near the owner each child is sent the whole page. So there a mote calls all but two late.
+_FORK_MAX: Final = 2
+_FORK_DEPTH: Final = 3
+_FORK_MS: Final = 3_000
 _JOIN_MS: Final = 2_000  # after the last call, for a first report that was not sent as its reply
 _AGAIN_S: Final = 45  # until calls that failed are made again, since most flickers are short
 _PASSES: Final = 3
@@ -38,7 +42,7 @@ class Flood:
         self._failed: list[int] = []
         self._passes = 1
 
-    def start(self, forecast: Forecast, is_owner: bool, peers: list[int]) -> None:
+    def start(self, forecast: Forecast, depth: int, peers: list[int]) -> None:
         """Its `peers` in the last tree are called however their links seem, since those spanned the mesh.
 
         It waits only for them and for those that it knows no better way to. Any other is seldom its child.
@@ -48,7 +52,7 @@ class Flood:
         typical = int(100 * mote.radio.neighbours.typical_prr)
         load = max(mote.radio.budget.spent() - forecast.load, 0)
         doublings = min(max((mote.wear_mj() - forecast.wear) // _WEAR_MJ, 0), 4)
-        toll_ms = 0 if is_owner else (_WEAR_MS << doublings) + load * load // (_LOAD_FRAMES**2 // 1_000)
+        toll_ms = 0 if not depth else (_WEAR_MS << doublings) + load * load // (_LOAD_FRAMES**2 // 1_000)
         ways_round = ways.ways_round()
         for peer in peers:
             ways_round[peer] = 0
@@ -58,6 +62,8 @@ class Flood:
             link_ms = _RETRY_MS * typical * typical // (percent * percent) - _RETRY_MS
             self._waiting.append((min(_HOP_MS + link_ms + toll_ms, _WAIT_MAX_MS), neighbour))
         self._waiting.sort()
+        for at in range(_FORK_MAX, len(self._waiting)) if depth < _FORK_DEPTH else []:
+            self._waiting[at] = self._waiting[at][0] + _FORK_MS * (_FORK_DEPTH - depth), self._waiting[at][1]
         self._call_next()
         self._settle(-1)
 

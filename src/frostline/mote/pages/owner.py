@@ -95,6 +95,8 @@ class Owner:
             self._gather(branch, tally, is_still)
 
     def _may_repeat(self, branch: Branch) -> bool:
+        if self._mote.radio.budget.is_nearly_spent:  # it would end the last wave, and not pay for the next
+            return False
         within_s = PERIOD_MAX_S if branch.page else _CLOSE_BY_S - self._mote.crossing_s
         return branch.wave.repeat < _REPEATS_MAX and self._mote.now_s() < self._began_s + within_s
 

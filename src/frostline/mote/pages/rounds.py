@@ -124,6 +124,7 @@ class PageRounds(Rounds):
             best.flood.note_joined(sender)
         else:
             self._mote.telemetry.report(RoundJoined(number_of(wave.name), sender))
+            wave.depth += 1
             self._join(wave, sender).start()
             self._parts.note_version(sender, wave.roster_version)
 
