@@ -4,17 +4,18 @@
 Today's round is all or nothing. It can spare 13 votes, and its indices and counts die with its tree, so one lost branch wastes it. At 3,000 motes on the board it was late in 10 of 24 weathers.
 Its readings are then sent and stored again, which is what fills the flash.
 
-This page has the rules of its successor, [their proof](#the-proof) and [their models](#the-models). **No mote runs them yet.** The sets, the tally and the order of votes are built
-(`formats/marks.py`, `mote/pages/`). The timing comes from a rough model with oracles, so each constant is a first value. No rule of safety depends on any of them.
+This page has the rules of its successor, [their proof](#the-proof) and [their models](#the-models). `--protocol pages` runs them (`mote/pages/`).
+**Rules 1 to 9, the proof and the models are as built.** From rule 10 to the seam, this page is the design as it was first drawn from a rough model with oracles. [What was built instead, and why](pages-on-motes.md#what-departs-from-the-design), is on the next page.
+No rule of safety depends on any of those.
 
 | word | meaning |
 | --- | --- |
 | place | a mote's number in an order that provisioning fixes, in which near motes are near. With no layout, and for an added mote, it is the id. With stripes it counts within the stripe |
 | page | up to 8 batches under one name and one coding, fixed for ever when it is *closed* |
 | share | a mote's [few sums](../docs/seal.md) of a page. It follows from the page and the place, and from nothing else |
-| wave | one flood, and the tree that it leaves. Its first mote is its *owner*. It is *called* when the owner makes its first offer |
+| wave | one flood, and the tree that it leaves. Its first mote is its *owner*. Its page is *called* when the owner closes it |
 | turn | a slot in the timetable: up to three waves of one owner, for one page. Even turns are for fresh pages, and odd ones for *late* pages |
-| marks | what a wave knows of a place: `HERE`, `HOLDS` (the vote), `SURE` (of its roster), `PROMPT`, `DOUBLED` |
+| marks | what a wave knows of a place: `HERE`, `HOLDS` (the vote), `SURE` (of its roster), `DOUBLED` |
 
 R is the roster's size, Q the quorum, and n the number of places. A turn's *reach* is the number of motes that it heard. A *crossing* is 60 + 4√n seconds, as today: 4.7 minutes at 3,000 motes.
 
@@ -25,8 +26,8 @@ R is the roster's size, Q the quorum, and n the number of places. A turn's *reac
    It adds `SURE` unless it [doubts its roster](../docs/freshness.md#a-lost-roster). A copy that repair has fetched is no share.
 4. **Marks merge by union,** and all of a place's marks go in one part of a frame. `HERE` alone is moved: a mote says it once on joining, and each relay hands it to one neighbour, once. Where two meet, the place is `DOUBLED`.
 5. **A tally** belongs to one boot of one owner, one page and one roster. It counts no doubled place. Votes outlast a wave, but a doubled place must vote anew.
-6. **A vote is `PROMPT`** if the offer asks for that, if it echoes a report of this mote's present nonce, and if the mote's last prompt vote was cast before it joined or is for a wave that the offer names as called before.
-   The record on flash says so. A tally keeps the prompt votes of one wave only.
+6. **Votes are in order.** A page is called once, as it is closed. A mote stores its share only if the offer names this boot's last vote as called before, or if it echoes a report of the mote's present nonce and the mote has not voted since it joined.
+   If the drone came before its last vote, it must also know this page to be later than that visit: by an echo of a report made since, in this wave or for an earlier vote.
 7. **The seal.** With m the [blind set's bound](../docs/seal.md) for the page's own coding over all its places, a page seals when all of these hold (`Tally.is_sealed`):
 
    | test | for |
@@ -34,7 +35,6 @@ R is the roster's size, Q the quorum, and n the number of places. A turn's *reac
    | R − members with `HOLDS` + m < Q | promise 2 |
    | all with `HOLDS` are as many as `fewest_holders` asks | promise 1 |
    | members with `SURE` are over R / 2 | closing a roster |
-   | R − members with `PROMPT` < Q | the verdict |
 8. **A source seals** a reading only on a *receipt* for it in a page, and the news that this page has sealed. A receipt is the source's place and 6 bytes of MAC over the page's name and the reading, as it lies in a batch whose digest has verified.
 9. **No share is ever known to be useless,** since any owner may count its page later. It is kept as a sealed one is.
 
@@ -210,15 +210,18 @@ and has been on every roster that was not closed by then. **Any Q sound motes de
 That mote marks the place `DOUBLED`, in the same part as the `HERE` that it passes on. So **a place does not count if the wave brought two devices to the owner before the seal.** Conversely, only a reboot or a replay doubles a single device, and no change of route does.
 A twin that the wave does not hear is [today's open case](bug-m4-twins.md), which no rule can close.
 
-**The order of prompt votes.** [The verdict](#the-verdict) needs each mote's votes to come in one true order. An echo shows, hop by hop, that the mote's report came before the call, and the nonce that it was this boot's.
-So the call is later than every vote that the mote cast before it joined, in any boot. A vote cast since then is for a wave that this one's owner knew to be called. So prompt votes ascend by their calls.
-Every quorum has a prompt voter of a sealed page, and one share is enough to show that a page exists. So the other 919 votes may come in any order.
+**The order of votes.** [The verdict](#the-verdict) needs each mote's votes to come in one true order. An echo shows, hop by hop, that the mote's report came before the call, and the nonce that it was this boot's.
+So the call is later than every vote that the mote cast before it joined, in any boot. Without an echo, or after a vote since, the offer must name this boot's last vote, which its owner knew to be called. By induction that was later than all the rest.
+So votes ascend by their calls, and a boot's first always has an echo. No page is stored twice, since it is not called before itself.
+
+**Visits.** The drone takes the second page that a mote stored after a visit to have been called after it (`assigned_after_s`). With one round at a time that is plain, and with overlapping waves it is false, which the first design overlooked.
+The last clause of rule 6 makes it so: an echo of a report made after the visit dates that call, and the order dates all later ones.
 
 ## The verdict
-`model/verdicts.pml` has [the verdict from runs and chains](month-store.md), for today's round and this one: read "prompt vote" for "vote", and "call" for "assignment". It found one fault in the rule as first written.
+`model/verdicts.pml` has [the verdict from runs and chains](month-store.md), for today's round and this one: read "call" for "assignment". It found one fault in the rule as first written.
 A flight's *last* runs covered a stretch, so the archive took it as settled. But a mote that was still in an earlier round then voted, that round sealed, and the next flight did not look back. A stretch is now settled only by runs that have a later vote.
 
-With this round, a covering quorum that cannot decode a page does not prove it unsealed, since late votes may be lost. A covering quorum with no prompt vote for it does.
+The first design also counted votes that were out of order, and called the others *prompt*. That took a mark on flash, a fourth test of a seal, and a weaker verdict. Now every vote is prompt, so the store and the drone are the same for both rounds.
 
 ## The models
 `make model ONLY="'pages-*' 'sets-*' 'order-*' 'verdicts-*'"` runs these. Each search is exhaustive. Times include compiling, on a busy machine.
@@ -242,8 +245,9 @@ A faulty mote may fail any number of times. A page needs one row or two, but onl
 | `sets-twins-and-reboots` | twins alone; reboots and replays | 68,600 | 2 |
 | `sets-twins` | twins and another mote | 90,000 | 2 |
 | `sets-sound` | 2 motes | 4,050 | 2 |
-| `order-two-waves` | each joined twice by a mote and its relay | 22,578,936 | 56 |
-| `order-three-waves` | each joined once | 10,308,604 | 28 |
+| `order-two-waves` | each joined twice by a mote and its relay | 23,791,488 | 48 |
+| `order-three-waves` | each joined once | 10,748,596 | 23 |
+| `order-a-visit` | two waves, each joined once, and a visit | 268,231 | 2 |
 | `verdicts-all-faulty-three-pages` | 3 pages, 3 faulty, no frontier | 32,932,982 | 322 |
 | `verdicts-two-faulty` | 3 pages, 2 faulty | 5,232,728 | 23 |
 | `verdicts-all-faulty` | 2 pages, 3 faulty | 69,246 | 2 |
@@ -277,11 +281,13 @@ Each mutant breaks one rule, within bounds under which the real rules hold, and 
 | `sets-mutant-doubled-goes-apart` | 4: marks go together | 810 | 2 |
 | `sets-mutant-doubled-is-counted` | 5 | 447 | 2 |
 | `sets-mutant-new-wave-keeps-doubled-votes` | 5: it votes anew | 1,350 | 2 |
-| `order-mutant-offer-has-no-nonce` | 6: the mote's nonce | 2,761,543 | 9 |
-| `order-mutant-echo-has-no-nonce` | 14: the relay's nonce | 4,085,651 | 12 |
-| `order-mutant-echo-has-no-number` | 14: the relay's number | 2,037,182 | 7 |
-| `order-mutant-owner-takes-late-reports` | 14: noted at the call | 1,796,180 | 8 |
-| `order-mutant-overlap-is-ignored` | 6: the last prompt vote | 1,738,157 | 8 |
+| `order-mutant-offer-has-no-nonce` | 6: the mote's nonce | 45,278 | 2 |
+| `order-mutant-echo-has-no-nonce` | 14: the relay's nonce | 626,708 | 3 |
+| `order-mutant-echo-has-no-number` | 14: the relay's number | 192,102 | 2 |
+| `order-mutant-owner-takes-late-reports` | 14: noted at the call | 631,067 | 3 |
+| `order-mutant-overlap-is-ignored` | 6: no vote since it joined | 1,741,843 | 5 |
+| `order-mutant-first-vote-is-free` | 6: a boot's first vote takes an echo | 2,043 | 2 |
+| `order-mutant-visits-are-ignored` | 6: the visit | 72,727 | 2 |
 | `verdicts-mutant-last-runs-settle` | the verdict: the fault above | 208,144 | 3 |
 | `verdicts-mutant-late-votes-seal` | 7: the prompt votes | 13,182 | 3 |
 | `verdicts-mutant-copy-is-a-vote` | the verdict: a refill is no vote | 39,497 | 3 |
@@ -292,8 +298,8 @@ Each mutant breaks one rule, within bounds under which the real rules hold, and 
 | `verdicts-mutant-any-visit-ends-a-stretch` | the verdict: a visit dates only earlier votes | 72,745 | 3 |
 | `verdicts-mutant-one-run-fewer` | the verdict: a quorum | 1,498 | 3 |
 
-Seven goals must be reached, so that the rules do not hold by doing nothing: a seal after a roll call, a seal by another owner, two pages that seal, a rebooted mote that counts again,
-prompt votes in overlapping waves, `complete` after all have restarted in turn, and a frontier that moves.
+Eight goals must be reached, so that the rules do not hold by doing nothing: a seal after a roll call, a seal by another owner, two pages that seal, a rebooted mote that counts again,
+votes in overlapping waves, a vote with no echo, `complete` after all have restarted in turn, and a frontier that moves.
 
 They leave out time, progress and frames, so **no rule from 10 on is checked,** but for the echo. A blind set is too few different rows, with one unlucky mote for chance. Promise 1's holders are only in the tally's tests.
 Each model takes the others' results as given. No search has twins with rosters, or verdicts with either.
@@ -327,7 +333,7 @@ Each model takes the others' results as given. No search has twins with rosters,
 | twins | any overlap of two sets, as today | a branch that changes its parent would be taken for twins, whole |
 | | a random bit with each vote | it catches half, and ends the runs that make sets short |
 | order | a seal on the votes of one wave, one wave at a time | that is today's round |
-| | turn numbers, or pages that name each other | a region that is rolled back repeats them, and a late vote can hide in the gap of any reboot |
+| | turn numbers, or pages that name each other, with no echo | a region that is rolled back repeats them, and a late vote can hide in the gap of any reboot |
 | | early means before the parent's first report | the first guess, and simpler. See above |
 | a late seal | the owner keeps the page | 20 KB of a flash that has a month to hold, on a mote that may die |
 | | the sources send it again | the same frames as a rebuild, and the flash twice over. It is kept as the release |

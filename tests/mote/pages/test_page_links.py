@@ -29,21 +29,28 @@ class Seven:
             for at, mote in enumerate(ids)
         ]
         self.passes = lambda sender, receiver, frame: True
-        self.now_s = 0.0
+        self.now_s = self.delay_s = 0.0
+        self._on_air = []
 
     def wait(self, seconds):
         until_s = self.now_s + seconds
         while self.now_s < until_s:
-            while sender := next((host for host in self.hosts if host.sent), None):
-                frame, mote = sender.sent.pop(0), sender.config.mote
+            while self._next_arrival_s() <= self.now_s:
+                _, mote, frame = self._on_air.pop(0)
                 for host in self.hosts:
                     if host.config.mote != mote and self.passes(mote, host.config.mote, frame):
                         host.call("receive_frame", mote, frame)
             first = min(self.hosts, key=lambda host: host.mote.wake_at_s)
-            self.now_s = min(max(self.now_s, first.mote.wake_at_s), until_s)
+            self.now_s = min(max(self.now_s, first.mote.wake_at_s), self._next_arrival_s(), until_s)
             for host in self.hosts:
                 host.clock_s = self.now_s
             first.call("handle_timer")
+
+    def _next_arrival_s(self):
+        for host in self.hosts:
+            self._on_air += [(self.now_s + self.delay_s, host.config.mote, frame) for frame in host.sent]
+            host.sent.clear()
+        return self._on_air[0][0] if self._on_air else float("inf")
 
     def sealed(self):
         return {reading for host in self.hosts for reading, state in host.notices if state == "sealed"}
@@ -90,6 +97,18 @@ def test_the_longest_message_crosses_a_lossy_way(cut):
     mesh.hosts[0].call("handle_timer")
     mesh.wait(450)
     assert (arrived, ends) == ([(0, waves.Offer, message)], [True])
+
+
+def test_neighbours_that_take_20_seconds_to_answer_cost_few_frames():
+    """As daemons do, on a busy host whose clock runs 600 times as fast."""
+    mesh = Seven()
+    mesh.delay_s = 10
+    readings = set()
+    for host in mesh.hosts:
+        readings.add(host.offer())
+        mesh.wait(HOUR_S / 2)
+    assert mesh.sealed() == readings
+    assert max(host.mote.radio.budget.spent() for host in mesh.hosts) < 200
 
 
 def test_a_message_for_the_dead_is_given_up():

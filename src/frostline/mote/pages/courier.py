@@ -34,6 +34,7 @@ _HELPS_FOR_S: Final = 30  # after a frame, by when its answer has come back
 _GIVE_UP_S: Final = 450  # without progress: three times what most flickers last
 _PAUSE_MIN_S: Final = 6  # after all ways have failed. It grows by half each time
 _POLL_S: Final = 2  # long enough for a train and its answer
+_PATIENCE_MAX_MS: Final = 30_000  # for an answer, where nothing acknowledges and neighbours are slow
 _POLLS_FOR_A_REPLY: Final = 3  # where motes sleep: a reply that is lost is tried again at later samples
 _POLLS_FOR_A_HELPER: Final = 4  # more, since it may be sampling only every 7.5 s
 _TRIES: Final = 2  # of a link that acknowledges and does not answer. The link layer makes six of each
@@ -57,6 +58,7 @@ class Courier:
         self.ways = Ways(radio, rng)
         self.last_way: list[int] = []  # back along the last detour that brought a frame
         self.transfers: list[Transfer] = []  # at most a few for each neighbour and wave
+        self.patience_ms = 1_000 * _POLL_S
         self._deliver = deliver
         self._arriving: list[tuple[int, bytes, dict[int, bytes]]] = []  # origin, tag, fragments. Newest last
         self._arrived: list[bytes] = []
@@ -101,9 +103,13 @@ class Courier:
         return True
 
     def _take_answer(self, back: list[int], body: bytes) -> None:
-        for transfer in list(self.transfers):
-            if transfer.to == back[-1] and transfer.digest == body[:DIGEST_BYTES]:
-                transfer.take_answer(int.from_bytes(body[DIGEST_BYTES:], "little"), back)
+        """One that is no longer wanted shows a message that was repeated too soon."""
+        digest = body[:DIGEST_BYTES]
+        answered = [one for one in self.transfers if one.to == back[-1] and one.digest == digest]
+        patience_ms = self.patience_ms * 31 // 32 if answered else 2 * self.patience_ms
+        self.patience_ms = min(max(patience_ms, 1_000 * _POLL_S), _PATIENCE_MAX_MS)
+        for transfer in answered:
+            transfer.take_answer(int.from_bytes(body[DIGEST_BYTES:], "little"), back)
 
     def _take_message(self, kind: type, back: list[int], count: int, rest: bytes) -> None:
         key, origin = self.radio.layer.mesh_key, back[-1]
@@ -144,7 +150,7 @@ class Courier:
 class Transfer:
     """One message on its way. `on_end` is told whether it arrived, unless it is stopped.
 
-    One that `is_brief` takes no detour and makes no pause.
+    One that `is_brief` takes no detour and makes no pause, and with no `on_end` it is sent only once.
     """
 
     def __init__(
@@ -165,7 +171,7 @@ class Transfer:
         self._is_brief = is_brief
         self._count = -(-len(message) // FRAGMENT_BYTES) if len(message) > SHORT_BYTES_MAX else 0
         self._has_link_acks = courier.radio.layer.acknowledges
-        self._is_answered = bool(self._count) or not (is_brief and self._has_link_acks)
+        self._is_answered = bool(self._count) or not (is_brief and (self._has_link_acks or not on_end))
         self._missing = (1 << self._count) - 1
         self._ways = [[courier.radio.mote, to]]  # the first is being tried
         if len(courier.last_way) > 2 and courier.last_way[-1] == to and not is_brief:
@@ -217,7 +223,8 @@ class Transfer:
         # Where links fade all are awake, and another way is quicker than the link layer's last tries.
         self._is_hasty = not self._is_brief and int(courier.timers.now_s) < courier.ways.fading_until_s
         self._polls = _POLLS_FOR_A_REPLY + (1 if self._is_hasty else _POLLS_FOR_A_HELPER) * (len(way) - 2)
-        courier.timers.after(_POLL_S, self._poll)
+        bare_ms = courier.patience_ms * (len(way) + self._tries) // 2  # since repeats slow all down
+        courier.timers.after(_POLL_S if self._has_link_acks else bare_ms / 1_000, self._poll)
 
     def _poll(self) -> None:
         courier = self._courier
@@ -228,7 +235,7 @@ class Transfer:
         has_left = self._parcel is not None and self._parcel.is_acknowledged
         is_calling = courier.radio.layer.is_calling(self._ways[0][1])
         self._polls -= has_left or self._is_hasty
-        if has_left and not self._is_answered:
+        if not self._is_answered and (has_left or not self._has_link_acks):
             self._end(True)
         elif int(courier.timers.now_s) > self._progress_s + _GIVE_UP_S:
             courier.ways.forget(self.to)  # its list may be out of date
