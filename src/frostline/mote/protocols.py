@@ -14,9 +14,9 @@ from frostline.mote.sizes import shape_of
 DEFAULT_PROTOCOL = "guided"
 PROTOCOLS: dict[str, Callable[[RoundParts], Rounds]] = {
     DEFAULT_PROTOCOL: TreeRounds,
-    # It seals in under half the time, and its busiest relays send about half the frames. It is off because it
-    # costs the mean mote more energy, and has had less wear. Turn it on where links fade or relays die, and
-    # readings must not wait. journal/pages-on-motes.md has the figures.
+    # It seals in about half the time. It is off because it costs up to twice the energy, and is later while
+    # many motes reboot. Turn it on where readings must not wait, and links fade or relays die.
+    # journal/pages-on-motes.md has the figures.
     PAGES: PageRounds,
 }
 
