@@ -135,3 +135,17 @@ def test_a_doubled_rate_of_long_profiles_is_never_said_to_fit(tmp_path):
         frostline("survey", "change", tmp_path, "--every", "5min")
     with pytest.raises(UserError, match="288 readings an hour"):
         frostline("survey", "change", tmp_path, "--every", "5min", "--thermistors", 30)
+
+
+def test_a_backup_does_not_replace_a_months_export_whose_rows_were_taken_after_that_month(camp):
+    archive = camp.folder / "drone/archive.sqlite"
+    camp.fly(3)
+    backup = archive.read_bytes()
+    camp.export("--until", iso(2))
+    camp.submit(0, table("0", {0: 1}))
+    camp.fly()
+    camp.export("--until", iso(2))
+    archive.write_bytes(backup)
+    with pytest.raises(UserError, match="keep that export"):
+        camp.export("--until", iso(2))
+    assert camp.rows("raw/Ridge.csv")[0][:3] == [iso(0), "0", "1.0"]

@@ -1,7 +1,7 @@
 """What the folder has of an earlier export: files that need not be written again, and rows not to be lost.
 
-An export leaves a note of what each large file was made from. It is only a short cut. Without it, or once a
-file has been touched, everything is checked and written afresh.
+An export leaves a note of what each large file was made from. Without it, or once a file has been touched,
+everything is checked and written afresh.
 """
 
 import csv
@@ -38,6 +38,8 @@ class Note(NamedTuple):
     flights: int = 0
     lineage: int = 0  # of the archive, up to those
     files: dict[str, Made] = {}  # noqa: RUF012
+    # If it is of a range of time. Its series may then have readings that its readings.csv does not list.
+    take_offs_s: tuple[float, ...] = ()
 
     @classmethod
     def of(cls, folder: Path) -> "Note":

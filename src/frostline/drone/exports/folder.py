@@ -111,7 +111,7 @@ class _Files:
             write(self.draft(name))
             self.note(name, source)
 
-    def finish(self, archive: Archive) -> int:
+    def finish(self, archive: Archive, chosen: Selection) -> int:
         """Drop the drafts that change nothing, and draft the note. Return how many files stay."""
         for path in self.places:
             self._drop_if_alike(path)
@@ -120,9 +120,10 @@ class _Files:
             name: Made(digest, stamp_of(self.places[self.folder / name]), counts)
             for name, (digest, counts) in self._made.items()
         }
+        take_offs_s = () if chosen[:2] == EVERYTHING[:2] else tuple(one.at_s for one in archive.flights())
         with writing(note := self.folder / NOTE):
             self.draft_unchecked(note).write_bytes(
-                msgspec.json.encode(Note(flights, archive.lineage(flights), files))
+                msgspec.json.encode(Note(flights, archive.lineage(flights), files, take_offs_s))
             )
         self._drop_if_alike(note)
         return unchanged
@@ -208,7 +209,7 @@ def write_exports(
             motes_with_health=reporting,
             sources=len(accounts) * has_accounts,
             damage=archive.damage(),
-            unchanged=files.finish(archive),
+            unchanged=files.finish(archive, chosen),
             removed=_remove_stale(folder, files.places),
             flagged=list(name_flags(flags)),
         )
@@ -310,3 +311,9 @@ def _require_no_loss(archive: Archive, files: _Files) -> None:
     for path in files.folder / "readings.csv", files.folder / "health.csv":
         if _is_an_exports(path) and not (has_only_grown and path.name in earlier.files):
             require_no_loss(archive, path)
+    lacking = set(earlier.take_offs_s).difference(one.at_s for one in archive.flights())
+    if earlier.take_offs_s and not has_only_grown and (lacking or archive.damage()):
+        raise UserError(
+            f"{archive.path} is damaged, or lacks flights that {files.folder} was made from;"
+            " keep that export, and choose another --out"
+        )
