@@ -217,4 +217,4 @@ def test_on_the_board_too_a_mote_that_keeps_rebooting_keeps_to_its_time_on_the_a
     play(tmp_path, 4, *crashes, *jumps, radio=SLEEPING | {"model": "board"})
     found = check_run(tmp_path)["6"]
     assert not found.breaches and found.figures["most_on_s"] <= ON_S_PER_HOUR
-    assert (found.figures["most_on_s"] > ON_S_PER_HOUR / 4) == bool(jump_hours)
+    assert (found.figures["most_on_s"] > ON_S_PER_HOUR / 5) == bool(jump_hours)
