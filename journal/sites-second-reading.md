@@ -28,6 +28,6 @@ Each fault has its test in `tests/sites/test_mishaps.py`.
 | a backup's export deleted profiles of a month's export | the guard reads `readings.csv`, which lacks rows that were taken after the month | the export's note lists its flights. Without the note this guard is gone |
 | `survey change --every 5min` said that 288 readings an hour fit in 144 | a survey does not know how many readings make a profile | it asks, wherever the length could be that of a split one |
 
-**What was weighed.** `not_offered missing` says less than one word did. Counting which gaps explain which losses would keep the one word more often, but the open gap at a record's end can explain any loss, so that could still be false. A late file that a mote lost without trace, as when it died before a visit, is still `not_offered`.
+**What was weighed.** `not_offered missing` says less than one word did. Counting which gaps explain which losses would keep the one word more often, but the open gap at a record's end can explain any loss, so that could still be false. A late file that a mote lost without trace, as when it died before a visit, leaves nothing by which any archive could know of it. So the word became `not_offered_then`, which claims only what the numbers prove.
 
 **Left as it is.** `export --from 2025 --until 2026` means survey hours, as the manual says, and gives empty tables. An export after a correction of times was tried only by the existing test.

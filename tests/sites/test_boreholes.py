@@ -58,7 +58,7 @@ def test_a_submission_that_is_killed_within_a_record_shows_none_of_it_until_it_i
         camp.submit(0, DEEP_FILE)
     camp.fly()
     assert camp.series() == {0: PROFILES[0]}
-    assert camp.gaps() == [(1, 2, 1, "incomplete"), (2, 3, 1, "not_offered")]
+    assert camp.gaps() == [(1, 2, 1, "incomplete"), (2, 3, 1, "not_offered_then")]
     camp.export()
     assert len(camp.rows("raw/Ridge.csv")) == 1
 

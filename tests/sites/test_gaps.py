@@ -20,15 +20,15 @@ def test_each_gap_has_its_own_cause(camp):
     camp.submit(0, table("0", {11: -127, 12: "NA", 13: 1}), hour=13.1)
     camp.fly(13.5, lost=[3, 4])
     closed = [
-        (0, 1, 1, "not_offered missing"),
-        (3, 5, 2, "not_offered missing"),
+        (0, 1, 1, "not_offered_then missing"),
+        (3, 5, 2, "not_offered_then missing"),
         (6, 8, 2, "missing"),
         (9, 10, 1, "refused"),
         (11, 13, 2, "flagged"),
     ]
     assert camp.gaps() == closed
     camp.fly(15.5, lost=[3, 4])
-    assert camp.gaps() == [*closed, (14, 16, 2, "not_offered")]
+    assert camp.gaps() == [*closed, (14, 16, 2, "not_offered_then")]
     camp.fly(19.5, lost=[3, 4], dead=[0])
     assert camp.gaps() == [*closed, (14, 20, 6, "silent")]
     assert "GAPS: 14 records are lacking in Ridge" in camp.export()
@@ -38,7 +38,7 @@ def test_each_gap_has_its_own_cause(camp):
 def test_a_loggers_own_gap_is_told_from_a_loss_in_a_file_that_went_in_at_once(camp):
     camp.submit(0, table("0", dict.fromkeys([0, 1, 4, 5, 6, 7], 1)), hour=7.2)
     camp.fly(7.5, lost=[4])
-    assert camp.gaps() == [(2, 4, 2, "not_offered missing"), (6, 7, 1, "missing")]
+    assert camp.gaps() == [(2, 4, 2, "not_offered_then missing"), (6, 7, 1, "missing")]
 
 
 def test_time_between_deployments_and_a_mote_that_was_never_heard_are_gaps(camp):

@@ -62,7 +62,7 @@ def assert_all_came_home(folder: Path) -> None:
         pd.read_csv(out / "sensors/Mast.csv", index_col=0), logged(folder, 1).iloc[:, :2]
     )
     gaps = [list(row.values())[:5] for row in rows_of(out / "gaps.csv") if row["from"] < "2025-10-01T09"]
-    assert gaps == [["TH-02", "2025-09-13T21:00:00Z", "2025-09-14T03:00:00Z", "6", "not_offered"]]
+    assert gaps == [["TH-02", "2025-09-13T21:00:00Z", "2025-09-14T03:00:00Z", "6", "not_offered_then"]]
     flagged = {row["name"]: row["flagged_values"] for row in rows_of(out / "stations.csv")}
     assert flagged == dict.fromkeys(site.stations, "0") | {"TH-10": "4"}
     assert [row["mote"] for row in rows_of(out / "raw/TH-11.csv")] == ["10"] * 59 + ["12"] * 61

@@ -24,7 +24,7 @@ CAUSES = {
     "missing": "Its mote took readings then that the archive lacks. A visit brings those that it still keeps",
     "refused": "Its mote refused readings then",
     "silent": "Its mote has given no account of that time. It restarted, died or was not visited",
-    "not_offered": "Its mote was offered nothing. The logger has no such rows, or has not handed them over",
+    "not_offered_then": "Its mote got nothing then. The logger has no such rows, or hands them over later",
     "incomplete": "Only some parts of each record came home",
     "flagged": "Each record came home, but with no good value",
     "not_deployed": "The site file has no deployment for that time",
@@ -80,7 +80,7 @@ class Causes:
         earlier = -inf if before is None else numbers.number_in(salt_of(ids[before]))
         later = inf if after is None else numbers.number_in(salt_of(ids[after]))
         if after is not None and later == earlier + 1:
-            return "refused" if numbers.follows_refusal(salt_of(ids[after])) else "not_offered"
+            return "refused" if numbers.follows_refusal(salt_of(ids[after])) else "not_offered_then"
         ends_s = 0 if before is None else ats_s[before], self._flown_s if after is None else ats_s[after]
         (from_s, until_s), found = sorted(ends_s), []
         for row in np.flatnonzero((self._firsts_s <= until_s) & (from_s <= self._lasts_s)):
@@ -91,7 +91,7 @@ class Causes:
                 is_within &= (last_s > from_s or number > earlier) and (first_s < until_s or number < later)
             if is_within or (first_s < until_s and from_s < last_s):
                 found.append(kind)
-        return " ".join(dict.fromkeys(found)) or "not_offered"
+        return " ".join(dict.fromkeys(found)) or "not_offered_then"
 
 
 def gaps_in(deployment: Deployment, arrivals: NDArray[Any], causes: Causes, due_s: float) -> Iterator[Gap]:
