@@ -16,7 +16,7 @@ On run 11 the old rule on silence had 137 cases, and missed a false silence of s
 
 ## Every run
 Each has 15 daemons, a quorum of 10 and 8 holders, and the nth mote takes readings as n to the power of −1.2. Unless a row says otherwise k is 30, the window 12 hours, the speed 600, the radio UDP and the protocol `guided`.
-The seed is 6300 plus the run's number, but 6310 for run 12. The machine's load was 15 to 54 on 32 cores. A result is by the final rules.
+The seed is 6300 plus the run's number, but 6310 for run 12, and a repeat keeps its seed. The machine's load was 15 to 54 on 32 cores. A result is by the final rules.
 
 | run | commit | what it has | hours | readings | sealed | flights | result |
 | --: | --- | --- | --: | --: | --: | --: | --- |
@@ -43,6 +43,10 @@ The seed is 6300 plus the run's number, but 6310 for run 12. The machine's load 
 | 21 | a42c3371 | `pages` at speed 300; 14 faults, two restarts of all among them | 32 | 748 | 743 | 7 | clean |
 | 22 | a42c3371 | co-processors, k = 90; two restarts of all, to trace run 18 | 62 | 3,115 | 3,084 | 6 | clean |
 | 23 | a42c3371 | 86 pauses and cuts | 43 | 1,167 | 1,142 | 12 | clean |
+| 24 | 50b5ce7e | 21 faults of twelve kinds | 45 | 1,232 | 1,209 | 9 | clean |
+| 25 | bee60be4 | as run 17, after the mends | 45 | 1,186 | 1,167 | 12 | clean |
+| 26 | bee60be4 | as run 19 | 46 | 1,235 | 1,225 | 10 | **C16** 7 times, after the merge |
+| 27 | bee60be4 | as run 2 | 44 | 1,197 | 1,193 | 13 | seals in time. **D34** 49 times |
 
 No run had a wrong value, a false `complete`, or a sealed reading that a quorum owed and lacked. Runs 3 and 18 were stopped since they took up to ten cores, and were judged as far as they went.
 Nine pairs of archives each merged alike in both orders, and ten restores by merging gave back the same tables. Of twelve copies made in mid-flight seven were whole, and five were known not to be.
@@ -58,6 +62,16 @@ Nine pairs of archives each merged alike in both orders, and ten restores by mer
 | 20 | Nothing sealed for the 17 hours from a wipe of all to the next flight | S8. Each of those rounds says `roster_in_doubt` |
 | 6 | A rolled-back mote was `current`, and then `behind` in a flight over fewer motes | It had been cleared by the first flight's quorum. It was within a window of its loss, and no verdict was lost. d64e0946 has since changed that rule |
 | 3 | A source was called silent between two consecutive readings | The second was stamped after the flight's last report, by under two minutes, so it bounded nothing. That says too little, and is never false |
+
+### After the mends
+| fault | at bee60be4 |
+| --- | --- |
+| the broken chain | mended. The made-up logs give a whole chain, and run 26 lost no verdict to it |
+| a clock that is ahead | mended. By hand, on six daemons, the open silence began 0.8 hours too late before, and now begins at the visit. A first try with `--trust-clock` showed no fault on either commit |
+| a clock that is behind | open. Run 18's archive exports the same silence |
+| frames under `pages` | mended: 219 a mote in hour 0 |
+| a team with no archive | open |
+| new in run 27 | A source is called silent from its visit on, though consecutive readings of that time are home. By the code, that is the cost of bounding a stamp by its source's visit. It says too little, and is never false |
 
 ## Faults of the check
 | run | fault | mend |
