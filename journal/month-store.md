@@ -100,6 +100,7 @@ A flash of 0.3.0 is nearly full of whole codewords, whose blocks are of the same
 - A share with a break in its middle passed for held, and one that was put right by a bit for sound, so neither was refilled (`--settings --seeds 228`).
 - The chain fell in two when two of the three motes that are read whole had missed neighbouring rounds, since only adjacent pages counted as a witness of order. The older half then won, and four hours lost their verdicts.
   A step with one witness is now looked up in the other logs, and only the last two frontiers weigh more.
-- A stamp was disbelieved only if it lay after its flight's landing. So a clock that led by less than the flight shortened its source's silence. The source's own visit now bounds it.
+- A stamp was disbelieved only if it lay after its flight's landing. So a clock that led by less than the flight shortened its source's silence. To bound it by the source's own visit mended that, but called sound sources silent after sorties, and left a slow clock to end an outage early.
+  Now the record keeps each lead that a visit finds, and a proof shrinks by it. A jump that no visit has seen still moves its source's silences, as it does the stamps.
 - `--aimed --wear --seeds 29` still fails the check of times, by 111 s. A flash took no writes from before the drone set its clock until its mote restarted. To the mote that is a rollback, which promise 4 excuses, but the checker does not take it for one.
   An archive knows that the setting was in RAM, and corrects such times. A decode of one flight's answers cannot. Neither the checker nor the seed was changed.

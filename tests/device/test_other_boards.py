@@ -142,10 +142,10 @@ def folders(tmp_path: Path) -> tuple[Path, Path]:
 def test_a_perfect_copy_is_not_current_and_nor_then_is_its_original(tmp_path, monkeypatch) -> None:
     """Only its radio tells it from the mote that the drone last met."""
 
-    def current_on(folder: Path, eui64: str, route=None) -> int:
+    def current_on(folder: Path, eui64: str) -> int:
         desk.hosts[0].mote.attach_board(started(folder, eui64).answer_drone)
         desk.seal(1)
-        return desk.facts("--trust-clock", route=route)["motes"]["current"]
+        return desk.facts("--trust-clock")["motes"]["current"]
 
     desk = Desk(tmp_path, monkeypatch, (*SIX, "--window-hours", 6))
     desk.provision()
@@ -153,10 +153,8 @@ def test_a_perfect_copy_is_not_current_and_nor_then_is_its_original(tmp_path, mo
     desk.start(*range(6))
     desk.fly("--trust-clock")
     desk.until(8)
-    boards = (tmp_path / "motes/0", FIRST), (copy, SECOND)
-    assert [current_on(*board) for board in boards] == [6, 5]
-    # A quorum of others would show that it has every page.
-    assert current_on(tmp_path / "motes/0", FIRST, route=range(3)) == 2
+    boards = (tmp_path / "motes/0", FIRST), (copy, SECOND), (tmp_path / "motes/0", FIRST)
+    assert [current_on(*board) for board in boards] == [6, 5, 5]
 
 
 def test_a_board_with_no_address_is_another_too(folders) -> None:

@@ -182,3 +182,15 @@ def test_a_stamp_that_was_ahead_by_less_than_the_flight_shortens_no_silence(desk
     assert late not in desk.export()[0]
     silent = [row for row in rows_of(desk.folder / "exports/missing.csv") if row["mote"] == "0"][-1]
     assert float(silent["from"]) == pytest.approx(3, abs=0.01)
+
+
+def test_a_clock_that_was_slow_does_not_end_an_outage_early(desk):
+    offer(desk, 1.5, 2)
+    desk.kill(0)
+    desk.until(5)
+    desk.start(0, lead_hours=-1)
+    offer(desk, 5.1, 6, 7, 8)
+    desk.fly("--trust-clock")
+    desk.export()
+    outage, _ = (row for row in rows_of(desk.folder / "exports/missing.csv") if row["mote"] == "0")
+    assert float(outage["from"]) <= 2 and float(outage["until"]) == pytest.approx(5, abs=0.01)

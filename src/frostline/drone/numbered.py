@@ -154,6 +154,19 @@ def _add_boot(proof: Proof, boot: Sequence[Numbered], after_s: float) -> None:
         holes, has_refused, is_joined, after_s = [], False, True, at_s
 
 
+def surely(spans: Iterable[Span], jumps: Iterable[tuple[int, int, int]]) -> list[Span]:
+    """What is left of spans of stamps, if between each two times their clock may have had that lead."""
+    left = list(spans)
+    for from_s, until_s, lead_s in jumps:
+        first_s, last_s = from_s + lead_s - _RIGHT_TO_S, until_s + lead_s + _RIGHT_TO_S  # of such stamps
+        for place, (start_s, end_s) in enumerate(left):
+            if lead_s < 0 and first_s <= start_s <= last_s:
+                left[place] = start_s - lead_s, end_s
+            elif lead_s > 0 and first_s <= end_s <= last_s:
+                left[place] = start_s, end_s - lead_s
+    return [(start_s, end_s) for start_s, end_s in left if start_s <= end_s]
+
+
 def without(spans: Iterable[Span], cuts: Sequence[Span]) -> list[Span]:
     """What is left of the first. The `cuts` are in order."""
     left = []

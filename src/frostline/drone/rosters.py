@@ -36,6 +36,8 @@ UNKNOWN_VISIT_S = -2  # stands for a missed visit of which the time is not known
 _LATELY_S = HOUR_S  # about a flight
 _AHEAD_S = 60  # a flight notes that it is in the air so far ahead, to spare a write at each visit
 _STEP_S_MIN = 10 * 60  # a smaller setting hardly changes how long a reading seems to have waited
+_RIGHT_TO_S = 60  # a sound clock, when it has just been set
+_DRIFT_MAX = 100e-6
 _RANDOM_BITS = 32  # of a real drone's epoch, below its count. So no copy of a record makes the same key
 _LEAP = 16  # of versions and keys, at a recovery: over those that only motes which were not met have seen
 # A mote that shows more is lying, and there would be no room above it.
@@ -116,6 +118,8 @@ class Rosters:
     twins: set[int] = field(default_factory=set)  # at their last visit they only relayed
     boards: dict[int, Boards] | UnsetType = UNSET  # a testbed has none, and its record leaves this out
     steps: dict[int, tuple[int, int]] = field(default_factory=dict)  # its last large setting: when, and lead
+    # When its clock was found wrong by more than it can drift: the visit before, that one, and its lead.
+    jumps: dict[int, list[tuple[int, int, int]]] = field(default_factory=dict)
     digests: dict[int, bytes] = field(default_factory=dict)  # by version, of the rosters that were replaced
     slow_clocks: SlowClocks = field(default_factory=SlowClocks)
     # What the retired have shown:
@@ -693,6 +697,13 @@ class Rosters:
     def note_setting(self, mote: int, its_clock_s: int, now_s: int) -> None:
         if abs(its_clock_s - now_s) > _STEP_S_MIN:
             self.steps[mote] = now_s, its_clock_s - now_s
+
+    def note_jump(self, mote: int, its_clock_s: int, now_s: int) -> bool:
+        """Before `set_s` has this visit. Return whether it is news."""
+        before_s, lead_s = min(self.set_s.get(mote, 0), now_s), its_clock_s - now_s
+        if has_jumped := abs(lead_s) > _RIGHT_TO_S + (now_s - before_s) * _DRIFT_MAX:
+            self.jumps.setdefault(mote, []).append((before_s, now_s, lead_s))
+        return has_jumped
 
     def horizon_s(self, mote: int, its_version: int) -> float:
         """The rosters let the mote count towards the quorum for every page that was assigned after this."""

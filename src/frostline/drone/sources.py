@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from frostline.drone.archive import Archive, HealthRow, with_the_one_before
 from frostline.drone.coverage import name_spans
-from frostline.drone.numbered import Hole, Proof, Span, proof_by, without
+from frostline.drone.numbered import Hole, Proof, Span, proof_by, surely, without
 from frostline.drone.rosters import Rosters, Spell
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
@@ -88,7 +88,8 @@ def accounts_of(archive: Archive) -> dict[int, Account]:
         if one.readings and (since_s := rosters.numbered_s) is not None:
             met_s = (row.heard_s for row in one.reports if row.is_dated and row.heard_s + 1 >= since_s)
             proof = proof_by(one.numbered, min(met_s, default=inf) if since_s else None)
-            accounts[mote] = _with_proof(accounts[mote], proof)
+            whole = surely(proof.whole, rosters.jumps.get(mote, ()))
+            accounts[mote] = _with_proof(accounts[mote], proof._replace(whole=sorted(whole)))
     return dict(sorted(accounts.items()))
 
 

@@ -249,6 +249,9 @@ class VisitClient:
             # Now, since the setting wipes out the signs, and the reply to it may never come.
             told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)
             self._note_lost_setting(told, is_same_flash)
+        if bracket_s != NO_TIME_S and self.report.life and self.report.has_health:  # the setting will hide it
+            nearest_s = min(max(self.report.wall_s, bracket_s[0]), bracket_s[1])
+            context.keep_news(rosters.note_jump(self.mote, self.report.wall_s, nearest_s))
         sync = visit.TimeSync(*bracket_s, newest=newest)
         self.freshness = yield from self._ask(sync, FreshnessReport)
         self.was_told_time = bracket_s != NO_TIME_S

@@ -235,6 +235,8 @@ def _pool(merged: Rosters, records: Sequence[Rosters]) -> None:
             known[:] = [one._replace(readings=0) if one.first_salt in spoilt else one for one in known]
         for mote, doubts in record.doubts.items():
             merged.doubts[mote] = list(dict.fromkeys([*merged.doubts.get(mote, []), *doubts]))
+        for mote, jumps in record.jumps.items():
+            merged.jumps[mote] = sorted({*merged.jumps.get(mote, []), *jumps})
         for mote, spells in record.refusals.items():
             merged.note_refusals(mote, spells)
         merged.holders = (

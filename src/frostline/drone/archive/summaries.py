@@ -72,11 +72,8 @@ class Summary(NamedTuple):
     def after(self, readings: Readings, reports: Iterable[HealthRow], basis: Basis) -> "Summary | None":
         """With those of later flights. None if that takes rows which it has left out."""
         rows, moved, since_s = list(readings.rows()), Counter(dict(self.moved)), basis.numbered_s
-        reports = list(reports)
-        # A visit may set the clock back, and a later stamp would then pass for proof of the time after it.
-        visits_s = {report.flight: report.heard_s for report in reports if report.is_dated}
         new = [
-            numbered(one, visits_s.get(flight, basis.landings_s.get(flight, inf)))
+            numbered(one, basis.landings_s.get(flight, inf))
             for one, flight in zip(rows, readings.flight, strict=True)
             if since_s is not None and basis.landings_s.get(flight, inf) + 1 >= since_s
         ]
