@@ -48,8 +48,8 @@ An old boot passes for that only if the archive lacks at least every second read
 ## Two known issues
 M16 was that rounds of format 2 could not be shown to be old. The new store ages them as it does any page.
 
-M18 was that a mote of format 2 doubted its roster unless it could show that it had not been wiped. It now doubts only if its flash shows a wipe or damage that no visit followed.
-The promises ask this of a mote that can tell. One whose log has turned over since the wipe cannot, and is then like one that was rolled back.
+M18 was that a mote of format 2 doubted its roster unless it could show that it had not been wiped. It now doubts only if its flash shows a wipe or damage that no visit followed, or lacks a record at the upgrade.
+The promises ask this of a mote that can tell. One whose log has turned over since the wipe, and whose last state names a later loss, cannot, and is then like one that was rolled back.
 
 ## Measured
 Six motes at k = 28 with a window of 58 hours, the longest that either release allowed, ran for 70 hours under it with no flight. They were upgraded and went on at the full rate, with no loss of frames. Three were then flown.

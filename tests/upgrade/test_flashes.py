@@ -15,7 +15,9 @@ from frostline.formats.limits import BLOCK_BYTES, HOUR_S
 from frostline.formats.packing import pack_integers
 from frostline.formats.reading import describe_reading, reading_id
 from frostline.formats.records import LOST_ROSTER
+from frostline.formats.roster import Roster
 from frostline.formats.share import parse_share
+from frostline.mote.roster import parts_of
 from frostline.mote.store import entry
 from frostline.upgrade.flash import write_store
 from frostline.upgrade.former_mote import FormerMote
@@ -60,6 +62,7 @@ def doubts(host: MoteHost) -> set[bool]:
 
 DEPLOYED, VISIT = pack_integers((7, 0)), pack_integers((6, 0, 300_000, 1_000))
 AFTER_A_BOOT = state(500_000, 400_000)
+FIRST_TIMESTAMP = 176_881  # of a boot on blank flash, with a window of 48 hours
 HISTORIES = {  # the first block, the records, and whether that shows a loss
     "never visited": (0, [DEPLOYED, state(200_000), AFTER_A_BOOT], False),
     "wiped, and then visited": (0, [state(200_000), VISIT, AFTER_A_BOOT], False),
@@ -75,6 +78,7 @@ HISTORIES = {  # the first block, the records, and whether that shows a loss
         True,
     ),
     "has evicted, and was never visited": (70, [state(500_000, 310_000)], False),
+    "wiped, and has turned over since": (70, [state(500_000, FIRST_TIMESTAMP)], True),
     "has turned over, and restarted": (70, [VISIT, AFTER_A_BOOT], False),
 }
 
@@ -84,6 +88,19 @@ def test_a_mote_of_format_2_is_in_doubt_only_if_its_flash_shows_a_loss(history: 
     first_block, records, has_lost = HISTORIES[history]
     host = host_on(ring_of(records, first_block))
     assert doubts(host) == {has_lost} and host.mote.clock.correction_s == 7
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_so_it_is_if_the_block_of_its_roster_is_found_lost_at_the_upgrade(is_lost: bool) -> None:
+    roster = [
+        pack_integers((5, *part[:2])) + part[2] for part in parts_of(Roster.of(1, range(60), SURVEY.deployed))
+    ]
+    roster.append(pack_integers((5, 1, len(roster))))
+    image = bytearray(ring_of([DEPLOYED, VISIT, *[state(400_000)] * 300, *roster, *[state(500_000)] * 300]))
+    if is_lost:
+        image[BLOCK_BYTES : 2 * BLOCK_BYTES] = ERASED * BLOCK_BYTES
+    roster = host_on(bytes(image)).mote.roster
+    assert (roster.version, roster.is_in_doubt) == (1 - is_lost, is_lost)
 
 
 def test_a_doubt_and_a_twins_disowning_under_format_6_stay() -> None:

@@ -45,7 +45,7 @@ def write_store(former: FormerMote, config: MoteConfig, blank: Flash) -> None:
         deploy(blank, config.flash_bytes, RECORDS.pack(OwnerRecord(*former.owner)) if former.owner else b"")
         return
     state = State(config, blank, room_of(config), 0, Telemetry())
-    _write_state(former, state)
+    _write_state(former, state, former.is_in_doubt(config.window_s))
     store, now_s = state.store, state.now_s
     pages = list(_pages_of(former, now_s - store.room.kept_s, now_s))
     expired, others = (_readings_of(former, fates, now_s) for fates in ((EXPIRED,), (PENDING, SEALED)))
@@ -59,14 +59,14 @@ def write_store(former: FormerMote, config: MoteConfig, blank: Flash) -> None:
     state.save_state()  # again, since it names the readings whose ages it has
 
 
-def _write_state(former: FormerMote, state: State) -> None:
+def _write_state(former: FormerMote, state: State, is_in_doubt: bool) -> None:
     saved = former.state
     times_s = [*(one.at_s for one in former.rounds.values()), *(one.at_s for one in former.readings.values())]
     now_s = min(max(saved.monotonic_s, max(times_s, default=0) - _TIME_LEADS_S), _DISOWNED)
     state.clock = Clock(to_signed(saved.hardware_s) + now_s - saved.monotonic_s, now_s, saved.setting)
     state.clock.visited_s = former.visited_s
-    state.clock.is_in_doubt |= former.is_in_doubt
-    state.roster_version = LOST_ROSTER if former.is_in_doubt else saved.roster_version
+    state.clock.is_in_doubt |= is_in_doubt
+    state.roster_version = LOST_ROSTER if is_in_doubt else saved.roster_version
     state.frames = former.frames
     state.take_ids(former.ids)
     if saved.lost_until == _DISOWNED:

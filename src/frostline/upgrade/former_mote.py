@@ -21,6 +21,8 @@ PENDING, SEALED, EXPIRED, REFUSED = range(4)
 _CODEWORD, _OUTCOME, _READING, _FATES, _STATE_OF_2, _ROSTER, _VISITS, _DEPLOYMENT = range(8)
 _OWNER, _KEYS, _COPY, _STATE, _IDS = 9, 10, 12, 13, 14
 _INTEGERS = 1, 3, 2, 1, 7, 2, 0, 1, 0, 2, 3, 2, 1, 8, 1, 0  # by kind. Hints and set-backs are of no more use
+_LOST = -1  # in place of a kind
+_FIRST_BOOT_S = 4_081  # and a window: the timestamp of a boot on blank flash, which no round could clear
 _KEY_BYTES = 6  # of a reading's digest, by which its fate names it
 
 
@@ -72,21 +74,22 @@ class FormerMote:
                 self._take(record)
             except Malformed:
                 self._may_lack_last_state = True
-                self._kinds.add(-1)
+                self._kinds.add(_LOST)
 
     @property
     def is_unused(self) -> bool:
         """Whether its flash is still a first image."""
         return self._kinds - {_OWNER} == {_DEPLOYMENT}
 
-    @property
-    def is_in_doubt(self) -> bool:
+    def is_in_doubt(self, window_s: int) -> bool:
         """Whether the flash shows that it may have lost its roster or its clock's setting.
 
         Later formats noted that in the state. Under format 2 it is a wipe or damage that no visit followed.
+        Its states name no roster, so any record that is missing now may have been that.
         """
-        was_wiped = self._is_from_blank and _DEPLOYMENT not in self._kinds and not self._visited_at_s
-        is_harmed = was_wiped or self._harmed_at_s >= self._visited_at_s
+        began_blank = self._is_from_blank or 0 < self.state.lost_until <= window_s + _FIRST_BOOT_S
+        was_wiped = began_blank and _DEPLOYMENT not in self._kinds and not self._visited_at_s
+        is_harmed = was_wiped or self._harmed_at_s >= self._visited_at_s or _LOST in self._kinds
         return self._may_lack_last_state or (is_harmed and _STATE not in self._kinds)
 
     def _take(self, record: bytes) -> None:
