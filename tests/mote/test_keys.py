@@ -10,9 +10,14 @@ import pytest
 from frostline.drone.rosters import Rosters
 from frostline.drone.visit_client import VisitClient, VisitContext, run_dialogue, visit_mote
 from frostline.formats.frames import (
+    Copy,
+    CopyRequest,
     Hello,
     Message,
     RosterPart,
+    RoundName,
+    Summary,
+    SummaryRequest,
     TreeBeacon,
     open_frame,
     pack_frame,
@@ -25,7 +30,7 @@ from frostline.mote.roster import parts_of
 from frostline.testbed.flash import BLOCKS, MemoryFlash, PowerCut, deployed
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import MOTES, SURVEY
-from tests.support.stored import overwrite, write_blocks
+from tests.support.stored import overwrite, store_page, write_blocks
 
 TRUE = Roster.of(1, range(MOTES - 1), MOTES)
 KEYS = [SURVEY.mesh_key_of(epoch) for epoch in range(3)]
@@ -182,6 +187,23 @@ def test_a_grant_that_is_repeated_drops_only_the_false_roster() -> None:
     assert not host.ask(frames[2])
     assert host.ask(grant.request_frame(0, stamp=20_000))  # as the drone repeats it
     assert host.mote.roster.parts() == newer
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_mote_that_came_late_to_the_key_offers_no_neighbour_what_it_had_stored(is_late: bool) -> None:
+    host = MoteHost()
+    store_page(host.mote, RoundName(0, 7))
+    if not is_late:
+        meet(host, record(0, 1))
+    meet(host, record(1, 1))
+    host = host.reboot()
+    hear(host, 1, SummaryRequest(0, 0, 99, 0), CopyRequest(0, 0, 7, 0))
+    assert [bool(summary.entries) for summary in said(host, 1, Summary)] == [not is_late]
+    assert any(copy.data for copy in said(host, 1, Copy)) != is_late
+    assert len(host.visit(rosters=Rosters(TRUE)).shares) == 1
+    store_page(host.mote, RoundName(0, 8))
+    hear(host, 1, SummaryRequest(0, 0, 99, 0))
+    assert said(host, 1, Summary)[-1].entries[:2] == (0, 8)
 
 
 def test_a_change_of_key_ends_the_round() -> None:

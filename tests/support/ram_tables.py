@@ -232,7 +232,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
     peers = children + 1
     newcomers = election._CALLED_NEWCOMERS_MAX if is_addressed else election._NEWCOMERS_MAX
     candidates = parent_selection._CANDIDATES_MAX
-    kinds = registers.SENT + 1
+    kinds = registers.LATE + 1
     listed = {
         "Chip.free": SmallTable(SEGMENTS, 6),
         "Chip._is_blank": SmallTable(SEGMENTS, 1),

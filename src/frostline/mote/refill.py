@@ -20,6 +20,7 @@ from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.refill_proxy import RefillProxy
 from frostline.mote.state import State
+from frostline.mote.store import registers
 from frostline.mote.store.store import NoRoom
 from frostline.mote.time.timers import STEP_S, Timers
 
@@ -100,9 +101,10 @@ class Refill:
 
     # What it holds
 
-    def _recent(self) -> Iterator[bytes]:
+    def _recent(self, is_for_others: bool) -> Iterator[bytes]:
         """Its own shares and its copies, all as copies, of pages that may have sealed. A break is empty."""
-        for record in self._state.pages.records_since(self._state.now_s - 2 * _REFILLED_S):
+        start = int.from_bytes(self._state.store.registers.get(registers.LATE), "big") if is_for_others else 0
+        for record in self._state.pages.records_since(self._state.now_s - 2 * _REFILLED_S, start):
             if not record:
                 yield record
             elif page_log.is_copy(record):
@@ -110,9 +112,9 @@ class Refill:
             elif record[0] & (KIND_BITS | CANNOT_SEAL) == SHARE:
                 yield page_log.copy_record(self._config.mote, record)
 
-    def _held(self) -> list[RoundName]:
+    def _held(self, is_for_others: bool = False) -> list[RoundName]:
         held, opened = [], b""
-        for record in self._recent():
+        for record in self._recent(is_for_others):
             name = page_log.name_in(record)
             opened = name if not record or record[0] & OPENS_SHARE else opened
             if record and record[0] & CLOSES_SHARE and opened == name:
@@ -133,7 +135,7 @@ class Refill:
     def on_summary_request(self, sender: int, request: SummaryRequest) -> None:
         carry = partial(self._proxy.carry_summary_request, sender, request)
         if self._serves(sender, request.to, request.stripe, carry):
-            held = self._held()
+            held = self._held(is_for_others=True)
             newest = min(max(held, default=_AFTER_ALL).start_tick, tick_of(self._state.clock.wall_s))
             since, before = (newest - _REFILLED_S // TICK_S, 0), (request.before_tick, request.before_nonce)
             names = sorted([name for name in held if since <= name < before], reverse=True)
@@ -146,7 +148,7 @@ class Refill:
         name = RoundName(request.start_tick, request.nonce)
         carry = partial(self._proxy.carry_copy_request, sender, request, _PIECES_AT_ONCE)
         if name.is_valid() and self._serves(sender, request.to, name.nonce % self._config.stripes, carry):
-            records = [record for record in self._recent() if page_log.name_in(record) == name.pack()]
+            records = [record for record in self._recent(True) if page_log.name_in(record) == name.pack()]
             items = b"".join([page_log.pack_item(record, 0) for record in dict.fromkeys(records)])
             pieces = max(-(-len(items) // _PIECE_BYTES), 1)
             for piece in range(request.piece, min(request.piece + _PIECES_AT_ONCE, pieces)):

@@ -73,12 +73,12 @@ class Pages:
             raise NoRoom
         self._add(page_log.copy_record(*page_log.parse_copy(copy)), now_s)
 
-    def records_since(self, since_s: int) -> Iterator[bytes]:
+    def records_since(self, since_s: int, start: int = 0) -> Iterator[bytes]:
         """The sure ones, from a block that was opened by then, and an empty one at each break."""
         for one in self._stream.entries(self._stream.start_by(since_s), skips_unread=True):
             if one.before:
                 yield b""
-            if one.record and one.is_sure:
+            if one.record and one.is_sure and one.position >= start:
                 yield one.record
 
     def scrub(self, since_s: int) -> bool:
