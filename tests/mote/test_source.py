@@ -127,3 +127,16 @@ def test_nor_does_it_hide_the_readings_after_it() -> None:
     other = host.offer()
     flash.failing = [address_of(host.mote.state.store.readings.stream, pending_on(host.mote)[0].address)]
     assert host.mote.source.is_pending(other) and other in held(host)
+
+
+def test_a_reading_whose_seal_failed_to_sync_is_told_only_one_fate() -> None:
+    host = MoteHost(flash := FailingFlash(chip := MemoryFlash(deployed()), "nothing"))
+    reading = host.offer_a_segment()
+    host.wait(WINDOW_S + MARGIN_S + HOUR_S)
+    flash.sync = fail
+    host.mote.source.seal(pending_on(host.mote)[:1])
+    flash.sync = chip.sync
+    host.expired_for_room()
+    rebooted = MoteHost(MemoryFlash(chip.snapshot()), host.clock_s + 1)
+    host.wait(HEARTBEAT_S + 1)
+    assert len({fate for one, fate in host.notices + rebooted.notices if one == reading}) == 1

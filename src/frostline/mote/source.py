@@ -108,6 +108,7 @@ class Source:
             raise Refused(f"a reading is {PAYLOAD_BYTES} bytes, not {len(payload)}")
         if not (self._state.works() and succeeds(self._readings.stream.settle, tries=1)):
             raise Refused("the flash failed, and does not work yet")
+        self.seal()  # a flag that failed to sync would let its reading make way untold
         clock = self._clock
         is_in_doubt = clock.is_in_doubt or not -_RIGHT_WITHIN_S < clock.wall_s < LAST_S
         salt, at_s = self.stamps.stamp(
