@@ -122,3 +122,11 @@ def test_a_flash_that_fails_now_and_then_gives_the_drone_all_at_the_first_try() 
     host.flash.read = read
     answer = host.visit()
     assert len(answer.shares) == len(answer.readings) == 40
+
+
+def test_a_current_mote_has_given_all_its_readings_though_half_of_its_reads_fail(host: MoteHost, rng) -> None:
+    for _ in range(70):
+        host.offer()
+    host.flash.fail("read", 0.5, rng)
+    answers = [host.visit() for _ in range(40)]
+    assert {len(answer.readings) for answer in answers if answer.current} == {70}

@@ -23,6 +23,7 @@ ROOM_START = _STAMP_BYTES + _HEADER_BYTES
 ROOM_END = BLOCK_BYTES - _HEADER_BYTES
 _HEADER_OFFSETS = (_STAMP_BYTES, ROOM_END)
 _TRIES = 10
+_READ_TRIES = 32  # a visit takes thousands of reads, and one that is given up hides the rest of its block
 _BLOCKS_MAX = 1 << 27  # half of what a position's five bytes can tell
 _STAMP_S_MAX = (1 << 30) - 1  # 34 years
 
@@ -95,8 +96,9 @@ class Chip:
 
     def _gives_up(self, operation: str, tries: int) -> bool:
         self._on_failure(operation)
-        self.failures += tries // _TRIES
-        return tries == _TRIES
+        most = _READ_TRIES if operation == "read" else _TRIES
+        self.failures += tries // most
+        return tries == most
 
     def written_end(self, start: int, end: int) -> int:
         """The address after the last byte between these two that is not blank, or `start`."""
