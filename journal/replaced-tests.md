@@ -2,7 +2,7 @@
 
 A fault test's limits, timing, workload and seed may not be changed. One that is itself wrong is replaced by one as strict, and someone who did not
 write the change checks it. This page records the reviews of such edits, each made afterwards and apart from the edit, for everything since commit d994524. The promises changed then, so a test of the old wording was wrong.
-Later sections check [the restructuring](#the-restructuring) that followed, [the work on grafts, hints and daemons](#grafts-hints-and-daemons), [release 0.2.0](#release-020), [the field, the data and the co-processor](#the-field-the-data-and-the-co-processor), [everything since 31e1e7d](#everything-since-31e1e7d), [the mends since c4ef9a75](#the-mends-since-c4ef9a75), [those since 72743365](#the-mends-since-72743365), [those since 674ba182](#the-mends-since-674ba182), and last [those since release 0.3.0](#since-release-030).
+Later sections check [the restructuring](#the-restructuring) that followed, [the work on grafts, hints and daemons](#grafts-hints-and-daemons), [release 0.2.0](#release-020), [the field, the data and the co-processor](#the-field-the-data-and-the-co-processor), [everything since 31e1e7d](#everything-since-31e1e7d), [the mends since c4ef9a75](#the-mends-since-c4ef9a75), [those since 72743365](#the-mends-since-72743365), [those since 674ba182](#the-mends-since-674ba182), [those since release 0.3.0](#since-release-030), and last [the move to one store](#the-move-to-one-store).
 
 ## What did not change
 - The fifteen seasons of `tests/audit/cases.py` were compared, key by key, with the files in which the breaches were first reported. Faults, seeds, sizes, hours, flights
@@ -684,9 +684,76 @@ Every change to an existing test, rig or checker rule up to 1c661ac5 was read, b
 What this review tightened, added, mended and replaced awaits another reader.
 
 ## Four tests that later mends broke
-Nobody but their author has read these changes yet.
+This is their author's account. The next section has the verdicts.
 
 - `live/test_flying`, the landslide: its profiles were dated 2030, which an export now withholds as impossible. They are of 2020, and the assertions are the same.
 - `drone/test_page_flight`, the waits of a lossy flight: the bound was a third, and is two fifths. One more exchange in each visit made it 15.19 of 45.51 virtual seconds. It guards against sitting out each lost frame, which makes waits three quarters of a flight.
 - `plan/test_plan`, the batteries: the expected life includes the processor, as the contract now says.
 - `plan/test_flying_as_planned`: its guard against empty visits wanted over a second, and quick repeats made them 0.91 s. It wants half a second. No mote may be missed, and the plan's bound is as it was.
+
+## The move to one store
+The changes to existing files of `tests/`, `checks/` and `audit/` from 7a9c91f2 to 97568b4c were read by someone who made none of them. So were the four above, and the later ones that are named here.
+Where a test had been eased or deleted, the old demand was run on the new store. That found five faults.
+
+### Weakened, and it hid a fault
+| test or rule | verdict |
+| --- | --- |
+| the wear season went from 24 motes at k = 56 to 16 at 120, to fill the flash | That replaced seeds 209 and 237, which had failed. In its old season 209 passes, and 237 broke promise 3: with half of all reads failing, `current` motes kept 116 readings back from one flight. Ten tries are too few for a visit's thousands of reads. **Mended** with 32, and `test_failing_flash` has the case. The new season stays |
+| `test_a_fate_that_failed_to_sync…`, deleted | A seal fails to sync, and a new reading wants the room. The first was erased, and its sensor was told nothing. **Restored and mended:** a source tries its owed seals before it accepts |
+| `test_a_mote_that_came_late_to_the_key…`, deleted | Promise 5 and `threats.md` still say it, and the new store had never had the rule. **Restored and mended,** with one register |
+| format 2's doubts no longer asked whether the boot found damage | A flash that had lost its roster's block came up on the deployment's roster, and sure of it. **Mended,** with a test |
+| M18 | See below. A wiped mote whose log had turned over was trusted though its state still named the wipe. **Mended,** with a test |
+
+### M18's reversal is allowed
+The promises bind "a mote that can tell that it has lost data", and excuse "only what the system cannot know".
+A log with a visit and then an uncleared boot was not wiped since that visit. It shows no damage, so it can tell no more than any mote that has restarted. One with no visit, whose eviction has overwritten its loss, equals a sound mote's to the byte.
+Both are within the fourth assumption, which names wiped motes, and promise 7 owes the sound ones their seals. "The reading waits" cannot cover what no mote can tell, or nothing could seal after any boot.
+Two conditions follow. Every trace must count, which the last two rows above mend. And the least that it takes must be stated, which `docs/freshness.md` now does.
+
+### Weakened, and restored
+| test or rule | verdict |
+| --- | --- |
+| a window of 56 hours in `test_keeping` and `test_histories` | 58 again, and both pass |
+| "oldest first" excused any unreadable mote | A `current` one is now excused only for batches from before the window, as promise 2 has it |
+| a fault's `place` always hits pages | It used to draw a stream. A season now loses each end of the registers and of the readings, and keeps every promise. **Open:** no torture aims there |
+| `test_eviction_order` counted copies as held, and began its clock's swings ten hours later | Own sealed pages again, and the old start. It runs on for ten hours, so that pages are erased |
+| `test_fly` took its verdict from the flight's own count | It demands a quorum and `complete` |
+| `test_mistakes` no longer wanted 0 and 5 motes current | Both counts are back, in a test without `met_at_once` |
+| deleted: failed rounds age no page; blocks that come back after their drop; a small first round after a boot | Told again, and they pass |
+| `test_sorties` met seven motes for six, and waived a check for seed 0. `test_made_up_motes` joined covers only by a page | All three passed in 0.3.0. They are **expected failures** of A14. The verdict says too little, and is never false |
+| 700 logarithms for one step of a bound, and not the whole | The first plan's takes 1,602 to 3,078, by the survey's size. An **expected failure** of B1 |
+| a lossy flight's waits: two fifths, from a third | Eased after it failed, and further than it had to be. They are 34.0%, so **the third is missed.** No promise has that figure, so it is no known issue. The guard is now 35% |
+
+### Rightly changed
+| test or rule | why |
+| --- | --- |
+| neighbours that come and go: 3 or 5 sendings for 2 | Promise 3 now owes the reading to whichever of the three pairs survives, so 3 is forced. 5 is not, but is within the 6 that its sibling always allowed. The mean is bounded, and with no room a change of holders sends nothing |
+| `rounds_long_gone[asleep until a flight]`, and a neighbour's word of age | Visits age no page now. A new test shows that sealing goes on when full flashes were off for over a window. A flash that failed rounds have filled waits out its window awake |
+| an unreadable byte hides the later readings of its block | There is no index. The mote raises an error, and gives no wrong fate. 0.3.0 lost sight of that reading only |
+| expiry by whole segments, two hours later; more offers to fill a flash (`test_refusals`, `test_accounts`, `test_seasons`, `test_sources`) | "Not early" is as it was, and the old loads no longer reach the case |
+| a reboot after the pages were read leaves an answer `current`; a boot tells no settled seal again | The answer lacks nothing, and the sensor had been told |
+| `test_credit`: 855 frames of credit for 900 of all | The old form gives 906. By its author 0.3.0 did on five seeds of six, which was not run again. The new limit leaves the same 900 less the mesh's own frames |
+| `test_budgets` reads the clock each second | A real probe does. Without that the case of 90 s fails |
+| promise 1's "pending again" spares a tie; a share whose write failed may be struck out | The ledger rounds its times, and no vote rests on such a write. The first has no test |
+| `test_hosts`, a record with a hole, on stub motes; the page's expiry by a subclass | They judge the observer and the page. The timeout that led to the first was never reproduced |
+| `checks/drone.py` compares a count for closed blocks | The table no longer has them |
+| windows, rates and shapes in `test_settings`, `test_next_flight`, `plan/`, `test_growth`, `test_drone_formats` | The new store's figures, as exact as the old |
+| `met_at_once` dates a first boot at hour 0 | It gives the drone more chances of a false `complete`. Tests that owe a `complete` under it say nothing of a real first flight |
+| `test_gaps`, `test_rosters`, `test_pages`, `test_graft`, `test_false_seals`, `test_timers`, and tests of `in_round_s`, witnesses, the index and the ring | They follow deleted fields, or go with them |
+| `live/test_flying`'s year, `plan/test_plan`'s processor, `test_flying_as_planned`'s half second | The same assertions, the new contract, and a guard against empty visits only |
+| `test_a_perfect_copy…` meets three motes at last, not six | The original has every page, which a quorum of others can now show |
+
+### As strict, or stricter
+`store/test_standing`, the rest of `store/test_spreading` and L2, M16, M19, S3 and S9 must now pass. The checker has lost its excuses for full tables and for boots, and its monitor judges `current` again. The planted bugs are the same.
+`test_declared_once` gives up the MAC's bytes and reads the file back. The other ports change only calls and set-up.
+
+Some keep their history and seed, passed in 0.3.0, and are now expected to fail: `test_poor_links` at a loss of 0.5 (S1), four of `mote/test_refill` (S4), and two of A14.
+`known/test_motes` adds a fast clock that erases a page of the window (M15). They are honest, and each is a step back.
+
+### Not read
+New files, but for a few helpers, `upgrade/test_flashes` and the names of their tests. So `test_log`, `test_store`, `test_overflow`, `test_freshness`, `test_repair` and `test_thin_daemon` were matched with their heirs by name only.
+Nor `tests/micro`, `tests/mote/pages`, `benchmarks/`, `rivals/`, the lists of slow tests, or a part of the monitor's `holdings.py`. Of the later work on `checks/history`, only the changed rules were read, and none was run.
+
+**Open:** `--protocol pages` is outside the sum of 64 KB and the fuzzer of frames. That sum also leaves out the page that a neighbour is copying.
+
+What this review restored and mended awaits another reader.

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from frostline.audit.check import check_run
 from frostline.audit.record import read_record
 from frostline.audit.torture.aimed import draw as aimed
 from frostline.audit.torture.campaign import Method, try_seed
@@ -13,7 +14,7 @@ from frostline.audit.torture.draw import DrawnScenario, draw
 from frostline.audit.torture.play import as_written
 from frostline.csv_files import write_rows
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from tests.support.small_mesh import contents
+from tests.support.small_mesh import contents, play_mesh
 from tests.support.stub_motes import scenario
 
 PLAY = partial(as_written, protocol=DEFAULT_PROTOCOL)
@@ -53,3 +54,18 @@ def test_lost_blocks_are_laid_over_a_seed_and_change_nothing_else(
         assert not any("blocks" in fault for fault in plain.table["fault"])
         places |= {fault.get("place") for fault in overlaid.table["fault"] if "blocks" in fault}
     assert places == {0, 1, None}
+
+
+@pytest.mark.parametrize("stream", [0, 2], ids=["registers", "readings"])
+@pytest.mark.parametrize("place", [0, 1], ids=["oldest", "newest"])
+def test_a_quorum_may_lose_an_end_of_another_stream(tmp_path: Path, monkeypatch, stream, place) -> None:
+    """A fault's `place` is among the pages, so no torture aims at these."""
+    monkeypatch.setattr("frostline.testbed.flash.PAGES_STREAM", stream)
+    struck = list(range(12))
+    faults = [
+        {"at": 3.2, "kind": "corrupt", "blocks": 1, "place": place, "motes": struck},
+        {"at": 3.2, "kind": "crash", "until": 3.21, "motes": struck[::2]},
+    ]
+    flights = [{"at": 1.5}, *({"at": at, "motes": struck} for at in (3.22, 4.7)), {"at": 7}]
+    play_mesh(tmp_path, motes=32, k=32, quorum=10, holders=5, hours=7, fault=faults, flight=flights)
+    assert [breach for finding in check_run(tmp_path).values() for breach in finding.breaches] == []

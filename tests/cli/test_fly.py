@@ -84,8 +84,8 @@ def test_it_says_what_is_missing_and_flying_there_mends_it(run: Path, tmp_path: 
     assert result.returncode == 1 and "5 undecodable" in result.stdout and "0 lacks " in result.stdout
     assert f"--route {tmp_path / 'next.csv'}" in result.stdout
     mended = facts(run, tmp_path, "--route", str(tmp_path / "next.csv"), "--reach", "10")
-    verdict = "complete" if mended["motes"]["current"] >= mended["quorum"] else "unconfirmed"
-    assert {hour["verdict"] for hour in mended["hours"]} == {verdict}
+    assert mended["motes"]["current"] >= mended["quorum"]
+    assert {hour["verdict"] for hour in mended["hours"]} == {"complete"}
     assert_has_all_that_sealed(run, tmp_path)
     assert not (tmp_path / "next.csv").exists()
 

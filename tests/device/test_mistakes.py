@@ -700,3 +700,17 @@ def test_and_a_flight_into_one_is_told_in_json(tmp_path: Path, monkeypatch) -> N
     desk.provision()
     desk.start(*range(6))
     assert desk.facts("--trust-clock", out=os.fsdecode(b"gl\xe9cier"))["folder"].endswith("gl?cier")
+
+
+def test_no_first_image_is_current_at_the_flight_that_first_meets_it(tmp_path, monkeypatch) -> None:
+    """It may have been a copy. The last mote also misses the first round."""
+    new = Desk(tmp_path, monkeypatch, is_met_at_once=False)
+    new.until(20)
+    new.provision()
+    new.start(*range(5))
+    assert new.facts()["motes"]["current"] == 0
+    new.seal(2)
+    new.wait(49 * HOUR_S)
+    new.seal(2)
+    new.start(5)
+    assert new.facts()["motes"]["current"] == 5

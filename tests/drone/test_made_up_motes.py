@@ -20,6 +20,7 @@ from tests.drone.flights import (
     made_up,
 )
 from tests.drone.synthetic import ROWS, Batch, Held, close_batch, draw_batch, scramble, take_reading
+from tests.support.known import known_bug, promised
 
 QUORUM = range(SURVEY.quorum)
 MORE = range(SURVEY.quorum + 40)
@@ -266,3 +267,12 @@ def test_an_hour_is_not_complete_while_a_sealed_batch_of_it_is_known_to_be_missi
     assert fly(made_up(nothing, 61, 5), tmp_path, QUORUM).outcome.gaps == [(20, 20)]
     flown = fly(made_up({mote: [batch.mix(rng)] for mote in QUORUM}, 62, 5), tmp_path, QUORUM)
     assert not flown.outcome.gaps and found(flown) == ids(batch)
+
+
+@known_bug("A14")
+def test_covers_join_at_a_visit_though_no_page_was_stored(tmp_path: Path) -> None:
+    holdings = {mote: [] for mote in QUORUM}
+    fly(made_up(holdings, 10), tmp_path, QUORUM)
+    gaps = fly(made_up(holdings, 58, 10), tmp_path, QUORUM).outcome.gaps
+    with promised():
+        assert not gaps

@@ -382,11 +382,11 @@ def test_no_history_makes_a_verdict_false_or_takes_one_back(tmp_path, seed):
     assert lasting
 
 
-def test_waits_are_under_two_fifths_of_a_lossy_flight():
+def test_waits_are_about_a_third_of_a_lossy_flight():
     """A tenth of the basin, over the drone's own radio code. The benchmark checks every reading."""
     link = thin_flight.fly(thin_flight.Basin(300, 80, 40), 0.1, is_real=True)
     waited_s = sum(seconds for what, seconds in link.spent_s.items() if what.startswith("wait"))
-    assert waited_s < 0.4 * link.at_s
+    assert waited_s < 0.35 * link.at_s
 
 
 def test_check_judges_the_archive_of_a_run_with_faults(tmp_path):

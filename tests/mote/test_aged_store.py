@@ -17,7 +17,7 @@ from frostline.testbed.flash import BLOCKS
 from tests.support.bench import SIX
 from tests.support.mote_host import MARGIN_S, MoteHost
 from tests.support.seasons_on_a_desk import offer_steadily, started
-from tests.support.stored import SUM, pages_on, pending_on, seal_all, store_page, write_blocks
+from tests.support.stored import SUM, pages_on, pending_on, seal_all, sealed_pages, store_page, write_blocks
 
 
 def fill(host: MoteHost) -> None:
@@ -151,3 +151,15 @@ def test_a_reading_that_expires_and_is_erased_in_a_round_is_no_damage(host: Mote
     assert host.expired_for_room()
     host.wait(HOUR_S)
     assert not collector.readings_of(0) and not mote.telemetry.count(DamageFound)
+
+
+def test_rounds_that_cannot_seal_cost_no_page_of_the_window_whatever_the_clocks_say(tmp_path, monkeypatch):
+    """A window's readings come at once, and the same are offered to round after round."""
+    desk = started(tmp_path, monkeypatch, *SIX)
+    desk.seal(0)
+    desk.kill(3, 4, 5)
+    sealed, rng = sealed_pages(desk.hosts[0].mote), Random(1)
+    for number in range(49 * desk.hosts[0].config.readings_per_hour):
+        desk.awake()[number % 3].offer(rng.randbytes(64))
+    desk.wait(60 * HOUR_S)  # or a few hours, by fast clocks
+    assert sealed and sealed_pages(desk.hosts[0].mote) == sealed

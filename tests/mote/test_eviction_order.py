@@ -58,9 +58,9 @@ def test_fast_clocks_evict_nothing_of_the_window_for_a_backlog_of_motes_that_wer
     ]
     simulator = six_motes(tmp_path, sources, hours=80, window_hours=46, fault=faults)
     simulator.run_until(45)
-    first = held_rounds(simulator, 0)
+    first = sealed_pages(simulator.mesh.cores[0])
     simulator.run()
-    assert first and first <= held_rounds(simulator, 0)
+    assert first and first <= sealed_pages(simulator.mesh.cores[0])
 
 
 def test_a_batchs_name_reaches_back_over_the_hours_for_which_its_source_was_down(host: MoteHost) -> None:
@@ -99,15 +99,15 @@ def test_clocks_that_go_to_and_fro_make_a_full_flash_give_up_nothing_of_the_wind
     tmp_path: Path, step_s: int
 ) -> None:
     steps = [
-        {"at": 76 + n / 30, "kind": "skew", "hours": (-1) ** n * step_s / HOUR_S} for n in range(24 * 30)
+        {"at": 66 + n / 30, "kind": "skew", "hours": (-1) ** n * step_s / HOUR_S} for n in range(24 * 30)
     ]
     sources = [n % 6 for n in range(100 * K)]
     simulator = six_motes(tmp_path, sources, hours=100, window_hours=46, fault=steps)
     sealed = {}
     for hour in range(1, 101):
         simulator.run_until(hour)
-        sealed[hour] = held_rounds(simulator, 0)
-        if hour > 76:
+        sealed[hour] = sealed_pages(simulator.mesh.cores[0])
+        if hour > 66:
             of_the_window = set().union(*(sealed[then] for then in range(hour - 46, hour)))
             assert of_the_window - sealed[hour - 47] <= sealed[hour]
     assert sealed[76] - sealed[100], "the flash was not full"

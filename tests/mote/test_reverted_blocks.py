@@ -9,7 +9,7 @@ from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.testbed.flash import BLOCKS, MemoryFlash, Snapshot, deployed, snapshot_of
 from tests.mote.test_losing_blocks import Life
 from tests.support.mote_host import MoteHost
-from tests.support.stored import blocks_of, horizon_among_sound_s, vote_in
+from tests.support.stored import blocks_of, horizon_among_sound_s, pages_on, vote_in
 
 
 def revert(flash: MemoryFlash, earlier: Snapshot, *blocks: int) -> None:
@@ -72,3 +72,16 @@ def test_no_mixture_of_two_ages_of_a_flash_is_vouched_for_or_stops_the_log(way: 
         for _ in range(5):
             life.vote()
         life.check()
+
+
+def test_blocks_that_come_back_after_their_drop_hide_no_page() -> None:
+    images = history()
+    life = Life(images[-1], len(images))
+    before = pages_on(life)
+    revert(life.flash, images[-20], *life.state.store.chip.free)
+    life.has_lost = True
+    life.boot()
+    assert before <= pages_on(life)
+    for _ in range(5):
+        life.vote()
+    life.check()

@@ -178,3 +178,14 @@ def test_sealing_goes_on_after_a_restart_of_all_on_full_flashes_that_one_flight_
     desk.kill(*ALL)
     desk.start(*ALL)
     assert share_sealed(desk, 26, range(66, 84), flies_every=40) >= 0.99
+
+
+def test_sealing_goes_on_after_full_flashes_were_off_for_over_a_window(tmp_path, monkeypatch):
+    desk, rng = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 28), Random(1)
+    assert share_sealed(desk, 28, range(1, 80), 0, rng) >= 0.99
+    assert len(desk.hosts[0].mote.state.store.chip.free) <= 2
+    desk.kill(*ALL)
+    desk.until(140)
+    desk.start(*ALL)
+    desk.fly("--trust-clock")
+    assert share_sealed(desk, 28, range(141, 155), 0, rng) >= 0.99

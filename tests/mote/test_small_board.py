@@ -26,6 +26,7 @@ from frostline.mote.sizes import room_of, shape_of
 from frostline.mote.state import State
 from frostline.mote.thin_bound import Plan
 from frostline.testbed.flash import MemoryFlash
+from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.roots import plan_with
 from tests.support.small_mesh import FULL_SIZE, SURVEY
@@ -116,15 +117,20 @@ def test_the_short_search_gives_the_very_bound_of_the_plain_computation_for_any_
 
 
 @pytest.mark.parametrize("motes", [1_500, 3_000, 30_000, 1_000_000])
-def test_one_bound_takes_a_few_hundred_logarithms(motes: int, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("is_whole", [False, pytest.param(True, marks=known_bug("B1"))])
+def test_one_bound_takes_a_few_hundred_logarithms(
+    motes: int, is_whole: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
     """The plain computation takes over 10,000 at 3,000 motes."""
     shape = shape_of(Survey("", motes, 800, "", b"").config_of(0))
     calls = []
     monkeypatch.setattr(seal_bound, "lgamma", lambda x: calls.append(x) or lgamma(x))
     for motes_per_row in range(26):
         calls.clear()
-        Plan(motes, shape, plan_with(motes_per_row)).keeps_within(900)
-        assert len(calls) < 700, motes_per_row
+        plan = Plan(motes, shape, plan_with(motes_per_row))
+        plan.blind_max() if is_whole else plan.keeps_within(900)
+        with promised():
+            assert is_whole <= len(calls) < 700, motes_per_row
 
 
 # The outer code

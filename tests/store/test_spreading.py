@@ -10,6 +10,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.round.commit import Disseminating
 from frostline.mote.store.spreading import sample_of
 from frostline.mote.store.store import Store
+from tests.mote.test_aged_store import spread_among
 from tests.store.test_thin_mote import Lone, accepted, home, played
 from tests.support.bench import SIX
 from tests.support.desk import Desk
@@ -269,3 +270,14 @@ def test_a_change_of_holders_waits_for_room_and_growth_does_not(monkeypatch) -> 
     assert max(rounds_of(changed).values()) == 2
     monkeypatch.setattr(Store, "spare_bytes", lambda *_: 0)
     assert (max(rounds_of(changed).values()), max(rounds_of(grown).values())) == (1, 2)
+
+
+@pytest.mark.parametrize("first", [1, 2])
+def test_a_small_first_round_after_a_boot_does_not_send_all_again_where_there_is_no_room(
+    host, monkeypatch, first: int
+) -> None:
+    monkeypatch.setattr(Store, "spare_bytes", lambda *_: 0)
+    host.offer()
+    assert spread_among(host, 6) == 1
+    booted = host.reboot()
+    assert not sum(spread_among(booted, motes) for motes in (first, 6, 6, 6, 6))

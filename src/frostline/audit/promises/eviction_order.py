@@ -77,7 +77,9 @@ class EvictionOrder:
     def _harmed_until(self, evidence: FlightEvidence) -> Hours:
         """By mote: a fault may have taken what it had stored by then, or may hide it from this flight."""
         record = self._history.record
-        until = np.where(record.unreadable_at(evidence.flight.at), math.inf, -math.inf)
+        # A mote that is `current` has given all of the window, but perhaps not what is older.
+        until = np.where(record.unreadable_at(evidence.flight.at), evidence.window_start, -math.inf)
+        until[record.unread_by(evidence.flight)] = math.inf
         for fault in record.faults:
             if fault.kind in DATA_LOSSES and fault.at <= evidence.drone_at + record.lag_hours:
                 until[fault.motes] = np.maximum(until[fault.motes], fault.end + record.lag_hours)
