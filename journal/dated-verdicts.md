@@ -75,7 +75,7 @@ They have one cause. A witness takes *others'* word that nothing sealed without 
 The second also needs what [safety assumes](../docs/freshness.md#what-this-assumes) away, but it takes less than that page says, and promise 4 allows no exception for rollbacks.
 **Rejected:** the drone could count from its first meeting with the newest flash of the quorum. But it need never meet a copy, since that mote may get its own flash back, as in the test's second case. A copy that still runs 0.3.0 lacks the second mend.
 
-`model/witnesses.pml` has three motes, a quorum of two and three rounds, unless more are named. Every mote may reboot, be rolled back or be a copy, any number of times, and miss any round or decision.
+`model/witnesses.pml`, since deleted with the code that it stood for, had three motes, a quorum of two and three rounds, unless more are named. Every mote may reboot, be rolled back or be a copy, any number of times, and miss any round or decision.
 
 | search | result | states |
 | --- | --- | --: |

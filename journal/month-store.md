@@ -66,7 +66,7 @@ The next flight would then skip that page. Spin found this too. A frontier now r
 ## Faults of the first version
 - Flipped bits in the blank end of the newest block made every write there fail. The place is now checked first, and such a block is closed.
 - A power cut while the last free segment was in use left none free. Pending readings could then not be moved, and expired while sealed ones stayed. The cut at every write of a full flash found it.
-- A seal whose flag was set, but whose sync failed, was never told to the sensor. `torture --protocol thin --aimed --wear --seeds 107` found it.
+- A seal whose flag was set, but whose sync failed, was never told to the sensor. Seed 107 of `torture --aimed --wear` found it, on this store.
 - One lost block of a young flash held the only copy of the clock's setting (`--aimed --seeds 33`). A new setting, key or disowning is now copied into a second block at once.
 - A flipped bit in the blank end of a block ended a run when the log reached it, hours after the damage, so the mote stayed `behind` too long (`--aimed --seeds 62`). The next block's link shows that no entry was there.
 

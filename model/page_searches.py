@@ -1,4 +1,4 @@
-"""The searches of the round of pages, and of verdicts from runs and witnesses. Each model has its bounds."""
+"""The searches of the round of pages, and of verdicts from runs. Each model has its bounds."""
 
 from model.configurations import FALSE_COMPLETE, Configuration
 
@@ -25,7 +25,6 @@ _MORE_WIPES = "ROLL_CALLS=2 ADDED=1 NEED_MAX=1 TALLIES=1 FAULTY=1"
 _TWINS = "TWIN=1 DEVICES=5 REBOOTS=1 WAVES=2"
 _CARRIED = "FAULTY=2 CARRIES=1"
 _DISORDER = "out of order"
-_WRITTEN_OFF = "MOTES=4 FAULTY=1 ROLL_CALLS=1"
 
 PAGE_SEARCHES = (
     _holds("pages", "overlap-and-a-roll-call", "PAGES=2 ROLL_CALLS=1 NEED_MAX=1"),
@@ -97,14 +96,4 @@ PAGE_SEARCHES = (
     _finds("verdicts", "mutant-one-run-fewer", _CARRIED, FALSE_COMPLETE),
     _finds("verdicts", "goal-restarts-in-turn", "FAULTY=3", "boots", "boots", "boots"),
     _finds("verdicts", "goal-frontier-moves", _CARRIED),
-    _holds("witnesses", "overlap", "OVERLAP=1"),
-    _holds("witnesses", "a-roll-call", _WRITTEN_OFF),
-    _holds("witnesses", "four-rounds", "ROUNDS=4"),
-    _finds("witnesses", "mutant-first-round-proves", "", "a copy", FALSE_COMPLETE),
-    _finds("witnesses", "mutant-first-boot-is-news", _WRITTEN_OFF),  # too large for the shortest trail
-    _finds("witnesses", "mutant-boot-keeps-standing", "", "boots", FALSE_COMPLETE),
-    _finds("witnesses", "mutant-vote-on-flash-counts", "", "boots", FALSE_COMPLETE),
-    _finds("witnesses", "mutant-any-last-vote", "", FALSE_COMPLETE),
-    _finds("witnesses", "mutant-one-witness-fewer", "", FALSE_COMPLETE),
-    _finds("witnesses", "goal-others-restart", "", "boots", "boots"),
 )
