@@ -45,9 +45,8 @@ def report_on(source: Path, as_json: bool) -> None:
 
 
 def _view_of(source: Path, archive: Path | None) -> "View":
-    from frostline.cli.watch import sources_at
     from frostline.drone.exports.metadata import SurveyMetadata
     from frostline.watch.motes import Thresholds
-    from frostline.watch.watcher import Watcher
+    from frostline.watch.watcher import Watcher, sources_at
 
     return Watcher(sources_at(source, archive), SurveyMetadata(), Thresholds(BATTERY_DAYS, None)).view()

@@ -12,9 +12,8 @@ from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError, how_to_install
 from frostline.formats.probe import probe_at
-from frostline.record.log import EVENTS
 from frostline.watch.motes import Thresholds
-from frostline.watch.watcher import Sources, Watcher
+from frostline.watch.watcher import Watcher, sources_at
 
 
 @click.command()
@@ -84,17 +83,3 @@ def watch(
     if not (path := archive_at(sources.archive)).exists():
         click.echo(f"there is no archive at {path} yet; if the drone's is elsewhere, give --archive")
     server.run()
-
-
-def sources_at(source: Path, archive: Path | None) -> Sources:
-    """A folder may be a run's, a real survey's or the drone's."""
-    survey = source / "survey.toml" if source.is_dir() else source
-    if survey.suffix == ".toml" and survey.is_file():
-        run = survey.parent if survey.with_name(EVENTS).exists() else None
-        return Sources(archive or survey, survey, run)
-    path = archive_at(source)
-    if not path.is_file():
-        raise UserError(f"there is nothing to watch at {source}; give a run's folder, a survey or an archive")
-    if archive:
-        raise UserError(f"{source} is an archive already; leave --archive out")
-    return Sources(path)

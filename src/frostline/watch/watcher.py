@@ -39,6 +39,20 @@ class Sources(NamedTuple):
     site: Path | None = None  # if it is not beside the others
 
 
+def sources_at(source: Path, archive: Path | None) -> Sources:
+    """A folder may be a run's, a real survey's or the drone's."""
+    survey = source / "survey.toml" if source.is_dir() else source
+    if survey.suffix == ".toml" and survey.is_file():
+        run = survey.parent if survey.with_name(EVENTS).exists() else None
+        return Sources(archive or survey, survey, run)
+    path = archive_at(source)
+    if not path.is_file():
+        raise UserError(f"there is nothing to watch at {source}; give a run's folder, a survey or an archive")
+    if archive:
+        raise UserError(f"{source} is an archive already; leave --archive out")
+    return Sources(path)
+
+
 class Watcher:
     """It reads only when asked, and only what has changed. Threads may share it."""
 
