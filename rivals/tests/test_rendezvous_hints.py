@@ -6,6 +6,7 @@ from typing import Any
 
 import pytest
 
+from frostline.formats.records import RECORDS, HintRecord
 from frostline.mote.events import RoundStarted, StartReason
 from frostline.mote.link.orders import ticks
 from frostline.mote.store import registers
@@ -54,9 +55,9 @@ def round_starts(out: Path) -> list[tuple[float, int, StartReason]]:
     return [(hour, mote, event.reason) for hour, mote, event in events if isinstance(event, RoundStarted)]
 
 
-def hints_on_flash(simulator: Simulator, mote: int) -> set[bytes]:
+def hints_on_flash(simulator: Simulator, mote: int) -> list[HintRecord]:
     entries = core(simulator, mote).state.store.registers._stream.entries()
-    return {one.record for one in entries if one.record[:1] == bytes([registers.HINT])}
+    return [RECORDS.unpack(one.record[1:]) for one in entries if one.record[:1] == bytes([registers.HINT])]
 
 
 def test_a_recalled_time_goes_on_learning_as_the_original_does() -> None:
