@@ -17,6 +17,7 @@ from frostline.formats.survey_file import read_survey
 from tests.drone.archives import SURVEY, add_flight, close_early, reading, season, spoil, stored, told
 from tests.support.commands import frostline
 from tests.support.desk import Desk
+from tests.support.known import known_bug, promised
 
 FILE = "archive.sqlite"
 WINDOW_HOURS = 3
@@ -135,9 +136,9 @@ def test_a_merge_that_fails_or_is_refused_changes_nothing(path):
 # Over motes. The second team's laptop has the folder `backup`.
 
 
-def deploy(folder, patch, motes=6):
+def deploy(folder, patch, motes=6, is_met_at_once=True):
     settings = "--readings-per-hour", 6, "--quorum", 3, "--holders", 3, "--window-hours", WINDOW_HOURS
-    desk = Desk(folder, patch, ("--motes", motes, *settings))
+    desk = Desk(folder, patch, ("--motes", motes, *settings), is_met_at_once)
     desk.provision()
     desk.start(*range(motes))
     desk.seal(0)
@@ -180,6 +181,22 @@ def test_teams_that_took_turns_have_missed_no_flight_once_they_merge(desk):
     result = merge(desk)
     assert result.exit_code == 0 and "gained 1 flights" in result.stdout and "MISSED" not in result.stdout
     assert_flies_on(desk, 6, "--new-key")
+
+
+@known_bug("A30")
+def test_a_team_that_began_with_no_archive_leaves_no_mote_behind(tmp_path, monkeypatch):
+    desk = deploy(tmp_path, monkeypatch, is_met_at_once=False)
+    desk.until(WINDOW_HOURS + 2)
+    assert desk.facts("--trust-clock")["motes"]["current"] == 6
+    shutil.rmtree(tmp_path / "backup")
+    desk.wait(600)
+    desk.fly_with_the_backup("--trust-clock")
+    merge(desk)
+    current = desk.facts("--trust-clock")["motes"]["current"]
+    desk.wait((WINDOW_HOURS + 1) * HOUR_S)
+    assert_flies_on(desk, 6)
+    with promised():
+        assert current == 6
 
 
 def test_the_flight_of_a_third_team_is_still_missed(desk, tmp_path):
