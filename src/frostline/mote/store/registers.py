@@ -40,13 +40,20 @@ class Registers:
     def _load(self) -> None:
         stream = self._stream
         oldest = stream.start_of(stream.segments[0]) if stream.segments else 0
-        for one in stream.entries(max((stream.end // BLOCK_BYTES - _BLOCKS_READ + 1) * BLOCK_BYTES, oldest)):
+        start = max((stream.end // BLOCK_BYTES - _BLOCKS_READ + 1) * BLOCK_BYTES, oldest)
+        was_damaged = self._chip.is_damaged
+        for one in stream.entries(start):
             if one.before == LOSS:
                 self._stale, self._blocks, self.is_damaged = list(self._values), {}, True
             if one.record:
                 kind = one.record[0]
                 self._values[kind], self._blocks[kind] = one.record[1:], one.position // BLOCK_BYTES
                 self._stale = [other for other in self._stale if other != kind]
+        if self.is_damaged and len(stream.segments) == SEGMENTS_KEPT + 1:
+            # A power cut may have half erased the oldest, so only the others can show damage.
+            self._chip.is_damaged, self.is_damaged = was_damaged, bool(self._stale)
+            for one in stream.entries(max(start, stream.start_of(stream.segments[1]))):
+                self.is_damaged |= one.before == LOSS
 
     def get(self, kind: int) -> bytes:
         """It is empty if there is none."""
