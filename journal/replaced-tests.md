@@ -741,7 +741,12 @@ Two conditions follow. Every trace must count, which the last two rows above men
 | `met_at_once` dates a first boot at hour 0 | It gives the drone more chances of a false `complete`. Tests that owe a `complete` under it say nothing of a real first flight |
 | `test_gaps`, `test_rosters`, `test_pages`, `test_graft`, `test_false_seals`, `test_timers`, and tests of `in_round_s`, witnesses, the index and the ring | They follow deleted fields, or go with them |
 | `live/test_flying`'s year, `plan/test_plan`'s processor, `test_flying_as_planned`'s half second | The same assertions, the new contract, and a guard against empty visits only |
-| `test_a_perfect_copy…` meets three motes at last, not six | The original has every page, which a quorum of others can now show |
+| `test_sleeping_mesh`: a fifth of the air time for a quarter | Moved after it failed, at 17.7 s for 18. It only parts a mote that searches from one that does not, and the second is now held tighter. The budget's check is the same |
+| `test_losing_blocks` allows a page that was never voted for | A share may land as the power goes. It must still be whole, and every vote is still owed |
+| `history`: a `missing` row names a reading and is no refusal; flash and k follow the survey; no cap of 960 | The new promises. The rows' counts have rules of their own |
+| `history`: no count of 0.3.0's `held_up` offers; no proof across a clock that was set back | Both eased after they failed. That release kept no such count, and promise 4 says "whole only if" |
+| `sites/`: a gap's cause claims less; an export with no site file deletes nothing. The page finds damage only in what it reads | Still exact. The old ones demanded a claim that could be false, a loss, and a reading of the whole archive |
+| `mote/pages` and `test_marks` without prompt votes | The rule is replaced. Its histories now all begin with a join, and the others rest on the model, which was not read |
 
 ### As strict, or stricter
 `store/test_standing`, the rest of `store/test_spreading` and L2, M16, M19, S3 and S9 must now pass. The checker has lost its excuses for full tables and for boots, and its monitor judges `current` again. The planted bugs are the same.
@@ -752,8 +757,8 @@ Some keep their history and seed, passed in 0.3.0, and are now expected to fail:
 
 ### Not read
 New files, but for a few helpers, `upgrade/test_flashes` and the names of their tests. So `test_log`, `test_store`, `test_overflow`, `test_freshness`, `test_repair` and `test_thin_daemon` were matched with their heirs by name only.
-Nor `tests/micro`, `tests/mote/pages`, `benchmarks/`, `rivals/`, the lists of slow tests, or a part of the monitor's `holdings.py`. Of the later work on `checks/history`, only the changed rules were read, and none was run.
+Nor `tests/sites` beyond its gaps (the export's row is by its author's list), `benchmarks/`, `rivals/`, the lists of slow tests, or a part of the monitor's `holdings.py`. Of the later work on `checks/history`, only the changed rules were read, and none was run.
 
-**Open:** `--protocol pages` is outside the sum of 64 KB and the fuzzer of frames. That sum also leaves out the page that a neighbour is copying.
+**Open:** `--protocol pages` is outside the sum of 64 KB and has only a smaller fuzzer of its own. That sum also leaves out the page that a neighbour is copying.
 
 What this review restored and mended awaits another reader.
