@@ -229,9 +229,12 @@ class Refill:
         elif (before := self._before) and summary.before_tick == before.start_tick and not self._lacking:
             listed = [RoundName(*fields) for fields in in_groups(summary.entries, 2)]
             names = [name for name in listed if name.is_valid() and name < before]
-            self._lacking = sorted(set(names) - set(self._held()))
+            held = self._held()
+            self._lacking = sorted(set(names) - set(held))
             self._before = min(names) if names and summary.older else None
-            self._short += before == _AFTER_ALL and not self._before
+            # A peer that has the oldest page of a mote which was never wiped is as old as that.
+            is_as_old = self._state.is_first_boot and bool(held) and held[0] in names
+            self._short += before == _AFTER_ALL and not self._before and not is_as_old
             self._ask_soon()
 
     def on_copy(self, sender: int, copy: Copy) -> None:
