@@ -142,7 +142,7 @@ def test_rank_collapse_that_only_the_coefficients_show(run: Path) -> None:
     survey, pages = read_survey(run / "survey.toml"), {}
     for path in run.glob("flights/0/*.bin"):
         answer = parse_answer(survey, path.read_bytes())
-        for name, share, _ in answer.shares:
+        for name, share, *_ in answer.shares:
             pages.setdefault(name, PageDecoder(survey, name)).add(answer.mote, share)
     assert all(page.solve() for page in pages.values())
 

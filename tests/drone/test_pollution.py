@@ -1,12 +1,15 @@
 """The decoder among captured motes, whose answers bear valid tags."""
 
 import random
+from dataclasses import replace
 
 import pytest
 
 from frostline.coding.basis import combine
 from frostline.drone.decode import Decoded, decode
-from frostline.formats.answer import SourceReading
+from frostline.drone.streams import pack_items
+from frostline.formats.answer import SourceReading, pack_answer, parse_answer
+from frostline.formats.page_log import UNSURE, parse_items
 from frostline.formats.reading import reading_id, sign_reading
 from tests.drone.synthetic import (
     SURVEY,
@@ -121,3 +124,19 @@ def test_pollution_beyond_repair_is_undecodable_and_never_wrong(rng):
     decoded = decode(SURVEY, [answer_file(mote, HOUR, [row]) for mote, row in enumerate(rows)])
     assert decoded.readings == decoded.suspects == []
     assert [hour.verdict for hour in decoded.hours] == ["undecodable", "complete"]
+
+
+def test_wrongly_mended_shares_spoil_no_set_that_decodes(rng):
+    """The set has no rank to spare, and its motes are behind too."""
+    batch = draw_batch(rng, 0.25, 28)
+    sound = [answer_file(mote, HOUR, [batch.mix(rng)], current=False) for mote in range(40)]
+    while decode(SURVEY, sound[:-1]).readings:
+        sound.pop()
+    damaged = []
+    for mote in range(40, 60):
+        raw = answer_file(mote, HOUR, [pollute(batch.at_row(mote + 8), b"\7")], current=False)
+        answer = parse_answer(SURVEY, raw)
+        items = pack_items((record, marks | UNSURE) for record, marks in parse_items(answer.page_items))
+        damaged.append(pack_answer(SURVEY, replace(answer, page_items=items)))
+    for files in sound, damaged + sound:
+        assert {one.reading for one in decode(SURVEY, files).readings} == set(map(reading_id, batch.readings))

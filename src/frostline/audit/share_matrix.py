@@ -150,7 +150,7 @@ def batches_of(survey: Survey, page: bytes, given: list[tuple[int, HeldShare]]) 
     decoder = PageDecoder(survey, page)
     forms: dict[tuple[Coding, int, bytes, int | None], dict[tuple[int, int], None]] = defaultdict(dict)
     spelt_out: dict[int, dict[int, list[bytes]]] = defaultdict(dict)  # a former release's weights, by batch
-    for mote, (_, raw, sealed) in given:
+    for mote, (_, raw, sealed, _) in given:
         decoder.add(mote, raw)
         with suppress(Malformed):
             share = parse_share(raw)

@@ -138,7 +138,7 @@ def _lines_of_shares(
     survey: Survey, mote: int, shares: list[HeldShare], hour: int | None
 ) -> Iterator[dict[str, object]]:
     """Each sum of a thin share is a codeword, with a coefficient for each slice of each symbol."""
-    for page, raw, sealed in shares:
+    for page, raw, sealed, _ in shares:
         try:
             share = parse_share(raw)
             former = {at: rows for at, _, rows in sums_in(survey, share)} if has_codewords(raw) else {}

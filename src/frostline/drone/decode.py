@@ -199,9 +199,12 @@ class _Decoder:
     def _decode(self, name: bytes) -> tuple[list[_Outcome], set[int]]:
         page = PageDecoder(self._survey, name, self._behind.union(self._polluted))
         said: dict[tuple[int, int | None], list[list[MoteReport]]] = defaultdict(list)
-        for reports, (_, raw, sealed) in self._pages[name]:
-            said[page.add(reports[0].mote, raw), sealed].append(reports)
-        page.solve(at_any_cost=True)
+        # Only a mended share can be false by accident, so the others are solved before any such is added.
+        for is_sure in True, False:
+            if given := [one for one in self._pages[name] if one[1].is_sure == is_sure]:
+                for reports, (_, raw, sealed, _) in given:
+                    said[page.add(reports[0].mote, raw), sealed].append(reports)
+                page.solve(at_any_cost=True)
         outcomes = []
         for number, batch in page.batches().items():
             states = [

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from frostline.errors import Malformed
 from frostline.formats import page_log
 from frostline.formats.envelope import add_mac, strip_mac
-from frostline.formats.page_log import CANNOT_SEAL, FLAGGED, KIND_BITS, NAMED_BYTES, OUTCOME, SHARE
+from frostline.formats.page_log import CANNOT_SEAL, FLAGGED, KIND_BITS, NAMED_BYTES, OUTCOME, SHARE, UNSURE
 from frostline.formats.reading import MAC_BYTES, READING_BYTES
 from frostline.formats.survey import Survey
 
@@ -57,6 +57,7 @@ class HeldShare(NamedTuple):
     name: bytes
     share: bytes  # as share.py packs it
     sealed: int | None  # a bitmap of the page's batches, to be read only at those of this share
+    is_sure: bool = True  # or else its mote has mended it, perhaps wrongly
 
 
 @dataclass(frozen=True)
@@ -85,6 +86,7 @@ class Answer:
                 name := page_log.name_in(record),
                 record[NAMED_BYTES:],
                 EVERY_BATCH if marks & FLAGGED else 0 if record[0] & CANNOT_SEAL else outcomes.get(name),
+                not marks & UNSURE,
             )
             for record, marks in items
             if record[0] & KIND_BITS == SHARE
