@@ -49,8 +49,9 @@ _WHOLE_SHARE = page_log.OPENS_SHARE | page_log.CLOSES_SHARE
 class Basin:
     """All that its motes hold after so many hours."""
 
-    def __init__(self, motes: int, k: int, hours: int) -> None:
-        rng, count = random.Random(1), round(hours * _PAGES_AN_HOUR)
+    def __init__(self, motes: int, k: int, hours: int, seed: int = 1) -> None:
+        self.seed = seed
+        rng, count = random.Random(seed), round(hours * _PAGES_AN_HOUR)
         self.survey = Survey(
             "desk", motes, k, DEFAULT_PROTOCOL, rng.randbytes(32), window_hours=max(hours, 48)
         )
@@ -124,7 +125,7 @@ class VirtualRadio(DroneTraffic):
         self.left = dict.fromkeys(range(basin.survey.motes))
         self.spent_s = Counter[str]()
         self.motes_cpu_s = self.at_s = 0.0
-        self._basin, self._loss, self._rng = basin, loss, random.Random(1)
+        self._basin, self._loss, self._rng = basin, loss, random.Random(basin.seed)
         self._server = lru_cache(2 * _IN_REACH)(lambda mote: DeskServer(basin, mote, is_real))
         self._queue = deque[tuple[int, bytes]]()
         self._reach: list[int] = []
@@ -182,7 +183,8 @@ def _kind_of(request: visit.Request) -> str:
         return ("shares", "heads", "outline", "rows", "own readings", "own index")[
             4 * request.stream + request.form
         ]
-    return "probes" if isinstance(request, visit.OpenRequest) and request.is_probe else "other"
+    is_probe = isinstance(request, visit.OpenRequest) and request.is_probe
+    return "probes" if is_probe else type(request).__name__
 
 
 def fly(basin: Basin, loss: float, is_real: bool) -> VirtualRadio:
@@ -214,6 +216,7 @@ if __name__ == "__main__":
     parser.add_argument("--motes", type=int, default=3_000)
     parser.add_argument("--k", type=int, default=800)
     parser.add_argument("--loss", type=float, default=0.1)
+    parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--no-health", action="store_true", help="as over the record of a finished run")
     given = parser.parse_args()
-    fly(Basin(given.motes, given.k, given.hours), given.loss, not given.no_health)
+    fly(Basin(given.motes, given.k, given.hours, given.seed), given.loss, not given.no_health)

@@ -166,6 +166,7 @@ class VisitClient:
         self._visited_s: int | None = None  # its last visit before this one, once it has been asked
         self._began_s = 0.0
         self._stamp = 0
+        self._ahead: dict[bytes, visit.VisitReply] = {}  # by packed request: replies that have come early
 
     def now_s(self) -> float:
         return self._context.now_s()
@@ -216,6 +217,8 @@ class VisitClient:
         check = context.backup_check if is_believed or rosters.may_be_overlooked(self.mote) else None
         if check and self.report.roster_version > rosters.standing.version:
             check.sound.discard(self.mote)
+        if check:
+            yield from self._ask_ahead(self._first_requests(check))
         # Before anything is handed over, and durably before a `TimeSync` wipes out the mote's word of it.
         if check and self._is_of_another_flight(visited_s := (yield from self._last_visit_s())):
             context.keep_news(rosters.note_missed_flight(visited_s, context.took_off_by_s))
@@ -275,6 +278,13 @@ class VisitClient:
         self._met_s = min(rosters.replaced_s.get(self.mote, 0), date_of(context.now_s()))
         if not (is_strange or is_twin):
             self._own_horizon_s = rosters.horizon_s(self.mote, self.freshness.roster_version)
+
+    def _first_requests(self, check: BackupCheck) -> list[Request]:
+        """What a real drone must know before it hands anything over."""
+        requests: list[Request] = [visit.FreshnessRequest()] if self._visited_s is None else []
+        if self.mote not in check.sound:
+            requests.append(_WHICH_KEY)
+        return [*requests, visit.BoardRequest(self._context.rosters.boards_of(self.mote).own)]
 
     def _is_another_board(self) -> Dialogue[bool]:
         """The first radio that is met is the mote's, until the operator has told another that it moved."""
@@ -401,6 +411,8 @@ class VisitClient:
 
     def fetch_health(self) -> Dialogue[tuple[Vitals, Battery]]:
         """Raises `Malformed` at nonsense."""
+        if self.report.neighbours:
+            yield from self._ask_ahead([visit.HealthRequest(), visit.LinksRequest(0)])
         return parse_health((yield from self._ask(visit.HealthRequest(), Data)).raw)
 
     def fetch_refusals(self) -> Dialogue[list[Spell]]:
@@ -420,7 +432,15 @@ class VisitClient:
                 break
         return links[:NEIGHBOURS_MAX]
 
+    def _ask_ahead(self, requests: list[Request]) -> Dialogue[None]:
+        """One exchange for what is about to be asked. A reply that does not fit is fetched in its turn."""
+        data = yield from self._ask(visit.join_requests(requests), Data)
+        with suppress(Malformed):
+            self._ahead = dict(zip(map(visit.REQUESTS.pack, requests), visit.replies_in(data), strict=False))
+
     def _ask(self, request: Request, kind: type[_Reply]) -> Dialogue[_Reply]:
+        if isinstance(early := self._ahead.pop(visit.REQUESTS.pack(request), None), kind):
+            return early
         exchange = Exchange(self._own_key, self._challenge, request)
         for _ in range(_BAD_REPLIES_MAX):
             with suppress(Malformed):

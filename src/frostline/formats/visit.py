@@ -40,6 +40,7 @@ _HEAD_BYTES_MAX = _STAMP_BYTES + _BITMAP_BYTES_MAX
 _REQUEST_MAC_BYTES = 8
 _REPLY_MAC_BYTES = 4  # on each frame, and again on the whole message
 _PART_BYTES = FRAME_BYTES - 1 - _REPLY_MAC_BYTES
+_JOINT_REPLY_BYTES = _PART_BYTES - 1 - _REPLY_MAC_BYTES
 _LAST = 0x80
 
 
@@ -153,6 +154,14 @@ class BoardRequest(NamedTuple):
 EMPTIED = b"\x00"
 
 
+class JointRequest(NamedTuple):
+    """Several short requests in one frame. The reply is `Data`: the first of their replies, as many as fit in
+    one fragment, since a mote's figures may change between two. Each message follows a byte for its length.
+    """
+
+    requests: bytes
+
+
 def wrap_key(own_key: bytes, epoch: int, key: bytes) -> bytes:
     """Encrypt a mesh key for one mote, or decrypt it. An epoch has one key, so no pad ever hides two."""
     if len(key) != MESH_KEY_BYTES:
@@ -174,6 +183,7 @@ Request = (
     | LogRequest
     | ArchivedNotice
     | BoardRequest
+    | JointRequest
 )
 
 
@@ -243,6 +253,39 @@ def pack_reply(reply: VisitReply) -> Iterator[bytes]:
 def pack_data(items: Iterable[bytes]) -> Iterator[bytes]:
     """`Data` piece by piece, each made only when it is about to be sent."""
     return chain(pack_reply(Data(b"")), items)
+
+
+def join_requests(requests: Iterable[Request]) -> JointRequest:
+    return JointRequest(b"".join([bytes((len(raw),)) + raw for raw in map(REQUESTS.pack, requests)]))
+
+
+def requests_in(joint: JointRequest) -> list[Request]:
+    requests = [REQUESTS.unpack(raw) for raw in _messages_in(joint.requests)]
+    if any(isinstance(one, (OpenRequest, LogRequest, JointRequest)) for one in requests):
+        raise Malformed("a request must come alone")
+    return requests
+
+
+def join_replies(replies: Iterable[Iterable[bytes]]) -> bytes:
+    joined = b""
+    for pieces in replies:
+        raw = b"".join(pieces)
+        if len(joined) + 1 + len(raw) > _JOINT_REPLY_BYTES:
+            break
+        joined += bytes((len(raw),)) + raw
+    return joined
+
+
+def replies_in(data: Data) -> list[VisitReply]:
+    return [_REPLIES.unpack(raw) for raw in _messages_in(data.raw)]
+
+
+def _messages_in(raw: bytes) -> Iterator[bytes]:
+    while raw:
+        if raw[0] >= len(raw):
+            raise Malformed("a message is cut short")
+        yield raw[1 : 1 + raw[0]]
+        raw = raw[1 + raw[0] :]
 
 
 def in_pieces(raw: bytes, size: int) -> list[bytes]:

@@ -165,6 +165,8 @@ class VisitServer:
                 return visit.pack_data([self._view.health()])
             case visit.LinksRequest():
                 return visit.pack_data(self._links(request.neighbour))
+            case visit.JointRequest():
+                return visit.pack_data([visit.join_replies(map(self._reply, visit.requests_in(request)))])
             case _:
                 raise Malformed("there is no such stream, or it has no such form")
 
