@@ -66,3 +66,15 @@ But each row is a small code of its own: 24 motes, of which 9 give its symbol. A
 
 **Among a bare quorum it gains next to nothing,** since a row then has seven motes. There [the limits](thin-shares.md#pollution) stand, and are lower than those of whole codewords.
 Promise 5 is about adding stale answers to a sound quorum, though. So `decode` now tries the motes that are `behind` last, which needs no search. Its test adds 800 damaged answers to 920.
+
+### Does the lower limit break promise 5?
+Only a false share needs the search. A mote that was rebooted, rolled back, wiped or wrongly clocked gives fewer shares, and no false one. Damage fails an entry's CRC-32, with one exception:
+noise passes for one flipped bit 5 times in 10 million, and the mote then gives a wrongly mended share, marked as unsure. That is far above 2⁻³².
+
+Trying `behind` motes last does not cover it where the set that decodes has such motes too. Twenty false, unsure shares spoilt a set with no rank to spare in 3 seeds of 3.
+`decode` now solves a page without its unsure shares first, and all 3 decode. The false shares were made at a desk; by chance even two in one page would be very rare.
+
+A flight takes shares as they come, and the archive does not keep the mark. It is sure to get past one false share. Were every entry of a page noise, two of 920 would pass about once in 10 million,
+and the search got past eight unrelated errors in 10 trials of 10. That is left as it is, and so are copies and the checker's reading of pages.
+
+So the lower limit bears on captured motes, which the promises leave out. docs/threats.md said without a limit that their pollution is found, and linked to the figures for whole codewords. It now has these.
