@@ -15,13 +15,33 @@ The shares that decode it are 333 a page, or about 2,100 s with a tenth of the f
 | rows in place of heads, for a section that another mote has listed | 444 | 329 | 115 |
 
 The last took a month from 3,999 s to 3,555 s. The benchmark's route meets motes row by row, so rank comes only after 890 of them.
-Asking each mote for [its radio's address](one-id-one-board.md) then added one exchange to a visit: 458 s, which misses the target, and 3,579 s for a month. The address could ride in the opening's reply.
+Asking each mote for [its radio's address](one-id-one-board.md) then added one exchange to a visit: 458 s, which misses the target, and 3,579 s for a month.
 
 Options that were only weighed:
 
 - **Heads from every mote.** At 16 bytes a page they cost 523 s for the 890 motes that gave them, and so 1,760 s for all. An outline costs 130 s.
 - **One digest of the whole index.** A mote that missed one round would give all its heads. Sections end at pages that their names pick, so it gives one section's.
 - **Skipping sealed readings that pages will probably give.** That would save 585 s of a month. But a real flight cannot go back, and may be cut short of rank. Only the testbed's flight over a finished run leaves them, and goes back for those that no page gave.
+
+## Fewer exchanges
+Measured again before this work, 48 hours took 446 s. Which change had gained the 12 s was not traced.
+
+The payloads alone, in full frames with a tenth lost, need 105 s of air for 48 hours and 1,571 s for a month. The shares take 140 s and 2,108 s.
+Most of the rest of 48 hours is paid for each mote: a short exchange costs a flight about 7 s on the air, and more in waits after losses. So a `JointRequest` now carries several.
+
+| seconds | seed 1 | gain | `--seed 7`, run only as a check |
+| --- | --: | --: | --: |
+| before | 446 | | 450 |
+| the last visit, the key and the board in one request | 427 | 19 | |
+| and health and links in another | 419 | 8 | 424 |
+
+The two touch different exchanges, and the second was not run without the first. A month now takes 3,542 s.
+A joint reply is one fragment, since a mote makes each try's reply afresh, and its uptime or a link may change between two. What does not fit is asked for alone.
+
+The board's address does not ride in the opening. The request dismisses a copied board, so it must be bound to the challenge, and an opening's layout is fixed. A longer reply would also be sent to every probe.
+
+That is still four times the least. Of what is left, probes and calls take 72 s, other waits 65 s, and motes' own readings with their index 61 s.
+The benchmark's motes never know the survey's ids, so each gets an `IdsNotice` that a real one needs only after motes are added.
 
 ## Where to begin reading
 The frontier alone is not enough. It speaks of sealed pages, so a page that a cut-off group stored before it would never be seen. Reading from the mote's own last whole visit too gives one rule: every share is offered to some flight.
