@@ -45,6 +45,15 @@ The parts were built together, and their gains were not measured one by one, but
 
 That year of 0.3.0 was taken over and checked in 350 s and 183 MB. Its export then had the same bytes as 0.3.0's own in every file of that, but for the new columns of `hours.csv`.
 
+Ten days' archive was also timed on an idle machine, a1ef43ab and 77ef08a3 in turn, three times each. These are the least and the most seconds.
+
+| | 0.3.0 | now |
+| --- | --: | --: |
+| `health` | 4.2 to 5.4 | 1.6 to 1.8 |
+| one borehole | 4.6 to 5.3 | 1.2 to 1.8 |
+| `export` | 15.0 to 19.4, in 44 MB | 6.7 to 9.2, in 238 MB |
+| `export` again | 16.9 to 22.0 | 2.7 to 3.7 |
+
 ## What is left
 - `fly` spends 1.5 s on checking 270,000 loose rows, links and recent blocks. That is bounded, and is what lets it fetch damaged readings again while motes have them.
 - `load` and `export` make an object of each value. Of 12 s to read all blocks, zlib takes 6.4 and zstd would take 3.1, which was not worth a dependency. An export has no one hot spot. To reach 40 s it needs blocks of fixed-width arrays, or several processes.

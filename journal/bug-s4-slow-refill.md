@@ -56,3 +56,6 @@ So neither a neighbour's clock nor its own can cost it a round of the window. A 
 - No visit dates what a mote stored after the drone last met it. If that is most of its flash, and it was then down for over a window, or frozen, or has restarted again, it still waits for a flight.
 
 Two tests that are expected to fail show these.
+
+**On the new store it is wider.** Four histories that passed in 0.3.0 now fail. By reading, a copy may take only the room that is to spare, and a full window has little.
+Letting it take more is not enough: a copy of an old page lies late in the stream, so it would hold its room for a whole window more. Copies need the age of their page.

@@ -85,3 +85,17 @@ Nine pairs of archives each merged alike in both orders, and ten restores by mer
 ## Not tried
 No run lasted its window of 720 hours, and none was shown to erase pages for room. No two drones were in the air at once, and no merge or check was killed. Rival rosters never arose, since motes showed the second team the first one's roster.
 An upgrade, a merge and a change of rate were not played on co-processors or under `pages`. C33 to C35, C37 to C40, D40, X25 to X29 and O27 have no rule.
+
+## After the last mends
+Ten of these runs were repeated at 77ef08a3, with 10,922 readings. No value was wrong, no `complete` false and no sealed reading lost. Eight were clean.
+Seed 6319 showed A30. Seed 6317 broke D34 twenty times, as it had at f63654b6. The four cases that were printed there lay in the two hours before a jump of two hours, which is A31.
+
+| aimed torture, at that commit | seeds | failed | how |
+| --- | --- | --- | --- |
+| `guided` | 301 to 360 | 303 | 34 motes were still `behind` after their lost hours had left the window |
+| | | 304 | promise 7 |
+| `pages` | 301 to 324 | 304, 306, 319 | promise 7 |
+
+None of the five was traced. Each earlier miss of promise 7 under `guided` that was traced had rounds that waited for motes in doubt of their roster.
+
+A month of 3,000 motes was begun on the compiled build of 48adc708, and stopped after 17 hours, since each took 22 s on a busy machine. That would be four and a half hours in all.
