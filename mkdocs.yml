@@ -35,6 +35,7 @@ nav:
       - README.md
       - docs/promises.md
       - docs/glossary.md
+      - docs/known-issues.md
   - Plan a survey:
       - docs/planning.md
       - docs/gis.md

@@ -18,7 +18,7 @@ page names; [verification.md](verification.md) has the checks before the latest 
 | checking | [the adversary](adversary.md), [cheap trials of the weather](weathers.md), [where seals are still late](where-seals-are-late.md), [a torture that aims](aimed-torture.md), [a model of standing](model.md), [testing the mote](testing-the-mote.md), [six guards](guards.md), [the radio's meter](radio-meter.md), [ns-3](ns3.md), [an independent check](independent-check.md), [an audit from the documents](outside-audit.md), [one black-box suite](one-black-box-suite.md), [replaced tests](replaced-tests.md), [the time that tests take](test-time.md), [trying to break the mends of wrong answers](breaking-the-mends.md), [recorded histories of the new promises](recorded-histories-of-the-new-promises.md) and [of the new store](recorded-histories-of-the-new-store.md), [a second hunt](second-hunt.md), [a third](third-hunt.md), [suspicions that were tried](suspects-tried.md) |
 
 ## Bugs
-One page each: who found it, how it showed, its cause, its mend and its test. Those that are open are in [the README](../README.md#known-issues).
+One page each: who found it, how it showed, its cause, its mend and its test. Those that are open are in [the README](../docs/known-issues.md).
 
 - [A1: a killed flight's log was laid over a restored backup](bug-a1-stale-log.md)
 - [A2: a flipped bit in the archive was exported as a sealed value](bug-a2-damaged-archive.md)

@@ -10,4 +10,4 @@
 
 **Test.** `test_another_device_of_one_id_shows_though_a_visit_breaks_off_at_the_setting`, in `tests/device/test_lost_records.py`.
 
-**Cost.** One more write of the record, only at such a device. While both go on running, the drone can still meet one while seals count the other ([M4](../README.md#known-issues)).
+**Cost.** One more write of the record, only at such a device. While both go on running, the drone can still meet one while seals count the other ([M4](../docs/known-issues.md)).

@@ -1,6 +1,6 @@
 # M18: after an upgrade, motes that flights had passed by doubted their roster
 
-It is mended for motes that the drone has met at least once. The rest [is open](../README.md#known-issues).
+It is mended for motes that the drone has met at least once. The rest [is open](../docs/known-issues.md).
 
 **Who found it.** An independent test of upgrades, on daemons.
 

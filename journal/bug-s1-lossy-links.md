@@ -1,6 +1,6 @@
 # S1: links that lose 40% stopped most sealing on a radio that sleeps
 
-With no fault and about eight neighbours, it is mended up to a loss of 0.4, and at 0.5 for up to 120 motes and on the board. That took two steps, of which [the second](#fewer-calls) is at the end. The rest [is open](../README.md#known-issues).
+With no fault and about eight neighbours, it is mended up to a loss of 0.4, and at 0.5 for up to 120 motes and on the board. That took two steps, of which [the second](#fewer-calls) is at the end. The rest [is open](../docs/known-issues.md).
 
 **Who found it.** An independent test of rehearsals, with a process for each mote.
 

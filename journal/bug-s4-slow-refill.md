@@ -1,6 +1,6 @@
 # S4: a lone mote took over eight hours to refill on a radio that sleeps
 
-It is mended in part. The rest [is open](../README.md#known-issues).
+It is mended in part. The rest [is open](../docs/known-issues.md).
 
 **Who found it.** An independent test of daemons on co-processors, with a record of clients' requests.
 

@@ -1,6 +1,6 @@
 # S8: with a high quorum, sealing stops when half of the motes are silent
 
-It [is open](../README.md#known-issues), and no mend is safe.
+It [is open](../docs/known-issues.md), and no mend is safe.
 
 **Who found it.** A review of what the documents admit, and then a simulated season.
 

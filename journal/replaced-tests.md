@@ -471,7 +471,7 @@ New frames make a seed run differently. All three had been eased.
 | --- | --- | --- | --- |
 | `test_retry_times`: motes that were cut off or rebooted | At d1909df7 the crash left the root with 4 members, so it tried again while 82 other motes were still in the old round. The retry counted all 150. The test rests on the draw for its set-up | It asked for a quarter of the crashed motes, not all | **Restored** as it was. It passes, since the frames have changed again |
 | `test_hints`, `test_rendezvous_hints`: resuming after a rollback | The test was wrong. The tenth that is drawn now holds the next root, which loses the record that named it, so it cannot take its turn | That mote was spared | **The workload is restored,** with every limit. It demands exactly one election if the root was struck, and otherwise none. The case that spares the root is played too |
-| `test_hints`: a clock that jumped to zero | **The system is wrong.** Five calls of mote 11 to its chosen parent go unanswered, and `csl` aims the sixth at a standby sample, 15 s later. By then that parent and the two other candidates take no more children. The jump has no part in it | "Every round counts all 64" became an expected failure, under a known issue that did not describe it | **Not mended.** That assertion stays, expected to fail, and [S5](../README.md#known-issues) describes it. The case must still keep every promise, count the mote that jumped, and miss at most one other |
+| `test_hints`: a clock that jumped to zero | **The system is wrong.** Five calls of mote 11 to its chosen parent go unanswered, and `csl` aims the sixth at a standby sample, 15 s later. By then that parent and the two other candidates take no more children. The jump has no part in it | "Every round counts all 64" became an expected failure, under a known issue that did not describe it | **Not mended.** That assertion stays, expected to fail, and [S5](../docs/known-issues.md) describes it. The case must still keep every promise, count the mote that jumped, and miss at most one other |
 
 A mend would have a mote turn to another candidate before a slow try. It has not been tried. Only this seed shows the bug, so a change of the mote may hide it: cutting a joining mote off for 6 s did not show it in four tries.
 

@@ -47,5 +47,5 @@ All were played on a desk (`tests/support/desk.py`), with six motes unless a tes
 
 ## Sealing
 - **A leaf that holds only backlog is not told the decision, and so stays deaf.** It is left to overhear it, and has that chance in each round. In the simulator, 24 motes on links that lose 40% were parted for five hours. On six seeds the backlog of 18 to 21 motes had all sealed 0.6 to 1.3 hours after the healing, where promise 7 gives six. No leaf was singled out for worse links.
-- **Three seeds of `frostline torture --aimed --wear`.** On the cc2420, seed 17 keeps every promise. Seed 61 is [S5](../README.md#known-issues): a partition of 71 hours heals, relays run out of frames, and 17 of 1,351 readings are late, of which some become backlog and never seal. Seed 165 on the ideal radio is [A25](bug-a25-behind-past-the-deadline.md).
-- **Seed 33 of the same, on the cc2420,** breaks promise 7. Every mote's only crystal runs ten times too fast for two hours, so readings expire 1.6 hours after their offer, in a window of 12. That is the first case of [M15](../README.md#known-issues).
+- **Three seeds of `frostline torture --aimed --wear`.** On the cc2420, seed 17 keeps every promise. Seed 61 is [S5](../docs/known-issues.md): a partition of 71 hours heals, relays run out of frames, and 17 of 1,351 readings are late, of which some become backlog and never seal. Seed 165 on the ideal radio is [A25](bug-a25-behind-past-the-deadline.md).
+- **Seed 33 of the same, on the cc2420,** breaks promise 7. Every mote's only crystal runs ten times too fast for two hours, so readings expire 1.6 hours after their offer, in a window of 12. That is the first case of [M15](../docs/known-issues.md).

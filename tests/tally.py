@@ -2,8 +2,8 @@
 
     python -m tests.tally build/test.json build/test-long.json    # what `--outcomes` wrote
 
-A skipped test is named, and is a failure here. A test may fail as expected only for a bug that the README's
-known issues list, and each bug there must have such a test (tests/support/known.py).
+A skipped test is named, and is a failure here. A test may fail as expected only for a bug that
+docs/known-issues.md lists, and each bug there must have such a test (tests/support/known.py).
 """
 
 import json
@@ -14,7 +14,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-_README = Path(__file__).parents[1] / "README.md"
+_KNOWN_ISSUES = Path(__file__).parents[1] / "docs" / "known-issues.md"
 
 
 def every_test() -> list[str]:
@@ -24,8 +24,7 @@ def every_test() -> list[str]:
 
 
 def known_bugs() -> list[str]:
-    section = _README.read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    return re.findall(r"^\| ([A-Z]\d+) \|", section, re.MULTILINE)
+    return re.findall(r"^\| ([A-Z]\d+) \|", _KNOWN_ISSUES.read_text(), re.MULTILINE)
 
 
 def complaints(tests: Iterable[str], outcomes: Iterable[tuple[str, str]], bugs: Sequence[str]) -> list[str]:
