@@ -102,5 +102,6 @@ A flash of 0.3.0 is nearly full of whole codewords, whose blocks are of the same
   A step with one witness is now looked up in the other logs, and only the last two frontiers weigh more.
 - A stamp was disbelieved only if it lay after its flight's landing. So a clock that led by less than the flight shortened its source's silence. To bound it by the source's own visit mended that, but called sound sources silent after sorties, and left a slow clock to end an outage early.
   Now the record keeps each lead that a visit finds, and a proof shrinks by it. A jump that no visit has seen still moves its source's silences, as it does the stamps.
-- `--aimed --wear --seeds 29` still fails the check of times, by 111 s. A flash took no writes from before the drone set its clock until its mote restarted. To the mote that is a rollback, which promise 4 excuses, but the checker does not take it for one.
-  An archive knows that the setting was in RAM, and corrects such times. A decode of one flight's answers cannot. Neither the checker nor the seed was changed.
+- `--aimed --wear --seeds 29` failed the check of times, by 111 s. A flash took no writes from before the drone set its clock until its mote restarted. The drone's archive knows that the setting was in RAM, and corrects such times or marks them (`tests/device/test_lost_setting.py`).
+  A decode of one flight's answers cannot, and no mend can make it. The mote boots with the same flash and clock as if the drone had never come, so it signs the same readings, and a quorum gives the same answers. To refuse readings after every boot until a visit would break promise 7.
+  That is the flash of a rollback, which promise 4 excuses. So the checker was wrong, and now takes it for one, but only if every write failed from the setting to the boot. The seed is as it was.

@@ -58,7 +58,8 @@ This is what is left of M4. Each case needs two boards that no round has heard t
 - **Two radios with one address,** and two that have none. All that one can read or prove, the other can.
 - **A false word:** `--moved-to`, while the old board runs on. The new board cannot tell it from a true one, and the old one hears nothing of it. That one is dismissed when the drone meets it, unless it was once moved from the new radio itself. Then each change between the two makes the id vouch for nothing earlier.
 
-## What could be told, and is not
+## What could be narrowed, and is not
+No mend can remove M4, by the four cases above. One of them could be made to end sooner.
 The first argument fails once a drone has met A, and then any mote of B's mesh but not B. It could hand that mote the ids that it has met, the mesh could spread them, and B would learn that it is not the board that was met.
 That takes a new table on every flash and a gossip for it, as large as the roster's, and it was not built. It would stop B sooner on a fixed route that passes A and never B. It would undo no earlier seal, so the known issue would stand as it is.
 A flight that meets a holder of a seal does not call its hour `complete` without it, and one more mote makes up for A.

@@ -324,6 +324,16 @@ def test_blocks_that_revert_undo_a_setting_unmarked_only_if_they_may_be_all_sinc
     assert clocks.set_at(0, 10, is_marked=False) == (-math.inf if is_undone else 1.5)
 
 
+@pytest.mark.parametrize(
+    ("at", "until", "chance", "is_undone"),
+    [(1, 3.05, 1, True), (1.6, 3.05, 1, False), (1, 2.9, 1, False), (1, 3.05, 0.9, False)],
+)
+def test_a_boot_undoes_a_setting_only_if_no_write_can_have_held_it(at, until, chance, is_undone):
+    faults = hit("unwritable", at, until)._replace(chance=chance), hit("crash", 3, 3.1)
+    clocks = History(quiet(*faults, flights=[call(1.5, range(50))])).clocks
+    assert clocks.set_at(0, 10, is_marked=False) == (-math.inf if is_undone else 1.5)
+
+
 @pytest.mark.parametrize("kind", ["unreadable", "unwritable"])
 @pytest.mark.parametrize("boots", [False, True])
 def test_a_mote_whose_flash_fails_must_listen_unless_it_cannot_boot(kind: str, boots: bool) -> None:

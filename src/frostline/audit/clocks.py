@@ -107,12 +107,22 @@ class Clocks:
         timeline = self._timeline
         if not (boots := timeline.faults_of(mote, BOOTS, by + self._lag_hours)):
             return False
+        if self._was_never_written(mote, setting, boots):
+            return True
         losses = timeline.losses_of(mote, setting, max(boot.until for boot in boots))
         copies = sum(one.blocks + one.bits for one in losses)
         is_whole = any(one.kind != "corrupt" for one in losses) or self._may_be_rollback(
             mote, setting, losses
         )
         return is_whole or (is_marked and copies >= _COPIES)
+
+    def _was_never_written(self, mote: int, setting: float, boots: list[FaultRow]) -> bool:
+        """Whether every write failed from the setting until a boot, which leaves the flash of a rollback."""
+        return any(
+            fault.chance == 1 and fault.at <= setting <= boot.at <= fault.until
+            for fault in self._timeline.faults_of(mote, ["unwritable"])
+            for boot in boots
+        )
 
     def _may_be_rollback(self, mote: int, setting: float, losses: list[FaultRow]) -> bool:
         """Whether every block that was written since the setting may have reverted, which no mote can mark.
