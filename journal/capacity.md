@@ -2,7 +2,7 @@
 
 **The problem.** The settings were checked against the flash and the seal's arithmetic, and never against the radio. So 3,000 motes could be given k = 3,599, and with no fault 78% to 89% sealed in time.
 
-**Measured** by `python -m benchmarks.capacity`: the first reference basin, rough ground, the board's radio, k readings in every hour for 4.5 hours (5 for up to 600 motes), and no fault. One seed each, with the round of release 0.3.0.
+**Measured** by a benchmark that has since become the `rate-K` seasons of `benchmarks.weathers`: the first reference basin, rough ground, the board's radio, k readings in every hour for 4.5 hours (5 for up to 600 motes), and no fault. One seed each, with the round of release 0.3.0.
 Promise 7 asks for 99%. The last 90 minutes' readings are left out.
 
 | motes | k | stripes | quorum | sealed in 90 min | most frames in 60 min |

@@ -1,1 +1,1 @@
-"""Twelve kinds of bad weather and a fixed set of torture seeds, in one table."""
+"""The seasons by which a round is judged, and a fixed set of torture seeds, in one table."""

@@ -1,9 +1,10 @@
-"""The twelve weathers, as scenario files.
+"""The twelve weathers, and the other seasons by which a round is judged, as scenario files.
 
 A basin, a grade and a seed name a season for good, so that versions of the mote can be compared. Every number
 here, and the order of the draws, is part of that name. tests/benchmarks/test_weathers.py holds the digests.
 """
 
+import re
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -11,10 +12,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from frostline.csv_files import write_rows
-from frostline.formats.survey import PAYLOAD_BYTES
+from frostline.formats.survey import PAYLOAD_BYTES, quorum_of
 from frostline.testbed.scenario.reference import reference_basin
 from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.resolved import GradeName
+from frostline.testbed.scenario.resolved import GradeName, Links, by_pair
 from frostline.testbed.scenario.schema import write_scenario
 
 Table = dict[str, Any]
@@ -23,6 +24,9 @@ HOURS = 14
 START = 3  # the hour at which trouble begins, once links are measured and rounds are regular
 _BURST_TIMES = 4  # the usual traffic, for one hour
 _CREW_STEPS = 24  # of five minutes each
+_BUSY_MOTES = 10  # which give a third of the readings in `uneven`
+_NECK_LINKS = 3  # the fewest that have twice the capacity of their load, with one to spare
+_NECK_DELIVERY = 0.75
 
 
 class Site(NamedTuple):
@@ -48,11 +52,18 @@ SMALL = Site(300, 800, quorum=210)
 
 
 class Weather(NamedTuple):
-    """Its faults, and the hour at which they end. `burst` and `crew` depend on the basin too."""
+    """Its faults, and the hour at which they end. Some, such as `crew`, depend on the basin too."""
 
     faults: list[Table]
     over_hour: float | None
     roll_calls: tuple[float, ...] = ()
+    hours: int = HOURS
+    victim: str = ""  # who is killed at the peak of each hour (player.py)
+    window_hours: int = 0
+    counts_bytecodes: bool = False
+    loss: float = 0  # of every link, in place of a grade's
+    k: int = 0  # in place of the site's. All sensors then read at once, on the hour,
+    offered: int = 0  # and give so many readings
 
     @property
     def kills(self) -> bool:
@@ -82,53 +93,118 @@ WEATHERS = {
     "fog": Weather([_fault("loss", until=6, loss=0.6)], 6),
     "flicker": Weather([_fault("fade", until=6, chance=0.3, minutes=1)], 6),
 }
+_FLIGHTS = 11.9, 23.9, 35.9, 47.9
+_OTHERS = {
+    "kill-owner": Weather([], None, hours=10, victim="owner"),
+    "kill-relay": Weather([], None, hours=10, victim="relay"),
+    "two-days": Weather([], None, _FLIGHTS, 50),
+    "month": Weather([], None, _FLIGHTS, 50, window_hours=720, counts_bytecodes=True),
+    "loss-40": Weather([], None, hours=6, loss=0.4),
+    "loss-50": Weather([], None, hours=6, loss=0.5),
+    "neck": Weather([], None, hours=6),
+    "uneven": Weather([], None, hours=6),
+}
+OUTLINE = ".geojson"  # ends the name of a season on that outline, which is its path
+GROUPS = {
+    "weathers": [*WEATHERS],
+    "kills": ["kill-owner", "kill-relay"],
+    "rates": ["rate-1600", "rate-3200", "twice-1600", "twice-3200"],
+    "grounds": ["loss-40", "loss-50", "neck", "uneven"],
+    "glaciers": [f"scenarios/{name}{OUTLINE}" for name in ("cirque", "long-tongue", "branching")],
+    "month": ["month"],
+}
 _SURVIVORS = "-survivors"
+
+
+def weather_of(name: str) -> Weather:
+    """Raises `KeyError` if no season has that name."""
+    if rate := re.fullmatch(r"(rate|twice)-([1-9][0-9]*)", name):
+        k = int(rate[2])
+        return Weather([], None, hours=6, k=k, offered=2 * k if rate[1] == "twice" else k)
+    if name.endswith(OUTLINE):
+        return Weather([], None, hours=6)
+    return (WEATHERS | _OTHERS)[name.removesuffix(_SURVIVORS)]
 
 
 def calm_twin(weather: str) -> str:
     """The season in which the motes that outlive this weather have had fair weather all along."""
-    return weather + _SURVIVORS if WEATHERS[weather].kills else "fair"
+    return weather + _SURVIVORS if weather_of(weather).kills else "fair"
 
 
-def write_season(folder: Path, name: str, site: Site, grade: GradeName, seed: int, radio: Table) -> Path:
-    """`name` is a weather or its calm twin, and `radio` has further keys of [radio]."""
-    weather = WEATHERS[name.removesuffix(_SURVIVORS)]
+def write_season(
+    folder: Path, name: str, site: Site, grade: GradeName, seed: int, radio: Table, hours: int | None = None
+) -> Path:
+    """`radio` has further keys of [radio]. With fewer `hours` it is the same season, cut short."""
+    weather = weather_of(name)
+    hours = min(hours or weather.hours, weather.hours)
     path = folder / "scenario.toml"
-    east_m = _write_basin(folder, site, grade, seed)
+    faults = weather.faults
+    if name.endswith(OUTLINE):
+        basin: Table = {"motes": site.motes, "outline": str(Path(name).resolve())}
+        links: Table = {"shadowing": grade}
+    else:
+        east_m = _write_basin(folder, site, grade, seed, name == "neck")
+        faults = crew_faults(east_m) if name == "crew" else faults
+        basin = {"layout": "motes.csv"}
+        links = {"neighbours": 10, "loss": weather.loss} if weather.loss else {"links": "links.csv"}
     table: Table = {
-        "name": f"{name}-{grade}-{seed}",
+        "name": f"{Path(name).stem}-{grade}-{seed}",
         "seed": seed,
-        "hours": HOURS,
+        "hours": hours,
         "readings_per_hour": site.readings_per_hour,
-        "basin": {"layout": "motes.csv"},
-        "radio": {"links": "links.csv", **radio},
-        "fault": crew_faults(east_m) if name == "crew" else weather.faults,
-        "flight": [{"at": at} for at in (*weather.roll_calls, HOURS - 0.1)],
+        "basin": basin,
+        "radio": links | radio,
+        "fault": [fault for fault in faults if fault["at"] < hours],
+        "flight": [{"at": at} for at in weather.roll_calls if at < hours - 0.5] + [{"at": hours - 0.1}],
     }
     if site.quorum:
         table["quorum"] = site.quorum
-    deaths = [fault for fault in resolve_scenario(table, path).faults if fault.is_fatal]
+    deaths = resolve_scenario(table, path).faults if weather.kills else []
     dead_from = {mote: fault.at_s / 3600 for fault in deaths for mote in fault.motes}
     if name.endswith(_SURVIVORS):
         dead_from = dict.fromkeys(dead_from, 0)
         table["fault"] = [_fault("destroy", 0, motes=sorted(dead_from))]
         table["flight"] = [{"at": 0.01} for _ in weather.roll_calls] + table["flight"][-1:]
+    if weather.window_hours:
+        table["window_hours"] = weather.window_hours
+    if weather.k:
+        table |= {"readings_per_hour": weather.k, "quorum": site.quorum or quorum_of(site.readings_per_hour)}
     # The testbed's own traffic takes at most one reading an hour from a mote.
-    if name == "burst" or site.readings_per_hour > site.motes - len(dead_from):
-        readings = _readings(site, name == "burst", dead_from, np.random.default_rng(seed))
+    if name in ("burst", "uneven") or weather.k or site.readings_per_hour > site.motes - len(dead_from):
+        readings = _readings(site, name, dead_from, np.random.default_rng(seed))
         write_rows(folder / "readings.csv", "at,mote,payload", readings)
         table["traffic"] = {"readings": "readings.csv"}
     write_scenario(path, table)
     return path
 
 
-def _write_basin(folder: Path, site: Site, grade: GradeName, seed: int) -> np.ndarray:
+def _write_basin(folder: Path, site: Site, grade: GradeName, seed: int, has_neck: bool) -> np.ndarray:
     """Returns how far east each mote is."""
     points, links = reference_basin(site.motes, grade, seed, site.length_per_width)
+    links = _with_neck(points, links) if has_neck else links
     write_rows(folder / "motes.csv", "id,x,y", ((mote, *at) for mote, at in enumerate(points.tolist())))
     rows = ((sender, *link) for sender, out in enumerate(links) for link in out)
     write_rows(folder / "links.csv", "src,dst,delivery", rows)
     return points[:, 0]
+
+
+def _with_neck(points: np.ndarray, links: Links) -> Links:
+    """A ridge parts west from east, but for a few good links near the middle that share no mote."""
+    middle = np.median(points, axis=0)
+    is_east, delivery = points[:, 0] > middle[0], by_pair(links)
+    crossings = [
+        (west, east)
+        for (west, east), share in delivery.items()
+        if is_east[east] and not is_east[west] and min(share, delivery.get((east, west), 0)) >= _NECK_DELIVERY
+    ]
+    across: dict[int, int] = {}
+    for west, east in sorted(crossings, key=lambda pair: abs(points[pair[0], 1] - middle[1])):
+        if len(across) < 2 * _NECK_LINKS and not {west, east} & across.keys():
+            across |= {west: east, east: west}
+    return [
+        [(to, share) for to, share in out if is_east[mote] == is_east[to] or across.get(mote) == to]
+        for mote, out in enumerate(links)
+    ]
 
 
 def crew_faults(east_m: np.ndarray) -> list[Table]:
@@ -138,12 +214,14 @@ def crew_faults(east_m: np.ndarray) -> list[Table]:
 
 
 def _readings(
-    site: Site, bursts: bool, dead_from: dict[int, float], rng: np.random.Generator
+    site: Site, name: str, dead_from: dict[int, float], rng: np.random.Generator
 ) -> Iterable[tuple[str, int, str]]:
-    k = site.readings_per_hour
-    usual = rng.uniform(0, HOURS, HOURS * k)
-    more = rng.uniform(START, START + 1, (_BURST_TIMES - 1) * k if bursts else 0)
-    for at in np.sort(np.r_[usual, more]):
-        while dead_from.get(mote := int(rng.integers(site.motes)), HOURS) <= at:
+    k, weather = site.readings_per_hour, weather_of(name)
+    usual = rng.uniform(0, weather.hours, weather.hours * k)
+    more = rng.uniform(START, START + 1, (_BURST_TIMES - 1) * k if name == "burst" else 0)
+    times = np.arange(weather.hours).repeat(weather.offered) if weather.k else np.sort(np.r_[usual, more])
+    for number, at in enumerate(times):
+        sources = _BUSY_MOTES if name == "uneven" and number % 3 == 0 else site.motes
+        while dead_from.get(mote := int(rng.integers(sources)), weather.hours) <= at:
             pass
-        yield f"{at:.6f}", mote, rng.bytes(PAYLOAD_BYTES).hex()
+        yield f"{at:.6f}", number % site.motes if weather.k else mote, rng.bytes(PAYLOAD_BYTES).hex()

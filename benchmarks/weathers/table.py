@@ -1,19 +1,22 @@
-"""Results as Markdown: for each code, radio and basin a row a weather, and then the tortures that failed."""
+"""Results as Markdown: for each code, radio and basin a row a season, and then the tortures that failed."""
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from math import ceil
+from math import ceil, inf
+from pathlib import Path
 from statistics import fmean, median
 
 from msgspec.structs import replace
 
-from benchmarks.weathers.seasons import HOURS, WEATHERS, calm_twin
+from benchmarks.weathers.seasons import WEATHERS, calm_twin
 from benchmarks.weathers.trials import Result, Trial, radio_flags
 
 RECOVERED_TIMES = 1.5  # what an hour may cost after the trouble, against fair weather
 _RECOVERY_HOURS = 3  # from the clearing of the backlog
-_LAST_START = HOURS - 2  # one hour alone has one round or two, and so says little
-_COLUMNS = "promise 7", "other promises", "busiest 1%, mJ", "cost afterwards"
+_FEWEST_HOURS = 2  # one hour alone has one round or two, and so says little
+_VERDICTS = "promise 7", "other promises"
+_SEALS = "in 90 min", "yield", "minutes for 99%", "sealed an hour"
+_COSTS = "most frames", "mean, mJ", "busiest 1%, mJ", "with the processor", "cost afterwards"
 
 
 def share_in_time(result: Result, *deadlines: str) -> float:
@@ -27,19 +30,26 @@ def _settled_hour(result: Result) -> int:
     return ceil(result.cleared_hour) + _RECOVERY_HOURS - 1
 
 
+def _last_start(result: Result) -> int:
+    return len(result.hourly_mj) - _FEWEST_HOURS
+
+
 def cost_afterwards(result: Result, calm: Result) -> float:
     """The mean mote's energy against the calm run's, from the third hour after the backlog cleared."""
-    first = min(_settled_hour(result), _LAST_START)
+    first = min(_settled_hour(result), _last_start(result))
     return fmean(result.hourly_mj[first:]) / fmean(calm.hourly_mj[first:])
 
 
 def lines(results: Sequence[Result]) -> Iterator[str]:
     groups = defaultdict(list)
     for result in results:
-        groups[" ".join(radio_flags(result.trial)), result.code].append(result)
-    for (radio, code), group in sorted(groups.items()):
+        trial = result.trial
+        flags = ["--protocol", trial.protocol, *radio_flags(trial)]
+        flags += [f"--hours {trial.hours}"] * bool(trial.hours) + ["--no-decode"] * (not trial.decodes)
+        groups[" ".join(flags), result.code].append(result)
+    for (options, code), group in sorted(groups.items()):
         hours = sum(result.seconds for result in group) / 3600
-        yield f"## `{radio}`, source {code[:8]}: {len(group)} runs in {hours:.2f} core-hours\n"
+        yield f"## `{options}`, source {code[:8]}: {len(group)} runs in {hours:.2f} core-hours\n"
         for site in sorted({result.trial.site for result in group if result.trial.site}, key=str):
             yield f"{site}\n"
             yield from _weathers({one.trial: one for one in group if one.trial.site == site})
@@ -48,20 +58,40 @@ def lines(results: Sequence[Result]) -> Iterator[str]:
 
 
 def _weathers(results: dict[Trial, Result]) -> Iterator[str]:
-    yield _row("weather", "grade", *_COLUMNS)
-    yield _row(*["---"] * (2 + len(_COLUMNS)))
-    for weather in WEATHERS:
+    yield _row("season", "grade", *_VERDICTS, *_SEALS, *_COSTS)
+    yield _row(*["---"] * (2 + len(_VERDICTS)), *["--:"] * len(_SEALS + _COSTS))
+    for name in *WEATHERS, *sorted({trial.name for trial in results} - {*WEATHERS}):
         for grade in "rough", "harsh":
-            runs = [one for trial, one in results.items() if (trial.name, trial.grade) == (weather, grade)]
-            if runs:
-                energies_mj = [run.busiest_mj for run in runs if not run.error]
-                energy = f"{median(energies_mj):.0f}" if energies_mj else ""
-                yield _row(weather, grade, _sealing(runs), _others(runs), energy, _recovery(runs, results))
+            if runs := [one for trial, one in results.items() if (trial.name, trial.grade) == (name, grade)]:
+                cells = _sealing(runs), _others(runs), *_figures(runs), _recovery(runs, results)
+                notes = [f"{runs[0].stripes} stripes"] * (runs[0].stripes > 1)
+                notes += ["refused"] * bool(runs[0].refusal)
+                yield _row(", ".join([Path(name).stem, *notes]), grade, *cells)
     runs = [result for trial, result in results.items() if trial.name in WEATHERS]
-    yield f"\nPromise 7 was kept in {sum(map(_is_in_time, runs))} of {len(runs)}.\n"
-    for trial, twin in results.items():
-        if trial.name not in WEATHERS and twin.breaches:
-            yield f"The calm run {_label(trial)} breached **{', '.join(twin.breaches)}**.\n"
+    yield f"\nPromise 7 was kept in {sum(map(_is_in_time, runs))} of {len(runs)} weathers.\n" if runs else ""
+
+
+def _figures(runs: list[Result]) -> list[str]:
+    """Of several seeds, the worst. Energy is the median, and then the worst."""
+    if not (runs := [run for run in runs if not run.error]):
+        return [""] * (len(_SEALS + _COSTS) - 1)
+    yields = [run.came_home for run in runs if run.came_home is not None]
+    minutes = max(run.p99_minutes or inf for run in runs)
+    return [
+        _percent(min(run.in_time for run in runs)),
+        _percent(min(yields)) if yields else "",
+        f"{minutes:.0f}" if minutes < inf else "never",
+        f"{min(run.sealed_hourly for run in runs):,.0f}",
+        f"{max(run.peak_frames for run in runs):,}",
+        _energy([run.mean_mj for run in runs]),
+        _energy([run.busiest_mj for run in runs]),
+        _energy([run.busiest_total_mj for run in runs if run.busiest_total_mj]),
+    ]
+
+
+def _energy(seeds_mj: list[float]) -> str:
+    worst = f" ({max(seeds_mj):.0f})" if len(seeds_mj) > 1 else ""
+    return f"{median(seeds_mj):.0f}{worst}" if seeds_mj else ""
 
 
 def _is_in_time(result: Result) -> bool:
@@ -103,13 +133,13 @@ def _recovery(runs: list[Result], results: dict[Trial, Result]) -> str:
     if not times:
         return ""
     worst = f"{max(times):.2f}" if max(times) <= RECOVERED_TIMES else f"**{max(times):.2f}**"
-    return worst + (" (early)" if max(map(_settled_hour, runs)) > _LAST_START else "")
+    return worst + (" (early)" if any(_settled_hour(run) > _last_start(run) for run in runs) else "")
 
 
 def _tortures(runs: list[Result]) -> Iterator[str]:
     failed = sorted((run for run in runs if run.breaches or run.error), key=lambda run: _label(run.trial))
     if failed:
-        yield _row("`frostline torture`", *_COLUMNS[:2])
+        yield _row("`frostline torture`", *_VERDICTS)
         yield _row(*["---"] * 3)
         yield from (_row(_label(run.trial), _sealing([run]), _others([run])) for run in failed)
     if runs:

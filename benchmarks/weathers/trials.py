@@ -8,22 +8,22 @@ import time
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
-from math import inf
+from math import ceil, inf
 from pathlib import Path
 from statistics import fmean
+from typing import Any
 
 import msgspec
 from msgspec import Struct
 
-from benchmarks.weathers.seasons import HOURS, WEATHERS, Site, write_season
-from frostline.audit.check import check_run
-from frostline.compiled import source_digest
+from benchmarks.weathers.seasons import START, WEATHERS, Site, weather_of, write_season
 from frostline.csv_files import rows_of
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.figures import figures_of
-from frostline.testbed.scenario.resolve import load_scenario
 from frostline.testbed.scenario.resolved import GradeName
-from frostline.testbed.sim.simulator import Simulator
+
+_IN_TIME_HOURS = 1.5
+_WARM_HOUR = 2  # from which the rate of seals is taken
 
 # By the options of `frostline torture`, the seeds that were late on the cc2420 in 0.1.0 or 0.2.0.
 HARD_SEEDS = {
@@ -47,6 +47,9 @@ class Trial(Struct, frozen=True):
     link_layer: str | None
     site: Site | None = None
     grade: GradeName = "rough"
+    protocol: str = DEFAULT_PROTOCOL
+    hours: int | None = None  # if it is cut short
+    decodes: bool = True  # or else no flight is checked
 
 
 class Result(Struct):
@@ -61,16 +64,30 @@ class Result(Struct):
     busiest_mj: float = 0
     hourly_mj: list[float] = []  # of the mean mote
     cleared_hour: float = 0  # when the last reading from before the trouble's end sealed
+    in_time: float = 0  # the share that sealed in 90 minutes, of all offered until 90 minutes before the end
+    p99_minutes: float | None = None  # of those of them that a survivor accepted; None if 99% never sealed
+    came_home: float | None = None  # the yield
+    sealed_hourly: float = 0
+    peak_frames: int = 0
+    mean_mj: float = 0
+    busiest_total_mj: float | None = None  # with the processor, if that was counted
+    stripes: int = 1
+    refusal: str = ""  # of the settings, which were played all the same
 
 
-def play(keep: Path | None, trial: Trial) -> Result:
+def code_of(python: str) -> str:
+    """The digest of the source that this Python has."""
+    return str(_ask_player(python))
+
+
+def play(keep: Path | None, trial: Trial, python: str = sys.executable) -> Result:
     """An exception is a result too, since a new mote may raise in one run of many."""
-    result, began_s = Result(trial, source_digest()), time.monotonic()
+    began_s = time.monotonic()
     with _folder(keep, trial) as folder:
         try:
-            (_play_weather if trial.site else _play_torture)(result, folder)
+            result = (_play_weather if trial.site else _play_torture)(trial, folder, python)
         except Exception as error:
-            result.error = f"{error!r:.300}"
+            result = Result(trial, code_of(python), error=f"{error!r:.600}")
     result.seconds = round(time.monotonic() - began_s, 1)
     return result
 
@@ -79,51 +96,85 @@ def play(keep: Path | None, trial: Trial) -> Result:
 def _folder(keep: Path | None, trial: Trial) -> Iterator[Path]:
     if keep:
         keep.mkdir(parents=True, exist_ok=True)
-        name = f"{trial.name}-{trial.grade}" if trial.site else "torture"
+        name = f"{Path(trial.name).stem}-{trial.grade}" if trial.site else "torture"
         yield Path(tempfile.mkdtemp(prefix=f"{name}-{trial.seed}.", dir=keep))
     else:
         with tempfile.TemporaryDirectory() as folder:
             yield Path(folder)
 
 
-def _play_weather(result: Result, folder: Path) -> None:
-    trial, run = result.trial, folder / "run"
+def _answer_of(command: list[str]) -> Any:
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    if not done.stdout:
+        raise ChildProcessError(done.stderr.strip()[-500:])
+    return json.loads(done.stdout.splitlines()[0])
+
+
+def _ask_player(python: str, *words: str) -> Any:
+    return _answer_of([python, str(Path(__file__).with_name("player.py")), *words])
+
+
+def _play_weather(trial: Trial, folder: Path, python: str) -> Result:
     assert trial.site
     keys = {"model": trial.radio, "link_layer": trial.link_layer}
     radio = {key: name for key, name in keys.items() if name}
-    path = write_season(folder, trial.name, trial.site, trial.grade, trial.seed, radio)
-    Simulator(load_scenario(path), run, DEFAULT_PROTOCOL).run()
-    findings = check_run(run)
-    result.breaches = {promise: one.breaches for promise, one in findings.items() if one.breaches}
-    result.sealing = {name: float(figure) for name, figure in findings["7"].figures.items()}
-    result.busiest_mj = round(figures_of(run).busiest_mj, 1)
+    path = write_season(folder, trial.name, trial.site, trial.grade, trial.seed, radio, trial.hours)
+    weather = weather_of(trial.name)
+    order = {"scenario": str(path), "protocol": trial.protocol, "victim": weather.victim, "from_hour": START}
+    order |= {"counts": weather.counts_bytecodes, "decodes": trial.decodes}
+    result = Result(trial, **_ask_player(python, json.dumps(order)))
+    measure_seals(result, folder / "run", trial.hours or weather.hours)
+    measure_cost(result, folder / "run", trial.hours or weather.hours)
+    return result
+
+
+def measure_seals(result: Result, run: Path, hours: int) -> None:
+    dead = {row["mote"] for row in rows_of(run / "faults.csv") if row["kind"] == "destroy"}
+    ledger = [
+        (
+            float(row["at"]),
+            float(row["sealed_at"] or inf),
+            row["outcome"] == "accepted" and row["mote"] not in dead,
+        )
+        for row in rows_of(run / "ledger.csv")
+    ]
+    due = [(sealed_at - at, is_kept) for at, sealed_at, is_kept in ledger if at <= hours - _IN_TIME_HOURS]
+    result.in_time = fmean(wait <= _IN_TIME_HOURS for wait, _ in due)
+    waits = sorted(wait for wait, is_kept in due if is_kept)
+    p99_hours = waits[ceil(0.99 * len(waits)) - 1] if waits else inf
+    result.p99_minutes = round(60 * p99_hours, 1) if p99_hours < inf else None
+    result.sealed_hourly = sum(_WARM_HOUR <= at <= hours for _, at, _ in ledger) / (hours - _WARM_HOUR)
+    if over_hour := result.trial.name in WEATHERS and WEATHERS[result.trial.name].over_hour:
+        # Readings whose sources are dead or cut off never seal, and are no backlog.
+        waited = (sealed_at for at, sealed_at, _ in ledger if at < over_hour and sealed_at < inf)
+        result.cleared_hour = max([over_hour, *waited])
+
+
+def measure_cost(result: Result, run: Path, hours: int) -> None:
+    figures = figures_of(run)
+    result.peak_frames = figures.peak_frames
+    result.mean_mj, result.busiest_mj = round(figures.mean_mj, 1), round(figures.busiest_mj, 1)
+    result.busiest_total_mj = round(figures.busiest_total_mj, 1) if figures.counted_motes else None
     energies_mj = defaultdict(list)
     for row in rows_of(run / "radio.csv"):
         energies_mj[int(row["hour"])].append(float(row["energy_mj"]))
-    result.hourly_mj = [round(fmean(energies_mj[hour] or [0]), 2) for hour in range(HOURS)]
-    if over_hour := trial.name in WEATHERS and WEATHERS[trial.name].over_hour:
-        # Readings whose sources are dead or cut off never seal, and are no backlog.
-        waited = (row for row in rows_of(run / "ledger.csv") if float(row["at"]) < over_hour)
-        result.cleared_hour = max([over_hour, *(float(row["sealed_at"] or -inf) for row in waited)])
+    result.hourly_mj = [round(fmean(energies_mj[hour] or [0]), 2) for hour in range(hours)]
 
 
-def _play_torture(result: Result, folder: Path) -> None:
+def _play_torture(trial: Trial, folder: Path, python: str) -> Result:
     """By the command itself, so that the table's line is what replays it."""
-    trial = result.trial
-    command = [sys.executable, "-m", "frostline", "torture", *trial.name.split(), *radio_flags(trial)]
+    command = [python, "-m", "frostline", "torture", *trial.name.split(), *radio_flags(trial)]
     command += ["--seeds", str(trial.seed), "--jobs", "1", "--no-shrink", "--json", "--keep", str(folder)]
-    done = subprocess.run(command, capture_output=True, text=True, check=False)
-    if not done.stdout:
-        raise ChildProcessError(done.stderr.strip()[-200:])
-    outcome = json.loads(done.stdout.splitlines()[0])
+    outcome, result = _answer_of([*command, "--protocol", trial.protocol]), Result(trial, code_of(python))
     findings = outcome["findings"]
     if not findings:
         result.error = outcome["failures"][0]
-        return
+        return result
     result.breaches = {promise: one["breaches"] for promise, one in findings.items() if one["breaches"]}
     if stalled := [failure for failure in outcome["failures"] if not failure.startswith("promise ")]:
         result.breaches["7"] = result.breaches.get("7", []) + stalled
     result.sealing = findings["7"]["figures"]
+    return result
 
 
 def radio_flags(trial: Trial) -> list[str]:

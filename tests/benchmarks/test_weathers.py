@@ -11,8 +11,11 @@ from benchmarks.mote_size import size_of
 from benchmarks.weathers import __main__ as command
 from benchmarks.weathers.seasons import HOURS, SMALL, WEATHERS, Site, calm_twin, write_season
 from benchmarks.weathers.table import lines
-from benchmarks.weathers.trials import Result, Trial, append_result, play, read_results
+from benchmarks.weathers.trials import Result, Trial, append_result, measure_seals, play, read_results
 from frostline.compiled import source_digest
+from frostline.csv_files import rows_of
+from frostline.mote.events import RoundStarted
+from frostline.record.mote_events import read_mote_events
 from frostline.testbed.scenario.resolve import load_scenario
 from frostline.testbed.scenario.resolved import ResolvedScenario
 
@@ -69,7 +72,16 @@ def test_the_small_basin_s_survivors_are_offered_its_whole_load(tmp_path: Path) 
 
 
 def made_up(trial: Trial, code: str = "code") -> Result:
-    return Result(trial, code, busiest_mj=100, hourly_mj=[10.0] * HOURS)
+    return Result(
+        trial,
+        code,
+        busiest_mj=100,
+        hourly_mj=[10.0] * HOURS,
+        in_time=1,
+        p99_minutes=30,
+        came_home=1,
+        mean_mj=10,
+    )
 
 
 def test_the_table_marks_each_miss_and_gives_the_worst_seed() -> None:
@@ -83,19 +95,24 @@ def test_the_table_marks_each_miss_and_gives_the_worst_seed() -> None:
     fog.sealing = {"owed_in_90_minutes": 10_000, "sealed_in_90_minutes": 9_899}
     fog.sealing |= {"owed_in_backlogs": 4, "sealed_in_backlogs": 1}
     fair.busiest_mj, other_fair.busiest_mj = 100, 120
+    other_fair.peak_frames, other_fair.p99_minutes = 1_200, 45
+    fog.in_time, fog.came_home, fog.p99_minutes = 0.5, 0.9999, None
     torture.error = "KeyError()"
     table = list(lines(results))
-    assert "| fair | rough | kept | kept | 110 |  |" in table
+    assert (
+        "| fair | rough | kept | kept | 100% | 100% | 45 | 0 | 1,200 | 10 (10) | 110 (120) |  |  |" in table
+    )
     late = "**late in 1 of 2; 98.9% in time; 25% of a backlog in time**"
-    assert f"| fog | rough | {late} | **6** | 100 | **1.60** |" in table
+    late += " | **6** | 50% | 99.9% | never | 0 | 0 | 10 (10) | 100 (100) | "
+    assert f"| fog | rough | {late} | **1.60** |" in table
     assert "| `--aimed --seeds 7` | **raised** | **not checked** |" in table
 
     fog.cleared_hour = 10.1
     twin = made_up(Trial(calm_twin("deaths"), 1, "cc2420", None, SITE))
     twin.breaches = {"7": ["late"]}
     table = list(lines([*results, twin]))
-    assert f"| fog | rough | {late} | **6** | 100 | **1.60** (early) |" in table
-    assert "The calm run deaths-survivors, rough, seed 1 breached **7**.\n" in table
+    assert f"| fog | rough | {late} | **1.60** (early) |" in table
+    assert any(row.startswith("| deaths-survivors | rough | **late** |") for row in table)
 
 
 def test_shards_play_each_run_once_and_go_on_where_they_stopped(
@@ -113,6 +130,7 @@ def test_shards_play_each_run_once_and_go_on_where_they_stopped(
         return done.stdout
 
     monkeypatch.setattr(command, "sweep", sweep)
+    monkeypatch.setattr(command, "code_of", lambda _python: source_digest())
     whole = invoke("play", "--out", tmp_path / "whole")
     everything = Counter(played)
     played.clear()
@@ -140,6 +158,46 @@ def test_a_real_weather_and_a_real_torture_give_their_figures() -> None:
     assert (torture.error, torture.breaches) == ("", {})
     assert torture.sealing["newest_sealed_hour"] > 0
     assert "--clocks belongs" in play(None, Trial("--clocks", 1, "ideal", None)).error
+
+
+def test_a_season_that_is_cut_short_begins_as_the_whole_one(tmp_path: Path) -> None:
+    whole = season(tmp_path, "burst")
+    short = load_scenario(write_season(tmp_path, "burst", SITE, "rough", 1, {}, hours=5))
+    assert [short.offers_in(hour) for hour in range(5)] == [whole.offers_in(hour) for hour in range(5)]
+    assert (short.hours, [flight.at_s / 3600 for flight in short.flights]) == (5, [4.9])
+
+
+def test_sensors_read_at_once_at_a_rate_that_leaves_the_quorum_alone(tmp_path: Path) -> None:
+    twice = season(tmp_path, "twice-150", Site.of(300))
+    assert (twice.readings_per_hour, twice.quorum) == (150, 92)
+    assert sorted(offer[:2] for offer in twice.offers_in(2)) == [(7_200, mote) for mote in range(300)]
+
+
+def test_ten_motes_give_a_third_and_three_links_make_the_neck(tmp_path: Path) -> None:
+    uneven = season(tmp_path, "uneven", SMALL)
+    sources = Counter(offer.mote for hour in range(6) for offer in uneven.offers_in(hour))
+    assert 0.33 < sum(count for _, count in sources.most_common(10)) / sources.total() < 0.38
+    basin = season(tmp_path, "neck", SMALL).basin
+    west = set(sorted(range(300), key=basin.positions_m.__getitem__)[:150])
+    assert sum(to not in west for mote in west for to, _ in basin.links[mote]) == 3
+
+
+def test_every_offer_counts_towards_the_share_in_time(tmp_path: Path) -> None:
+    (tmp_path / "faults.csv").write_text("kind,mote\ndestroy,3\n")
+    rows = "0,0,accepted,0.5 1,1,accepted,3 1,2,refused, 1,3,accepted, 3,0,accepted,"
+    (tmp_path / "ledger.csv").write_text("\n".join(["at,mote,outcome,sealed_at", *rows.split()]))
+    measure_seals(result := Result(Trial("fair", 1, None, None), ""), tmp_path, 4)
+    assert (result.in_time, result.p99_minutes, result.sealed_hourly) == (0.25, 120, 0.5)
+
+
+def test_an_owner_dies_in_each_hour_of_the_trouble(tmp_path: Path) -> None:
+    result = play(tmp_path, Trial("kill-owner", 1, "ideal", None, Site.of(60), hours=5))
+    assert (result.error, result.breaches) == ("", {})
+    assert result.came_home > 0.9
+    (run,) = tmp_path.glob("*/run")
+    deaths = rows_of(run / "faults.csv")
+    owners = {mote for _, mote, event in read_mote_events(run) if isinstance(event, RoundStarted)}
+    assert [(int(float(row["at"])), int(row["mote"]) in owners) for row in deaths] == [(3, True), (4, True)]
 
 
 def test_a_constant_is_a_name_in_capitals_with_a_number_in_its_value() -> None:

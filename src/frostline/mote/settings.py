@@ -23,7 +23,7 @@ from frostline.mote.sizes import room_of, shape_of
 
 _SEARCHED_QUORUM_MAX = 2_000  # of a stripe. A million motes need 580, and higher ones are slow to work out
 
-# Readings an hour that sealed in time on rough ground. `python -m benchmarks.capacity` measures them, and
+# Readings an hour that sealed in time on rough ground. `benchmarks.weathers` measures them, and
 # journal/capacity.md has its rows. They belong to the round, so measure again when that changes.
 _CARRIED = 2_100
 _CARRIED_BY_A_STRIPE = 1_000
