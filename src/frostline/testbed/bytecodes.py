@@ -41,6 +41,7 @@ class Bytecodes:
             raise UserError("the compiled build has no bytecodes to count; set FROSTLINE_PLAIN=1")
         self._total = [0]
         self._counts: dict[CodeType, list[int]] = {}
+        self._calls: Counter[CodeType] = Counter()
         self._tracers: dict[CodeType, Callable[..., Any] | None] = {}
         self._caches = list(caches())
 
@@ -61,16 +62,18 @@ class Bytecodes:
         return self._total[0]
 
     def by_function(self) -> Counter[str]:
-        counts: Counter[str] = Counter()
-        for code, (count,) in self._counts.items():
-            counts[f"{code.co_filename.removeprefix(f'{_PACKAGE}/')}:{code.co_qualname}"] += count
-        return counts
+        return _by_name({code: count for code, (count,) in self._counts.items()})
+
+    def calls(self) -> Counter[str]:
+        """A generator is called for each item."""
+        return _by_name({code: self._calls[code] for code in self._counts})
 
     def _enter_frame(self, frame: FrameType, *_: object) -> Callable[..., Any] | None:
         code = frame.f_code
         if code not in self._tracers:
             is_counted = code.co_filename.startswith(_COUNTED) and code.co_filename != _NATIVE_ON_A_BOARD
             self._tracers[code] = self._tracer_of(code) if is_counted else None
+        self._calls[code] += 1
         frame.f_trace_lines = False
         frame.f_trace_opcodes = True
         return self._tracers[code]
@@ -84,6 +87,13 @@ class Bytecodes:
                 count[0] += 1
 
         return tracer
+
+
+def _by_name(amounts: dict[CodeType, int]) -> Counter[str]:
+    named: Counter[str] = Counter()
+    for code, amount in amounts.items():
+        named[f"{code.co_filename.removeprefix(f'{_PACKAGE}/')}:{code.co_qualname}"] += amount
+    return named
 
 
 def bytecodes_of(function: Callable[..., object], *arguments: object) -> int:

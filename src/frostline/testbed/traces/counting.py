@@ -29,15 +29,19 @@ class Count(NamedTuple):
     visits: Counter[int]
     replies: list[int]  # of each call in which the radio brought a frame
     by_function: Counter[str]
+    calls: Counter[str]
 
 
 class _Counter(Replayer):
-    def __init__(self, factory: MoteFactory, file: BinaryIO) -> None:
+    def __init__(self, factory: MoteFactory, file: BinaryIO, first_hour: int) -> None:
         super().__init__(factory, MoteConfig, file)
         self.bytecodes = Bytecodes()
-        self.count = Count(Counter(), Counter(), [], Counter())
+        self.count = Count(Counter(), Counter(), [], Counter(), Counter())
+        self._first_hour = first_hour
 
     def enter(self, method: str, call: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
+        if self.hours < self._first_hour:
+            return call(*arguments)
         before = self.bytecodes.total
         try:
             with self.bytecodes:
@@ -50,26 +54,28 @@ class _Counter(Replayer):
                 self.count.replies.append(bytecodes)
 
 
-def count_here(factory: MoteFactory, trace: Path) -> Count:
+def count_here(factory: MoteFactory, trace: Path, first_hour: int = 0) -> Count:
     with trace.open("rb") as file:
-        counter = _Counter(factory, file)
+        counter = _Counter(factory, file, first_hour)
         counter.play()
     counter.count.by_function.update(counter.bytecodes.by_function())
+    counter.count.calls.update(counter.bytecodes.calls())
     return counter.count
 
 
-def count_all(factory: MoteFactory, traces: Sequence[Path], jobs: int | None = None) -> list[Count]:
+def count_all(factory: MoteFactory, traces: Sequence[Path], jobs: int | None = None, first_hour: int = 0) -> list[Count]:
     """The factory must be a class or a function that another process can import."""
     with ThreadPoolExecutor(jobs or os.cpu_count()) as pool:
-        return list(pool.map(partial(_count_apart, factory), traces))
+        return list(pool.map(partial(_count_apart, factory, first_hour), traces))
 
 
-def _count_apart(factory: MoteFactory, trace: Path) -> Count:
-    command = [sys.executable, "-m", __name__, name_of(factory), str(trace)]
+def _count_apart(factory: MoteFactory, first_hour: int, trace: Path) -> Count:
+    command = [sys.executable, "-m", __name__, name_of(factory), str(trace), str(first_hour)]
     printed = subprocess.check_output(command, env=environment_of_the_source())
-    running, visits, replies, by_function = msgpack.decode(printed)
-    return Count(Counter(running), Counter(visits), replies, Counter(by_function))
+    running, visits, replies, by_function, calls = msgpack.decode(printed)
+    return Count(Counter(running), Counter(visits), replies, Counter(by_function), Counter(calls))
 
 
 if __name__ == "__main__":
-    sys.stdout.buffer.write(msgpack.encode(count_here(resolve_name(sys.argv[1]), Path(sys.argv[2]))))
+    counted = count_here(resolve_name(sys.argv[1]), Path(sys.argv[2]), int(sys.argv[3]))
+    sys.stdout.buffer.write(msgpack.encode(counted))
