@@ -2,7 +2,8 @@
 
 import runpy
 import sys
-from contextlib import redirect_stdout, suppress
+from collections import Counter
+from contextlib import redirect_stdout
 from importlib import import_module
 from io import StringIO
 from pathlib import Path
@@ -22,21 +23,14 @@ def main() -> None:
 
 @main.command()
 def size() -> None:
-    """The total of bytecode, and what keeps each waiting file from a board."""
-    sizes = {}
+    """What keeps any file from a board, or else the bytecode of each folder."""
+    if faults := [f"{name}: {fault}" for name in sources.needed() for fault in sources.faults(name)]:
+        raise click.ClickException("\n".join(faults))
+    sizes: Counter[str] = Counter()
     for name in sources.needed():
-        with suppress(SyntaxError):
-            sizes[name] = len(sources.bytecode(sources.PACKAGE / name))
-        for fault in sources.faults(name):
-            click.echo(f"{name}: {fault}")
-    for label, names in [
-        ("needed", sources.needed()),
-        ("compile", [*sizes]),
-        ("rewritten", sources.rewritten()),
-        ("import", sources.importable()),
-    ]:
-        total_kb = sum(sizes.get(name, 0) for name in names) / 1_000
-        click.echo(f"{label:>10}: {len(names):3} files" + f", {total_kb:.1f} KB" * (label != "needed"))
+        sizes[name.rpartition("/")[0]] += len(sources.bytecode(sources.PACKAGE / name))
+    for folder, total in [*sizes.most_common(), ("in all", sizes.total())]:
+        click.echo(f"{total / 1_000:6.1f} KB {folder}")
 
 
 @main.command()

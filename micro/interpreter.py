@@ -4,7 +4,6 @@ import os
 import shutil
 import subprocess
 import sys
-from contextlib import suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -70,8 +69,7 @@ def _build(folder: Path) -> None:
     sources |= {path.relative_to(LIBRARY): path for path in LIBRARY.rglob("*.py")}
     for name, path in sources.items():
         (folder / name).parent.mkdir(parents=True, exist_ok=True)
-        with suppress(SyntaxError):  # a waiting file, which a script then cannot import
-            (folder / name).with_suffix(".mpy").write_bytes(bytecode(path))
+        (folder / name).with_suffix(".mpy").write_bytes(bytecode(path))
 
 
 def _output_of(command: list[str | Path], environment: dict[str, str]) -> str:

@@ -12,7 +12,8 @@ import mpy_cross
 HERE = Path(__file__).parent
 LIBRARY = HERE / "lib"
 PACKAGE = HERE.parent / "src" / "frostline"
-REPLACED = {"coding/primitives.py", "formats/ordering.py"}  # by their twins in the library
+# By their twins in the library.
+REPLACED = {"coding/primitives.py", "designs.py", "formats/ordering.py", "mote/protocols.py"}
 _MPY_CROSS = mpy_cross.mpy_cross  # the program itself
 _BUILT_IN = {"array", "heapq", "math", "struct"}
 
@@ -25,19 +26,8 @@ def needed() -> list[str]:
     """As paths within the package."""
     paths = [path for part in ("coding", "formats", "mote") for path in (PACKAGE / part).rglob("*.py")]
     names = {str(path.relative_to(PACKAGE)) for path in paths}
-    return sorted(names - {*REPLACED, *listed("host_only.txt")})
-
-
-def rewritten() -> list[str]:
-    return sorted({*needed()} - {*listed("waiting.txt")})
-
-
-def importable() -> list[str]:
-    """The rewritten files that import no waiting one, however indirectly."""
-    ready = {*REPLACED, *rewritten()}
-    while blocked := {name for name in ready - REPLACED if not own_imports(name) <= ready}:
-        ready -= blocked
-    return sorted(ready - REPLACED)
+    host_only = tuple(listed("host_only.txt"))
+    return sorted(name for name in names - REPLACED if not name.startswith(host_only))
 
 
 def module_of(name: str) -> str:
@@ -64,6 +54,7 @@ def faults(name: str) -> list[str]:
         for module, member in _imports(PACKAGE / name)
         if not _is_on_a_board(module, member)
     ]
+    found += [f"{kind} lacks @named" for kind in _unnamed(PACKAGE / name)]
     try:
         bytecode(PACKAGE / name)
     except SyntaxError as error:
@@ -71,9 +62,12 @@ def faults(name: str) -> list[str]:
     return found
 
 
-def own_imports(name: str) -> set[str]:
-    imports = _imports(PACKAGE / name)
-    return {_file_of(module, member) for module, member in imports if module.startswith("frostline.")}
+def _unnamed(path: Path) -> Iterator[str]:
+    for node in ast.walk(ast.parse(path.read_text())):
+        if isinstance(node, ast.ClassDef):
+            head = " ".join(map(ast.unparse, node.bases + node.decorator_list))
+            if ("NamedTuple" in head or "dataclass" in head) and "named(" not in head:
+                yield node.name
 
 
 def _file_of(module: str, member: str) -> str:

@@ -7,6 +7,7 @@ from typing import Final, NamedTuple, TypeAlias
 
 from frostline.errors import Malformed
 from frostline.formats.frames import MAC_BYTES
+from frostline.formats.named import named
 from frostline.formats.packing import Codec
 from frostline.formats.survey import MOTES_MAX, mac
 
@@ -75,6 +76,7 @@ class LinkHeader:
         return body + _mac(mesh_key, sender, receiver, body)
 
 
+@named("motes lost_links offset rate")
 class SubtreeTime(NamedTuple):
     """It goes up with a report: so many motes of the subtree are on average so far ahead of the sender.
 
@@ -87,18 +89,21 @@ class SubtreeTime(NamedTuple):
     rate: int = 0  # at which that grows, if it surely does; in units of RATE_UNIT, and signed likewise
 
 
+@named("share")
 class SearchShare(NamedTuple):
     """It goes down with a decision: each lost link may spend the allowance for searches of so many motes."""
 
     share: int  # out of SHARE_STEPS for one mote
 
 
+@named("shift")
 class RateShift(NamedTuple):
     """It goes down with a decision, if the child's next step will tell nothing of its rate."""
 
     shift: int  # which gives it the sender's rate; as in SubtreeTime
 
 
+@named("tags", bytes)
 class Receipt(NamedTuple):
     """The last byte of each frame on a detour that the last train brought. It comes first in a header."""
 

@@ -6,7 +6,9 @@ import pytest
 
 from frostline.coding import gf65536, outer
 from frostline.coding.basis import Basis, combine
+from frostline.coding.combinations import RowRange, combination, vectors
 from frostline.coding.gf256 import PRODUCTS
+from frostline.coding.wide_basis import Gf65536Basis, full_rank, split
 
 WIDTH = 6
 CONTENT = random.Random(1).randbytes(2 * WIDTH * 11)
@@ -22,28 +24,28 @@ def test_any_width_rows_are_independent(width: int) -> None:
     runs = [range(first, first + width) for first in (0, 240, outer.rows_in(2) - width)]
     strides = [range(7, 7 + 256 * width, 256)]
     for rows in runs + strides + [rng.sample(range(outer.rows_in(2)), width) for _ in range(100)]:
-        basis = gf65536.Gf65536Basis(width)
+        basis = Gf65536Basis(width)
         assert all(basis.absorb(outer.row(row, width, 2)) for row in rows)
 
 
 def test_combinations_of_a_range_span_that_range_and_no_more() -> None:
-    run, combinations = outer.RowRange(first=998, rows=4), gf65536.Gf65536Basis(WIDTH)
-    wanted = outer.vectors(run, 1_000, WIDTH, 2)
+    run, combinations = RowRange(first=998, rows=4), Gf65536Basis(WIDTH)
+    wanted = vectors(run, 1_000, WIDTH, 2)
     assert combinations.rank_deficit(wanted) == 4
     for seed in range(256):
-        combinations.absorb(outer.combination(run, seed, 1_000, WIDTH, 2))
+        combinations.absorb(combination(run, seed, 1_000, WIDTH, 2))
     assert (combinations.rank, combinations.rank_deficit(wanted)) == (4, 0)
     assert combinations.express(outer.row(2, WIDTH, 2)) is None
 
 
 def test_recoded_codewords_split_into_ones_over_gf256_that_decode() -> None:
-    rng, source, plain = random.Random(2), gf65536.full_rank(WIDTH, CONTENT), Basis(2 * WIDTH)
+    rng, source, plain = random.Random(2), full_rank(WIDTH, CONTENT), Basis(2 * WIDTH)
     assert source.solve() == CONTENT
     for _ in range(WIDTH):
-        relay = gf65536.Gf65536Basis(WIDTH)
+        relay = Gf65536Basis(WIDTH)
         for coefficients in rng.randbytes(2 * WIDTH), rng.randbytes(2 * WIDTH):
             relay.absorb(coefficients + source.express(coefficients))
-        for row in gf65536.split(relay.recode(rng.randbytes(4)), WIDTH):
+        for row in split(relay.recode(rng.randbytes(4)), WIDTH):
             assert row[2 * WIDTH :] == combine(row[: 2 * WIDTH], CONTENT)
             assert plain.absorb(row)
     assert plain.solve() == CONTENT
@@ -51,4 +53,4 @@ def test_recoded_codewords_split_into_ones_over_gf256_that_decode() -> None:
 
 def test_a_row_that_cannot_be_halved_is_refused() -> None:
     with pytest.raises(ValueError, match="no codeword over"):
-        gf65536.Gf65536Basis(WIDTH).absorb(bytes(range(2 * WIDTH + 5)))
+        Gf65536Basis(WIDTH).absorb(bytes(range(2 * WIDTH + 5)))

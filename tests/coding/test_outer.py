@@ -8,6 +8,7 @@ import pytest
 
 from frostline.coding import outer
 from frostline.coding.basis import Basis
+from frostline.coding.combinations import RowRange, combination, members
 
 
 def span(rows: Iterable[int], width: int) -> Basis:
@@ -24,17 +25,15 @@ def test_every_two_rows_of_width_two_are_independent() -> None:
 @pytest.mark.parametrize("width", [1, 3, 8, 24, 32])
 def test_any_width_rows_are_independent(width: int) -> None:
     rng = random.Random(width)
-    runs = [
-        outer.members(outer.RowRange(first, width), outer.rows_in(1)) for first in range(outer.rows_in(1))
-    ]
+    runs = [members(RowRange(first, width), outer.rows_in(1)) for first in range(outer.rows_in(1))]
     for rows in runs + [rng.sample(range(outer.rows_in(1)), width) for _ in range(1_000)]:
         assert span(rows, width).rank == width
 
 
 def test_combinations_of_a_range_that_wraps_span_that_range_and_no_more() -> None:
-    run, combinations = outer.RowRange(first=38, rows=5), Basis(32)
+    run, combinations = RowRange(first=38, rows=5), Basis(32)
     for seed in range(256):
-        combinations.absorb(outer.combination(run, seed, 40, 32))
+        combinations.absorb(combination(run, seed, 40, 32))
     assert combinations.rank == 5
     assert not any(combinations.rank_deficit(outer.row(row, 32)) for row in (38, 39, 0, 1, 2))
 

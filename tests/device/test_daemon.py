@@ -15,9 +15,10 @@ import pytest
 from frostline.device.radio import DRONE, open_radio
 from frostline.device.sensor import NoDaemon, NotAccepted
 from frostline.errors import UserError
+from frostline.formats.exchange import Exchange
 from frostline.formats.survey_file import read_survey
 from frostline.formats.version import FORMAT
-from frostline.formats.visit import Exchange, OpenRequest
+from frostline.formats.visit import OpenRequest
 from tests.support.bench import PATIENCE_S, Bench, wait_until
 from tests.support.commands import assert_one_line, frostline, program
 

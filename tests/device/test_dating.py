@@ -28,11 +28,12 @@ from frostline.device.radio import DRONE, RadioDown, radio_opener
 from frostline.device.sensor import Sensor
 from frostline.device.settings_file import MoteSettings
 from frostline.formats.cc2420 import TICKS_PER_S
+from frostline.formats.exchange import Exchange
 from frostline.formats.reading import TICK_S, is_marked_in_doubt
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
 from frostline.formats.version import FORMAT
-from frostline.formats.visit import Exchange, OpenRequest
+from frostline.formats.visit import OpenRequest
 from frostline.mote.mote import Mote
 from frostline.mote.time.clock import LAST_S
 from frostline.testbed.flash import MemoryFlash, deployed

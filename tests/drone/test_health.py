@@ -8,10 +8,11 @@ import pytest
 from frostline.csv_files import rows_of
 from frostline.device.battery import read_battery
 from frostline.drone.archive import open_archive
+from frostline.formats.exchange import Exchange
 from frostline.formats.health import LINKS_PER_REPLY, Battery, Link, Vitals, pack_battery, pack_health
 from frostline.formats.packing import pack_integers
 from frostline.formats.survey import MOTES_MAX
-from frostline.formats.visit import Exchange, HealthRequest, pack_data
+from frostline.formats.visit import HealthRequest, pack_data
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.testbed.flash import BLOCKS
 from tests.drone.flights import fly, real

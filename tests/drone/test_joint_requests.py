@@ -7,6 +7,7 @@ import pytest
 from benchmarks import thin_flight
 from frostline.errors import Malformed
 from frostline.formats import visit
+from frostline.formats.exchange import Exchange, join_requests, replies_in
 
 
 def test_a_real_visit_asks_its_short_questions_in_two_exchanges(monkeypatch):
@@ -27,14 +28,14 @@ def test_a_real_visit_asks_its_short_questions_in_two_exchanges(monkeypatch):
 def test_a_joint_reply_has_the_first_replies_that_fit_one_frame(size, count):
     replies = [visit.Data(bytes(50)), visit.Data(bytes(size)), visit.Data(b"")]
     joined = visit.join_replies(map(visit.pack_reply, replies))
-    assert visit.replies_in(visit.Data(joined)) == replies[:count]
-    exchange = visit.Exchange(b"key", b"", visit.JointRequest(b""))
+    assert replies_in(visit.Data(joined)) == replies[:count]
+    exchange = Exchange(b"key", b"", visit.JointRequest(b""))
     assert len(list(exchange.fragments(visit.pack_data([joined]), 0))) == 1
 
 
 def test_an_opening_a_stream_or_a_cut_message_is_not_taken_jointly():
     alone = visit.OpenRequest(8, b"nonce"), visit.LogRequest(0, 0), visit.JointRequest(b"")
     broken = visit.JointRequest(b"\3\4\0"), visit.JointRequest(b"\0")
-    for joint in (*(visit.join_requests([one]) for one in alone), *broken):
+    for joint in (*(join_requests([one]) for one in alone), *broken):
         with pytest.raises(Malformed):
             visit.requests_in(joint)

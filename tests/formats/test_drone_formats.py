@@ -12,7 +12,9 @@ from frostline.formats.answer import (
     SourceReading,
     parse_answer,
 )
-from frostline.formats.batch import BatchName, batch_capacity, pack_batch, places_in, unpack_batch
+from frostline.formats.batch import BatchName, batch_capacity, pack_batch
+from frostline.formats.batch_check import places_in, unpack_batch
+from frostline.formats.exchange import Exchange
 from frostline.formats.reading import (
     IN_DOUBT,
     LAST_TICK,
@@ -26,13 +28,7 @@ from frostline.formats.roster import Roster
 from frostline.formats.survey import SOURCES_MAX
 from frostline.formats.survey_file import read_survey, write_survey
 from frostline.formats.version import FORMAT
-from frostline.formats.visit import (
-    Exchange,
-    LogRequest,
-    OpenRequest,
-    TimeSync,
-    parse_request_frame,
-)
+from frostline.formats.visit import LogRequest, OpenRequest, TimeSync, parse_request_frame
 from tests.drone.synthetic import SURVEY, answer_file, draw_batch
 
 KEY = SURVEY.key_of(2999)

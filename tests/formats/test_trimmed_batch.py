@@ -7,7 +7,8 @@ from unittest.mock import patch
 import pytest
 
 from frostline.errors import Malformed
-from frostline.formats.batch import BatchName, pack_batch, places_in, unpack_batch
+from frostline.formats.batch import BatchName, pack_batch
+from frostline.formats.batch_check import places_in, unpack_batch
 from frostline.formats.reading import SALTS, sign_reading
 from frostline.formats.survey import Survey, mac
 

@@ -18,6 +18,7 @@ from frostline.drone.rosters import Rosters
 from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
 from frostline.formats import visit
 from frostline.formats.answer import NONCE_BYTES, FlightId, pack_answer
+from frostline.formats.exchange import Exchange
 from frostline.formats.frames import (
     Copy,
     CopyRequest,
@@ -207,7 +208,7 @@ def _besiege(rng: random.Random, reached: Counter[str]) -> None:
         # No earlier than the last, as a drone's openings are, or it would be taken for a replay.
         time = mote._visit_server._nonce.ljust(visit.NONCE_TIME_BYTES, b"\0")[: visit.NONCE_TIME_BYTES]
         opening = visit.OpenRequest(FORMAT, time + rng.randbytes(8))
-        assert list(mote.handle_request(visit.Exchange(key, b"", opening).request_frame(0), clock_s))
+        assert list(mote.handle_request(Exchange(key, b"", opening).request_frame(0), clock_s))
         kind = rng.choice([visit.LogRequest, rng.choice(visit.Request.__args__)])
         request = invent(rng, kind, likely)
         if kind is visit.LogRequest and rng.random() < 0.8:
@@ -217,7 +218,7 @@ def _besiege(rng: random.Random, reached: Counter[str]) -> None:
             request = request._replace(
                 **rng.choice([{}, {"since_tick": 0}, {"since_tick": 0, "picked": b""}])
             )
-        frame = visit.Exchange(key, mote._visit_server._challenge, request).request_frame(0)
+        frame = Exchange(key, mote._visit_server._challenge, request).request_frame(0)
         if burst := list(mote.handle_request(rng.choices([frame, mutate(rng, frame)], [9, 1])[0], clock_s)):
             assert len(burst) <= 64 and max(map(len, burst)) <= FRAME_BYTES
             reached[kind.__name__] += 1

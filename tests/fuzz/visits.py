@@ -16,6 +16,7 @@ from frostline.drone.decode import decode
 from frostline.drone.rosters import Rosters
 from frostline.formats import visit
 from frostline.formats.answer import parse_answer
+from frostline.formats.exchange import Exchange
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES
 from frostline.formats.version import FORMAT
@@ -53,12 +54,12 @@ def _besiege_a_mote(rng: random.Random, recorded: Recording, cases: int, reached
         # No earlier than the last, as a drone's openings are, or it would be taken for a replay.
         time = host.mote._visit_server._nonce.ljust(visit.NONCE_TIME_BYTES, b"\0")[: visit.NONCE_TIME_BYTES]
         opening = visit.OpenRequest(FORMAT, time + rng.randbytes(8))
-        assert host.call("handle_request", visit.Exchange(key, b"", opening).request_frame(0))
+        assert host.call("handle_request", Exchange(key, b"", opening).request_frame(0))
         challenge = host.mote._visit_server._challenge
         request = invent(rng, rng.choice(get_args(visit.Request)), likely)
         if isinstance(request, visit.LogRequest) and rng.random() < 0.7:
             request = request._replace(stream=rng.randrange(2), form=rng.randrange(4))
-        frame = visit.Exchange(key, challenge, request).request_frame(rng.getrandbits(rng.choice([0, 0, 64])))
+        frame = Exchange(key, challenge, request).request_frame(rng.getrandbits(rng.choice([0, 0, 64])))
         frame = rng.choices([frame, mutate(rng, frame), rng.randbytes(len(frame))], [8, 1, 1])[0]
         if burst := host.call("handle_request", frame):
             assert len(frame) <= FRAME_BYTES and len(burst) <= 64 * FRAME_BYTES
@@ -73,7 +74,7 @@ class _Captured(VisitServer):
     lies: Counter[str]
 
     def _reply(self, request: visit.Request) -> Iterator[bytes]:
-        return visit.pack_reply(self._bent(visit._REPLIES.unpack(b"".join(super()._reply(request)))))
+        return visit.pack_reply(self._bent(visit.REPLIES.unpack(b"".join(super()._reply(request)))))
 
     def _bent(self, reply: visit.VisitReply) -> visit.VisitReply:
         rng = self._rng

@@ -1,44 +1,31 @@
 """Every file that a mote needs compiles with `mpy-cross` as it stands, and imports only what a board has."""
 
-import subprocess
-
 import pytest
 
 from micro import sources
+from tests.support.known import known_bug, promised
 
 BYTECODE_BYTES_MAX = 150_000  # what an nRF52840 has room for beside MicroPython
 
 
-@pytest.mark.parametrize("name", sources.rewritten())
+@pytest.mark.parametrize("name", sources.needed())
 def test_a_file_suits_a_board(name):
     assert sources.faults(name) == []
 
 
-def test_a_file_that_is_gone_or_suits_a_board_leaves_the_waiting_list():
-    needed = sources.needed()
-    assert [
-        name for name in sources.listed("waiting.txt") if name not in needed or not sources.faults(name)
-    ] == []
-
-
-def test_the_waiting_list_only_shrinks():
-    def git(*arguments):
-        return subprocess.check_output(["git", *arguments], cwd=sources.HERE, text=True).splitlines()
-
-    waiting = set(sources.listed("waiting.txt"))
-    for commit in git("log", "--format=%H", "--", "waiting.txt"):
-        assert waiting - set(git("show", f"{commit}:./waiting.txt")) == set()
-
-
-def test_what_a_board_can_import_fits_its_rom():
-    total = sum(len(sources.bytecode(sources.PACKAGE / name)) for name in sources.importable())
-    assert 0 < total <= BYTECODE_BYTES_MAX
+@known_bug("B2")
+def test_what_a_board_needs_fits_its_rom():
+    total = sum(len(sources.bytecode(sources.PACKAGE / name)) for name in sources.needed())
+    with promised():
+        assert 0 < total <= BYTECODE_BYTES_MAX
 
 
 @pytest.mark.parametrize(
     ("source", "fault"),
     [
-        ("from typing import Final, NamedTuple", "a board has no typing.NamedTuple"),
+        ("from typing import Final, TypedDict", "a board has no typing.TypedDict"),
+        ("class Pair(NamedTuple):\n    first: int", "Pair lacks @named"),
+        ("@dataclass(frozen=True)\nclass Pair:\n    first: int", "Pair lacks @named"),
         ("def late():\n    import enum", "a board has no enum"),
         ("from zlib import crc32", "a board has no zlib.crc32"),
         ("from frostline.formats.probe import Probe", "a board has no frostline.formats.probe.Probe"),

@@ -15,8 +15,8 @@ def test_a_script_prints_the_same_under_both_pythons(script):
     assert first_difference(script) is None
 
 
-def test_the_rewritten_files_import(tmp_path):
-    lines = [f"import {sources.module_of(name)}" for name in sources.importable()]
+def test_every_file_that_a_mote_needs_imports(tmp_path):
+    lines = [f"import {sources.module_of(name)}" for name in sources.needed()]
     (script := tmp_path / "all.py").write_text("\n".join([*lines, "print('imported')"]))
     assert under_micropython(script) == "imported\n"
 

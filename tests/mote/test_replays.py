@@ -11,10 +11,11 @@ import pytest
 from frostline.drone.dump import Drone
 from frostline.drone.visit_client import probe_for
 from frostline.formats.call import ANSWER, pack_call
+from frostline.formats.exchange import Exchange
 from frostline.formats.frames import RosterRequest, TreeBeacon
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
 from frostline.formats.version import FORMAT
-from frostline.formats.visit import STAMP_S, Exchange, FreshnessRequest, LogRequest, OpenRequest
+from frostline.formats.visit import STAMP_S, FreshnessRequest, LogRequest, OpenRequest
 from frostline.mote.link.timed_orders import Outcome
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.time.clock import GAP_S

@@ -7,8 +7,9 @@ from math import comb
 
 import pytest
 
-from frostline.coding import outer
 from frostline.coding.basis import Basis, combine
+from frostline.coding.combinations import RowRange
+from frostline.coding.combinations import vectors as vectors_of
 from frostline.formats.survey import Survey, quorum_of
 from frostline.mote import thin_bound
 from frostline.mote.seal_bound import backed_needed, blind_at_full_rank, blind_with_rows, fewest_holders
@@ -54,8 +55,8 @@ def test_no_hyperplane_holds_more_guided_codewords_than_the_bound(overheard: int
     motes, generation_size, motes_per_row, rng = 60, 3, 6, random.Random(1)
     vectors = []
     for index in range(motes):
-        rows = outer.vectors(
-            outer.RowRange(index // motes_per_row, 1 + overheard), motes // motes_per_row, generation_size
+        rows = vectors_of(
+            RowRange(index // motes_per_row, 1 + overheard), motes // motes_per_row, generation_size
         )
         vectors.append(combine(bytes(rng.randint(1, 255) for _ in range(1 + overheard)), rows))
     found = largest_blind_set(vectors)
@@ -68,7 +69,7 @@ def test_a_mote_that_is_due_several_rows_is_blind_by_design_in_fewer_hyperplanes
     motes, generation_size, group, rng = 48, 4, 8, random.Random(1)
     vectors = []
     for index in range(motes):
-        rows = outer.vectors(outer.RowRange(index // group, rows_each), motes // group, generation_size)
+        rows = vectors_of(RowRange(index // group, rows_each), motes // group, generation_size)
         vectors.append(combine(bytes(rng.randint(1, 255) for _ in range(rows_each)), rows))
     by_design = (generation_size - rows_each) * group
     bound = blind_with_rows(motes, generation_size, group, rows_each, 1)

@@ -9,18 +9,13 @@ import pytest
 from frostline.drone.rosters import Rosters
 from frostline.drone.runs import MoteLog
 from frostline.errors import Malformed
+from frostline.formats.exchange import Exchange
 from frostline.formats.frames import RoundName
 from frostline.formats.reading import reading_id
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.formats.version import FORMAT
-from frostline.formats.visit import (
-    Exchange,
-    FreshnessRequest,
-    LogRequest,
-    OpenRequest,
-    TimeSync,
-)
+from frostline.formats.visit import FreshnessRequest, LogRequest, OpenRequest, TimeSync
 from frostline.testbed.drone_link import DroneLink
 from tests.drone.flights import kind_of_request
 from tests.support.mote_host import TESTBED_VALID_S, MoteHost, call_on

@@ -7,10 +7,11 @@ from pathlib import Path
 import pytest
 
 from frostline.drone.rosters import Rosters
+from frostline.formats.exchange import Exchange
 from frostline.formats.frames import RosterPart, RoundQuery, RoundReply, pack_frame
 from frostline.formats.roster import Roster
 from frostline.formats.version import FORMAT
-from frostline.formats.visit import Exchange, OpenRequest, TimeSync
+from frostline.formats.visit import OpenRequest, TimeSync
 from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.roster import parts_of

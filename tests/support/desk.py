@@ -23,9 +23,9 @@ from frostline.device.first_image import begin_life, prepare_flash
 from frostline.device.flash import ImageFlash, open_flash
 from frostline.device.folder import MoteFolder
 from frostline.device.settings_file import read_settings
+from frostline.formats.exchange import Exchange
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
-from frostline.formats.visit import Exchange
 from tests.support.bench import SIX
 from tests.support.commands import frostline
 from tests.support.met_at_once import meet_at_once

@@ -21,7 +21,8 @@ from frostline.coding.shares import Coding
 from frostline.drone.decode import Decoded, decode
 from frostline.errors import Malformed
 from frostline.formats.answer import Answer, HeldShare
-from frostline.formats.batch import BatchName, places_in, unpack_batch
+from frostline.formats.batch import BatchName
+from frostline.formats.batch_check import places_in, unpack_batch
 from frostline.formats.page_log import name_in
 from frostline.formats.reading import reading_id
 from frostline.formats.survey import HOUR_S, Survey

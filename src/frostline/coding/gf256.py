@@ -24,12 +24,6 @@ def _multiples(logarithm: int) -> bytes:
 PRODUCTS = (bytes(256), *map(_multiples, _LOGARITHMS))
 
 
-def powers(element: int, count: int) -> bytes:
-    """The first so many powers of an element other than zero, beginning with 1."""
-    logarithm = _LOGARITHMS[element - 1]
-    return bytes([_POWERS[logarithm * exponent % 255] for exponent in range(count)])
-
-
 def inverse(element: int) -> int:
     if element == 0:
         raise ZeroDivisionError("zero has no inverse")

@@ -14,6 +14,7 @@ from random import Random
 from frostline.coding import gf65536, outer
 from frostline.coding.basis import Basis, combine
 from frostline.coding.shares import Coding
+from frostline.coding.wide_basis import Gf65536Basis
 
 try:
     from frostline.coding.native import eliminate
@@ -133,7 +134,7 @@ class _Solver:
     def _outer(self, values: Iterable[bytes], gap: bytes) -> Basis:
         """The chosen rows, where each slice that their own sums leave open takes the next of `values`."""
         size, degree, slices = self._coding.generation_size, self._coding.degree, self._coding.slices
-        basis = Basis(size) if degree == 1 else gf65536.Gf65536Basis(size)
+        basis = Basis(size) if degree == 1 else Gf65536Basis(size)
         left, zeros = iter(values), bytes(_PROBE_BYTES)
         for row, sums in self._chosen.items():
             own = Basis(slices)

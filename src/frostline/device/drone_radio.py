@@ -24,7 +24,7 @@ from math import inf
 from frostline.device.clock import SurveyClock, uptime_s
 from frostline.device.radio import BROADCAST, Radio, RadioDown
 from frostline.formats.call import pack_call
-from frostline.formats.visit import Exchange
+from frostline.formats.exchange import Exchange
 
 # These are real seconds, or a co-processor's.
 _QUIET_S_MIN = 0.1  # a mote reads and perhaps syncs its flash before it replies

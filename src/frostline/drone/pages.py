@@ -15,7 +15,8 @@ from frostline.coding.share_system import Encoder, ShareSystem
 from frostline.coding.shares import Coding, weights_of
 from frostline.drone.share_pollution import Given, other_orders
 from frostline.errors import Malformed
-from frostline.formats.batch import BatchName, unpack_batch
+from frostline.formats.batch import BatchName
+from frostline.formats.batch_check import unpack_batch
 from frostline.formats.share import parse_share, row_place
 from frostline.formats.survey import Survey
 from frostline.upgrade.codewords import has_codewords, sums_in

@@ -15,6 +15,7 @@ from frostline.drone.coverage import date_of
 from frostline.drone.rosters import Rosters, Spell
 from frostline.errors import Malformed
 from frostline.formats import visit
+from frostline.formats.exchange import Exchange, is_last_to_come, join_requests, replies_in
 from frostline.formats.health import LINKS_PER_REPLY, Battery, Link, Vitals, parse_health, parse_links
 from frostline.formats.reading import IN_DOUBT
 from frostline.formats.refusals import parse_spells
@@ -25,7 +26,6 @@ from frostline.formats.visit import (
     STAMP_MAX,
     STAMP_S,
     Data,
-    Exchange,
     FreshnessReport,
     KeyGrant,
     KeyReport,
@@ -434,9 +434,9 @@ class VisitClient:
 
     def _ask_ahead(self, requests: list[Request]) -> Dialogue[None]:
         """One exchange for what is about to be asked. A reply that does not fit is fetched in its turn."""
-        data = yield from self._ask(visit.join_requests(requests), Data)
+        data = yield from self._ask(join_requests(requests), Data)
         with suppress(Malformed):
-            self._ahead = dict(zip(map(visit.REQUESTS.pack, requests), visit.replies_in(data), strict=False))
+            self._ahead = dict(zip(map(visit.REQUESTS.pack, requests), replies_in(data), strict=False))
 
     def _ask(self, request: Request, kind: type[_Reply]) -> Dialogue[_Reply]:
         if isinstance(early := self._ahead.pop(visit.REQUESTS.pack(request), None), kind):
@@ -475,7 +475,7 @@ class VisitClient:
                     fruitless = 0
                     if (reply := exchange.join(parts)) is not None:
                         return reply
-                    if visit.is_last_to_come(place, parts):  # so the others were lost
+                    if is_last_to_come(place, parts):  # so the others were lost
                         break
 
 

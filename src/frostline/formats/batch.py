@@ -11,15 +11,13 @@ A *trimmed* batch also leaves out the zeros at the end of each payload. docs/for
 from bisect import bisect_left
 from collections.abc import Sequence
 from functools import lru_cache
-from hmac import compare_digest
-from itertools import accumulate, groupby, pairwise
-from operator import add
 from typing import NamedTuple
 
-from frostline.errors import Malformed
-from frostline.formats.reading import BODY_BYTES, READING_BYTES, TICK_S, true_mac
-from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Survey, mac
-from frostline.formats.syndromes import false_places, syndrome_bytes, syndromes_of
+from frostline.formats.limits import HOUR_S, PAYLOAD_BYTES, mac
+from frostline.formats.malformed import Malformed
+from frostline.formats.named import named
+from frostline.formats.reading import BODY_BYTES, READING_BYTES, TICK_S
+from frostline.formats.syndromes import syndrome_bytes, syndromes_of
 
 NAME_BYTES = 9
 AGE_HOURS_MAX = 255  # a byte of the name. It stands for any greater age too
@@ -28,11 +26,12 @@ _MASK_BYTES = -(-BODY_BYTES // 8)  # a bit for each byte of a reading: set if al
 _HEAD_BYTES = 1 + _MASK_BYTES
 _TRIMMED = 4  # the least second byte of a trimmed batch. There, a plain one has the top two bits of its mask
 _SHORTEST = BODY_BYTES - PAYLOAD_BYTES  # of a trimmed reading
-_DIGEST_BYTES = 8
+DIGEST_BYTES = 8
 _READINGS_MAX = 255  # the count is a byte
 _MASKS_KEPT = 16  # the batches of a survey share much the same bytes
 
 
+@named("start_tick nonce number max_age_hours")
 class BatchName(NamedTuple):
     """Names a batch for all time: its round, and its number in that round."""
 
@@ -63,7 +62,7 @@ class BatchName(NamedTuple):
 
 def batch_capacity(generation_size: int, symbol_bytes: int) -> int:
     """How many readings fit in `generation_size` symbols of this size."""
-    room = generation_size * symbol_bytes - _HEAD_BYTES - _DIGEST_BYTES
+    room = generation_size * symbol_bytes - _HEAD_BYTES - DIGEST_BYTES
     counts = range(min(room // BODY_BYTES, _READINGS_MAX), 0, -1)
     return next((count for count in counts if count * BODY_BYTES + syndrome_bytes(count) <= room), 0)
 
@@ -71,7 +70,7 @@ def batch_capacity(generation_size: int, symbol_bytes: int) -> int:
 def trimmed_bytes(readings: int, record_bytes: int) -> int:
     """The most content of a batch whose payloads have that mean length without their trailing zeros."""
     each_bytes = 1 + _SHORTEST + record_bytes
-    return _HEAD_BYTES + 1 + readings * each_bytes + syndrome_bytes(readings) + _DIGEST_BYTES
+    return _HEAD_BYTES + 1 + readings * each_bytes + syndrome_bytes(readings) + DIGEST_BYTES
 
 
 def pack_batch(mesh_key: bytes, name: BatchName, readings: Sequence[bytes], generation_size: int) -> bytes:
@@ -87,18 +86,20 @@ def pack_batch(mesh_key: bytes, name: BatchName, readings: Sequence[bytes], gene
         forms += [_trimmed([body[:longest] for body in bodies]), _trimmed(cut)]
     body = bytes((len(readings),)) + min(forms, key=len)
     body += syndromes_of([reading[BODY_BYTES:] for reading in readings])
-    content = body + _digest(mesh_key, name, body)
+    content = body + digest_of(mesh_key, name, body)
     return content + bytes(-len(content) % generation_size)
 
 
 def _share_columns(bodies: list[bytes]) -> tuple[int, bytes]:
     """The mask of the places at which all that are so long agree. Then those bytes, and each one's own."""
-    longest = max(map(len, bodies), default=0)
-    columns = [[body[at] for body in bodies if at < len(body)] for at in range(longest)]
-    shared = [at for at, column in enumerate(columns) if min(column) == max(column)]
-    own = [at for at, column in enumerate(columns) if min(column) < max(column)]
-    rest = bytes([body[at] for body in bodies for at in own if at < len(body)])
-    return sum(1 << at for at in shared), bytes([columns[at][0] for at in shared]) + rest
+    longest = max(bodies, key=len, default=b"")
+    differences = 0
+    for body in bodies:
+        differences |= int.from_bytes(body, "little") ^ int.from_bytes(longest[: len(body)], "little")
+    shared = tuple([at for at, bits in enumerate(differences.to_bytes(len(longest), "little")) if not bits])
+    own = [(start, end) for is_shared, start, end in _stretches(shared) if not is_shared]
+    rest = b"".join([body[start:end] for body in bodies for start, end in own])
+    return sum([1 << at for at in shared]), bytes([longest[at] for at in shared]) + rest
 
 
 def _trimmed(bodies: list[bytes]) -> bytes:
@@ -109,78 +110,49 @@ def _trimmed(bodies: list[bytes]) -> bytes:
     return head + (mask.to_bytes(-(-longest // 8)) if len(bodies) > 1 else b"") + rest
 
 
-class _Layout(NamedTuple):
+class Layout:
     """Where a content's parts lie, by its own word."""
 
-    lengths: bytes  # of each reading as it is written, without its MAC
-    shared: tuple[int, ...]
-    shared_start: int
-    starts: Sequence[int]  # of each reading's own bytes, and then of the syndromes
+    def __init__(self, content: bytes) -> None:
+        count, form = int.from_bytes(content[:1]), int.from_bytes(content[1:2]) - _TRIMMED
+        longest = BODY_BYTES if form < 0 else min(_SHORTEST + form // 2, BODY_BYTES)
+        lengths, start = bytes((longest,)) * count, 1 if form < 0 else 2
+        if form >= 0 and form % 2:
+            lengths = bytes([min(length, longest) for length in content[start : start + count]])
+            start += count
+        if form >= 0 and count == 1:
+            shared = tuple(range(longest))
+        else:
+            mask = content[start : (start := start + -(-longest // 8))]
+            shared = _set_bits(int.from_bytes(mask) % (1 << longest))
+        self._content = content
+        self._shared = shared
+        self.lengths = lengths  # of each reading as it is written, without its MAC
+        self.shared_start = start
+        self.starts = starts = [start + len(shared)]  # of each reading's own bytes, and then of the syndromes
+        for length in lengths:
+            starts.append(starts[-1] + length - bisect_left(shared, length))
 
-
-def _layout_of(content: bytes) -> _Layout:
-    count, form = int.from_bytes(content[:1]), int.from_bytes(content[1:2]) - _TRIMMED
-    longest = BODY_BYTES if form < 0 else min(_SHORTEST + form // 2, BODY_BYTES)
-    lengths, start = bytes((longest,)) * count, 1 if form < 0 else 2
-    if form >= 0 and form % 2:
-        lengths, start = (
-            bytes(min(length, longest) for length in content[start : start + count]),
-            start + count,
-        )
-    if form >= 0 and count == 1:
-        shared = tuple(range(longest))
-    else:
-        mask = content[start : (start := start + -(-longest // 8))]
-        shared = _set_bits(int.from_bytes(mask) % (1 << longest))
-    sizes = {length: length - bisect_left(shared, length) for length in sorted(set(lengths))}
-    return _Layout(
-        lengths, shared, start, list(accumulate(map(sizes.__getitem__, lengths), initial=start + len(shared)))
-    )
-
-
-def unpack_batch(survey: Survey, name: BatchName, content: bytes) -> list[bytes | None]:
-    """Its readings, each verified by its source's MAC, with None in the place of a forgery."""
-    layout = _layout_of(content)
-    macs_start = layout.starts[-1]
-    end = macs_start + syndrome_bytes(len(layout.lengths))
-    digest = content[end : end + _DIGEST_BYTES]
-    padding = content[end + _DIGEST_BYTES :]
-    if any(padding) or not compare_digest(digest, _digest(survey.mesh_key, name, content[:end])):
-        raise Malformed("a batch does not match its digest")
-    bodies = _bodies_in(content, layout)
-    macs = [true_mac(survey, body) for body in bodies]
-    readings: list[bytes | None] = list(map(add, bodies, macs))
-    for place in false_places(macs, content[macs_start:end]):
-        readings[place] = None
-    return readings
+    def bodies(self) -> list[bytes]:
+        content, lengths, shared_at, own_at = self._content, self.lengths, self.shared_start, 0
+        columns = []  # each is one stretch of every reading, which runs on past a trimmed one's end
+        for is_shared, start, end in _stretches(self._shared):
+            size = end - start
+            if is_shared:
+                columns.append([content[shared_at : shared_at + size]] * len(lengths))
+                shared_at += size
+            else:
+                columns.append([content[at + own_at : at + own_at + size] for at in self.starts[:-1]])
+                own_at += size
+        bodies = list(map(b"".join, zip(*columns)))
+        if min(lengths, default=BODY_BYTES) == BODY_BYTES:
+            return bodies
+        return [(body[:length] + bytes(BODY_BYTES))[:BODY_BYTES] for body, length in zip(bodies, lengths)]
 
 
 def bodies_of(content: bytes) -> list[bytes]:
     """Its readings without their MACs, by its own word."""
-    return _bodies_in(content, _layout_of(content))
-
-
-def _bodies_in(content: bytes, layout: _Layout) -> list[bytes]:
-    lengths, shared, shared_start, starts = layout
-    own_start = 0
-    columns = []  # each is one stretch of every reading, which runs on into others past a trimmed one's end
-    for is_shared, size in _stretches(shared):
-        if is_shared:
-            columns.append([content[shared_start : shared_start + size]] * len(lengths))
-            shared_start += size
-        else:
-            columns.append([content[at + own_start : at + own_start + size] for at in starts[:-1]])
-            own_start += size
-    bodies = list(map(b"".join, zip(*columns, strict=True)))
-    if min(lengths, default=BODY_BYTES) == BODY_BYTES:
-        return bodies
-    return [body[:length].ljust(BODY_BYTES, b"\0") for body, length in zip(bodies, lengths, strict=True)]
-
-
-def places_in(content: bytes) -> list[range]:
-    """Where each reading's own bytes lie in a batch's content or, if it has none, the shared ones."""
-    _, _, shared_start, starts = _layout_of(content)
-    return [range(start, end) or range(shared_start, starts[0]) for start, end in pairwise(starts)]
+    return Layout(content).bodies()
 
 
 @lru_cache(maxsize=_MASKS_KEPT)
@@ -189,9 +161,11 @@ def _set_bits(mask: int) -> tuple[int, ...]:
 
 
 @lru_cache(maxsize=_MASKS_KEPT)
-def _stretches(shared: tuple[int, ...]) -> list[tuple[bool, int]]:
-    return [(key, len(list(same))) for key, same in groupby(range(BODY_BYTES), shared.__contains__)]
+def _stretches(shared: tuple[int, ...]) -> list[tuple[bool, int, int]]:
+    """Whether each is shared, its start and its end."""
+    edges = sorted(set(shared) ^ {at + 1 for at in shared} | {0, BODY_BYTES})
+    return [(start in shared, start, end) for start, end in zip(edges, edges[1:])]  # noqa: RUF007
 
 
-def _digest(mesh_key: bytes, name: BatchName, body: bytes) -> bytes:
-    return mac(mesh_key, b"batch", name.pack() + body, _DIGEST_BYTES)
+def digest_of(mesh_key: bytes, name: BatchName, body: bytes) -> bytes:
+    return mac(mesh_key, b"batch", name.pack() + body, DIGEST_BYTES)

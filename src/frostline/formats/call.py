@@ -6,7 +6,7 @@ can answer whichever mesh key it holds. Since anybody can call, its answers coun
 
 from collections.abc import Iterable
 
-from frostline.formats.survey import FRAME_BYTES
+from frostline.formats.limits import FRAME_BYTES
 
 ANSWER = b"\xff"  # the sender's address says the rest
 

@@ -10,10 +10,10 @@ from enum import IntEnum
 from functools import lru_cache
 from typing import NamedTuple
 
-from frostline.errors import Malformed
-from frostline.formats.limits import FRAME_MAC_BYTES
+from frostline.formats.limits import FRAME_BYTES, FRAME_MAC_BYTES, mac
+from frostline.formats.malformed import Malformed
+from frostline.formats.named import named
 from frostline.formats.packing import Codec, pack_integers, split_integers
-from frostline.formats.survey import FRAME_BYTES, mac
 
 MAC_BYTES = FRAME_MAC_BYTES
 CODED = 0x80  # with a batch number, the first byte of a codeword
@@ -29,6 +29,7 @@ BATCHES_MAX = 42  # in one round; a bitmap of them takes six bytes
 ACCEPTED_MAX = (1 << 16) - 1  # readings that one round counts
 
 
+@named("start_tick nonce")
 class RoundName(NamedTuple):
     """When a round began by its root's clock, and a random number."""
 
@@ -50,6 +51,7 @@ class RoundName(NamedTuple):
 # Between rounds
 
 
+@named("flags roster_version links", tuple)
 class Hello(NamedTuple):
     """How well I hear my neighbours: `links` holds (mote, percent) pairs."""
 
@@ -63,12 +65,14 @@ HELLO_REPAIRED = 2  # I have just fetched codewords that you may lack too
 HELLO_ALL = 4  # `links` leaves out nobody whom I hear
 
 
+@named("nonce")
 class RoundQuery(NamedTuple):
     """I am about to start a round. Is one due soon?"""
 
     nonce: int
 
 
+@named("nonce due_in_s")
 class RoundReply(NamedTuple):
     """The answer to a RoundQuery."""
 
@@ -76,12 +80,14 @@ class RoundReply(NamedTuple):
     due_in_s: int
 
 
+@named("to")
 class RosterRequest(NamedTuple):
     """Send me your roster."""
 
     to: int
 
 
+@named("version part members", bytes)
 class RosterPart(NamedTuple):
     """One part of the bitmap of a roster's members."""
 
@@ -90,6 +96,7 @@ class RosterPart(NamedTuple):
     members: bytes
 
 
+@named("to stripe before_tick before_nonce")
 class SummaryRequest(NamedTuple):
     """Which pages of that stripe, before this one, do you hold?"""
 
@@ -99,6 +106,7 @@ class SummaryRequest(NamedTuple):
     before_nonce: int
 
 
+@named("to stripe is_busy before_tick older entries", tuple)
 class Summary(NamedTuple):
     """The names of some pages, newest first and flattened. `older` says whether I hold any before those.
 
@@ -113,6 +121,7 @@ class Summary(NamedTuple):
     entries: tuple[int, ...] = ()
 
 
+@named("to start_tick nonce piece")
 class CopyRequest(NamedTuple):
     """Send me the shares that you hold of that page, from this piece on."""
 
@@ -122,6 +131,7 @@ class CopyRequest(NamedTuple):
     piece: int
 
 
+@named("nonce number checksum pieces data", bytes)
 class Copy(NamedTuple):
     """That one of so many pieces of my shares of a page. `checksum` is of them all."""
 
@@ -132,6 +142,7 @@ class Copy(NamedTuple):
     data: bytes
 
 
+@named("start_tick nonce roster_version timeout_eighths is_fading follows is_optional roster_mark", bytes)
 class TreeBeacon(NamedTuple):
     """A round has begun, and you may join it through me. Its waits are `timeout_eighths` of the usual."""
 
@@ -148,6 +159,7 @@ class TreeBeacon(NamedTuple):
 # Within a round. A child goes by a random `join_nonce`, which a reboot or a change of parent renews.
 
 
+@named("to join_nonce attempt timeout_eighths load prr_in prr_out")
 class Join(NamedTuple):
     """Take me as your child. `timeout_eighths` is what my last round trip calls for.
 
@@ -173,6 +185,7 @@ class Phase(IntEnum):
     DECISION = 4
 
 
+@named("phase attempt join_nonces", tuple)
 class Ack(NamedTuple):
     """I have that phase's message from these children or, with no nonces, from my parent.
 
@@ -184,6 +197,7 @@ class Ack(NamedTuple):
     join_nonces: tuple[int, ...] = ()
 
 
+@named("to prr_in join_nonces", tuple)
 class Reject(NamedTuple):
     """You are neither my parent nor my child.
 
@@ -196,6 +210,7 @@ class Reject(NamedTuple):
     join_nonces: tuple[int, ...] = ()
 
 
+@named("number data", bytes)
 class Fragment(NamedTuple):
     """That row of the outer code over the readings that I forward to my parent, or over my subtree's ids."""
 
@@ -203,6 +218,11 @@ class Fragment(NamedTuple):
     data: bytes
 
 
+@named(
+    "join_nonce motes relay_only members batches batch_budget max_age_hours backlog log_load_sum "
+    "log_load_max faded readings readings_crc in_doubt uncounted twin id_bytes ids_crc ids",
+    bytes,
+)
 class SubtreeReport(NamedTuple):
     """The sums over my subtree, and the readings that I forward because they fill no batch."""
 
@@ -236,6 +256,7 @@ class SubtreeReport(NamedTuple):
         return self.motes - self.relay_only
 
 
+@named("join_nonce fragments id_fragments")
 class FragmentRequest(NamedTuple):
     """I need so many more, of your readings or else of your ids."""
 
@@ -244,6 +265,11 @@ class FragmentRequest(NamedTuple):
     id_fragments: int = 0
 
 
+@named(
+    "can_seal previous indexed batches motes_per_row slot_steps max_age_hours is_fading twin own_index "
+    "first_batch forwards_all children",
+    tuple,
+)
 class Assignment(NamedTuple):
     """The round's parameters. It is the *prepare* message of a commit in two phases.
 
@@ -270,6 +296,7 @@ class Assignment(NamedTuple):
         return (1 << self.batches) - 1
 
 
+@named("number body is_repeated")
 class Coded(NamedTuple):
     """A random linear combination of one batch, as mote/disseminate/rows.py lays it out."""
 
@@ -278,12 +305,14 @@ class Coded(NamedTuple):
     is_repeated: bool = False
 
 
+@named("motes", tuple)
 class Probe(NamedTuple):
     """Are you there, and what do you lack?"""
 
     motes: tuple[int, ...]
 
 
+@named("done refused missing", tuple)
 class RankReport(NamedTuple):
     """The batches of which I have all I need, and (batch, codewords missing) pairs for those begun."""
 
@@ -292,6 +321,7 @@ class RankReport(NamedTuple):
     missing: tuple[int, ...]
 
 
+@named("join_nonce backed non_voting accepted sample short shortfalls", tuple)
 class Vote(NamedTuple):
     """How many members of my subtree have a backed codeword of each batch on flash.
 
@@ -323,6 +353,11 @@ OVERLOADED = 127  # more readings were turned away than could still seal in time
 FULL_SHARE = 127  # of the backlog
 
 
+@named(
+    "outcome passed due_ticks took_ticks next_root backlog_share mean_log_load cost_offset starved "
+    "motes_per_row is_fading absent time_step accepted sample children",
+    tuple,
+)
 class Decision(NamedTuple):
     """How the round ended, and who starts the next. It is the *commit* message of a commit in two phases."""
 
@@ -362,6 +397,7 @@ class Decision(NamedTuple):
         return self.passed if self.outcome == Outcome.SEALED else 0
 
 
+@named("number target ring route_length body", bytes)
 class Detour(NamedTuple):
     """Another message of the round, on its way to `target` along a route that begins with its origin."""
 
@@ -383,6 +419,7 @@ class Detour(NamedTuple):
             return (), b""
 
 
+@named("first_index indexed motes")
 class Vacancy(NamedTuple):
     """My child has fallen silent, and I will adopt the orphans of its subtree, which has these indices.
 
@@ -394,6 +431,7 @@ class Vacancy(NamedTuple):
     motes: int = 0
 
 
+@named("lost join_nonce is_carried first_index first_batch motes relay_only members batches readings")
 class Graft(NamedTuple):
     """Adopt me, with my subtree. The fields after the nonce are 0 unless I have had my assignment.
 

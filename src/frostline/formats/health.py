@@ -6,13 +6,18 @@ each reply fits one frame.
 
 from typing import NamedTuple
 
-from frostline.errors import Malformed
 from frostline.formats.frames import in_groups
+from frostline.formats.malformed import Malformed
+from frostline.formats.named import named
 from frostline.formats.packing import pack_integers, split_integers, unpack_integers
 
 LINKS_PER_REPLY = 20  # of five bytes each, at most
 
 
+@named(
+    "blocks_written up_s rounds_started rounds_joined rounds_left links_dropped budget_exhausted "
+    "flash_errors damage_found clock_gaps readings_refused repairs"
+)
 class Vitals(NamedTuple):
     """A mote's own figures. Those after `up_s` count events since its boot (mote/events.py)."""
 
@@ -30,6 +35,7 @@ class Vitals(NamedTuple):
     repairs: int
 
 
+@named("battery_mv battery_percent")
 class Battery(NamedTuple):
     """What the host attaches to the report. None stands for a figure that the device does not give."""
 
@@ -37,6 +43,7 @@ class Battery(NamedTuple):
     battery_percent: int | None = None
 
 
+@named("neighbour percent_in percent_out")
 class Link(NamedTuple):
     """A mote's estimate of one link, in percent of the frames sent."""
 

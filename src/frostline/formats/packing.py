@@ -53,7 +53,7 @@ def _take_integers(raw: bytes, at: int, most: int) -> tuple[list[int], int]:
 
 
 class Codec(Generic[Item]):
-    """Packs the given kinds of named tuple. The first byte is the kind's place in that list."""
+    """Packs the given kinds of named tuple (named.py). The first byte is the kind's place in that list."""
 
     def __init__(self, kinds: Sequence[type[Item]]) -> None:
         self._layouts = [_layout(kind) for kind in kinds]
@@ -77,9 +77,9 @@ class Codec(Generic[Item]):
         fields: list[Any] = values
         if tail is not None:
             fields.append(raw[at:] if tail is bytes else tuple(_take_integers(raw, at, len(raw))[0]))
-        return tuple.__new__(kind, fields)  # what `kind(*fields)` comes to
+        item: Item = kind(*fields)
+        return item
 
 
-def _layout(kind: type[Item]) -> tuple[type[Item], int, object]:
-    *others, last = kind.__annotations__.values()
-    return (kind, len(others) + 1, None) if last is int else (kind, len(others), last)
+def _layout(kind: Any) -> tuple[Any, int, object]:
+    return kind, len(kind._fields) - bool(kind._rest), kind._rest

@@ -6,10 +6,14 @@ forge it. Only the drone checks it.
 Its first bit says that the source's clock was in doubt. Here and in an id, that is the highest of the salt.
 """
 
-import struct
-from hmac import compare_digest
+from struct import pack, unpack
+from typing import TYPE_CHECKING
 
-from frostline.formats.survey import PAYLOAD_BYTES, SOURCES_MAX, Survey, mac
+from frostline.coding.primitives import compare_digest
+from frostline.formats.limits import PAYLOAD_BYTES, SOURCES_MAX, mac
+
+if TYPE_CHECKING:
+    from frostline.formats.survey import Survey
 
 TICK_S = 20  # fine enough for a time good to a minute, and three bytes of it last ten years
 LAST_TICK = (1 << 24) - 1
@@ -20,7 +24,7 @@ _PAYLOAD_START = _HEAD_BYTES + 3
 MAC_BYTES = 4
 BODY_BYTES = _PAYLOAD_START + PAYLOAD_BYTES
 READING_BYTES = BODY_BYTES + MAC_BYTES
-_FIELDS = struct.Struct(f">{_HEAD_BYTES}s3s{PAYLOAD_BYTES}s{MAC_BYTES}s")
+_FIELDS = f">{_HEAD_BYTES}s3s{PAYLOAD_BYTES}s{MAC_BYTES}s"
 
 
 def tick_of(at_s: float) -> int:
@@ -53,7 +57,7 @@ def describe_reading(raw: bytes) -> tuple[str, int, float, bytes]:
 
     The id is the source, then time, salt and MAC in hex.
     """
-    head, tick, payload, source_mac = _FIELDS.unpack(raw)
+    head, tick, payload, source_mac = unpack(_FIELDS, raw)
     source, salt = divmod(int.from_bytes(head), SALTS)
     if source >= SOURCES_MAX:
         source, salt = source - SOURCES_MAX, salt | IN_DOUBT
@@ -65,7 +69,7 @@ def raw_of(reading: str, payload: bytes) -> bytes:
     """The reading with this id and payload. Raises `ValueError` or `OverflowError` if that is no id."""
     source, tick, rest = reading.split("-")
     head = _head_of(int(source), salt_of(reading))
-    return _FIELDS.pack(head, bytes.fromhex(tick), payload, bytes.fromhex(rest[-2 * MAC_BYTES :]))
+    return pack(_FIELDS, head, bytes.fromhex(tick), payload, bytes.fromhex(rest[-2 * MAC_BYTES :]))
 
 
 def salt_of(reading: str) -> int:
@@ -85,11 +89,11 @@ def source_of(raw: bytes) -> int:
     return (int.from_bytes(raw[:_HEAD_BYTES]) >> SALT_BITS) % SOURCES_MAX
 
 
-def is_authentic(survey: Survey, raw: bytes) -> bool:
+def is_authentic(survey: "Survey", raw: bytes) -> bool:
     return len(raw) == READING_BYTES and compare_digest(raw[BODY_BYTES:], true_mac(survey, raw[:BODY_BYTES]))
 
 
-def true_mac(survey: Survey, body: bytes) -> bytes:
+def true_mac(survey: "Survey", body: bytes) -> bytes:
     """Nobody has the key of a mote that was never deployed, so such a source fails like any other forgery."""
     return _source_mac(survey.key_of(source_of(body)), body)
 

@@ -1,8 +1,9 @@
 """What a mote keeps in its registers and its roster stream. docs/formats.md has the bytes."""
 
-from typing import NamedTuple, get_args
+from typing import NamedTuple, Union, get_args
 
 from frostline.formats.frames import RosterPart
+from frostline.formats.named import named
 from frostline.formats.packing import Codec
 
 LOST_ROSTER = 1 << 16  # as a version: the mote may have held any, so it is above them all
@@ -10,12 +11,14 @@ _SIGNED_MAX = (1 << 47) - 1
 _SETTING_IN_DOUBT = 1 << 48
 
 
+@named("fields", tuple)
 class HintRecord(NamedTuple):
     """A `Hint` (hint.py), flattened, or nothing to withdraw one. Only the newest counts."""
 
     fields: tuple[int, ...]
 
 
+@named("mote life fingerprint", bytes)
 class OwnerRecord(NamedTuple):
     """Whose flash this is, so that a real device can refuse to run it under another key."""
 
@@ -24,6 +27,7 @@ class OwnerRecord(NamedTuple):
     fingerprint: bytes  # a MAC under its own key
 
 
+@named("epoch next_epoch keys", bytes)
 class KeyRecord(NamedTuple):
     """The mesh key in use, and then the next if `next_epoch` is the higher. Only the newest counts."""
 
@@ -32,7 +36,7 @@ class KeyRecord(NamedTuple):
     keys: bytes
 
 
-FlashRecord = RosterPart | HintRecord | OwnerRecord | KeyRecord
+FlashRecord = Union[RosterPart, HintRecord, OwnerRecord, KeyRecord]
 RECORDS: Codec[FlashRecord] = Codec(get_args(FlashRecord))
 
 

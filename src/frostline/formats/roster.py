@@ -3,7 +3,10 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from frostline.formats.named import named
 
+
+@named("version members in_service")
 @dataclass(frozen=True, slots=True)
 class Roster:
     """One membership view."""
@@ -28,7 +31,7 @@ class Roster:
 
     @property
     def size(self) -> int:
-        return int.from_bytes(self.members).bit_count()
+        return bin(int.from_bytes(self.members)).count("1")
 
     def __contains__(self, mote: int) -> bool:
         return 0 <= mote >> 3 < len(self.members) and bool(self.members[mote >> 3] >> (mote & 7) & 1)

@@ -11,17 +11,15 @@ What may be too long for one reply comes in *pages*. A page ends with the item t
 and the drone then asks for what follows that item.
 """
 
-from collections.abc import Iterable, Iterator, Mapping
-from hashlib import blake2s
-from hmac import compare_digest
-from itertools import chain
-from typing import NamedTuple, get_args
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple, Union, get_args
 
-from frostline.errors import Malformed
+from frostline.coding.primitives import blake2s, compare_digest
 from frostline.formats.frames import RosterPart
-from frostline.formats.packing import Codec, pack_integers, split_integers
-from frostline.formats.survey import FRAME_BYTES, MESH_KEY_BYTES, mac
-from frostline.formats.version import refuse_newer
+from frostline.formats.limits import FRAME_BYTES, MESH_KEY_BYTES, mac
+from frostline.formats.malformed import Malformed
+from frostline.formats.named import named
+from frostline.formats.packing import Codec, pack_integers
 
 CHALLENGE_BYTES = 8
 NONCE_TIME_BYTES = 4
@@ -32,21 +30,22 @@ STAMP_S = 0.1  # the unit of a stamp. A drone whose clock is too slow to tell tw
 PAGE_BYTES = 6_400  # with the longest item after it, this still fits a reply
 POSITION_BYTES = 5  # in a stream
 
-_FRAGMENTS_MAX = 64
-_BITMAP_BYTES_MAX = _FRAGMENTS_MAX // 8
+FRAGMENTS_MAX = 64
+_BITMAP_BYTES_MAX = FRAGMENTS_MAX // 8
 _STAMP_BYTES = 3
 STAMP_MAX = (1 << 8 * _STAMP_BYTES) - 1
 _HEAD_BYTES_MAX = _STAMP_BYTES + _BITMAP_BYTES_MAX
 _REQUEST_MAC_BYTES = 8
-_REPLY_MAC_BYTES = 4  # on each frame, and again on the whole message
-_PART_BYTES = FRAME_BYTES - 1 - _REPLY_MAC_BYTES
-_JOINT_REPLY_BYTES = _PART_BYTES - 1 - _REPLY_MAC_BYTES
-_LAST = 0x80
+REPLY_MAC_BYTES = 4  # on each frame, and again on the whole message
+_PART_BYTES = FRAME_BYTES - 1 - REPLY_MAC_BYTES
+_JOINT_REPLY_BYTES = _PART_BYTES - 1 - REPLY_MAC_BYTES
+LAST = 0x80
 
 
 # Requests
 
 
+@named("format nonce", bytes)
 class OpenRequest(NamedTuple):
     """Opens a visit in that format. The reply is an `OpenReply`. No later format may change this layout."""
 
@@ -59,6 +58,7 @@ class OpenRequest(NamedTuple):
         return self.nonce[NONCE_BYTES:] == PROBE_MARK
 
 
+@named("earliest_s latest_s newest")
 class TimeSync(NamedTuple):
     """The true time at which the visit opened lay between the first two. The reply is a `FreshnessReport`.
 
@@ -70,30 +70,35 @@ class TimeSync(NamedTuple):
     newest: int = 0  # 0, or 1 more than the version that the drone knows to be the newest
 
 
+@named("is_early")
 class FreshnessRequest(NamedTuple):
     """Asked once after the data, so that no earlier `FreshnessReport` can pass for the reply."""
 
     is_early: int = 0  # which makes it another request, to be asked before the mote is told the time
 
 
+@named("unused")
 class HealthRequest(NamedTuple):
     """The reply is `Data`: the mote's vitals and battery (formats/health.py)."""
 
     unused: int = 0
 
 
+@named("neighbour")
 class LinksRequest(NamedTuple):
     """The reply is `Data`: the first of its links, in order of the neighbours' ids, from this id on."""
 
     neighbour: int
 
 
+@named("unused")
 class RefusalsRequest(NamedTuple):
     """The reply is `Data`: when the mote has refused readings, and how many (formats/refusals.py)."""
 
     unused: int = 0
 
 
+@named("stream start form since_tick picked", bytes)
 class LogRequest(NamedTuple):
     """The reply is a page of `Data`: the items of a stream from that position on (formats/page_log.py), and
     then the position of the last. The next page begins with that one again, so that none can come between.
@@ -109,12 +114,14 @@ class LogRequest(NamedTuple):
     picked: bytes = b""  # if not empty, a bitmap of the entries that are wanted, lowest bit first
 
 
+@named("position")
 class ArchivedNotice(NamedTuple):
     """The archive has the mote's own readings from before that position. The reply is empty `Data`."""
 
     position: int
 
 
+@named("epoch is_in_use roster_version body", bytes)
 class KeyGrant(NamedTuple):
     """A mesh key, for a mote that holds the drone's own roster. The reply is a `KeyReport`.
 
@@ -134,12 +141,14 @@ class KeyGrant(NamedTuple):
         return wrap_key(own_key, self.epoch, self.body[DIGEST_BYTES:])
 
 
+@named("ids")
 class IdsNotice(NamedTuple):
     """The survey has so many ids, which the drone's own files may forget. The reply is empty `Data`."""
 
     ids: int
 
 
+@named("eui64", bytes)
 class BoardRequest(NamedTuple):
     """The drone has this id on the radio with that EUI-64, or on none if it is empty. The reply is `Data`:
     a byte that is 1 if this board is not that mote, and then its own EUI-64, if it has one.
@@ -154,6 +163,7 @@ class BoardRequest(NamedTuple):
 EMPTIED = b"\x00"
 
 
+@named("requests", bytes)
 class JointRequest(NamedTuple):
     """Several short requests in one frame. The reply is `Data`: the first of their replies, as many as fit in
     one fragment, since a mote's figures may change between two. Each message follows a byte for its length.
@@ -170,26 +180,27 @@ def wrap_key(own_key: bytes, epoch: int, key: bytes) -> bytes:
     return (int.from_bytes(key) ^ int.from_bytes(pad)).to_bytes(MESH_KEY_BYTES)
 
 
-Request = (
-    OpenRequest
-    | RosterPart
-    | TimeSync
-    | FreshnessRequest
-    | HealthRequest
-    | LinksRequest
-    | KeyGrant
-    | IdsNotice
-    | RefusalsRequest
-    | LogRequest
-    | ArchivedNotice
-    | BoardRequest
-    | JointRequest
-)
+Request = Union[
+    OpenRequest,
+    RosterPart,
+    TimeSync,
+    FreshnessRequest,
+    HealthRequest,
+    LinksRequest,
+    KeyGrant,
+    IdsNotice,
+    RefusalsRequest,
+    LogRequest,
+    ArchivedNotice,
+    BoardRequest,
+    JointRequest,
+]
 
 
 # Replies
 
 
+@named("format roster_version has_health wall_s room_bytes neighbours life challenge", bytes)
 class OpenReply(NamedTuple):
     """A mote's particulars. Its wall time, room and neighbours mean nothing unless `has_health`.
 
@@ -212,6 +223,7 @@ HAS_REFUSED = 8  # it has something to say to a `RefusalsRequest`
 IS_FIRST_BOOT = 16  # of a first image
 
 
+@named("roster_version pending visited_s run_salt run_readings run_stamp_s marks")
 class FreshnessReport(NamedTuple):
     """What the drone needs to judge a mote (drone/rosters.py)."""
 
@@ -224,12 +236,14 @@ class FreshnessReport(NamedTuple):
     marks: int = 0  # a sum of `IS_TWIN` and the like
 
 
+@named("raw", bytes)
 class Data(NamedTuple):
     """Items of one kind, joined."""
 
     raw: bytes
 
 
+@named("epoch roster_version roster_ids epoch_in_use roster_digest", bytes)
 class KeyReport(NamedTuple):
     """The epoch of the newest key that the mote holds. It drops a roster that the drone does not know."""
 
@@ -240,27 +254,24 @@ class KeyReport(NamedTuple):
     roster_digest: bytes = b""  # since a backup of the drone's record can give a version a second meaning
 
 
-VisitReply = OpenReply | FreshnessReport | Data | KeyReport
+VisitReply = Union[OpenReply, FreshnessReport, Data, KeyReport]
 
 REQUESTS: Codec[Request] = Codec(get_args(Request))
-_REPLIES: Codec[VisitReply] = Codec(get_args(VisitReply))
+REPLIES: Codec[VisitReply] = Codec(get_args(VisitReply))
 
 
 def pack_reply(reply: VisitReply) -> Iterator[bytes]:
-    yield _REPLIES.pack(reply)
+    yield REPLIES.pack(reply)
 
 
 def pack_data(items: Iterable[bytes]) -> Iterator[bytes]:
     """`Data` piece by piece, each made only when it is about to be sent."""
-    return chain(pack_reply(Data(b"")), items)
-
-
-def join_requests(requests: Iterable[Request]) -> JointRequest:
-    return JointRequest(b"".join([bytes((len(raw),)) + raw for raw in map(REQUESTS.pack, requests)]))
+    yield REPLIES.pack(Data(b""))
+    yield from items
 
 
 def requests_in(joint: JointRequest) -> list[Request]:
-    requests = [REQUESTS.unpack(raw) for raw in _messages_in(joint.requests)]
+    requests = [REQUESTS.unpack(raw) for raw in messages_in(joint.requests)]
     if any(isinstance(one, (OpenRequest, LogRequest, JointRequest)) for one in requests):
         raise Malformed("a request must come alone")
     return requests
@@ -276,11 +287,7 @@ def join_replies(replies: Iterable[Iterable[bytes]]) -> bytes:
     return joined
 
 
-def replies_in(data: Data) -> list[VisitReply]:
-    return [_REPLIES.unpack(raw) for raw in _messages_in(data.raw)]
-
-
-def _messages_in(raw: bytes) -> Iterator[bytes]:
+def messages_in(raw: bytes) -> Iterator[bytes]:
     while raw:
         if raw[0] >= len(raw):
             raise Malformed("a message is cut short")
@@ -295,7 +302,7 @@ def in_pieces(raw: bytes, size: int) -> list[bytes]:
 # Frames
 
 
-def parse_request_frame(own_key: bytes, challenge: bytes, frame: bytes) -> tuple["Exchange", int, int]:
+def parse_request_frame(own_key: bytes, challenge: bytes, frame: bytes) -> tuple["Answering", int, int]:
     """The exchange, a bitmap of the fragments that the drone has, and the stamp.
 
     Only an opening needs no challenge, and has no stamp.
@@ -307,32 +314,26 @@ def parse_request_frame(own_key: bytes, challenge: bytes, frame: bytes) -> tuple
     is_opening = isinstance(request, OpenRequest)
     stamp_bytes = 0 if is_opening else _STAMP_BYTES
     stamp, had = int.from_bytes(head[:stamp_bytes]), int.from_bytes(head[stamp_bytes:])
-    exchange = Exchange(own_key, challenge, request)
+    exchange = Answering(own_key, challenge, request)
     if not (challenge or is_opening) or not compare_digest(frame, exchange.request_frame(had, stamp)):
         raise Malformed("a request is forged, damaged or of another visit")
     return exchange, had, stamp
 
 
-def is_last_to_come(place: int, parts: Mapping[int, bytes]) -> bool:
-    """Whether the mote has no more to send after this fragment, since it sends those not had in order."""
-    last = max(parts)
-    return bool(parts[last][0] & _LAST) and all(later in parts for later in range(place, last))
-
-
-class Exchange:
-    """One request and the fragments of its reply, under a key of their own."""
+class Answering:
+    """The mote's side of an exchange: a request and the fragments of its reply, under a key of their own."""
 
     def __init__(self, own_key: bytes, challenge: bytes, request: Request) -> None:
         self.request = request
         self._packed = REQUESTS.pack(request)
         bound = b"" if type(request) is OpenRequest else challenge
         self._key = mac(own_key, b"visit", self._packed + bound, 32)
-        self._frame_digest = blake2s(key=self._key, person=b"frame", digest_size=_REPLY_MAC_BYTES)
-        self._message_digest = blake2s(key=self._key, person=b"message", digest_size=_REPLY_MAC_BYTES)
+        self._frame_digest = blake2s(key=self._key, person=b"frame", digest_size=REPLY_MAC_BYTES)
+        self._message_digest = blake2s(key=self._key, person=b"message", digest_size=REPLY_MAC_BYTES)
 
     def request_frame(self, had: int, stamp: int = 1) -> bytes:
         head = b"" if type(self.request) is OpenRequest else stamp.to_bytes(_STAMP_BYTES)
-        head += had.to_bytes(-(-had.bit_length() // 8))
+        head += had.to_bytes(_HEAD_BYTES_MAX).lstrip(b"\0")
         signed = bytes((len(head),)) + head + self._packed
         return signed + mac(self._key, b"request", signed, _REQUEST_MAC_BYTES)
 
@@ -347,35 +348,10 @@ class Exchange:
                     yield self._frame(place, waiting[:_PART_BYTES])
                 place += 1
                 waiting = waiting[_PART_BYTES:]
-                if place == _FRAGMENTS_MAX:
+                if place == FRAGMENTS_MAX:
                     raise Malformed("the reply has too many fragments")
         if not had >> place & 1:
-            yield self._frame(place | _LAST, waiting)
-
-    def open_frame(self, frame: bytes) -> tuple[int, bytes]:
-        """A fragment's place in the reply, and what `join` needs of it."""
-        part = self._verify(self._frame_digest, frame)
-        if not part or part[0] & ~_LAST >= _FRAGMENTS_MAX:
-            raise Malformed("a frame has no place in a reply")
-        return part[0] & ~_LAST, part
-
-    def is_answered_by(self, frame: bytes) -> bool:
-        try:
-            self.open_frame(frame)
-        except Malformed:
-            return False
-        return True
-
-    def join(self, parts: Mapping[int, bytes]) -> VisitReply | None:
-        """None while a frame is missing. Frames of two replies, as after a change of mind, are malformed."""
-        if not parts or max(parts) >= len(parts) or not any(part[0] & _LAST for part in parts.values()):
-            return None
-        message = b"".join(parts[place][1:] for place in range(len(parts)))
-        body = self._verify(self._message_digest, message)
-        if type(self.request) is OpenRequest:
-            for found in split_integers(body[1:], 1)[0]:
-                refuse_newer("the mote", found)
-        return _REPLIES.unpack(body)
+            yield self._frame(place | LAST, waiting)
 
     def _with_mac(self, message: Iterable[bytes]) -> Iterator[bytes]:
         digest = self._message_digest.copy()
@@ -389,11 +365,3 @@ class Exchange:
         digest = self._frame_digest.copy()
         digest.update(body)
         return body + digest.digest()
-
-    def _verify(self, keyed: blake2s, raw: bytes) -> bytes:
-        body = raw[:-_REPLY_MAC_BYTES]
-        digest = keyed.copy()
-        digest.update(body)
-        if not compare_digest(raw[-_REPLY_MAC_BYTES:], digest.digest()):
-            raise Malformed("a reply is forged, damaged or of another request")
-        return body

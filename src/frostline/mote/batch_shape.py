@@ -2,11 +2,11 @@
 
 from dataclasses import dataclass
 
-from frostline.coding import gf65536
-from frostline.coding.basis import Basis, full_rank
 from frostline.formats.batch import batch_capacity
+from frostline.formats.named import named
 
 
+@named("generation_size symbol_bytes degree")
 @dataclass(frozen=True, slots=True)
 class BatchShape:
     """The parameters of the RLNC generation that a full batch is."""
@@ -27,12 +27,6 @@ class BatchShape:
     @property
     def readings(self) -> int:
         return batch_capacity(self.generation_size, self.symbol_bytes)
-
-    def basis(self) -> Basis:
-        return Basis(self.generation_size) if self.degree == 1 else gf65536.Gf65536Basis(self.generation_size)
-
-    def full_rank(self, content: bytes) -> Basis:
-        return (full_rank if self.degree == 1 else gf65536.full_rank)(self.generation_size, content)
 
     def backbone_frames(self, readings_per_hour: int) -> float:
         """What it takes to pass on an hour's batches whole, over middling links."""

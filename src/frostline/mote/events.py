@@ -6,8 +6,10 @@ mote uses them. Fields are numbers and words, so `_asdict()` is ready for JSON. 
 """
 
 from collections import deque
-from enum import StrEnum, auto
-from typing import NamedTuple
+from enum import StrEnum
+from typing import NamedTuple, Union
+
+from frostline.formats.named import named
 
 QUEUED_MAX = 16  # events; if the host leaves them, the oldest go
 
@@ -15,48 +17,51 @@ QUEUED_MAX = 16  # events; if the host leaves them, the oldest go
 class StartReason(StrEnum):
     """Why a mote made itself the root of a new round."""
 
-    ITS_TURN = auto()  # the last decision named it
-    ELECTED = auto()  # no round came when one was due, and its random back-off ran out first
-    READINGS_OVERDUE = auto()
+    ITS_TURN = "its_turn"  # the last decision named it
+    ELECTED = "elected"  # no round came when one was due, and its random back-off ran out first
+    READINGS_OVERDUE = "readings_overdue"
 
 
 class DeferReason(StrEnum):
     """Why a mote that was about to start a round did not."""
 
-    RATE_LIMIT = auto()  # it has been in too many rounds lately
-    ROUND_IS_COMING = auto()  # a neighbour said so
+    RATE_LIMIT = "rate_limit"  # it has been in too many rounds lately
+    ROUND_IS_COMING = "round_is_coming"  # a neighbour said so
 
 
 class LeaveReason(StrEnum):
     """Why a mote left a round without its decision."""
 
-    NO_PARENT = auto()  # nobody accepted it as a child
-    PARENT_LOST = auto()
-    ANCESTOR_LEFT = auto()  # its parent said that their branch has no way to the root
-    TIMED_OUT = auto()  # the round made no progress for an hour
-    OTHER_ROUND = auto()  # it went over to another round
+    NO_PARENT = "no_parent"  # nobody accepted it as a child
+    PARENT_LOST = "parent_lost"
+    ANCESTOR_LEFT = "ancestor_left"  # its parent said that their branch has no way to the root
+    TIMED_OUT = "timed_out"  # the round made no progress for an hour
+    OTHER_ROUND = "other_round"  # it went over to another round
 
 
 class Obstacle(StrEnum):
     """What kept a round from sealing every batch that was closed in it."""
 
-    NONE = auto()
-    TOO_FEW_MOTES = auto()  # joined the tree
-    ROSTER_IN_DOUBT = auto()  # so many that joined have lost their rosters that only a flight can help
-    TOO_FEW_VOTES = auto()
-    RELAY_BUDGET = auto()  # some relay had too few frames left for all the batches
-    FLASH_FULL = auto()
-    ROUND_FULL = auto()  # there were more batches than one round can number
+    NONE = "none"
+    TOO_FEW_MOTES = "too_few_motes"  # joined the tree
+    ROSTER_IN_DOUBT = (
+        "roster_in_doubt"  # so many that joined have lost their rosters that only a flight can help
+    )
+    TOO_FEW_VOTES = "too_few_votes"
+    RELAY_BUDGET = "relay_budget"  # some relay had too few frames left for all the batches
+    FLASH_FULL = "flash_full"
+    ROUND_FULL = "round_full"  # there were more batches than one round can number
 
 
 class DropReason(StrEnum):
     """Why a mote gave up its parent or a child."""
 
-    SILENT = auto()
-    REJECTED = auto()  # the peer said that it has no such link
-    INVALID_MESSAGE = auto()
+    SILENT = "silent"
+    REJECTED = "rejected"  # the peer said that it has no such link
+    INVALID_MESSAGE = "invalid_message"
 
 
+@named("round reason")
 class RoundStarted(NamedTuple):
     """This mote is the root of a new round."""
 
@@ -64,6 +69,7 @@ class RoundStarted(NamedTuple):
     reason: StartReason
 
 
+@named("reason wait_s")
 class RoundDeferred(NamedTuple):
     """This mote put off starting a round."""
 
@@ -71,6 +77,7 @@ class RoundDeferred(NamedTuple):
     wait_s: int
 
 
+@named("round parent")
 class RoundJoined(NamedTuple):
     """A parent accepted this mote into the round's tree."""
 
@@ -78,6 +85,7 @@ class RoundJoined(NamedTuple):
     parent: int
 
 
+@named("orphan lost motes")
 class Grafted(NamedTuple):
     """This mote has adopted an `orphan` of its `lost` child, with so many `motes`, or 0 if unknown."""
 
@@ -86,6 +94,7 @@ class Grafted(NamedTuple):
     motes: int
 
 
+@named("round state reason")
 class RoundLeft(NamedTuple):
     """This mote will hear no decision, so its readings wait for another round. `state` is its last."""
 
@@ -94,6 +103,7 @@ class RoundLeft(NamedTuple):
     reason: LeaveReason
 
 
+@named("round outcome obstacle batches sealed members votes votes_needed")
 class RoundDecided(NamedTuple):
     """At the root: of the `batches` that were closed, so many were `sealed`.
 
@@ -111,6 +121,7 @@ class RoundDecided(NamedTuple):
     votes_needed: int
 
 
+@named("round outcome sent sealed held_back")
 class RoundEnded(NamedTuple):
     """This mote heard the decision. Of its own readings, so many were `sent` in the round and `sealed`.
 
@@ -124,6 +135,7 @@ class RoundEnded(NamedTuple):
     held_back: int
 
 
+@named("round is_sure")
 class TwinFound(NamedTuple):
     """This round names this mote's id as that of two devices. Unless that is sure, nothing comes of it."""
 
@@ -131,6 +143,7 @@ class TwinFound(NamedTuple):
     is_sure: bool
 
 
+@named("peer is_parent reason")
 class LinkDropped(NamedTuple):
     """This mote gave up a link of the round's tree."""
 
@@ -139,42 +152,49 @@ class LinkDropped(NamedTuple):
     reason: DropReason
 
 
+@named("is_bulk_only")
 class BudgetExhausted(NamedTuple):
     """The transmit budget has begun to drop frames: those with readings and codewords, or else all."""
 
     is_bulk_only: bool
 
 
+@named("during")
 class FlashFailed(NamedTuple):
     """The flash raised an error `during` a read, program, erase or sync, or was too full for an append."""
 
     during: str
 
 
+@named("gap_s")
 class ClockGap(NamedTuple):
     """The clock jumped, or the mote was paused. It cannot tell which."""
 
     gap_s: int
 
 
+@named("step_s")
 class ClockSet(NamedTuple):
     """The drone moved this mote's wall time forward by so much, or back."""
 
     step_s: int
 
 
+@named("is_at_boot")
 class DamageFound(NamedTuple):
     """A record that had been durable could not be read."""
 
     is_at_boot: bool
 
 
+@named("reason")
 class ReadingRefused(NamedTuple):
     """The mote did not accept a reading, and gave the sensor this reason."""
 
     reason: str
 
 
+@named("readings sent")
 class ReadingsExpired(NamedTuple):
     """So many old readings gave way unsealed. Of those, `sent` were in a round since the boot."""
 
@@ -182,6 +202,7 @@ class ReadingsExpired(NamedTuple):
     sent: int
 
 
+@named("version members is_member")
 class RosterAdopted(NamedTuple):
     """A newer roster is durable on this mote."""
 
@@ -190,6 +211,7 @@ class RosterAdopted(NamedTuple):
     is_member: bool
 
 
+@named("epoch is_late")
 class KeyChanged(NamedTuple):
     """The mote uses another mesh key from now on. It `is_late` if the mesh had changed over without it."""
 
@@ -197,12 +219,14 @@ class KeyChanged(NamedTuple):
     is_late: bool
 
 
+@named("is_retry")
 class RepairStarted(NamedTuple):
     """The mote has begun to compare its codewords with its neighbours'."""
 
     is_retry: bool
 
 
+@named("copies will_retry")
 class RepairEnded(NamedTuple):
     """A repair has stored so many copies of sealed batches. Silent or busy peers call for a retry."""
 
@@ -210,6 +234,7 @@ class RepairEnded(NamedTuple):
     will_retry: bool
 
 
+@named("drone_format own_format")
 class VisitRefused(NamedTuple):
     """The drone spoke a newer format than this mote knows. Upgrade the mote, or fly an older drone."""
 
@@ -217,29 +242,29 @@ class VisitRefused(NamedTuple):
     own_format: int
 
 
-MoteEvent = (
-    RoundStarted
-    | RoundDeferred
-    | RoundJoined
-    | Grafted
-    | RoundLeft
-    | RoundDecided
-    | RoundEnded
-    | TwinFound
-    | LinkDropped
-    | BudgetExhausted
-    | FlashFailed
-    | ClockGap
-    | ClockSet
-    | DamageFound
-    | ReadingRefused
-    | ReadingsExpired
-    | RosterAdopted
-    | KeyChanged
-    | RepairStarted
-    | RepairEnded
-    | VisitRefused
-)
+MoteEvent = Union[
+    RoundStarted,
+    RoundDeferred,
+    RoundJoined,
+    Grafted,
+    RoundLeft,
+    RoundDecided,
+    RoundEnded,
+    TwinFound,
+    LinkDropped,
+    BudgetExhausted,
+    FlashFailed,
+    ClockGap,
+    ClockSet,
+    DamageFound,
+    ReadingRefused,
+    ReadingsExpired,
+    RosterAdopted,
+    KeyChanged,
+    RepairStarted,
+    RepairEnded,
+    VisitRefused,
+]
 
 
 class Telemetry:

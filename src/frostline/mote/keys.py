@@ -11,8 +11,9 @@ mote takes a key only together with the drone's own roster, and takes none from 
 from collections.abc import Callable
 from contextlib import suppress
 
+from frostline.formats.config import MoteConfig
+from frostline.formats.limits import MESH_KEY_BYTES
 from frostline.formats.records import KeyRecord
-from frostline.formats.survey import MESH_KEY_BYTES, MoteConfig
 from frostline.formats.visit import KeyGrant, KeyReport
 from frostline.mote.events import KeyChanged, Telemetry
 from frostline.mote.link.layer import LinkLayer

@@ -16,12 +16,13 @@ visit.py       answering the drone
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
-from random import Random
 from typing import Any
 
-from frostline.errors import Malformed
+from frostline.coding.primitives import Random
 from frostline.formats import call, frames
-from frostline.formats.survey import HOUR_S, MoteConfig
+from frostline.formats.config import MoteConfig
+from frostline.formats.limits import HOUR_S
+from frostline.formats.malformed import Malformed
 from frostline.mote.events import ClockGap, Telemetry
 from frostline.mote.keys import MeshKeys
 from frostline.mote.link.budget import TxBudget

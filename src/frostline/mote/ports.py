@@ -7,10 +7,11 @@ It may also take `events`, in which the mote says what it did and why.
 
 from collections import deque
 from collections.abc import Callable, Iterable
-from random import Random
 from typing import Literal, NamedTuple, Protocol
 
-from frostline.formats.survey import MoteConfig
+from frostline.coding.primitives import Random
+from frostline.formats.config import MoteConfig
+from frostline.formats.named import named
 from frostline.mote.events import MoteEvent
 from frostline.mote.link.orders import Order, Result
 
@@ -29,6 +30,7 @@ class Refused(Exception):
     """The mote did not take a reading. The message says why."""
 
 
+@named("reading state")
 class ReadingEvent(NamedTuple):
     """A reading's final state, for its sensor. It may be given again after a reboot."""
 

@@ -10,11 +10,11 @@ from functools import partial
 
 from frostline.coding.primitives import crc32
 from frostline.formats import page_log
+from frostline.formats.config import MoteConfig
 from frostline.formats.frames import Copy, CopyRequest, RoundName, Summary, SummaryRequest, in_groups
 from frostline.formats.limits import HOUR_S
 from frostline.formats.page_log import CANNOT_SEAL, CLOSES_SHARE, KIND_BITS, OPENS_SHARE, SHARE
 from frostline.formats.reading import LAST_TICK, TICK_S, tick_of
-from frostline.formats.survey import MoteConfig
 from frostline.mote.events import RepairEnded, RepairStarted, Telemetry
 from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
 from frostline.mote.link.transceiver import Transceiver

@@ -4,8 +4,8 @@ Few of a mote's neighbours are of its stripe, and often none is, but some are wi
 remembers only which two motes it is connecting. The client repeats whatever is lost.
 """
 
+from frostline.formats.config import MoteConfig
 from frostline.formats.frames import Copy, CopyRequest, Summary, SummaryRequest
-from frostline.formats.survey import MoteConfig
 from frostline.mote.link.transceiver import Transceiver
 
 

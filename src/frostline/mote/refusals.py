@@ -5,8 +5,8 @@ become one, so a spell only ever grows, and every refusal since the flash was bl
 is told them all at each visit. So nothing has to be acknowledged, and a flight that is lost loses nothing.
 """
 
+from frostline.formats.limits import HOUR_S
 from frostline.formats.refusals import SPELLS_MAX
-from frostline.formats.survey import HOUR_S
 from frostline.mote.time.clock import LAST_S
 
 _APART_S = HOUR_S + HOUR_S // 2  # so that a sensor which offers once an hour makes one spell

@@ -12,12 +12,13 @@ state on flash says so until the drone calls its roster the newest, since a neig
 from collections.abc import Iterable
 
 from frostline.coding.primitives import blake2s
+from frostline.formats.config import MoteConfig
 from frostline.formats.frames import RosterPart
+from frostline.formats.limits import ids_max
 from frostline.formats.packing import pack_integers
 from frostline.formats.records import LOST_ROSTER
 from frostline.formats.roster import Roster
 from frostline.formats.stripes import stripe_sizes
-from frostline.formats.survey import MoteConfig, ids_max
 from frostline.formats.visit import DIGEST_BYTES
 from frostline.mote.events import RosterAdopted, Telemetry
 from frostline.mote.retry import succeeds

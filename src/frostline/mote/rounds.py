@@ -6,8 +6,8 @@ Every protocol has the same store, source, refill and visit.
 from collections.abc import Callable
 
 from frostline.coding.primitives import Random
+from frostline.formats.config import MoteConfig
 from frostline.formats.frames import Message
-from frostline.formats.survey import MoteConfig
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.events import Telemetry
 from frostline.mote.link.transceiver import Transceiver

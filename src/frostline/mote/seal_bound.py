@@ -13,7 +13,7 @@ from functools import lru_cache
 from math import lgamma, log
 
 from frostline.coding.outer import rows_in
-from frostline.formats.survey import DEFAULT_HOLDERS, quorum_of
+from frostline.formats.limits import DEFAULT_HOLDERS, quorum_of
 
 LOG_RISK = -32 * log(2)  # the chance, for one batch, that a larger blind set exists at all
 _FIELD = log(256)

@@ -4,17 +4,17 @@ from functools import lru_cache
 
 from frostline.coding import outer
 from frostline.formats.batch import trimmed_bytes
-from frostline.formats.frames import CODED_BYTES
+from frostline.formats.config import MoteConfig
+from frostline.formats.limits import HOUR_S, PAYLOAD_BYTES
 from frostline.formats.share import SUMS_MAX
-from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
 from frostline.mote import thin_bound
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.disseminate.rows import NAME_BYTES
 from frostline.mote.pages.context import PAGES, period_s
 from frostline.mote.seal_bound import blind_with_rows, most_silent, row_layout, usual_slack, widest_batch
 from frostline.mote.store.room import Room
 from frostline.mote.thin_bound import PART_BYTES_MAX
 
+_ROW_BYTES = 109  # what a frame has for a symbol and the number of its row
 _GENERATION_SIZE_MAX = 38  # wider batches cost edge relays less, but the drone more motes and relays more RAM
 
 
@@ -57,7 +57,7 @@ def best_shape(deployed: int, quorum: int, readings_per_hour: int, degree: int) 
     """Flow falls as generation size times motes per row grows, and a smaller generation may give more."""
     widest = widest_batch(deployed, quorum, readings_per_hour, _GENERATION_SIZE_MAX, degree)
     allowed = quorum - 1 - usual_slack(quorum)
-    symbol_bytes = (CODED_BYTES - degree - NAME_BYTES) // degree * degree
+    symbol_bytes = (_ROW_BYTES - degree) // degree * degree
     shapes = [
         BatchShape(generation_size, symbol_bytes, degree)
         for generation_size in range(widest, widest - 1 - widest // 10, -1)

@@ -8,14 +8,15 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from itertools import islice
 from math import inf
-from random import Random
 
-from frostline.errors import Malformed
+from frostline.coding.primitives import Random
 from frostline.formats import numbers
+from frostline.formats.config import MoteConfig
+from frostline.formats.limits import HOUR_S, PAYLOAD_BYTES
+from frostline.formats.malformed import Malformed
 from frostline.formats.packing import pack_integers, unpack_integers
 from frostline.formats.reading import describe_reading, reading_id, sign_reading
 from frostline.formats.refusals import pack_spells, parse_spells
-from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
 from frostline.mote.events import ReadingRefused, ReadingsExpired, Telemetry
 from frostline.mote.link.token_bucket import TokenBucket
 from frostline.mote.ports import ReadingEvent, Refused

@@ -3,6 +3,7 @@
 from contextlib import suppress
 from typing import TypeVar
 
+from frostline.formats.config import MoteConfig
 from frostline.formats.frames import RosterPart, RoundName
 from frostline.formats.malformed import Malformed
 from frostline.formats.packing import pack_integers, unpack_integers
@@ -15,7 +16,6 @@ from frostline.formats.records import (
     to_signed,
     to_unsigned,
 )
-from frostline.formats.survey import MoteConfig
 from frostline.mote.events import DamageFound, FlashFailed, Telemetry
 from frostline.mote.ports import Flash
 from frostline.mote.retry import succeeds

@@ -10,9 +10,8 @@ from math import ceil
 from frostline.formats import page_log, visit
 from frostline.formats.frames import RosterPart
 from frostline.formats.health import Link, Vitals, pack_health
-from frostline.formats.limits import BLOCK_BYTES
+from frostline.formats.limits import BLOCK_BYTES, FORMAT
 from frostline.formats.page_log import KIND_BITS, OPENS_SHARE
-from frostline.formats.version import FORMAT
 from frostline.formats.visit import (
     HAS_REFUSED,
     IS_SET_IN_RAM,

@@ -9,20 +9,19 @@ shows that by the challenge and by a new stamp that has not passed, so a visit i
 sending. A call or an opening cannot show it, so the reply to one is *unproven* and comes out of the budget.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
-from random import Random
 from typing import Protocol
 
-from frostline.errors import Malformed
+from frostline.coding.primitives import Random
 from frostline.formats import page_log, visit
 from frostline.formats.frames import RosterPart
 from frostline.formats.health import LINKS_PER_REPLY, Link
+from frostline.formats.limits import FORMAT, HOUR_S
+from frostline.formats.malformed import Malformed
 from frostline.formats.packing import pack_integers
 from frostline.formats.page_log import BEFORE_BITS, HEADS, KIND_BITS, OUTLINE, ROWS, WHOLE
 from frostline.formats.refusals import pack_spells
-from frostline.formats.survey import HOUR_S
-from frostline.formats.version import FORMAT
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
     NONCE_TIME_BYTES,
@@ -137,38 +136,40 @@ class VisitServer:
         return is_earlier and self._view.open_for_s() < self._goes_on_until_s
 
     def _reply(self, request: visit.Request) -> Iterator[bytes]:
-        match request:
-            case visit.OpenRequest():
-                return visit.pack_reply(self._open(request))
-            case RosterPart():
-                self._view.take_roster_part(request)
-                return visit.pack_data(())
-            case KeyGrant():
-                return visit.pack_reply(self._view.take_key_grant(request))
-            case visit.IdsNotice(ids):
-                self._view.take_ids(ids)
-                return visit.pack_data(())
-            case TimeSync():
-                return visit.pack_reply(self._take_time_sync(request))
-            case visit.FreshnessRequest():
-                return visit.pack_reply(self._view.freshness())
-            case visit.LogRequest() if (request.stream, request.form) in _PARTS:
-                return visit.pack_data(self._page(request))
-            case visit.ArchivedNotice(position):
-                self._view.take_archived(position)
-                return visit.pack_data(())
-            case visit.RefusalsRequest():
-                return visit.pack_data([pack_spells(self._view.refusals())])
-            case visit.BoardRequest(eui64):
-                return visit.pack_data([self.answer_for_board(eui64)])
-            case visit.HealthRequest():
-                return visit.pack_data([self._view.health()])
-            case visit.LinksRequest():
-                return visit.pack_data(self._links(request.neighbour))
-            case visit.JointRequest():
-                return visit.pack_data([visit.join_replies(map(self._reply, visit.requests_in(request)))])
-            case _:
-                raise Malformed("there is no such stream, or it has no such form")
+        view = self._view
+        if isinstance(request, visit.OpenRequest):
+            return visit.pack_reply(self._open(request))
+        if isinstance(request, KeyGrant):
+            return visit.pack_reply(view.take_key_grant(request))
+        if isinstance(request, TimeSync):
+            return visit.pack_reply(self._take_time_sync(request))
+        if isinstance(request, visit.FreshnessRequest):
+            return visit.pack_reply(view.freshness())
+        return visit.pack_data(self._data(request))
+
+    def _data(self, request: visit.Request) -> Iterable[bytes]:
+        view = self._view
+        if isinstance(request, visit.LogRequest) and (request.stream, request.form) in _PARTS:
+            return self._page(request)
+        if isinstance(request, visit.RefusalsRequest):
+            return [pack_spells(view.refusals())]
+        if isinstance(request, visit.BoardRequest):
+            return [self.answer_for_board(request.eui64)]
+        if isinstance(request, visit.HealthRequest):
+            return [view.health()]
+        if isinstance(request, visit.LinksRequest):
+            return self._links(request.neighbour)
+        if isinstance(request, visit.JointRequest):
+            return [visit.join_replies(map(self._reply, visit.requests_in(request)))]
+        if isinstance(request, RosterPart):
+            view.take_roster_part(request)
+        elif isinstance(request, visit.IdsNotice):
+            view.take_ids(request.ids)
+        elif isinstance(request, visit.ArchivedNotice):
+            view.take_archived(request.position)
+        else:
+            raise Malformed("there is no such stream, or it has no such form")
+        return ()
 
     def _links(self, first: int) -> list[bytes]:
         links = sorted([link for link in self._view.links() if link.neighbour >= first])
@@ -213,7 +214,7 @@ class VisitServer:
 
 
 def _time_of(nonce: bytes) -> int:
-    return int.from_bytes(nonce[:NONCE_TIME_BYTES].ljust(NONCE_TIME_BYTES, b"\0"))
+    return int.from_bytes((nonce + bytes(NONCE_TIME_BYTES))[:NONCE_TIME_BYTES])
 
 
 def _picked(entries: Iterator[Entry], bitmap: bytes) -> Iterator[Entry]:

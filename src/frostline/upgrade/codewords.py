@@ -11,6 +11,7 @@ from itertools import permutations
 from frostline.coding import gf65536
 from frostline.coding.share_system import Sum
 from frostline.coding.shares import Coding
+from frostline.coding.wide_basis import split
 from frostline.errors import Malformed
 from frostline.formats.batch import BatchName
 from frostline.formats.page_log import CANNOT_SEAL, CLOSES_SHARE, PAGE_NAME_BYTES, share_record
@@ -89,5 +90,5 @@ def sums_in(survey: Survey, share: Share) -> Iterator[tuple[int, Coding, list[Su
         if codeword:
             if len(codeword) <= size or len(codeword) % degree:
                 raise Malformed("a codeword does not have its survey's shape")
-            rows = (codeword,) if degree == 1 else gf65536.split(codeword, symbols)
+            rows = (codeword,) if degree == 1 else split(codeword, symbols)
             yield number, Coding(1, 1, size, degree), [(row[:size], row[size:]) for row in rows]

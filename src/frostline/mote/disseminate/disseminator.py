@@ -13,6 +13,7 @@ from collections.abc import Callable, Container, Hashable, Iterable
 
 from frostline.coding.basis import Basis
 from frostline.coding.primitives import Random
+from frostline.coding.wide_basis import empty_basis, full_rank
 from frostline.formats.frames import Assignment, Coded, Message, RankReport, batches_in, in_groups
 from frostline.formats.ordering import dict_in_order
 from frostline.formats.survey import FRAME_BYTES, FRAMES_PER_HOUR
@@ -160,7 +161,9 @@ class Disseminator:
 
     def launch(self, number: int, content: bytes) -> bytes:
         """Send a batch that was closed here, and return the mote's own symbols of it."""
-        self._open[number] = batch = OpenBatch(self._shape.full_rank(content))
+        self._open[number] = batch = OpenBatch(
+            full_rank(self._shape.generation_size, content, self._shape.degree)
+        )
         self._rows += self._generation_size
         return self._finish(number, batch)
 
@@ -177,7 +180,9 @@ class Disseminator:
             return None
         if self.refused() >> number & 1 or (row := self._code.spelt_out(coded.body)) is None:
             return None
-        batch = self._open.get(number) or self._open.setdefault(number, OpenBatch(self._shape.basis()))
+        batch = self._open.get(number) or self._open.setdefault(
+            number, OpenBatch(empty_basis(self._shape.generation_size, self._shape.degree))
+        )
         try:
             is_innovative = batch.basis.absorb(row)
         except ValueError:  # of another length than the batch's other codewords
@@ -367,7 +372,9 @@ class Disseminator:
     def _owe_again(self, lost: int) -> None:
         if lost in self._last_acked:
             number, basis = self._last_acked.pop(lost)
-            batch = self._open.setdefault(number, OpenBatch(self._shape.basis()))
+            batch = self._open.setdefault(
+                number, OpenBatch(empty_basis(self._shape.generation_size, self._shape.degree))
+            )
             if basis.rank >= batch.basis.rank:
                 self._rows += basis.rank - batch.basis.rank
                 batch.basis = basis

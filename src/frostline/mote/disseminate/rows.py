@@ -11,9 +11,10 @@ blind by design. The rest can be so only by chance. docs/seal.md has the argumen
 from collections.abc import Callable, Hashable, Sequence
 from functools import lru_cache
 
-from frostline.coding import outer
+from frostline.coding import combinations, outer
 from frostline.coding.basis import Basis
-from frostline.coding.outer import WHOLE, RowRange
+from frostline.coding.combinations import WHOLE, RowRange
+from frostline.coding.wide_basis import empty_basis
 from frostline.formats.frames import Assignment, Coded
 from frostline.formats.ordering import stably_sorted
 from frostline.mote.batch_shape import BatchShape
@@ -81,7 +82,7 @@ class Rows:
         need = self._need(upstream)
         if need == WHOLE:
             return self._generation_size - basis.rank
-        return basis.rank_deficit(outer.vectors(need, *self._code))
+        return basis.rank_deficit(combinations.vectors(need, *self._code))
 
     def need_of(self, peer: int) -> tuple[Hashable, int]:
         """What a peer needs, equal for peers that one burst can serve, and how many codewords that is."""
@@ -95,9 +96,9 @@ class Rows:
         codewords = []
         for _ in range(count):
             self._seed = (self._seed + 1) & 0xFF
-            if data := basis.express(outer.combination(row_range, self._seed, *self._code)):
+            if data := basis.express(combinations.combination(row_range, self._seed, *self._code)):
                 codewords.append(
-                    Coded(number, outer.name_of(row_range, self._seed, self._shape.degree) + data)
+                    Coded(number, combinations.name_of(row_range, self._seed, self._shape.degree) + data)
                 )
         return codewords
 
@@ -128,10 +129,10 @@ class Rows:
         ranges = {self._ranges[peer] for peer in peers}
         if WHOLE in ranges:
             return basis
-        rows = {row for row_range in ranges for row in outer.members(row_range, self._rows_in_use)}
+        rows = {row for row_range in ranges for row in combinations.members(row_range, self._rows_in_use)}
         if len(rows) >= basis.rank // 2:
             return basis
-        narrow = self._shape.basis()
+        narrow = empty_basis(self._shape.generation_size, self._shape.degree)
         for row in sorted(rows):
             coefficients = outer.row(row, self._generation_size, self._shape.degree)
             if data := basis.express(coefficients):
@@ -162,7 +163,7 @@ def _spelt_out(body: bytes, rows_in_use: int, generation_size: int, degree: int)
     rows, seed = body[degree : degree + NAME_BYTES]
     if rows >= generation_size or (first and not rows):
         return None
-    return outer.combination(RowRange(first, rows), seed, rows_in_use, generation_size, degree) + data
+    return combinations.combination(RowRange(first, rows), seed, rows_in_use, generation_size, degree) + data
 
 
 @lru_cache(maxsize=1024)  # most of a round's batches go on to the same peers
@@ -176,7 +177,7 @@ def _burst_for(
     takers: dict[int, list[int]] = {}
     whole = []
     for taker, need in stably_sorted(enumerate(needs), lambda item: item[1].rows or generation_size):
-        rows = outer.members(need, rows_in_use)
+        rows = combinations.members(need, rows_in_use)
         if not rows or len(takers.keys() | rows) > generation_size:
             whole = [(WHOLE, generation_size - len(takers), taker)]
             break

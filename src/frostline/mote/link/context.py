@@ -7,7 +7,7 @@ from frostline.coding.primitives import Random
 from frostline.mote.link.neighbours import NeighbourTable
 
 if TYPE_CHECKING:
-    from frostline.formats.survey import MoteConfig
+    from frostline.formats.config import MoteConfig
     from frostline.mote.link.budget import TxBudget
 
 

@@ -1,7 +1,7 @@
 """The link layers by name."""
 
 from frostline.designs import Designs
-from frostline.formats.survey import DIRECT
+from frostline.formats.limits import DIRECT
 from frostline.mote.link.layer import LinkLayer
 from frostline.mote.link_layers.round_link import RoundLink
 

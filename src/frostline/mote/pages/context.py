@@ -8,7 +8,7 @@ from frostline.formats.waves import CARGO_BYTES
 from frostline.mote.pages.page import BATCHES_MAX
 
 if TYPE_CHECKING:
-    from frostline.formats.survey import MoteConfig
+    from frostline.formats.config import MoteConfig
     from frostline.mote.batch_shape import BatchShape
     from frostline.mote.rounds import RoundParts
 

@@ -21,7 +21,7 @@ from frostline.mote.store.pages import SHARE_BYTES_MAX
 from frostline.mote.thin_bound import PART_BYTES_MAX, Plan
 
 if TYPE_CHECKING:
-    from frostline.formats.survey import MoteConfig
+    from frostline.formats.config import MoteConfig
     from frostline.mote.batch_shape import BatchShape
 
 BATCHES_MAX: Final = 64  # which binds only where a batch has a reading or a few

@@ -13,6 +13,7 @@ things apart (docs/time.md):
 
 from typing import NamedTuple, TypeAlias
 
+from frostline.formats.named import named
 from frostline.formats.reading import LAST_TICK, TICK_S
 from frostline.formats.records import pack_setting, parse_setting
 
@@ -27,6 +28,7 @@ _RIGHT_WITHIN_S = 20  # with a tick's rounding, a reading's time is then good to
 _SET_WITHIN_S = 60  # a time that is looser than this leaves a clock in doubt
 
 
+@named("monotonic_s hardware_s")
 class ClockSample(NamedTuple):
     """An instant, as this mote's clocks showed it."""
 

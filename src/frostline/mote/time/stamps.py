@@ -4,21 +4,19 @@ Salts count up, so the readings of one boot are a *run* of them. While the hardw
 stamps of a run are off by the same amount, and a visit measures it (docs/time.md, "A setting that is lost").
 """
 
-from dataclasses import dataclass
-
 from frostline.formats.reading import IN_DOUBT, SALTS, TICK_S, is_clamped
 from frostline.mote.time.clock import LAST_S, NEVER, Clock, ClockSample, Timestamp
 
 
-@dataclass(slots=True)
 class _Run:
-    first_salt: int
-    setting: int  # the clock's. The run ends when that changes
-    gap_s: float  # likewise
-    shift_s: float  # of its stamps from wall time, which was outside the survey
-    correction_s: int
-    count: int = 0
-    found_ended: Timestamp = NEVER
+    def __init__(self, first_salt: int, clock: Clock, shift_s: float) -> None:
+        self.first_salt = first_salt
+        self.setting = clock.setting  # the run ends when that changes
+        self.gap_s = clock.gap_s  # likewise
+        self.correction_s = clock.correction_s
+        self.shift_s = shift_s  # of its stamps from wall time, which was outside the survey
+        self.count = 0
+        self.found_ended: Timestamp = NEVER
 
 
 class Stamper:
@@ -37,7 +35,7 @@ class Stamper:
         if not run or run.gap_s != clock.gap_s:
             # A clamped stamp could never be corrected.
             shift_s = TICK_S - wall_s if is_in_doubt and is_clamped(wall_s) else 0.0
-            run = self._run = _Run(salt, clock.setting, clock.gap_s, shift_s, clock.correction_s)
+            run = self._run = _Run(salt, clock, shift_s)
         if run.setting != clock.setting:
             return salt, wall_s
         return salt | run.first_salt & IN_DOUBT, wall_s + run.shift_s

@@ -4,6 +4,8 @@ from collections.abc import Callable
 from math import inf
 from typing import TYPE_CHECKING
 
+from frostline.formats.ordering import dict_in_order
+
 if TYPE_CHECKING:
     from frostline.mote.time.clock import Clock
 
@@ -30,7 +32,7 @@ class Timers:
         self.next_s = inf  # never later than the first deadline
         self._clock = clock
         self._parent = parent
-        self._deadlines: dict[Action, float] = {}
+        self._deadlines: dict[Action, float] = dict_in_order()
 
     @property
     def now_s(self) -> float:

@@ -63,7 +63,9 @@ def count_here(factory: MoteFactory, trace: Path, first_hour: int = 0) -> Count:
     return counter.count
 
 
-def count_all(factory: MoteFactory, traces: Sequence[Path], jobs: int | None = None, first_hour: int = 0) -> list[Count]:
+def count_all(
+    factory: MoteFactory, traces: Sequence[Path], jobs: int | None = None, first_hour: int = 0
+) -> list[Count]:
     """The factory must be a class or a function that another process can import."""
     with ThreadPoolExecutor(jobs or os.cpu_count()) as pool:
         return list(pool.map(partial(_count_apart, factory, first_hour), traces))

@@ -1,0 +1,3 @@
+"""A member is just its value."""
+
+IntEnum = StrEnum = object
