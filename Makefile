@@ -32,9 +32,10 @@ setup: .venv/ready compiled
 compiled: .venv/ready
 ifneq ($(FROSTLINE_PLAIN),1)
 	@$(BIN)/python -m frostline.compiled || { \
-		echo "Compiling the simulator, which takes a few minutes."; \
-		rm -rf .venv/compiled .venv/compiling; \
-		FROSTLINE_COMPILE=1 FROSTLINE_RIVALS=1 $(PIP) --no-build-isolation --no-deps --target .venv/compiling . \
+		echo "Compiling the simulator."; \
+		rm -rf .venv/compiled .venv/compiling .venv/parts; \
+		FROSTLINE_COMPILE=1 FROSTLINE_RIVALS=1 FROSTLINE_PARTS=.venv/parts PYTHONHASHSEED=0 \
+			$(PIP) --no-build-isolation --no-deps --no-compile --target .venv/compiling . \
 			&& mv .venv/compiling .venv/compiled \
 			|| echo "It did not compile, so simulations will be slower."; }
 endif

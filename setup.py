@@ -10,14 +10,20 @@ FROSTLINE_PLAIN=1 builds nothing, so that only Python runs.
 
 FROSTLINE_RIVALS=1 takes in the rival designs of `rivals/`, which every other build leaves out. It is for
 `make compiled`: a rival subclasses the mote's classes, and a compiled class admits only compiled subclasses.
+
+FROSTLINE_PARTS=folder compiles each module by itself, from C that it writes in that folder. With ccache
+installed, the next build then compiles only what an edit has changed.
 """
 
 import os
+import shutil
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from setuptools import Extension, find_namespace_packages, setup
+from setuptools.command.build_ext import build_ext
 
 PACKAGE = Path("src/frostline")
 HOT_MODULES = (
@@ -47,6 +53,33 @@ HOT_MODULES = (
 LEFT_PLAIN = "__init__.py", "ports.py"  # compiled, a protocol would admit only its own subclasses
 LEFT_OUT = "frostline.rivals.tests*" if os.environ.get("FROSTLINE_RIVALS") == "1" else "frostline.rivals*"
 PACKAGES = find_namespace_packages("src", exclude=[LEFT_OUT, "frostline.rivals.frozen", "*.__pycache__"])
+PARTS = os.environ.get("FROSTLINE_PARTS")
+JOBS = int(os.environ.get("JOBS") or os.cpu_count() or 1)
+
+
+class CompileSideBySide(build_ext):
+    """Compiles each file once, on all cores. Setuptools would compile mypyc's runtime for every module."""
+
+    def build_extensions(self) -> None:
+        if shutil.which("ccache"):
+            self.compiler.compiler_so.insert(0, "ccache")
+            os.environ.setdefault("CCACHE_BASEDIR", os.getcwd())  # so that checkouts share its cache
+        required = [one for one in self.extensions if not one.optional]
+        users = {source: one for one in required for source in one.sources}
+
+        def compile_file(source: str) -> str:
+            user = users[source]
+            return self.compiler.compile(
+                [source], self.build_temp, None, user.include_dirs, extra_postargs=user.extra_compile_args
+            )[0]
+
+        sources = sorted(users, key=os.path.getsize, reverse=True)
+        with ThreadPoolExecutor(JOBS) as pool:
+            objects = dict(zip(sources, pool.map(compile_file, sources), strict=True))
+        for one in required:
+            one.sources, one.extra_objects = [], [objects[source] for source in one.sources]
+        self.parallel = JOBS
+        super().build_extensions()
 
 
 def hot_modules(scratch: str) -> list[Extension]:
@@ -56,7 +89,15 @@ def hot_modules(scratch: str) -> list[Extension]:
     paths = [path for path in paths if ".".join(path.parent.parts[1:]) in PACKAGES]
     names = sorted(str(path) for path in paths if path.name not in LEFT_PLAIN)
     options = ["--config-file=", "--ignore-missing-imports", f"--cache-dir={scratch}/cache"]
-    return mypycify([*options, *names], opt_level="1", debug_level="0", target_dir=f"{scratch}/c")
+    return mypycify(
+        [*options, *names],
+        opt_level="1" if PARTS else "2",
+        debug_level="0",
+        separate=bool(PARTS),
+        multi_file=not PARTS,
+        include_runtime_files=False,
+        target_dir=f"{PARTS or scratch}/c",
+    )
 
 
 def extensions(scratch: str) -> list[Extension]:
@@ -68,7 +109,7 @@ def extensions(scratch: str) -> list[Extension]:
     if os.environ.get("FROSTLINE_PLAIN") == "1":
         return []
     kernels = Extension("frostline.coding.native", [str(PACKAGE / "coding/native.c")], optional=True)
-    if os.environ.get("FROSTLINE_COMPILE") != "1":
+    if os.environ.get("FROSTLINE_COMPILE") != "1" or "dist_info" in sys.argv:  # pip asks for that first
         return [kernels]
     if is_editable:
         sys.exit("FROSTLINE_COMPILE=1 is not for an editable install, where it would hide every later edit")
@@ -81,5 +122,6 @@ with TemporaryDirectory() as folder:
         package_dir={"": "src"},
         packages=PACKAGES,
         ext_modules=extensions(folder),
+        cmdclass={"build_ext": CompileSideBySide},
         options={"build": {"build_base": folder}},
     )

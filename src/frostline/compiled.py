@@ -36,7 +36,8 @@ def is_up_to_date() -> bool:
 def restart_compiled() -> None:
     """Start this program again on the compiled build. Returns if it is absent, stale, unwanted or in use."""
     search_path = os.environ.get("PYTHONPATH", "").split(os.pathsep)
-    if os.environ.get("FROSTLINE_PLAIN") == "1" or str(_BUILD.parent) in search_path or not is_up_to_date():
+    is_in_use = str(_BUILD.parent) in search_path or any(_SOURCE.glob("mote/*.so"))
+    if os.environ.get("FROSTLINE_PLAIN") == "1" or is_in_use or not is_up_to_date():
         return
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [str(_BUILD.parent), *search_path]))
     os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
