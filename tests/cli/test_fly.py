@@ -1,6 +1,7 @@
 """`frostline fly`, as a whole process, over a finished run."""
 
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -198,3 +199,13 @@ def test_damaged_answers_are_silent_motes_and_a_damaged_run_is_refused(run: Path
     (copy / "flights.csv").write_text("flight,at,roll_call\n0,noon,1\n1,noon,1\n")
     result = fly(copy, tmp_path)
     assert result.returncode == 2 and "is damaged" in result.stderr
+
+
+def test_the_help_begins_with_the_everyday_options_and_sets_the_others_apart() -> None:
+    _, everyday, mending, rehearsal = re.split(r"(?m)^(?:Options|Only .*):$", frostline("fly", "-h").stdout)
+    named = [" ".join(re.findall(r"(?m)^  --(\S+)", text)) for text in (everyday, mending, rehearsal)]
+    assert named == [
+        "radio wait sortie trust-clock roll-call retire new-key out json",
+        "start-over reinstate give-key new-key-for recover trust-layout",
+        "flight route reach loss seed",
+    ]

@@ -44,7 +44,9 @@ def test_a_flight_that_every_mote_refuses_is_not_filed(tmp_path: Path, monkeypat
     leave_in_format_2(desk, monkeypatch, range(6))
     flown = desk.fly("--retire", 5, route=range(5))
     assert flown.exit_code == 1 and "motes 0, 1, 2, 3, 4 refused this drone" in flown.stdout
-    assert "the archive is as it was" in flown.stdout and "HEARD NOBODY" not in flown.stdout
+    assert (
+        "the archive is as it was" in flown.stdout and "no mote of this survey answered" not in flown.stdout
+    )
     assert desk.verdicts() == {"complete"}
 
 
@@ -135,7 +137,11 @@ def test_nothing_is_kept_or_advised_that_is_not_whole(tmp_path: Path, monkeypatc
         monkeypatch.setattr("shutil.copyfile", copy)
     with pytest.raises(UserError, match=mishap) if mishap == "killed" else nullcontext():
         said = desk.fly().stdout
-        assert "HEARD NOBODY" in said and "rename" not in said and "no whole copy" in " ".join(said.split())
+        assert (
+            "no mote of this survey answered" in said
+            and "rename" not in said
+            and "no whole copy" in " ".join(said.split())
+        )
     assert not list(path.parent.glob("*before-upgrade*"))
 
 
@@ -145,4 +151,4 @@ def test_no_way_back_is_advised_once_this_release_has_flown(tmp_path: Path, monk
     desk.fly("--trust-clock")
     leave_in_format_2(desk, monkeypatch, range(6))
     said = desk.fly().stdout
-    assert kept.exists() and "NO VISIT" in said and "upgraded" not in said
+    assert kept.exists() and "fly with their release" in said and "upgraded" not in said

@@ -137,7 +137,11 @@ def test_a_killed_flight_is_sure_of_nothing_and_the_next_carries_on(sealed, tmp_
 def test_a_flight_that_hears_nobody_gives_up_and_writes_nobody_off(tmp_path: Path) -> None:
     frostline("survey", "new", tmp_path, *SIX)
     result = frostline("fly", tmp_path / "survey.toml", "--radio", free_radio(), "--wait", 0.1, "--roll-call")
-    assert result.exit_code == 1 and "HEARD NOBODY" in result.stdout and "wrote nobody off" in result.stdout
+    assert (
+        result.exit_code == 1
+        and "no mote of this survey answered" in result.stdout
+        and "wrote nobody off" in result.stdout
+    )
 
 
 @pytest.mark.parametrize(

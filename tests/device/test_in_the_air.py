@@ -177,7 +177,7 @@ def test_a_radio_that_is_down_for_a_moment_costs_nothing(air: Air) -> None:
 def test_one_that_is_down_for_longer_writes_nobody_off(air: Air, until_s: int) -> None:
     air.reach, air.is_down = in_turn(), lambda flown_s: 15 < flown_s < until_s
     said = air.fly("--trust-clock", "--roll-call", "--retire", "0-23")
-    assert "RADIO DOWN: wpan0 is down" in said and "roll call: the roster" not in said
+    assert "passed motes unheard: wpan0 is down" in said and "roll call: the roster" not in said
     air.reach, air.is_down = lambda _: LIVING[:5], lambda _: False
     assert air.facts("--roll-call")["roll_call"]["members"] == len(LIVING)
 
@@ -186,7 +186,7 @@ def test_nor_does_its_sortie_count_as_flown(air: Air) -> None:
     air.fly("--sortie", "1/3", "--roll-call", "--retire", "0-23")
     air.is_down = lambda flown_s: 2 < flown_s < 8
     air.reach = lambda _: LIVING[:1]
-    assert "RADIO DOWN" in air.fly("--sortie", "2/3")
+    assert "passed motes unheard" in air.fly("--sortie", "2/3")
     with pytest.raises(UserError, match="lacks sorties 2,"):
         air.fly("--sortie", "3/3")
     air.is_down = lambda _: False
@@ -201,7 +201,7 @@ def test_a_sortie_that_compares_no_clock_ends_no_flight(air: Air, sortie: str, r
     air.fly("--sortie", "first", "--roll-call", "--retire", "0-23")
     requests = count()
     air.reach, air.passes = lambda _: LIVING[5:], lambda to: to == BROADCAST or next(requests) < replies
-    assert "CLOCK IN DOUBT" not in air.fly("--sortie", sortie)
+    assert "CHECK CLOCK: the flight has no date" not in air.fly("--sortie", sortie)
     air.reach, air.passes = lambda _: LIVING, lambda _: True
     facts = air.facts("--sortie", "last")
     assert facts["is_dated"] and facts["roll_call"]["heard"] == len(LIVING)
@@ -243,7 +243,7 @@ def over(air: Air, motes: Collection[int], *options: object) -> str:
 def test_a_sortie_that_is_cut_short_does_not_count_as_flown(air: Air) -> None:
     assert "fly on with --sortie 2/3" in over(air, LIVING[:3], "--sortie", "1/3", "--roll-call", *DEAD)
     cut_short_at(air, 3, LIVING[3:4])
-    assert "CUT SHORT" in air.fly("--sortie", "2/3")
+    assert "cut this sortie short" in air.fly("--sortie", "2/3")
     with pytest.raises(UserError, match=r"lacks sorties 2,.* fly --sortie 2/3"):
         over(air, LIVING[5:], "--sortie", "3/3")
     assert "fly on with --sortie 3/3" in over(air, LIVING[4:5], "--sortie", "2/3")
@@ -278,7 +278,9 @@ def test_a_drone_that_stood_still_writes_nobody_off(air: Air) -> None:
     air.reach = in_turn()
     air.noise = lambda: air.desk.wait(next(pauses_s, 0) if air.flown_s > 10 else 0) or ()
     said = air.fly("--trust-clock", "--roll-call", *DEAD, wait_s=20)
-    assert "stood still for 7 s" in said and "NO ROLL CALL: it would write off motes 23, 27," in said
+    assert (
+        "stood still for 7 s" in said and "FLY AGAIN: no roll call: it would write off motes 23, 27," in said
+    )
 
 
 @pytest.mark.parametrize("others", [LIVING[1:], ()], ids=["with others", "alone"])
@@ -287,7 +289,7 @@ def test_a_retired_mote_that_replies_only_to_a_probe_is_recorded_as_speaking(air
     air.fly("--trust-clock", "--roll-call", "--retire", f"0-{LIVING[0]}")
     requests = count()
     air.reach, air.passes = lambda _: [LIVING[0], *others], lambda to: to != LIVING[0] or not next(requests)
-    assert "RETIRED BUT SPEAKING: motes 24" in air.fly("--trust-clock")
+    assert "retired but speaking: motes 24" in air.fly("--trust-clock")
     with open_archive(air.desk.survey.with_name("drone") / "archive.sqlite") as archive:
         assert archive.rosters().speaking == {LIVING[0]}
 

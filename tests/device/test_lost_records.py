@@ -117,7 +117,7 @@ def test_motes_do_not_take_two_rosters_of_one_version_for_the_same(tmp_path: Pat
     desk.wait(2.5 * HOUR_S)
     assert (reading, "sealed") in desk.hosts[1].notices  # the others do not wait for mote 0
     own = desk.awake()[0].offer()
-    assert "OLD ARCHIVE: motes 0 " in desk.fly("--trust-clock").stdout
+    assert "OLD ARCHIVE: no mote counts, since motes 0 " in desk.fly("--trust-clock").stdout
     desk.fly("--trust-clock", "--recover", "0-5")
     desk.wait(2.5 * HOUR_S)
     assert (own, "sealed") in desk.hosts[0].notices
@@ -132,7 +132,11 @@ def test_a_roster_that_the_archive_never_made_does_not_pass_for_its_own(desk: De
         assert not desk.facts("--trust-clock", "--roll-call")["has_old_record"]
     desk.frozen = set()
     said = desk.fly("--trust-clock").stdout
-    assert "OLD ARCHIVE: motes 0 " in said and "--recover" in said and "complete" not in desk.verdicts()
+    assert (
+        "OLD ARCHIVE: no mote counts, since motes 0 " in said
+        and "--recover" in said
+        and "complete" not in desk.verdicts()
+    )
     assert desk.facts("--trust-clock", "--recover", "0-5")["roster"]["version"] > roll_calls
     assert_goes_on(desk, 6)
 
@@ -142,7 +146,7 @@ def test_a_recovery_with_a_backup_makes_a_roster_above_both(nine: Desk) -> None:
     nine.fly("--trust-clock")
     restore(nine)
     nine.kill(8)
-    assert "OLD ARCHIVE" in nine.fly("--trust-clock").stdout
+    assert "OLD ARCHIVE: no mote counts" in nine.fly("--trust-clock").stdout
     version = nine.facts("--trust-clock", "--recover", "0-8")["roster"]["version"]
     assert version > 1 and {host.mote.roster.version for host in nine.hosts.values()} == {version}
     assert "complete" not in nine.verdicts()
@@ -169,8 +173,11 @@ def test_a_backup_that_has_missed_a_flight_counts_nobody_until_most_motes_uphold
     nine.seal(0)
     restore(nine)
     for _ in range(2):
-        assert "MISSED FLIGHT" in nine.fly(route=[6, 7, 8]).stdout and "complete" not in nine.verdicts()
-    assert "OLD ARCHIVE" in nine.fly().stdout
+        assert (
+            "OLD ARCHIVE: it lacks a flight" in nine.fly(route=[6, 7, 8]).stdout
+            and "complete" not in nine.verdicts()
+        )
+    assert "OLD ARCHIVE: no mote counts" in nine.fly().stdout
 
 
 def miss_a_flight(desk: Desk, *options: object, route: Sequence[int] | None = None) -> None:
@@ -182,7 +189,7 @@ def miss_a_flight(desk: Desk, *options: object, route: Sequence[int] | None = No
 
 def test_a_backup_that_has_missed_no_roll_call_goes_on_once_all_do(nine: Desk) -> None:
     miss_a_flight(nine)
-    assert "MISSED FLIGHT" in nine.fly(route=[0, 1, 2]).stdout
+    assert "OLD ARCHIVE: it lacks a flight" in nine.fly(route=[0, 1, 2]).stdout
     assert "each of motes 6, 7, 8" in nine.fly(route=[3, 4, 5]).stdout and "complete" not in nine.verdicts()
     assert nine.fly(route=[6, 7, 8]).exit_code == 0 and nine.verdicts() == {"complete"}
     assert nine.fly(route=[0, 1, 2]).exit_code == 0
@@ -208,7 +215,7 @@ def test_a_flight_that_meets_nearly_all_can_rely_on_a_backup(nine: Desk) -> None
     nine.kill(8)
     assert "each of motes 8" in nine.fly().stdout and nine.verdicts() == {"complete"}
     assert "if over half a quorum are wiped or retired first" in nine.fly().stdout
-    assert "MISSED FLIGHT" not in nine.fly("--retire", 8).stdout
+    assert "OLD ARCHIVE: it lacks a flight" not in nine.fly("--retire", 8).stdout
     assert nine.fly(route=range(3)).exit_code == 0 and nine.verdicts() == {"complete"}
 
 
@@ -281,7 +288,7 @@ def test_the_newest_archive_is_taken_once_the_noted_one_has_proved_old(desk: Des
     shutil.copytree(desk.folder / "drone", desk.folder / "card")
     desk.wait(600)
     restore(desk)
-    assert "OLD ARCHIVE" in desk.fly().stdout
+    assert "OLD ARCHIVE: no mote counts" in desk.fly().stdout
     assert desk.fly(out="card").exit_code == 0
 
 
@@ -289,7 +296,7 @@ def test_a_backup_of_a_flight_that_never_landed_still_sees_what_it_has_missed(ni
     nine.fly("--sortie", "1/2", route=range(3))
     back_up(nine)
     miss_a_flight(nine, "--sortie", "2/2")
-    assert "MISSED FLIGHT" in nine.fly("--start-over", route=[6, 7, 8]).stdout
+    assert "OLD ARCHIVE: it lacks a flight" in nine.fly("--start-over", route=[6, 7, 8]).stdout
 
 
 def test_a_backup_that_is_refused_in_the_air_is_no_flight_that_the_newest_has_missed(nine: Desk) -> None:
@@ -403,7 +410,7 @@ def test_motes_that_were_not_told_of_ids_do_not_show_them_to_be_on_no_roster(tmp
         with open_archive(tmp_path / "drone" / "archive.sqlite", create=True) as archive:
             archive.keep_rosters(replace(archive.rosters(), tells_ids_s=LAST_S))
     for _ in range(2):
-        assert "MISSED FLIGHT" in desk.fly("--trust-clock", route=[0, 1, 2, 4, 5, 6]).stdout
+        assert "OLD ARCHIVE: it lacks a flight" in desk.fly("--trust-clock", route=[0, 1, 2, 4, 5, 6]).stdout
         desk.export()
 
 
@@ -440,7 +447,7 @@ def test_a_backup_is_old_if_the_missed_flight_knew_of_more_motes(nine: Desk) -> 
     nine.provision("--add", 4)
     miss_a_flight(nine)
     nine.survey.write_bytes(old_file)
-    assert "OLD ARCHIVE" in nine.fly().stdout and "complete" not in nine.verdicts()
+    assert "OLD ARCHIVE: no mote counts" in nine.fly().stdout and "complete" not in nine.verdicts()
     with pytest.raises(UserError, match="ids run to 12"):
         nine.fly("--recover", "0-8")
     nine.fly("--recover", "0-8", "--retire", "9-12")
@@ -474,7 +481,7 @@ def test_a_mote_that_a_missed_flight_may_have_retired_waits_for_the_operators_wo
     nine.fly("--new-key", route=range(7))
     back_up(nine)
     miss_a_flight(nine, "--retire", 8, route=range(7))
-    assert "Repeat any such --retire" in nine.fly(route=range(9)).stdout
+    assert "repeat any such --retire" in nine.fly(route=range(9)).stdout
     nine.fly("--retire", 8, "--give-key", 7, "--roll-call", route=range(9))
     assert keys_of(nine, 7) == keys_of(nine, 0) and keys_of(nine, 8).isdisjoint(keys_of(nine, 0))
 
@@ -522,7 +529,7 @@ def test_a_backup_whose_waiting_key_has_come_into_use_is_old(nine: Desk, orders:
     nine.fly("--trust-clock", *orders, route=range(2))
     back_up(nine)
     miss_a_flight(nine, "--trust-clock", "--roll-call")
-    assert "OLD ARCHIVE" in nine.fly("--trust-clock").stdout
+    assert "OLD ARCHIVE: no mote counts" in nine.fly("--trust-clock").stdout
     nine.fly("--trust-clock", "--recover", "0-7")
     assert_goes_on(nine, 8)
     assert keys_of(nine, 8).isdisjoint(keys_of(nine, 0))
@@ -596,7 +603,10 @@ def test_a_missed_flight_shows_while_the_key_of_a_recovery_waits(seven: Desk) ->
     seven.fly("--trust-clock")
     seven.wait(HOUR_S)
     lose_a_roster_of_four(seven)
-    assert "MISSED FLIGHT" in seven.fly("--trust-clock").stdout and "complete" not in seven.verdicts()
+    assert (
+        "OLD ARCHIVE: it lacks a flight" in seven.fly("--trust-clock").stdout
+        and "complete" not in seven.verdicts()
+    )
 
 
 @pytest.mark.parametrize("orders", [(), ("--new-key-for", "0-6")])
@@ -637,7 +647,7 @@ def test_a_backup_from_while_a_recovery_waits_excuses_no_later_roster(seven: Des
     seven.seal(1)  # the others hear of that roster from their neighbours
     seven.apart = {4, 5, 6}
     restore(seven)
-    assert "OLD ARCHIVE" in seven.fly("--trust-clock", route=[4, 5, 6]).stdout
+    assert "OLD ARCHIVE: no mote counts" in seven.fly("--trust-clock", route=[4, 5, 6]).stdout
     seven.apart = set()
     seven.fly("--trust-clock", "--recover", "0-6")
     assert_goes_on(seven, 7)
@@ -682,7 +692,7 @@ def test_a_forged_roster_does_not_make_the_drones_later_ones_pass_for_forged(sev
     seven.wait(HOUR_S)
     hour = seven.sealed[seven.seal(1)]
     said = seven.fly("--trust-clock", route=[4, 5, 6]).stdout
-    assert seven.export()[1][hour] != "complete" and "OLD ARCHIVE" in said
+    assert seven.export()[1][hour] != "complete" and "OLD ARCHIVE: no mote counts" in said
     seven.apart = set()
     seven.fly("--trust-clock", "--recover", "0-6")
     assert_goes_on(seven, 7)
@@ -732,7 +742,7 @@ def test_a_recovery_that_dies_undated_allows_for_no_flight(seven: Desk, monkeypa
     if is_restored:
         miss_a_flight(seven, "--trust-clock")
     said = seven.fly("--trust-clock", route=range(1, 4)).stdout
-    assert "MISSED FLIGHT" in said and "--recover" in said
+    assert "OLD ARCHIVE: it lacks a flight" in said and "--recover" in said
     assert not seven.facts("--recover", "0-6")["may_lack_retirements"]
     assert_goes_on(seven, 7)
 
@@ -748,7 +758,10 @@ def test_a_missed_flight_shows_though_a_visit_breaks_off_at_the_setting(seven: D
     with monkeypatch.context() as patch, pytest.raises(UserError, match="falls"):
         patch.setattr(view, "take_time_sync", take_and_fall)
         seven.fly("--trust-clock")
-    assert "MISSED FLIGHT" in seven.fly("--trust-clock").stdout and "complete" not in seven.verdicts()
+    assert (
+        "OLD ARCHIVE: it lacks a flight" in seven.fly("--trust-clock").stdout
+        and "complete" not in seven.verdicts()
+    )
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
@@ -818,7 +831,7 @@ def test_a_doubt_that_ends_in_mid_flight_holds_the_key_back_until_the_landing(se
     if case == "sorties":
         seven.fly("--sortie", "1/2")
     orders = ("--sortie", "2/2") if case == "sorties" else ("--retire", 5, "--roll-call")
-    assert "Repeat any such --retire" in seven.fly(*orders).stdout
+    assert "repeat any such --retire" in seven.fly(*orders).stdout
     assert keys_of(seven, 6).isdisjoint(keys_of(seven, 0))
 
 
@@ -874,8 +887,8 @@ def test_a_retired_mote_that_was_given_the_key_is_named_until_it_is_changed(seve
     meet_a_retired_mote_unawares(seven, case, "--give-key", 0)
     for orders, first in (("--retire", 0), 1), ((), 0):
         said = seven.fly(*orders, route=range(first, 7)).stdout
-        assert "RETIRED WITH THE KEY: motes 0 " in said and "get no key" not in said
-    assert "WITH THE KEY" not in seven.fly("--new-key-for", "1-6").stdout
+        assert "retired with the key: motes 0 " in said and "get no key" not in said
+    assert "with the key" not in seven.fly("--new-key-for", "1-6").stdout
     assert keys_of(seven, 0).isdisjoint(keys_of(seven, 1))
 
 
@@ -891,8 +904,8 @@ def test_it_is_named_though_the_flight_that_retired_it_never_landed(seven: Desk,
             seven.fly("--retire", 0, route=range(1, 7))
     else:
         seven.fly("--retire", 0, "--sortie", "1/2", route=range(1, 4))
-    assert "RETIRED WITH THE KEY: motes 0 " in seven.fly("--start-over", route=range(1, 7)).stdout
-    assert "WITH THE KEY" not in seven.fly(route=range(1, 7)).stdout
+    assert "retired with the key: motes 0 " in seven.fly("--start-over", route=range(1, 7)).stdout
+    assert "with the key" not in seven.fly(route=range(1, 7)).stdout
 
 
 @pytest.mark.parametrize("case", ["in reach", "alone", "passed"])
@@ -929,7 +942,7 @@ def test_motes_that_a_sortie_meets_alone_are_given_the_key(seven: Desk, place: i
     for word in (), ("--give-key", "0-1"):
         for number, route in enumerate(routes, 1):
             said = seven.fly("--roll-call", *word, "--sortie", f"{number}/3", route=route).stdout
-        assert ("NO KEY YET: motes 0, 1 " in said) == (not word)
+        assert ("CHECK MOTES: motes 0, 1 missed a change of key" in said) == (not word)
     assert keys_of(seven, 0) == keys_of(seven, 2) and record_of(seven).standing.size == 7
 
 
@@ -1021,9 +1034,9 @@ def test_a_new_archive_vouches_for_nothing_until_every_earlier_roster_is_seen_cl
     nine.seal(0)
     lose(nine)
     nine.frozen = set(range(3, 9))
-    assert "OLD ARCHIVE" in nine.fly("--trust-clock").stdout
+    assert "OLD ARCHIVE: no mote counts" in nine.fly("--trust-clock").stdout
     with pytest.raises(UserError, match="--recover"):
-        nine.fly("--trust-clock", "--newest-archive", "--new-key")
+        nine.fly("--trust-clock", "--new-key")
     assert "no mote counts until 5 more" in nine.fly("--trust-clock", "--recover", "0-8").stdout
     nine.wait((WINDOW_HOURS + 1) * HOUR_S)
     assert nine.facts("--trust-clock")["motes"]["current"] == 0 and "complete" not in nine.verdicts()
@@ -1038,9 +1051,9 @@ def test_a_recovery_gives_the_key_only_to_the_motes_that_are_named(desk: Desk, m
     mishap(desk)
     desk.fly("--trust-clock", route=range(5))
     with pytest.raises(UserError, match="--recover"):
-        desk.fly("--trust-clock", "--newest-archive", "--new-key")
+        desk.fly("--trust-clock", "--new-key")
     before = keys_of(desk, 0)
-    assert "RETIRED BUT SPEAKING: motes 5." in desk.fly("--trust-clock", "--recover", "0-4").stdout
+    assert "retired but speaking: motes 5." in desk.fly("--trust-clock", "--recover", "0-4").stdout
     assert_goes_on(desk, 5)
     assert keys_of(desk, 0).isdisjoint(keys_of(desk, 5) | before)
     desk.provision("--add", 1)
@@ -1056,7 +1069,7 @@ def test_a_new_archive_is_not_taken_for_the_newest(desk: Desk) -> None:
     lose(desk)
     desk.fly("--trust-clock", route=range(5))
     with pytest.raises(UserError, match="--recover"):
-        desk.fly("--trust-clock", "--newest-archive", "--new-key")
+        desk.fly("--trust-clock", "--new-key")
     desk.fly("--trust-clock", "--recover", "0-4")
     assert_goes_on(desk, 5)
     assert keys_of(desk, 0).isdisjoint(keys_of(desk, 5))
@@ -1084,7 +1097,7 @@ def test_motes_seal_after_a_recovery_that_met_them_once_with_a_high_version(desk
     assert_goes_on(desk, 5)
 
 
-@pytest.mark.parametrize("way", [("--newest-archive",), ("--recover", "0-5")])
+@pytest.mark.parametrize("way", [("--roll-call",), ("--recover", "0-5")])
 def test_a_recovery_does_not_overlook_motes_that_the_surveys_file_lacks(desk: Desk, way: tuple[str]) -> None:
     """Motes 5 to 11 can seal under the lost roster, out of the drone's reach."""
     old_file = desk.survey.read_bytes()
@@ -1096,7 +1109,7 @@ def test_a_recovery_does_not_overlook_motes_that_the_surveys_file_lacks(desk: De
     restore(desk)
     desk.survey.write_bytes(old_file)
     desk.frozen, desk.apart, near = set(), set(range(5, 12)), range(5)
-    if "--newest-archive" in way:
+    if "--roll-call" in way:
         desk.fly("--trust-clock", route=near)
     with pytest.raises(UserError, match="--recover"):
         desk.fly("--trust-clock", *way, route=near)
@@ -1174,7 +1187,7 @@ def test_a_mote_that_a_recovery_overlooked_is_believed_once(desk: Desk) -> None:
     desk.frozen = {6}
     desk.fly("--trust-clock", "--recover", "0-5")
     desk.frozen = set()
-    assert "OLD ARCHIVE: motes 6 " in desk.fly("--trust-clock", route=[6]).stdout
+    assert "OLD ARCHIVE: no mote counts, since motes 6 " in desk.fly("--trust-clock", route=[6]).stdout
     desk.fly("--trust-clock", "--recover", "0-5", "--retire", 6)
     assert_goes_on(desk, 6)
 
@@ -1185,7 +1198,7 @@ def test_a_backup_that_is_called_the_newest_gives_no_key_to_a_mote_retired_since
     desk.fly("--trust-clock", route=range(5))
     before = keys_of(desk, 5)
     with pytest.raises(UserError, match="--recover"):
-        desk.fly("--trust-clock", "--newest-archive", "--new-key")
+        desk.fly("--trust-clock", "--new-key")
     desk.fly("--trust-clock", "--recover", "0-4")
     assert_goes_on(desk, 5)
     assert keys_of(desk, 5) == before and before.isdisjoint(keys_of(desk, 0))
@@ -1336,7 +1349,7 @@ def test_two_copies_that_each_made_a_key_go_on_by_a_recovery(desk: Desk) -> None
     desk.fly("--trust-clock", "--new-key", route=[0])
     restore(desk)
     desk.fly("--trust-clock", "--new-key", route=[1])
-    assert "OLD ARCHIVE: motes 0 " in desk.fly("--trust-clock").stdout
+    assert "OLD ARCHIVE: no mote counts, since motes 0 " in desk.fly("--trust-clock").stdout
     desk.fly("--trust-clock", "--recover", "0-5")
     assert_goes_on(desk, 6)
 
@@ -1371,7 +1384,7 @@ def test_a_mote_that_the_surveys_file_lacks_is_heard_out(nine: Desk) -> None:
     restore(nine)
     nine.survey.write_bytes(old_file)
     nine.frozen, nine.apart = set(range(3, 9)), {9}
-    assert "OLD ARCHIVE: motes 9 " in nine.fly("--trust-clock").stdout
+    assert "OLD ARCHIVE: no mote counts, since motes 9 " in nine.fly("--trust-clock").stdout
     readings, hours = nine.export()
     assert reading in readings and "complete" not in hours.values()
 
@@ -1391,7 +1404,7 @@ def test_motes_that_were_retired_by_mistake_are_heard_out_and_can_be_reinstated(
     desk.kill(0, 4)
     reading, before = desk.seal(1), keys_of(desk, 1)
     said = desk.fly("--trust-clock", "--retire", typed, option).stdout
-    assert "RETIRED BUT SPEAKING: motes 1, 2, 3" in said and "--reinstate" in said
+    assert "retired but speaking: motes 1, 2, 3" in said and "--reinstate" in said
     assert reading in desk.export()[0] and keys_of(desk, 1) == before
     facts = desk.facts("--trust-clock", "--reinstate", "1-3,5", "--roll-call")
     assert facts["complete"] and facts["roster"]["motes"] == 4 and facts["retired"] == 2
@@ -1589,7 +1602,7 @@ def test_motes_that_were_not_presumed_silent_open_no_roster_by_coming_back(nine:
     assert record_of(nine).presumed_closed and nine.export()[1][hour] == "complete"
     nine.frozen = set()
     if is_heard_first:
-        assert "RETIRED BUT SPEAKING" in nine.fly("--trust-clock").stdout
+        assert "retired but speaking" in nine.fly("--trust-clock").stdout
     nine.fly("--trust-clock", "--reinstate", "3,4", "--roll-call")
     assert nine.export()[1][hour] == "complete"
 
@@ -1607,7 +1620,7 @@ def test_a_rollback_to_an_earlier_releases_briefing_shows_no_missed_flight(desk:
     with open_archive(desk.folder / "drone" / "archive.sqlite", create=True) as archive:
         archive.keep_rosters(replace(archive.rosters(), in_the_air_s={}, tells_ids_s=LAST_S))  # as in 0.2.0
     said = desk.fly("--trust-clock").stdout
-    assert "MISSED FLIGHT" not in said
+    assert "OLD ARCHIVE: it lacks a flight" not in said
 
 
 def test_a_roster_that_closes_after_a_lost_reinstatement_does_not_count_on_silence(tmp_path, monkeypatch):
@@ -1765,7 +1778,7 @@ def test_verdicts_of_flights_that_met_nearly_all_outlast_any_doubt_of_rosters(
         desk.frozen = {5}
         miss_a_flight(desk, "--trust-clock", "--roll-call")
         desk.frozen = set()
-        assert "OLD ARCHIVE" in desk.fly("--trust-clock").stdout
+        assert "OLD ARCHIVE: no mote counts" in desk.fly("--trust-clock").stdout
     desk.fly("--trust-clock", "--recover", "0-5")
     assert {hour: round(at) for hour, at in desk.as_of().items()} == dict.fromkeys(range(4), 7)
 

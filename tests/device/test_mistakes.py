@@ -376,7 +376,7 @@ def test_a_slow_clock_does_not_date_a_wipe(desk: Desk) -> None:
     errors_s = [abs(desk.error_s(mote)) for mote in (3, 4, 5)]
     assert "complete" not in desk.verdicts()
     assert desk.facts()["motes"]["current"] == 0 and "complete" not in desk.verdicts()
-    assert max(errors_s) < MINUTE_S and slow.exit_code == 1 and "CLOCK IN DOUBT: only 0 of 3" in slow.stdout
+    assert max(errors_s) < MINUTE_S and slow.exit_code == 1 and "confirms no hour: only 0 of 3" in slow.stdout
     assert min(lost_s(desk, mote) for mote in (3, 4, 5)) > 2.05 * HOUR_S
 
 
@@ -394,7 +394,11 @@ def test_a_clock_that_the_motes_dispute_collects_all_and_changes_nothing(desk: D
     assert max(abs(desk.error_s(mote)) for mote in (2, 3, 4)) < MINUTE_S
     assert (young, "expired") not in desk.hosts[2].notices
     assert {sealed, young} <= readings and "complete" not in hours.values()
-    assert doubted.exit_code == 1 and "CLOCK IN DOUBT" in doubted.stdout and "undated" in doubted.stdout
+    assert (
+        doubted.exit_code == 1
+        and "CHECK CLOCK: the flight has no date" in doubted.stdout
+        and "undated" in doubted.stdout
+    )
     with open_archive(desk.folder / "drone" / "archive.sqlite") as archive:
         heard_s = [row.heard_s for row in archive.health()] + [
             row.health.heard_s for row in archive.motes()[:5]
@@ -483,7 +487,7 @@ def test_a_confirmed_clock_that_most_motes_do_not_share_is_said_aloud(new: Desk,
     new.provision()
     new.start(*range(wrong), lead_hours=5)
     new.start(*range(wrong, 6))
-    assert ("CLOCKS OVERRULED" in new.fly("--trust-clock").stdout) == (wrong >= 3)
+    assert ("CHECK CLOCK: --trust-clock set" in new.fly("--trust-clock").stdout) == (wrong >= 3)
 
 
 @pytest.mark.parametrize("loses_a_reading", [False, True])
@@ -560,7 +564,11 @@ def test_one_mote_that_knows_an_archive_to_be_old_is_enough(restored: Desk) -> N
     restored.apart = {0}
     flown = restored.fly_with_the_backup(route=[6, 7, 8, 0])
     assert "complete" not in restored.verdicts("backup")
-    assert flown.exit_code == 1 and "OLD ARCHIVE: motes 0 " in flown.stdout and "0 current" in flown.stdout
+    assert (
+        flown.exit_code == 1
+        and "OLD ARCHIVE: no mote counts, since motes 0 " in flown.stdout
+        and "0 current" in flown.stdout
+    )
 
 
 def test_an_archive_that_is_known_to_be_old_admits_nobody_and_gives_no_key(restored: Desk) -> None:
@@ -587,7 +595,7 @@ def test_an_archive_that_was_told_that_it_is_old_does_not_forget(restored: Desk,
     restored.frozen.add(0)
     flown = restored.fly_with_the_backup()
     assert "complete" not in restored.verdicts("backup")
-    assert flown.exit_code == 1 and "OLD ARCHIVE: motes 0 " in flown.stdout
+    assert flown.exit_code == 1 and "OLD ARCHIVE: no mote counts, since motes 0 " in flown.stdout
 
 
 def keys_of(desk: Desk, *motes: int) -> set[bytes]:
@@ -606,7 +614,9 @@ def test_a_backup_from_before_a_change_of_key_is_refused(desk: Desk, route, lead
     before = keys_of(desk, *ALL)
     with pytest.raises(UserError, match="newest archive"):
         desk.fly_with_the_backup("--retire", 4, "--new-key")
-    assert keys_of(desk, *ALL) == before and "OLD ARCHIVE" in desk.fly_with_the_backup().stdout
+    assert (
+        keys_of(desk, *ALL) == before and "OLD ARCHIVE: no mote counts" in desk.fly_with_the_backup().stdout
+    )
     assert desk.fly().exit_code == 0 and rosters_of(desk).standing.version == 0
 
 
@@ -642,8 +652,8 @@ def test_a_forged_roster_is_dropped_on_the_operators_word(desk: Desk) -> None:
 def test_a_flight_names_a_retired_mote_that_speaks(desk: Desk) -> None:
     desk.fly("--retire", 5, "--roll-call")
     desk.seal(5)
-    assert "RETIRED BUT SPEAKING: motes 5." in desk.fly().stdout
-    assert "RETIRED BUT SPEAKING: motes 5." in desk.fly(route=[5]).stdout
+    assert "retired but speaking: motes 5." in desk.fly().stdout
+    assert "retired but speaking: motes 5." in desk.fly(route=[5]).stdout
     desk.kill(5)
     assert "RETIRED" not in desk.fly().stdout
 
@@ -661,7 +671,7 @@ def test_a_flight_that_hears_nobody_says_so_and_leaves_the_archive_as_it_was(des
     desk.wait(2 * HOUR_S)
     flown = desk.fly("--retire", 5, "--new-key", "--trust-clock", route=[])
     assert contents(desk.folder / "drone") == before and desk.verdicts() == {"complete"}
-    assert flown.exit_code == 1 and "HEARD NOBODY" in flown.stdout
+    assert flown.exit_code == 1 and "no mote of this survey answered" in flown.stdout
 
 
 def test_a_gap_fails_flights_only_until_one_has_found_that_it_cannot_be_closed(tmp_path, monkeypatch) -> None:

@@ -103,7 +103,7 @@ def assert_readers_see_flights(flights: int) -> None:
 
 def test_readers_pass_over_the_archive_of_a_flight_that_heard_nobody(desk: Desk) -> None:
     desk.kill(*range(6))
-    assert "HEARD NOBODY" in desk.fly(out=None).stdout
+    assert "no mote of this survey answered" in desk.fly(out=None).stdout
     desk.start(*range(6))
     desk.fly(out="card")
     assert_readers_see_flights(1)

@@ -41,7 +41,7 @@ def test_a_folder_that_was_copied_before_its_first_start_is_stopped(tmp_path: Pa
         bench.radio = f"{air}@{SECOND}"
         bench.start(0)
         reading = bench.sensor(0).submit(b"before the drone came")
-        assert f"ANOTHER BOARD: mote 0 has the radio {FIRST}, and {SECOND} answered" in fly()
+        assert f"CHECK MOTES: mote 0 has the radio {FIRST}, and {SECOND} answered" in fly()
         with pytest.raises(NotAccepted):
             bench.sensor(0).submit(b"after it")
         assert bench.daemons[0].wait(PATIENCE_S) == 2

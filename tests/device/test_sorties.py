@@ -87,7 +87,7 @@ def test_sorties_without_numbers_write_nobody_off(desk: Desk) -> None:
     desk.seal(4)
     assert desk.facts("--trust-clock", route=THIRDS[1])["motes"]["current"] == 3
     assert "will write nobody off" in first.output
-    assert last.exit_code == 0 and "NO ROLL CALL: it would write off motes 3, 4, 5," in last.output
+    assert last.exit_code == 0 and "FLY AGAIN: no roll call: it would write off motes 3, 4, 5," in last.output
 
 
 @pytest.mark.parametrize("sortie", ["0/3", "4/3", "2", "second", ""])
@@ -171,7 +171,7 @@ def test_every_sortie_hands_out_the_one_new_key(desk: Desk) -> None:
 def test_each_sortie_has_its_clock_checked(desk: Desk) -> None:
     desk.fly("--sortie", "first", "--roll-call", "--trust-clock", route=[*THIRDS[0], *THIRDS[1]])
     said = desk.fly("--sortie", "next", route=THIRDS[2], lead_hours=5)
-    assert said.exit_code == 1 and "CLOCK IN DOUBT" in said.output
+    assert said.exit_code == 1 and "CHECK CLOCK: the flight has no date" in said.output
     assert "complete" not in desk.verdicts() and abs(desk.error_s(7)) < 60
     with pytest.raises(UserError, match="no flight that waits"):
         desk.fly("--sortie", "last")
@@ -314,7 +314,7 @@ def test_the_first_sortie_to_learn_that_the_archive_is_old_says_so_and_ends_the_
     desk.fly("--roll-call", out="newest")
     desk.forget_archives()
     said = desk.fly("--sortie", "first", route=THIRDS[0])
-    assert said.exit_code == 1 and "OLD ARCHIVE" in said.output
+    assert said.exit_code == 1 and "OLD ARCHIVE: no mote counts" in said.output
 
 
 def test_a_recovery_holds_for_the_whole_flight(desk: Desk) -> None:
@@ -386,7 +386,11 @@ def test_a_flight_whose_sorties_had_different_clocks_covers_nothing(desk: Desk, 
     desk.fly("--sortie", "first", "--trust-clock", route=THIRDS[0], lead_hours=5)
     desk.wait(6 * HOUR_S)
     last = desk.fly("--sortie", "last", "--trust-clock", route=route)
-    assert last.exit_code == 1 and "CLOCK IN DOUBT" in last.stdout and "complete" not in desk.verdicts()
+    assert (
+        last.exit_code == 1
+        and "CHECK CLOCK: the flight has no date" in last.stdout
+        and "complete" not in desk.verdicts()
+    )
     assert desk.facts("--trust-clock")["complete"]
 
 

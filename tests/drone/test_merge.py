@@ -177,7 +177,7 @@ def test_teams_that_took_turns_have_missed_no_flight_once_they_merge(desk):
     desk.seal(1)
     desk.fly_with_the_backup("--trust-clock")
     desk.seal(2)
-    assert "MISSED FLIGHT" in desk.fly("--trust-clock", route=range(3)).stdout
+    assert "OLD ARCHIVE: it lacks a flight" in desk.fly("--trust-clock", route=range(3)).stdout
     result = merge(desk)
     assert result.exit_code == 0 and "gained 1 flights" in result.stdout and "MISSED" not in result.stdout
     assert_flies_on(desk, 6, "--new-key")
@@ -207,7 +207,7 @@ def test_the_flight_of_a_third_team_is_still_missed(desk, tmp_path):
     (tmp_path / "drone" / FILE).write_bytes(kept)
     desk.wait(600)
     desk.fly("--trust-clock", route=range(3))
-    assert "MISSED FLIGHT" in merge(desk).stdout
+    assert "OLD ARCHIVE: some flight is in none" in merge(desk).stdout
     with pytest.raises(UserError, match="missed a flight"):
         desk.fly("--trust-clock", "--new-key")
 
@@ -217,7 +217,7 @@ def test_a_laptop_that_says_old_archive_goes_on_by_a_merge(desk):
     desk.fly_with_the_backup("--trust-clock", "--retire", 5, "--new-key")
     desk.seal(2)
     said = desk.fly("--trust-clock").stdout
-    assert "OLD ARCHIVE" in said and "archive merge" in said
+    assert "OLD ARCHIVE: no mote counts" in said and "archive merge" in said
     facts = json.loads(merge(desk, "--json").stdout)
     assert facts["disputed"] == [5] and not facts["needs_recovery"]
     assert_flies_on(desk, 5)

@@ -8,7 +8,8 @@ from zlib import crc32
 
 import pytest
 
-from frostline.cli.flight_report import facts_of, lines_of
+from frostline.cli.flight_report import facts_of
+from frostline.cli.flight_warnings import warnings_of
 from frostline.device.first_image import first_image, prepare_flash
 from frostline.device.flash import open_flash
 from frostline.drone import visit_client
@@ -36,7 +37,7 @@ SAID = f"has format {NEWER}, and this program knows only up to {FORMAT}; upgrade
 def said_after_a_flight_over(server: VisitServer, folder: Path) -> str:
     flown = fly(served_by({0: server}, SURVEY, Rosters.at_deployment(SURVEY.deployed), 5), folder, [0])
     with open_archive(folder / "archive.sqlite") as archive:
-        return "\n".join(lines_of(facts_of(flown.flight, flown.outcome, archive, SURVEY, 5), ()))
+        return "\n".join(map(str, warnings_of(facts_of(flown.flight, flown.outcome, archive, SURVEY, 5))))
 
 
 def test_a_mote_refuses_a_newer_drone_and_both_say_so(host: MoteHost, tmp_path: Path, monkeypatch) -> None:

@@ -153,7 +153,7 @@ def test_a_roll_call_lets_sealing_go_on_without_twins_that_only_relay(tmp_path, 
         desk.awake()[mote].mote.state.disown()
     assert desk.facts("--trust-clock", "--roll-call")["twins"] == [6, 7]
     desk.seal(0)
-    assert "TWINS: motes 6, 7" in desk.fly("--trust-clock").stdout
+    assert "CHECK MOTES: motes 6, 7 share an id" in desk.fly("--trust-clock").stdout
     desk.kill(6, 7)
     desk.wipe(6, 7)
     desk.start(6, 7)

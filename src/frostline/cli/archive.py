@@ -143,7 +143,7 @@ def _merge_lines(merged: Merged, opened: Archive, survey: Survey) -> Iterator[st
             " and keep only what is certain of their covers"
         )
     if rosters and rosters.upholders is not None and not rosters.is_old:
-        yield "MISSED FLIGHT: some flight is in none of these archives; merge its own too, or meet all motes"
+        yield "OLD ARCHIVE: some flight is in none of these archives; merge its own too, or meet all motes"
     if merged.has_ended_a_flight:
         yield "a flight that waited for another sortie has ended, and keeps its readings; begin a new one"
 

@@ -16,6 +16,7 @@ import click
 
 from frostline.cli.decode import INCOMPLETE
 from frostline.cli.options import (
+    InSections,
     depths_option,
     ids_option,
     json_option,
@@ -47,37 +48,57 @@ from frostline.sites.history import Holdings
 from frostline.sites.site_file import site_at
 
 _TESTBED_OPTIONS = {"flight", "route", "reach_m", "loss", "seed"}
-_RADIO_OPTIONS = {
-    "wait_s",
-    "new_key",
-    "new_key_for",
-    "give_key",
-    "trust_clock",
-    "newest_archive",
-    "sortie",
-    "start_over",
-}
+_RADIO_OPTIONS = {"wait_s", "new_key", "new_key_for", "give_key", "trust_clock", "sortie", "start_over"}
+_MENDING_OPTIONS = {"start_over", "reinstate", "give_key", "new_key_for", "recover", "trust_layout"}
 
 
-@click.command()
-@click.argument("run", type=Path, metavar="RUN|SURVEY.toml")
-@click.option("--radio", metavar="SPEC", help=f"Fly over real motes, with the survey's file. {RADIO_HELP}")
+@click.command(
+    cls=InSections,
+    sections={
+        "Only when a message asks for it": _MENDING_OPTIONS,
+        "Only in a rehearsal, over a run or a live mesh": _TESTBED_OPTIONS,
+    },
+)
+@click.argument("run", type=Path, metavar="SURVEY|RUN")
+@click.option("--radio", metavar="SPEC", help=f"The drone's radio: {RADIO_HELP}")
 @click.option(
     "--wait",
     "wait_s",
     default=60.0,
     show_default=True,
     metavar="S",
-    help="With --radio: give up the remaining motes after so many seconds without a new one.",
+    help="Land after so many seconds without a new mote.",
 )
 @click.option(
     "--sortie",
-    metavar="N/M|first|next|last",
-    help="With --radio: one of several sorties of a flight. The last gives verdicts and calls the roll, which"
-    " writes motes off only if the sorties had numbers, such as 2/3.",
+    metavar="N/M",
+    help="One of several sorties of a flight, such as 2/3. The last gives the verdicts, and calls any roll.",
 )
 @click.option(
-    "--start-over", is_flag=True, help="With --radio: abandon a flight that waits for another sortie."
+    "--trust-clock", is_flag=True, help="You have checked this machine's clock: set every mote's by it."
+)
+@click.option(
+    "--roll-call", is_flag=True, help="Fly on to the last mote, and write off those that are silent."
+)
+@ids_option("--retire", "These motes will never speak again; 3-7 is a range.")
+@click.option(
+    "--new-key", is_flag=True, help="Change the key, which shuts the retired motes out, and call the roll."
+)
+@click.option("--start-over", is_flag=True, help="Abandon a flight that waits for another sortie.")
+@ids_option("--reinstate", "Take back the retirement of these motes.")
+@ids_option("--give-key", "These motes, which missed a change of key, are still yours.")
+@ids_option(
+    "--new-key-for",
+    "As --new-key, for an archive that has missed a flight. Name every mote that is still yours; the others"
+    " are retired.",
+)
+@ids_option(
+    "--recover",
+    "Go on though the newest archive is lost. Name every mote that is still yours; the others are retired."
+    " Earlier hours may turn unconfirmed.",
+)
+@click.option(
+    "--trust-layout", is_flag=True, help="motes.csv is right, where the archive has another name or place."
 )
 @click.option(
     "--flight", type=int, metavar="N", help="Meet the motes as this flight did.  [default: live, or the last]"
@@ -94,41 +115,6 @@ _RADIO_OPTIONS = {
 @click.option("--reach", "reach_m", default=100.0, show_default=True, help="The radio's, in metres.")
 @click.option("--loss", default=0.1, show_default=True, help="The chance that a frame is lost.")
 @click.option("--seed", default=1, show_default=True, help="Of the random order and the losses.")
-@click.option(
-    "--roll-call", is_flag=True, help="Fly on to the last mote, and write off those that are silent."
-)
-@ids_option("--retire", "Your word that these motes will never speak again; 3-7 is a range.")
-@ids_option("--reinstate", "Take back the retirement of these motes.")
-@ids_option(
-    "--recover",
-    "Go on though the newest archive is lost, or a live mesh's newest log. Name every mote that is still"
-    " yours; only these get the new key. Earlier hours may turn unconfirmed.",
-)
-@click.option(
-    "--new-key",
-    is_flag=True,
-    help="With --radio: change the mesh key, which shuts the retired motes out. It calls the roll too.",
-)
-@ids_option(
-    "--new-key-for",
-    "With --radio: as --new-key, for an archive that has missed a flight and has met all motes since. Name"
-    " every mote that is still yours; the others are retired.",
-)
-@ids_option(
-    "--give-key",
-    "With --radio: your word that these motes, which missed a change of key, are still yours.",
-)
-@click.option(
-    "--trust-clock",
-    is_flag=True,
-    help="With --radio: your word that this machine's clock is right, whatever the motes' clocks say.",
-)
-@click.option(
-    "--trust-layout",
-    is_flag=True,
-    help="Your word that motes.csv is right, where the archive has another name or place.",
-)
-@click.option("--newest-archive", is_flag=True, hidden=True)  # of 0.2.0. It only points to --recover
 @click.option(
     "--out",
     type=Path,
@@ -156,22 +142,22 @@ def fly(
     give_key: list[int] | None,
     trust_clock: bool,
     trust_layout: bool,
-    newest_archive: bool,
     out: Path | None,
     as_json: bool,
 ) -> None:
-    """Fly over real motes, a live mesh or a finished run, and decode on the way.
+    """Fly over real motes, a live mesh or a finished run, and bring what is new into the archive.
 
-    Readings go into DIR/archive.sqlite, so the next flight pulls only what is new. Exits 0 if the archive has
-    no gap, 1 if it has one or no quorum was heard, and 2 on misuse. Hours before the first flight are no gap.
-    A gap that an earlier flight found no way to close is shown, and does not make this one exit 1.
+    Each warning says what to do next. Exits 0 if a quorum was heard and the archive has no gap that a flight
+    might close, 1 if not, and 2 on misuse.
 
     \b
     Examples:
-      frostline fly survey/survey.toml --radio wpan:wpan0
+      frostline fly survey --radio wpan:wpan0
       frostline sim scenarios/small.toml --out runs/small
       frostline fly runs/small --route lawnmower
     """
+    from frostline.cli.flight_warnings import warnings_of
+
     refuse_options(_TESTBED_OPTIONS if radio else _RADIO_OPTIONS, f"{'with' if radio else 'without'} --radio")
     if both := set(retire or ()).intersection(reinstate or ()):
         raise UserError(f"mote {min(both)} is in --retire and in --reinstate; leave it out of one")
@@ -192,7 +178,6 @@ def fly(
             retire or (),
             new_key,
             trust_clock,
-            newest_archive,
             Sortie.parse("1/1" if sortie is None else sortie),
             start_over,
             trust_layout,
@@ -200,7 +185,7 @@ def fly(
         orders = orders._replace(
             reinstate=reinstate or (), recover=recover, new_key_for=new_key_for, give_key=give_key or ()
         )
-        facts = fly_by_radio(run, radio, orders, out)
+        facts = fly_by_radio(run / "survey.toml" if run.is_dir() else run, radio, orders, out)
         lines_of = radio_lines
     else:
         from frostline.cli.flying import testbed_lines
@@ -210,7 +195,10 @@ def fly(
         )
         lines_of = testbed_lines
     with open_archive(Path(facts["folder"]) / ARCHIVE) as archive:
-        print_result(facts, lines_of(facts, archive.geography()), as_json)
+        geography = archive.geography()
+    warnings = warnings_of(facts, geography)
+    facts["warnings"] = [warning._asdict() for warning in warnings]
+    print_result(facts, [*lines_of(facts, geography), *map(str, warnings)], as_json)
     # A flight that goes on has fallen short only if this sortie was to be its last.
     if facts["is_last"] if facts.get("paused") else not facts.get("has_a_cover") or facts["open_gaps"]:
         sys.exit(INCOMPLETE)

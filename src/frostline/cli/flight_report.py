@@ -16,13 +16,12 @@ from rich.text import Text
 from frostline.csv_files import append_rows, as_text
 from frostline.drone.archive import ARCHIVE, Archive
 from frostline.drone.coverage import in_hours, name_spans
-from frostline.drone.flight import WAY_ON, Flight, FlightResult, FlightSetup, why_old
+from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.next_flight import NextFlight, next_flight
 from frostline.drone.sources import accounts_of, doubts_by_hour, source_lines
 from frostline.errors import UserError
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Survey
-from frostline.formats.version import FORMAT
 from frostline.geo.geography import UNKNOWN, Geography
 
 VISITS_CSV = "visits.csv"
@@ -49,8 +48,8 @@ def _progress_of(flight: Flight, quorum: int) -> str:
     hours = flight.hours
     bars = (_BARS[(len(_BARS) - 1) * have // need] for have, need in (ranks.get(h, (0, 1)) for h in hours))
     return (
-        f"hour {hours.start} {''.join(bars)} {hours.stop - 1}\n{flight.decoder.count_short():,} batches short"
-        f" of rank; heard {len(flight.decoder.reaching):,} motes that count, of a quorum of {quorum:,}"
+        f"hour {hours.start} {''.join(bars)} {hours.stop - 1}\n{flight.decoder.count_short():,} batches to"
+        f" come; heard {len(flight.decoder.reaching):,} motes that count, of a quorum of {quorum:,}"
     )
 
 
@@ -124,12 +123,9 @@ def _health_of(archive: Archive, flight: int) -> dict[str, Any]:
 
 
 def lines_of(
-    facts: Mapping[str, Any],
-    of_the_link: Iterable[str],
-    advice: str | None = None,
-    geography: Geography = UNKNOWN,
+    facts: Mapping[str, Any], of_the_link: Iterable[str], geography: Geography = UNKNOWN
 ) -> Iterator[str]:
-    """`advice` takes the place of the usual last line."""
+    """What came home, and what did not. flight_warnings.py has what the operator must do."""
     motes = facts["motes"]
     verdicts = Counter(hour["verdict"] for hour in facts["hours"])
     tally = ", ".join(f"{count} {verdict}" for verdict, count in sorted(verdicts.items()))
@@ -140,89 +136,32 @@ def lines_of(
     flown = "" if facts.get("flown_m") is None else f", in {facts['flown_m'] / 1_000:.1f} km"
     yield (
         f"motes: {motes['current']:,} current (a quorum is {facts['quorum']:,}), {motes['behind']:,} behind,"
-        f" {motes['silent']:,} silent; {facts['motes_pulled']:,} added rank{flown}"
+        f" {motes['silent']:,} silent; {facts['motes_pulled']:,} gave something new{flown}"
     )
     yield from of_the_link
     if facts["health"]["motes"]:
         yield _health_line(facts["health"], geography)
-    yield from format_lines(facts["other_formats"])
-    if facts["roll_call"]:
-        yield _roll_call_line(facts)
+    if facts["roll_call"] and facts["roll_call"]["stands"]:
+        roster = facts["roster"]
+        yield f"roll call: the roster is version {roster['version']}, of {roster['motes']:,} motes"
     if facts["roll_call"] and facts["newcomers"]:
         new_ids = some_motes(facts["newcomers"], geography)
         yield f"motes {new_ids} were new to the drone, and join at the next roll call; fly another"
     if facts["briefed"] == 0:
         yield "no mote was in reach to be told; the next flight will tell them"
-    if facts["has_old_record"]:
-        motes = some_motes(facts["newer_rosters"], geography)
-        why = f"motes {motes} have shown a roster or a key that it never made" if motes else why_old(())
-        yield f"OLD ARCHIVE: {why}, so no mote counts; {WAY_ON}"
-    for board in facts["other_boards"]:
-        yield (
-            f"ANOTHER BOARD: mote {some_motes([board['mote']], geography)} has the radio"
-            f" {board['own_eui64']}, and {board['eui64'] or 'one with no EUI-64'} answered for it. That board"
-            " does not count, and has been stopped; if the mote has moved to it, start it with --moved-to"
-        )
-    if facts["twins"]:
-        yield (
-            f"TWINS: motes {some_motes(facts['twins'], geography)} share an id with another device, so they"
-            " only relay, and a roll call writes them off; switch the other off, erase this one's flash, and"
-            " call the roll"
-        )
-    if facts["has_missed_a_flight"] and not facts["has_old_record"]:
-        yield (
-            "MISSED FLIGHT: motes tell of a flight that this archive lacks, so a flight covers nothing and"
-            " calls no roll unless it meets nearly all. Fly with the newest archive, or else meet or --retire"
-            f" each of motes {some_motes(facts['yet_to_meet'], geography)}"
-        )
-        yield "if over half a quorum are wiped or retired first, the hours near that flight stay unconfirmed"
-    if facts["replaced"]:
-        yield (
-            f"motes {some_motes(facts['replaced'], geography)} have another flash than when last met, and are"
-            " behind; if they were not wiped, restored or replaced, two devices share an id: switch one"
-            " off, and erase the other's flash"
-        )
-    yield from retired_lines(facts, geography)
-    if facts["suspects"]:
-        yield f"dropped false codewords from motes {some_motes(facts['suspects'], geography)}"
     yield f"archive: {Path(facts['folder']) / ARCHIVE}"
     yield from facts["damage"]
     if facts["is_dated"]:
         yield f"next flight: {NextFlight(**facts['next_flight']).describe()}"
-        if awaited := facts["awaited"]:
-            yield (
-                f"this flight has not put that off, since motes {some_motes(awaited, geography)} may hold"
-                " sealed readings that it could not fetch; fly over them, or --retire those that are gone"
-            )
+    is_sound = facts["is_dated"] and not facts["has_old_record"] and not facts["has_missed_a_flight"]
     if facts["gaps"]:
-        old = "" if facts["open_gaps"] else "; an earlier flight found that no quorum still holds them"
-        yield f"GAP: {name_spans(facts['gaps'], calendar)} of the archive may lack sealed readings{old}"
+        why = "" if facts["open_gaps"] else "; an earlier flight found that no quorum still holds them"
+        if is_sound and facts["has_a_cover"] and not motes["silent"]:
+            why += "; all that is known of is home: every mote answered, but too few can confirm them"
+        yield f"GAP: {name_spans(facts['gaps'], calendar)} of the archive may lack sealed readings{why}"
     yield from facts["remarks"]
-    if not facts["is_dated"] or facts["has_old_record"] or facts["has_missed_a_flight"]:
-        return  # no other route would help
-    if short := [f"{h['hour']} lacks {h['missing_rank']}" for h in facts["hours"] if h["missing_rank"]]:
-        yield f"rank missing, by hour: {some(short)}"
-    if advice:
-        yield advice
-    elif short or not motes["current"] + motes["behind"]:
-        yield "fly again later, or elsewhere: no mote on this route that answered has what is missing"
-    elif facts["complete"]:
-        if motes["current"] < facts["quorum"]:
-            yield "nothing need be done: a first visit or a loss leaves a mote behind for a window"
-    elif facts["gaps"] and facts["has_a_cover"] and not motes["silent"]:
-        yield "all that is known of is rebuilt; every mote answered, but too few vouch for those hours"
-    elif not facts["has_a_cover"] or any(last >= facts["hours"][0]["hour"] for _, last in facts["gaps"]):
-        yield f"all that is known of is rebuilt; to be sure, one flight must hear {facts['quorum']:,} current"
-    elif facts["open_gaps"]:
-        yield f"no {facts['quorum']:,} motes on this route still hold all that sealed since those hours"
-
-
-def retired_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]:
-    if heard := facts["retired_but_heard"]:
-        yield (
-            f"RETIRED BUT SPEAKING: motes {some_motes(heard, geography)}. They get no new key, and may keep"
-            " an old roster open; switch them off and --retire them again, or --reinstate them"
-        )
+    if is_sound and facts["complete"] and motes["current"] < facts["quorum"]:
+        yield "nothing need be done for those behind: a first visit or a loss leaves them so for a window"
 
 
 def traffic_line(facts: Mapping[str, Any]) -> str:
@@ -240,27 +179,6 @@ def _health_line(health: Mapping[str, Any], geography: Geography) -> str:
     if health["with_flash_faults"]:
         parts.append(f"flash faults at motes {some_motes(health['with_flash_faults'], geography)}")
     return "; ".join(parts)
-
-
-def format_lines(other_formats: Mapping[int, int]) -> Iterator[str]:
-    for found in sorted(set(other_formats.values())):
-        motes = some([mote for mote, its in other_formats.items() if its == found])
-        if found > FORMAT:
-            yield f"refused motes {motes}: their format {found} is newer than the drone's {FORMAT}; upgrade"
-        else:
-            yield f"motes {motes} refused this drone: its format {FORMAT} is newer than their {found}"
-
-
-def _roll_call_line(facts: Mapping[str, Any]) -> str:
-    roster = facts["roster"]
-    call = facts["roll_call"]
-    if call["stands"]:
-        return f"roll call: the roster is version {roster['version']}, of {roster['motes']:,} motes"
-    return (
-        f"roll call: it fell short, and wrote nobody off. It heard {call['members_heard']:,} of the roster's"
-        f" {call['members']:,} and {call['heard']:,} in all, and needs more than half and"
-        f" {facts['quorum']:,}; --retire the motes that are gone for good"
-    )
 
 
 def some(items: Sequence[object]) -> str:

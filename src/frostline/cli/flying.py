@@ -13,7 +13,7 @@ from frostline.cli.flight_report import (
     show_progress,
     traffic_line,
 )
-from frostline.cli.next_route import NEXT_CSV, advice_of, write_next_route
+from frostline.cli.next_route import write_next_route
 from frostline.drone.archive import ARCHIVE, open_for_flight
 from frostline.drone.flight import Flight, FlightSetup
 from frostline.drone.routes import lawnmower, length_of, met_along
@@ -110,5 +110,4 @@ def testbed_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[st
         f"{traffic_line(facts)}, {facts['air_s']:.1f} s on the air",
         f"energy: {facts['energy_mj']:,.0f} mJ in all, {facts['busiest_mote_mj']:.0f} at the busiest mote",
     ]
-    advice = advice_of(facts, geography, f", with --route {Path(facts['folder']) / NEXT_CSV}")
-    return lines_of(facts, of_the_link, advice, geography)
+    return lines_of(facts, of_the_link, geography)

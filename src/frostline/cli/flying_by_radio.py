@@ -13,15 +13,12 @@ from frostline.cli.drone_folder import keep_note, make_drone_folder
 from frostline.cli.flight_report import (
     add_visits,
     facts_of,
-    format_lines,
     lines_of,
-    retired_lines,
     show_progress,
-    some,
-    some_motes,
     traffic_line,
 )
-from frostline.cli.next_route import advice_of, write_next_route
+from frostline.cli.flight_warnings import MAY_LACK_RETIREMENTS, NAME_THE_MOTES
+from frostline.cli.next_route import write_next_route
 from frostline.cli.progress import counting_bar
 from frostline.cli.sorties import (
     Changes,
@@ -40,14 +37,13 @@ from frostline.device.radio import DRONE, RadioDown, open_radio
 from frostline.drone.archive import ARCHIVE, Archive, open_for_flight
 from frostline.drone.archive.file import awaits_upgrade, kept_before_upgrade, mend, sole_flight
 from frostline.drone.clock_check import ClockCheck
-from frostline.drone.coverage import id_ranges
 from frostline.drone.encounters import Encounters
 from frostline.drone.flight import WAY_ON, Flight, FlightSetup, find_a_mote
 from frostline.drone.rosters import Rosters
 from frostline.drone.visit_client import probe_for
 from frostline.drone.whereabouts import folder_to_fly_with
 from frostline.errors import UserError
-from frostline.formats.survey import DIRECT, HOUR_S, Survey, ids_max
+from frostline.formats.survey import DIRECT, Survey, ids_max
 from frostline.formats.survey_file import read_survey
 from frostline.geo.geography import Geography
 from frostline.geo.places import Places, add_layout
@@ -55,11 +51,6 @@ from frostline.inputs.layouts import MOTES_FILE, load_places
 from frostline.mote.settings import most_suited
 from frostline.mote.time.clock import LAST_S
 
-_NAME_THE_MOTES = (
-    "the archive has missed a flight, which may have retired motes. Repeat any such --retire, and any"
-    " --reinstate; to change the key, fly with the newest archive, or with --new-key-for and the ids of all"
-    " your motes (with --recover instead, if motes are yet to be met or a newer archive is lost)"
-)
 _LANDING_SIGNALS = signal.SIGINT, signal.SIGTERM
 _LANDS_WITHIN_REAL_S = 2.0  # of a signal. The visit under way may come to its end meanwhile
 
@@ -72,7 +63,6 @@ class Orders(NamedTuple):
     retire: Sequence[int]
     new_key: bool
     trust_clock: bool
-    newest_archive: bool
     sortie: Sortie
     start_over: bool = False  # though a flight waits for another sortie
     trust_layout: bool = False
@@ -309,10 +299,8 @@ def _obey(orders: Orders, rosters: Rosters, survey: Survey) -> Orders:
             )
         rosters.change_key_for(survey, orders.new_key_for)
         return orders._replace(roll_call=True)
-    if orders.newest_archive and rosters.is_old:
-        raise UserError(f"--newest-archive is no longer taken, since a backup may lack a --retire; {WAY_ON}")
     if orders.new_key and rosters.may_lack_retirements:
-        raise UserError(_NAME_THE_MOTES)
+        raise UserError(f"{MAY_LACK_RETIREMENTS}; {NAME_THE_MOTES}")
     if orders.new_key or has_spoilt_a_key:
         rosters.change_key(may_be_a_backup=True)
     return orders
@@ -377,13 +365,6 @@ def _noting_signals() -> Iterator[Callable[[], float]]:
 
 def radio_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]:
     if facts["flight"] is None:
-        if facts["other_formats"]:
-            yield "NO VISIT: the motes that answered have another format; fly with their release, or upgrade"
-        else:
-            yield "HEARD NOBODY: no mote of this survey answered; check the radio, its channel, and --wait"
-        yield from format_lines(facts["other_formats"])
-        yield from _unvisited_lines(facts, geography)
-        yield from retired_lines(facts, geography)
         yield "the archive is as it was: the flight retired nobody, wrote nobody off and changed no key"
         if kept := facts["before_upgrade"]:
             yield (
@@ -396,125 +377,19 @@ def radio_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]
                 " release cannot fly with it, so upgrade the motes"
             )
         return
+    of_the_link = []
+    if facts["radio_trouble"] and not facts["may_have_missed_motes"]:
+        of_the_link.append(f"the radio was down for a moment: {facts['radio_trouble']}")
     if facts.get("paused"):
-        yield from paused_lines(facts)
-        yield from _outage_lines(facts)
-        yield from _clock_lines(facts, geography)
+        yield from (*paused_lines(facts), *of_the_link)
         return
-    of_the_link = [f"{traffic_line(facts)}, in {facts['flown_s']:g} s"]
+    of_the_link.append(f"{traffic_line(facts)}, in {facts['flown_s']:g} s")
     if facts["cut_short"]:
         why = "" if facts["may_have_missed_motes"] else ", at a signal"
         of_the_link.append(f"landed early{why}" + ("" if facts["roll_call"] else ", with no roll call"))
-    of_the_link += _outage_lines(facts)
-    if spared := facts["spared"]:
-        how = "" if facts["may_have_missed_motes"] else ", and number the sorties, as in --sortie 2/3"
+    if 0 < facts["key"]["in_use"] >= facts["key"]["next"] and not facts["may_lack_retirements"]:
         of_the_link.append(
-            f"NO ROLL CALL: it would write off motes {some_motes(spared, geography)}, which the drone may not"
-            f" have listened for; if they are gone, --retire them, or fly the roll call again{how}"
+            f"key: number {facts['key']['in_use']} is in use; a mote without it is cut off until the drone"
+            " meets it"
         )
-    if keyed := facts["with_declined_key"]:
-        of_the_link.append(
-            f"NO ROLL CALL: motes {some_motes(keyed, geography)} were given a key that will not be used, and"
-            " take no new roster until a visit takes it back; fly the roll call again"
-        )
-    if owed := facts["owed_key"]:
-        of_the_link.append(
-            f"NO KEY YET: motes {some_motes(owed, geography)} missed a change of key, and are cut off."
-            " Check that they are still yours, and not retired in a flight that this archive lacks. Then fly"
-            f" over them with --give-key {id_ranges(owed)}, and with --roll-call if one has written them off"
-        )
-    of_the_link += *_unvisited_lines(facts, geography), *_clock_lines(facts, geography)
-    of_the_link += _upkeep_lines(facts, geography)
-    yield from lines_of(facts, of_the_link, advice_of(facts, geography), geography)
-
-
-def _outage_lines(facts: Mapping[str, Any]) -> Iterator[str]:
-    if facts["may_have_missed_motes"]:
-        way_on = "fly this again" if facts.get("paused") else "if any are missing, make another flight"
-        yield f"RADIO DOWN: {facts['radio_trouble']}. The drone may have passed motes unheard; {way_on}"
-    elif facts["radio_trouble"]:
-        yield f"the radio was down for a moment: {facts['radio_trouble']}"
-
-
-def _unvisited_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]:
-    if unvisited := facts["heard_but_not_visited"]:
-        yield (
-            f"heard motes {some_motes(unvisited, geography)}, but they answered no request: they left the"
-            " drone's reach, or replayed openings have used up their replies, or they are of another survey"
-        )
-    if unknown := facts["unknown_but_heard"]:
-        yield f"heard motes {some(unknown)}, which this survey's file lacks; give the drone the newest file"
-
-
-def _clock_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]:
-    clock = facts["clock"]
-    lead_s = clock["median_lead_s"]
-    votes = (
-        f"{clock['agreeing']:,} of {clock['motes']:,} motes agree with the drone's clock, which is"
-        f" {abs(lead_s) / HOUR_S:,.2f} hours {'ahead of' if lead_s > 0 else 'behind'} their median"
-    )
-    if clock["sorties_differ"]:
-        yield (
-            "CLOCK IN DOUBT: the motes show that this sortie's clock is not that of an earlier one, so the"
-            " flight has no date and covers nothing; check the clock, and fly again with --trust-clock"
-        )
-        return
-    if not facts["is_dated"] and not clock["motes"]:
-        yield "UNDATED: no visit lasted until the clocks were compared; fly again, and nearer to the motes"
-        return
-    if not facts["is_dated"]:
-        yield f"CLOCK IN DOUBT: only {votes}"
-        yield (
-            "the flight took all that the motes hold, but set no clock, dated nothing and called no roll; set"
-            " this machine's clock right and fly again, with --trust-clock if it is the motes that are wrong"
-        )
-        return
-    if clock["motes"] and 2 * clock["agreeing"] <= clock["motes"]:
-        yield f"CLOCKS OVERRULED: set by --trust-clock, though only {votes}"
-        yield (
-            "check this machine's clock now. If it is wrong, readings will be misdated and an hour may be"
-            " called complete that is not; set it right, and fly again at once with --trust-clock"
-        )
-    if clock["not_set"] and not facts.get("has_old_record"):
-        yield (
-            f"clock: not set at motes {some_motes(clock['not_set'], geography)}, which were met before most"
-            " had agreed with the drone's; next time fly the other way, or check it and give --trust-clock"
-        )
-    if misdated := clock["misdated_flights"]:
-        yield f"clock: flights {some(misdated)} were dated after this one, and no longer cover any hour"
-
-
-def _upkeep_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]:
-    key = facts["key"]
-    in_service = facts["in_service"]
-    if facts["may_lack_retirements"]:
-        yield f"key: NOT changed, since {_NAME_THE_MOTES}"
-    elif key["next"] > key["in_use"]:
-        yield f"key: NOT changed yet; number {key['next']} comes into use at the next roll call that stands"
-    elif key["in_use"]:
-        yield f"key: number {key['in_use']} is in use; a mote without it is cut off until the drone meets it"
-    if keyed := facts["retired_with_key"]:
-        yield (
-            f"RETIRED WITH THE KEY: motes {some_motes(keyed, geography)} were given the key in use before the"
-            " archive had them as retired; if they may be in other hands, change it"
-        )
-    if wanted := facts["awaits_recovery"]:
-        yield (
-            f"recovery: no mote counts until {wanted:,} more have been met with the new roster, or retired;"
-            " fly over them, and --retire those that are gone"
-        )
-    if wanted := facts["awaits_old_roster"]:
-        yield (
-            f"an old roster is open again: motes that it lacks do not count until {wanted:,} more have been"
-            " met with the new one, or retired; fly over them, and --retire those that are gone"
-        )
-    if awaited := [mote for mote in facts["retired_but_awaited"] if mote not in facts["retired_but_heard"]]:
-        yield (
-            f"motes {some_motes(awaited, geography)} are retired, but may speak, and keep an old roster open;"
-            " --reinstate them, or --retire them again if they are gone"
-        )
-    if in_service["motes"] > in_service["most"]:
-        yield (
-            f"{in_service['motes']:,} motes are in service, and this survey's batches suit"
-            f" {in_service['most']:,} at most; sealing may stop, so --retire the dead and add no more"
-        )
+    yield from lines_of(facts, of_the_link, geography)

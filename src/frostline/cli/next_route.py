@@ -85,10 +85,11 @@ def _write_route(folder: Path, waypoints: Sequence[Point], setup: FlightSetup) -
     return mission.figures() | {"hold_s": hold_s} if origin else None
 
 
-def advice_of(facts: Mapping[str, Any], geography: Geography, how: str = "") -> str | None:
-    """`how` follows the places."""
-    if not (waypoints := facts["next_waypoints"]):
+def advice_of(facts: Mapping[str, Any], geography: Geography) -> str | None:
+    if not (waypoints := facts.get("next_waypoints")):
         return None
+    is_rehearsal = "flown_m" in facts
+    how = f", with --route {Path(facts['folder']) / NEXT_CSV}" if is_rehearsal else ""
     words = [geography.place_text(*place_m) for place_m in waypoints]
     if not facts["next_mission"]:
         return f"fly over {some(words)}{how}"

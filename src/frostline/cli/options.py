@@ -3,7 +3,7 @@
 import json
 import math
 import re
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Container, Iterable, Mapping
 from functools import reduce
 from itertools import islice
 from operator import methodcaller
@@ -66,6 +66,24 @@ class TakesNegativeNumbers(click.Command):
             else:
                 arguments.append(word)
         return super().parse_args(ctx, [*options, "--", *arguments])
+
+
+class InSections(click.Command):
+    """A command whose help sets some options apart, so that the everyday ones come first."""
+
+    def __init__(self, *args: Any, sections: Mapping[str, Container[str]], **settings: Any) -> None:
+        super().__init__(*args, **settings)
+        self._sections = sections
+
+    def format_options(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        rows: dict[str, list[tuple[str, str]]] = {title: [] for title in ("Options", *self._sections)}
+        for option in self.get_params(ctx):
+            if isinstance(option, click.Option) and (row := option.get_help_record(ctx)):
+                titles = (title for title, names in self._sections.items() if option.name in names)
+                rows[next(titles, "Options")].append(row)
+        for title, some in rows.items():
+            with formatter.section(title):
+                formatter.write_dl(some)
 
 
 def _parse_seeds(_context: click.Context, _option: click.Parameter, text: str) -> range:

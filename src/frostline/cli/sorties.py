@@ -139,10 +139,5 @@ def paused_lines(facts: Mapping[str, Any]) -> Iterator[str]:
         f" (a quorum is {facts['quorum']:,})"
     )
     yield f"it has no verdicts, and calls no roll, until its last sortie; fly on with {facts['way_on']}"
-    if facts["cut_short"] and facts["sorties"] and not facts["may_have_missed_motes"]:
-        yield (
-            "CUT SHORT by a signal, so a roll call does not count this as flown; fly the rest under the same"
-            " --sortie, or if its route was done, give that within reach of any mote and let it end by itself"
-        )
     if facts["lacks_numbers"]:
         yield "its roll call will write nobody off unless the sorties have numbers, as in --sortie 2/3"

@@ -209,7 +209,8 @@ def source_lines(accounts: Mapping[int, Account], archive: Archive, since_s: flo
         motes, when = name(refused)
         readings = sum(one.readings for some in refused.values() for one in some)
         lines.append(
-            f"REFUSED: motes {motes} refused {readings:,} readings within {when}; no verdict counts these"
+            f"REFUSED: motes {motes} refused {readings:,} readings within {when}; no verdict counts these."
+            " Submit them again from the logger, or sample less often"
         )
     for spans, why in (
         (unheard, "gave the last flight no report"),
@@ -218,6 +219,7 @@ def source_lines(accounts: Mapping[int, Account], archive: Archive, since_s: flo
         if spans:
             motes, when = name(spans)
             lines.append(
-                f"SILENT: motes {motes} {why}, so readings of {when} that had not sealed may be missing"
+                f"SILENT: motes {motes} {why}, so readings of {when} that had not sealed may be missing;"
+                " a visit brings those that they still keep"
             )
     return lines
