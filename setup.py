@@ -63,7 +63,7 @@ class CompileSideBySide(build_ext):
     def build_extensions(self) -> None:
         if shutil.which("ccache"):
             self.compiler.compiler_so.insert(0, "ccache")
-            os.environ.setdefault("CCACHE_BASEDIR", os.getcwd())  # so that checkouts share its cache
+            os.environ.setdefault("CCACHE_BASEDIR", str(Path.cwd()))  # so that checkouts share its cache
         required = [one for one in self.extensions if not one.optional]
         users = {source: one for one in required for source in one.sources}
 
