@@ -1,30 +1,13 @@
-"""A script for either Python, which plays a trace again: replay.py TRACE MODULE FACTORY [FOLDER OF MODULE]"""
+"""A script for either Python, which plays a trace again: replay.py TRACE [MODULE FACTORY [ITS FOLDER]]"""
 
 import sys
 
+from frostline.formats.config import MoteConfig
 from frostline.testbed.traces.replayer import Replayer
 
-
-class Config:
-    """The fields of a `MoteConfig`, which as a dataclass is not for a board."""
-
-    def __init__(self, **fields: object) -> None:
-        for name, value in fields.items():
-            setattr(self, name, value)
-
-
-trace, module, factory = sys.argv[1:4]
+module, factory = sys.argv[2:4] or ("frostline.mote.mote", "Mote")
 sys.path.extend(sys.argv[4:])
-with open(trace, "rb") as file:  # noqa: PTH123
-    replayer = Replayer(getattr(__import__(module, None, None, [factory]), factory), Config, file)
-    replayer.play()
-print(
-    replayer.boots,
-    "boots,",
-    replayer.calls,
-    "calls,",
-    replayer.frames,
-    "frames,",
-    replayer.flash_writes,
-    "writes",
-)
+with open(sys.argv[1], "rb") as file:  # noqa: PTH123
+    played = Replayer(getattr(__import__(module, None, None, [factory]), factory), MoteConfig, file)
+    played.play()
+print(f"{played.boots} boots, {played.calls} calls, {played.frames} frames, {played.flash_writes} writes")

@@ -16,6 +16,11 @@ PACKAGE = HERE.parent / "src" / "frostline"
 REPLACED = {"coding/primitives.py", "designs.py", "formats/ordering.py", "mote/protocols.py"}
 _MPY_CROSS = mpy_cross.mpy_cross  # the program itself
 _BUILT_IN = {"array", "heapq", "math", "struct"}
+# Methods of built-in types, and keywords of built-in functions.
+_LACKING = {
+    "bit_count", "bit_length", "is_integer", "ljust", "maxlen", "removeprefix", "removesuffix", "rjust",
+    "strict", "translate", "zfill",
+}  # fmt: skip
 
 
 def listed(name: str) -> list[str]:
@@ -54,7 +59,7 @@ def faults(name: str) -> list[str]:
         for module, member in _imports(PACKAGE / name)
         if not _is_on_a_board(module, member)
     ]
-    found += [f"{kind} lacks @named" for kind in _unnamed(PACKAGE / name)]
+    found += filter(None, map(_fault_in, ast.walk(ast.parse((PACKAGE / name).read_text()))))
     try:
         bytecode(PACKAGE / name)
     except SyntaxError as error:
@@ -62,12 +67,21 @@ def faults(name: str) -> list[str]:
     return found
 
 
-def _unnamed(path: Path) -> Iterator[str]:
-    for node in ast.walk(ast.parse(path.read_text())):
-        if isinstance(node, ast.ClassDef):
-            head = " ".join(map(ast.unparse, node.bases + node.decorator_list))
+def _fault_in(node: ast.AST) -> str | None:
+    """What would compile, and fail only when it is run."""
+    match node:
+        case ast.ClassDef(name, bases):
+            head = " ".join(map(ast.unparse, bases + node.decorator_list))
             if ("NamedTuple" in head or "dataclass" in head) and "named(" not in head:
-                yield node.name
+                return f"{name} lacks @named"
+        case ast.Attribute(attr=word) | ast.keyword(str(word)) if word in _LACKING:
+            return f"a board has no {word}, in line {node.lineno}"
+        case ast.Attribute(owner, method) if ast.unparse(owner).endswith("rng"):
+            if f"def {method}(" not in (LIBRARY / "mersenne_twister.py").read_text():
+                return f"a board has no Random.{method}"
+        case ast.Slice(step=ast.expr()):
+            return f"a board has no slice of bytes with a step, in line {node.lineno}"
+    return None
 
 
 def _file_of(module: str, member: str) -> str:

@@ -82,3 +82,19 @@ class Random:
         while (draw := self.getrandbits(bits)) >= stop - start:
             pass
         return start + draw
+
+    def choice(self, items: list) -> object:
+        return items[self.randrange(len(items))]
+
+    def sample(self, items: list, count: int) -> list:
+        """Of five at most, beyond which CPython chooses otherwise between its two ways."""
+        assert count <= min(5, len(items))
+        left, places = list(range(len(items))), []
+        while len(places) < count:
+            at = self.randrange(len(left))
+            if left[at] not in places:
+                places.append(left[at])
+            if len(items) <= 21:
+                left[at] = left[-1]
+                left.pop()
+        return [items[place] for place in places]

@@ -59,7 +59,7 @@ class Protocol:
     pass
 
 
-Any = ClassVar = Final = Literal = Self = TypeAlias = TypeVar = _Anything()
+Any = ClassVar = Final = Literal = Self = Tuple = TypeAlias = TypeVar = _Anything()
 Generic = _Generic()
 Union = _Union()
 get_args = tuple

@@ -29,6 +29,9 @@ def test_what_a_board_needs_fits_its_rom():
         ("def late():\n    import enum", "a board has no enum"),
         ("from zlib import crc32", "a board has no zlib.crc32"),
         ("from frostline.formats.probe import Probe", "a board has no frostline.formats.probe.Probe"),
+        ("bits = (5).bit_length()", "a board has no bit_length"),
+        ("self._rng.triangular()", "a board has no Random.triangular"),
+        ("evens = raw[::2]", "a board has no slice of bytes with a step"),
         ("both = [*range(2), 2]", "mpy-cross refuses it"),
     ],
 )

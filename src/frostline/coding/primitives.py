@@ -10,8 +10,8 @@ from random import Random
 from zlib import crc32
 
 try:
-    from frostline.coding.native import absorb, combine
+    from frostline.coding.native import combine
 except ImportError:  # it was not built
-    from frostline.coding.reference import absorb, combine
+    from frostline.coding.reference import combine
 
-__all__ = ["Random", "absorb", "blake2s", "combine", "compare_digest", "crc32"]
+__all__ = ["Random", "blake2s", "combine", "compare_digest", "crc32"]

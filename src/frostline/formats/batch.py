@@ -164,7 +164,7 @@ def _set_bits(mask: int) -> tuple[int, ...]:
 def _stretches(shared: tuple[int, ...]) -> list[tuple[bool, int, int]]:
     """Whether each is shared, its start and its end."""
     edges = sorted(set(shared) ^ {at + 1 for at in shared} | {0, BODY_BYTES})
-    return [(start in shared, start, end) for start, end in zip(edges, edges[1:])]  # noqa: RUF007
+    return [(start in shared, start, end) for start, end in zip(edges, edges[1:])]
 
 
 def digest_of(mesh_key: bytes, name: BatchName, body: bytes) -> bytes:

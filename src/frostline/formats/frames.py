@@ -8,7 +8,7 @@ Sets of batches are bitmaps by batch number. A docstring's "I" is the sender.
 
 from enum import IntEnum
 from functools import lru_cache
-from typing import NamedTuple
+from typing import NamedTuple, Tuple  # noqa: UP035
 
 from frostline.formats.limits import FRAME_BYTES, FRAME_MAC_BYTES, mac
 from frostline.formats.malformed import Malformed
@@ -480,7 +480,7 @@ _WITHIN = (
 )
 KINDS = _BETWEEN + _WITHIN
 
-Message = tuple[object, ...]
+Message = Tuple[object, ...]  # noqa: UP006 (MicroPython cannot subscript `tuple`)
 _CODEC: Codec[Message] = Codec(KINDS)
 
 

@@ -271,7 +271,7 @@ class Telemetry:
     """The events that the host has not yet taken, and how many of each type there were since the boot."""
 
     def __init__(self) -> None:
-        self.events: deque[MoteEvent] = deque(maxlen=QUEUED_MAX)
+        self.events: deque[MoteEvent] = deque((), QUEUED_MAX)
         self.counters: dict[str, int] = {}
 
     def report(self, event: MoteEvent) -> None:

@@ -32,7 +32,7 @@ _IN_SERVICE_BYTES = 3  # after the members
 def parts_of(roster: Roster) -> list[RosterPart]:
     """The roster, cut into parts that each fit a frame and a record."""
     would_end_full = (len(roster.members) + _IN_SERVICE_BYTES) % ROSTER_PART_BYTES == 0
-    members = roster.members + bytes(would_end_full) + roster.in_service.to_bytes(_IN_SERVICE_BYTES)
+    members = roster.members + b"\0" * would_end_full + roster.in_service.to_bytes(_IN_SERVICE_BYTES)
     starts = range(0, len(members), ROSTER_PART_BYTES)
     return [
         RosterPart(roster.version, part, members[at : at + ROSTER_PART_BYTES])
@@ -204,7 +204,7 @@ class RosterStore:
         self.is_member = config.mote in roster
         self.stripe_sizes = stripe_sizes(config.mesh_key, config.stripes, roster.members)
         self._in_service = config.spread_against(roster.in_service)
-        ids = int.from_bytes(roster.members, "little").bit_length()
+        ids = len(bin(int.from_bytes(roster.members, "little")).lstrip("0b"))
         self.least_ids = max(self.least_ids, ids, roster.in_service)
         self._ids = 8 * len(roster.members)
         self._end = len(parts_of(roster))  # the number of the empty part

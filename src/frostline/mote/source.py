@@ -74,7 +74,7 @@ class Source:
         self._unanswered_s = self._asked_s = self._stalled_s = self._clock.monotonic_s
         self._backlog_before_s = -inf
         self._decided_s = -inf  # of the last round that had its readings
-        self._young: deque[tuple[int, float]] = deque(maxlen=_YOUNG_MAX)  # position, and time of acceptance
+        self._young: deque[tuple[int, float]] = deque((), _YOUNG_MAX)  # position, and time of acceptance
         for one in self._readings.pending(self._sent_until):
             self._young.append((one.position, self._clock.monotonic_s - self._age_s(one)))
         with suppress(Malformed):

@@ -4,9 +4,9 @@ from binascii import crc32
 
 from mersenne_twister import Random
 from plain_blake2s import Blake2s as blake2s  # noqa: N813
-from plain_rows import absorb, combine
+from plain_rows import combine
 
-__all__ = ["Random", "absorb", "blake2s", "combine", "compare_digest", "crc32"]
+__all__ = ["Random", "blake2s", "combine", "compare_digest", "crc32"]
 
 
 def compare_digest(left: bytes, right: bytes) -> bool:
