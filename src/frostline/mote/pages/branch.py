@@ -21,13 +21,14 @@ from frostline.formats.waves import (
     Terms,
     Wave,
 )
+from frostline.mote.events import DropReason, LeaveReason, LinkDropped, RoundLeft
 from frostline.mote.pages.child import REPORT_EVERY_S, SILENCE_S, Child
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.courier import Courier, Transfer
 from frostline.mote.pages.flood import Flood
 from frostline.mote.pages.marks import Marks
 from frostline.mote.pages.page import Page
-from frostline.mote.pages.stakes import Stakes
+from frostline.mote.pages.stakes import Stakes, number_of
 from frostline.mote.pages.timetable import HEIRS, Timetable, passed_on
 
 _CHILDREN_MAX: Final = 48  # as many as a mote has neighbours
@@ -105,6 +106,12 @@ class Branch:
         if self._transfer:
             self._transfer.stop()
         self._mote.timers.cancel(self.step)
+
+    def tell_of_leaving(self, reason: LeaveReason) -> None:
+        """Once, and not where its part is done."""
+        if not (self.is_cut_off or self.is_over() or (self.terms and self.parent != self._mote.config.mote)):
+            state = "COUNTING" if self.terms else "GATHERING"
+            self._mote.telemetry.report(RoundLeft(number_of(self.wave.name), state, reason))
 
     def _pack_wave(self) -> bytes:
         self.wave.due_in_s, self.wave.outcomes = self._timetable.due_in_s(), self._stakes.news()
@@ -256,6 +263,8 @@ class Branch:
     def _on_reported(self, has_arrived: bool) -> None:
         self._transfer = None
         if not has_arrived:
+            self._mote.telemetry.report(LinkDropped(self.parent, True, DropReason.SILENT))
+            self.tell_of_leaving(LeaveReason.PARENT_LOST)
             self.is_cut_off = True
             self.marks.say_again()
         self.step()

@@ -14,7 +14,7 @@ from frostline.formats.hops import is_hop
 from frostline.formats.malformed import Malformed
 from frostline.formats.records import HintRecord, to_signed, to_unsigned
 from frostline.formats.waves import Links, Offer, Outcome, Report, Wave
-from frostline.mote.events import RoundJoined, RoundStarted, StartReason
+from frostline.mote.events import LeaveReason, RoundJoined, RoundStarted, StartReason
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.context import Context, held_bytes_max
 from frostline.mote.pages.courier import AWAKE_S, Courier, Transfer
@@ -64,7 +64,9 @@ class PageRounds(Rounds):
 
     def tend(self) -> None:
         mote = self._mote
-        self._drop([one for one in self._branches if mote.now_s() > one.joined_s + _WAVE_LIFE_S])
+        for branch in [one for one in self._branches if mote.now_s() > one.joined_s + _WAVE_LIFE_S]:
+            branch.tell_of_leaving(LeaveReason.TIMED_OUT)
+            self._drop([branch])
         if self._branches and (time := mote.radio.layer.time_hint()):
             hint = HintRecord(tuple([to_unsigned(field) for field in time]))
             if hint != mote.state.hint:
@@ -171,6 +173,8 @@ class PageRounds(Rounds):
         for rival in rivals:
             if not (wave.is_closed and rival.wave.name == wave.name):
                 self._stakes.withdraw(rival.wave.name)
+            if rival.wave.name != wave.name:
+                rival.tell_of_leaving(LeaveReason.OTHER_ROUND)
         self._drop(
             [one for one in self._branches if one in rivals or one.wave.name == wave.name or one.is_over()]
         )
