@@ -45,7 +45,7 @@ class Hop:
 
     def pack(self, key: bytes) -> bytes:
         sender = self.way[self.at]
-        ids = b"".join([mote.to_bytes(2, "big") for mote in self.way if mote != sender])
+        ids = b"".join([(mote & 0xFFFF).to_bytes(2, "big") for mote in self.way if mote != sender])
         signed = bytes((FIRST_KIND + KINDS.index(self.kind), len(self.way) << 4 | self.at)) + ids + self.body
         return signed + _mac_of(key, sender, signed)
 

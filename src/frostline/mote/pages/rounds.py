@@ -160,6 +160,8 @@ class PageRounds(Rounds):
 
     def _start_turn(self) -> None:
         mote, timetable = self._mote, self._timetable
+        if mote.state.is_disowned:  # its flash does not show how much room the others have
+            return
         reason = StartReason.ITS_TURN if timetable.is_heir else StartReason.ELECTED
         self._owner = Owner(mote, self._stakes, timetable, lambda wave: self._join(wave, mote.config.mote))
         timetable.start()  # in case the flash fails

@@ -84,7 +84,7 @@ class Timetable:
     def candidacy(self, forecast: Forecast) -> list[int]:
         """As a report has it. A mote that may have lost its roster, or cannot read it, does not stand."""
         mote, neighbours = self._mote, self._mote.radio.neighbours
-        if mote.roster.is_in_doubt or mote.state.is_failing:
+        if mote.roster.is_in_doubt or mote.state.is_failing or mote.state.is_disowned:
             return []
         score = _SCORE_MID + sum([neighbours.is_sound(one) for one in neighbours.table])
         score -= mote.radio.budget.spent() // _LINK_FRAMES + (mote.wear_mj() - forecast.wear) // _LINK_MJ
