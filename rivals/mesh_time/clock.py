@@ -51,12 +51,14 @@ class MeshClock(LinkClock):
 
     def note_temperature(self, celsius: int) -> None:
         self.rate -= self.trim + self.slew
+        self.watched_at = self.now
         super().note_temperature(celsius)
         self.rate += self.trim + self.slew
 
     def steer(self, trim: float, slew: float) -> None:
         self.rate += trim + slew - self.trim - self.slew
         self.trim, self.slew = trim, slew
+        self.changes += 1
 
     def step(self, by: float) -> None:
         within = signed(by)
@@ -64,6 +66,7 @@ class MeshClock(LinkClock):
         self.lead += within
         self.now += within
         self.steered += within
+        self.changes += 1
 
 
 class Residual(ClockModel):

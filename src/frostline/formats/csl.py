@@ -24,6 +24,7 @@ _AHEAD: Final = 0x02  # a beacon has two MACs
 # The receiver that the inner MAC binds, so it never shows a key to be in use
 _ANYONE_AHEAD: Final = MOTES_MAX + 1
 _LEVEL: Final = 0x07
+_HANGS_UP: Final = 0x80  # beside a call's percentage
 _STAMP_BYTES: Final = 3
 _CALL_BYTES: Final = 6  # before the train and the messages
 _TRAIN_FIELDS: Final = 4
@@ -58,6 +59,7 @@ class Call(Value):
         percent_in: int,
         train: Train | None,
         messages: list[bytes],
+        hangs_up: bool = False,
     ) -> None:
         self.level = level
         self.is_unsteady = is_unsteady
@@ -66,8 +68,9 @@ class Call(Value):
         self.percent_in = percent_in  # of the callee's frames that the caller hears; 0 if unknown
         self.train = train
         self.messages = messages
+        self.hangs_up = hangs_up  # the caller will not listen for a reply
 
-    def fields(self) -> tuple[int, bool, int, int, int, Train | None, list[bytes]]:
+    def fields(self) -> tuple[int, bool, int, int, int, Train | None, list[bytes], bool]:
         return (
             self.level,
             self.is_unsteady,
@@ -76,20 +79,24 @@ class Call(Value):
             self.percent_in,
             self.train,
             self.messages,
+            self.hangs_up,
         )
 
 
 class Ack(Value):
     """It is made before the call comes, so it has a stamp and a report only after a wake-up frame."""
 
-    def __init__(self, level: int, is_unsteady: bool, stamp: int | None, percent_in: int = 0) -> None:
+    def __init__(
+        self, level: int, is_unsteady: bool, stamp: int | None, percent_in: int = 0, note: int = 0
+    ) -> None:
         self.level = level
         self.is_unsteady = is_unsteady
         self.stamp = stamp  # of the call
         self.percent_in = percent_in
+        self.note = note  # a byte of the protocol's, which is left out if it is 0
 
-    def fields(self) -> tuple[int, bool, int | None, int]:
-        return self.level, self.is_unsteady, self.stamp, self.percent_in
+    def fields(self) -> tuple[int, bool, int | None, int, int]:
+        return self.level, self.is_unsteady, self.stamp, self.percent_in, self.note
 
 
 class Beacon(Value):
@@ -127,10 +134,10 @@ class Beacon(Value):
 
 def pack_call(key: bytes, sender: int, receiver: int, call: Call) -> bytes:
     first = _CALL | (_UNSTEADY if call.is_unsteady else 0) | (_FLAG if call.train else 0) | call.level
-    body = bytes((first,)) + call.stamp.to_bytes(_STAMP_BYTES)
-    body += bytes((call.sequence, call.percent_in)) + (
-        pack_integers(call.train.fields()) if call.train else b""
-    )
+    last = call.percent_in | _HANGS_UP * call.hangs_up
+    body = bytes((first,)) + call.stamp.to_bytes(_STAMP_BYTES) + bytes((call.sequence, last))
+    if call.train:
+        body += pack_integers(call.train.fields())
     for message in call.messages:
         body += bytes((len(message),)) + message
     return _signed(key, sender, receiver, body)
@@ -160,21 +167,25 @@ def read_call(frame: bytes) -> Call | None:
         messages.append(rest[1 : 1 + rest[0]])
         rest = rest[1 + rest[0] :]
     stamp = int.from_bytes(body[1:4])
-    return Call(body[0] & _LEVEL, _is_unsteady(body), stamp, body[4], body[5], train, messages)
+    hangs_up, percent_in = divmod(body[5], _HANGS_UP)
+    level = body[0] & _LEVEL
+    return Call(level, _is_unsteady(body), stamp, body[4], percent_in, train, messages, hangs_up > 0)
 
 
 def pack_ack(key: bytes, sender: int, ack: Ack) -> bytes:
     stamp = b"" if ack.stamp is None else ack.stamp.to_bytes(_STAMP_BYTES) + bytes((ack.percent_in,))
-    return _signed(
-        key, sender, MOTES_MAX, bytes((_ACK | (_UNSTEADY if ack.is_unsteady else 0) | ack.level,)) + stamp
-    )
+    first = bytes((_ACK | (_UNSTEADY if ack.is_unsteady else 0) | ack.level,))
+    return _signed(key, sender, MOTES_MAX, first + stamp + (bytes((ack.note,)) if ack.note else b""))
 
 
 def open_ack(key: bytes, sender: int, frame: bytes) -> Ack | None:
     body = _opened(key, sender, MOTES_MAX, frame, _ACK)
+    if not body:
+        return None
+    note = 0 if len(body) % 2 else body[-1]
     if len(body) < 2 + _STAMP_BYTES:
-        return Ack(body[0] & _LEVEL, _is_unsteady(body), None) if body else None
-    return Ack(body[0] & _LEVEL, _is_unsteady(body), int.from_bytes(body[1:4]), body[4])
+        return Ack(body[0] & _LEVEL, _is_unsteady(body), None, 0, note)
+    return Ack(body[0] & _LEVEL, _is_unsteady(body), int.from_bytes(body[1:4]), body[4], note)
 
 
 def pack_beacon(key: bytes, sender: int, beacon: Beacon, next_key: bytes = b"") -> bytes:

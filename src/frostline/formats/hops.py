@@ -3,19 +3,22 @@
 byte 0    24, plus the place of its kind in `KINDS`
 byte 1    the motes on the way (4 bits), and the sender's place among them (4 bits)
 way       the ids of all but the sender, from the origin to the target, in two bytes each
-body      of a message: 0 or `UNANSWERED` and the message, or the count of its fragments and its digest
+body      of a message: 0 or `UNANSWERED` and the message, or its count of fragments, digest, tag and head
 MAC       4 bytes under the mesh key, which bind the sender too
+
+A long message is a *head* and fragments. Where the link layer has trains, a fragment is a bare *car*, which
+only its message's digest makes authentic: 64 plus its number, the tag, and its bytes.
 """
 
 from typing import Final
 
 from frostline.coding.primitives import compare_digest
-from frostline.formats.limits import FRAME_MAC_BYTES, mac
+from frostline.formats.limits import FRAME_BYTES, FRAME_MAC_BYTES, mac
 from frostline.formats.waves import Links, Offer, Outcome, Report, Wave
 
 
 class Fragment:
-    """Its body is the first two bytes of a long message's digest, its number, and that part of it."""
+    """Its body is a car, where the link layer has no trains."""
 
 
 class Missing:
@@ -26,9 +29,11 @@ KINDS: Final[tuple[type, ...]] = Wave, Report, Offer, Outcome, Links, Fragment, 
 FIRST_KIND: Final = 24  # after those of frames.py, and before those of csl.py
 UNANSWERED: Final = 255  # the link layer's acknowledgement will do
 DIGEST_BYTES: Final = 4
-TAG_BYTES: Final = 2
-FRAGMENT_BYTES: Final = 101  # what a frame has room for on the longest way
+FIRST_CAR: Final = 64
+CAR_BYTES: Final = FRAME_BYTES - 2
+FRAGMENT_BYTES: Final = 102  # what a frame has room for on the longest way
 SHORT_BYTES_MAX: Final = 83  # of a message that fits a call of `csl` there
+HEAD_BYTES_MAX: Final = SHORT_BYTES_MAX - DIGEST_BYTES - 1
 FRAGMENTS_MAX: Final = 48  # a whole batch and its offer, in one train
 MISSING_BYTES: Final = FRAGMENTS_MAX // 8
 _WAY_MAX: Final = 4
@@ -45,13 +50,20 @@ class Hop:
 
     def pack(self, key: bytes) -> bytes:
         sender = self.way[self.at]
-        ids = b"".join([(mote & 0xFFFF).to_bytes(2, "big") for mote in self.way if mote != sender])
-        signed = bytes((FIRST_KIND + KINDS.index(self.kind), len(self.way) << 4 | self.at)) + ids + self.body
+        signed = bytes((FIRST_KIND + KINDS.index(self.kind), len(self.way) << 4 | self.at))
+        for mote in self.way:
+            if mote != sender:
+                signed += (mote & 0xFFFF).to_bytes(2, "big")
+        signed += self.body
         return signed + _mac_of(key, sender, signed)
 
 
 def is_hop(frame: bytes) -> bool:
     return bool(frame) and 0 <= frame[0] - FIRST_KIND < len(KINDS)
+
+
+def is_car(frame: bytes) -> bool:
+    return bool(frame) and 0 <= frame[0] - FIRST_CAR < FRAGMENTS_MAX
 
 
 def open_hop(key: bytes, sender: int, receiver: int, frame: bytes) -> Hop | None:

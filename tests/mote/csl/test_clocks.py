@@ -143,15 +143,18 @@ def test_after_a_surprise_it_doubts_its_rate_and_soon_has_the_new_one() -> None:
 
 
 def is_met(aim: Aim, sample: float) -> bool:
-    """A call begins within the sample. Or the sample senses a wake-up frame, and a whole one follows."""
+    """A call begins within the sample. Or the sample senses a wake-up frame, and a whole frame follows."""
     if not aim.wake_ups:
         return sample <= aim.start <= sample + SAMPLE_TICKS
+    if aim.wake_ups == 1:  # which the sample must not have whole, or its order would end
+        assert aim.call_at <= aim.start + air_ticks(WAKE_UP_BYTES) + SAMPLE_TICKS
+        return aim.start < sample <= aim.call_at
     last = aim.start + (aim.wake_ups - 1) * WAKE_UP_TICKS
     assert last + air_ticks(WAKE_UP_BYTES) < aim.call_at
     return aim.start <= sample + SAMPLE_TICKS and sample <= last
 
 
-@pytest.mark.parametrize("guard", [0, 3, 5, 16, 17, 100, 900])
+@pytest.mark.parametrize("guard", [0, 3, 5, 15, 16, 17, 100, 900])
 @pytest.mark.parametrize("level", [DENSE, STANDBY])
 def test_a_call_meets_a_sample_anywhere_within_its_guard(guard: int, level: int, rng: random.Random) -> None:
     period, model = period_of(level), steady(-55)

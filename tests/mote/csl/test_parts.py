@@ -166,7 +166,9 @@ def test_samples_fall_on_multiples_of_the_period_by_the_link_clock() -> None:
     clock = LinkClock(1)
     clock.note_temperature(-30)
     clock.read(777.7)
-    sampling, period = Sampler(clock).sampling(), period_of(STANDBY)
+    sampler = Sampler(clock)
+    sampler.update(may_answer=True)
+    sampling, period = sampler.sampling, period_of(STANDBY)
     for number in range(10):
         assert (clock.at(sampling.tick_of(number)) + 1) % period < 2
 

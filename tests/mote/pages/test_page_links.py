@@ -61,7 +61,7 @@ class Seven:
 
 def test_the_longest_frames_fit_and_only_their_next_mote_opens_them():
     way, key = [1, 2, 65_535, 4], bytes(32)
-    fragment = hops.Hop(hops.Fragment, way, 1, bytes(hops.TAG_BYTES + 1 + hops.FRAGMENT_BYTES)).pack(key)
+    fragment = hops.Hop(hops.Fragment, way, 1, bytes(2 + hops.FRAGMENT_BYTES)).pack(key)
     assert len(fragment) == FRAME_BYTES
     assert (
         len(hops.Hop(waves.Report, way, 0, bytes(1 + hops.SHORT_BYTES_MAX)).pack(key)) == MESSAGES_BYTES - 1

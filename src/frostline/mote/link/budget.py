@@ -57,6 +57,7 @@ class TxBudget:
         self._reserved = 0  # `_sent` may reach this before flash must be told
         self._slots: list[list[int]] = []  # [slot, frames]
         self._spent = 0
+        self._slot_ends_s = 0.0  # in monotonic time. Until then no frame ceases to count
         self._joins_repaid_s = 0.0  # in monotonic time
         self._unproven = TokenBucket(_UNPROVEN_AT_ONCE, 1 / _UNPROVEN_EVERY_S)
         self._unproven_s = 0.0  # when the last went, in monotonic time
@@ -75,6 +76,7 @@ class TxBudget:
             for age, frames in reversed(list(enumerate(counts))):
                 last_slot = (newest - age + 1) * _SLOTS_SAVED_AS_ONE - 1
                 self._add(min(last_slot, self._slot), frames)
+            self._slot_ends_s = 0.0
             self._add(self._slot, min(ahead, _RESERVED_MAX, self.frames_left()))
         is_impossible = self.spent() > FRAMES_PER_HOUR  # and would keep the mote from answering the drone
         if is_impossible:
@@ -96,9 +98,11 @@ class TxBudget:
 
     def spent(self) -> int:
         """The frames that count against the budget now."""
-        oldest = self._clock.monotonic_s // _SLOT_S - _SLOTS
-        while self._slots and self._slots[0][0] <= oldest:
-            self._spent -= self._slots.pop(0)[1]
+        if self._clock.monotonic_s >= self._slot_ends_s:
+            slot = self._slot
+            self._slot_ends_s = (slot + 1.0) * _SLOT_S
+            while self._slots and self._slots[0][0] <= slot - _SLOTS:
+                self._spent -= self._slots.pop(0)[1]
         if self._unsaved_from is None:
             return self._spent
         return max(self._spent, _BUDGET + min(max(self._sent - self._unsaved_from, 0), self._spent))
@@ -190,12 +194,14 @@ class TxBudget:
             self._spent -= refunded
             frames -= refunded
 
-    def charge(self) -> None:
-        self._add(self._slot, 1)
-        self._sent += 1
+    def charge(self, frames: int = 1) -> None:
+        self._add(self._slot, frames)
+        self._sent += frames
 
     def reserve(self) -> bool:
         """Have the flash account for every frame charged. If this returns False, the last must not go."""
+        if self._sent + self.planned <= self._reserved:
+            return True
         is_due = self._sent + min(self.planned, _RESERVED_MAX, self.frames_left()) > self._reserved
         return not is_due or self._unsaved_from is not None or self._save()
 

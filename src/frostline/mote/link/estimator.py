@@ -48,6 +48,10 @@ class LinkEstimator:
         "frames",
         "has_bursts",
         "load",
+        "prr_in",
+        "prr_min",
+        "prr_out",
+        "prr_round_trip",
         "sent",
         "shared",
         "silent_hours",
@@ -70,23 +74,27 @@ class LinkEstimator:
         self._followers = 0
         self._reported: float | None = None
         self._tries = self._arrived = 0.0  # since that report
+        self._estimate()
+
+    def _estimate(self) -> None:
+        """These are read far more often than they change. They are low while there is little to go by."""
+        self.prr_in = prr_in = max(self._heard - _DOUBTED_FRAMES, _DOUBTED_FRAMES) / (self.sent + 1)
+        told = _UNREPORTED * prr_in if self._reported is None else self._reported
+        self.prr_out = prr_out = (_REPORT_TRIES * told + self._arrived) / (_REPORT_TRIES + self._tries)
+        self.prr_round_trip = prr_in * prr_out  # the inverse of the link's ETX
+        self.prr_min = min(prr_in, prr_out)
 
     def recall(self, prr_in: float, frames: int, prr_out: float) -> None:
         """Take up an estimate from before a reboot. `prr_out` is 0 if it was never reported."""
         self.sent = float(min(max(frames, 1), _MEMORY_FRAMES))
         self._heard = min(prr_in * (self.sent + 1) + _DOUBTED_FRAMES, self.sent)
+        self._estimate()
         self.told = self.prr_in
         if prr_out:
             self.take_report(prr_out)
         self.note_burst(0, 0)
 
     # From the neighbour
-
-    @property
-    def prr_in(self) -> float:
-        """On the low side while there is little to go by."""
-        heard = self._heard - _DOUBTED_FRAMES
-        return (heard if heard > _DOUBTED_FRAMES else _DOUBTED_FRAMES) / (self.sent + 1)
 
     @property
     def is_in_step(self) -> bool:
@@ -116,12 +124,21 @@ class LinkEstimator:
         self._stray = None
         self.sent += 1 + self.sent / max(self._heard, 1) if may_fade and gap > 1 else gap
         self._heard += 1
+        self._estimate()
         self._streak = streak = self._streak + 1 if gap == 1 else 0
         if _STREAK_MIN <= streak <= _STREAK_MAX and self.prr_in**streak < _FLUKE:
             self._heard = self.sent = float(streak)  # the link has become better
+            self._estimate()
         if self.sent > _MEMORY_FRAMES:
+            self._add(0, 0)
+
+    def _add(self, heard: float, sent: float) -> None:
+        self._heard += heard
+        self.sent += sent
+        while self.sent > _MEMORY_FRAMES:
             self._heard *= _MEMORY_KEPT
             self.sent *= _MEMORY_KEPT
+        self._estimate()
 
     def note_burst(self, heard: float, sent: float) -> None:
         """A link layer that announces its frames knows how many it missed, and needs no numbers."""
@@ -133,11 +150,8 @@ class LinkEstimator:
         self.frames += 1
         self.silent_hours = 0
         self.has_bursts = True
-        self._heard += heard
-        self.sent += sent
-        while self.sent > _MEMORY_FRAMES:
-            self._heard *= _MEMORY_KEPT
-            self.sent *= _MEMORY_KEPT
+        if sent:
+            self._add(heard, sent)
 
     @property
     def has_fallen(self) -> bool:
@@ -162,32 +176,20 @@ class LinkEstimator:
 
     # To the neighbour
 
-    @property
-    def prr_out(self) -> float:
-        told = _UNREPORTED * self.prr_in if self._reported is None else self._reported
-        return (_REPORT_TRIES * told + self._arrived) / (_REPORT_TRIES + self._tries)
-
     def take_report(self, prr: float) -> None:
         """The neighbour has counted those of our tries that it heard, so they are not counted again."""
         self._reported = min(max(prr, DEAF), 1.0)
         self._tries = self._arrived = 0.0
+        self._estimate()
 
     def note_tries(self, tries: int, was_answered: bool) -> None:
         """Count the tries of a question. Some went unanswered only because the answer was lost."""
         answer_lost = self.prr_out * (1 - self.prr_in) / (1 - self.prr_round_trip)
         self._tries += tries
         self._arrived += 1 + (tries - 1) * answer_lost if was_answered else 0
+        self._estimate()
 
     # Both ways
-
-    @property
-    def prr_round_trip(self) -> float:
-        """The inverse of the link's ETX."""
-        return self.prr_in * self.prr_out
-
-    @property
-    def prr_min(self) -> float:
-        return min(self.prr_in, self.prr_out)
 
     @property
     def is_known(self) -> bool:
@@ -209,3 +211,4 @@ class LinkEstimator:
         self.silent_hours = min(self.silent_hours + 1, GONE_HOURS)
         self._tries /= 2
         self._arrived /= 2
+        self._estimate()

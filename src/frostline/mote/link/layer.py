@@ -45,7 +45,7 @@ class LinkLayer:
     is_slow_to_wake: ClassVar[bool] = False  # so an early round is no quicker than the one that is due
     late_tries_s: ClassVar[float] = 0.0  # that a message may take besides, if its first tries are lost
     hint_fields: ClassVar[int] = 0  # the length of its `time_hint`
-    acknowledges: ClassVar[bool] = False  # a `Parcel`, which it has tried until then
+    acknowledges: ClassVar[bool] = False  # a `Parcel`, which it tries until then, and carries with its cars
     shares_bursts: ClassVar[bool] = False  # see `share`
     # Whether a frame that is for others usually arrives too, so that a gap in sequence numbers is a loss.
     overhears: ClassVar[bool] = True
@@ -58,6 +58,8 @@ class LinkLayer:
         self.on_other_group: Callable[[int], None] = _ignore
         # It finds RAM for up to so many frames of a train, and says how many. A round's codewords share that.
         self.train_room: Callable[[int], int] = any_room
+        self.ack_note = 0  # a byte for whoever calls, where it `acknowledges`
+        self.train: list[bytes] = []  # that came with the frame which is being delivered
         self._budget = context.budget
         self.mesh_key = context.config.mesh_key  # mote/keys.py sets this and the next
         self.next_key = b""
@@ -79,9 +81,8 @@ class LinkLayer:
         """As `send`, for a round that works by whole exchanges (mac.py). So are the next three."""
         self.send(parcel.frame, parcel.kind, (to,))
 
-    def is_calling(self, neighbour: int) -> bool:
-        """Whether any frame still waits for that neighbour."""
-        return False
+    def withdraw(self, parcel: Parcel, to: int) -> None:
+        """It need no longer go, and nobody is told of its end."""
 
     def expect_calls(self, reason: str, period_s: float, in_s: int, for_s: int) -> None:
         """Listen about so often, from then and for so long."""

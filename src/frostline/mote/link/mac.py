@@ -4,7 +4,7 @@ Nothing here waits. A frame goes when its neighbour next listens, and an answer 
 mote.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Protocol
 
 
@@ -25,13 +25,25 @@ class Parcel:
         self.is_relayed = is_relayed  # the mote keeps it nowhere else
         self.replaces = replaces  # any other of its kind that still waits
         self.is_acknowledged = False  # by the neighbour's radio
+        self.cars: Sequence[bytes] = ()  # bare frames that follow it once as a train, and arrive with it
+        self.wants_reply = True  # at once, so the sender listens for one
+        self.period_s = 0.0  # of the neighbour's samples, if the sender knows better than the MAC
+        self.tries = 0  # if so few are enough. That they fail then says nothing of the neighbour
+        self.ack_note = 0  # the byte that the neighbour has had its radio acknowledge with
+        self.on_end: Callable[[], None] | None = None  # told once it is acknowledged or given up
+
+    def end(self, is_acknowledged: bool) -> None:
+        self.is_acknowledged = is_acknowledged
+        if self.on_end:
+            self.on_end()
 
     def __eq__(self, other: object) -> bool:
         return (
             isinstance(other, Parcel)
             and self.frame == other.frame
-            and (self.kind, self.is_bulk, self.is_relayed, self.replaces)
-            == (other.kind, other.is_bulk, other.is_relayed, other.replaces)
+            and self.kind is other.kind
+            and self.cars == other.cars
+            and self.on_end == other.on_end
         )
 
 

@@ -200,18 +200,15 @@ class NeighbourTable:
         """How many times more tries a question and its answer take here than over good links."""
         return (_TYPICAL_MAX / self.typical_prr) ** 2
 
-    def _grade(self, mote: int) -> float:
-        return self[mote].prr_min / self.typical_prr
-
     def is_usable(self, mote: int) -> bool:
-        return self._grade(mote) >= _USABLE
+        return self[mote].prr_min >= _USABLE * self.typical_prr
 
     def is_good(self, mote: int) -> bool:
-        return self._grade(mote) >= _GOOD
+        return self[mote].prr_min >= _GOOD * self.typical_prr
 
     def is_sound(self, mote: int) -> bool:
         """Good, or at least such that promise 7 counts on it."""
-        return self.is_good(mote) or self[mote].prr_min >= _PROMISED
+        return self[mote].prr_min >= min(_GOOD * self.typical_prr, _PROMISED)
 
     def is_grey(self, mote: int) -> bool:
         """Surely too poor, and not just too little known."""
@@ -223,9 +220,9 @@ class NeighbourTable:
 
     def worth_calling(self) -> list[int]:
         """Where only use measures a link, one that was once sound must be tried after its bad spell."""
-        worth = [
-            mote for mote, link in self.table.items() if self.is_usable(mote) or link.best >= _TYPICAL_MIN
-        ]
+        usable = _USABLE * self.typical_prr
+        links = self.table.items()
+        worth = [mote for mote, link in links if link.best >= _TYPICAL_MIN or link.prr_min >= usable]
         return worth if len(worth) >= _CALLED_MIN else self.best(_CALLED_MIN)
 
     def doubtful_bridges(self) -> list[int]:

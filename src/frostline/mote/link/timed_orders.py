@@ -27,10 +27,9 @@ WOKEN_QUIET_TICKS: Final = 48  # so that one wake-up frame may be lost
 class Action:
     """The radio wakes in time to be ready at the tick `at`. If it cannot, the action is missed."""
 
-    def __init__(self, at: int, purpose: str, channel: int) -> None:
-        self.at = at
-        self.purpose = purpose
-        self.channel = channel
+    at: int
+    purpose: str
+    channel: int
 
 
 class Transmit(Action):
@@ -55,7 +54,9 @@ class Transmit(Action):
         lead: int = 0,
         channel: int = DRONE_CHANNEL,
     ) -> None:
-        super().__init__(at, purpose, channel)
+        self.at = at
+        self.purpose = purpose
+        self.channel = channel
         self.to = to
         self.frames = frames
         self.assess = assess
@@ -83,7 +84,9 @@ class Receive(Action):
         ack: bytes | None = None,
         channel: int = DRONE_CHANNEL,
     ) -> None:
-        super().__init__(at, purpose, channel)
+        self.at = at
+        self.purpose = purpose
+        self.channel = channel
         self.give_up = give_up
         self.until = until
         self.sender = sender

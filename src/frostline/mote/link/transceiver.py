@@ -76,6 +76,8 @@ class Transceiver:
         if self.budget.allows(parcel.is_bulk):
             self.layer.note_bytes(len(parcel.frame) + OVERHEAD_BYTES)
             self.layer.post(parcel, to)
+        else:
+            parcel.end(False)
 
     def share(self, burst: list[tuple[Coded, Sequence[int]]]) -> None:
         """Send codewords to several neighbours at once, over a link layer that `can_share`."""

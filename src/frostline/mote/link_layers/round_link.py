@@ -22,6 +22,7 @@ from frostline.formats.frames import (
     RoundQuery,
     is_of_a_round,
 )
+from frostline.formats.hops import is_car, is_hop
 from frostline.mote.link.layer import Deliver, LinkContext, LinkLayer, any_room
 from frostline.mote.link.mac import Parcel
 from frostline.mote.link.orders import Result
@@ -138,9 +139,8 @@ class RoundLink(LinkLayer):
     def post(self, parcel: Parcel, to: int) -> None:
         self.mac.send(parcel, to)
 
-    def is_calling(self, neighbour: int) -> bool:
-        queue = self.mac.outbox.queues.get(neighbour)
-        return queue is not None and not queue.is_empty
+    def withdraw(self, parcel: Parcel, to: int) -> None:
+        self.mac.withdraw(parcel, to)
 
     def expect_calls(self, reason: str, period_s: float, in_s: int, for_s: int) -> None:
         self.mac.expect_calls(reason, period_s, in_s, for_s)
@@ -204,12 +204,23 @@ class RoundLink(LinkLayer):
             return
         self.air_bytes += result.on_s / BYTE_S
         self.mac.take_outcome(result)
-        inbox, station.inbox = station.inbox, []
-        for sender, frame in inbox:
-            self._deliver(sender, frame)
+        while station.inbox:
+            sender, train, messages = station.inbox.pop(0)
+            if train is None:  # any other message would ask about frames that may be yet to come
+                messages = list(filter(is_hop, messages))
+            elif train and is_car(train[0]):
+                self.train = train
+            else:
+                messages = train + messages
+            for frame in messages:
+                self._deliver(sender, frame)
+            self.train = []
 
     def poll(self) -> None:
-        self._station.key, self._station.next_key = self.mesh_key, self.next_key
+        station = self._station
+        station.key, station.next_key = self.mesh_key, self.next_key
+        if station.ack_note != self.ack_note:
+            self.mac.acknowledge_with(self.ack_note)
         self.order = self.mac.next_order() or self.order
 
     # How the round is going

@@ -1,22 +1,25 @@
 """Getting a message of any length to a neighbour, over the link or round it.
 
-The receiver answers each message with the fragments that it lacks. Until that is none, the sender tries the
-link, then a few detours, then pauses and begins again. A helper only passes frames on, and remembers nothing.
+The receiver answers a message with the fragments that it lacks, unless the link's acknowledgement says as
+much. Until that is none, the sender tries the link, then a few detours, then pauses and begins again. A
+helper only passes frames on, and remembers nothing.
 A message may arrive twice, late or never, and the round allows for each.
 """
 
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Final
 
-from frostline.coding.primitives import Random
+from frostline.coding.primitives import Random, crc32
 from frostline.formats import hops
 from frostline.formats.hops import (
+    CAR_BYTES,
     DIGEST_BYTES,
+    FIRST_CAR,
     FRAGMENT_BYTES,
     FRAGMENTS_MAX,
+    HEAD_BYTES_MAX,
     MISSING_BYTES,
     SHORT_BYTES_MAX,
-    TAG_BYTES,
     UNANSWERED,
     Fragment,
     Hop,
@@ -33,10 +36,14 @@ AWAKE_S: Final = 0.5  # between samples, while calls are expected at any moment
 _HELPS_FOR_S: Final = 30  # after a frame, by when its answer has come back
 _GIVE_UP_S: Final = 450  # without progress: three times what most flickers last
 _PAUSE_MIN_S: Final = 6  # after all ways have failed. It grows by half each time
-_POLL_S: Final = 2  # long enough for a train and its answer
-_PATIENCE_MAX_MS: Final = 30_000  # for an answer, where nothing acknowledges and neighbours are slow
-_POLLS_FOR_A_REPLY: Final = 3  # where motes sleep: a reply that is lost is tried again at later samples
-_POLLS_FOR_A_HELPER: Final = 4  # more, since it may be sampling only every 7.5 s
+_PATIENCE_MS: Final = 2_000  # for an answer, where nothing acknowledges
+_PATIENCE_MAX_MS: Final = 30_000  # where neighbours are slow too
+_REPLY_S: Final = 6  # where motes sleep: a reply that is lost is tried again at later samples
+_HELPER_S: Final = 8  # more, since it may be sampling only every 7.5 s
+_AWAKE_HELPER_S: Final = 2
+# The round may compute for seconds. So it is told of a frame only once the radio has its next order,
+_ORDER_S: Final = 0.012
+_ANSWER_S: Final = 0.045  # or has sent the answer and has the order after that
 _TRIES: Final = 2  # of a link that acknowledges and does not answer. The link layer makes six of each
 _BARE_TRIES: Final = 6  # of any way, where it does not
 _RELAYED_MAX: Final = 24  # fragments at once, for which a helper has room
@@ -58,22 +65,32 @@ class Courier:
         self.ways = Ways(radio, rng)
         self.last_way: list[int] = []  # back along the last detour that brought a frame
         self.transfers: list[Transfer] = []  # at most a few for each neighbour and wave
-        self.patience_ms = 1_000 * _POLL_S
+        self.patience_ms = _PATIENCE_MS
         self._deliver = deliver
-        self._arriving: list[tuple[int, bytes, dict[int, bytes]]] = []  # origin, tag, fragments. Newest last
+        self._arriving: list[tuple[int, bytes, dict[int, bytes]]] = []  # origin, tag, cars. Newest last
         self._arrived: list[bytes] = []
+        self._undelivered: list[tuple[int, type, bytes]] = []
 
-    def put(self, hop: Hop) -> Parcel:
-        """Past the budget a frame is dropped, which to the rest is just loss."""
+    def parcel_of(self, hop: Hop) -> Parcel:
         parcel = Parcel(hop.pack(self.radio.layer.mesh_key), hop.kind, hop.kind is Fragment, hop.at > 0)
-        self.radio.post(parcel, hop.way[hop.at + 1])
+        parcel.wants_reply = False
         return parcel
+
+    def share(self, transfers: "list[Transfer]") -> None:
+        """Start those that were made with `is_shared`. They differ only in their heads."""
+        layer = self.radio.layer
+        is_shared = len(transfers) > 1 and layer.can_share()
+        if is_shared:
+            motes = [one.to for one in transfers]
+            layer.share([(car, motes) for car in transfers[0].cars(FRAGMENTS_MAX)])
+        for transfer in transfers:
+            transfer.try_way(not is_shared)
 
     def is_sending(self, to: int, kind: type) -> bool:
         return any(one.to == to and one.kind is kind for one in self.transfers)
 
     def take_frame(self, sender: int, frame: bytes) -> bool:
-        """Return whether it was for this mote."""
+        """Return whether that may have made anything due at once."""
         radio = self.radio
         radio.skip(sender, frame)
         if sender in self.ways.silent:
@@ -83,74 +100,107 @@ class Courier:
             return False
         radio.opened += 1
         hop.at += 1
-        if hop.at + 1 < len(hop.way):
+        way, body = hop.way, hop.body
+        if hop.at + 1 < len(way):
             if radio.budget.bulk_left() > _HELPER_FRAMES_MIN:
                 radio.layer.expect_calls("helping", AWAKE_S, 0, _HELPS_FOR_S)
-                self.put(hop)
+                parcel = self.parcel_of(hop)
+                if hop.kind is not Missing and 0 < body[0] <= FRAGMENTS_MAX:
+                    parcel.cars = radio.layer.train
+                radio.post(parcel, way[hop.at + 1])
         elif hop.kind is Fragment:
-            if len(hop.body) > TAG_BYTES and hop.body[TAG_BYTES] < FRAGMENTS_MAX:
-                self._fragments(hop.way[0], hop.body)[hop.body[TAG_BYTES]] = hop.body[TAG_BYTES + 1 :]
-                while sum([len(one[2]) for one in self._arriving]) > _ARRIVING_FRAGMENTS_MAX:
-                    self._arriving.pop(0)
+            self._take_cars(way[0], body[1:2], [body])
         else:
-            back = list(reversed(hop.way))
-            if len(back) > 2 or self.last_way[-1:] == back[-1:]:
-                self.last_way = back
+            way.reverse()
+            if len(way) > 2 or self.last_way[-1:] == way[-1:]:
+                self.last_way = way
             if hop.kind is Missing:
-                self._take_answer(back, hop.body)
+                self._take_answer(way, body)
             else:
-                self._take_message(hop.kind, back, hop.body[0], hop.body[1:])
-        return True
+                self._take_message(hop.kind, way, body[0], body[1:])
+        return not radio.layer.acknowledges
 
     def _take_answer(self, back: list[int], body: bytes) -> None:
         """One that is no longer wanted shows a message that was repeated too soon."""
         digest = body[:DIGEST_BYTES]
         answered = [one for one in self.transfers if one.to == back[-1] and one.digest == digest]
         patience_ms = self.patience_ms * 31 // 32 if answered else 2 * self.patience_ms
-        self.patience_ms = min(max(patience_ms, 1_000 * _POLL_S), _PATIENCE_MAX_MS)
+        self.patience_ms = min(max(patience_ms, _PATIENCE_MS), _PATIENCE_MAX_MS)
         for transfer in answered:
             transfer.take_answer(int.from_bytes(body[DIGEST_BYTES:], "little"), back)
 
     def _take_message(self, kind: type, back: list[int], count: int, rest: bytes) -> None:
-        key, origin = self.radio.layer.mesh_key, back[-1]
+        layer, origin = self.radio.layer, back[-1]
         message, missing = rest, 0
         if 0 < count <= FRAGMENTS_MAX:
             message, missing = self._assemble(origin, count, rest)
         if count != UNANSWERED:
-            answer = missing.to_bytes(MISSING_BYTES, "little") if missing else b""
-            self.put(
-                Hop(Missing, back, 0, (rest[:DIGEST_BYTES] if count else hops.digest_of(key, rest)) + answer)
-            )
-        if message:
+            answer = rest[:DIGEST_BYTES] if count else hops.digest_of(layer.mesh_key, rest)
+            if missing:
+                answer += missing.to_bytes(MISSING_BYTES, "little")
+            parcel = self.parcel_of(Hop(Missing, back, 0, answer))
+            parcel.wants_reply = missing > 0 and len(back) == 2
+            self.radio.post(parcel, back[1])
+        if not message:
+            return
+        if layer.acknowledges and len(self._undelivered) < _ARRIVING_MAX:
+            self._undelivered.append((origin, kind, message))
+            self.timers.within(_ORDER_S if count == UNANSWERED else _ANSWER_S, self._deliver_all)
+        else:
             self._deliver(origin, kind, message)
 
-    def _assemble(self, origin: int, count: int, digest: bytes) -> tuple[bytes, int]:
+    def _deliver_all(self) -> None:
+        while self._undelivered:
+            self._deliver(*self._undelivered.pop(0))
+
+    def _assemble(self, origin: int, count: int, rest: bytes) -> tuple[bytes, int]:
         """The message, if it has just become whole, and a bit for each fragment that is missing."""
+        digest, tag, head = (
+            rest[:DIGEST_BYTES],
+            rest[DIGEST_BYTES : DIGEST_BYTES + 1],
+            rest[DIGEST_BYTES + 1 :],
+        )
         if digest in self._arrived:
             return b"", 0
-        fragments = self._fragments(origin, digest)
-        if missing := sum([1 << number for number in range(count) if number not in fragments]):
-            return b"", missing
+        cars = self._take_cars(origin, tag, self.radio.layer.train)
+        numbers = range(FIRST_CAR, FIRST_CAR + count)
+        parts = list(filter(None, map(cars.get, numbers)))
+        if len(parts) < count:
+            return b"", sum([1 << (number - FIRST_CAR) for number in numbers if not cars.get(number)])
         self._arriving.pop()
-        message = b"".join([fragments[number] for number in range(count)])
+        message = head + b"".join(parts)
         if hops.digest_of(self.radio.layer.mesh_key, message) != digest:
             return b"", (1 << count) - 1
         self._arrived = self._arrived[1 - _ARRIVED_MAX :] + [digest]
         return message, 0
 
-    def _fragments(self, origin: int, digest: bytes) -> dict[int, bytes]:
-        """Those of that message, which becomes the newest."""
-        tag = digest[:TAG_BYTES]
-        same = [one for one in self._arriving if one[0] == origin and one[1] == tag]
-        others = [one for one in self._arriving if one[0] != origin or one[1] != tag]
-        self._arriving = others[1 - _ARRIVING_MAX :] + (same or [(origin, tag, {})])
-        return self._arriving[-1][2]
+    def _take_cars(self, origin: int, tag: bytes, train: list[bytes]) -> dict[int, bytes]:
+        """Return all of that message's, which becomes the newest."""
+        cars: dict[int, bytes] = {}
+        held = 0
+        for one in list(self._arriving):
+            if one[0] == origin and one[1] == tag:
+                cars = one[2]
+                self._arriving.remove(one)
+            else:
+                held += len(one[2])
+        for car in train:
+            if car[1:2] == tag and tag:
+                cars[car[0]] = car[2:]
+        if len(cars) > FRAGMENTS_MAX:  # so some are forged
+            cars.clear()
+        while len(self._arriving) >= _ARRIVING_MAX or held + len(cars) > _ARRIVING_FRAGMENTS_MAX:
+            held -= len(self._arriving.pop(0)[2])
+        self._arriving.append((origin, tag, cars))
+        return cars
 
 
 class Transfer:
     """One message on its way. `on_end` is told whether it arrived, unless it is stopped.
 
     One that `is_brief` takes no detour and makes no pause, and with no `on_end` it is sent only once.
+    One that `is_shared` waits for `Courier.share`, and names its `head`.
+    `period_s` and `tries` are a `Parcel`'s.
     """
 
     def __init__(
@@ -161,33 +211,58 @@ class Transfer:
         message: bytes,
         on_end: Callable[[bool], None] | None = None,
         is_brief: bool = False,
+        period_s: float = 0.0,
+        tries: int = 0,
+        head: int = 0,
+        is_shared: bool = False,
     ) -> None:
+        layer = courier.radio.layer
         self.to = to
-        self.digest = hops.digest_of(courier.radio.layer.mesh_key, message)
-        self._courier = courier
         self.kind = kind
-        self._message = message
+        self.ack_note = 0  # of the neighbour that last acknowledged it
+        self._courier = courier
         self._on_end = on_end
         self._is_brief = is_brief
-        self._count = -(-len(message) // FRAGMENT_BYTES) if len(message) > SHORT_BYTES_MAX else 0
-        self._has_link_acks = courier.radio.layer.acknowledges
-        self._is_answered = bool(self._count) or not (is_brief and (self._has_link_acks or not on_end))
+        self._effort = period_s, tries
+        self._has_link_acks = layer.acknowledges
+        self._count = 0
+        is_long = is_shared or len(message) > SHORT_BYTES_MAX
+        self._may_be_answered = is_long or not (is_brief and (layer.acknowledges or not on_end))
+        self.digest = hops.digest_of(layer.mesh_key, message) if self._may_be_answered else b""
+        if is_long:
+            self._size = size = CAR_BYTES if layer.acknowledges else FRAGMENT_BYTES
+            if not is_shared and len(message) % size <= HEAD_BYTES_MAX:  # which saves a frame
+                head = len(message) % size
+            self._tail = message[head:]
+            self._tag = crc32(self._tail) & 0xFF
+            self._count = -(-len(self._tail) // size)
+            message = self.digest + bytes((self._tag,)) + message[:head]
+        self._opening = message
         self._missing = (1 << self._count) - 1
         self._ways = [[courier.radio.mote, to]]  # the first is being tried
-        if len(courier.last_way) > 2 and courier.last_way[-1] == to and not is_brief:
+        if len(courier.last_way) > 2 and courier.last_way[-1] == to and not (is_brief or is_shared):
             self._ways.insert(0, courier.last_way)
-        self._tries = self._polls = 0
-        self._has_sent_fragments = self._is_hasty = False  # in this try
+        self._proven: list[list[int]] = []  # the detour by which it was last answered
+        self._tries = 0
+        self._has_sent_fragments = self._is_answered = False  # in this try
         self._pause_s = _PAUSE_MIN_S
         self._progress_s = int(courier.timers.now_s)
         self._parcel: Parcel | None = None
+        self._first_hop = to  # of that
         courier.transfers.append(self)
-        self._try(len(self._ways) == 1)
+        if not is_shared:
+            self.try_way(len(self._ways) == 1)
 
     def stop(self) -> None:
         if self in self._courier.transfers:
             self._courier.transfers.remove(self)
-            self._courier.timers.cancel(self._poll)
+            self._end_try()
+
+    def _end_try(self) -> None:
+        self._courier.timers.cancel(self._look)
+        if self._parcel and not self._parcel.is_acknowledged:
+            self._courier.radio.layer.withdraw(self._parcel, self._first_hop)
+        self._parcel = None
 
     def _end(self, has_arrived: bool) -> None:
         self.stop()
@@ -201,64 +276,94 @@ class Transfer:
         self._missing = missing
         if has_gained:
             self._tries, self._progress_s = 0, int(self._courier.timers.now_s)
+        has_left = self._parcel is not None and self._parcel.is_acknowledged and not self._is_overdue()
         if not missing:
             self._end(True)
-        elif has_gained or not self._has_sent_fragments:
+        elif has_gained or has_left or not self._has_sent_fragments:
             self._ways = [way] + [[way[0], self.to]] * (len(way) > 2)
-            self._try(True)
+            self._proven = [way] * (len(way) > 2)
+            self.try_way(True)
 
-    def _try(self, with_fragments: bool) -> None:
-        """Fragments go only where they are likely to arrive, and only if all of them can be paid for."""
+    def _is_overdue(self) -> bool:
+        return int(self._courier.timers.now_s) > self._progress_s + _GIVE_UP_S
+
+    def cars(self, most: int) -> list[bytes]:
+        """The first of those that are missing, or none unless all of them can be paid for."""
+        missing, size, tail, tag = self._missing, self._size, self._tail, self._tag
+        cars = [
+            bytes((FIRST_CAR + number, tag)) + tail[number * size : (number + 1) * size]
+            for number in range(self._count)
+            if missing >> number & 1
+        ]
+        return cars[:most] if len(cars) <= self._courier.radio.budget.bulk_left() else []
+
+    def try_way(self, with_fragments: bool) -> None:
+        """Fragments go only where they are likely to arrive. Past the budget a frame is just lost."""
         courier, way = self._courier, self._ways[0]
-        numbers = [number for number in range(self._count) if self._missing >> number & 1]
-        if with_fragments and len(numbers) <= courier.radio.budget.bulk_left():
-            for number in numbers[: _RELAYED_MAX if len(way) > 2 else FRAGMENTS_MAX]:
-                data = self._message[number * FRAGMENT_BYTES : (number + 1) * FRAGMENT_BYTES]
-                courier.put(Hop(Fragment, way, 0, self.digest[:TAG_BYTES] + bytes((number,)) + data))
-        first = bytes((self._count if self._is_answered else UNANSWERED,))
-        self._parcel = courier.put(
-            Hop(self.kind, way, 0, first + (self.digest if self._count else self._message))
-        )
+        self._end_try()
+        is_link = len(way) == 2
+        cars = self.cars(FRAGMENTS_MAX if is_link else _RELAYED_MAX) if with_fragments and self._count else []
         self._has_sent_fragments = with_fragments
-        # Where links fade all are awake, and another way is quicker than the link layer's last tries.
-        self._is_hasty = not self._is_brief and int(courier.timers.now_s) < courier.ways.fading_until_s
-        self._polls = _POLLS_FOR_A_REPLY + (1 if self._is_hasty else _POLLS_FOR_A_HELPER) * (len(way) - 2)
-        bare_ms = courier.patience_ms * (len(way) + self._tries) // 2  # since repeats slow all down
-        courier.timers.after(_POLL_S if self._has_link_acks else bare_ms / 1_000, self._poll)
+        self._is_answered = self._may_be_answered and not (
+            self._has_link_acks and is_link and not self._count
+        )
+        first = bytes((self._count if self._is_answered else UNANSWERED,))
+        self._parcel = parcel = courier.parcel_of(Hop(self.kind, way, 0, first + self._opening))
+        self._first_hop = way[1]
+        if self._has_link_acks:
+            parcel.cars, parcel.wants_reply, parcel.on_end = (
+                cars,
+                is_link and self._is_answered,
+                self._on_called,
+            )
+            parcel.period_s, parcel.tries = self._effort
+            # Where links fade all are awake, and another way is quicker than the link layer's last tries.
+            if not self._is_brief and courier.timers.now_s < courier.ways.fading_until_s:
+                courier.timers.after(_REPLY_S + _AWAKE_HELPER_S * (len(way) - 2), self._look)
+        else:
+            for car in cars:
+                courier.radio.post(courier.parcel_of(Hop(Fragment, way, 0, car)), way[1])
+            wait_ms = courier.patience_ms * (len(way) + self._tries) // 2  # since repeats slow all down
+            courier.timers.after(wait_ms / 1_000, self._look)
+        courier.radio.post(parcel, way[1])
 
-    def _poll(self) -> None:
+    def _on_called(self) -> None:
+        """The link layer is done with the parcel."""
+        awaits = self._is_answered and self._parcel and self._parcel.is_acknowledged
+        wait_s = _REPLY_S + _HELPER_S * (len(self._ways[0]) - 2.0) if awaits else _ORDER_S
+        self._courier.timers.within(wait_s, self._look)
+
+    def _look(self) -> None:
         courier = self._courier
         if not self._ways:
             self._ways = [[courier.radio.mote, self.to]]
-            self._try(False)
+            self.try_way(False)
             return
         has_left = self._parcel is not None and self._parcel.is_acknowledged
-        is_calling = courier.radio.layer.is_calling(self._ways[0][1])
-        self._polls -= has_left or self._is_hasty
+        self.ack_note = self._parcel.ack_note if self._parcel else 0
         if not self._is_answered and (has_left or not self._has_link_acks):
             self._end(True)
-        elif int(courier.timers.now_s) > self._progress_s + _GIVE_UP_S:
+        elif self._is_overdue():
             courier.ways.forget(self.to)  # its list may be out of date
             self._end(False)
-        elif self._polls > 0 and (has_left or is_calling):
-            courier.timers.after(_POLL_S, self._poll)
         else:
             self._tries += 1
             is_working = has_left and (len(self._ways[0]) == 2 or self._has_sent_fragments)
             if self._tries < (_TRIES * is_working if self._has_link_acks else _BARE_TRIES):
-                self._try(False)
+                self.try_way(False)
             elif self._is_brief:
                 self._end(False)
             else:
+                self._end_try()
                 self._take_next_way()
 
     def _take_next_way(self) -> None:
         courier = self._courier
         self._tries = 0
         if len(self._ways.pop(0)) == 2:
-            self._ways = courier.ways.detours(self.to)
+            self._ways = self._proven + courier.ways.detours(self.to)
         if self._ways:
-            self._try(False)
+            self.try_way(False)
         else:
-            courier.timers.after(self._pause_s // 2 + courier.rng.randrange(self._pause_s), self._poll)
+            courier.timers.after(self._pause_s // 2 + courier.rng.randrange(self._pause_s), self._look)
             self._pause_s += self._pause_s // 2

@@ -16,6 +16,7 @@ class Step:
         self.start = start
         self.end = end
         self.is_firm = is_firm
+        self.frames = 1  # that it may send, or that follow it at once
 
     def action(self) -> Action | None:
         """What to order, as things stand. None if the step is no longer possible."""

@@ -1,13 +1,13 @@
 """Where to put a call, so that it meets a neighbour's sample.
 
-If the sample's time is known to a few ticks, the call itself is put there. Otherwise wake-up frames span the
-*window* in which the sample may lie, and name the time at which the call will follow.
+If the sample's time is known to a few ticks, the call itself is put there. If it is known to half a wake-up
+frame, one of those goes just before the call, as a *preamble*: a sample that senses it stays on for the call.
+Otherwise wake-up frames span the *window* in which the sample may lie, and name the time of the call.
 """
 
 from math import ceil
 from typing import Final
 
-from frostline.formats.value import Value
 from frostline.mote.link.orders import SAMPLE_TICKS
 from frostline.mote.link.timed_orders import WAKE_UP_TICKS
 from frostline.mote.link_layers.csl.clock_model import ClockModel
@@ -15,26 +15,18 @@ from frostline.mote.link_layers.csl.timing import GAP
 
 _INTO_SAMPLE: Final = SAMPLE_TICKS // 2  # a frame must begin after a sample does, and before it ends
 _DIRECT_GUARD: Final = _INTO_SAMPLE - 1  # ticks, which leaves one for rounding
+_PREAMBLE_GUARD: Final = WAKE_UP_TICKS // 2 - 1
 
 
-class Aim(Value):
+class Aim:
     """The radio first sends at `start`. That is the call, or the first of so many wake-up frames."""
 
     def __init__(self, start: float, wake_ups: int) -> None:
         self.start = start
         self.wake_ups = wake_ups
-
-    def fields(self) -> tuple[float, int]:
-        return self.start, self.wake_ups
-
-    @property
-    def lead(self) -> int:
-        """From `start` to the call, in units of WAKE_UP_TICKS."""
-        return self.wake_ups + GAP // WAKE_UP_TICKS if self.wake_ups else 0
-
-    @property
-    def call_at(self) -> float:
-        return self.start + self.lead * WAKE_UP_TICKS
+        # From `start` to the call, in units of WAKE_UP_TICKS
+        self.lead = lead = wake_ups + GAP // WAKE_UP_TICKS if wake_ups > 1 else wake_ups
+        self.call_at = start + lead * WAKE_UP_TICKS
 
 
 def wake_ups_for(window: float) -> int:
@@ -50,4 +42,6 @@ def aim_at(clock: ClockModel, period: int, earliest: float, guard: float, shift:
     sample += ahead + shift - clock.offset_at(sample)
     if guard <= _DIRECT_GUARD:
         return Aim(sample + _INTO_SAMPLE, 0)
+    if guard <= _PREAMBLE_GUARD:
+        return Aim(sample - WAKE_UP_TICKS // 2, 1)
     return Aim(sample - guard + _INTO_SAMPLE, wake_ups_for(2 * guard))

@@ -40,14 +40,12 @@ class Callee:
 
     def await_call(self, sender: int, at: float) -> None:
         """A wake-up frame has named that time."""
-        self.station.agenda.add(HearCall(self, sender, at, guard_after(at - self.station.clock.now), None))
+        self.station.agenda.add(HearCall(self, sender, at, self.station.clock.now, None))
 
     def await_reply(self, sender: int, times: list[float], agreed_at: float) -> None:
         """The later times are kept only if nothing has come by then."""
         if times:
-            self.station.agenda.add(
-                HearCall(self, sender, times[0], guard_after(times[0] - agreed_at), times[1:])
-            )
+            self.station.agenda.add(HearCall(self, sender, times[0], agreed_at, times[1:]))
 
     def take_call(self, heard: Heard) -> Peer | None:
         station = self.station
@@ -55,7 +53,8 @@ class Callee:
         if call is None:
             return None
         time = station.clock.during(heard.tick)
-        station.peers.make_room_for(heard.sender)
+        if heard.sender not in station.links.table:
+            station.peers.make_room_for(heard.sender)
         if (peer := station.meet(heard.sender, time, call.stamp, call.is_unsteady)) is None:
             return None
         peer.level = call.level
@@ -72,20 +71,24 @@ class Callee:
                 station.agenda.add(HearTrain(self, peer, call, train, time))
         return peer
 
-    def deliver(self, peer: Peer, call: Call, train: list[bytes], ended: float) -> None:
+    def deliver(self, peer: Peer, call: Call, train: list[bytes] | None, ended: float) -> None:
+        """If nothing came of its train, the call may come again, and is then no repeat."""
         is_repeat = call.sequence == peer.sequence_in and ended - peer.sequence_in_at < _REPEATS_WITHIN
-        peer.sequence_in, peer.sequence_in_at = call.sequence, ended
-        peer.reply_times = [ended + wait for wait in REPLY_WAITS]
-        self.station.inbox += [
-            (peer.mote, frame) for frame in (train if is_repeat else train + call.messages)
-        ]
+        if train is not None:
+            peer.sequence_in, peer.sequence_in_at = call.sequence, ended
+        peer.reply_times = [] if call.hangs_up else [ended + wait for wait in REPLY_WAITS]
+        self.station.inbox.append((peer.mote, train, [] if is_repeat else call.messages))
 
 
 class HearCall(Step):
     """Listen for a call at a rendezvous, or at a reply time after which come the `later` ones."""
 
-    def __init__(self, callee: Callee, sender: int, at: float, guard: int, later: list[float] | None) -> None:
+    def __init__(
+        self, callee: Callee, sender: int, at: float, agreed_at: float, later: list[float] | None
+    ) -> None:
+        guard = guard_after(at - agreed_at)
         super().__init__(at - guard, at + guard + CALL_TICKS)
+        self._agreed_at = agreed_at
         self._callee = callee
         self._sender = sender
         self._at = at
@@ -96,7 +99,10 @@ class HearCall(Step):
         station = self._callee.station
         at = station.clock.tick(self._at)
         start = at - self._guard
-        ack = station.ack(round(self._at) % CYCLE if self._later is None else None, self._sender)
+        ack = None
+        if station.budget.frames_left():
+            is_named = self._later is None
+            ack = station.ack_for(self._sender, round(self._at) % CYCLE) if is_named else station.ack()
         give_up = max(at + self._guard + 1, start + SAMPLE_TICKS)
         purpose = "woken" if self._later is None else "replies"
         return Receive(start, give_up, give_up + FRAME_TICKS, self._sender, purpose, ack=ack)
@@ -105,15 +111,15 @@ class HearCall(Step):
         peer = self._callee.take_call(outcome.heard[0]) if outcome.heard else None
         if peer is None:
             self.miss()
-        elif self._later is not None:
+        elif self._later is not None and self._agreed_at >= peer.called_at:
             self._callee.on_reply(peer)
 
     def miss(self) -> None:
-        self._callee.await_reply(self._sender, self._later or [], self._at)
+        self._callee.await_reply(self._sender, self._later or [], self._agreed_at)
 
 
 class HearTrain(Step):
-    """A call's messages ask about its train, so they are delivered after it, and only if some of it came."""
+    """A call's messages ask about its train, so they are delivered after it."""
 
     def __init__(self, callee: Callee, peer: Peer, call: Call, train: Train, called_at: float) -> None:
         guard = guard_after(train.delay)
@@ -139,4 +145,7 @@ class HearTrain(Step):
                 link, round(_TRAIN_WEIGHT * len(outcome.heard)), round(_TRAIN_WEIGHT * self._frames)
             )
             link.note_burst(_TRAIN_WEIGHT * len(outcome.heard), _TRAIN_WEIGHT * self._frames)
-            self._callee.deliver(self.peer, self._call, [heard.frame for heard in outcome.heard], self._ends)
+        self._callee.deliver(self.peer, self._call, [one.frame for one in outcome.heard] or None, self._ends)
+
+    def miss(self) -> None:
+        self._callee.deliver(self.peer, self._call, None, self._ends)

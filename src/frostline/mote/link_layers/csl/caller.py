@@ -1,8 +1,8 @@
 """Calling: whom to call next, how widely, what the call carries, and when to give a neighbour up.
 
-An *exchange* is a call, its acknowledgement, and perhaps a train of bulk frames. The caller then samples
-twice for a reply, which is an exchange of its own. A call that is not acknowledged is tried again at a later
-sample, since loss comes in bursts.
+An *exchange* is a call, its acknowledgement, and perhaps a train of bulk frames. A caller that wants a reply
+then samples twice for one, which is an exchange of its own. A call that is not acknowledged is tried again at
+a later sample, since loss comes in bursts.
 """
 
 from collections.abc import Callable, Sequence
@@ -17,7 +17,7 @@ from frostline.mote.link_layers.csl.agenda import NOTICE, Step
 from frostline.mote.link_layers.csl.aim import Aim, aim_at, wake_ups_for
 from frostline.mote.link_layers.csl.callee import Callee
 from frostline.mote.link_layers.csl.jumps import UNSTEADY_LEVEL
-from frostline.mote.link_layers.csl.keep_alive import KeepAlive
+from frostline.mote.link_layers.csl.keep_alive import GUARD_FREE, KeepAlive
 from frostline.mote.link_layers.csl.outbox import TRAIN_FRAMES, Outbox, Queue
 from frostline.mote.link_layers.csl.peers import Peer
 from frostline.mote.link_layers.csl.station import Station
@@ -29,6 +29,7 @@ from frostline.mote.link_layers.csl.timing import (
     REPLY_WAITS,
     SLOW,
     STANDBY,
+    level_for,
     period_of,
     train_ticks,
 )
@@ -50,9 +51,11 @@ _WIDE_BACK_OFF: Final = 1_000
 _WIDE_BACK_OFF_MAX: Final = ticks(120)
 _NOTICE_PERIODS: Final = 3  # of sampling, for each neighbour to be told of a shared train
 _NOTICE_MAX: Final = ticks(3)
+_TICKS_PER_CAR: Final = 6  # for the callee's processor to take one in, before it replies
+_FOLLOW_UP_PERIOD: Final = period_of(FOLLOW_UP)
 
 
-def _lead_for(station: Station, frames: list[bytes]) -> int:
+def _lead_for(station: Station, frames: Sequence[bytes]) -> int:
     """A train is ordered so much earlier: for the line, and as long again for the processor to pack it."""
     return 2 * station.line_ticks(frames)
 
@@ -72,6 +75,10 @@ class SharedTrain:
             for mote in to:
                 self.parts[mote] = self.parts.get(mote, (place, place))[0], place
         self.untold = sorted(self.parts)
+
+    def can_tell(self, mote: int, aim: Aim) -> bool:
+        """What waits for one who shares it goes with the call that tells it so, or after the train."""
+        return mote in self.untold and aim.call_at + CALL_TICKS + GAP <= self.start - self.lead
 
     def part_for(self, mote: int, call_at: float) -> Train:
         """The neighbours reply in turn, each after the last has had time for its repairs."""
@@ -114,92 +121,87 @@ class Caller:
 
     # Planning
 
-    def next_call(self) -> "SendCall | None":
-        first: SendCall | None = None
-        for mote, queue in list(self.outbox.queues.items()):
-            peer = self.station.peers.table.get(mote)
-            is_untold = self.shared is not None and mote in self.shared.untold
-            if peer is None or (queue.is_empty and not queue.is_keep_alive and not is_untold):
-                del self.outbox.queues[mote]
-                continue
-            call = self._plan(peer, queue, is_untold)
-            if call and (first is None or call.start < first.start):
-                first = call
-        return first
-
-    def _plan(self, peer: Peer, queue: Queue, is_untold: bool) -> "SendCall | None":
-        """What waits for one who shares a train goes with the call that tells it so, or after the train."""
+    def next_call(self, before: float) -> "SendCall | None":
+        """The first, if it begins before then. Only that one is fitted to the agenda."""
         station = self.station
-        now = station.clock.now
-        shared = self.shared if self.shared and peer.mote in self.shared.parts else None
-        if shared and not is_untold:
-            return None
-        train = [] if shared else queue.train[: min(TRAIN_FRAMES, station.budget.bulk_left())]
-        frames = [parcel.frame for parcel in train]
-        length = CALL_TICKS + (GAP + _lead_for(station, frames) + train_ticks(frames) if train else 0)
-        aim = self._reply_aim(peer, length) or self._sample_aim(peer, queue, now + GAP, length)
-        if shared and aim.call_at + CALL_TICKS + GAP > shared.start - shared.lead:
-            return None
-        return SendCall(self, peer, queue, aim, train, shared)
-
-    def _reply_aim(self, peer: Peer, length: int) -> Aim | None:
-        station = self.station
-        for at in peer.reply_times:
-            if at >= station.clock.now + NOTICE and station.agenda.clash(at, at + length) is None:
-                return Aim(at, 0)
-        return None
-
-    def _sample_aim(self, peer: Peer, queue: Queue, earliest: float, length: int) -> Aim:
-        """It stands until it has been tried, or something else has taken its time."""
-        station = self.station
-        aim = queue.aim
-        if aim is None or aim.start < station.clock.now + NOTICE:
-            aim = self._aim(peer, queue, max(earliest, queue.not_before))
-        while (free := station.agenda.clash(aim.start, aim.call_at + length)) is not None:
-            aim = self._aim(peer, queue, max(free, aim.start) + 1)
-        queue.aim = aim
-        return aim
+        earliest = station.clock.now + NOTICE
+        while True:
+            first: tuple[Peer, Queue, Aim] | None = None
+            start = before
+            for mote, queue in list(self.outbox.queues.items()):
+                peer = station.peers.table.get(mote)
+                is_due = queue.messages or queue.sent or queue.train or queue.is_keep_alive
+                shared = self.shared if self.shared and mote in self.shared.parts else None
+                if peer is None or not (is_due or (shared and mote in shared.untold)):
+                    self.outbox.give_up(mote)
+                    continue
+                while peer.reply_times and peer.reply_times[0] < earliest:
+                    peer.reply_times.pop(0)
+                aim = Aim(peer.reply_times[0], 0) if peer.reply_times else queue.aim
+                if aim is None or aim.start < earliest:
+                    aim = queue.aim = self._aim(peer, queue, max(station.clock.now + GAP, queue.not_before))
+                if aim.start < start and (not shared or shared.can_tell(mote, aim)):
+                    first, start = (peer, queue, aim), aim.start
+            if first is None:
+                return None
+            peer, queue, aim = first
+            call = SendCall(self, peer, queue, aim)
+            if (free := station.agenda.clash(start, call.done_at)) is None:
+                return call
+            if aim is queue.aim:
+                queue.aim = self._aim(peer, queue, max(free, start) + 1)
+            else:
+                peer.reply_times.pop(0)
 
     def _aim(self, peer: Peer, queue: Queue, earliest: float) -> Aim:
         """Each try makes it likelier that the neighbour samples more slowly, or that its clock strays."""
         station = self.station
-        tries = queue.tries // self._repeats(peer)
-        is_last = queue.tries + 1 >= self._tries_for(peer, queue)
-        may_be_unsteady = is_last and queue.is_keep_alive and 0 < peer.failures <= _UNSTEADY_FAILURES
-        timed_tries = _FRESH_TIMED_TRIES if station.jumps.is_fresh(peer.heard_at) else 1
-        is_untimed = (station.jumps.is_unsteady or peer.is_unsteady) and (
-            tries >= timed_tries or peer.failures > 0
-        )
-        if is_untimed or may_be_unsteady:
-            period = period_of(UNSTEADY_LEVEL)
-            queue.is_slow = False
-            return Aim(earliest + _UNTIMED_SPREAD * period * station.rng.random(), wake_ups_for(period))
-        is_known = station.sampler.knows_level(peer) and not peer.failures
-        level = min(station.sampler.level_of(peer) + (tries // 2 if is_known else 2 * tries), STANDBY)
-        if (queue.is_empty and queue.is_keep_alive) or (is_last and not queue.is_brief):
+        tries, is_last = 0, False
+        if queue.tries or peer.failures:
+            tries = queue.tries // self._repeats(peer)
+            is_last = queue.tries + 1 >= self._tries_for(peer, queue)
+            if self._may_be_unsteady(peer, queue, tries, is_last):
+                period = period_of(UNSTEADY_LEVEL)
+                queue.is_slow = False
+                return Aim(earliest + _UNTIMED_SPREAD * period * station.rng.random(), wake_ups_for(period))
+        first = queue.first()
+        level = level_for(first.period_s) if first and first.period_s else station.sampler.level_of(peer)
+        if (queue.is_keep_alive and queue.is_empty) or (
+            is_last and not (queue.is_brief or (first and first.tries))
+        ):
             level = STANDBY
-        period = period_of(FOLLOW_UP)
-        left = (
-            int((queue.slow_try_at - earliest) // period) + FOLLOW_UP_SAMPLES
-            if queue.slow_try_at > -inf
-            else 0
-        )
+        elif tries:
+            is_known = station.sampler.knows_level(peer) and not peer.failures
+            level = min(level + (tries // 2 if is_known else 2 * tries), STANDBY)
+        left = 0  # of the follow-up samples
+        if queue.slow_try_at > -inf:
+            left = int((queue.slow_try_at - earliest) // _FOLLOW_UP_PERIOD) + FOLLOW_UP_SAMPLES
         queue.is_slow = left <= 0 and level >= SLOW
         if left > 0:
+            period = _FOLLOW_UP_PERIOD
             earliest += period * station.rng.randrange(left)
         else:
             period = period_of(level)
             if queue.has_clashed or peer.failures:  # or two callers would meet at every sample
                 earliest += period * station.rng.randrange(2)
         error = peer.clock.error_at(earliest + period)
-        guard = error * _GUARD_ERRORS * (1 + tries / 3 + peer.failures / 2)
-        most = self._keep_alive.widest_guard(peer)
-        shift = station.rng.gauss(0, 1.5 * error) if guard > most else 0.0
-        guard = min(guard, most, period / 2)
-        if left <= 0 and guard > _WIDE_GUARD:
-            earliest += min(_WIDE_BACK_OFF * guard, _WIDE_BACK_OFF_MAX) * station.rng.random()
-            queue.is_slow = False
+        guard, shift = error * _GUARD_ERRORS * (1 + tries / 3 + peer.failures / 2), 0.0
+        if guard > GUARD_FREE or peer.failures:
+            most = self._keep_alive.widest_guard(peer)
+            shift = station.rng.gauss(0, 1.5 * error) if guard > most else 0.0
+            guard = min(guard, most, period / 2)
+            if left <= 0 and guard > _WIDE_GUARD:
+                earliest += min(_WIDE_BACK_OFF * guard, _WIDE_BACK_OFF_MAX) * station.rng.random()
+                queue.is_slow = False
         return aim_at(peer.clock, period, earliest, guard, shift)
+
+    def _may_be_unsteady(self, peer: Peer, queue: Queue, tries: int, is_last: bool) -> bool:
+        jumps = self.station.jumps
+        if is_last and queue.is_keep_alive and 0 < peer.failures <= _UNSTEADY_FAILURES:
+            return True
+        if not (jumps.is_unsteady or peer.is_unsteady):
+            return False
+        return peer.failures > 0 or tries >= (_FRESH_TIMED_TRIES if jumps.is_fresh(peer.heard_at) else 1)
 
     def _tries_for(self, peer: Peer, queue: Queue) -> int:
         is_spent = not self.station.budget.bulk_left()  # its last frames are for answers
@@ -233,11 +235,15 @@ class Caller:
             return
         if was_sent or not self.station.rng.randrange(_BUSY_TRIES):
             queue.tries += 1
+        if (first := queue.first()) and 0 < first.tries <= queue.tries:
+            queue.withdraw(first)
+            first.end(False)
+            return
         if queue.tries < self._tries_for(peer, queue):
             return
         if peer.failures or not queue.is_brief:  # a brief try may only have guessed its level wrongly
             self._keep_alive.note_failure(peer)
-        self.outbox.queues.pop(peer.mote, None)
+        self.outbox.give_up(peer.mote)
         if self.shared and peer.mote in self.shared.untold:
             self.shared.untold.remove(peer.mote)
 
@@ -245,39 +251,44 @@ class Caller:
 class SendCall(Step):
     """One try. It changes nothing until the radio has made it, so it may be planned afresh at any time."""
 
-    def __init__(
-        self,
-        caller: Caller,
-        peer: Peer,
-        queue: Queue,
-        aim: Aim,
-        train: list[Parcel],
-        shared: SharedTrain | None,
-    ) -> None:
+    def __init__(self, caller: Caller, peer: Peer, queue: Queue, aim: Aim) -> None:
         super().__init__(aim.start, aim.call_at + CALL_TICKS)
-        self.aim = aim
+        station = caller.station
+        self.done_at = self.end  # with its own train
+        self._aim = aim
         self._caller = caller
         self._peer = peer
         self._queue = queue
-        self._train = train
-        self._shared = shared
-        self._messages: list[Parcel] = []
-        self._sequence = 0
         self._announced: Train | None = None
+        self._frames: Sequence[bytes] = ()
+        self._bulk: Sequence[Parcel] = ()
+        self._shared = shared = caller.shared if caller.shared and peer.mote in caller.shared.parts else None
+        if queue.train and not shared and not (queue.sent and queue.sent[-1].cars):
+            self._bulk = queue.train[: min(TRAIN_FRAMES, station.budget.bulk_left())]
+            self._frames = [parcel.frame for parcel in self._bulk]
+            if not self._bulk:
+                queue.train = []
+        self._messages = messages = queue.next_messages(len(self._bulk))
+        self._sequence = peer.sequence_out if queue.sent else (peer.sequence_out + 1) & 0xFF
+        self._wants_reply = False
+        if shared:
+            self._announced = shared.part_for(peer.mote, aim.call_at)
+        elif messages and messages[-1].cars:
+            self._frames = messages[-1].cars[: station.budget.bulk_left()]
+        if frames := self._frames:
+            line, length = station.line_ticks(frames), train_ticks(frames)
+            delay = CALL_TICKS + GAP + 2 * line
+            self._announced = Train(len(frames), delay, length, line + _TICKS_PER_CAR * len(frames))
+            self.done_at = aim.call_at + delay + length
+            self.frames += len(frames)
 
     def action(self) -> Action:
         station = self._caller.station
-        peer, queue, aim = self._peer, self._queue, self.aim
-        if self._shared:
-            self._announced = self._shared.part_for(peer.mote, aim.call_at)
-        elif self._train:
-            frames = [parcel.frame for parcel in self._train]
-            delay = CALL_TICKS + GAP + _lead_for(station, frames)
-            self._announced = Train(len(frames), delay, train_ticks(frames), station.line_ticks(frames))
-        elif not station.budget.bulk_left():
-            queue.train = []
-        self._messages = queue.next_messages(len(self._train))
-        self._sequence = peer.sequence_out if queue.sent else (peer.sequence_out + 1) & 0xFF
+        peer, aim = self._peer, self._aim
+        messages = []
+        for parcel in self._messages:
+            messages.append(parcel.frame)
+            self._wants_reply |= parcel.wants_reply
         at = station.clock.tick(aim.call_at)
         call = Call(
             station.sampler.level,
@@ -286,47 +297,47 @@ class SendCall(Step):
             self._sequence,
             station.report_on(peer.mote),
             self._announced,
-            [parcel.frame for parcel in self._messages],
+            messages,
+            not self._wants_reply,
         )
         frame = pack_call(station.key, station.mote, peer.mote, call)
-        purpose = "keep-alive" if queue.is_empty and not self._shared else "calling"
+        purpose = "calling" if messages or self._announced else "keep-alive"
         return Transmit(at, peer.mote, [frame], purpose, True, True, aim.wake_ups, aim.lead)
 
     def finish(self, outcome: Outcome) -> None:
-        caller, peer, queue = self._caller, self._peer, self._queue
+        caller, peer, queue, aim = self._caller, self._peer, self._queue, self._aim
+        if outcome.was_busy:
+            caller.on_unanswered(peer, queue, aim, was_sent=False)
+            return
         station = caller.station
         action = outcome.order.action
         assert action
-        called_at = station.clock.at(action.at)
+        peer.called_at = called_at = station.clock.at(action.at)
+        peer.sequence_out = self._sequence
+        queue.note_sent(self._messages)
         train = self._announced
         ends = called_at + (train.delay + train.ticks + train.reply_wait if train else CALL_TICKS)
         ack = open_ack(station.key, peer.mote, outcome.heard[0].frame) if outcome.heard else None
-        if not outcome.was_busy:
-            queue.note_sent(self._messages)
-            peer.sequence_out = self._sequence
         if ack is None:
-            may_have_arrived = not outcome.was_busy and not train
-            if may_have_arrived and self._messages:
+            if self._wants_reply and not train:  # it may have arrived
                 caller.callee.await_reply(peer.mote, [ends + REPLY_WAITS[0]], called_at)
-            caller.on_unanswered(peer, queue, self.aim, not outcome.was_busy)
+            caller.on_unanswered(peer, queue, aim, was_sent=True)
             return
-        if (
-            ack.stamp is not None
-            and self.aim.wake_ups
-            and station.meet(peer.mote, called_at, ack.stamp, ack.is_unsteady)
-        ):
+        stamp = ack.stamp if aim.wake_ups > 1 else None
+        if stamp is not None and station.meet(peer.mote, called_at, stamp, ack.is_unsteady):
             station.take_report(peer.mote, ack.percent_in)
         station.peers.note_heard(peer, called_at)
         peer.level = ack.level
         peer.reply_times = []
-        queue.note_acknowledged()
-        if self._shared and peer.mote in self._shared.untold:
-            self._shared.untold.remove(peer.mote)
+        queue.note_acknowledged(ack.note)
+        if self._shared:
+            if peer.mote in self._shared.untold:
+                self._shared.untold.remove(peer.mote)
         elif train:
-            queue.train = [parcel for parcel in queue.train if parcel not in self._train]
-            frames = [parcel.frame for parcel in self._train]
-            station.agenda.add(SendTrain(caller, peer.mote, frames, called_at + train.delay))
-        if self._messages:
+            if self._bulk:
+                queue.train = [parcel for parcel in queue.train if parcel not in self._bulk]
+            station.agenda.add(SendTrain(caller, peer.mote, self._frames, called_at + train.delay))
+        if self._wants_reply:
             caller.callee.await_reply(peer.mote, [ends + wait for wait in REPLY_WAITS], called_at)
 
     def miss(self) -> None:
@@ -337,8 +348,9 @@ class SendCall(Step):
 class SendTrain(Step):
     """It is not acknowledged. The protocol above asks again for what it lacks."""
 
-    def __init__(self, caller: Caller, to: int, frames: list[bytes], at: float) -> None:
+    def __init__(self, caller: Caller, to: int, frames: Sequence[bytes], at: float) -> None:
         super().__init__(at - _lead_for(caller.station, frames), at + train_ticks(frames))
+        self.frames = len(frames)
         self._at = at
         self._caller = caller
         self._to = to
@@ -346,7 +358,7 @@ class SendTrain(Step):
 
     def action(self) -> Action | None:
         station = self._caller.station
-        frames = self._frames[: station.budget.bulk_left()]
+        frames = list(self._frames[: station.budget.bulk_left()])
         return Transmit(station.clock.tick(self._at), self._to, frames, "trains") if frames else None
 
     def finish(self, outcome: Outcome) -> None:

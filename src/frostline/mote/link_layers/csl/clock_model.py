@@ -71,7 +71,7 @@ class ClockModel:
 
     def offset_at(self, time: float) -> float:
         hours = (time - self.at) / _HOUR
-        return self.offset + hours * self._rate + _lever(hours) * self._trend
+        return self.offset + hours * self._rate + (_lever(hours) * self._trend if self._trend else 0.0)
 
     def error_at(self, time: float) -> float:
         """The standard deviation of `offset_at`."""
@@ -79,12 +79,13 @@ class ClockModel:
         return max(sqrt(self._variance_after(hours)), self._rate_step * min(hours, _STEP_HOURS))
 
     def _variance_after(self, hours: float) -> float:
-        lever = _lever(hours)
-        known = self._oo + hours * hours * self._rr + lever * lever * self._tt
-        known += 2 * (hours * self._or + lever * self._ot + hours * lever * self._rt)
-        return max(known, 0.0) + hours * (
-            hours * hours * self._rate_noise / 3 + lever * lever * self._turning(hours) / 5
-        )
+        known = self._oo + hours * (2 * self._or + hours * self._rr)
+        added = hours * hours * hours * self._rate_noise / 3
+        if self._trend_noise:
+            lever = _lever(hours)
+            known += lever * (lever * self._tt + 2 * (self._ot + hours * self._rt))
+            added += hours * lever * lever * self._turning(hours) / 5
+        return max(known, 0.0) + added
 
     def _turning(self, hours: float) -> float:
         """The trend's noise. Over hours a daily swing turns steadily, and does not average out."""
@@ -118,41 +119,37 @@ class ClockModel:
             self._oo += error * error
             self._rr += min((error / hours) ** 2 / 4, _RATE_AT_FIRST)
         total = self._oo + _STAMP_VARIANCE
-        of_offset, of_rate, of_trend = self._oo / total, self._or / total, self._ot / total
+        of_offset, of_rate = self._oo / total, self._or / total
         self.offset += of_offset * error
         self._rate += of_rate * error
-        self._trend += of_trend * error
         self._rr -= of_rate * self._or
-        self._rt -= of_rate * self._ot
-        self._tt -= of_trend * self._ot
-        self._oo, self._or, self._ot = (
-            of_offset * _STAMP_VARIANCE,
-            of_rate * _STAMP_VARIANCE,
-            of_trend * _STAMP_VARIANCE,
-        )
-        # The mean rate over many hours says little of where in its daily swing the rate now is.
-        self._rr += (
-            self._trend_noise * (3 * min(max(hours - _TREND_HOURS / 2, 0.0), 2 * _TREND_HOURS)) ** 2 / 2
-        )
+        self._oo, self._or = of_offset * _STAMP_VARIANCE, of_rate * _STAMP_VARIANCE
+        if self._trend_noise:
+            of_trend = self._ot / total
+            self._trend += of_trend * error
+            self._rt -= of_rate * self._ot
+            self._tt -= of_trend * self._ot
+            self._ot = of_trend * _STAMP_VARIANCE
+            # The mean rate over many hours says little of where in its daily swing the rate now is.
+            unseen_hours = min(max(hours - _TREND_HOURS / 2, 0.0), 2 * _TREND_HOURS)
+            self._rr += self._trend_noise * (3 * unseen_hours) ** 2 / 2
 
     def _advance(self, time: float) -> None:
         hours = max(time - self.at, 0.0) / _HOUR
-        lever = _lever(hours)
-        trending = min(hours, _TREND_HOURS)
         self.offset = self.offset_at(time)
-        self._rate += trending * self._trend
-        oo = self._variance_after(hours)
-        with_rate = self._or + hours * self._rr + lever * self._rt
-        with_trend = self._ot + hours * self._rt + lever * self._tt
-        self._oo = oo
-        self._or = with_rate + trending * with_trend
-        self._or += hours * (hours * self._rate_noise / 2 + lever * trending * self._turning(hours) / 4)
-        self._ot = with_trend + hours * lever * self._turning(hours) / 3
-        self._rr += trending * (2 * self._rt + trending * self._tt)
-        self._rr += hours * (self._rate_noise + trending * trending * self._turning(hours) / 3)
-        self._rt += trending * (self._tt + hours * self._turning(hours) / 2)
-        self._tt += hours * self._turning(hours)
+        self._oo = self._variance_after(hours)
+        self._or += hours * (self._rr + hours * self._rate_noise / 2)
+        self._rr += hours * self._rate_noise
         self.at = time
+        if self._trend_noise:
+            lever, trending, turned = _lever(hours), min(hours, _TREND_HOURS), hours * self._turning(hours)
+            with_trend = self._ot + hours * self._rt + lever * self._tt
+            self._rate += trending * self._trend
+            self._or += lever * self._rt + trending * (with_trend + lever * turned / 4)
+            self._ot = with_trend + lever * turned / 3
+            self._rr += trending * (2 * self._rt + trending * (self._tt + turned / 3))
+            self._rt += trending * (self._tt + turned / 2)
+            self._tt += turned
 
 
 def _lever(hours: float) -> float:

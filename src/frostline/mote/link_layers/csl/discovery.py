@@ -33,6 +33,7 @@ from frostline.mote.link_layers.csl.timing import (
     period_of,
 )
 
+_POLL_EVERY: Final = ticks(100)
 _SWEEP_WITHIN: Final = ticks(30)  # at random, for each mote in range, so that sweeps seldom overlap
 _ANSWERED_WITHIN: Final = ticks(3 * 60)  # of a sweep, when the series that answer it are over too
 _SWEEP_BEACONS: Final = 3  # for which a mote listens once the sweep has woken it
@@ -49,6 +50,7 @@ class Discovery:
         self._keep_alive = keep_alive
         self._on_time = on_time
         self._session = station.rng.randrange(256)
+        self.due_at = -inf
         self._sweep_at = inf
         self._answered_until = -inf  # while the last sweep has had no answer
         self._covered = station.rng.randrange(STANDBY_PERIOD)  # the phase of the next partial sweep
@@ -64,10 +66,11 @@ class Discovery:
         self._station.sampler.expect("discovery", DENSE, now, now + CALLING_TICKS)
 
     def poll(self) -> None:
-        """Call this every minute or so."""
+        """Call this within two minutes of `due_at`."""
         station = self._station
         now = station.clock.now
-        if self._is_sending():
+        self.due_at = now + _POLL_EVERY
+        if station.agenda.steps and self._is_sending():
             return
         if not self.search.wants_sweep(now):
             self._sweep_at = inf

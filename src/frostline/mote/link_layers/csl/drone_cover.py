@@ -18,8 +18,9 @@ def cover_for_drone(station: Station, busy_since: float) -> None:
     """The radio has had other work since then, and is about to be given a new order."""
     until = station.clock.now + _SLACK
     sample = until - until % STANDBY_PERIOD
-    is_at_risk = sample >= busy_since - _BEFORE and station.listened_at < sample - _SLACK
-    if is_at_risk and not any(isinstance(step, ExtraSample) for step in station.agenda.steps):
+    if sample < busy_since - _BEFORE or station.listened_at >= sample - _SLACK:
+        return
+    if not any(isinstance(step, ExtraSample) for step in station.agenda.steps):
         station.agenda.add(ExtraSample(station))
 
 

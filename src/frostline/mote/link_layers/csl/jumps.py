@@ -24,11 +24,11 @@ class Jumps:
         self._clock = clock
         self._sampler = sampler
         self._jumped_at = -inf
-        self._unsteady_until = -inf
+        self.unsteady_until = -inf
 
     @property
     def is_unsteady(self) -> bool:
-        return self._clock.now < self._unsteady_until
+        return self._clock.now < self.unsteady_until
 
     def is_fresh(self, heard_at: float) -> bool:
         """Whether what was heard then is too recent for either clock to be likely to have jumped since."""
@@ -37,7 +37,7 @@ class Jumps:
     def note_jump(self) -> None:
         now = self._clock.now
         if self._clock.before < self._jumped_at + UNSTEADY_FOR:
-            self._unsteady_until = now + UNSTEADY_FOR
+            self.unsteady_until = now + UNSTEADY_FOR
             self.note_unsteady_neighbour()
         self._jumped_at = now
 

@@ -23,7 +23,7 @@ _RETRY_SHARE: Final = 0.5  # of the time for which the neighbour has been silent
 _HELD_SHARE: Final = 0.25  # of that wait, in which frames for the neighbour are dropped
 _CALL_LOST_WITHIN: Final = ticks(3 * 60)  # by when the beacons that answer a sweep are over
 _JITTER: Final = 0.25  # so that one end of a link calls before the other
-_GUARD_FREE: Final = ticks(0.008)  # which a call may have though the bucket is empty
+GUARD_FREE: Final = ticks(0.008)  # which a call may have though the bucket is empty
 _GUARD_FREE_WHEN_LOST: Final = ticks(0.001)
 _BUCKET: Final = STANDBY_PERIOD  # beyond which a sweep would have been cheaper
 _RATE: Final = 0.25 / 3_600  # of the time, which is 13 mJ an hour
@@ -43,7 +43,7 @@ class KeepAlive:
     def widest_guard(self, peer: Peer) -> float:
         """A window takes at most half of a lost link's share of the bucket."""
         tokens = self._bucket.tokens(int(self._station.clock.now))
-        free = _GUARD_FREE_WHEN_LOST if peer.failures > 1 else _GUARD_FREE
+        free = _GUARD_FREE_WHEN_LOST if peer.failures > 1 else GUARD_FREE
         return max(tokens / (4 * max(len(self._station.peers.lost()), 1)), free)
 
     def renew(self) -> None:
@@ -58,7 +58,7 @@ class KeepAlive:
                 self.call_within(peer, _CALL_LOST_WITHIN)
 
     def note_unanswered(self, peer: Peer, window: int) -> None:
-        if peer.failures > 1 or window > 2 * _GUARD_FREE:
+        if peer.failures > 1 or window > 2 * GUARD_FREE:
             self._bucket.spend(int(self._station.clock.now), window)
 
     def note_failure(self, peer: Peer) -> None:
@@ -88,7 +88,7 @@ class KeepAlive:
 
     def _is_worth_a_call(self, peer: Peer) -> bool:
         """The bucket is saved up, since a narrow window costs more in its frames than in its width."""
-        needed = min(peer.clock.error_at(self._station.clock.now), _GUARD_FREE)
+        needed = min(peer.clock.error_at(self._station.clock.now), GUARD_FREE)
         return self._station.peers.is_lost(peer) and self.widest_guard(peer) >= needed
 
     def poll(self) -> None:
@@ -99,9 +99,11 @@ class KeepAlive:
             if peer.heard_at > peer.asked_at:
                 peer.asked_at = peer.heard_at
                 peer.keep_alive_at = peer.heard_at + _IDLE * (1 - _JITTER * station.rng.random())
+            if peer.keep_alive_at >= self.due_at or not station.peers.is_kept(mote):
+                continue
             if peer.keep_alive_at <= now + TICKS_PER_S:
                 self.call_within(peer, _RETRY_MAX / peer.hope(now))
-                is_wanted = self._is_worth_a_call(peer) if peer.failures else station.peers.is_kept(mote)
+                is_wanted = not peer.failures or self._is_worth_a_call(peer)
                 is_urgent = peer.failures > 0 and now <= self._in_reach_until and station.budget.bulk_left()
                 if is_wanted and (is_urgent or not station.budget.is_nearly_spent):
                     self._outbox.queue_for(mote).is_keep_alive = True

@@ -20,7 +20,7 @@ from frostline.formats.cc2420 import TICKS_PER_S
 from frostline.formats.ordering import dict_in_order
 from frostline.mote.link.context import LinkContext
 from frostline.mote.link.mac import Parcel
-from frostline.mote.link.orders import ticks
+from frostline.mote.link.orders import SAMPLE_TICKS, ticks
 from frostline.mote.link.timed_orders import ANYONE, Action, Heard, Outcome, TimedOrder, Transmit
 from frostline.mote.link_layers.csl.agenda import NOTICE, Step
 from frostline.mote.link_layers.csl.beacons import SendBeacon
@@ -43,11 +43,12 @@ from frostline.mote.link_layers.csl.timing import (
     period_of,
 )
 
-_ORDER_MAX: Final = ticks(60)  # so that the temperature is followed, and the radio's time is charged
+_ORDER_MAX: Final = ticks(120)  # so that the temperature is followed, and the radio's time is charged
 _UNSTEADY_ORDER_MAX: Final = ticks(2)  # so that the mote can leave a jump out of its timers, and little else
-_ORDER_SAMPLES_MAX: Final = 64  # so that an order which a crash cuts short has spent little
-_JAMMED_SAMPLE: Final = 2 * FRAME_TICKS + GAP // 8  # the longest that a sample keeps the radio on
+_JAMMED_SAMPLE: Final = 2 * FRAME_TICKS + GAP // 8  # the longest. One that senses anything ends its order
+_EXCHANGE_FRAMES: Final = 3  # that are reserved between exchanges, so that none waits for the flash
 ORDERS_MAX: Final = 3  # that are remembered: the radio's, one on its way, and one that replaces that
+_ENGAGED: Final = 3 * GAP // 2  # before a firm step, in which it takes no samples
 _AWAITED_MAX: Final = 8  # calls and beacons, since anybody can send a wake-up frame
 _CHECK_WITHIN: Final = ticks(12 * 60)  # for a call to each neighbour, when the clock is in doubt
 
@@ -71,6 +72,7 @@ class Csl:
         self._steps: dict[Action, Step] = dict_in_order()  # of the orders that the radio may have
         self._frames_ordered = 0  # at most, by any of those
         self._committed_at = inf  # when the radio begins the action of the last order
+        self._busy_since = inf  # the start of a step that has just ended
         self._has_news = True
 
     # The protocol's side
@@ -80,6 +82,17 @@ class Csl:
         if peer and not (peer.failures and self.station.clock.now < peer.held_until):
             self.outbox.add(to, parcel)
             self._has_news = True
+        else:
+            parcel.end(False)
+
+    def withdraw(self, parcel: Parcel, to: int) -> None:
+        if queue := self.outbox.queues.get(to):
+            queue.withdraw(parcel)
+            self._has_news = True
+
+    def acknowledge_with(self, note: int) -> None:
+        self.station.ack_note = note
+        self._has_news = True
 
     def share(self, burst: list[tuple[bytes, Sequence[int]]]) -> None:
         self._caller.share(burst)
@@ -103,8 +116,8 @@ class Csl:
 
     def expect_calls(self, reason: str, period_s: float, in_s: float, for_s: float) -> None:
         start = self.station.clock.now + in_s * TICKS_PER_S
-        self.station.sampler.expect(reason, level_for(period_s), start, start + for_s * TICKS_PER_S)
-        self._has_news = True
+        if self.station.sampler.expect(reason, level_for(period_s), start, start + for_s * TICKS_PER_S):
+            self._has_news = True
 
     def failures(self, neighbour: int) -> int:
         peer = self.station.peers.table.get(neighbour)
@@ -147,27 +160,30 @@ class Csl:
         self._on_time.charge(outcome.frames_sent, outcome.on_s)
         if outcome.celsius is not None:
             station.peers.wander = COMPENSATED
-        action = outcome.order.action
+            station.clock.note_temperature(outcome.celsius)
+        action, heard = outcome.order.action, outcome.heard
         step = self._steps.get(action) if action else None
         self._end_orders()
-        only_sent = isinstance(action, Transmit) and not action.wants_ack and not outcome.was_busy
-        if outcome.heard or (outcome.has_acted and not only_sent):
+        if heard:
             station.listened_at = station.clock.now
         if step and (outcome.has_acted or outcome.was_missed):
             station.agenda.remove(step)
-            cover_for_drone(station, step.start)
+            self._busy_since = step.start
             if outcome.has_acted:
                 step.finish(outcome)
             else:
                 step.miss()
-        is_called = bool(outcome.heard) and outcome.heard[0].to != ANYONE
-        if not outcome.has_acted and (outcome.was_busy or is_called) and outcome.order.tells_busy:
+        if outcome.has_acted:
+            if not isinstance(action, Transmit) or action.wants_ack or outcome.was_busy:
+                station.listened_at = station.clock.now
+            elif isinstance(step, SendBeacon):
+                self.discovery.poll()
+            return
+        if outcome.was_busy or (heard and heard[0].to != ANYONE):
             station.sampler.follow_up()
-        if outcome.heard and not outcome.has_acted and station.budget.frames_left():
-            self._take_sampled(outcome.heard[0])
-        if outcome.celsius is not None:
-            station.clock.note_temperature(outcome.celsius)
-        if action is None or isinstance(step, SendBeacon):
+        if heard and (outcome.frames_sent or station.budget.frames_left()):
+            self._take_sampled(heard[0])
+        if station.clock.now >= self.discovery.due_at:
             self.discovery.poll()
 
     def take_interruption(self) -> None:
@@ -202,9 +218,13 @@ class Csl:
                 self._caller.callee.take_call(heard)
             return
         at = station.clock.during(heard.rendezvous)
-        awaited = [step for step in station.agenda.steps if isinstance(step, (HearBeacon, HearCall))]
-        is_known = any(step.start <= at <= step.end for step in awaited)
-        if is_known or len(awaited) >= _AWAITED_MAX or at > station.clock.now + STANDBY_PERIOD + 2 * GAP:
+        awaited = 0
+        for step in station.agenda.steps:
+            if isinstance(step, (HearBeacon, HearCall)):
+                awaited += 1
+                if step.start <= at <= step.end or awaited >= _AWAITED_MAX:
+                    return
+        if at > station.clock.now + STANDBY_PERIOD + 2 * GAP:
             return
         if heard.to == ANYONE:
             self.discovery.await_beacon(heard.sender, at)
@@ -213,53 +233,61 @@ class Csl:
 
     def next_order(self) -> TimedOrder | None:
         """A new order, if the radio has none, or if anything has changed and there is time to tell it."""
-        station = self.station
-        clock = station.clock
-        if not self._has_news or clock.now >= self._committed_at:
+        if not self._has_news:
             return None
-        self._has_news = False
-        if self._keep_alive.due_at <= clock.now + TICKS_PER_S:
+        station = self.station
+        now, sampler = station.clock.now, station.sampler
+        if now >= self._committed_at:
+            return None
+        if self._keep_alive.due_at <= now + TICKS_PER_S:
             self._keep_alive.poll()
         has_frames = station.budget.frames_left() > 0
         if not has_frames:
-            self.outbox.queues.clear()
-        station.sampler.update(has_frames)
-        cover_for_drone(station, clock.now)
-        longest = min(_ORDER_SAMPLES_MAX * station.sampler.period, _ORDER_MAX)
-        until = clock.now + (_UNSTEADY_ORDER_MAX if station.jumps.is_unsteady else longest)
-        until = min(until, station.sampler.changes_at, self._keep_alive.due_at)
-        step, action = self._next_action(until)
-        self._note_order(step, action, until)
-        is_engaged = step is not None and step.is_firm and step.start < clock.now + 1.5 * GAP
-        sampling = None if is_engaged else station.sampler.sampling()
-        return TimedOrder(
-            sampling, station.ack(), action, clock.tick(until) + 1, station.sampler.would_follow_up
+            for mote in list(self.outbox.queues):
+                self.outbox.give_up(mote)
+        sampler.update(has_frames)
+        cover_for_drone(station, min(self._busy_since, now))
+        self._has_news, self._busy_since = False, inf
+        longest = _UNSTEADY_ORDER_MAX if now < station.jumps.unsteady_until else _ORDER_MAX
+        until = min(now + longest, sampler.changes_at, self._keep_alive.due_at)
+        order = TimedOrder(
+            sampler.sampling, station.ack() if has_frames else None, None, station.clock.tick(until) + 1, True
         )
-
-    def _note_order(self, step: Step | None, action: Action | None, until: float) -> None:
-        """What the order may spend is reserved on flash, so that no crash can make the budget forget it."""
-        station = self.station
-        samples = ((step.start if step else until) - station.clock.now) / station.sampler.period
-        on_ticks = samples * _JAMMED_SAMPLE + (step.end - step.start if step else 0)
-        frames = len(action.frames) if isinstance(action, Transmit) else 1
-        self._frames_ordered = max(self._frames_ordered, frames, frames_for(on_ticks))
-        station.budget.planned = self._frames_ordered
+        step = self._add_action(order, until) if station.agenda.steps or self.outbox.queues else None
+        # What the order may spend is reserved on flash, so that no crash can make the budget forget it.
+        if step and step.is_firm and step.start < now + _ENGAGED:
+            order.sampling = None
+            frames = max(step.frames, frames_for(step.end - step.start))
+        else:
+            on_ticks = (
+                (step.start if step else until) - now
+            ) / sampler.period * SAMPLE_TICKS + _JAMMED_SAMPLE
+            frames = (
+                max(step.frames, frames_for(on_ticks + step.end - step.start))
+                if step
+                else frames_for(on_ticks)
+            )
+            frames += _EXCHANGE_FRAMES
+        station.budget.planned = self._frames_ordered = max(self._frames_ordered, frames)
         self._committed_at = step.start - NOTICE if step else inf
-        if step and action:
-            self._steps[action] = step
-            if len(self._steps) > ORDERS_MAX:
-                del self._steps[next(iter(self._steps))]
+        return order
 
-    def _next_action(self, until: float) -> tuple[Step | None, Action | None]:
+    def _add_action(self, order: TimedOrder, until: float) -> Step | None:
+        """Of the first step that is possible, unless that comes well after the order's end."""
         agenda = self.station.agenda
         while True:
             step = agenda.first(self.station.clock.now)
-            call = self._caller.next_call()
-            if call and (step is None or call.start < step.start):
-                step = call
-            if step is None or step.start > until + 2 * GAP:
-                return None, None
+            if step and step.start > until + 2 * GAP:
+                step = None
+            if self.outbox.queues:
+                step = self._caller.next_call(step.start if step else until + 2 * GAP) or step
+            if step is None:
+                return None
             if action := step.action():
-                return step, action
+                order.action = action
+                self._steps[action] = step
+                if len(self._steps) > ORDERS_MAX:
+                    del self._steps[next(iter(self._steps))]
+                return step
             agenda.remove(step)
             step.miss()

@@ -6,6 +6,7 @@ temperature, since sunshine moves a crystal's rate by 20 ppm in a quarter of an 
 foresee.
 """
 
+from math import floor
 from typing import Final
 
 from frostline.coding.primitives import crc32
@@ -26,30 +27,41 @@ class LinkClock:
         self.rate = 0.0
         self.now = self.lead
         self.before = self.now  # the reading before that
-        self._unwatched = 0  # ticks before this boot, for which it has assumed the rate of long ago
+        self.celsius: int | None = None
+        self.changes = 0  # of how it follows from the hardware clock
+        self.watched_at = self.now  # when the temperature was last read
 
     def resume(self, hardware: int, lead: float, rate: float) -> None:
         """It had that lead and that rate at that tick, before a reboot."""
-        self._unwatched = self.hardware - hardware
         self.rate = rate
-        self.lead = lead + self._unwatched * rate
+        self.lead = lead + (self.hardware - hardware) * rate
         self.now = self.hardware + self.lead
+        self.watched_at = hardware + lead
+        self.changes += 1
 
     def read(self, clock_s: float) -> None:
         """A step back of the hardware clock counts as no time."""
-        hardware = int(clock_s * TICKS_PER_S // 1)
+        hardware = floor(clock_s * TICKS_PER_S)
         step = hardware - self.hardware
-        self.lead += step * self.rate if step >= 0 else -step
+        if step >= 0:
+            self.lead += step * self.rate
+        else:
+            self.lead -= step
+            self.changes += 1
         self.hardware = hardware
         self.before = self.now
         self.now = hardware + self.lead
 
     def note_temperature(self, celsius: int) -> None:
-        rate = _SLOWER_PER_CELSIUS_SQUARED * (celsius - _TURNOVER_CELSIUS) ** 2
-        self.lead += (rate - self.rate) * self._unwatched / 2
-        self.now = self.hardware + self.lead
-        self.rate = rate
-        self._unwatched = 0
+        """A change is taken to have come halfway between two readings."""
+        if celsius != self.celsius:
+            rate = _SLOWER_PER_CELSIUS_SQUARED * (celsius - _TURNOVER_CELSIUS) ** 2
+            if self.rate:
+                self.lead += (rate - self.rate) * (self.now - self.watched_at) / 2
+                self.now = self.hardware + self.lead
+            self.celsius, self.rate = celsius, rate
+            self.changes += 1
+        self.watched_at = self.now
 
     def at(self, hardware_tick: int) -> float:
         """What it read, or will read, at a nearby tick of the hardware clock."""

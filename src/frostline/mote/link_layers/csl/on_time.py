@@ -37,17 +37,17 @@ class OnTime:
         return True
 
     def charge(self, frames: int, on_s: float) -> None:
-        for _ in range(frames):
-            self._budget.charge()
-        if on_s >= self._prepaid_s / 2:
+        if frames:
+            self._budget.charge(frames)
+        if self._prepaid_s and on_s >= self._prepaid_s / 2:
             on_s, self._prepaid_s = max(on_s - self._prepaid_s, 0.0), 0.0
-        self._credit_s = min(self._credit_s + frames * _ON_S_PER_FRAME - on_s, _CREDIT_MAX_S)
-        self._settle()
+        self._credit_s = credit_s = min(self._credit_s + frames * _ON_S_PER_FRAME - on_s, _CREDIT_MAX_S)
+        if credit_s < 0:
+            self._settle()
 
     def charge_unknown(self, frames: int) -> None:
         """For an order that was cut short, and may have spent so many frames or their time."""
-        for _ in range(min(frames, self._budget.frames_left())):
-            self._budget.charge()
+        self._budget.charge(min(frames, self._budget.frames_left()))
         self._prepaid_s = 0.0
 
     def _settle(self) -> None:

@@ -28,7 +28,7 @@ class Queue:
         self.is_keep_alive = False  # the call is due even if nothing waits
         self.tries = 0
         self.has_clashed = False  # a try has failed, or found the channel busy
-        self.aim: Aim | None = None  # of the next try
+        self.aim: Aim | None = None  # of the next try at a sample
         self.is_slow = False  # that is at a slow sample
         self.slow_try_at = -inf  # the last such that has failed, until its follow-up samples have been tried
         self.not_before = -inf
@@ -43,8 +43,11 @@ class Queue:
             if parcel not in self.train:
                 self.train.append(parcel)
         elif parcel not in self.messages and parcel not in (self.sent or ()):
-            kept = [other for other in self.messages if not (parcel.replaces and other.kind is parcel.kind)]
-            self.messages = (kept + [parcel])[-_MESSAGES_EACH_MAX:]
+            if parcel.replaces:
+                self.messages = [other for other in self.messages if other.kind is not parcel.kind]
+            self.messages.append(parcel)
+            if len(self.messages) > _MESSAGES_EACH_MAX:
+                self.messages.pop(0).end(False)
 
     def holds(self, kind: type) -> bool:
         return any(parcel.kind is kind for parcel in self.messages + (self.sent or []))
@@ -54,27 +57,46 @@ class Queue:
         self.messages = [parcel for parcel in self.messages if parcel.kind not in kinds]
         self.sent = [parcel for parcel in self.sent or () if parcel.kind not in kinds] or None
 
+    def withdraw(self, parcel: Parcel) -> None:
+        self.messages = [other for other in self.messages if other is not parcel]
+        self.sent = [other for other in self.sent or () if other is not parcel] or None
+
     def next_messages(self, train_frames: int) -> list[Parcel]:
-        """For a call with so long a train. Messages ask about earlier frames, so never overtake them."""
+        """For a call with so many bulk frames. Messages ask about those, so never overtake them.
+
+        A call has one train. So a message with cars is its last, and waits for the bulk frames.
+        """
         if self.sent is not None:
             return self.sent
         room = MESSAGES_BYTES if train_frames >= len(self.train) else 0
         messages = []
         for parcel in self.messages:
             room -= len(parcel.frame) + 1
-            if room < 0:
+            if room < 0 or (train_frames and parcel.cars):
                 break
             messages.append(parcel)
+            if parcel.cars:
+                break
         return messages
 
     def note_sent(self, messages: list[Parcel]) -> None:
-        """They may have arrived, so every retransmission carries just these."""
-        self.messages = [parcel for parcel in self.messages if parcel not in messages]
-        self.sent = messages or None
+        """They may have arrived, so every retransmission carries just those that are still wanted."""
+        if self.sent is None:
+            sent = []
+            for parcel in messages:
+                if parcel in self.messages:
+                    self.messages.remove(parcel)
+                    sent.append(parcel)
+            self.sent = sent or None
 
-    def note_acknowledged(self) -> None:
+    def first(self) -> Parcel | None:
+        waiting = self.sent or self.messages
+        return waiting[0] if waiting else None
+
+    def note_acknowledged(self, note: int = 0) -> None:
         for parcel in self.sent or ():
-            parcel.is_acknowledged = True
+            parcel.ack_note = note
+            parcel.end(True)
         self.sent = None
         self.is_keep_alive = self.has_clashed = False
         self.tries = 0
@@ -98,14 +120,31 @@ class Outbox:
         return self.queues[mote]
 
     def add(self, mote: int, parcel: Parcel) -> None:
-        if self._has_room(parcel):
+        if is_long(parcel):
+            has_room = self._frames_free(parcel.is_relayed) > 0
+        else:
+            count, size = 1, len(parcel.frame)
+            for queue in self.queues.values():
+                for other in queue.messages + (queue.sent or []):
+                    count, size = count + 1, size + len(other.frame)
+            has_room = count <= MESSAGES_MAX and size <= MESSAGES_BYTES_MAX
+            if parcel.cars:
+                parcel.cars = parcel.cars[: min(self._frames_free(parcel.is_relayed), TRAIN_FRAMES)]
+        if has_room:
             self.queue_for(mote).add(parcel)
+        else:
+            parcel.end(False)
 
-    def _has_room(self, parcel: Parcel) -> bool:
-        queues = self.queues.values()
-        if not is_long(parcel):
-            sizes = [len(other.frame) for queue in queues for other in queue.messages + (queue.sent or [])]
-            return len(sizes) < MESSAGES_MAX and sum(sizes) + len(parcel.frame) <= MESSAGES_BYTES_MAX
-        if parcel.is_relayed:
-            return sum([other.is_relayed for queue in queues for other in queue.train]) < RELAYED_FRAMES_MAX
-        return sum([len(queue.train) for queue in queues]) < TRAIN_FRAMES_MAX
+    def _frames_free(self, are_relayed: bool) -> int:
+        free = RELAYED_FRAMES_MAX if are_relayed else TRAIN_FRAMES_MAX
+        for queue in self.queues.values():
+            free -= sum([other.is_relayed for other in queue.train]) if are_relayed else len(queue.train)
+            for other in queue.messages + (queue.sent or []):
+                if other.is_relayed or not are_relayed:
+                    free -= len(other.cars)
+        return max(free, 0)
+
+    def give_up(self, mote: int) -> None:
+        if queue := self.queues.pop(mote, None):
+            for parcel in (queue.sent or []) + queue.messages:
+                parcel.end(False)

@@ -8,13 +8,14 @@ from frostline.formats.ordering import dict_in_order
 from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.link.orders import ticks
 from frostline.mote.link_layers.csl.clock_model import BARE, ClockModel
-from frostline.mote.link_layers.csl.timing import STANDBY, guard_after, signed
+from frostline.mote.link_layers.csl.timing import ROUNDING, STANDBY, guard_after, signed
 
 PEERS_MAX: Final = 24  # which is what the RAM has room for
 _PRESUMED_ALIVE: Final = ticks(10 * 3_600)
 _HOPE_MIN: Final = 1 / 3
 _LONG_LOST: Final = ticks(10 * 60)  # for less, a neighbour was mostly just busy or unlucky
 _CONFIRMED_WITHIN: Final = ticks(10 * 60)  # a second stamp that late says too little of the first
+_NO_NEWS: Final = ticks(1)  # and one that soon says nothing of a rate
 
 
 class Peer:
@@ -33,6 +34,7 @@ class Peer:
         self.lost_at = self.held_until = -inf  # the first of those ended; no other begins
         self.keep_alive_at = inf
         self.asked_at = -inf  # when that was set
+        self.called_at = -inf
         self.sequence_out = 0
         self.sequence_in = -1  # of the last call whose messages were delivered
         self.sequence_in_at = -inf
@@ -90,7 +92,9 @@ class Peers:
 
     def _take_stamp(self, peer: Peer, time: float, offset: float, expects_jump: bool) -> bool:
         """A stamp that does not fit may be a replay, so a link that works waits for a second one."""
-        if peer.clock.could_be(time, offset):
+        if 0 <= time - peer.clock.at < _NO_NEWS and abs(signed(offset - peer.clock.offset)) < ROUNDING:
+            pass
+        elif peer.clock.could_be(time, offset):
             peer.clock.observe(time, offset)
         elif expects_jump or peer.failures or _agrees(peer.stray, time, offset):
             self._restart(peer, time, offset, expects_jump)

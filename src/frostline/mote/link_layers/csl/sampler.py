@@ -11,6 +11,7 @@ from frostline.mote.link_layers.csl.peers import Peer
 from frostline.mote.link_layers.csl.timing import FOLLOW_UP, FOLLOW_UP_SAMPLES, SLOW, STANDBY, period_of
 
 _JUST_HEARD: Final = ticks(2)
+_SLOW_PERIOD: Final = period_of(SLOW)
 
 
 class Sampler:
@@ -22,45 +23,53 @@ class Sampler:
         self.changes_at = inf
         self._follows_up_until = -inf
         self._clock = clock
-        self._expectations: dict[str, tuple[int, float, float]] = (
-            dict_in_order()
-        )  # a level, from when and until when
-        self._reason = "standby"
+        # A level, from when and until when
+        self._expectations: dict[str, tuple[int, float, float]] = dict_in_order()
         self._awake_since = inf
+        self._may_answer = True
+        self._clock_changes = -1  # when `sampling` was worked out
+        self.sampling = Sampling((DRONE_CHANNEL,), 0.0, 1.0, "")  # for the radio, from the first `update` on
 
-    def expect(self, reason: str, level: int, start: float, end: float) -> None:
+    def expect(self, reason: str, level: int, start: float, end: float) -> bool:
+        """Return whether that may change the samples that are being taken."""
+        old_level, old_start, old_end = self._expectations.get(reason, (level, inf, -inf))
         self._expectations[reason] = level, start, end
+        now = self._clock.now
+        goes_on = level == old_level and max(start, old_start) <= now < old_end <= end
+        if goes_on or max(end, old_end) <= now:
+            return False
         self.changes_at = -inf
+        return True
 
     def follow_up(self) -> None:
-        """A sample has sensed something, so others may be calling too."""
-        if self.level >= SLOW:
+        """A slow sample has sensed something, so others may be calling too."""
+        if self.period >= _SLOW_PERIOD:  # not while it does, or any long signal would keep it at that
             self._follows_up_until = self._clock.now + (FOLLOW_UP_SAMPLES + 0.5) * period_of(FOLLOW_UP)
+            self.changes_at = -inf
 
     def update(self, may_answer: bool) -> None:
-        now = self._clock.now
-        self.level, self._reason, self.changes_at = STANDBY, "standby", inf
-        for reason, (level, start, end) in self._expectations.items():
-            if now < end:
-                self.changes_at = min(self.changes_at, start if now < start else end)
-                if start <= now and level < self.level and may_answer:
-                    self.level, self._reason = level, reason
-        self._awake_since = min(self._awake_since, now) if self.level < STANDBY else inf
-        self.period = period_of(self.level)
-        if now < self._follows_up_until and self.level > FOLLOW_UP and may_answer:
-            self.period, self._reason = period_of(FOLLOW_UP), "woken"
-            self.changes_at = min(self.changes_at, self._follows_up_until)
-
-    @property
-    def would_follow_up(self) -> bool:
-        """Not while it does, or any long signal would keep it at that."""
-        return self.period >= period_of(SLOW)
-
-    def sampling(self) -> Sampling:
         clock = self._clock
-        period = self.period
-        first = clock.exact_tick(clock.now - clock.now % period) + 0.5  # the radio rounds down
-        return Sampling((DRONE_CHANNEL,), first, period / (1 + clock.rate), self._reason)
+        now = clock.now
+        if now < self.changes_at and may_answer == self._may_answer and clock.changes == self._clock_changes:
+            return
+        level, reason, changes_at = STANDBY, "standby", inf
+        for its_reason, (its_level, start, end) in list(self._expectations.items()):
+            if now >= end:
+                del self._expectations[its_reason]
+                continue
+            changes_at = min(changes_at, start if now < start else end)
+            if start <= now and its_level < level and may_answer:
+                level, reason = its_level, its_reason
+        period = period_of(level)
+        if now < self._follows_up_until and level > FOLLOW_UP and may_answer:
+            period, reason = period_of(FOLLOW_UP), "woken"
+            changes_at = min(changes_at, self._follows_up_until)
+        if period != self.period or reason != self.sampling.purpose or clock.changes != self._clock_changes:
+            first = clock.exact_tick(now - now % period) + 0.5  # the radio rounds down
+            self.sampling = Sampling((DRONE_CHANNEL,), first, period / (1 + clock.rate), reason)
+        self._awake_since = min(self._awake_since, now) if level < STANDBY else inf
+        self._may_answer, self._clock_changes = may_answer, clock.changes
+        self.level, self.period, self.changes_at = level, period, changes_at
 
     def knows_level(self, peer: Peer) -> bool:
         """Neighbours expect calls at about the same times, so what one says holds until this one sleeps."""

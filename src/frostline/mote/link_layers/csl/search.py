@@ -57,6 +57,10 @@ class Search:
 
     def wants_sweep(self, now: float) -> bool:
         peers = self._peers
+        if self._doubted_at == inf:
+            for peer in peers.table.values():
+                if peer.failures < _LOST_FAILURES and peers.is_kept(peer.mote):
+                    return False
         kept = [peer for peer in peers.table.values() if peers.is_kept(peer.mote)]
         kept = kept or list(peers.table.values())
         lost = [peer for peer in kept if peer.failures >= _LOST_FAILURES]

@@ -1,6 +1,6 @@
 """What the parts of the link layer share."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 from math import inf
 from typing import TYPE_CHECKING, ClassVar, Final
 
@@ -23,7 +23,7 @@ _LINE_BYTES_PER_FRAME = 20  # besides its own: addresses, a tick, and framing
 
 
 class Station:
-    """One mote's tables. `inbox` has the frames of finished exchanges, with their senders."""
+    """One mote's tables. `inbox` has the sender, the train and the messages of each finished exchange."""
 
     clock_type: ClassVar[type[LinkClock]] = LinkClock  # a rival keeps time in another way
     peers_type: ClassVar[type[Peers]] = Peers
@@ -50,11 +50,16 @@ class Station:
         self.agenda = Agenda()
         self.line_s_per_byte = 0.0  # between the processor and its radio
         self.listened_at = -inf  # as far as an outcome has shown
-        self.inbox: list[tuple[int, bytes]] = []
+        self.inbox: list[tuple[int, list[bytes] | None, list[bytes]]] = []  # None: all of it was lost
+        self.ack_note = 0
+        self._ack = b""  # for any caller,
+        self._ack_of = b"", 0, False, 0  # with this key, level, unsteadiness and note
 
-    def line_ticks(self, frames: Iterable[bytes]) -> int:
+    def line_ticks(self, frames: Sequence[bytes]) -> int:
         """For these to reach the radio in an order, or the processor in an outcome."""
-        return ticks(self.line_s_per_byte * sum([len(frame) + _LINE_BYTES_PER_FRAME for frame in frames]))
+        if not self.line_s_per_byte:
+            return 0
+        return ticks(self.line_s_per_byte * (sum(map(len, frames)) + _LINE_BYTES_PER_FRAME * len(frames)))
 
     def meet(self, mote: int, time: float, stamp: int, is_unsteady: bool) -> Peer | None:
         """A stamped frame of that mote began at that time."""
@@ -73,15 +78,24 @@ class Station:
     def take_report(self, mote: int, percent_out: int) -> None:
         if (link := self.links.meet(mote)) is None:  # a peer may outlast its link in a full table
             return
-        if percent_out:
+        if percent_out and percent_out / 100 != link.prr_out:
             link.take_report(percent_out / 100)
-            if link.sent < _MEASURED_FRAMES / 2:  # until it is measured, it is taken to be as its reverse
-                link.note_burst(_MEASURED_FRAMES * link.reported, _MEASURED_FRAMES)
+        if percent_out and link.sent < _MEASURED_FRAMES / 2:  # until it is measured, it is as its reverse
+            link.note_burst(_MEASURED_FRAMES * link.reported, _MEASURED_FRAMES)
         link.note_burst(0, 0)  # a call that is lost leaves no trace, so one that comes shows nothing
 
-    def ack(self, stamp: int | None = None, caller: int = -1) -> bytes | None:
-        """For the radio to answer one call with, if the budget has a frame for that."""
-        if not self.budget.frames_left():
-            return None
-        ack = Ack(self.sampler.level, self.jumps.is_unsteady, stamp, self.report_on(caller))
+    def ack(self) -> bytes:
+        """For the radio to answer any one call with."""
+        key, level, is_unsteady, note = of = (
+            self.key,
+            self.sampler.level,
+            self.jumps.is_unsteady,
+            self.ack_note,
+        )
+        if of != self._ack_of:
+            self._ack, self._ack_of = pack_ack(key, self.mote, Ack(level, is_unsteady, None, 0, note)), of
+        return self._ack
+
+    def ack_for(self, caller: int, stamp: int) -> bytes:
+        ack = Ack(self.sampler.level, self.jumps.is_unsteady, stamp, self.report_on(caller), self.ack_note)
         return pack_ack(self.key, self.mote, ack)

@@ -4,10 +4,10 @@ A mote samples the channel whenever its link clock is a multiple of its period. 
 period of the one below, so a caller who guesses too slow a level is never wrong.
 """
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from typing import Final
 
-from frostline.formats.cc2420 import TURN_S, air_s
+from frostline.formats.cc2420 import BYTE_S, TURN_S, air_s
 from frostline.formats.limits import FRAME_BYTES
 from frostline.mote.link.orders import TURN_TICKS, air_ticks, ticks
 from frostline.mote.link.timed_orders import ACK_BYTES_MAX
@@ -31,6 +31,7 @@ FOLLOW_UP: Final = 2
 FOLLOW_UP_SAMPLES: Final = 8
 ROUNDING: Final = 3  # ticks, by which two motes may differ on an instant that they have just agreed
 DRIFT_MAX: Final = 80e-6  # between two crystals
+_EMPTY_FRAME_S: Final = air_s(0) + TURN_S
 
 
 def period_of(level: int) -> int:
@@ -39,7 +40,10 @@ def period_of(level: int) -> int:
 
 def level_for(period_s: float) -> int:
     """The slowest level whose period is no longer than that."""
-    return next((level for level in range(STANDBY, DENSE, -1) if period_of(level) <= ticks(period_s)), DENSE)
+    level, period, longest = STANDBY, STANDBY_PERIOD, ticks(period_s)
+    while period > longest and level > DENSE:
+        level, period = level - 1, period >> 1
+    return level
 
 
 def signed(ticks_ahead: float) -> float:
@@ -47,8 +51,8 @@ def signed(ticks_ahead: float) -> float:
     return (ticks_ahead + CYCLE / 2) % CYCLE - CYCLE / 2
 
 
-def train_ticks(frames: Iterable[bytes]) -> int:
-    return ticks(sum([air_s(len(frame)) + TURN_S for frame in frames]))
+def train_ticks(frames: Sequence[bytes]) -> int:
+    return ticks(sum(map(len, frames)) * BYTE_S + len(frames) * _EMPTY_FRAME_S)
 
 
 def guard_after(wait: float) -> int:
