@@ -322,7 +322,9 @@ def _columns(peers: int) -> dict[str, int]:
     by_frame = (
         "SharedTrain.frames",
         "SendTrain._frames",
-        "SendCall._train",
+        "SendCall._bulk",
+        "SendCall._frames",
+        "LinkLayer.train",
         "Transmit.frames",
         "Station.inbox",
     )

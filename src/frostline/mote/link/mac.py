@@ -28,7 +28,7 @@ class Parcel:
         self.cars: Sequence[bytes] = ()  # bare frames that follow it once as a train, and arrive with it
         self.wants_reply = True  # at once, so the sender listens for one
         self.period_s = 0.0  # of the neighbour's samples, if the sender knows better than the MAC
-        self.tries = 0  # if so few are enough. That they fail then says nothing of the neighbour
+        self.tries = 0  # if so few will do on a good link. Failing then says nothing of the neighbour
         self.ack_note = 0  # the byte that the neighbour has had its radio acknowledge with
         self.on_end: Callable[[], None] | None = None  # told once it is acknowledged or given up
 

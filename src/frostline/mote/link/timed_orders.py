@@ -27,9 +27,10 @@ WOKEN_QUIET_TICKS: Final = 48  # so that one wake-up frame may be lost
 class Action:
     """The radio wakes in time to be ready at the tick `at`. If it cannot, the action is missed."""
 
-    at: int
-    purpose: str
-    channel: int
+    def __init__(self, at: int, purpose: str, channel: int) -> None:
+        self.at = at
+        self.purpose = purpose
+        self.channel = channel
 
 
 class Transmit(Action):
@@ -54,9 +55,7 @@ class Transmit(Action):
         lead: int = 0,
         channel: int = DRONE_CHANNEL,
     ) -> None:
-        self.at = at
-        self.purpose = purpose
-        self.channel = channel
+        super().__init__(at, purpose, channel)
         self.to = to
         self.frames = frames
         self.assess = assess
@@ -84,9 +83,7 @@ class Receive(Action):
         ack: bytes | None = None,
         channel: int = DRONE_CHANNEL,
     ) -> None:
-        self.at = at
-        self.purpose = purpose
-        self.channel = channel
+        super().__init__(at, purpose, channel)
         self.give_up = give_up
         self.until = until
         self.sender = sender

@@ -34,8 +34,9 @@ if TYPE_CHECKING:
 
 AWAKE_S: Final = 0.5  # between samples, while calls are expected at any moment
 _HELPS_FOR_S: Final = 30  # after a frame, by when its answer has come back
-_GIVE_UP_S: Final = 450  # without progress: three times what most flickers last
+_GIVE_UP_S: Final = 240  # without progress, which most flickers do not last
 _PAUSE_MIN_S: Final = 6  # after all ways have failed. It grows by half each time
+_PAUSE_MAX_S: Final = 30
 _PATIENCE_MS: Final = 2_000  # for an answer, where nothing acknowledges
 _PATIENCE_MAX_MS: Final = 30_000  # where neighbours are slow too
 _REPLY_S: Final = 6  # where motes sleep: a reply that is lost is tried again at later samples
@@ -52,6 +53,22 @@ _ARRIVING_MAX: Final = 6  # long messages
 _ARRIVING_FRAGMENTS_MAX: Final = 72  # of those, so that one and a half of the longest fit
 _ARRIVED_MAX: Final = 8  # whose digests are kept, in case the last answer was lost
 
+_DETOURS_MAX: Final = 8  # that are kept,
+_DETOUR_KEPT_S: Final = 60  # for about as long as a link stays faded
+_FADING_S: Final = 35 * 60  # after a detour, so through the next turn
+# Where links fade all are awake, and another way is quicker than the link layer's last tries.
+_HASTY_TRIES: Final = 3
+_HASTY_PASSES: Final = 2  # over the link and its detours
+
+
+def _cars_of(tail: bytes, size: int, missing: int) -> list[bytes]:
+    tag = crc32(tail) & 0xFF
+    return [
+        bytes((FIRST_CAR + number, tag)) + tail[at : at + size]
+        for number, at in enumerate(range(0, len(tail), size))
+        if missing >> number & 1
+    ]
+
 
 class Courier:
     """`deliver` is given the origin, the kind and the bytes of each message that arrives."""
@@ -63,7 +80,8 @@ class Courier:
         self.timers = timers
         self.rng = rng
         self.ways = Ways(radio, rng)
-        self.last_way: list[int] = []  # back along the last detour that brought a frame
+        self.sharers: list[int] = []  # of the last shared train, until their transfers have begun
+        self._detours: dict[int, tuple[int, list[int]]] = {}  # by target: until when it is tried first
         self.transfers: list[Transfer] = []  # at most a few for each neighbour and wave
         self.patience_ms = _PATIENCE_MS
         self._deliver = deliver
@@ -76,15 +94,23 @@ class Courier:
         parcel.wants_reply = False
         return parcel
 
-    def share(self, transfers: "list[Transfer]") -> None:
-        """Start those that were made with `is_shared`. They differ only in their heads."""
-        layer = self.radio.layer
-        is_shared = len(transfers) > 1 and layer.can_share()
-        if is_shared:
-            motes = [one.to for one in transfers]
-            layer.share([(car, motes) for car in transfers[0].cars(FRAGMENTS_MAX)])
-        for transfer in transfers:
-            transfer.try_way(not is_shared)
+    def share(self, bulk: bytes, motes: list[int]) -> None:
+        """Send it once for all of them, if the link layer can. A `Transfer` of it to each must follow."""
+        layer, count = self.radio.layer, -(-len(bulk) // CAR_BYTES)
+        if len(motes) > 1 and layer.can_share() and 0 < count <= self.radio.budget.bulk_left():
+            layer.share([(car, motes) for car in _cars_of(bulk, CAR_BYTES, (1 << count) - 1)])
+            self.sharers = list(motes)
+
+    def note_fading(self) -> None:
+        self.ways.fading_until_s = int(self.timers.now_s) + _FADING_S
+
+    def is_fading(self) -> bool:
+        return self.timers.now_s < self.ways.fading_until_s
+
+    def detour_to(self, mote: int) -> list[list[int]]:
+        """Back along the one that has just brought a frame from it, if any has."""
+        until_s, way = self._detours.get(mote, (0, []))
+        return [way] if way and self.timers.now_s < until_s else []
 
     def is_sending(self, to: int, kind: type) -> bool:
         return any(one.to == to and one.kind is kind for one in self.transfers)
@@ -101,10 +127,13 @@ class Courier:
         radio.opened += 1
         hop.at += 1
         way, body = hop.way, hop.body
+        if len(way) > 2:
+            self.note_fading()
         if hop.at + 1 < len(way):
             if radio.budget.bulk_left() > _HELPER_FRAMES_MIN:
                 radio.layer.expect_calls("helping", AWAKE_S, 0, _HELPS_FOR_S)
                 parcel = self.parcel_of(hop)
+                parcel.tries = _HASTY_TRIES
                 if hop.kind is not Missing and 0 < body[0] <= FRAGMENTS_MAX:
                     parcel.cars = radio.layer.train
                 radio.post(parcel, way[hop.at + 1])
@@ -112,8 +141,12 @@ class Courier:
             self._take_cars(way[0], body[1:2], [body])
         else:
             way.reverse()
-            if len(way) > 2 or self.last_way[-1:] == way[-1:]:
-                self.last_way = way
+            if len(way) == 2:
+                self._detours.pop(way[1], None)
+            elif way[-1] in radio.neighbours.table:
+                if len(self._detours) >= _DETOURS_MAX:
+                    self._detours.clear()
+                self._detours[way[-1]] = int(self.timers.now_s) + _DETOUR_KEPT_S, way
             if hop.kind is Missing:
                 self._take_answer(way, body)
             else:
@@ -199,8 +232,7 @@ class Transfer:
     """One message on its way. `on_end` is told whether it arrived, unless it is stopped.
 
     One that `is_brief` takes no detour and makes no pause, and with no `on_end` it is sent only once.
-    One that `is_shared` waits for `Courier.share`, and names its `head`.
-    `period_s` and `tries` are a `Parcel`'s.
+    What arrives is `message` and then `bulk`. `period_s` and `tries` are a `Parcel`'s.
     """
 
     def __init__(
@@ -211,10 +243,9 @@ class Transfer:
         message: bytes,
         on_end: Callable[[bool], None] | None = None,
         is_brief: bool = False,
+        bulk: bytes = b"",
         period_s: float = 0.0,
         tries: int = 0,
-        head: int = 0,
-        is_shared: bool = False,
     ) -> None:
         layer = courier.radio.layer
         self.to = to
@@ -226,32 +257,35 @@ class Transfer:
         self._effort = period_s, tries
         self._has_link_acks = layer.acknowledges
         self._count = 0
+        head = len(message)
+        message += bulk
+        if is_shared := to in courier.sharers:
+            courier.sharers.remove(to)
+            is_shared = bool(bulk) and head <= HEAD_BYTES_MAX
         is_long = is_shared or len(message) > SHORT_BYTES_MAX
         self._may_be_answered = is_long or not (is_brief and (layer.acknowledges or not on_end))
         self.digest = hops.digest_of(layer.mesh_key, message) if self._may_be_answered else b""
         if is_long:
             self._size = size = CAR_BYTES if layer.acknowledges else FRAGMENT_BYTES
-            if not is_shared and len(message) % size <= HEAD_BYTES_MAX:  # which saves a frame
-                head = len(message) % size
-            self._tail = message[head:]
-            self._tag = crc32(self._tail) & 0xFF
-            self._count = -(-len(self._tail) // size)
-            message = self.digest + bytes((self._tag,)) + message[:head]
+            if not is_shared:
+                head = len(message) % size if len(message) % size <= HEAD_BYTES_MAX else 0  # it saves a frame
+            self._tail = tail = message[head:]
+            self._count = -(-len(tail) // size)
+            message = self.digest + bytes((crc32(tail) & 0xFF,)) + message[:head]
         self._opening = message
         self._missing = (1 << self._count) - 1
         self._ways = [[courier.radio.mote, to]]  # the first is being tried
-        if len(courier.last_way) > 2 and courier.last_way[-1] == to and not (is_brief or is_shared):
-            self._ways.insert(0, courier.last_way)
+        if not (is_brief or is_shared):
+            self._ways = courier.detour_to(to) + self._ways
         self._proven: list[list[int]] = []  # the detour by which it was last answered
-        self._tries = 0
+        self._tries = self._passes = 0
         self._has_sent_fragments = self._is_answered = False  # in this try
         self._pause_s = _PAUSE_MIN_S
         self._progress_s = int(courier.timers.now_s)
         self._parcel: Parcel | None = None
         self._first_hop = to  # of that
         courier.transfers.append(self)
-        if not is_shared:
-            self.try_way(len(self._ways) == 1)
+        self._try(len(self._ways) == 1 and not is_shared)
 
     def stop(self) -> None:
         if self in self._courier.transfers:
@@ -282,27 +316,23 @@ class Transfer:
         elif has_gained or has_left or not self._has_sent_fragments:
             self._ways = [way] + [[way[0], self.to]] * (len(way) > 2)
             self._proven = [way] * (len(way) > 2)
-            self.try_way(True)
+            self._try(True)
 
     def _is_overdue(self) -> bool:
         return int(self._courier.timers.now_s) > self._progress_s + _GIVE_UP_S
 
-    def cars(self, most: int) -> list[bytes]:
-        """The first of those that are missing, or none unless all of them can be paid for."""
-        missing, size, tail, tag = self._missing, self._size, self._tail, self._tag
-        cars = [
-            bytes((FIRST_CAR + number, tag)) + tail[number * size : (number + 1) * size]
-            for number in range(self._count)
-            if missing >> number & 1
-        ]
-        return cars[:most] if len(cars) <= self._courier.radio.budget.bulk_left() else []
-
-    def try_way(self, with_fragments: bool) -> None:
-        """Fragments go only where they are likely to arrive. Past the budget a frame is just lost."""
+    def _try(self, with_fragments: bool) -> None:
+        """Fragments go only where they are likely to arrive, and only if all of them can be paid for."""
         courier, way = self._courier, self._ways[0]
         self._end_try()
         is_link = len(way) == 2
-        cars = self.cars(FRAGMENTS_MAX if is_link else _RELAYED_MAX) if with_fragments and self._count else []
+        cars: list[bytes] = []
+        if with_fragments and self._count:
+            cars = _cars_of(self._tail, self._size, self._missing)
+            if len(cars) > courier.radio.budget.bulk_left():
+                cars = []
+            elif not is_link:
+                cars = cars[:_RELAYED_MAX]
         self._has_sent_fragments = with_fragments
         self._is_answered = self._may_be_answered and not (
             self._has_link_acks and is_link and not self._count
@@ -317,9 +347,8 @@ class Transfer:
                 self._on_called,
             )
             parcel.period_s, parcel.tries = self._effort
-            # Where links fade all are awake, and another way is quicker than the link layer's last tries.
-            if not self._is_brief and courier.timers.now_s < courier.ways.fading_until_s:
-                courier.timers.after(_REPLY_S + _AWAKE_HELPER_S * (len(way) - 2), self._look)
+            if not self._is_brief and self._passes < _HASTY_PASSES and courier.is_fading():
+                parcel.tries = _HASTY_TRIES
         else:
             for car in cars:
                 courier.radio.post(courier.parcel_of(Hop(Fragment, way, 0, car)), way[1])
@@ -329,15 +358,16 @@ class Transfer:
 
     def _on_called(self) -> None:
         """The link layer is done with the parcel."""
-        awaits = self._is_answered and self._parcel and self._parcel.is_acknowledged
-        wait_s = _REPLY_S + _HELPER_S * (len(self._ways[0]) - 2.0) if awaits else _ORDER_S
-        self._courier.timers.within(wait_s, self._look)
+        parcel, wait_s = self._parcel, _ORDER_S
+        if self._is_answered and parcel and parcel.is_acknowledged:
+            wait_s = _REPLY_S + (_AWAKE_HELPER_S if parcel.tries else _HELPER_S) * (len(self._ways[0]) - 2.0)
+        self._courier.timers.after(wait_s, self._look)
 
     def _look(self) -> None:
         courier = self._courier
         if not self._ways:
             self._ways = [[courier.radio.mote, self.to]]
-            self.try_way(False)
+            self._try(False)
             return
         has_left = self._parcel is not None and self._parcel.is_acknowledged
         self.ack_note = self._parcel.ack_note if self._parcel else 0
@@ -350,7 +380,7 @@ class Transfer:
             self._tries += 1
             is_working = has_left and (len(self._ways[0]) == 2 or self._has_sent_fragments)
             if self._tries < (_TRIES * is_working if self._has_link_acks else _BARE_TRIES):
-                self.try_way(False)
+                self._try(False)
             elif self._is_brief:
                 self._end(False)
             else:
@@ -363,7 +393,8 @@ class Transfer:
         if len(self._ways.pop(0)) == 2:
             self._ways = self._proven + courier.ways.detours(self.to)
         if self._ways:
-            self.try_way(False)
+            self._try(False)
         else:
             courier.timers.after(self._pause_s // 2 + courier.rng.randrange(self._pause_s), self._look)
-            self._pause_s += self._pause_s // 2
+            self._pause_s = min(3 * self._pause_s // 2, _PAUSE_MAX_S)
+            self._passes += 1

@@ -235,7 +235,7 @@ class Caller:
             return
         if was_sent or not self.station.rng.randrange(_BUSY_TRIES):
             queue.tries += 1
-        if (first := queue.first()) and 0 < first.tries <= queue.tries:
+        if (first := queue.first()) and 0 < first.tries <= queue.tries // self._repeats(peer):
             queue.withdraw(first)
             first.end(False)
             return
