@@ -137,6 +137,8 @@ class RoundLink(LinkLayer):
             self.mac.send(parcel, mote)
 
     def post(self, parcel: Parcel, to: int) -> None:
+        if parcel.is_bulk and parcel.is_relayed:
+            self.mac.cancel(frozenset((Copy,)))  # which share its little room, and are asked for again
         self.mac.send(parcel, to)
 
     def withdraw(self, parcel: Parcel, to: int) -> None:
