@@ -90,3 +90,9 @@ def test_stripes_take_turns_and_each_seals_the_readings_of_all(tmp_path, monkeyp
     for mote, core in run.mesh.cores.items():
         assert [name[-1] % 2 for name in core.state.pages.recent] == [run.survey.stripe_of(mote)] * 2
     assert not breaches(tmp_path)
+
+
+def test_wiped_motes_that_have_been_written_off_do_not_keep_the_roster_from_sealing(tmp_path):
+    wipe = {"at": 0.5, "kind": "wipe", "until": 1.2, "motes": list(range(9, 15))}
+    run = play_mesh(tmp_path, PAGES, **BENCH | {"neighbours": 14}, fault=[wipe], flight=[{"at": 1}])
+    assert all(one.sealed_at_s for one in run.ledger if one.reading and 1.2 < one.offer.at_s / HOUR_S < 3)

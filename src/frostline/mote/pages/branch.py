@@ -92,7 +92,8 @@ class Branch:
         if can_vote or self._is_source:
             self.marks.add(own, HERE * can_vote | vote)
             self._wants_piece = not vote
-        self.sums[MOTES], self.sums[DOUBTING] = 1, int(can_vote and mote.roster.is_in_doubt)
+        self.sums[MOTES] = 1
+        self.sums[DOUBTING] = int(can_vote and mote.roster.is_member and mote.roster.is_in_doubt)
         self.sums[LOAD], self.sums[WEAR] = mote.radio.budget.spent(), mote.wear_mj()
         self.flood.start(self.wave.forecast, self.wave.depth, self._last_peers)
         self.flood.note_joined(self.parent)
