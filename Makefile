@@ -3,7 +3,7 @@ BIN := .venv/bin
 PIP := $(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt
 PYTEST := $(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
 # The pages of the site, and the other files that they link to.
-PAGES := *.md benchmarks/README.md checks/*.md rivals/README.md docs journal examples LICENSE src/frostline/mote/events.py
+PAGES := *.md benchmarks/*.md checks/*.md model/README.md rivals/README.md docs journal examples LICENSE
 
 .PHONY: install setup compiled micropython demo lint quick test test-long docs blackbox history upgrade upgrade-fixtures devices torture torture-aimed weathers model watch-check fuzz peers ns3 scale clean
 

@@ -9,6 +9,8 @@ theme:
   font: false  # it would be fetched from the web
   features: [content.code.copy, navigation.footer, navigation.sections]
 
+extra_css: [docs/site.css]
+
 plugins: [search]
 
 validation:
@@ -33,61 +35,33 @@ not_in_nav: /journal/*.md  # its first page lists them
 nav:
   - Start:
       - README.md
-      - docs/promises.md
-      - docs/glossary.md
-      - docs/known-issues.md
-  - Plan a survey:
+      - docs/tutorial.md
+  - Run a survey:
       - docs/planning.md
-      - docs/gis.md
-      - docs/settings.md
-  - In the field:
       - docs/deploy.md
       - docs/loggers.md
-      - docs/sites.md
-      - docs/upkeep.md
       - docs/drone.md
-      - docs/threats.md
-  - See the results:
-      - docs/analysis.md
-      - docs/watch.md
-      - docs/report.md
-      - docs/exports.md
-  - Rehearse:
-      - docs/live.md
-      - docs/scenarios.md
-      - docs/radio.md
-      - docs/processes.md
-      - docs/hosts.md
-  - How it works:
+      - docs/data.md
+      - docs/simulate.md
+  - Why to trust it:
+      - docs/promises.md
       - docs/design.md
       - docs/seal.md
-      - docs/store.md
-      - docs/link-layer.md
-      - docs/stability.md
-      - docs/time.md
-      - docs/freshness.md
-  - Port it:
-      - docs/small-board.md
-      - docs/coprocessor.md
+  - Reference:
       - docs/formats.md
-      - docs/pcap.md
-  - The evidence:
+      - docs/porting.md
       - docs/results.md
-      - docs/checking.md
-      - checks/README.md
-      - checks/promises.md
-      - checks/suspects.md
-      - docs/model.md
-      - docs/sweeps.md
-      - docs/weathers.md
-      - docs/cliffs.md
-      - docs/peers.md
-      - rivals/README.md
-      - docs/scale.md
-      - benchmarks/README.md
-      - journal/README.md
-  - Work on it:
-      - CONTRIBUTING.md
-      - docs/testbed.md
-      - docs/record.md
+      - docs/known-issues.md
       - CHANGELOG.md
+  - For contributors:
+      - CONTRIBUTING.md
+      - journal/README.md
+      - Checks and benchmarks:
+          - checks/README.md
+          - checks/promises.md
+          - checks/checker.md
+          - checks/suspects.md
+          - model/README.md
+          - benchmarks/README.md
+          - benchmarks/radio.md
+          - rivals/README.md

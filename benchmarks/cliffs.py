@@ -1,7 +1,7 @@
 """Is there a cliff? Plays the default link layer on boards that are worse than `--radio board`.
 
 Replies come from 0 to 20 ms late, and each of the board's other effects is doubled in turn. Last, bytecodes
-take time. It rewrites the table and the chart of docs/cliffs.md, and takes some hours of one core.
+take time. It rewrites the table and the chart of journal/cliffs.md, and takes some hours of one core.
 """
 
 from collections.abc import Callable, Mapping, Sequence
@@ -21,7 +21,7 @@ from frostline.formats.board import Board
 
 Results = Mapping[str, Sequence[Measured]]
 
-_PAGE = Path(__file__).parents[1] / "docs" / "cliffs.md"
+_PAGE = Path(__file__).parents[1] / "journal" / "cliffs.md"
 _MARKER = "<!-- table: `python -m benchmarks.cliffs` rewrites from here -->"
 _HOURS = 12  # from midnight, so that every mote's sunrise is in it
 _BOARD = Board()

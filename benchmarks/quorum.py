@@ -1,6 +1,6 @@
 """Simulate one scenario at several quorums, print a table of what each cost, and chart it.
 
-    .venv/bin/python -m benchmarks.quorum scenarios/calm.toml --chart docs/quorum.png
+    .venv/bin/python -m benchmarks.quorum scenarios/calm.toml --chart runs/quorum.png
 
 The scenario settles all else, its radio too.
 Let it run for longer than its window, so that the flash is full: calm.toml takes 15 to 20 minutes of a core

@@ -5,7 +5,7 @@
     .venv/bin/python -m benchmarks.stability week | stripes | neck
 
 Each takes `--radio cc2420`, `--radio board` and `--link-layer NAME`.
-Each run prints a line, and is held to every promise by `frostline check`. docs/stability.md explains the
+Each run prints a line, and is held to every promise by `frostline check`. journal/tree-round.md explains the
 figures. A survey hour of 3,000 motes takes about 15 s of one core, so all of `recovery` takes about four
 hours of one.
 """

@@ -3,7 +3,7 @@
 ## The problem
 A thousand seeds of the first torture passed on commit d994524, and fifteen seasons made by hand broke it (`tests/audit/cases.py`). Those seeds draw
 small, independent faults. The checker had blind spots too: it saw the motes only at flights, any skew excused any error of time, 40 absent motes
-excused any count of holders, and it never opened an archive. [docs/checking.md](../docs/checking.md) has the rules as they now are.
+excused any count of holders, and it never opened an archive. [checks/checker.md](../checks/checker.md) has the rules as they now are.
 
 ## Does it find the old breaches?
 The mote and drone of d994524 were played under the new checker and monitor. They have no `retire` or `briefs`, so those were left out, and

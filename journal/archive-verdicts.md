@@ -9,7 +9,7 @@ without a flight, 71 hours had no row at all, and 2,848 of 5,298 sealed readings
 | --- | --- |
 | Keep a verdict for each hour, and demote those near a late flight | No. A source that was down can seal a reading days later, so no distance is safe |
 | Date each batch by the time in its name | No. That is one mote's clock |
-| Keep what each flight *covers*, and work the verdicts out when asked | Chosen. [drone.md](../docs/drone.md#the-archives-verdicts) has the rule. A flight is three times, and no verdict is stored that could go stale |
+| Keep what each flight *covers*, and work the verdicts out when asked | Chosen. [data.md](../docs/data.md#is-anything-missing) has the rule. A flight is three times, and no verdict is stored that could go stale |
 
 ## How far covers must overlap
 A round that is under way at a flight seals after it, though it was planned before. So the next cover must begin before that round did.

@@ -42,7 +42,7 @@ By medians, the busiest 1% spend 5.6 times less and the mean mote 12 times less,
 when the run was cut off, and on all three the drone got more readings. On seed 2 it sealed under half, and its checker found one promise breached.
 Which one was not kept, but the quorum's margin there was 866 motes. Each commit was judged by its own checker.
 
-Three hours is what the baseline's speed allowed. That is too short for the busiest 1% to even out: [the peers' page](../docs/peers.md) has 24 hours.
+Three hours is what the baseline's speed allowed. That is too short for the busiest 1% to even out: [the peers' page](peers.md) has 24 hours.
 Costs here are divided by hours run, not by readings sealed as they are there, so pending readings flatter the means of both.
 
 At `b8b7e2c` the busiest 1% were at 196.4, 190.0 and 198.1. Later commits change the mote, for grey links, refills and [twin tokens](twin-tokens.md).

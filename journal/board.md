@@ -2,7 +2,7 @@
 
 ## The problem
 On the `cc2420` a mote thinks in no time, so a link layer could run inside the radio's turnaround. No board that runs Python can.
-The testbed needed a radio on which such a design fails, and orders with which a sound one can work. [The model](../docs/radio.md#the-board) is the result.
+The testbed needed a radio on which such a design fails, and orders with which a sound one can work. [The model](../benchmarks/radio.md#the-board) is the result.
 It also had to stay fast enough for 3,000 motes, and leave every figure of the `cc2420` as it was.
 
 ## The choices

@@ -1,6 +1,6 @@
 # Copies of first images cleared another mote's rollback
 
-**Who found it.** [The model](../docs/model.md#first-images), once it had the drone's rule for lives and let the same search both copy first images and roll motes back.
+**Who found it.** [The model](../model/README.md), once it had the drone's rule for lives and let the same search both copy first images and roll motes back.
 
 **How it showed.** Six motes were met straight after deploying, and four of them sealed a reading. Three of those were then given copies of their first images, and the fourth was rolled back to before its first vote.
 A flight met that fourth and the two that had never voted. It called the reading's hour `complete` without it.

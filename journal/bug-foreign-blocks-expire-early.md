@@ -1,6 +1,6 @@
 # Blocks of another history made a reading expire early
 
-**Who found it.** The aimed torture with [wear](../docs/checking.md#wear).
+**Who found it.** The aimed torture with [wear](../docs/simulate.md#search-for-failures).
 
 **How it showed.** A mote was rolled back, and accepted a reading. Then three of its later blocks went back to what they had held before the rollback, as when a backup is restored in part.
 The reading was reported as expired after 2.5 hours of an 8-hour window.

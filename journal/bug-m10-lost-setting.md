@@ -6,7 +6,7 @@
 
 **The cause.** The boot took the newest state that was left for the last, though it had found the loss.
 
-**The fix.** [docs/time.md](../docs/time.md#a-setting-that-is-lost) has it. Such a boot puts the clock in doubt, readings carry a signed flag, the next visit corrects those since the last boot or jump, and every export marks the rest.
+**The fix.** [docs/design.md](../docs/design.md#why-wrong-clocks-do-no-harm) has it. Such a boot puts the clock in doubt, readings carry a signed flag, the next visit corrects those since the last boot or jump, and every export marks the rest.
 The flag is in the reading because its mote may be dead by the time that the drone has it from others. `frostline check` now excuses a time after damage only if it is marked.
 
 **The tests.** `tests/device/test_lost_setting.py`.

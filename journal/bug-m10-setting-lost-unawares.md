@@ -9,7 +9,7 @@
 
 **The cause.** Only a mote could put a time in doubt, and these did not know that they had to.
 
-**The fix.** The drone keeps doubts of its own (`Doubt` in `drone/corrections.py`, and [docs/time.md](../docs/time.md#a-setting-that-is-lost)). A mote tells it at once when its flash has not taken a setting, so the doubt stands even if that mote is never met again.
+**The fix.** The drone keeps doubts of its own (`Doubt` in `drone/corrections.py`, and [docs/design.md](../docs/design.md#why-wrong-clocks-do-no-harm)). A mote tells it at once when its flash has not taken a setting, so the doubt stands even if that mote is never met again.
 
 The lone mote still withdraws corrections. One that leads by an hour looks the same whether it jumped or the last flight's clock was fast, and in the second case those corrections are wrong. The times are now `in doubt`, and a visit corrects them again unless their mote has restarted.
 

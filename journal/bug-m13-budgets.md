@@ -5,7 +5,7 @@
 | how it showed | the cause | the fix |
 | --- | --- | --- |
 | 2,269 frames in an hour | A mote whose flash took no writes went on sending, and counted in RAM. A boot forgot that | A frame goes only if the flash has counted it. Until that works again the budget counts as spent |
-| 233 to 678 s of radio in an hour, under forged requests | Nothing rationed or counted what a co-processor spent on the drone's frames | It has a [credit](../docs/coprocessor.md#the-drone), which the host pays for in frames unless the real drone is asking |
+| 233 to 678 s of radio in an hour, under forged requests | Nothing rationed or counted what a co-processor spent on the drone's frames | It has a [credit](../docs/porting.md#the-drone), which the host pays for in frames unless the real drone is asking |
 | Up to 4,248 bytes over the room of open codewords, in calm runs at k = 800 | The room for a train left out the spare rows that are kept for peers | Spare rows give way to the train |
 
 **The tests.** `test_a_mote_sends_no_frame_that_a_boot_would_forget` in `tests/mote/test_budgets.py`; `tests/device/test_credit.py` and the last of `tests/device/test_coprocessor_protocol.py`; `tests/mote/csl/test_long_trains.py`.

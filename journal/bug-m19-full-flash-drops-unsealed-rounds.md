@@ -9,7 +9,7 @@
 **The first fix** keeps the window's unsealed rounds until the flash is 95% full, not counting the mote's own sealed or expired readings, which go first. At k = 20 all 38 then came home, but at k = 28 only 15 of 61.
 
 **The second fix.** A round that cannot seal now counts readings too. Its `previous` is the last round that could seal, so each such round counts the whole stall again. A mote whose last vote was in `previous` takes that
-as evidence for [rule 2](../docs/time.md#erasure), and adds nothing to its tally. It is the very count that the next sealing round would bring, so no clock is trusted further. Old rounds thus lose their protection as fast as unsealed ones come.
+as evidence for [rule 2](../docs/design.md#making-room), and adds nothing to its tally. It is the very count that the next sealing round would bring, so no clock is trusted further. Old rounds thus lose their protection as fast as unsealed ones come.
 A round that has just left the window also goes before an unsealed one, if the flash is 95% full. No frame or record has changed: the count was in the vote and the decision already, as 0.
 
 On daemons, the case of k = 28 now brought home 68 of 68. Each row below is one run on a desk, with 0.9 k offered, a landslide at hour 72, and a source that dies twelve hours later.

@@ -10,7 +10,7 @@ So a reading counted as often as it sealed, and a backlog was dated by its sourc
 
 **The fix.** Sources count instead. A vote says how many readings its mote has accepted since the round before, and the decision has the sum. A mote adds it to its tally only if it voted in that round before too.
 Each reading is then counted once at most, and is known to be later than every round that the mote has voted in. With stripes, every mote counts for each stripe, against the k of the whole survey,
-since the readings may all be offered in one. [docs/time.md](../docs/time.md#erasure) has the rule.
+since the readings may all be offered in one. [docs/design.md](../docs/design.md#making-room) has the rule.
 
 **The tests.** `tests/mote/test_eviction_order.py`: `test_fast_clocks_evict_nothing_…` and `test_a_round_counts_only_…`. `tests/mote/test_failing_flash.py` shows that nothing seals again and again.
 

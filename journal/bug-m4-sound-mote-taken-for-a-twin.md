@@ -8,7 +8,7 @@ Once someone without a key replayed an old round in which the mote had restarted
 **The cause.** A mote believed any assignment that named it, if it had been up for an hour. But a round can be older than that, or long over, and only the orphan itself knew of its graft.
 
 **The fix.** A root names nobody in a round that is half an hour old by either of its clocks. A mote that has changed its parent passes on no name. The hour also starts anew when a mote forgets a round, which a flood of old beacons can make it do.
-A mote is disowned only as the root, or by the assignment that answers its own report in a round that is young by its own clock too, or by hearing its id in two rounds that have each answered a join nonce of this boot. Anything less is only logged, with `is_sure` false. [docs/seal.md](../docs/seal.md#no-id-counts-twice) has the rule.
+A mote is disowned only as the root, or by the assignment that answers its own report in a round that is young by its own clock too, or by hearing its id in two rounds that have each answered a join nonce of this boot. Anything less is only logged, with `is_sure` false. [journal/tree-round.md](tree-round.md#no-id-counts-twice) has the rule.
 
 **The tests.** In `tests/mote/test_twins.py`: `test_a_root_that_was_paused_for_long_names_nobody`, `test_what_a_mote_overhears_disowns_it_only_in_a_second_round_that_has_answered_it`,
 `test_a_relay_that_has_changed_its_parent_passes_on_no_name`, `test_a_mote_that_has_reported_believes_only_its_own_assignment` and `test_a_mote_that_a_flood_of_replays_has_made_forget_its_round_is_not_disowned`.

@@ -8,7 +8,7 @@
 
 **The fix.** Each report names the motes of its subtree. Where two sets overlap, both devices are taken off every count of that round. The assignment names the id, so each twin logs it, is `behind` until its flash is erased,
 and ends its flash's life, by which the next flight names it. The drone also learns of each mote when it was last visited. One that has missed the drone's last visit to its id is another device, or was rolled back:
-it is named and `behind`, even if the two share a life. [docs/seal.md](../docs/seal.md#no-id-counts-twice) has the details.
+it is named and `behind`, even if the two share a life. [journal/tree-round.md](tree-round.md#no-id-counts-twice) has the details.
 
 Twins that ask one parent never both get into a report, so that parent names an id that asks under two nonces. An independent test of this fix found that case, and that a twin must not count again after a visit. [Only sure evidence](bug-m4-sound-mote-taken-for-a-twin.md) has that effect.
 

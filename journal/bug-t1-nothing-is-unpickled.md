@@ -14,7 +14,7 @@ The design rested on the folder being its owner's alone, which nothing checked.
 - The socket pairs to the fork server, the shards and the gateway carried pickles too. Nobody else could reach those, but they now carry plain data as well.
 - The same mistake by another way: the daemon and its workers imported modules from the working folder, so `frostline up .` in a folder that somebody sent ran any `msgspec.py` there. They now start with `-P`.
 
-Two libraries still pickle inside themselves. `multiprocessing` does between forked copies of one command, over pipes with no name. Dask does with the cluster that `--scheduler` names, and [the guide](../docs/sweeps.md) says so.
+Two libraries still pickle inside themselves. `multiprocessing` does between forked copies of one command, over pipes with no name. Dask does with the cluster that `--scheduler` names, and [the guide](../docs/simulate.md#search-for-failures) says so.
 
 **The tests.** `tests/live/test_strangers.py`, and `tests/testbed/test_saved_meter.py` for the meter's round trip.
 

@@ -10,7 +10,7 @@
 **Cause.** Every kind of number was poured into one cell, `id`, and what it meant was then guessed from its values. If that failed, the order of the rows was taken, whatever else the file said.
 And GDAL sorts some GeoJSONs by their features' ids, and shows those that are text as a field.
 
-**Fix.** [One rule](../docs/gis.md#which-point-is-which-mote). An id that is stated as a mote's, as in every file of Frostline's own, is kept apart from all other numbers, and is obeyed or refused.
+**Fix.** [One rule](../docs/planning.md#describe-the-site). An id that is stated as a mote's, as in every file of Frostline's own, is kept apart from all other numbers, and is obeyed or refused.
 The order of the rows counts only if nothing in the file gives another. GDAL never sees a feature's id, which travels among that feature's properties. A CSV's column `mote`, which was passed over, is read too.
 
 **Cost.** A new survey now refuses a plan that has lost a mote, a field `mote` that counts from 1, and named points whose feature ids count from 0 out of order. Each message has the way on.

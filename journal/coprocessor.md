@@ -51,6 +51,33 @@ That is a server, on a socket. A board that is ten times slower would be late in
   One of the five flights was not `complete`: after nine kills in 14 hours, four of its six motes were `behind`, and the quorum is three.
 
 ## What is not known
-- Whether a driver can acknowledge with the host's 16 bytes in 192 µs, and send wake-up frames so close together ([the two risks](../docs/coprocessor.md#what-the-firmware-needs-of-a-driver)).
+- Whether a driver can acknowledge with the host's 16 bytes in 192 µs, and send wake-up frames so close together ([the two risks](coprocessor.md#what-the-firmware-needs-of-a-driver)).
 - What a visit does to a round that is under way. The emulated one spoils no order.
 - The power of the Linux board, which is far more than the radio's unless it too sleeps between reports. The daemon asks for one every ten seconds.
+
+## What the firmware needs of a driver
+The names are from OpenThread's `openthread/platform/radio.h`, and from the RF driver and `rf_ieee_cmd.h` of TI's CC13xx and CC26xx. They were checked against those headers, and **none of this has been built**.
+
+| for | OpenThread's platform | TI's command chains |
+| --- | --- | --- |
+| Hello | `otPlatRadioEnable`, `otPlatRadioSetPanId`, `otPlatRadioSetShortAddress` | `RF_open`; `localPanID` and `localShortAddr` of `CMD_IEEE_RX` |
+| ticks | the 32 kHz timer, converted to the microseconds of `otPlatRadioGetNow` | the real-time clock, converted to the 4 MHz radio timer |
+| a sample | `otPlatRadioReceiveAt`, and `otPlatRadioGetRssi` within its window. `otPlatRadioEnergyScan` counts whole milliseconds, which is too long | `CMD_IEEE_RX` with `TRIG_ABSTIME` and an `endTime`, and `CMD_IEEE_CCA_REQ` |
+| staying on after a sample | `otPlatRadioReceive`, then `otPlatRadioSleep` | a second `CMD_IEEE_RX` |
+| giving up another's frame | the address filter, which may take in the whole frame | `frameFiltEn` with `frameFiltStop` |
+| Receive | `otPlatRadioReceiveAt`, and `otPlatRadioReceiveDone` for each frame | `CMD_IEEE_RX` from `startTime` to `endTime`, and `RF_cancelCmd` at the last frame or at `give_up` |
+| a frame's tick | `mRxInfo.mTimestamp`, which is the end of the SFD, 160 µs after the first byte | `bAppendTimestamp` |
+| Transmit | `otPlatRadioTransmit` with `mTxDelayBaseTime` and `mTxDelay`, which also name the end of the SFD, and `mMaxFrameRetries` 0. The next frame follows `otPlatRadioTxDone` | a `CMD_IEEE_TX` for each frame, linked by `pNextOp`, the first with `TRIG_ABSTIME` |
+| `assess` | `mCsmaCaEnabled`, with `mMaxCsmaBackoffs` 0 | `CMD_IEEE_CSMA` with `macMaxCSMABackoffs` 0, and `COND_STOP_ON_FALSE` |
+| wake-up frames | one timed `otPlatRadioTransmit` for each | a ring of timed `CMD_IEEE_TX`, refilled as they end |
+| `wants_ack` | the frame's acknowledgement request; `otPlatRadioTxDone` gives the acknowledgement | a `CMD_IEEE_RX` after the last frame. `CMD_IEEE_RX_ACK` only tells whether one came |
+| `was_missed` | compare with `otPlatRadioGetNow` first | `pastTrig` 0 makes a start in the past an error |
+| replacing an order | `otPlatRadioSleep`. Give the driver each action only just before it is due | `RF_flushCmd` |
+
+**Two things are beyond both interfaces, and should be tried first.**
+
+- *An acknowledgement with 16 bytes of the host's.* It is an Enh-Ack of 802.15.4-2015. OpenThread's drivers build those in 192 µs, but the interface fills them only with its own elements (`otPlatRadioEnableCsl`, `otPlatRadioConfigureEnhAckProbing`), so the driver needs a change.
+  TI's `autoAckEn` sends only the plain kind, so the firmware must post a `CMD_IEEE_TX` as the frame arrives.
+- *Wake-up frames every 32 ticks,* with gaps shorter than a sample. A driver that turns the transmitter round between frames may not manage that.
+
+Neither interface has a meter or a thermometer. `on_s` is the firmware's own sum, and `celsius` is the chip's sensor, or nil.

@@ -1,22 +1,22 @@
 # A link layer that a real board can run
 
-[docs/link-layer.md](../docs/link-layer.md) describes what was built. Energy is in mJ a mote-hour, start-up included. "The busiest" are the busiest 1%.
+[docs/design.md](../docs/design.md#how-the-radio-sleeps) describes what was built. Energy is in mJ a mote-hour, start-up included. "The busiest" are the busiest 1%.
 
 ## The problem
 [`rendezvous`](rendezvous.md) spends 124 on the cc2420, but its protocol runs within the radio's turnaround of 192 µs. With replies 1 ms late nothing sealed, and no board that runs Python is that quick.
-With about all of [the board's effects](../docs/radio.md#the-board) patched in, 3,000 motes spent 484 and sealed 2% in time. The aim was one link layer for both radios, with at most 250 on the board and 135 on the cc2420.
+With about all of [the board's effects](../benchmarks/radio.md#the-board) patched in, 3,000 motes spent 484 and sealed 2% in time. The aim was one link layer for both radios, with at most 250 on the board and 135 on the cc2420.
 
 ## The design
 | choice | in place of | why |
 | --- | --- | --- |
-| every step is an appointment, 1/64 s after the last, with the radio off between | staying on while the processor works | 2 ms of listening costs as much as four samples. With the radio off, [14 ms cost nothing](../docs/cliffs.md) |
+| every step is an appointment, 1/64 s after the last, with the radio off between | staying on while the processor works | 2 ms of listening costs as much as four samples. With the radio off, [14 ms cost nothing](cliffs.md) |
 | all on channel 0 | a channel for each receiver | links differ by channel, and one estimate cannot serve several. With 3 dB between channels `rendezvous` spent 334, and 144 on one channel |
 | each pair keeps time | one time for the mesh | [it is cheaper](keeping-time.md), and needs no round to succeed |
 | the radio's own acknowledgement, and the reply as a new call | the reply in the acknowledgement | the radio must have an acknowledgement's bytes before the call comes |
 | parts that share a `Station` | one object of 98 methods over nine levels of inheritance | each can be tested alone, in `tests/mote/csl/` |
 
 ## The figures
-3,000 motes on the rough reference basins, for 50 hours, as the median of seeds 1 to 3. [The results](../docs/results.md#on-the-radios-that-sleep) have each run, harsh ground and the peers.
+3,000 motes on the rough reference basins, for 50 hours, as the median of seeds 1 to 3. [The results](../docs/results.md#energy) have each run, harsh ground and the peers.
 
 | | commit | the busiest | aim | rounds | a round takes | frames that the mean mote sends an hour |
 | --- | --- | --: | --: | --- | --: | --: |
@@ -46,7 +46,7 @@ It is 33 over. **Today's round sets most of the cost, but it is not the only cau
 
 - **The round's traffic and its samples are 141 of the 168:** the floor, and the further samples. With those as they are, even a link layer that had no other cost would miss 135.
 - **The link layer makes both larger.** The mean mote sends two thirds more frames than with `rendezvous`, whose replies served as acknowledgements. A round takes 30% longer.
-- **A mesh can stay in a dear mode for good.** In seed 1, rounds came every 24 minutes from hour 23 to the end, with no fault. That is the pace of [the mode for fading links](../docs/stability.md#going-round-a-faded-link),
+- **A mesh can stay in a dear mode for good.** In seed 1, rounds came every 24 minutes from hour 23 to the end, with no fault. That is the pace of [the mode for fading links](tree-round.md),
   which a few detours set off for the whole mesh. The mean mote went from about 100 to 145, and the busiest, who had spent 157 over the first 20 hours, ended at 198.
 - **Rounds cannot simply come less often.** With the period held at 57 minutes, relays ran out of frames, and further rounds followed for what they had turned away. Over 20 hours there were still 29 to 31 rounds.
   The busiest spent 171, 192 and 169 in place of 157, 171 and 150, and two seeds sealed late.
@@ -119,5 +119,5 @@ Sequence numbers were used again. And some keep-alives never began.
 ## What is left
 - The aim on the cc2420, and sealing in time on harsh ground. The largest saving in sight is a round in which a mote samples only while its own peers have work for it.
 - The round still asks which kind of link layer it has, in about 40 lines. No lint rule forbids that yet.
-- The heap and the processor's time have not been measured with `csl` ([small boards](../docs/small-board.md)).
+- The heap and the processor's time have not been measured with `csl` ([small boards](../docs/porting.md#the-whole-mote-under-micropython)).
 - It has run on no hardware. Six daemons on [emulated co-processors](coprocessor.md#measured) slept for 99.90% to 99.97% of the time.

@@ -53,7 +53,7 @@ The rule errs towards doubt. Every restart is a silence, and so is time that lie
 | An export after a restore replaces corrected times | Does not repeat. The flight that made the correction also left health reports, whose loss refuses the export (`test_a_restored_archive_replaces_no_export_with_corrected_times`) |
 | A restore loses the `--reinstate` of one mote, which seals under a roster that closed on its silence | Does not repeat on three routes. The doubt of a missed flight ends only once that mote's partners are met (`test_a_lost_reinstatement_of_one_mote_hides_no_seal`) |
 | 0.2.0 wrote off a retired mote, which rejoins after the upgrade while others seal under the old roster | **Repeats,** with a false `complete`. Mended: the stand-in for 0.2.0's rosters may lack such motes (`test_nor_was_a_mote_that_an_earlier_release_had_written_off`) |
-| Motes that left a roster are rolled back, and seal under it, cut off | Not played again. It is the fourth thing that [safety assumes](../docs/freshness.md#what-this-assumes), and from inside it is a long crash |
+| Motes that left a roster are rolled back, and seal under it, cut off | Not played again. It is the fourth thing that [safety assumes](../docs/seal.md#when-the-roster-changes), and from inside it is a long crash |
 | Readings are `expired` at their sensor and `sealed` in the archive | Repeats on 0.3.0 if the source misses the decision. The archive is right, since the holders heard it. With no expiry by time the same source stays `pending` |
 | A backup by `VACUUM INTO` is `DAMAGED` | Only the header's journal mode differs. Mended |
 
@@ -72,7 +72,7 @@ They have one cause. A witness takes *others'* word that nothing sealed without 
 | Two of six motes are cut off before their first vote. The others seal, and are set up again from copies. All then vote in what passes for the survey's first round, which proves that nothing sealed before it | On a real device, a round that names no `previous` leaves `missed` at that vote | Witnesses vouch only from the first visit after the first round |
 | Two of nine miss a roll call's news, and are cut off with the two that it wrote off. The other five seal, and are set up again from copies. The four prove continuity under the old roster. The copies then take the new one for news, and make up the quorum with the same last vote | On a real device, a first boot does not make a roster news. Only the drone's admission does | Next to none: the drone has met every member of a new roster |
 
-The second also needs what [safety assumes](../docs/freshness.md#what-this-assumes) away, but it takes less than that page says, and promise 4 allows no exception for rollbacks.
+The second also needs what [safety assumes](../docs/seal.md#when-the-roster-changes) away, but it takes less than that page says, and promise 4 allows no exception for rollbacks.
 **Rejected:** the drone could count from its first meeting with the newest flash of the quorum. But it need never meet a copy, since that mote may get its own flash back, as in the test's second case. A copy that still runs 0.3.0 lacks the second mend.
 
 `model/witnesses.pml`, since deleted with the code that it stood for, had three motes, a quorum of two and three rounds, unless more are named. Every mote may reboot, be rolled back or be a copy, any number of times, and miss any round or decision.

@@ -1,6 +1,6 @@
 # Dating a loss by the drone's visits
 
-[docs/time.md](../docs/time.md#dating-the-past) says what stands. This page says what it replaced, and what it costs.
+[docs/design.md](../docs/design.md#why-wrong-clocks-do-no-harm) says what stands. This page says what it replaced, and what it costs.
 
 ## The problem, and how we knew
 Up to commit 5b7ad6f a mote dated its own losses. It counted back from the drone's time, and believed the count if a second estimate agreed: its own clock, or a root's. Each hunt found a history that fooled both,

@@ -29,7 +29,7 @@ Both fill all 116 bytes, so there is no room for a byte that says which is which
 | **a short address for the drone** | ids end at 65,532, and the drone hears the mesh's frames too. It drops them by their MAC |
 
 ## The deployment image
-Restoring it is the one thing that an installer can do to break a promise ([threats.md](../docs/threats.md#whoever-installs-a-mote)), and it is also what any engineer does to a board that misbehaves.
+Restoring it is the one thing that an installer can do to break a promise ([deploy.md](../docs/deploy.md#provision-the-motes)), and it is also what any engineer does to a board that misbehaves.
 A warning would not be enough, so there are three guards. `provision` records whose image it has made, and never makes a second. The daemon moves the image onto the flash and deletes it before the mote boots. It never writes one over a used flash.
 The order is write, sync, delete, boot. A power cut between any two leaves a flash that has never been booted, onto which the image may safely be written again.
 
@@ -60,5 +60,14 @@ The settings have a checksum. Neighbours with another mesh key are noticed by th
 - The first `make devices` sealed 101 readings, and then the drone died of an illegal instruction before it had sent a frame. qemu's default processor is older than the drone's libraries allow. It now emulates a Nehalem.
 
 ## The emulated runs
-[docs/deploy.md](../docs/deploy.md#what-has-been-tried) has the trial and the figures of every run that flew. Starting 64 interpreters takes three minutes of each, in which the first motes already hold rounds that are too small to seal.
+`checks/devices` has the trial, and the table below has every run that flew. Starting 64 interpreters takes three minutes of each, in which the first motes already hold rounds that are too small to seal.
 The round in which six daemons were killed was aborted in both runs whose logs I read, and one that sealed came about a quarter of a survey hour later.
+
+| emulated, under Linux 6.1 | at efc92ca | at 24fb1f0, by `make devices` in a fresh clone |
+| --- | --: | --: |
+| readings accepted | 120 | 119 |
+| sealed before the loss | 116 | 116 |
+| of those, from motes that then died | 50 | 51 |
+| sealed and recovered over the radio | 116 | 116 |
+| wrong values | 0 | 0 |
+| frames dropped, of those that came in | 20.1% of 248,313 | 20.0% of 218,240 |

@@ -84,7 +84,7 @@ The last is a weakness of the grid. It grows denser everywhere until a mote happ
 
 ## Why nothing passed on Hintereisferner
 The first guess was that the landslide is too large. But with none at all, and the whole 40% scattered, 24 of 32 losses still cut off over a tenth of the survivors.
-There are two causes, and the search changed one thing at a time. [The guide](../docs/planning.md#long-narrow-glaciers) has the table. The verdict was right, so the limit of 10% stays, and so does the default landslide.
+There are two causes, and the search changed one thing at a time. Of 32 landslides that bury a quarter, 576 motes failed 19, 1,152 failed 14 and 1,728 failed 12. Of those that bury 2%, they failed 29, none and none. The verdict was right, so the limit of 10% stays, and so does the default landslide.
 
 The plan now says that the shape is the cause, and looks for the largest landslide that more motes would withstand. Here it finds `--motes 1235 --buried-percent 2`, which passed in the simulator. The whole plan took four minutes of one core, compiled.
 

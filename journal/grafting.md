@@ -1,6 +1,6 @@
 # Grafting
 
-[docs/stability.md](../docs/stability.md#outliving-a-relay) describes what was built, and [docs/seal.md](../docs/seal.md#grafts-keep-b-honest) argues that it is safe.
+[journal/tree-round.md](tree-round.md) describes what was built, and [journal/tree-round.md](tree-round.md#grafts-keep-b-honest) argues that it is safe.
 Runs are of 3,000 motes on the ideal radio unless they say otherwise. Energy is in mJ a mote-hour. Shares are of readings sealed within 90 minutes.
 
 ## The problem

@@ -1,6 +1,6 @@
 # Lagging asleep
 
-On [the radio that sleeps](../docs/link-layer.md#while-rounds-lag), a backlog at 3,000 motes cleared slowly or never. Each round's tree was logged, with every relay's frames.
+On [the radio that sleeps](tree-round.md), a backlog at 3,000 motes cleared slowly or never. Each round's tree was logged, with every relay's frames.
 *Deaths* below destroys the 300 motes of the upset `batteries` at hours spread from 3 to 6, which spares a first pass. Each figure is of one run.
 
 ## What the trees showed

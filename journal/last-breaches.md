@@ -1,7 +1,7 @@
 # The last breaches of 0.2.0
 
 [The third hunt](third-hunt.md#what-is-left) left five histories that broke promises 1 to 6. One is now closed, three are narrower, and one is as it was.
-[The promises](../docs/promises.md#what-still-breaks-a-promise) say what is left, and why. Options without a figure were weighed on paper.
+[The promises](../docs/known-issues.md) say what is left, and why. Options without a figure were weighed on paper.
 
 | history | now | test, which fails without the mend |
 | --- | --- | --- |

@@ -22,7 +22,7 @@ Room is made by erasing a whole segment. Each entry has one *flag* byte that can
 The store remembers no loss. Whoever reads the pages gets a *break* wherever the mote booted, or bytes cannot be read, or a block does not follow the one before.
 So a torn write, damage, a lost block, a block that went back, a rollback and a wipe are one case. `lost_until`, `missed_until`, `suspect_until`, `cleared_boot`, the sums of known damage and the witnesses of a round all go.
 
-[docs/store.md](../docs/store.md) has the rules and the bytes. The rest of this page is why they are so.
+[docs/design.md](../docs/design.md#what-a-mote-stores) has the rules and the bytes. The rest of this page is why they are so.
 
 ## When may a page be erased?
 No clock can show that a page has left the window, and the contract wants the window kept whatever any clock said.

@@ -21,7 +21,7 @@ An expiry had to be neither early nor late, whatever the clock did. That took a 
 The three in the middle were weighed, and not built.
 
 ## The rule
-[docs/time.md](../docs/time.md#expiry) has it. Lateness no longer matters, since a late expiry is only a refusal. So all that kept ages exact has gone. Against an early one, monotonic and wall time must agree: a clock that goes to and fro, and a log of two histories, advance only the first, and a jump only the second.
+[docs/design.md](../docs/design.md#making-room) has it. Lateness no longer matters, since a late expiry is only a refusal. So all that kept ages exact has gone. Against an early one, monotonic and wall time must agree: a clock that goes to and fro, and a log of two histories, advance only the first, and a jump only the second.
 
 - The index has 961 places for 960 pending readings. With 960, the new reading pushed out the one that had just expired, and after a power cut no boot could tell its sensor.
 - A batch's name has one byte for the age of its oldest reading, which could never pass 255 hours before. 255 now stands for any age, or a lost batch would leave an old hour `complete`.

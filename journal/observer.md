@@ -1,6 +1,6 @@
 # One observer in place of the keepers
 
-The design is in [docs/hosts.md](../docs/hosts.md). The runs made before it are in [hosts.md](hosts.md).
+The design is in [docs/simulate.md](../docs/simulate.md#on-many-machines). The runs made before it are in [hosts.md](hosts.md).
 
 ## The problem
 On many machines the testbed had no master either. Each host kept a journal and copied it to three *keepers*. The keepers held the drone's rosters in a Paxos register and

@@ -23,7 +23,7 @@ The calm season in the compiled simulator, 3,000 motes, on a machine that was bu
 
 So a testbed's flight costs three times what it did. Every frame is now tagged and checked, and each visit scrubs the flash and writes the time to it. It was not measured on 3,000 processes.
 
-A thrifty flight pays for one more exchange with each mote, and two if it fetched anything. [drone.md](../docs/drone.md#what-it-costs) has the figures.
+A thrifty flight pays for one more exchange with each mote, and two if it fetched anything. [results.md](../docs/results.md#the-drone) has the figures.
 
 ## What became simpler
 - A visit used to end after 20 minutes, and the time could be set only once, lest a late frame turn a clock back. Now the drone tells the time *of the hail*, which stays true, so both rules have gone.

@@ -6,7 +6,7 @@ more that replayed them, and four ways of keeping the ledger. A new kind of faul
 the commands. A sleeping radio would have had to be metered and drained in four places.
 
 ## What was built
-[docs/testbed.md](../docs/testbed.md) and [docs/record.md](../docs/record.md) describe it. The choices were these.
+[CONTRIBUTING.md](../CONTRIBUTING.md#the-testbed) and [docs/formats.md](../docs/formats.md#a-runs-folder) describe it. The choices were these.
 
 | question | chosen | rejected, and why |
 | --- | --- | --- |

@@ -23,7 +23,7 @@ R is the roster's size, Q the quorum, and n the number of places. A turn's *reac
 1. **One name, one page.** An owner closes at most one page in a wave, under that wave's name, which is its clock's tick and 32 fresh random bits. The coding is chosen without a look at any weight.
 2. **One place, one share.** A mote stores exactly the sums that `weights_of(first mesh key, name, place)` and its place's row give. If it has them, it stores nothing more.
 3. **A vote** says that this share, of every batch of the wave's page, was synced and has been read back since the mote joined the wave. A mote casts none under a roster that is older than its own, or is another of the same version.
-   It adds `SURE` unless it [doubts its roster](../docs/freshness.md#a-lost-roster). A copy that repair has fetched is no share.
+   It adds `SURE` unless it [doubts its roster](../docs/seal.md#when-the-roster-changes). A copy that repair has fetched is no share.
 4. **Marks merge by union,** and all of a place's marks go in one part of a frame. `HERE` alone is moved: a mote says it once on joining, and each relay hands it to one neighbour, once. Where two meet, the place is `DOUBLED`.
 5. **A tally** belongs to one boot of one owner, one page and one roster. It counts no doubled place. Votes outlast a wave, but a doubled place must vote anew.
 6. **Votes are in order.** A page is called once, as it is closed. A mote stores its share only if the offer names this boot's last vote as called before, or if it echoes a report of the mote's present nonce and the mote has not voted since it joined.
@@ -117,7 +117,7 @@ Newest first, one late turn for each fresh one clears a backlog within its own w
 | an owner wakes after days | It may still seal, and that is true. Sources that kept the receipt take it |
 | a stale roster | Its waves die at each mote that knows better, and the answer brings the new one. If most of it is closed it cannot seal |
 | nothing can seal | Turns go on, each reading is stored once, and any quorum of a page's holders decodes it. A part smaller than a quorum stores again each time that it doubles, at half the cost |
-| twins | They store the same share, and count for nothing in a wave that hears both. An `Outcome` names a doubled place if there are at most four. A mote that is named in two fresh turns running, both an hour after its boot, is [sure](../docs/seal.md#no-id-counts-twice) |
+| twins | They store the same share, and count for nothing in a wave that hears both. An `Outcome` names a doubled place if there are at most four. A mote that is named in two fresh turns running, both an hour after its boot, is [sure](tree-round.md#no-id-counts-twice) |
 | no layout | Rows and sets follow the ids. Only the frames differ: [sets are 2.4 times as long](#what-was-measured) |
 | a bench of six | g is 1 and m is 0, the spare is 0, a crossing is 70 s, and no rule changes |
 | 30,000 motes | The wide field. The largest sets take 19 KB, so a page has 5 batches and the period is 12.5 minutes |

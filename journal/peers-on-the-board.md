@@ -1,7 +1,7 @@
 # Low-power listening and TSCH on the board
 
 ## The problem
-Neither peer can run on [the board](../docs/radio.md#the-board) as it was built. `lpl` fills its strobes with tones, which the board refuses. `tsch` acknowledges from the mote's code, 2 ms after the sender has stopped
+Neither peer can run on [the board](../benchmarks/radio.md#the-board) as it was built. `lpl` fills its strobes with tones, which the board refuses. `tsch` acknowledges from the mote's code, 2 ms after the sender has stopped
 listening. With 100 motes it sealed nothing in 3 hours, and spent 12,600 mJ an hour, nearly all on scanning. A comparison with those would say nothing about either design.
 
 So both were ported to timed orders, as `lpl-timed` and `tsch-timed` in `rivals/timed/`. Each keeps its original's queues, schedule and constants. The orders needed nothing new.
@@ -34,7 +34,7 @@ TSCH pays about 8 more for keep-alives, and up to 10 more in its standby cell, w
 .venv/bin/python -m benchmarks.energy FOLDER --board --link-layer lpl-timed --link-layer tsch-timed --hours 12 --motes 300
 ```
 
-[The results](../docs/results.md#peers-on-the-board) have both ports at 3,000 motes.
+[The results](../docs/results.md#beside-other-ways-to-sleep) have both ports at 3,000 motes.
 
 ## Variants
 300 motes, 6 hours, seed 1, one run each, while a woken radio still slept again after 0.33 ms of quiet. Differences of this size mean little.

@@ -2,7 +2,7 @@
 
 ## The problem
 The energy figures were the radio's alone, and a mote thought in no time. A trial under MicroPython, through a transform of the source, put the processor at about as much as the radio.
-The store and the round were about to be written anew, so the gauges came first. [docs/small-board.md](../docs/small-board.md) has the present figures.
+The store and the round were about to be written anew, so the gauges came first. [docs/porting.md](../docs/porting.md#the-whole-mote-under-micropython) has the present figures.
 
 ## Typed source on both Pythons
 | option | |

@@ -1,6 +1,6 @@
 # A quorum of a few hundred
 
-[docs/settings.md](../docs/settings.md) says what stands.
+[docs/planning.md](../docs/planning.md#the-settings) says what stands.
 
 ## The problem
 The survey asks that "any few hundred" motes decode, and the quorum was fixed at 1.15 k, which is 920. Of the three settings only `window_hours` worked, and `plan` dropped it from the scenario that it wrote.

@@ -2,7 +2,7 @@
 
 ## The problem
 Every figure of energy rests on `testbed/air.py` and its meter, and a link layer that is tuned against them will use any loophole that they have.
-So they were reviewed against [the model](../docs/radio.md), and each rule was pinned in `tests/testbed/test_air.py`.
+So they were reviewed against [the model](../benchmarks/radio.md), and each rule was pinned in `tests/testbed/test_air.py`.
 
 ## What the reading found
 The first six have tests that fail on the code as it was. The prices, the waking, the turning and the rule of collisions were right.

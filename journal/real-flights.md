@@ -2,7 +2,7 @@
 
 ## The problem
 Until now a flight took no survey time, had a list of motes, could be at any of them at once, and borrowed its record of rosters from the testbed. A real drone has none of that.
-[drone.md](../docs/drone.md#over-real-motes) says how it now works. This page says why.
+[drone.md](../docs/drone.md#a-routine-flight) says how it now works. This page says why.
 
 ## What running time does to a verdict
 The cover of a flight was already sound if its time is taken to be the take-off: every vote for an earlier seal is older than every visit. The other half of promise 4 was not.

@@ -1,6 +1,6 @@
 # Rebooting asleep
 
-On [the radio that sleeps](../docs/link-layer.md), three of the upsets of `benchmarks/stability.py` made readings late. In `blackout` all motes are down for half an hour.
+On [the radio that sleeps](../docs/design.md#how-the-radio-sleeps), three of the upsets of `benchmarks/stability.py` made readings late. In `blackout` all motes are down for half an hour.
 In `reboots` a tenth crash for 36 s, every 6 minutes, for two hours. In `batteries` a tenth run out, one by one, within three hours. Each begins at hour 3.
 
 There were two causes. A reboot forgot the mesh, and *hints* mend that. A failed round was retried at times that nobody expected, and *retry times* mend that.
@@ -74,11 +74,11 @@ Dying batteries showed the same on a small scale. A lost branch of under a hundr
 | with grafts, and the limits in the hint | 77 | 173, 376, 273, 221, 120, 122 | 100% | not by hour 9 |
 | with retry times | 24 | 183, 284, 174, 137, 116, 67 | 99.96% | hour 7.7 |
 
-The options that were dropped treat a symptom, and leave the number of unexpected rounds as it was. [Retry times](../docs/link-layer.md#after-a-round-that-fails) remove the cause.
+The options that were dropped treat a symptom, and leave the number of unexpected rounds as it was. [Retry times](tree-round.md) remove the cause.
 A mote that hears no decision cannot be told when the next round is, but it can reckon it from the last appointment, which is in its hint.
 An undisturbed run of 600 motes for six hours gives the same figures with and without them: 89 frames, a mean of 73.4 mJ, and 102.3 for the busiest 1%.
 
-**Not tried: a round that survives a reboot.** A relay would have to keep its children's nonces, their reports and its open batches on flash, and [the seal's argument](../docs/design.md#why-a-rebooted-mote-cannot-fake-a-seal) rests on its forgetting them.
+**Not tried: a round that survives a reboot.** A relay would have to keep its children's nonces, their reports and its open batches on flash, and [the seal's argument](../docs/seal.md#the-count-is-honest) rests on its forgetting them.
 Promise 7 does not ask for it.
 
 **Three further mends came from the runs.**

@@ -1,7 +1,7 @@
 # The link layer `rendezvous`
 
-This was the default on the cc2420 in releases 0.1.0 and 0.2.0. [`csl`](../docs/link-layer.md) replaced it, because here the protocol runs within the
-radio's turnaround: with replies 1 ms late, nothing sealed. So it cannot run on [the board](../docs/radio.md#the-board). From a checkout:
+This was the default on the cc2420 in releases 0.1.0 and 0.2.0. [`csl`](../docs/design.md#how-the-radio-sleeps) replaced it, because here the protocol runs within the
+radio's turnaround: with replies 1 ms late, nothing sealed. So it cannot run on [the board](../benchmarks/radio.md#the-board). From a checkout:
 ```sh
 frostline sim scenarios/small.toml --link-layer rendezvous --out runs/rendezvous
 ```
@@ -105,7 +105,7 @@ The flash may have been rolled back, or the clock may have jumped. So the time i
 A tree spans the mesh. So if a whole region has jumped, some mote at its rim sweeps, and if the whole mesh has rebooted, none does. A round that fell due during a blackout is put off to a retry time,
 so motes that come back together sample for it together.
 
-A hint decides only when and whom a mote calls. It is no evidence of [freshness](../docs/freshness.md), and the frame budget is kept apart from it.
+A hint decides only when and whom a mote calls. It is no evidence of [freshness](../docs/seal.md#when-the-roster-changes), and the frame budget is kept apart from it.
 [The journal](rebooting-asleep.md) has the measurements.
 
 ## A clock that keeps jumping
@@ -115,12 +115,12 @@ A jump leaves nothing of the phase, and a sweep after each would pass promise 6.
 - Its headers say that it is unsteady, and whoever hears one samples as densely for 90 minutes. That is how it can call neighbours whose clocks are sound.
 - It calls all its neighbours from time to time, and sweeps if half of them do not answer. Any mote that cannot reach a sound neighbour also tries one such strobe.
 - Nobody takes its time. A branch below it keeps its own mean instead.
-- Its timers [leave the jumps out](../docs/time.md), or each would end all of a round's waits at once.
+- Its timers [leave the jumps out](../docs/design.md#why-wrong-clocks-do-no-harm), or each would end all of a round's waits at once.
 
 This costs the mote and its neighbours about 1,000 mJ and 250 frames of the budget an hour, until about an hour and a half after the last jump. It does so even if the mote hears nobody.
 
 ## Its frames
-A [header](#an-exchange) is these bytes, then each short frame after a byte of its length, then `mac(mesh key, "link", sender (3), receiver (3), all that, 4)`. A search's receiver is 2²⁰. A mote that holds a [next key](../docs/upkeep.md#changing-the-key) puts every other header of a search under that, with the receiver 2²⁰ + 1.
+A [header](#an-exchange) is these bytes, then each short frame after a byte of its length, then `mac(mesh key, "link", sender (3), receiver (3), all that, 4)`. A search's receiver is 2²⁰. A mote that holds a [next key](../docs/design.md#why-a-new-key-shuts-a-thief-out) puts every other header of a search under that, with the receiver 2²⁰ + 1.
 
 | bytes | bits, highest first |
 | --- | --- |

@@ -187,7 +187,7 @@ Four tests had been weakened, besides the two that 07e788c restored. Each is res
 | No visit dates what came after it (ba4e876) | Sound. It can only make an age smaller. |
 | Every landing salvages (d2adc20) | Sound. The salvage comes before the cover and the verdicts. |
 | A batch that verifies spoils no verdict (e2ac36c, 07e788c) | The first let a forged batch pass. The second mended that only while a quorum's horizons were at hour 0. In an older survey, a captured mote that was met first still got `complete` with a reading left out, against two honest holders. **Mended**, and `test_small_quorums` now runs at both ages. |
-| A seal takes a third of a stripe (6f65716) | Sound for stripes of 650 motes, which the default quorum ensures at deployment. A chosen quorum allowed smaller ones, which are now refused ([scale.md](../docs/scale.md#stripes)). |
+| A seal takes a third of a stripe (6f65716) | Sound for stripes of 650 motes, which the default quorum ensures at deployment. A chosen quorum allowed smaller ones, which are now refused ([design.md](../docs/design.md#very-large-surveys)). |
 
 ## Clocks, fading and the radio that sleeps
 This review read every edit to an existing test or checker after 2d29426. No limit was loosened and no seed was changed.
@@ -218,7 +218,7 @@ This review read every edit to an existing test or checker after 2d29426. No lim
 | A straggler is left out of a cover | Sound. It is then left out of the quorum too, and missing batches are still judged with it. |
 | `is_polluted` asks whether most holders uphold a content | Sound. It can only spoil more verdicts. |
 | A seal's share of a small stripe | Sound, but it was taken out again: five tests then failed, since a stripe of 100 motes could not seal after losing 40%. Such stripes are refused instead. |
-| `take_back` | Sound, as [seal.md](../docs/seal.md#grafts-keep-b-honest) argues. A mote neither reports nor votes while it calls, so the report that it restores belongs to the phase that it is still in. Any adoption voids every saved report. The child's readings keep their places meanwhile, and a child that has rebooted has another nonce. The timer of the old calls is not cancelled, so a child that is lost again at once may be called for twice over and given up sooner. That costs only time. |
+| `take_back` | Sound, as [tree-round.md](tree-round.md#grafts-keep-b-honest) argues. A mote neither reports nor votes while it calls, so the report that it restores belongs to the phase that it is still in. Any adoption voids every saved report. The child's readings keep their places meanwhile, and a child that has rebooted has another nonce. The timer of the old calls is not cancelled, so a child that is lost again at once may be called for twice over and given up sooner. That costs only time. |
 
 ## Release 0.2.0
 This review read every edit to an existing test, helper, fuzzer, draw or checker rule after 5b7ad6f, apart from the work that made them. Three changes of the promises account for most:
@@ -327,7 +327,7 @@ No limit, timing, workload or seed of an old test or season was loosened. Three 
 | rule or test | verdict |
 | --- | --- |
 | `audit/evidence`: the drone is never earlier than its flight | Sound. It was a rounding that put the drone before a fault of the same instant. Promise 4 sets the window by true time, so an earlier time in an answer should never have moved it. Its test fails on the old code. |
-| `audit/keys`: damage while a mote is down may take its key | Justified, by *blocks* and by the rule that [checking.md](../docs/checking.md) already gave: a corruption and then a boot. A frozen or running mote earns nothing. Its test fails on the old code. **Wider than it need be** for a few flipped bits, like the old rule for damage before a crash: see below. |
+| `audit/keys`: damage while a mote is down may take its key | Justified, by *blocks* and by the rule that [checker.md](../checks/checker.md) already gave: a corruption and then a boot. A frozen or running mote earns nothing. Its test fails on the old code. **Wider than it need be** for a few flipped bits, like the old rule for damage before a crash: see below. |
 | `audit/monitor`: a seal's holders include voters whose flash a fault has since taken | Looser, but forced, as [the last section](#a-loss-between-the-votes-and-the-seal) found too. |
 | `checks`: `counts_again` waits for a visit | Dating, and no more. A freeze, a partition or a wrong clock alone earns nothing. `stay_behind` still draws a breach. |
 | `checks`: a mote that used over 200,000 bytes may be `behind` | Wider than dating, since the excuse has no start and no end. It excuses no mote in any season: the fullest flash held 77,823 bytes. A season that fills a flash must narrow it first. |
@@ -450,7 +450,7 @@ Each is tightened, and passes, but for the last two.
 
 ### As strict, or stricter
 - **`peak_on_s`.** The old meter did count hour 0 twice: it tested for hour 0 after the hour had been advanced. Later hours are unchanged, and the checker still takes the hour's sum if that is more.
-- **`audit/clocks`, `audit/timeline`.** Any damage used to excuse an undone setting. It now takes two blocks or two bits. That excuse is for [a known breach](../docs/promises.md#what-still-breaks-a-promise), not for anything that the contracts allow.
+- **`audit/clocks`, `audit/timeline`.** Any damage used to excuse an undone setting. It now takes two blocks or two bits. That excuse is for [a known breach](../docs/known-issues.md), not for anything that the contracts allow.
 - **The other two pins of `test_radio_rules`.** `test_board_rules` plants the same two faults under timed orders.
 - **The rest of `ram_tables`.** The cap on neighbours is lower, and is asserted. The mote does cap the steps that wake-up frames can add.
 - **`test_only_the_last_flight_can_go_on`.** `--start-over` does what the bare command did, and a new test demands the refusal without it.
@@ -536,7 +536,7 @@ A mote that is added between sorties joins at the next roll call, not at the one
 | --- | --- |
 | `audit/keys`: any damage excused a lost key | It takes a lost block or four bits, since the key is written twice and one bit of a record is put right. `test_keys` aims three at it |
 | `checks`: over 200,000 bytes excused `behind`, and erasing | Gone. No season fills a flash |
-| `audit/clocks`: two bits or blocks excused an undone setting | Only for a reading that is marked `in doubt`. One that is `corrected` had been excused any later jump, and now only four minutes a step, as [time.md](../docs/time.md#a-setting-that-is-lost) says |
+| `audit/clocks`: two bits or blocks excused an undone setting | Only for a reading that is marked `in doubt`. One that is `corrected` had been excused any later jump, and now only four minutes a step, as [design.md](../docs/design.md#why-wrong-clocks-do-no-harm) says |
 | `checks/bench`: `every_mote_counts_again` excused a first boot | Gone |
 | The monitor counted a voter that had lost its codeword, however long before the seal | For 15 minutes at most. No evidence can be as new as the seal, so promise 1 asks no less |
 | `test_hints`: a mote that had lost the time | 17 minutes, as on `rendezvous`, and no longer 28 |

@@ -1,6 +1,6 @@
 # Rough ground
 
-[docs/stability.md](../docs/stability.md) describes what was built. Frames are a mote-hour's, and energy is in mJ a mote-hour. The basins of
+[journal/tree-round.md](tree-round.md) describes what was built. Frames are a mote-hour's, and energy is in mJ a mote-hour. The basins of
 3,000 motes came from a separate generator of the model that `shadowing` now implements, so `benchmarks/stability.py` draws other ones of the same grades.
 
 ## The problem

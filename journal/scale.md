@@ -1,6 +1,6 @@
 # Ten times the motes
 
-Two ways to grow: more motes for the same readings, and both together. [docs/scale.md](../docs/scale.md) has the result. Figures here are from
+Two ways to grow: more motes for the same readings, and both together. [journal/scale.md](scale.md) has the result. Figures here are from
 single runs in the simulator, or from `mote/margin.py` where they say "on paper".
 
 ## Fixed k: the outer code ran out of rows
@@ -87,3 +87,22 @@ The tests' small stripes are made by lowering `READINGS_PER_STRIPE`, and do not 
 each round costs the mean mote about 25 frames whichever stripe it is for, which would fill the budget at about 60 stripes even if rounds ran side
 by side. It would take concurrent rounds, on trees that reach only their own stripe's motes, about one in √333 of all. Refilling would need routes
 too: beyond about 10 stripes, two hops often hold none of a mote's own.
+
+## What a mote pays
+`make scale` measures this on the ideal radio, with one seed each, at about 093356d. Each cost is the mean mote / the busiest 1% / the worst. Flash is scaled up to a full window, and the √n bound is what the mean mote on the rim of a quarter must send under any protocol.
+
+![Flash, frames and energy against the number of motes](scale.png)
+
+<!-- table: `make scale` rewrites from here -->
+
+| motes | k | stripes | hours | flash, KiB | frames | √n bound | energy, mJ | most frames in 60 min | sealed in 90 min | sealed an hour |
+| --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| 3,000 | 800 | 1 | 6 | 119 / 119 / 119 | 37 / 159 / 205 | 0.6 | 56 / 152 / 210 | 903 | 100.0% | 779 |
+| 10,000 | 800 | 1 | 6 | 151 / 151 / 151 | 43 / 192 / 262 | 0.3 | 67 / 168 / 202 | 996 | 100.0% | 766 |
+| 30,000 | 800 | 1 | 6 | 153 / 153 / 153 | 53 / 207 / 304 | 0.2 | 85 / 180 / 227 | 997 | 100.0% | 812 |
+| 3,000 | 800 | 1 | 4 | 121 / 121 / 121 | 36 / 192 / 240 | 0.6 | 53 / 171 / 198 | 854 | 100.0% | 688 |
+| 10,000 | 2,667 | 3 | 4 | 131 / 141 / 141 | 93 / 324 / 469 | 1.2 | 136 / 289 / 339 | 1,080 | 100.0% | 2,418 |
+| 20,000 | 5,333 | 7 | 4 | 113 / 127 / 127 | 173 / 437 / 592 | 1.6 | 247 / 424 / 483 | 1,190 | 100.0% | 5,385 |
+| 30,000 | 8,000 | 10 | 4 | 124 / 172 / 172 | 171 / 460 / 652 | 2.0 | 247 / 452 / 567 | 1,276 | 77.0% | 6,387 |
+
+<!-- to here -->

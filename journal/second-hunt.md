@@ -43,7 +43,7 @@ Every mote and the drone then get exactly the inputs of a wipe at hour 1 on soun
 | --- | --- | --- |
 | date every loss at the next visit | all of it | every wiped mote, on a sound clock too, is `behind` for up to a flight longer than is promised |
 | believe a root that says later than the mote's own clock | the cases in which some root's clock is sound | one root whose clock is ahead does the same to sound motes |
-| **the three signs of [time.md](../docs/time.md#dating-the-past)** | a set-back that is seen, or that passes a visit | nothing, on sound clocks. A mote whose clock is some hours ahead may now wait for the visit, where a root used to date its boot |
+| **the three signs of [design.md](../docs/design.md#why-wrong-clocks-do-no-harm)** | a set-back that is seen, or that passes a visit | nothing, on sound clocks. A mote whose clock is some hours ahead may now wait for the visit, where a root used to date its boot |
 
 The first two were not built. Two smaller things are left too. A clock that simply runs fast expires its readings early. And a flash that fails, and works again at the next boot, forgets the frames sent meanwhile.
 

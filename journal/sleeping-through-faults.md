@@ -1,6 +1,6 @@
 # Sleeping through faults
 
-[The rendezvous link layer](../docs/link-layer.md) kept every safety promise under torture, but often breached promise 7. This page is about why.
+[The rendezvous link layer](../docs/design.md#how-the-radio-sleeps) kept every safety promise under torture, but often breached promise 7. This page is about why.
 Each failing seed was replayed with a table, for each quarter of an hour, of the clusters of mesh time, the rounds, the frames by kind, and both ends' view of the links between groups.
 
 ## Causes and mends
@@ -55,7 +55,7 @@ Those failures, earlier ones that came back, and three tests that failed on a ne
 | A root did not retry, though all listened for it | It had lost all three of its children, and so took itself for alone | Only a root that had none does |
 
 The test of motes that have forgotten their neighbours passed on 37 of 40 other seeds before the first mend, and on all 40 after it.
-Nine overloaded seeds sealed 24,476 readings for 20,867, though the later runs also had [retry times](../docs/link-layer.md#after-a-round-that-fails). One of them sealed 1% fewer.
+Nine overloaded seeds sealed 24,476 readings for 20,867, though the later runs also had [retry times](tree-round.md). One of them sealed 1% fewer.
 Rough ground with 600 motes costs the same over six hours and three seeds: 73.7 mJ an hour before and after, and 101.4 and 102.3 for the busiest 1%.
 
 | on further unseen seeds | aimed | plain |

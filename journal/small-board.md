@@ -2,7 +2,7 @@
 
 ## The problem
 A trial of the mote under MicroPython, on an emulated Cortex-M, peaked at 91 to 118 KB of heap and met three obstacles. The boot held the whole log in RAM. The batch's shape and the seal's bound took
-billions of instructions. Behaviour depended on the order of sets. That trial was not repeated: all figures here are CPython's. [docs/small-board.md](../docs/small-board.md) has the present ones.
+billions of instructions. Behaviour depended on the order of sets. That trial was not repeated: all figures here are CPython's. [docs/porting.md](../docs/porting.md#the-whole-mote-under-micropython) has the present ones.
 
 ## The benchmark
 To simulate 3,000 motes until their flash is full would take 40 minutes on the ideal radio, and nearly two hours on the one that sleeps. So `benchmarks/board` records 2.3 hours, and fills the flash of one mote in its replay.

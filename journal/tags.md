@@ -13,7 +13,7 @@ batch's 3,890. But the drone has the keys, and can compute every tag. It needs o
 | **five Reed-Solomon syndromes** | 20 | once in 2³² | itself; three in one batch void it |
 
 Three forgeries voiding a batch is a real loss, but it gives a captured mote nothing new: it could already ruin a batch by polluting frames
-([threats.md](../docs/threats.md)). Batches of five readings or fewer still carry every tag. A batch now holds 55 readings, not 53.
+([promises.md](../docs/promises.md#what-an-attacker-can-do)). Batches of five readings or fewer still carry every tag. A batch now holds 55 readings, not 53.
 
 On 50 calm hours the mean fell from 70.1 to 66.8 mJ a mote-hour, and the busiest 1% from 98.5 to 94.0 (237b5d8 and 23bbf3d).
 

@@ -30,7 +30,7 @@ Six or nine daemons, and a quorum of three. None of these gave a wrong value.
 | The survey's folder is restored in place by a tool that skips unchanged files. The ledger then passes for the original | first images are made again, and `complete` lacks a sealed reading. `--add` gives one id twice | breach of 4 |
 | An old archive is told that it is old. Its next flight meets only motes that were written off | `complete` lacks a sealed reading | breach of 4 |
 | An archive from before a change of key that kept the roster changes the key | it hands out the key in use as a new one, and the stolen mote still seals | an old archive is neither refused nor harmless |
-| A mote is provisioned twice, and both boards run, with two motes between them | a seal on three ids where it takes four, and `complete` lacks it. With one board nothing seals | breach of 1, 2 and 4, [admitted](../docs/threats.md#whoever-installs-a-mote) |
+| A mote is provisioned twice, and both boards run, with two motes between them | a seal on three ids where it takes four, and `complete` lacks it. With one board nothing seals | breach of 1, 2 and 4, [admitted](../docs/deploy.md#provision-the-motes) |
 | Three boards are set up again from copies of their folders, before any flight | `complete` lacks a sealed reading | breach of 4, admitted there too |
 | The drone leaves in mid-visit. Its 16 unheard retries are played 20 minutes after it has landed | 240 frames outside the count | breach of 6's letter, and bounded. At a5b7004 they draw none |
 | `--trust-clock` with a clock 1.3 hours slow, that no mote agrees with | `complete` lacks a sealed reading | no breach: safety assumes that word |

@@ -1,6 +1,6 @@
 # Time, and when a mote is `current`
 
-[docs/time.md](../docs/time.md) and [docs/standing.md](../docs/freshness.md) say what stands. This is the second design, and its dating of losses has since been [replaced](dating-by-visits.md). The first is in commit d994524, and lost sealed
+[docs/design.md](../docs/design.md#why-wrong-clocks-do-no-harm) and [docs/seal.md](../docs/seal.md#when-the-roster-changes) say what stands. This is the second design, and its dating of losses has since been [replaced](dating-by-visits.md). The first is in commit d994524, and lost sealed
 readings while it called every hour `complete`.
 
 ## The problem, and how we knew

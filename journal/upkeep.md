@@ -1,6 +1,6 @@
 # Upkeep
 
-No mote could be replaced, and [threats.md](../docs/threats.md) told the reader to change keys that could not be changed. [upkeep.md](../docs/upkeep.md) has the design and its figures.
+No mote could be replaced, and [promises.md](../docs/promises.md#what-an-attacker-can-do) told the reader to change keys that could not be changed. [drone.md](../docs/drone.md#keep-the-mesh-in-order) has the design and its figures.
 The options below were weighed by argument and arithmetic. Only the chosen ones were built.
 
 ## A replacement's id
@@ -57,5 +57,6 @@ Seeds 1027 and 1042 broke promise 7, and no other. Both pass at e9e7e0f, but **n
 So both look like the sleeping radio's trouble with large rounds, and not like a fault of upkeep.
 
 ## Ninety days
-[upkeep.md](../docs/upkeep.md#measured) has the figures. The season was played twice, before the rule on repeated grants and at 24fb1f0, and took 47 and 54 minutes of one core.
+`python -m benchmarks.upkeep` plays 300 motes at k = 80 on the ideal radio, replaces a hundred, and changes the key three times. With the store of 0.3.0, 172,777 of 172,789 readings sealed and all 2,160 hours were complete.
+In each ten days the busiest 1% spent from 35.6 to 36.9 mJ an hour. The 307 late readings were all of motes that slept through a change of key. The season was played twice, before the rule on repeated grants and at 24fb1f0, and took 47 and 54 minutes of one core.
 Every file of the two runs was the same but `survey.toml`, whose format had changed. The check takes 9 minutes.

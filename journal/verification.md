@@ -16,7 +16,7 @@ None of these is of the release's last commit.
 Not repeated for the release: the black-box suite, the emulated devices, `make upgrade`, and 300 seeds of each torture.
 
 ## The energy of csl
-Each is of 3,000 motes with no fault, on seeds 1 to 3. [The results](../docs/results.md#on-the-radios-that-sleep) have each run.
+Each is of 3,000 motes with no fault, on seeds 1 to 3. [The results](../docs/results.md#energy) have each run.
 
 | run | commit | result |
 | --- | --- | --- |
@@ -144,10 +144,10 @@ That found four breaches. Each has a test that fails without its mend. The mends
 
 | promise | breach | mend | test |
 | --- | --- | --- | --- |
-| 3, 4 | A drone that was paused for an hour as a visit opened set a clock that was 30 s out wrong by 30 minutes, and made pending readings expire early | The drone opens again. A loose time moves a clock only for the better, and dates nothing ([time.md](../docs/time.md#dating-the-past)) | `test_paused_drone.py` |
+| 3, 4 | A drone that was paused for an hour as a visit opened set a clock that was 30 s out wrong by 30 minutes, and made pending readings expire early | The drone opens again. A loose time moves a clock only for the better, and dates nothing ([design.md](../docs/design.md#why-wrong-clocks-do-no-harm)) | `test_paused_drone.py` |
 | 4 | `fly` over a run or a live mesh stopped at a quorum, and called hours `complete` without the batches that only one or two motes gave. It takes a narrow batch: a quorum of 1 showed it in simulation, and one of 3 with made-up motes | Every landing salvages | `test_small_quorums.py` |
 | 4 | Such a batch could make hours `undecodable` although a current quorum had decoded it | A batch that verifies spoils no verdict | the same |
-| 1 | With stripes, a seal took a quarter of the basin to hold a quarter of a stripe. With 30% of the motes left in one strip, readings sealed with 1 holder outside a quarter, where 5 were owed | A seal takes a third of a stripe ([scale.md](../docs/scale.md#stripes)) | `test_stripe_spread.py`, with stripes of 120 motes |
+| 1 | With stripes, a seal took a quarter of the basin to hold a quarter of a stripe. With 30% of the motes left in one strip, readings sealed with 1 holder outside a quarter, where 5 were owed | A seal takes a third of a stripe ([design.md](../docs/design.md#very-large-surveys)) | `test_stripe_spread.py`, with stripes of 120 motes |
 
 Two limits were only written down. A boot from a flash that has been taking no writes forgets the frames sent meanwhile, as a rollback does. And two devices that run under one id would both be counted.
 
@@ -166,7 +166,7 @@ Two limits were only written down. A boot from a flash that has been taking no w
 | `daemons-planted` | before 43b2cac, and at dd3add0 | the planted fault was seen both times |
 
 **The first form of `daemons` failed, and the test was changed.** Its air was a thread beside the sensors' threads, and heard again every frame that it passed on. The machine was overloaded too.
-On a calm bench, one frame in a hundred waited 6 survey seconds in it, and the sensors' work grows with the backlog. At such delays [seals are known to be late](../docs/promises.md#where-progress-stops). The failed run's own delays were not measured.
+On a calm bench, one frame in a hundred waited 6 survey seconds in it, and the sensors' work grows with the backlog. At such delays [seals are known to be late](../docs/known-issues.md). The failed run's own delays were not measured.
 The same offers and much the same faults sealed in time in the simulator, in six runs of six. The air is now a process of its own, and the season takes a third of the CPU time.
 Its speed, seed, load, faults and limits are as they were. A mutation now counts as caught if it brings a new failing case, and no longer only if it brings more. Both changes have since been [reviewed](replaced-tests.md).
 
@@ -343,7 +343,7 @@ It was made after these changes, and apart from them. A bug was planted wherever
 | 0927dab: a long frame that waits in `rendezvous` takes 32 bits, since it can be made again | Sound where it was tried. With 300 motes, 30% loss and a crash, all 19,587 coded frames left while their batch was open and owed, and all 9,420 fragments while their readings were held. No test holds the mote to it. Kept whole, such frames would take about 20 KB. |
 | 3dfb20d: a reading's time takes 18 bits, not 30 | Sound. A settled reading is forgotten after a window and a pending one expires, and the whole time is in its record. |
 | 3dfb20d: an outcome's address is only its block | Sound. The store only ever asks whether it lies in a block. |
-| 3dfb20d: a codeword's address is only its block | Possible, but **the mote does not work so**: it reads by the whole address. With whole addresses the sum would be about 68,500 bytes. [The page for a port](../docs/small-board.md#the-64-kb) states the assumption. |
+| 3dfb20d: a codeword's address is only its block | Possible, but **the mote does not work so**: it reads by the whole address. With whole addresses the sum would be about 68,500 bytes. [The page for a port](../docs/porting.md#the-whole-mote-under-micropython) states the assumption. |
 | 3dfb20d: small tables are listed, where 3,072 bytes were allowed | Stricter for those listed. But **the walk stopped limiting 13 containers**, which count as columns of other tables, and any list within an entry. 200 entries planted in three of them passed, where the old limit was 192. **Restored**, at the caps that the sum assumes. |
 | 272c617: the tables of grafts | It only adds. |
 
@@ -362,7 +362,7 @@ It was made after these changes, and apart from them. A bug was planted wherever
 | cc2420: a mote that hears while off (77b5d3e) | The same bug, caught by a rule that judges each frame. The old rule gained a case of its own. |
 | cc2420: a clock that was set back (de82bbd) | Rightly replaced. The new test fails if the old alarm is put back. |
 | cc2420: `test_run_command`, `test_pcap`, `test_plan`, `test_torture_radio` | The old cases still run on the ideal radio. A frame of no known kind is now called `Link`, and is still refused there. Each frail mote must die within an hour of its time, where only the median had to be near. |
-| the three tests of the battery's warning, deleted (25a791d) | Right: each called an input that is gone. The breach of promise 7 that it mended is back, and [the promises](../docs/promises.md#where-progress-stops) say so. No test or torture has so many batteries end together. The commit also changes two margins of pacing, of which its message says nothing. |
+| the three tests of the battery's warning, deleted (25a791d) | Right: each called an input that is gone. The breach of promise 7 that it mended is back, and [the promises](../docs/known-issues.md) say so. No test or torture has so many batteries end together. The commit also changes two margins of pacing, of which its message says nothing. |
 | `test_a_far_step_…` (37d3d1f, 533c3db) | The first change dropped a demand, and the second brought it back as one of three cases. But it also added a guard that discards so large a step anyway, so the test passed when far steps were let into the rate. **Restored** by a fourth case, with a smaller far step. Four planted bugs now fail it. |
 | `audit/knowledge.py`: a rollback to its own instant (6ed1835) | Right. No scenario may have `to` after `at`, so only rounding is affected, and there the checker raised an error. It had no test, and now has one that fails without it. |
 | 159f5c6: `Peers` in three tests of `test_stability` | As strict. The one that counts codewords sends them through the real router. |
@@ -388,7 +388,7 @@ They had a review of their own. Two tests had lost demands, and one cap was clai
 | `watch`: a drawn image, for the legend's `0.5 m` (93358fe) | The legend had moved out of the chart, and its demand was dropped. **Restored**, beside the image. |
 
 ## Broken, and known
-This list is of d994524. [The promises](../docs/promises.md#where-progress-stops) have the present one.
+This list is of d994524. [The promises](../docs/known-issues.md) have the present one.
 
 - **Promise 7 under heavy churn or on poor links, when round trips take a second and at times ten.** The default pace keeps clear of that, and
   there both of the independent check's hardest seasons pass ([tempo.md](tempo.md)).

@@ -1,7 +1,7 @@
 # A live page
 
 **The problem.** Between `status`, which is a few lines, and the report, which is a file made afterwards, a survey team had nothing to keep open. They want to
-see whether the mesh seals, when to fly, which motes to carry up, and the temperatures. [docs/watch.md](../docs/watch.md) is the result.
+see whether the mesh seals, when to fly, which motes to carry up, and the temperatures. [docs/data.md](../docs/data.md#on-a-web-page) is the result.
 
 ## Where the figures come from
 | option | |

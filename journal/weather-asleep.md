@@ -1,7 +1,7 @@
 # Fading and heavy loss on the radio that sleeps
 
 Two upsets of `benchmarks/stability.py` act on the links. In `fading` each link is dead for a tenth of the time, in spells of ten minutes. In `fog` every link loses 60% more of its frames.
-Each lasts three hours. The ideal radio keeps promise 7 through both. On [the radio that sleeps](../docs/link-layer.md) neither was kept.
+Each lasts three hours. The ideal radio keeps promise 7 through both. On [the radio that sleeps](../docs/design.md#how-the-radio-sleeps) neither was kept.
 
 All runs are on rough ground, one for each entry, and last 6 to 11 hours. Shares are of the readings that promise 7 is owed, and it asks for 99% within 90 minutes.
 

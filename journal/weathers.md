@@ -1,7 +1,7 @@
 # Cheap trials of the weather
 
 **The problem.** The mote was late in 9 of 24 weathers at 3,000 motes, and a trial of one idea took hours of a core and several
-commands. [One command](../docs/weathers.md) now plays them all. This page says how its small basin was chosen.
+commands. [One command](../docs/results.md#bad-weather) now plays them all. This page says how its small basin was chosen.
 
 ## The small basin
 A reference basin of a few hundred motes has few readings too, so its relays have frames to spare. But about half of the lateness at

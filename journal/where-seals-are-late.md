@@ -3,7 +3,7 @@
 All of these are simulated runs of commit 98699090, each played once. None broke promises 1 to 6. What is late is [S1, S5 and S8](../docs/known-issues.md).
 
 ## The weathers
-3,000 motes on the board and rough ground, seed 801 ([the weathers](../docs/weathers.md)). The figures before are those that were known when c4ef9a75 was tested. Harsh ground had no run.
+3,000 motes on the board and rough ground, seed 801 ([the weathers](../docs/results.md#bad-weather)). The figures before are those that were known when c4ef9a75 was tested. Harsh ground had no run.
 
 | weather | promise 7, before | now | busiest 1%, mJ an hour |
 | --- | --- | --- | --: |

@@ -9,7 +9,7 @@ from tempfile import TemporaryDirectory
 
 from micro.sources import HERE, LIBRARY, PACKAGE, bytecode, needed
 
-HEAP_KB = 600  # of the 64-bit build, with the code in it: about what fits an nRF52840 (docs/small-board.md)
+HEAP_KB = 600  # of the 64-bit build, with the code in it: about what fits an nRF52840 (docs/porting.md)
 REPLAY = HERE / "replay.py"
 _OF_THE_REPLAYER = "__init__.py", "traces/__init__.py", "traces/records.py", "traces/replayer.py"
 MISSING = "MicroPython is missing: `make micropython` installs it from conda-forge, with micromamba"

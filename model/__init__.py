@@ -1,1 +1,1 @@
-"""A model of rosters, rounds and horizons for the Spin model checker (docs/model.md)."""
+"""A model of rosters, rounds and horizons for the Spin model checker (model/README.md)."""

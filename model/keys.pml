@@ -1,4 +1,4 @@
-/* A change of the mesh key, against a thief (docs/upkeep.md). Each MUTANT_ breaks one rule of mote/keys.py.
+/* A change of the mesh key, against a thief (docs/design.md). Each MUTANT_ breaks one rule of mote/keys.py.
  *
  * The thief has a mote, and so the first key and any that the drone gives that mote. With a key it can forge
  * any roster, and any message of a round. It can also hold back a grant, and repeat it, within its visit.

@@ -1,4 +1,4 @@
-/* The bounds, and every variable. docs/model.md explains the model.
+/* The bounds, and every variable. model/README.md explains the model.
  *
  * There are no clocks. The search picks any one round, and watches one batch of it. That batch is owed
  * for as long as the window begins before its assignment, and the latest such beginning makes the most motes

@@ -1,4 +1,4 @@
-"""One mote's peak heap, CPU time an hour and longest single call (docs/small-board.md).
+"""One mote's peak heap, CPU time an hour and longest single call (docs/porting.md).
 
     python -m benchmarks.board scenarios/calm.toml [--radio cc2420] [--hours H] [--traces FILE] [--caches]
 

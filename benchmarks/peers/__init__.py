@@ -1,1 +1,1 @@
-"""Other ways to keep readings in a mesh, measured beside the vault's own (docs/peers.md)."""
+"""Other ways to keep readings in a mesh, measured beside the vault's own (journal/peers.md)."""

@@ -1,4 +1,4 @@
-"""Measure the peers and the vault's protocols on calm.toml, and redo docs/peers.md's table and chart.
+"""Measure the peers and the vault's protocols on calm.toml, and redo journal/peers.md's table and chart.
 
 A seed draws the layout, the readings and the losses. Every entrant runs on one seed before any runs on the
 next, and each trial is kept in runs/peers/. With --only, the other entrants' trials come from there, or are
@@ -27,7 +27,7 @@ from frostline.testbed.scenario.resolved import ResolvedScenario
 _ROOT = Path(__file__).parents[2]
 _SCENARIO = _ROOT / "scenarios" / "calm.toml"
 _CACHE = _ROOT / "runs" / "peers"
-_PAGE = _ROOT / "docs" / "peers.md"
+_PAGE = _ROOT / "journal" / "peers.md"
 
 
 @click.command(help=__doc__)

@@ -1,1 +1,1 @@
-"""What a mote pays as the survey grows (docs/scale.md)."""
+"""What a mote pays as the survey grows (journal/scale.md)."""

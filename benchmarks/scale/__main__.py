@@ -1,4 +1,4 @@
-"""Simulate 3,000 to 30,000 motes, at fixed k and in proportion, and redo docs/scale.md's table and chart.
+"""Simulate 3,000 to 30,000 motes, at fixed k and in proportion, and redo journal/scale.md's table and chart.
 
 Each run and its row are kept in runs/scale/, and only those that are missing are measured: delete a row to
 measure it again. All take about two hours of one core, and the largest 5 GB.
@@ -20,7 +20,7 @@ from frostline.compiled import restart_compiled
 
 _ROOT = Path(__file__).parents[2]
 _CACHE = _ROOT / "runs" / "scale"
-_PAGE = _ROOT / "docs" / "scale.md"
+_PAGE = _ROOT / "journal" / "scale.md"
 _MARKER = "<!-- table: `make scale` rewrites from here -->"
 _GROWTHS = {
     "k = 800": [Size(motes, 800, 6) for motes in (3_000, 10_000, 30_000)],

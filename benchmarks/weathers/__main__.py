@@ -9,7 +9,7 @@
     python -m benchmarks.weathers table *.jsonl              # and the table of them all
 
 Each result is added to --out as it comes. A run that is already there, from the same source, is not played
-again. Both commands exit 1 if a promise was breached. docs/weathers.md explains the table.
+again. Both commands exit 1 if a promise was breached. docs/results.md explains the table.
 """
 
 import re

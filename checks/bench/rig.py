@@ -28,7 +28,7 @@ HOURLY = 60  # k, all of which is offered
 WINDOW = 4
 SPEED = 120
 _BLOCK_BYTES = 4096
-_HEADER = struct.Struct(">12xBI")  # a block's stream, and its number in that (docs/store.md)
+_HEADER = struct.Struct(">12xBI")  # a block's stream, and its number in that (docs/formats.md)
 WITH_A_WRONG_CLOCK = """
 import runpy, sys, time
 true_time, lead_s = time.time, float(sys.argv.pop(1))

@@ -12,7 +12,7 @@ _WRITES = 64  # that it takes at least to rewrite a flash
 
 
 def raise_the_rate(bench, faults, hour):
-    """As docs/settings.md says: each mote restarts with new settings, and then the sensors speed up."""
+    """As docs/drone.md says: each mote restarts with new settings, and then the sensors speed up."""
     bench.sleep_until(hour)
     rng, new = random.Random(f"{bench.options.seed} rate"), bench.new_path("settings")
     call("survey", "change", bench.survey.parent, "--readings-per-hour", bench.options.later_k)

@@ -122,7 +122,7 @@ class Lines(_Relay):
 
 
 def emulator_hour(path, address):
-    """Begins a session on a spare radio (docs/coprocessor.md), and reads the time from its first report."""
+    """Begins a session on a spare radio (docs/porting.md), and reads the time from its first report."""
     hello = msgspec.msgpack.encode([1, _COPROCESSOR_VERSION, random.getrandbits(31), address, 0])
     with socket.socket(socket.AF_UNIX) as link:
         link.settimeout(1)

@@ -1,4 +1,4 @@
-"""An archive as pandas tables and as an xarray dataset. `load` opens one (docs/analysis.md)."""
+"""An archive as pandas tables and as an xarray dataset. `load` opens one (docs/data.md)."""
 
 import sys
 import warnings

@@ -1,4 +1,4 @@
-"""The runs behind docs/cliffs.md, journal/keeping-time.md and journal/csl.md are what those pages say."""
+"""The runs behind journal/cliffs.md, journal/keeping-time.md and journal/csl.md are what those pages say."""
 
 from pathlib import Path
 

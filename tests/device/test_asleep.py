@@ -23,7 +23,7 @@ from tests.support.commands import frostline, told_in_json
 from tests.support.shell import run_script
 from tests.support.sleeping_bench import SleepingBench
 
-PAGE = Path(__file__).parents[2] / "docs" / "coprocessor.md"
+PAGE = Path(__file__).parents[2] / "docs" / "porting.md"
 
 pytestmark = pytest.mark.usefixtures("met_at_once")
 

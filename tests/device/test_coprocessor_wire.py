@@ -16,7 +16,7 @@ from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.link.orders import FOREVER, LATE, Sampling
 from frostline.mote.link.timed_orders import ANYONE, Heard, Outcome, Receive, TimedOrder, Transmit
 
-PAGE = Path(__file__).parents[2] / "docs" / "coprocessor.md"
+PAGE = Path(__file__).parents[2] / "docs" / "porting.md"
 SAMPLING = Sampling((3, 4), -0.1, 700.25, "a", 0.5)
 ORDERS = [
     TimedOrder(SAMPLING, b"ack", Transmit(1, 2, [b"\0b", b"c"], "d", True, False, 3, 4, 5), 6),

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[2]
-FOLDERS = ".", "benchmarks", "checks", "docs", "journal", "rivals"
+FOLDERS = ".", "benchmarks", "checks", "docs", "journal", "model", "rivals"
 PAGES = sorted(page for folder in FOLDERS for page in (ROOT / folder).glob("*.md"))
 
 
@@ -56,3 +56,12 @@ def test_the_readme_and_the_site_list_every_page() -> None:
     assert [
         page.name for page in pages if page.resolve() not in linked or f"docs/{page.name}" not in menu
     ] == []
+
+
+def test_every_page_that_the_code_names_exists() -> None:
+    folders = "benchmarks", "checks", "examples", "micro", "model", "rivals", "scenarios", "src", "tests"
+    suffixes = ".py", ".toml", ".pml", ".lua", ".service", ".md"
+    files = [file for folder in folders for file in (ROOT / folder).rglob("*") if file.suffix in suffixes]
+    named = {(file, page) for file in files for page in re.findall(r"\bdocs/[\w-]+\.md", file.read_text())}
+    assert named
+    assert sorted(f"{file}: {page}" for file, page in named if not (ROOT / page).exists()) == []

@@ -1,4 +1,4 @@
-"""One mote's change of key, with the drone's own side of the visit (docs/upkeep.md)."""
+"""One mote's change of key, with the drone's own side of the visit (docs/drone.md)."""
 
 import random
 from contextlib import suppress

@@ -1,4 +1,4 @@
-"""While rounds turn batches away on the radio that sleeps (docs/link-layer.md#while-rounds-lag)."""
+"""While rounds turn batches away on the radio that sleeps (journal/tree-round.md)."""
 
 from dataclasses import replace
 from pathlib import Path

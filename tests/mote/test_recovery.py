@@ -1,4 +1,4 @@
-"""After an upset, rounds must end, and fresh readings must not queue behind old ones (docs/stability.md)."""
+"""After an upset, rounds must end, and fresh readings must not queue behind old ones."""
 
 from dataclasses import replace
 

@@ -17,9 +17,9 @@ from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import play_mesh, storing_nothing
 
 
-@pytest.mark.parametrize(("table", "page"), [(TRANSITIONS, "design.md")])
+@pytest.mark.parametrize(("table", "page"), [(TRANSITIONS, "tree-round.md")])
 def test_the_diagram_in_the_docs_is_drawn_from_the_table(table: Any, page: str) -> None:
-    assert mermaid(table) in (Path(__file__).parents[2] / "docs" / page).read_text()
+    assert mermaid(table) in (Path(__file__).parents[2] / "journal" / page).read_text()
 
 
 def child_of_mote_1() -> MoteHost:

@@ -1,4 +1,4 @@
-"""Nothing that a mote runs may depend on the order of a set (docs/small-board.md)."""
+"""Nothing that a mote runs may depend on the order of a set (docs/porting.md)."""
 
 from pathlib import Path
 

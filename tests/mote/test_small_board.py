@@ -1,4 +1,4 @@
-"""What keeps a mote within a small board's means (docs/small-board.md). Work is counted, and never timed."""
+"""What keeps a mote within a small board's means (docs/porting.md). Work is counted, and never timed."""
 
 import random
 import tracemalloc

@@ -1,4 +1,4 @@
-"""Failures must not raise the load, and a faded link must not end a round (docs/stability.md)."""
+"""Failures must not raise the load, and a faded link must not end a round (journal/tree-round.md)."""
 
 from collections import Counter
 from dataclasses import replace

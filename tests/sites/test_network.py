@@ -1,4 +1,4 @@
-"""The dozen boreholes of docs/sites.md: by its commands on daemons, and through a whole month on a desk."""
+"""The dozen boreholes of docs/loggers.md: by its commands on daemons, and through a whole month on a desk."""
 
 import json
 import re
@@ -23,7 +23,7 @@ from tests.support.desk import Desk
 from tests.support.shell import run_script
 
 ROOT = Path(__file__).parents[2]
-GUIDE = (ROOT / "docs/sites.md").read_text()
+GUIDE = (ROOT / "docs/loggers.md").read_text()
 pytestmark = pytest.mark.filterwarnings("ignore:Missing pyRSKtools", "ignore:TSP.set_utc_offset")
 
 

@@ -1,7 +1,7 @@
 """A mote's tables: for each its cap, the bits that an entry would pack into, and how full it is now.
 
 Ids take 20 bits, a join nonce 34, a flash address 18, a moment 30, a count of motes 16, a set of batches 42.
-docs/small-board.md says what the sum assumes of a port, and what it leaves out.
+docs/porting.md says what the sum assumes of a port, and what it leaves out.
 """
 
 from collections import Counter, deque

@@ -1,4 +1,4 @@
-"""Each rule of docs/radio.md, on scripted radios. The numbers are written out, so that they pin the model."""
+"""Each rule of benchmarks/radio.md, on scripted radios. The numbers are written out, to pin the model."""
 
 import random
 from itertools import pairwise

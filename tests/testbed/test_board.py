@@ -1,4 +1,4 @@
-"""Each effect that the board adds to the cc2420, at the size that docs/radio.md gives it."""
+"""Each effect that the board adds to the cc2420, at the size that benchmarks/radio.md gives it."""
 
 import json
 import math

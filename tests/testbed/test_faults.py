@@ -1,4 +1,4 @@
-"""Each fault kind does what docs/scenarios.md says, seen from inside toy motes and in the run's files."""
+"""Each fault kind does what docs/simulate.md says, seen from inside toy motes and in the run's files."""
 
 from itertools import islice
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""Scenarios resolve as docs/scenarios.md says, and a bad one is told where and how to mend it."""
+"""Scenarios resolve as docs/simulate.md says, and a bad one is told where and how to mend it."""
 
 import json
 import math

@@ -1,4 +1,4 @@
-"""Shadowed links are as uneven as docs/scenarios.md says, and join every mote that is placed for them."""
+"""Shadowed links are as uneven as benchmarks/radio.md says, and join every mote that is placed for them."""
 
 from hashlib import sha256
 

@@ -1,4 +1,4 @@
-"""A real Prometheus scrapes the real command, and the rules of docs/watch.md fire."""
+"""A real Prometheus scrapes the real command, and the rules of docs/data.md fire."""
 
 import json
 import re
@@ -21,7 +21,7 @@ from tests.report.runs import SLID
 from tests.support.bench import wait_until
 from tests.watch.watching import DEPTHS, PROBE, Series, Watched, record_flight, report, samples_in, serving
 
-GUIDE = (Path(__file__).parents[2] / "docs" / "watch.md").read_text()
+GUIDE = (Path(__file__).parents[2] / "docs" / "data.md").read_text()
 Query = Callable[[str], dict[Series, float]]
 
 needs_prometheus = pytest.mark.skipif(not shutil.which("prometheus"), reason="needs Debian's prometheus")

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-_LONG_PAUSE_S = 50  # real, or of the survey's time if the offer has no uptime_s (docs/deploy.md)
+_LONG_PAUSE_S = 50  # real, or of the survey's time if the offer has no uptime_s (docs/formats.md)
 _PENDING_MIN = 64  # that any mote has room for
 
 

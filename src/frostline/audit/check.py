@@ -1,4 +1,4 @@
-"""Holding a run's record against every promise (docs/checking.md)."""
+"""Holding a run's record against every promise (checks/checker.md)."""
 
 from collections.abc import Callable, Iterable
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""Which mesh key each mote can use through a run, worked out from the flights and faults (docs/upkeep.md).
+"""Which mesh key each mote can use through a run, worked out from the flights and faults (docs/drone.md).
 
 Two motes have a link only while they share a key. One that holds a key which any mote has been told to use is
 taken to use it, so the time that a change takes to spread excuses nothing.

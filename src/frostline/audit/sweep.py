@@ -80,7 +80,9 @@ def _on_dask(work: Callable[[_Item], _Result], items: Sequence[_Item], scheduler
             missing = error.__cause__ or error  # a scheduler wraps what a worker does not
             if not isinstance(missing, ImportError):
                 raise
-            raise UserError(f"the Dask cluster cannot load the work: {missing}; see docs/sweeps.md") from None
+            raise UserError(
+                f"the Dask cluster cannot load the work: {missing}; see docs/simulate.md"
+            ) from None
 
 
 def _with_same_code(digest: str, work: Callable[[_Item], _Result], item: _Item) -> _Result:

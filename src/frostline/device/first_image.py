@@ -1,7 +1,7 @@
 """Whose a flash is, and how a mote's first image gets onto it once and only once.
 
 The first image says that the mote has never voted, and so can have lost nothing. Given to a mote that has
-been used, that is false, and the drone could call an hour complete that is not (docs/threats.md). A copy
+been used, that is false, and the drone could call an hour complete that is not (docs/design.md). A copy
 of the image can always be put back, so each first boot also draws a random *life*, by which the drone knows a
 flash that it has met before.
 """

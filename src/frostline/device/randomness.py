@@ -1,6 +1,6 @@
 """Randomness that does not repeat from one boot to the next, even if the kernel's does.
 
-Seals rest on that (docs/threats.md), and a board that boots from a cloned seed may be given the same numbers
+Seals rest on that (docs/seal.md), and a board that boots from a cloned seed may be given the same numbers
 every time. So each draw also hashes the time, and the flash as the boot found it. No two boots that act find
 the same flash, since a mote writes to it before it sends a frame or accepts a reading.
 """

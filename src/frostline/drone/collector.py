@@ -1,4 +1,4 @@
-"""What a `Flight` takes from the motes, and what it can then say (docs/store.md, "A flight").
+"""What a `Flight` takes from the motes, and what it can then say (docs/design.md).
 
 A visit fetches each share that adds rank, so a mote that has ended its visit has nothing more to give.
 """

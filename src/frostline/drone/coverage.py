@@ -1,4 +1,4 @@
-"""Which hours a series of flights is sure of (docs/drone.md, "The archive's verdicts").
+"""Which hours a series of flights is sure of (docs/data.md).
 
 A quorum of motes whose horizons are all at or before X decodes every batch that was planned after X and has
 sealed, or will seal on votes already cast. A flight that took all that such a quorum could add *covers* the

@@ -5,7 +5,7 @@ broke off is visited afresh when it next answers. One whose visit came to its en
 its id goes on answering calls that excuse it, as a second board does.
 
 A radio that sleeps, and is short of credit, stays alert only for a moment after a call, and only if the next
-frame is for it (docs/coprocessor.md). So there one mote is verified and visited before any other is probed.
+frame is for it (docs/porting.md). So there one mote is verified and visited before any other is probed.
 """
 
 from collections import Counter, deque

@@ -1,8 +1,9 @@
 """A flight for the archive: the drone visits motes one by one, decodes as it goes, and stops when it is sure.
 
 It must bring home all that was sealed when it set out. Whatever a request brings is saved before the next is
-sent, so it can be killed at any instant. The mesh's time may run on meanwhile (docs/drone.md, "While the mesh
-runs on"). A testbed's flight (`dump.py`) makes the same visits.
+sent, so it can be killed at any instant. The mesh's time may run on meanwhile: a batch that had sealed by
+the take-off was voted for before every visit, and one that seals later is left to the next flight.
+A testbed's flight (`dump.py`) makes the same visits.
 """
 
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence

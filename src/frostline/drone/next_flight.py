@@ -1,4 +1,4 @@
-"""By when the drone must fly again (docs/drone.md, "When the next flight must come").
+"""By when the drone must fly again (docs/drone.md).
 
 Two lengths of time are kept apart. The *window* is promised. The flash usually holds more, since a mote
 erases only to make room, but a backlog or a spell of short rounds uses that room up.

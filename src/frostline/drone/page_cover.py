@@ -1,4 +1,4 @@
-"""How far back a flight over thin shares covers, and where the next may begin to read (docs/store.md).
+"""How far back a flight over thin shares covers, and where the next may begin to read (docs/design.md).
 
 The archive keeps each flight's frontier as a few pages, and their horizon is that flight's. So whatever voids
 or moves a flight's cover does the same to its frontier.

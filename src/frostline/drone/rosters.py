@@ -1,4 +1,4 @@
-"""The drone's record of rosters, and its judgement of who is `current` (docs/drone.md).
+"""The drone's record of rosters, and its judgement of who is `current` (docs/seal.md).
 
 A roster that has been replaced is *open* while enough of its members may still hold it to seal under it.
 Such a seal takes no account of motes that are not on it. So the record keeps each open roster, and for every
@@ -186,7 +186,7 @@ class Rosters:
         return self.named_epoch == self.recovered_epoch > self.key_epoch and not self.may_lack_retirements
 
     def change_key(self, may_be_a_backup: bool = False, leap: int = 1) -> None:
-        """Make a mesh key that no mote which is retired by now will ever be given (docs/upkeep.md)."""
+        """Make a mesh key that no mote which is retired by now will ever be given (docs/drone.md)."""
         if may_be_a_backup:
             count = (self.next_key_epoch >> _RANDOM_BITS) + leap
             self.next_key_epoch = count << _RANDOM_BITS | secrets.randbits(_RANDOM_BITS)

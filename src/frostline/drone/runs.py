@@ -1,4 +1,4 @@
-"""What the motes' pages streams prove that a flight cannot have missed (docs/store.md, "The verdict").
+"""What the motes' pages streams prove that a flight cannot have missed (docs/design.md).
 
 A mote's stream is a series of *runs*, within each of which it has lost nothing that it voted for. Rounds are
 in order, so a *chain* of pages cuts time into *stretches*: stretch n ends with the assignment of the chain's

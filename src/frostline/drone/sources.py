@@ -1,4 +1,4 @@
-"""What the archive knows of each source's own readings (docs/drone.md, "What a source may lack").
+"""What the archive knows of each source's own readings (docs/data.md).
 
 A verdict speaks only of sealed readings. One that was refused, or was still pending when its source was lost,
 is in no verdict. A visit takes all that a source keeps, and ends with its health report. So two reports of

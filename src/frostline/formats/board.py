@@ -1,4 +1,4 @@
-"""What a real board adds to the cc2420 (docs/radio.md), and how large each effect is."""
+"""What a real board adds to the cc2420 (benchmarks/radio.md), and how large each effect is."""
 
 from typing import Annotated, Final
 

@@ -1,4 +1,4 @@
-"""The timing and power of the CC2420, the IEEE 802.15.4 radio that sleeps (docs/radio.md)."""
+"""The timing and power of the CC2420, the IEEE 802.15.4 radio that sleeps (benchmarks/radio.md)."""
 
 from typing import Final
 

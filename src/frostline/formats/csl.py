@@ -1,4 +1,4 @@
-"""The three frames of the link layer `csl` (docs/link-layer.md). docs/formats.md has the bytes.
+"""The three frames of the link layer `csl` (docs/design.md). README.md here has the bytes.
 
 Each has a MAC that binds its sender and its receiver, so that neither costs any bytes. A *stamp* is the
 sender's link clock at the frame's first byte, and a *level* says how often the sender samples the channel. A

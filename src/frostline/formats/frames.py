@@ -1,4 +1,4 @@
-"""The messages that motes send to their neighbours. docs/formats.md has the bytes.
+"""The messages that motes send to their neighbours. README.md here has the bytes.
 
 Every frame ends in a MAC under the mesh key that also binds its sender. The MAC of a frame that belongs to a
 round binds that round's name too, which therefore costs no bytes and cannot be replayed into another round.

@@ -1,6 +1,6 @@
 """The parts of a `HintRecord`: what a mote on a sleeping radio notes, so that a reboot costs it little.
 
-docs/formats.md has the bytes, and mote/round/hints.py says what a mote may conclude from them.
+README.md here has the bytes, and mote/round/hints.py says what a mote may conclude from them.
 """
 
 from typing import NamedTuple, cast

@@ -1,7 +1,7 @@
 """A payload layout for a probe: ground temperatures at declared depths.
 
 The vault treats a payload as 64 opaque bytes, so this is an agreement between sensors and exports alone.
-A payload is a check, the sensor's own time, and a temperature for each depth (docs/exports.md). The check
+A payload is a check, the sensor's own time, and a temperature for each depth (docs/formats.md). The check
 covers the depths, so that another instrument's bytes are never read as temperatures.
 """
 

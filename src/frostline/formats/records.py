@@ -1,4 +1,4 @@
-"""What a mote keeps in its registers and its roster stream. docs/formats.md has the bytes."""
+"""What a mote keeps in its registers and its roster stream. README.md here has the bytes."""
 
 from typing import NamedTuple, Union, get_args
 

@@ -1,4 +1,4 @@
-"""Stripes: how a survey with more readings than one flash holds is shared out. docs/scale.md has the why.
+"""Stripes: how a survey with more readings than one flash holds is shared out. docs/design.md has the why.
 
 Each mote belongs to one stripe for life, and each round is stored by one stripe, which its nonce tells. All
 motes relay for all stripes. To the seal, a stripe is a survey of its own with a quorum of its own.

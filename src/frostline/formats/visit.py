@@ -1,4 +1,4 @@
-"""What the drone and one mote say to each other in frames, under that mote's own key (docs/drone.md).
+"""What the drone and one mote say to each other in frames, under that mote's own key (docs/design.md).
 
 The drone sends a request in one frame, and the mote's reply is one message, cut into numbered *fragments*. To
 mend a loss the drone repeats the request with a bitmap of the fragments that it has, so the mote keeps

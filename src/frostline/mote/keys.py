@@ -1,4 +1,4 @@
-"""The mesh key that a mote uses, and its change (docs/upkeep.md).
+"""The mesh key that a mote uses, and its change (docs/design.md).
 
 Only the drone hands out a key, under each mote's own. A mote keeps it as its *next* key, and goes on with the
 old one. It changes over when the drone says so, or at the first frame that is authentic under the next key.

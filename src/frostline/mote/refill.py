@@ -1,4 +1,4 @@
-"""Copying the neighbours' shares of the newest pages that this mote lacks (docs/store.md, "Refilling").
+"""Copying the neighbours' shares of the newest pages that this mote lacks (docs/design.md).
 
 A copy is no vote, and makes no mote `current`: it adds rank only when its owner's share is not to be had.
 The mote lists a few neighbours' pages in turn, and fetches each that it lacks as a series of items.

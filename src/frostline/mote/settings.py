@@ -2,7 +2,7 @@
 
 A seal is safe under any settings, since each root works out the bound for its own round. What a poor setting
 costs is that nothing seals, or seals late, or that the flash fills. So it is refused beforehand, with one
-that would do. docs/settings.md has the limits.
+that would do. docs/planning.md has the limits.
 """
 
 from bisect import bisect_left

@@ -1,4 +1,4 @@
-"""What can happen in a run, as seen from outside the motes (docs/record.md). Times are survey seconds."""
+"""What can happen in a run, as seen from outside the motes (docs/formats.md). Times are survey seconds."""
 
 from typing import Literal, NamedTuple
 

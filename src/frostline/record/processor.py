@@ -1,4 +1,4 @@
-"""What the motes' processors spent, in a run on a radio that sleeps (docs/small-board.md).
+"""What the motes' processors spent, in a run on a radio that sleeps (docs/results.md).
 
 `frostline sim --processor` counts a sample of motes exactly, and leaves processor.csv. Every other mote's
 bytecodes are estimated from what its radio did.

@@ -1,4 +1,4 @@
-"""A run's folder (docs/record.md): its log of events, and the CSV files that are views of that log.
+"""A run's folder (docs/formats.md): its log of events, and the CSV files that are views of that log.
 
 Events speak survey seconds, and the views survey hours. radio.csv, kinds.csv and flights.csv grow with the
 log. A row of ledger.csv or faults.csv may change later, so those two are written whole, by `refresh_views`.

@@ -1,1 +1,1 @@
-"""Maps and charts for people: a run's folder as one page that works offline (docs/report.md)."""
+"""Maps and charts for people: a run's folder as one page that works offline (docs/simulate.md)."""

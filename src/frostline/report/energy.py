@@ -34,7 +34,7 @@ _PURPOSES = {
     "Neighbours and time": ("Hello", "RoundQuery", "RoundReply"),
     "Catching up": ("RosterRequest", "RosterPart", "SummaryRequest", "Summary", "CopyRequest", "Copy"),
 }
-# What the default link layer and the radio label each order with (docs/link-layer.md).
+# What the default link layer and the radio label each order with (docs/design.md).
 _MEANINGS = {
     "standby": "a sample of the channel every 7.5 s, by which the drone reaches a mote",
     "awaiting": "faster samples, while a round is due",

@@ -1,4 +1,4 @@
-"""A site's stations as pandas tables: `load(...).site` (docs/sites.md)."""
+"""A site's stations as pandas tables: `load(...).site` (docs/loggers.md)."""
 
 from collections.abc import Callable, Collection, Iterable
 from functools import cached_property

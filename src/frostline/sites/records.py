@@ -1,4 +1,4 @@
-"""A record as payloads, and back (docs/sites.md, "A record's payloads").
+"""A record as payloads, and back (docs/formats.md).
 
 A payload says by itself how its numbers are scaled, and its check has the *layout* in it: the station's name
 and what each value is. So no edit of a site file can make it read as other values. At worst it is not read.

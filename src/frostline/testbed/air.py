@@ -1,4 +1,4 @@
-"""The cc2420 radio (docs/radio.md): it carries out immediate orders, lets frames collide, and meters it all.
+"""The cc2420 radio (benchmarks/radio.md): it carries out immediate orders, with collisions and a meter.
 
 Nothing here turns a radio on but its mote's own order. The samples of a sleeping radio are not events. They
 are counted by arithmetic, and one is looked at only if a neighbour is sending at that instant.

@@ -1,4 +1,4 @@
-"""The board's processor, and its effects on the immediate orders of mote/link/orders.py (docs/radio.md).
+"""The board's processor, and its effects on the orders of mote/link/orders.py (benchmarks/radio.md).
 
 Those orders need the mote's code between any two, so on the board each comes late. Meanwhile the radio stays
 on, and is paid for. With no `board` this is the cc2420, and changes nothing.

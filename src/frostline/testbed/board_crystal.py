@@ -1,4 +1,4 @@
-"""The board's crystal, whose rate follows the mote's temperature (docs/radio.md).
+"""The board's crystal, whose rate follows the mote's temperature (benchmarks/radio.md).
 
 Every day is the same. So one day's temperatures are worked out in steps, between which the rate is linear.
 """

@@ -1,4 +1,4 @@
-"""The table of faults: one class for each kind (docs/scenarios.md), and all that is particular to it.
+"""The table of faults: one class for each kind (docs/simulate.md), and all that is particular to it.
 
 To add a kind, write its class and list it in `KINDS`. Its name is the class's, in lower case. Each of its
 fields is a column of faults.csv. A field with a `Meta(title=...)` is also a key of a scenario's [[fault]] and

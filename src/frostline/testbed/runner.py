@@ -1,4 +1,4 @@
-"""The one run loop (docs/testbed.md), for the simulator, real processes, a live mesh and many hosts.
+"""The one run loop (CONTRIBUTING.md), for the simulator, real processes, a live mesh and many hosts.
 
 The `Backend` hosts the motes and lets time pass. The runner does what falls due meanwhile: it closes the
 meter's hours, drains batteries and ends faults. Offers, faults and flights come from a source of commands.

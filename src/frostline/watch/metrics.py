@@ -1,4 +1,4 @@
-"""A view as Prometheus metrics (docs/watch.md lists them). Their seconds are survey seconds."""
+"""A view as Prometheus metrics (docs/data.md lists them). Their seconds are survey seconds."""
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence

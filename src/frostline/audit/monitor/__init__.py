@@ -1,1 +1,1 @@
-"""Promises 1 and 2, and `complete`, held to the motes' flash while the simulator runs (docs/checking.md)."""
+"""Promises 1 and 2, and `complete`, held to the motes' flash while the simulator runs (checks/checker.md)."""

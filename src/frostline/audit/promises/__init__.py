@@ -1,1 +1,1 @@
-"""One checker a promise. docs/checking.md says how each reads its promise."""
+"""One checker a promise. checks/checker.md says how each reads its promise."""

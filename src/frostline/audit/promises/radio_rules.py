@@ -1,4 +1,4 @@
-"""The rules of the cc2420 radio and of the board (docs/radio.md), as far as a run's files show them.
+"""The rules of the cc2420 radio and of the board (benchmarks/radio.md), as far as a run's files show them.
 
 The meter's columns must bear each other out, and a sleeping mote must answer the drone.
 """

@@ -1,1 +1,1 @@
-"""Seeds that each draw a hard scenario, play it and check it (docs/checking.md)."""
+"""Seeds that each draw a hard scenario, play it and check it (docs/simulate.md)."""

@@ -1,6 +1,6 @@
 """A radio co-processor: a microcontroller that keeps the time and carries out timed orders.
 
-docs/coprocessor.md is the protocol's specification.
+docs/porting.md is the protocol's specification.
 
 orders.py     timed orders and their outcomes, as plain data
 messages.py   what the host and the co-processor say to each other

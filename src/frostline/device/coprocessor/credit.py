@@ -1,4 +1,4 @@
-"""The host pays for the time that its radio spends on what may be the drone (docs/coprocessor.md).
+"""The host pays for the time that its radio spends on what may be the drone (docs/porting.md).
 
 Anybody can send the drone's wake-up frames, so only a request that proves itself makes that time free.
 """

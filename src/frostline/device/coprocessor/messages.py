@@ -1,4 +1,4 @@
-"""What a host and its co-processor say to each other (docs/coprocessor.md), and the timing of a visit.
+"""What a host and its co-processor say to each other (docs/porting.md), and the timing of a visit.
 
 They take turns. The co-processor sends a `Report`, and repeats it until it has the host's `Reply`.
 """

@@ -1,4 +1,4 @@
-"""One record of rosters from those of teams that flew apart (docs/drone.md, "Merging archives").
+"""One record of rosters from those of teams that flew apart (docs/drone.md).
 
 A *branch* is what one line of flights has ordered and seen. One that another continues is dropped, as a
 backup's is. The rest are combined by a function of their set alone, and the merged archive keeps them until

@@ -1,4 +1,4 @@
-"""The orders that a link layer gives a radio which sleeps, and what comes of each (docs/radio.md).
+"""The orders that a link layer gives a radio which sleeps, and what comes of each (benchmarks/radio.md).
 
 A radio carries out one order at a time, and then tells the `Result`. If the next order follows at once, the
 radio has stayed on. Otherwise it is off, and must wake first. Times are ticks of the mote's own clock.

@@ -1,4 +1,4 @@
-"""Orders that a radio carries out alone, so that no code of the mote runs in a turnaround (docs/radio.md).
+"""Orders that a radio carries out alone, so that no code of the mote runs in a turnaround.
 
 A `TimedOrder` says: take these samples, and at a given tick do one thing, `Transmit` or `Receive`. It ends
 with one `Outcome`, after which the radio is off until the next order. Times are ticks of the mote's own

@@ -1,6 +1,6 @@
 """A mote votes for pages only in the order in which they were closed, though waves overlap.
 
-A verdict rests on that (docs/store.md), and on this: the second page that a mote stores after the drone's
+A verdict rests on that (docs/design.md), and on this: the second page that a mote stores after the drone's
 visit was closed after that visit. Neither trusts a clock. model/order.pml checks both.
 """
 

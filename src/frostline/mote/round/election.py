@@ -7,7 +7,7 @@ earlier name wins. Motes share no clock, so every wait is relative, and a replay
 On a radio that sleeps, retries and elections keep to agreed times (retry_times.py).
 
 Rounds may overlap or be missed, since each seals on its own votes or not at all. Only two rules here bear on
-safety (docs/store.md). A mote never joins a round of an older roster than its own, or of another of the
+safety (docs/design.md). A mote never joins a round of an older roster than its own, or of another of the
 same version, and never returns to a round that it holds codewords of, or has left since its boot.
 """
 

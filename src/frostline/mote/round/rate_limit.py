@@ -1,4 +1,4 @@
-"""How often a mote may start a round. docs/stability.md says why failures must not be able to raise that."""
+"""How often a mote may start a round. Failures must not be able to raise that (journal/tree-round.md)."""
 
 from frostline.mote.time.clock import Clock
 

@@ -1,4 +1,4 @@
-"""All that a mote keeps on flash, in RAM that does not grow with the flash (docs/store.md).
+"""All that a mote keeps on flash, in RAM that does not grow with the flash (docs/design.md).
 
 entry.py       one record's bytes, and their repair
 chip.py        the flash, cut into 64 segments

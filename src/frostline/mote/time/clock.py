@@ -1,14 +1,14 @@
 """A mote's time. It never takes another mote's, so a wrong clock cannot spread.
 
 The hardware clock may jump, stop or drift, and a jump forward looks just like a sleep. So a mote keeps three
-things apart (docs/time.md):
+things apart (docs/design.md):
 
 - *Monotonic time* counts a gap in the hardware clock as no time at all. Timers run on it, and all that is on
   flash is dated by a `Timestamp`, which is a whole second of it.
 - *Wall time* is the hardware clock plus the drone's last correction. It labels readings and rounds, and
   nothing that bears on safety is decided by it.
 - Only the drone knows *true time*. Each visit leaves it among the mote's pages, which are dated by their
-  order alone (docs/store.md).
+  order alone (docs/design.md).
 """
 
 from typing import NamedTuple, TypeAlias

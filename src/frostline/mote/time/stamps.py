@@ -1,7 +1,7 @@
 """The time and the salt that a mote signs into each reading, and how the drone can correct that time.
 
 Salts count up, so the readings of one boot are a *run* of them. While the hardware clock has no gap, all the
-stamps of a run are off by the same amount, and a visit measures it (docs/time.md, "A setting that is lost").
+stamps of a run are off by the same amount, and a visit measures it (docs/design.md).
 """
 
 from frostline.formats.reading import IN_DOUBT, SALTS, TICK_S, is_clamped

@@ -1,4 +1,4 @@
-"""`frostline radios`: emulated radio co-processors for a bench of daemons and a drone (docs/coprocessor.md).
+"""`frostline radios`: emulated radio co-processors for a bench of daemons and a drone (docs/porting.md).
 
 radios.py        the testbed's radios on one air, and their meter
 visits.py        the frames between the drone and the motes

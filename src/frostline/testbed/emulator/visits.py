@@ -1,4 +1,4 @@
-"""Frames between the drone and the motes of a bench, by the rules of docs/coprocessor.md.
+"""Frames between the drone and the motes of a bench, by the rules of docs/porting.md.
 
 As in the rest of the testbed they collide with nothing, and are metered apart. Each takes its air time and
 may be lost. A mote hears a call only if its own orders had it listen in that time.

@@ -1,4 +1,4 @@
-"""A scenario file as written (docs/scenarios.md): its tables, its keys, and what each may hold.
+"""A scenario file as written (docs/simulate.md): its tables, its keys, and what each may hold.
 
 The structs are the schema. Each key's type carries a description, which is the mend that an error offers.
 Whatever needs the basin or another file to judge, such as a mote's id, is left to `resolve`.

@@ -1,4 +1,4 @@
-"""Motes whose calls take the time that their bytecodes would on the board (docs/radio.md)."""
+"""Motes whose calls take the time that their bytecodes would on the board (benchmarks/radio.md)."""
 
 from collections import Counter
 from collections.abc import Callable

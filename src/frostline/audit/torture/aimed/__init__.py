@@ -1,1 +1,1 @@
-"""The aimed torture: a few large faults, stacked on the same motes at the worst times (docs/checking.md)."""
+"""The aimed torture: a few large faults, stacked on the same motes at the worst times (docs/simulate.md)."""

@@ -47,7 +47,7 @@ def _with_a_set_back_made_up(table: Table, motes: list[int], rng: random.Random)
     """The motes are wiped, and their clocks are set back and then creep until they are right again.
 
     It comes after all other faults and a roll call. So either the motes see the set-back, or it takes them
-    to before a visit. With neither, nobody could tell (docs/time.md).
+    to before a visit. With neither, nobody could tell (docs/design.md).
     """
     roll_call = max([table["hours"], *(fault.get("until", 0) for fault in table["fault"])]) + 0.1
     wiped = roll_call + rng.uniform(0.1, 1)

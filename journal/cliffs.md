@@ -1,13 +1,13 @@
 # If the board is worse than its model
 
-[The board](radio.md#the-board) is a model, and real hardware will differ. This page makes each of its effects worse, to see whether [the link layer](link-layer.md) fails suddenly.
+The board is a model, and real hardware will differ. This page makes each of its effects worse, to see whether the link layer fails suddenly.
 
 **It does at one place.** Replies may be up to 14 ms late at no cost, where the board's are 2 ms late. At 16 ms the energy triples, and at 20 ms nothing seals.
 Doubling any other effect, or all seven, changes the energy by less than the seeds differ.
 
 ![Energy and the share sealed in time, against slower replies and against each other effect doubled](cliffs.png)
 
-The runs are of 300 motes and 80 readings an hour on the rough [reference basins](scenarios.md#ground-basin), for 12 hours from midnight, at commit 055af68e. Each cell has seeds 1, 2 and 3.
+The runs are of 300 motes and 80 readings an hour on the rough reference basins, for 12 hours from midnight, at commit 055af68e. Each cell has seeds 1, 2 and 3.
 
     python -m benchmarks.cliffs    # some hours of one core
 
@@ -37,7 +37,7 @@ The runs are of 300 motes and 80 readings an hour on the rough [reference basins
 
 - **Why 14 ms.** The steps of an exchange are 1/64 s apart, which is 15.6 ms, and the radio takes 1.2 ms of that to wake. It is off meanwhile, so a quicker processor saves nothing.
   A slower host needs a longer `GAP` in `mote/link_layers/csl/timing.py`, on every mote. That has not been tried.
-- **A slow processor** makes replies late too ([the processor](small-board.md#the-processor)). The command also plays 1 µs a bytecode, which the table does not have yet.
+- **A slow processor** makes replies late too (the processor). The command also plays 1 µs a bytecode, which the table does not have yet.
 - **Channel gains** change nothing, since every frame goes on channel 0. So interference on that channel, which the model lacks, would reach every link.
 - **Cold doubled** is air at −35 °C, twice as far from the crystals' best temperature. **Bursts doubled** last 200 ms.
 - **3,000 motes fare alike.** Over 10 hours on the usual board, the busiest 1% spent 151, 163 and 151 mJ. They spent 160, 178 and 157 with replies 10 ms late, and 157, 172 and 157 with all seven doubled. All readings sealed in time, and every promise was kept.

@@ -1,4 +1,4 @@
-"""The README's "Try it", by its commands, what its text says of them, and the guide that goes on from it.
+"""docs/tutorial.md, by its commands, what its text says of them, and the guide that goes on from it.
 
 The program is installed already, so `make install` is left out. The page's port is changed, so that two runs
 can share a machine. Where the reader is told to open the page, the script saves what the page would show.
@@ -48,9 +48,9 @@ def profiles_in(path: Path) -> list[list[object]]:
 
 
 def test_the_try_works_as_it_is_written(tmp_path: Path) -> None:
-    text = (ROOT / "README.md").read_text().partition("\n## Try it\n")[2].partition("\n## ")[0]
+    text = (ROOT / "docs/tutorial.md").read_text()
     shutil.copytree(ROOT / "scenarios", tmp_path / "scenarios")
-    code = re.findall(r"^```python\n(.*?)^```$", (ROOT / "docs/analysis.md").read_text(), re.M | re.S)
+    code = re.findall(r"^```python\n(.*?)^```$", (ROOT / "docs/data.md").read_text(), re.M | re.S)
     guide = f"'{sys.executable}' - <<'END'\n{''.join(code)}borehole.to_csv('plotted.csv')\nEND\n"
     try:
         said = run_script(script_of(text, free_port()) + guide, tmp_path, PATIENCE_S)
