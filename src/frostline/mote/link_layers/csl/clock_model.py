@@ -17,7 +17,6 @@ _PPM: Final = 1e-6 * _HOUR
 _STAMP_VARIANCE: Final = 0.5  # of rounding at both ends
 _RATE_AT_FIRST: Final = (25 * _PPM) ** 2  # two crystals, each uniform within 30 ppm
 _TREND_HOURS: Final = 3.0  # for which a trend goes on, since it is part of a daily swing
-_STEP_HOURS: Final = 0.25  # for which a step lasts, since the thermometer rounds up and down by turns
 _SURPRISE: Final = 3.0  # standard deviations, beyond which the filter was too sure of itself
 _SHIFT_ERROR: Final = 0.03 * TICKS_PER_S  # by which two crystals drift apart in half an hour or so
 
@@ -26,21 +25,18 @@ class Wander:
     """How two clocks stray from a steady rate, as variances. The noises are what an hour adds."""
 
     def __init__(
-        self, rate_noise: float, trend_noise: float, trend_at_first: float, rate_step: float
+        self, rate_noise: float, trend_noise: float, trend_at_first: float, offset_noise: float
     ) -> None:
         self.rate_noise = rate_noise
         self.trend_noise = trend_noise
         self.trend_at_first = trend_at_first
-        self.rate_step = rate_step  # by which the rate may change at any moment, as a standard deviation
+        self.offset_noise = offset_noise
 
 
 # Each was fitted so that two standard deviations hold 95% of the errors (journal/csl.md).
-BARE: Final = Wander(
-    (0.14 * _PPM) ** 2, (0.7 * _PPM) ** 2, (2.0 * _PPM) ** 2, 0.0
-)  # crystals swing by the day
-COMPENSATED: Final = Wander(
-    (0.5 * _PPM) ** 2, 0.0, 0.0, 1.0 * _PPM
-)  # what is left is the thermometers' rounding
+# Bare crystals swing by the day. With thermometers their rounding is left, which adds up to little.
+BARE: Final = Wander((0.14 * _PPM) ** 2, (0.7 * _PPM) ** 2, (2.0 * _PPM) ** 2, 0.0)
+COMPENSATED: Final = Wander((0.02 * _PPM) ** 2, 0.0, 0.0, 120.0)
 
 
 class ClockModel:
@@ -49,7 +45,7 @@ class ClockModel:
     def __init__(self, at: float, offset: float, wander: Wander) -> None:
         self._rate_noise = wander.rate_noise
         self._trend_noise = wander.trend_noise
-        self._rate_step = wander.rate_step
+        self._offset_noise = wander.offset_noise
         self.at = at
         self.offset = offset
         self._rate = self._trend = 0.0
@@ -75,12 +71,11 @@ class ClockModel:
 
     def error_at(self, time: float) -> float:
         """The standard deviation of `offset_at`."""
-        hours = max(time - self.at, 0.0) / _HOUR
-        return max(sqrt(self._variance_after(hours)), self._rate_step * min(hours, _STEP_HOURS))
+        return sqrt(self._variance_after(max(time - self.at, 0.0) / _HOUR))
 
     def _variance_after(self, hours: float) -> float:
         known = self._oo + hours * (2 * self._or + hours * self._rr)
-        added = hours * hours * hours * self._rate_noise / 3
+        added = hours * (self._offset_noise + hours * hours * self._rate_noise / 3)
         if self._trend_noise:
             lever = _lever(hours)
             known += lever * (lever * self._tt + 2 * (self._ot + hours * self._rt))
