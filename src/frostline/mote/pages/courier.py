@@ -280,6 +280,7 @@ class Transfer:
         self._proven: list[list[int]] = []  # the detour by which it was last answered
         self._tries = self._passes = 0
         self._has_sent_fragments = self._is_answered = False  # in this try
+        self._has_arrived = False
         self._pause_s = _PAUSE_MIN_S
         self._progress_s = int(courier.timers.now_s)
         self._parcel: Parcel | None = None
@@ -305,14 +306,16 @@ class Transfer:
 
     def take_answer(self, missing: int, way: list[int]) -> None:
         """It has come back along that way, which therefore works."""
-        missing &= (1 << self._count) - 1
+        missing &= 0 if self._has_arrived else (1 << self._count) - 1
         has_gained = missing != self._missing and not missing & ~self._missing  # or it had to begin again
         self._missing = missing
         if has_gained:
             self._tries, self._progress_s = 0, int(self._courier.timers.now_s)
         has_left = self._parcel is not None and self._parcel.is_acknowledged and not self._is_overdue()
         if not missing:
-            self._end(True)
+            self._has_arrived = True
+            self._end_try()
+            self._courier.timers.after(_ORDER_S * self._has_link_acks, self._look)
         elif has_gained or has_left or not self._has_sent_fragments:
             self._ways = [way] + [[way[0], self.to]] * (len(way) > 2)
             self._proven = [way] * (len(way) > 2)
@@ -365,6 +368,9 @@ class Transfer:
 
     def _look(self) -> None:
         courier = self._courier
+        if self._has_arrived:
+            self._end(True)
+            return
         if not self._ways:
             self._ways = [[courier.radio.mote, self.to]]
             self._try(False)

@@ -15,7 +15,7 @@ from frostline.mote.link_layers.csl.timing import GAP
 
 _INTO_SAMPLE: Final = SAMPLE_TICKS // 2  # a frame must begin after a sample does, and before it ends
 _DIRECT_GUARD: Final = _INTO_SAMPLE - 1  # ticks, which leaves one for rounding
-_PREAMBLE_GUARD: Final = WAKE_UP_TICKS // 2 - 1
+PREAMBLE_GUARD: Final = WAKE_UP_TICKS // 2 - 1
 
 
 class Aim:
@@ -42,6 +42,6 @@ def aim_at(clock: ClockModel, period: int, earliest: float, guard: float, shift:
     sample += ahead + shift - clock.offset_at(sample)
     if guard <= _DIRECT_GUARD:
         return Aim(sample + _INTO_SAMPLE, 0)
-    if guard <= _PREAMBLE_GUARD:
+    if guard <= PREAMBLE_GUARD:
         return Aim(sample - WAKE_UP_TICKS // 2, 1)
     return Aim(sample - guard + _INTO_SAMPLE, wake_ups_for(2 * guard))

@@ -14,7 +14,7 @@ from frostline.mote.link.mac import Parcel
 from frostline.mote.link.orders import ticks
 from frostline.mote.link.timed_orders import ANYONE, WAKE_UP_TICKS, Action, Outcome, Transmit
 from frostline.mote.link_layers.csl.agenda import NOTICE, Step
-from frostline.mote.link_layers.csl.aim import Aim, aim_at, wake_ups_for
+from frostline.mote.link_layers.csl.aim import PREAMBLE_GUARD, Aim, aim_at, wake_ups_for
 from frostline.mote.link_layers.csl.callee import Callee
 from frostline.mote.link_layers.csl.jumps import UNSTEADY_LEVEL
 from frostline.mote.link_layers.csl.keep_alive import GUARD_FREE, KeepAlive
@@ -44,6 +44,13 @@ _BUSY_TRIES: Final = 4  # that find the channel busy count as one, or jamming wo
 _FOLLOWED_FAILURES: Final = 2  # in a row, after which a collision is an unlikely reason for silence
 _UNTIMED_SPREAD: Final = 8  # periods, so that calls which need no aim seldom overlap
 _GUARD_ERRORS: Final = 2.0  # standard deviations of a sample's time that a first try spans, either way
+_PREAMBLE_STRETCH: Final = 1.4  # a first try spans less by so much, if that spares it the wake-up frames
+# After so many tries more, a clock is taken to have strayed as it may through a reboot.
+_DOUBTS: Final = 3
+_DOUBTED_RATE: Final = 0.6e-6
+# A try that follows a miss goes to one of so many samples at random, but to few that are later than this.
+_BACK_OFF_SAMPLES: Final = 4
+_BACK_OFF: Final = ticks(4)
 # After a blackout all motes call at once, with windows that would fill the channel. So a wide one first waits
 # for a random time, of up to so many times its guard. It then seldom collides, and is not followed up.
 _WIDE_GUARD: Final = ticks(0.02)
@@ -182,10 +189,17 @@ class Caller:
             earliest += period * station.rng.randrange(left)
         else:
             period = period_of(level)
-            if queue.has_clashed or peer.failures:  # or two callers would meet at every sample
-                earliest += period * station.rng.randrange(2)
+            if queue.misses or peer.failures:  # or two callers would meet at every sample
+                samples = min(_BACK_OFF // period, _BACK_OFF_SAMPLES)
+                earliest += period * station.rng.randrange(max(samples, 2))
         error = peer.clock.error_at(earliest + period)
-        guard, shift = error * _GUARD_ERRORS * (1 + tries / 3 + peer.failures / 2), 0.0
+        guard, shift = error * _GUARD_ERRORS, 0.0
+        if tries or peer.failures:
+            doubt = min(tries - 1 + _DOUBTS * peer.failures, _DOUBTS) / _DOUBTS
+            error = max(error, doubt * _DOUBTED_RATE * (earliest - peer.clock.at))
+            guard = error * _GUARD_ERRORS * (1 + tries / 3 + peer.failures / 2)
+        elif guard < _PREAMBLE_STRETCH * PREAMBLE_GUARD:
+            guard = min(guard, PREAMBLE_GUARD)
         if guard > GUARD_FREE or peer.failures:
             most = self._keep_alive.widest_guard(peer)
             shift = station.rng.gauss(0, 1.5 * error) if guard > most else 0.0
@@ -226,7 +240,7 @@ class Caller:
             aim is queue.aim and queue.is_slow and (peer.failures < _FOLLOWED_FAILURES or not was_sent)
         )
         queue.aim = None
-        queue.has_clashed = True
+        queue.misses += 1
         if was_sent:
             self._keep_alive.note_unanswered(peer, aim.wake_ups * WAKE_UP_TICKS)
             queue.slow_try_at = -inf

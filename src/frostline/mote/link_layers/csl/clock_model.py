@@ -36,7 +36,7 @@ class Wander:
 # Each was fitted so that two standard deviations hold 95% of the errors (journal/csl.md).
 # Bare crystals swing by the day. With thermometers their rounding is left, which adds up to little.
 BARE: Final = Wander((0.14 * _PPM) ** 2, (0.7 * _PPM) ** 2, (2.0 * _PPM) ** 2, 0.0)
-COMPENSATED: Final = Wander((0.02 * _PPM) ** 2, 0.0, 0.0, 120.0)
+COMPENSATED: Final = Wander((0.03 * _PPM) ** 2, 0.0, 0.0, 160.0)
 
 
 class ClockModel:

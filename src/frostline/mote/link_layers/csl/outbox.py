@@ -27,7 +27,7 @@ class Queue:
         self.is_brief = False  # what waits is worth only a try or two
         self.is_keep_alive = False  # the call is due even if nothing waits
         self.tries = 0
-        self.has_clashed = False  # a try has failed, or found the channel busy
+        self.misses = 0  # tries that have failed, or found the channel busy
         self.aim: Aim | None = None  # of the next try at a sample
         self.is_slow = False  # that is at a slow sample
         self.slow_try_at = -inf  # the last such that has failed, until its follow-up samples have been tried
@@ -98,8 +98,8 @@ class Queue:
             parcel.ack_note = note
             parcel.end(True)
         self.sent = None
-        self.is_keep_alive = self.has_clashed = False
-        self.tries = 0
+        self.is_keep_alive = False
+        self.tries = self.misses = 0
         self.aim = None
         self.not_before = self.slow_try_at = -inf
 
