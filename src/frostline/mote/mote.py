@@ -305,8 +305,8 @@ class Mote:
 
     def _heartbeat(self) -> None:
         self._timers.after(HEARTBEAT_S, self._heartbeat)
-        if self.radio.neighbours.have_improved():  # until the neighbours know, they shun every link to it
-            self._discovery.say_hello(2)
+        if self.radio.says_hellos and self.radio.neighbours.have_improved():
+            self._discovery.say_hello(2)  # until the neighbours know, they shun every link to it
         self.state.tell_of_damage()
         if self.state.works():
             self.radio.budget.resume()

@@ -46,7 +46,7 @@ from frostline.mote.link_layers.csl.timing import (
 _ORDER_MAX: Final = ticks(120)  # so that the temperature is followed, and the radio's time is charged
 _UNSTEADY_ORDER_MAX: Final = ticks(2)  # so that the mote can leave a jump out of its timers, and little else
 _JAMMED_SAMPLE: Final = 2 * FRAME_TICKS + GAP // 8  # the longest. One that senses anything ends its order
-_EXCHANGE_FRAMES: Final = 3  # that are reserved between exchanges, so that none waits for the flash
+_EXCHANGE_FRAMES: Final = 6  # that are reserved between exchanges, so that none waits for the flash
 ORDERS_MAX: Final = 3  # that are remembered: the radio's, one on its way, and one that replaces that
 _ENGAGED: Final = 3 * GAP // 2  # before a firm step, in which it takes no samples
 _AWAITED_MAX: Final = 8  # calls and beacons, since anybody can send a wake-up frame
@@ -183,7 +183,7 @@ class Csl:
             station.sampler.follow_up()
         if heard and (outcome.frames_sent or station.budget.frames_left()):
             self._take_sampled(heard[0])
-        if station.clock.now >= self.discovery.due_at:
+        if station.clock.now >= self.discovery.due_at + (_ORDER_MAX if heard else 0):
             self.discovery.poll()
 
     def take_interruption(self) -> None:
@@ -267,19 +267,19 @@ class Csl:
                 if step
                 else frames_for(on_ticks)
             )
-            frames += _EXCHANGE_FRAMES
+            frames += 0 if station.listened_at == now else _EXCHANGE_FRAMES
         station.budget.planned = self._frames_ordered = max(self._frames_ordered, frames)
         self._committed_at = step.start - NOTICE if step else inf
         return order
 
     def _add_action(self, order: TimedOrder, until: float) -> Step | None:
         """Of the first step that is possible, unless that comes well after the order's end."""
-        agenda = self.station.agenda
+        agenda, now = self.station.agenda, self.station.clock.now
         while True:
-            step = agenda.first(self.station.clock.now)
+            step = agenda.first(now)
             if step and step.start > until + 2 * GAP:
                 step = None
-            if self.outbox.queues:
+            if self.outbox.queues and not (step and step.is_firm and step.start < now + _ENGAGED):
                 step = self._caller.next_call(step.start if step else until + 2 * GAP) or step
             if step is None:
                 return None
