@@ -22,8 +22,7 @@ from frostline.formats.exchange import Exchange
 from frostline.formats.frames import (
     Copy,
     CopyRequest,
-    Summary,
-    SummaryRequest,
+    NoCopy,
     kind_of,
     open_frame,
     pack_frame,
@@ -95,7 +94,7 @@ def _mislead_a_refill(rng: random.Random, reached: Counter[str]) -> None:
     real, clock_s = season(), _FLOWN_HOUR * HOUR_S
     images = BLANK, real.images[3]
     motes = [Mote(real.survey.config_of(2 + n), MemoryFlash(images[n]), rng, clock_s) for n in (0, 1)]
-    key, kinds = real.survey.mesh_key, (SummaryRequest, Summary, CopyRequest, Copy)
+    key, kinds = real.survey.mesh_key, (NoCopy, CopyRequest, Copy)
     chance, left, until_s = rng.choice([0.02, 0.3]), _CASES_PER_SIEGE, clock_s + 2 * HOUR_S
     while left > 0 and clock_s < until_s:
         for sender, hearer in motes, motes[::-1]:
@@ -114,7 +113,7 @@ def _mislead_a_refill(rng: random.Random, reached: Counter[str]) -> None:
             clock_s = max(min(mote.wake_at_s for mote in motes), clock_s) + 1e-6
             for mote in motes:
                 mote.handle_timer(clock_s)
-    reached["copied"] += any(map(is_copy, filter(None, motes[0].state.pages.records_since(0))))
+    reached["copied"] += any(is_copy(one.record) for one in motes[0].state.store.copies.entries())
     _assert_no_wrong_value(motes[0], clock_s, rng)
 
 

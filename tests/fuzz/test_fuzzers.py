@@ -34,7 +34,7 @@ def test_hostile_requests_do_no_harm_to_a_long_season():
 
 def test_hostile_frames_do_no_harm_to_a_refill():
     reached = streams.run_on_refills(seed=1, cases=2_000)
-    assert (+reached).keys() == {"SummaryRequest", "Summary", "CopyRequest", "Copy", "copied"}
+    assert (+reached).keys() == {"NoCopy", "CopyRequest", "Copy", "copied"}
 
 
 def test_hostile_frames_at_every_state_do_no_harm():

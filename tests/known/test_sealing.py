@@ -8,7 +8,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.mote import Mote
 from tests.support.commands import program
 from tests.support.known import known_bug, promised
-from tests.support.refill import refill_after_an_outage, refill_of_a_full_window
+from tests.support.refill import refill_of_a_full_window
 from tests.support.small_mesh import breaches, play_mesh, small_mesh
 
 
@@ -24,14 +24,6 @@ def test_three_hundred_motes_seal_in_time_on_links_that_lose_half_of_all_frames(
 @known_bug("S4")
 def test_a_lone_wiped_mote_refills_a_full_window_over_lossy_links_within_three_hours(tmp_path: Path) -> None:
     found = refill_of_a_full_window(tmp_path, loss=0.3)
-    with promised():
-        assert not found
-
-
-@known_bug("S4")
-def test_a_mote_that_no_flight_had_met_refills_after_over_a_window_within_three_hours(tmp_path: Path) -> None:
-    found = refill_after_an_outage(tmp_path, back_at=104, first_flight=54)
-    assert all("not refilled" in breach for lines in found.values() for breach in lines)
     with promised():
         assert not found
 

@@ -7,19 +7,19 @@ import pytest
 from frostline.formats.frames import (
     BATCHES_MAX,
     FRAGMENT_BYTES,
+    Copy,
     Fragment,
     Hello,
     Join,
+    NoCopy,
     Phase,
     RosterRequest,
     RoundName,
-    Summary,
-    SummaryRequest,
     TreeBeacon,
 )
-from frostline.formats.reading import LAST_TICK
 from frostline.formats.survey import DIRECT, FRAMES_PER_HOUR, HOUR_S, MOTES_MAX, Survey
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
+from frostline.mote.refill.serving import TAGS
 from frostline.mote.round.states import RoundState
 from frostline.mote.round.tree import CHILDREN_MAX
 from frostline.mote.sizes import room_of, shape_of
@@ -33,7 +33,7 @@ from tests.support.ram_tables import (
     packed_bytes,
 )
 from tests.support.small_mesh import FULL_SIZE, FailingFlash, fail, small_mesh
-from tests.support.stored import pending_on, store_page
+from tests.support.stored import FOR_ALL_PAGES, pending_on, store_page
 
 LARGER = [(30_000, 800), (12_000, 3_200), (30_000, 8_000), (30_000, 1_199)]  # motes, and k
 
@@ -114,8 +114,9 @@ def test_huge_numbers_from_neighbours_overfill_no_frame() -> None:
     for tick in range(1 << 23, (1 << 23) + 20):
         store_page(host.mote, RoundName(tick, 1 << 31), BATCHES_MAX)
     host.wait(HOUR_S)
-    host.hear(MOTES_MAX - 1, blank(SummaryRequest, before_tick=LAST_TICK))
-    assert host.said(Summary)
+    for field in "tag", "since_tick", "piece":
+        host.hear(MOTES_MAX - 1, FOR_ALL_PAGES._replace(tag=TAGS - 1)._replace(**{field: huge}))
+    assert host.said(Copy) and host.said(NoCopy)
     host.sent.clear()
     while not host.said(TreeBeacon):
         host.wait(1)

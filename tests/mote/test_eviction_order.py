@@ -87,7 +87,7 @@ def test_copies_leave_room_for_a_window_of_the_rounds_that_a_mote_votes_for() ->
     with pytest.raises(NoRoom):
         for tick in range(9_000):
             share = page_log.share_record(RoundName(tick, 0).pack(), SUM, 0)
-            mote.state.pages.add_copy(page_log.copy_record(1, share), mote.state.now_s)
+            mote.state.holdings.add_copy(page_log.copy_record(1, share), mote.state.now_s)
     own = {RoundName(hour, 1) for hour in range(50)}
     for name in sorted(own):
         store_page(mote, name, -(-mote.state.store.room.hour_bytes // len(SUM)))

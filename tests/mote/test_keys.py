@@ -11,13 +11,11 @@ from frostline.drone.rosters import Rosters
 from frostline.drone.visit_client import VisitClient, VisitContext, run_dialogue, visit_mote
 from frostline.formats.frames import (
     Copy,
-    CopyRequest,
     Hello,
     Message,
+    NoCopy,
     RosterPart,
     RoundName,
-    Summary,
-    SummaryRequest,
     TreeBeacon,
     open_frame,
     pack_frame,
@@ -30,7 +28,7 @@ from frostline.mote.roster import parts_of
 from frostline.testbed.flash import BLOCKS, MemoryFlash, PowerCut, deployed
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import MOTES, SURVEY
-from tests.support.stored import overwrite, store_page, write_blocks
+from tests.support.stored import FOR_ALL_PAGES, overwrite, store_page, write_blocks
 
 TRUE = Roster.of(1, range(MOTES - 1), MOTES)
 KEYS = [SURVEY.mesh_key_of(epoch) for epoch in range(3)]
@@ -197,13 +195,13 @@ def test_a_mote_that_came_late_to_the_key_offers_no_neighbour_what_it_had_stored
         meet(host, record(0, 1))
     meet(host, record(1, 1))
     host = host.reboot()
-    hear(host, 1, SummaryRequest(0, 0, 99, 0), CopyRequest(0, 0, 7, 0))
-    assert [bool(summary.entries) for summary in said(host, 1, Summary)] == [not is_late]
+    hear(host, 1, FOR_ALL_PAGES)
+    assert [answer.pages for answer in said(host, 1, NoCopy)] == [0] * is_late
     assert any(copy.data for copy in said(host, 1, Copy)) != is_late
     assert len(host.visit(rosters=Rosters(TRUE)).shares) == 1
     store_page(host.mote, RoundName(0, 8))
-    hear(host, 1, SummaryRequest(0, 0, 99, 0))
-    assert said(host, 1, Summary)[-1].entries[:2] == (0, 8)
+    hear(host, 1, FOR_ALL_PAGES)
+    assert any(RoundName(0, 8).pack() in copy.data for copy in said(host, 1, Copy))
 
 
 def test_a_change_of_key_ends_the_round() -> None:

@@ -4,10 +4,9 @@ from pathlib import Path
 
 import pytest
 
-from frostline.formats.frames import SummaryRequest
+from frostline.formats.frames import CopyRequest
 from frostline.formats.survey import HOUR_S
 from frostline.testbed.sim.simulator import Simulator
-from tests.support.known import known_bug, promised
 from tests.support.refill import refill_after_an_outage, refill_of_a_full_window
 from tests.support.small_mesh import KindsSent, small_mesh
 from tests.support.stored import pages_on, sealed_pages
@@ -17,28 +16,23 @@ SEASON = {"name": "rootless", "hours": 4, "motes": MOTES, "k": 250, "neighbours"
 MOST_ASKS_A_PASS = 5  # two donors passed over, a page, the empty page after it, and one request lost
 
 
-def assert_refilled(found: dict[str, list[str]]) -> None:
-    assert all("not refilled" in breach for lines in found.values() for breach in lines)
-    with promised():
-        assert not found
-
-
-@known_bug("S4")
 def test_a_lone_wiped_mote_that_sleeps_refills_a_full_window(tmp_path: Path) -> None:
-    assert_refilled(refill_of_a_full_window(tmp_path, loss=0.1))
+    assert not refill_of_a_full_window(tmp_path, loss=0.1)
 
 
-@known_bug("S4")
 def test_a_mote_that_was_down_for_most_of_a_window_refills_within_three_hours(tmp_path: Path) -> None:
-    assert_refilled(refill_after_an_outage(tmp_path, back_at=80))
+    assert not refill_after_an_outage(tmp_path, back_at=80)
 
 
-@known_bug("S4")
 @pytest.mark.parametrize(("kind", "back_at"), [("crash", 104), ("freeze", 80)])
 def test_a_mote_that_was_down_for_over_a_window_or_frozen_refills_too(
     tmp_path: Path, kind: str, back_at: int
 ) -> None:
-    assert_refilled(refill_after_an_outage(tmp_path, back_at, kind))
+    assert not refill_after_an_outage(tmp_path, back_at, kind)
+
+
+def test_a_mote_that_no_flight_had_met_refills_after_over_a_window_within_three_hours(tmp_path: Path) -> None:
+    assert not refill_after_an_outage(tmp_path, back_at=104, first_flight=54)
 
 
 def test_the_batches_of_a_round_that_lost_its_root_do_not_keep_the_basin_refilling(tmp_path: Path) -> None:
@@ -50,7 +44,7 @@ def test_the_batches_of_a_round_that_lost_its_root_do_not_keep_the_basin_refilli
         simulator.run_until(simulator.hour + 1 / HOUR_S)
     simulator.runner.faults.destroy([root])
     simulator.run()
-    assert MOTES < sent[SummaryRequest] < 2 * MOST_ASKS_A_PASS * MOTES
+    assert MOTES < sent[CopyRequest] < 2 * MOST_ASKS_A_PASS * MOTES
 
 
 def test_a_mote_that_was_cut_off_through_its_first_passes_refills_once_it_is_not(tmp_path: Path) -> None:

@@ -12,10 +12,10 @@ from frostline.formats.frames import (
     Copy,
     CopyRequest,
     Hello,
+    NoCopy,
     RoundName,
-    Summary,
-    SummaryRequest,
 )
+from frostline.formats.page_log import COPY
 from frostline.mote.link_layers.csl.outbox import RELAYED_FRAMES_MAX
 from frostline.testbed.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
@@ -30,22 +30,20 @@ ENTRY = RoundName(1, 0)
 def repairing() -> MoteHost:
     """A wiped mote that has just sent its first request."""
     host = MoteHost(FailingFlash(MemoryFlash(), "erase"))
-    while not host.said(SummaryRequest):
+    while not host.said(CopyRequest):
         for peer in PEERS:
             host.hear(peer, Hello(0, 0, ()))
         host.wait(2)
     return host
 
 
-def answer(host: MoteHost, entries: tuple[int, ...] = (), older: int = 0) -> None:
-    request = host.said(SummaryRequest)[-1]
-    host.hear(request.to, Summary(0, 0, 0, request.before_tick, older, entries=entries))
+def has_nothing(host: MoteHost) -> None:
+    request = host.said(CopyRequest)[-1]
+    host.hear(request.to, NoCopy(0, request.tag, 0, 50, 0, 0))
 
 
 def offer_a_page(host: MoteHost) -> list[Copy]:
-    """The peer lists it. Return the pieces for which the mote then asks."""
-    answer(host, ENTRY)
-    wait_for(host, lambda: host.said(CopyRequest))
+    """The pieces with which a peer that has it answers the last request."""
     request = host.said(CopyRequest)[-1]
     peer = MoteHost(config=SURVEY.config_of(request.to))
     store_page(peer.mote, ENTRY, 4)
@@ -66,17 +64,58 @@ def test_a_flash_error_is_counted_and_only_puts_a_refill_off() -> None:
     assert host.mote.telemetry.counters["FlashFailed"]
     host.flash.program = program
     host.sent.clear()
-    wait_for(host, lambda: host.said(SummaryRequest))
+    wait_for(host, lambda: host.said(CopyRequest))
     give(host, offer_a_page(host))
     assert pages_on(host.mote) == {ENTRY}
 
 
 def test_two_peers_that_lack_the_same_do_not_hide_a_batch() -> None:
     host = repairing()
-    for entries in (), (), ENTRY:
-        answer(host, entries)
-        host.wait(9)
-    assert host.said(CopyRequest)
+    has_nothing(host)
+    has_nothing(host)
+    give(host, offer_a_page(host))
+    assert pages_on(host.mote) == {ENTRY}
+
+
+def refill_among(own: list[RoundName], theirs: list[RoundName]) -> tuple[MoteHost, MoteHost]:
+    """A mote that has rebooted and refilled, and one of its peers."""
+    host, *peers = (MoteHost(config=SURVEY.config_of(mote)) for mote in (0, *PEERS))
+    for one in host, *peers:
+        for name in own if one is host else theirs:
+            store_page(one.mote, name)
+    host, answered = host.reboot(), 0
+    host.sent.clear()
+    while not host.mote.telemetry.counters.get("RepairEnded"):
+        for peer in PEERS:
+            host.hear(peer, Hello(0, 0, ()))
+        host.wait(1)
+        while len(requests := host.said(CopyRequest)) > answered:
+            request, answered = requests[answered], answered + 1
+            giver = peers[request.to - 1]
+            giver.sent.clear()
+            giver.hear(0, request)
+            for answer in giver.said(Copy) + giver.said(NoCopy):
+                host.hear(request.to, answer)
+    return host, peers[0]
+
+
+TWO_DAYS = [RoundName(60 * number, number * 0x9E3779B1 % (1 << 32)) for number in range(144)]
+
+
+def test_a_mote_that_lacks_nothing_asks_each_peer_once() -> None:
+    host, _ = refill_among(TWO_DAYS, TWO_DAYS)
+    assert len(host.said(CopyRequest)) == len(PEERS) and not pages_on(host.mote, [COPY])
+
+
+@pytest.mark.parametrize(
+    "lacking", [[0], [143], [40, 103, 104], range(20, 120), range(0, 144, 2), range(144)]
+)
+def test_it_copies_just_what_it_lacks_and_then_has_its_peers_room(lacking) -> None:
+    lost = {TWO_DAYS[number] for number in lacking}
+    host, peer = refill_among([name for name in TWO_DAYS if name not in lost], TWO_DAYS)
+    store = host.mote.state.store
+    assert pages_on(host.mote, [COPY]) == lost and len(list(store.copies.entries())) == len(lost) + 1
+    assert store.spare_bytes() >= peer.mote.state.store.spare_bytes()
 
 
 def test_a_retry_asks_from_the_first_piece_that_is_missing() -> None:
@@ -95,7 +134,7 @@ def test_a_neighbours_gain_is_news_only_to_a_mote_that_may_have_missed_something
     host.mote._refill._timers.cancel(host.mote._refill._begin)
     host.hear(1, Hello(HELLO_REPAIRED, 0, ()))
     host.wait(120)
-    assert bool(host.said(SummaryRequest)) == has_rebooted
+    assert bool(host.said(CopyRequest)) == has_rebooted
 
 
 def test_copies_do_not_keep_a_rounds_relayed_codewords_from_a_sleeping_radio() -> None:

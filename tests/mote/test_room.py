@@ -155,8 +155,8 @@ def test_a_root_that_has_the_window_only_as_copies_finds_no_more_room_than_the_o
     voter, copier = (MoteHost(config=FULL_SIZE).mote for _ in range(2))
     for tick in range(30):
         store_page(voter, RoundName(tick, 0), 20)
-    for record in list(filter(None, voter.state.pages.records_since(0)))[1:]:
-        copier.state.pages.add_copy(page_log.copy_record(1, record), copier.state.now_s)
+    for one in list(voter.state.store.pages.entries())[1:-1]:
+        copier.state.holdings.add_copy(page_log.copy_record(1, one.record), copier.state.now_s)
     assert copier.state.store.spare_bytes() <= voter.state.store.spare_bytes()
 
 

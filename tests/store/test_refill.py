@@ -1,17 +1,24 @@
 """A mote with thin shares that lacks pages copies its neighbours' shares, which count for no vote."""
 
+from contextlib import suppress
+
 import pytest
 
 from frostline.drone.decode import decode
+from frostline.drone.runs import MoteLog
+from frostline.drone.streams import pack_items
 from frostline.formats import page_log
 from frostline.formats.answer import parse_answer
+from frostline.formats.frames import RoundName
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
 from frostline.formats.reading import TICK_S
-from frostline.mote.store.store import Store
+from frostline.mote.store.store import NoRoom
 from tests.store.test_thin_mote import accepted, files_of, played
 from tests.support.bench import SIX
+from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import started
 from tests.support.small_mesh import breaches
+from tests.support.stored import SUM, blocks_of, lose, sealed_pages, store_page
 
 KEYS = {"k": 12, "window_hours": 96}
 WIPE = {"at": 8, "kind": "wipe", "motes": [3], "until": 8.1}
@@ -103,16 +110,33 @@ def test_so_it_does_if_the_damage_is_in_the_middle_of_a_share(tmp_path, monkeypa
     middle = next(one for one in stream.entries() if one.record[0] == page_log.SHARE)
     host.flash.image[stream.segments[0].place * BLOCK_BYTES + middle.position + 20] ^= flipped
     desk.wait(3 * HOUR_S)
-    assert any(page_log.is_copy(one.record) for one in stream.entries() if one.record)
+    assert any(page_log.is_copy(one.record) for one in host.mote.state.store.copies.entries())
     desk.kill(*range(5))
     desk.fly("--trust-clock")
     assert desk.export()[0] == readings
 
 
-def test_copies_take_no_room_that_is_not_to_spare(tmp_path, monkeypatch):
-    monkeypatch.setattr(Store, "spare_bytes", lambda *_: 0)
-    run = played(tmp_path, **KEYS, hours=11.2, fault=[WIPE], flight=[{"at": 11.1}])
-    assert own_pages(run, 3) and not copied_pages(run, 3)
+def test_copies_cost_no_share_of_the_window_however_fast_the_clock():
+    mote = MoteHost().mote
+    state, own = mote.state, [RoundName(tick, 1) for tick in range(20)]
+    for name in own:
+        store_page(mote, name, 20)
+        state.clock.monotonic_s += 2 * mote.config.window_s
+        with suppress(NoRoom):
+            for tick in range(2_500):
+                share = page_log.share_record(RoundName(tick, 0).pack(), SUM, 0)
+                state.holdings.add_copy(page_log.copy_record(1, share), state.now_s)
+    assert len(state.store.chip.free) == 1 and sealed_pages(mote) == set(own)
+
+
+def test_a_visit_dates_a_loss_that_took_the_last_visit_too():
+    host = MoteHost()
+    pages, stream = host.mote.state.pages, host.mote.state.store.pages
+    pages.note_visit(100, host.mote.state.now_s)
+    lose(host.flash, blocks_of(stream))
+    pages.note_visit(200, host.mote.state.now_s)
+    items = pack_items((one.record, one.marks) for one in pages.entries(0))
+    assert MoteLog.of(items, 300).runs[-1].since_s == 200
 
 
 def test_copies_alone_give_readings_and_no_verdict(tmp_path):

@@ -15,7 +15,7 @@ from frostline.formats.reading import READING_BYTES
 from frostline.formats.refusals import SPELLS_MAX
 from frostline.formats.share import SUMS_MAX
 from frostline.formats.survey import FRAME_BYTES, MoteConfig
-from frostline.mote import refill, source
+from frostline.mote import source
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.disseminator import rows_max
 from frostline.mote.events import QUEUED_MAX, MoteEvent
@@ -34,6 +34,7 @@ from frostline.mote.link_layers.table import DEFAULT_SLEEPING, LINK_LAYERS
 from frostline.mote.mote import Mote
 from frostline.mote.pages.context import held_bytes_max
 from frostline.mote.pages.rounds import PageRounds
+from frostline.mote.refill import asking
 from frostline.mote.roster import parts_max
 from frostline.mote.round import detour, election, parent_selection, query
 from frostline.mote.round.aggregate import without_sums
@@ -251,8 +252,9 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "TxBudget._slots": SmallTable(budget._SLOTS + 1, 11),  # a ring, by the minute
         # The mote's and its round's. Each is for one method, for a batch to launch, or for a search.
         "Timers._deadlines": SmallTable(_TIMED_METHODS + BATCHES_MAX + detour._WAITING_MAX, 30),
-        "Refill._peers": SmallTable(refill._TRIED_MAX, 20),
-        "Refill._lacking": SmallTable(FRAME_BYTES // 2, 16),  # as their frame had them
+        "Refill._peers": SmallTable(asking._TRIED_MAX, 20),
+        "Refill._marks": SmallTable(2 * asking._LISTED_MAX, 8),
+        "Refill._newcomers": SmallTable(asking._PEERS, 20),
         "Refill._unstored": SmallTable(2 + 255, 8),
         "Spreading._spans": SmallTable(spreading._SPANS_MAX, 40 + 16 + spreading.SAMPLE_BITS),
         "RoundQueries._asked": SmallTable(

@@ -130,7 +130,7 @@ def storing_nothing(motes: Container[int]) -> type[Mote]:
         def __init__(self, *arguments: Any) -> None:
             super().__init__(*arguments)
             if self.config.mote in motes:
-                self.state.pages.add_share = self.state.pages.add_copy = fail
+                self.state.pages.add_share = self.state.holdings.add_copy = fail
 
     return Empty
 

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from frostline.coding.shares import Coding
 from frostline.drone.runs import Coverage, MoteLog, Run
 from frostline.formats import page_log
-from frostline.formats.frames import RoundName
+from frostline.formats.frames import CopyRequest, RoundName
 from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.reading import reading_id
 from frostline.formats.share import pack_shares
@@ -17,6 +17,7 @@ from frostline.testbed.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
 
 SUM = bytes(range(1, 100))
+FOR_ALL_PAGES = CopyRequest(0, 0, 1, 0, 0, bytes(7) + b"\xff" * 7)
 
 
 def store_page(mote: Mote, name: RoundName, batches: int = 1, can_seal: bool = True) -> list[int]:
@@ -37,7 +38,9 @@ def vote_in(host: MoteHost, nonce: int, batches: int = 1) -> list[int]:
 
 
 def pages_on(mote: Mote, kinds: Iterable[int] = (page_log.SHARE, page_log.COPY)) -> set[RoundName]:
-    records = filter(None, mote.state.pages.records_since(0))
+    store = mote.state.store
+    entries = [one for stream in (store.pages, store.copies) for one in stream.entries(skips_unread=True)]
+    records = [one.record for one in entries if one.record and one.is_sure]
     return {_name_in(record) for record in records if record[0] & page_log.KIND_BITS in kinds}
 
 

@@ -48,7 +48,7 @@ def may_be_in_use(image: bytes, bad: Collection[int]) -> bool:
     segments are first taken in the order of their places.
     """
     chip = Chip(ImageFlash(image), len(image), lambda _: None)
-    saved, pages, readings, _ = streams = streams_on(chip)
+    saved, pages, readings, *_ = streams = streams_on(chip)
     if not saved.segments or any(stream.has_lost_newest for stream in streams):
         return True
     used = sum(stream.segments[-1].number + 1 for stream in streams if stream.segments)

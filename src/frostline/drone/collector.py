@@ -29,18 +29,19 @@ from frostline.drone.page_cover import (
 )
 from frostline.drone.rosters import Rosters
 from frostline.drone.runs import Coverage, Frontier, MoteLog
-from frostline.drone.streams import Item, Sections, read_listings, read_records
+from frostline.drone.streams import Item, Sections, read_listings, read_records, read_stream
 from frostline.drone.verdicts import hours_affected, hours_in_window, window_start_s
 from frostline.drone.visit_client import Dialogue, VisitClient
 from frostline.formats import page_log
 from frostline.formats.frames import RoundName
-from frostline.formats.page_log import BEFORE_BITS, FLAGGED, HEADS, READINGS
+from frostline.formats.page_log import BEFORE_BITS, COPIES, FLAGGED, HEADS, READINGS, WHOLE
 from frostline.formats.reading import TICK_S, describe_reading, is_authentic, raw_of, source_of
 from frostline.formats.survey import HOUR_S, Survey
-from frostline.formats.visit import IS_FIRST_BOOT, ArchivedNotice, LogRequest
+from frostline.formats.visit import HAS_COPIES, IS_FIRST_BOOT, ArchivedNotice, LogRequest
 
 _JUDGED_AGAIN_AFTER = 1 / 16  # of the motes heard: so many more, since a judgement reads every index
 _ROUND_ENDS_WITHIN_S = 3 * HOUR_S  # a round that began longer before the take-off had sealed by then
+_COPIED_WITHIN_S = 50 * HOUR_S  # of its name, so the last visit had the copies of any older page
 _OPENING_S_MAX = 20
 _SINCE_THE_NOTICE = 1  # any tick will do
 
@@ -125,6 +126,11 @@ class Collector:
         self._sections.remember(index)
         for listing, places in zip(index.listings, wanted, strict=True):
             yield from read_records(client, listing, places, partial(self._take_shares, mote))
+        if client.freshness.marks & HAS_COPIES:
+            request = LogRequest(COPIES, 0, WHOLE, max(tick - _COPIED_WITHIN_S // TICK_S, 0))
+            copies = yield from read_stream(client, request, self._survey.flash_bytes)
+            with archive.saving():
+                haul.note(mote, [one for one in copies if page_log.is_copy(one[0])], read_s)
         return len(pages), sum(map(len, wanted))
 
     def _take_shares(self, mote: int, items: list[Item]) -> None:

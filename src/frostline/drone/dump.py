@@ -25,9 +25,9 @@ from frostline.drone.visit_client import (
     visit_mote,
 )
 from frostline.formats.answer import NONCE_BYTES, Answer, FlightId, pack_answer, parse_answer
-from frostline.formats.page_log import PAGES, READINGS
+from frostline.formats.page_log import COPIES, PAGES, READINGS, is_copy
 from frostline.formats.survey import Survey
-from frostline.formats.visit import LogRequest
+from frostline.formats.visit import HAS_COPIES, LogRequest
 
 _TRIES = 1  # a testbed's link loses nothing
 
@@ -122,6 +122,9 @@ def take_all(flight: FlightId, context: VisitContext, client: VisitClient) -> Di
     yield from client.synchronise()
     flash_bytes = context.survey.flash_bytes
     pages = yield from read_stream(client, LogRequest(PAGES, 0), flash_bytes)
+    if client.freshness.marks & HAS_COPIES:  # a file has them before the pages, where they break no run
+        copies = yield from read_stream(client, LogRequest(COPIES, 0), flash_bytes)
+        pages = [(record, 0) for record, _ in copies if is_copy(record)] + pages
     readings = yield from read_stream(client, LogRequest(READINGS, 0), flash_bytes)
     told = client.mote, min(client.freshness.roster_version, 0xFFFF), date_of(context.now_s())
     horizon_s = client.horizon_s

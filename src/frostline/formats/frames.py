@@ -96,46 +96,43 @@ class RosterPart(NamedTuple):
     members: bytes
 
 
-@named("to stripe before_tick before_nonce")
-class SummaryRequest(NamedTuple):
-    """Which pages of that stripe, before this one, do you hold?"""
+@named("to stripe tag since_tick piece listed", bytes)
+class CopyRequest(NamedTuple):
+    """Send me your shares of the newest few pages that I lack, of that stripe, from this piece on.
+
+    `listed` is the first name of a span, the name before which that ends, and a mark for each page that I
+    hold there. The answer repeats `tag`.
+    """
 
     to: int
     stripe: int
-    before_tick: int
-    before_nonce: int
+    tag: int
+    since_tick: int
+    piece: int
+    listed: bytes
 
 
-@named("to stripe is_busy before_tick older entries", tuple)
-class Summary(NamedTuple):
-    """The names of some pages, newest first and flattened. `older` says whether I hold any before those.
+@named("to tag is_busy pages older spare_bytes")
+class NoCopy(NamedTuple):
+    """I have none of those, among so many `pages`. `older` is a digest of those before the span.
 
     If `is_busy`, I have no frames to spare, and say nothing else.
     """
 
     to: int
-    stripe: int
+    tag: int
     is_busy: int
-    before_tick: int = 0
-    older: int = 0
-    entries: tuple[int, ...] = ()
+    pages: int
+    older: int
+    spare_bytes: int  # as mote/store/room.py has them
 
 
-@named("to start_tick nonce piece")
-class CopyRequest(NamedTuple):
-    """Send me the shares that you hold of that page, from this piece on."""
+@named("to tag number checksum pieces data", bytes)
+class Copy(NamedTuple):
+    """That one of so many pieces of those shares. `checksum` changes if they do."""
 
     to: int
-    start_tick: int
-    nonce: int
-    piece: int
-
-
-@named("nonce number checksum pieces data", bytes)
-class Copy(NamedTuple):
-    """That one of so many pieces of my shares of a page. `checksum` is of them all."""
-
-    nonce: int
+    tag: int
     number: int
     checksum: int
     pieces: int
@@ -456,8 +453,7 @@ _BETWEEN = (
     RoundReply,
     RosterRequest,
     RosterPart,
-    SummaryRequest,
-    Summary,
+    NoCopy,
     CopyRequest,
     Copy,
     TreeBeacon,

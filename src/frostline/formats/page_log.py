@@ -1,4 +1,4 @@
-"""The records of a mote's pages stream, and the *items* in which the drone gets any stream's entries.
+"""The records of a mote's pages and copies, and the *items* in which the drone gets any stream's entries.
 
 A record's first byte has its kind and its marks. The same bytes are on flash, on the air and in a file.
 
@@ -41,6 +41,7 @@ _OUTCOME_BYTES = 16
 # The streams that the drone may read.
 PAGES = 0
 READINGS = 1
+COPIES = 2
 
 WHOLE, HEADS, OUTLINE, ROWS = range(4)
 ENTRIES_MAX = 512  # that one reply stands for, so that a bitmap of them fits a request

@@ -221,6 +221,7 @@ IS_TWIN = 1  # it is sure that another device has its id, and so only relays
 IS_SET_IN_RAM = 4  # its flash has not taken the drone's setting of its clock
 HAS_REFUSED = 8  # it has something to say to a `RefusalsRequest`
 IS_FIRST_BOOT = 16  # of a first image
+HAS_COPIES = 32  # of other motes' shares
 
 
 @named("roster_version pending visited_s run_salt run_readings run_stamp_s marks")

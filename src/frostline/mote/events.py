@@ -228,7 +228,7 @@ class RepairStarted(NamedTuple):
 
 @named("copies will_retry")
 class RepairEnded(NamedTuple):
-    """A repair has stored so many copies of sealed batches. Silent or busy peers call for a retry."""
+    """A repair has copied shares of so many pages. Silent or busy peers call for a retry."""
 
     copies: int
     will_retry: bool

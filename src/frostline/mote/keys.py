@@ -19,7 +19,6 @@ from frostline.mote.events import KeyChanged, Telemetry
 from frostline.mote.link.layer import LinkLayer
 from frostline.mote.roster import RosterStore, digest_of
 from frostline.mote.state import State
-from frostline.mote.store import registers
 
 
 class MeshKeys:
@@ -71,9 +70,7 @@ class MeshKeys:
         if grant.is_in_use and self._epoch < grant.epoch == self._next_epoch:
             if is_new:
                 with suppress(OSError):
-                    self._store.store.registers.put(
-                        registers.LATE, self._store.store.pages.end.to_bytes(5, "big")
-                    )
+                    self._store.holdings.withhold()
             self.use_next(is_late=is_new)
         self.save()
         ids = max(roster.least_ids, self._store.ids)

@@ -7,7 +7,7 @@ link/          frames, neighbours and the transmit budget
 link_layers/   when the radio is on
 store/         the streams on flash
 state.py       its clock, keys and other small values there
-refill.py      copies of its neighbours' shares, of pages that it lacks
+refill/        copies of its neighbours' shares, of pages that it lacks
 roster.py      which motes a seal counts
 keys.py        changes of the mesh key
 visit.py       answering the drone
@@ -35,7 +35,7 @@ from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.link_layers.table import LINK_LAYERS
 from frostline.mote.ports import Flash
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
-from frostline.mote.refill import Refill
+from frostline.mote.refill.asking import Refill
 from frostline.mote.retry import succeeds
 from frostline.mote.roster import RosterStore
 from frostline.mote.roster_gossip import RosterGossip
@@ -116,10 +116,9 @@ class Mote:
             frames.Hello: self._on_hello,
             frames.RosterRequest: gossip.on_request,
             frames.RosterPart: gossip.on_part,
-            frames.SummaryRequest: refill.on_summary_request,
-            frames.Summary: refill.on_summary,
-            frames.CopyRequest: refill.on_copy_request,
-            frames.Copy: refill.on_copy,
+            frames.CopyRequest: refill.server.on_request,
+            frames.Copy: refill.on_answer,
+            frames.NoCopy: refill.on_answer,
         }
         self._view = MoteView(state, roster, source, keys, radio, gossip.take_part, telemetry)
         self._visit_server = VisitServer(config.own_key, self._view, rng)

@@ -20,6 +20,7 @@ from frostline.mote.events import DamageFound, FlashFailed, Telemetry
 from frostline.mote.ports import Flash
 from frostline.mote.retry import succeeds
 from frostline.mote.store import registers
+from frostline.mote.store.holdings import Holdings
 from frostline.mote.store.pages import Pages
 from frostline.mote.store.readings import reading_in
 from frostline.mote.store.room import Room
@@ -48,6 +49,7 @@ class State:
     def __init__(self, config: MoteConfig, flash: Flash, room: Room, hardware_s: float, telemetry: Telemetry):
         self.store = store = Store(flash, room, lambda operation: telemetry.report(FlashFailed(operation)))
         self.pages = Pages(store)
+        self.holdings = Holdings(store, config.mote)
         self._registers = saved = store.registers
         fields = self._saved_state()
         is_untouched = not (fields or store.has_data or saved.is_damaged)

@@ -142,6 +142,7 @@ class MoteView:
             run_stamp_s=run_stamp_s,
             marks=IS_TWIN * state.is_disowned
             + visit.IS_FIRST_BOOT * state.is_first_boot
+            + visit.HAS_COPIES * bool(state.store.copies.segments)
             + HAS_REFUSED * bool(source.refusals)
             + IS_SET_IN_RAM * (state.saved_correction_s != state.clock.correction_s),
         )
@@ -175,6 +176,8 @@ class MoteView:
     def entries(self, stream: int, start: int) -> Iterator[Entry]:
         if stream == page_log.PAGES:
             return self._state.pages.entries(start)
+        if stream == page_log.COPIES:
+            return self._state.store.copies.entries(start, -1, True)
         return cut_entries(
             self._state.store.readings.stream.entries(start, -1, True), lambda raw: raw[MINUTE_BYTES:]
         )
@@ -183,11 +186,21 @@ class MoteView:
         store = self._state.store
         if stream == page_log.READINGS:
             return store.readings.fetched
+        if stream == page_log.COPIES:
+            return first_copy_since(self.entries(stream, 0), tick)
         first = store.pages.start_of(store.pages.segments[0]) if store.pages.segments else store.pages.end
         for start in reversed(range(first, store.pages.end, BLOCK_BYTES)):
             if found := last_page_by(store.pages.entries(start, start + BLOCK_BYTES, True), tick):
                 return found
         return 0
+
+
+def first_copy_since(entries: Iterable[Entry], tick: int) -> int:
+    """The position of the first whose page is named for that tick or a later one, or else of the end."""
+    for one in entries:
+        if not one.record or page_log.tick_in(page_log.name_in(one.record)) >= tick:
+            return one.position
+    return 0
 
 
 def last_page_by(entries: Iterable[Entry], tick: int) -> int:

@@ -32,7 +32,7 @@ _PURPOSES = {
     "Planning and sealing": ("Assignment", "Vote", "Decision"),
     "Acknowledging": ("Ack",),
     "Neighbours and time": ("Hello", "RoundQuery", "RoundReply"),
-    "Catching up": ("RosterRequest", "RosterPart", "SummaryRequest", "Summary", "CopyRequest", "Copy"),
+    "Catching up": ("RosterRequest", "RosterPart", "NoCopy", "CopyRequest", "Copy"),
 }
 # What the default link layer and the radio label each order with (docs/design.md).
 _MEANINGS = {

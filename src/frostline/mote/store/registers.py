@@ -21,7 +21,7 @@ REFUSALS = 8
 DISOWNED = 9
 FATES = 10  # a daemon's, while its disk takes no writes
 SENT = 11
-LATE = 12  # the position before which pages were stored under a key that had been given up
+LATE = 12  # the positions before which pages and copies were stored under a key that had been given up
 
 SEGMENTS_KEPT = 2  # so that each value outlasts the loss of any one
 _BLOCKS_READ = 3  # the newest may have been cut short in its copying, and the one before may be lost

@@ -17,6 +17,7 @@ READING_SEGMENTS_MIN = 4  # that pages of the window never take
 RECORD_HEAD_BYTES = 21  # of a share's entry: its framing, kind and name, and the usual head of a share
 PAGE_BYTES_MIN = 48  # that any page with a fresh reading earns, or a light load would run up an excess
 _MARGIN_HOURS = 2  # beyond the window: the hour in which it begins, and a flight's length
+_COPIED_HOURS = 48  # of a longer window, which a mote refills
 _BLOCK_ROOM_BYTES = ROOM_END - ROOM_START - ENTRY_BYTES_MAX // 2  # no entry spans two blocks
 
 
@@ -39,6 +40,7 @@ class Room:
     ) -> None:
         self.flash_bytes = flash_bytes
         self.kept_s = window_s + _MARGIN_HOURS * HOUR_S
+        self.copied_s = min(window_s, _COPIED_HOURS * HOUR_S) + _MARGIN_HOURS * HOUR_S
         self.batch_bytes = batch_bytes
         self.filled_bytes = filled_bytes = filled_bytes or batch_bytes
         self.segment_bytes = flash_bytes // BLOCK_BYTES // SEGMENTS * _BLOCK_ROOM_BYTES  # of entries
@@ -50,7 +52,8 @@ class Room:
             sums_bytes + page_bytes * (10 * hour_pages + 1) // 10, (hour_pages + 1) * PAGE_BYTES_MIN
         )
         hours = self.kept_s // HOUR_S
-        left = self._shared_bytes - hours * self.hour_bytes
+        self.window_bytes = hours * self.hour_bytes
+        left = self._shared_bytes - self.window_bytes
         self.pending_max = max(left, READING_SEGMENTS_MIN * self.segment_bytes) // READING_FOOTPRINT
         # Thick shares mean that readings seal, so the two are never at their worst for one whole window.
         pending_bytes = min(hours * READING_FOOTPRINT * 2 // 3, left // 2)

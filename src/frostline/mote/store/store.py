@@ -1,8 +1,8 @@
-"""A mote's four streams, and the one order in which room is made (promise 3).
+"""A mote's five streams, and the one order in which room is made (promise 3).
 
 From before the window go the sealed readings that the drone has fetched, then pages, then the other sealed
 readings, and then the pending, which expire. Within the window only sealed readings go. Nothing goes until
-its room is wanted.
+its room is wanted. Copies of other motes' shares make way for anything.
 """
 
 from collections.abc import Callable, Iterator
@@ -22,7 +22,7 @@ from frostline.mote.store.stream import Entry, Segment, Stream
 if TYPE_CHECKING:
     from frostline.mote.ports import Flash
 
-REGISTERS, _PAGES, _READINGS, _ROSTER = range(4)
+REGISTERS, _PAGES, _READINGS, _ROSTER, _COPIES = range(5)
 _MARKS = ">QQQI"
 PAGES_STREAM = _PAGES  # for those who read a flash from outside
 _EXCESS_WRAPS = 1 << 29  # the count runs on for ever, and only differences of it matter
@@ -45,8 +45,8 @@ def deploy(flash: "Flash", flash_bytes: int, owner: bytes = b"") -> None:
 
 
 def streams_on(chip: Chip) -> list[Stream]:
-    """The registers, pages, readings and roster. Nothing is written."""
-    streams = [Stream(chip, kind) for kind in (REGISTERS, _PAGES, _READINGS, _ROSTER)]
+    """The registers, pages, readings, roster and copies. Nothing is written."""
+    streams = [Stream(chip, kind) for kind in (REGISTERS, _PAGES, _READINGS, _ROSTER, _COPIES)]
     for place in range(SEGMENTS):
         header = chip.header_in(place)
         if header and header.stream < len(streams):
@@ -68,11 +68,13 @@ class Store:
         self.registers = Registers(chip, streams[REGISTERS])
         self.pages = streams[_PAGES]
         self.roster = streams[_ROSTER]
+        self.copies = streams[_COPIES]
         settled, expired, fetched, excess = self._saved_marks()
         self.pages.note = excess
         self.readings = Readings(streams[_READINGS], settled, expired, fetched)
         self.newest_stamp_s = max([stream.newest_stamp_s for stream in streams])
         self._streams = streams
+        self._copied_bytes = 0  # since `note_refilled`
         self._earners = TokenBucket(_EARNING_HOURS * room.readings_per_hour, room.readings_per_hour / HOUR_S)
         self.old_before_s: int | None = None  # by a host's second clock, if any. No later reading expires
         self.has_data = any(stream.segments for stream in streams[_PAGES:])
@@ -130,6 +132,19 @@ class Store:
         self._add_excess(len(record) + OVERHEAD_BYTES)
         return position
 
+    def add_to_copies(self, record: bytes, now_s: int) -> None:
+        """No seal counts on one, so it takes only room that is free, or of no use whatever any clock says."""
+        copies = self.copies
+        if not self.pages.segments:  # from whose headers the excess is counted
+            self._make_room(self.pages, len(record), now_s)
+            self.pages.open_block(now_s)
+        while copies.needs_segment(len(record)) and len(self.chip.free) < _FREE_MIN:
+            if not (self._drop_fetched(now_s) or self._drop_codewords(now_s, self.room.copied_s)):
+                raise NoRoom
+        copies.append(record, now_s)
+        self._copied_bytes += len(record) + OVERHEAD_BYTES
+        self._add_excess(len(record) + OVERHEAD_BYTES)
+
     def add_to_roster(self, record: bytes, now_s: int) -> int:
         """It takes the last free segment if it must, since a roll call may be what ends the want of room."""
         while self.roster.needs_segment(len(record)) and len(self.chip.free) < _FREE_MIN:
@@ -145,6 +160,13 @@ class Store:
         self._earners.spend(now_s, readings)
         self._add_excess(-self.room.earned_bytes(readings))
 
+    def note_refilled(self, peer_spare_bytes: int) -> None:
+        """Copied pages count as excess, until the peer that they came from shows what they had earned."""
+        earned = min(self._copied_bytes, self._excess() + peer_spare_bytes - self.room.spare_bytes)
+        self._copied_bytes = 0
+        self._add_excess(-max(earned, 0))
+        self.save_marks()
+
     def _add_excess(self, size: int) -> None:
         self.pages.note = (self.pages.note + size) % _EXCESS_WRAPS
 
@@ -154,10 +176,14 @@ class Store:
         beyond = (
             min(pending, room.pending_max) * READING_FOOTPRINT - READING_SEGMENTS_MIN * room.segment_bytes
         )
-        # What older pages have saved is no credit, since they are the first to go.
-        note, half = self.pages.note, _EXCESS_WRAPS // 2
-        excess = max([0] + [(note - one.note + half) % _EXCESS_WRAPS - half for one in self.pages.segments])
-        return max(room.spare_bytes - excess - max(beyond, 0), 0)
+        return max(room.spare_bytes - self._excess() - max(beyond, 0), 0)
+
+    def _excess(self) -> int:
+        """What older pages have saved is no credit, since they are the first to go."""
+        return max([0] + [self._excess_since(one) for one in self.pages.segments])
+
+    def _excess_since(self, segment: Segment) -> int:
+        return (self.pages.note - segment.note + _EXCESS_WRAPS // 2) % _EXCESS_WRAPS - _EXCESS_WRAPS // 2
 
     def page_room_bytes(self, now_s: int) -> int:
         """At least so much more fits beside the pages of the window."""
@@ -195,10 +221,8 @@ class Store:
     def _reclaim(self, now_s: int) -> bool:
         """Give up the first thing in the order. Return False if there is none."""
         readings, stream = self.readings, self.readings.stream
-        live = [one for one in stream.segments[:-1] if stream.start_of(one) >= readings.expired]
-        old = [one for one in live if self._is_old(stream, one, now_s)]
-        fetched = [one for one in old if stream.start_of(one) + stream.segment_bytes <= readings.fetched]
-        if self._drop_sealed(fetched, now_s):
+        live, old = self._live_readings(), self._old_readings(now_s)
+        if self._drop_fetched(now_s) or self._drop_codewords(now_s, 0):
             return True
         if self.pages.segments and self._is_old(self.pages, self.pages.segments[0], now_s):
             self.pages.drop(self.pages.segments[0])
@@ -211,6 +235,35 @@ class Store:
             readings.expire(old[0])
             return True
         return not old and self._drop_sealed(live, now_s)
+
+    def _live_readings(self) -> list[Segment]:
+        stream = self.readings.stream
+        return [one for one in stream.segments[:-1] if stream.start_of(one) >= self.readings.expired]
+
+    def _old_readings(self, now_s: int) -> list[Segment]:
+        return [one for one in self._live_readings() if self._is_old(self.readings.stream, one, now_s)]
+
+    def _drop_fetched(self, now_s: int) -> bool:
+        stream = self.readings.stream
+        last = self.readings.fetched - stream.segment_bytes
+        fetched = [one for one in self._old_readings(now_s) if stream.start_of(one) <= last]
+        return self._drop_sealed(fetched, now_s)
+
+    def _drop_codewords(self, now_s: int, copy_age_s: int) -> bool:
+        """The oldest pages, if those since have earned a window's room, or copies of at least that age.
+
+        Copies can fill a flash within a window, so while there are any, a full one proves no page old.
+        """
+        pages, copies = self.pages.segments, self.copies.segments
+        has_copies = bool(copies) and max(self.copies.age_s(copies[0], now_s), 0) >= copy_age_s
+        if pages and self._is_old(self.pages, pages[0], now_s):
+            earned = (len(pages) - 2) * self.room.segment_bytes - self._excess_since(pages[1])
+            if earned >= self.room.window_bytes and not (has_copies and copies[0].stamp_s < pages[0].stamp_s):
+                self.pages.drop(pages[0])
+                return True
+        if has_copies:
+            self.copies.drop(copies[0])
+        return has_copies
 
     def _drop_sealed(self, segments: list[Segment], now_s: int) -> bool:
         readings = self.readings

@@ -22,6 +22,7 @@ UNFLAGGED = 1  # unreadable bytes whose flag is not set, as a torn write leaves,
 LOSS = 2
 
 _GAP_BYTES = CHECK_BYTES  # after torn bytes, so that the next entry cannot supply the end of their checksum
+_READ_BYTES_MAX = 512
 _WRITES_MAX = 3  # of one record, each at a new place, while it does not read back
 
 
@@ -210,6 +211,14 @@ class Stream:
         has_other_end = previous != last or (last == self._block and link not in (b"", self._link))
         yield Entry(self.end, b"", False, LOSS if has_other_end and first <= last else before)
 
+    def raw(self, start: int, stop: int) -> Iterator[bytes]:
+        """The bytes between those positions, without the headers."""
+        for block in self._blocks(start // BLOCK_BYTES, stop // BLOCK_BYTES):
+            address, base = self._address_of(block), block * BLOCK_BYTES
+            end = min(stop - base, ROOM_END)
+            for offset in range(max(start - base, ROOM_START), end, _READ_BYTES_MAX):
+                yield self._chip.read(address + offset, min(_READ_BYTES_MAX, end - offset))
+
     def _blocks(self, first: int, last: int) -> Iterator[int]:
         each = self._chip.blocks_each
         for number in [segment.number for segment in self.segments]:
@@ -320,6 +329,11 @@ class Stream:
         return True
 
     def drop(self, segment: Segment) -> None:
-        """Any but the newest. It is gone even if this raises, though a boot may then find it again."""
+        """It is gone even if this raises, though a boot may then find it again.
+
+        If it was the newest, a boot may give its positions again.
+        """
+        if segment is self.segments[-1]:
+            self._head, self._unsure_bytes = ROOM_END, 0
         self.segments.remove(segment)
         self._chip.release(segment.place)

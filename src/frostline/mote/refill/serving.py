@@ -1,0 +1,129 @@
+"""Answering a neighbour's `CopyRequest`: from this mote's flash, or by carrying it to one of its stripe.
+
+Few of a mote's neighbours are of its stripe, and often none is, but some are within two hops. Nothing is
+remembered but the two motes that are being connected. The one that asks repeats whatever is lost.
+"""
+
+from frostline.coding.primitives import crc32
+from frostline.formats.config import MoteConfig
+from frostline.formats.frames import Copy, CopyRequest, NoCopy
+from frostline.formats.page_log import PAGE_NAME_BYTES, tick_in
+from frostline.formats.reading import TICK_S, tick_of
+from frostline.mote.link.transceiver import Transceiver
+from frostline.mote.state import State
+from frostline.mote.store.holdings import Held
+
+TAGS = 1 << 14
+PIECES_AT_ONCE = 8
+_PIECE_BYTES = 90
+_PAGES_AT_ONCE = 16
+_DIGEST_BITS = (1 << 21) - 1  # three bytes of a frame
+_RESERVE_FRAMES = 100
+_CALLS_RESERVE = 800  # frames, for a turn on the backbone where links are lossy
+_ASKING_RESERVE = 500  # for the mote that asks, since no other can stand in for it, as one can for a peer
+
+
+def has_frames_to_spare(radio: Transceiver, is_asking: bool = False) -> bool:
+    """Rounds have the first claim on the transmit budget. Calls make even a small one take many frames."""
+    for_calls = (_ASKING_RESERVE if is_asking else _CALLS_RESERVE) if radio.is_addressed else 0
+    reserve = max(radio.budget.backbone_frames / 2 + _RESERVE_FRAMES, for_calls)
+    return radio.budget.bulk_left() > reserve
+
+
+def mark_of(name: bytes, tag: int) -> bytes:
+    """Two pages that share one under this tag hardly do under the next."""
+    return (crc32(name) % (0xFFFF - tag % 0x1000)).to_bytes(2, "big")
+
+
+def digest_of(name: bytes) -> int:
+    """That of a set of pages is the exclusive or of these."""
+    return crc32(name) & _DIGEST_BITS
+
+
+def first_tick(state: State) -> int:
+    """Of the pages that are worth copying. Either the clock or a page's name may be far ahead."""
+    newest = min(tick_in(max(state.pages.recent + [b""])), tick_of(state.clock.wall_s))
+    return max(newest - state.store.room.copied_s // TICK_S, 0)
+
+
+class CopyServer:
+    def __init__(self, config: MoteConfig, state: State, radio: Transceiver) -> None:
+        self._config = config
+        self._state = state
+        self._radio = radio
+        self._client = self._peer = self._tag = -1  # of the last request that it carried
+        self._has_answered = False  # that peer
+        self._pieces = range(0)  # that the client awaits
+
+    def on_request(self, sender: int, request: CopyRequest) -> None:
+        if request.to != self._config.mote or request.tag >= TAGS:
+            return
+        is_free = has_frames_to_spare(self._radio)
+        if is_free and request.stripe == self._config.stripe:
+            self._serve(sender, request)
+        elif not (is_free and self._carry(sender, request)):
+            self._radio.send(NoCopy(sender, request.tag, 1, 0, 0, 0), (sender,))
+
+    def _serve(self, sender: int, request: CopyRequest) -> None:
+        state, listed = self._state, request.listed
+        first, before = listed[:PAGE_NAME_BYTES], listed[PAGE_NAME_BYTES : 2 * PAGE_NAME_BYTES]
+        marks = [listed[at : at + 2] for at in range(2 * PAGE_NAME_BYTES, len(listed), 2)]
+        since_tick, pages, older = max(request.since_tick, first_tick(state)), 0, 0
+        wanted: dict[bytes, Held] = {}
+        for held in state.holdings.since(state.now_s - state.store.room.copied_s, is_for_others=True):
+            name, pages = held.name, pages + 1
+            if name < first:
+                older ^= digest_of(name) if tick_in(name) >= request.since_tick else 0
+            elif name < before and tick_in(name) >= since_tick and mark_of(name, request.tag) not in marks:
+                wanted[name] = held
+                if len(wanted) > _PAGES_AT_ONCE:
+                    del wanted[min(wanted)]
+        if wanted:
+            self._send(sender, request, [wanted[name] for name in sorted(wanted, reverse=True)])
+        else:
+            answer = NoCopy(sender, request.tag, 0, pages, older, state.store.spare_bytes())
+            self._radio.send(answer, (sender,))
+
+    def _send(self, to: int, request: CopyRequest, shares: list[Held]) -> None:
+        """A request for a piece beyond the last gets that, and so learns that they have changed."""
+        size = sum([held.size for held in shares])
+        pieces = -(-size // _PIECE_BYTES)
+        places = b"".join([held.name + held.position.to_bytes(5, "big") for held in shares])
+        checksum, first = crc32(places) & _DIGEST_BITS, min(request.piece, pieces - 1)
+        number, skip, data = first, first * _PIECE_BYTES, b""
+        for held in shares:
+            if skip >= held.size:
+                skip -= held.size
+                continue
+            for item in self._state.holdings.items_of(held):
+                data, skip = data + item[skip:], max(skip - len(item), 0)
+                while data and len(data) >= min(_PIECE_BYTES, size - number * _PIECE_BYTES):
+                    copy = Copy(to, request.tag, number, checksum, pieces, data[:_PIECE_BYTES])
+                    self._radio.send(copy, (to,))
+                    number, data = number + 1, data[_PIECE_BYTES:]
+                    if number == first + PIECES_AT_ONCE:
+                        return
+
+    def _carry(self, client: int, request: CopyRequest) -> bool:
+        """Return False if there is no peer. After one that was silent it takes the next."""
+        neighbours = self._radio.neighbours.usable()
+        peers = [one for one in neighbours if one != client and self._config.stripe_of(one) == request.stripe]
+        if peers:
+            if not (self._has_answered and self._peer in peers):
+                self._peer = min([one for one in peers if one > self._peer] or peers)
+            self._client, self._tag, self._has_answered = client, request.tag, False
+            self._pieces = range(request.piece, request.piece + PIECES_AT_ONCE)
+            self._radio.send(request._replace(to=self._peer), (self._peer,))
+        return bool(peers)
+
+    def carry_back(self, sender: int, answer: "Copy | NoCopy") -> None:
+        """No request makes it send more than a burst."""
+        if sender != self._peer or answer.tag != self._tag or not self._pieces:
+            return
+        if isinstance(answer, NoCopy):
+            self._has_answered, self._pieces = not answer.is_busy, range(0)
+        elif answer.number in self._pieces:
+            self._has_answered, self._pieces = True, range(answer.number + 1, self._pieces.stop)
+        else:
+            return
+        self._radio.send(answer._replace(to=self._client), (self._client,))

@@ -1,0 +1,79 @@
+"""The whole shares of the newest pages that a mote holds: its own, and its copies of other motes'."""
+
+from collections.abc import Iterator
+
+from frostline.formats import page_log
+from frostline.formats.packing import pack_integers, unpack_integers
+from frostline.formats.page_log import CANNOT_SEAL, CLOSES_SHARE, COPY, KIND_BITS, OPENS_SHARE, SHARE
+from frostline.mote.store import registers
+from frostline.mote.store.entry import RECORD_BYTES_MAX
+from frostline.mote.store.store import NoRoom, Store
+from frostline.mote.store.stream import Stream
+from frostline.mote.store.watch import Watch
+
+
+class Held:
+    """One share of one page. It is so many records from that position on, and `size` bytes as items."""
+
+    def __init__(self, name: bytes, stream: Stream, position: int) -> None:
+        self.name = name
+        self.stream = stream
+        self.position = position
+        self.records = 0
+        self.size = 0
+
+
+class Holdings:
+    """A block that cannot be read counts as lost."""
+
+    def __init__(self, store: Store, mote: int) -> None:
+        self.watch = Watch(store.copies)
+        self._store = store
+        self._mote = mote
+
+    def add_copy(self, copy: bytes, now_s: int) -> None:
+        """It may raise `NoRoom` or `OSError`."""
+        if len(copy) > RECORD_BYTES_MAX:
+            raise NoRoom
+        self._store.add_to_copies(page_log.copy_record(*page_log.parse_copy(copy)), now_s)
+        self.watch.note_entry()
+
+    def withhold(self) -> None:
+        """All so far was stored under a key that had been given up, so no neighbour is to copy it."""
+        store = self._store
+        store.registers.put(registers.LATE, pack_integers([store.pages.end, store.copies.end]))
+
+    def since(self, since_s: int, is_for_others: bool = False) -> Iterator[Held]:
+        """Of pages that may have sealed, from a block that was opened by then."""
+        store = self._store
+        withheld = unpack_integers(store.registers.get(registers.LATE) if is_for_others else b"") + (0, 0)
+        yield from self._in(store.pages, max(store.pages.start_by(since_s), withheld[0]), SHARE)
+        yield from self._in(store.copies, max(store.copies.start_by(since_s), withheld[1]), COPY)
+
+    def _in(self, stream: Stream, start: int, kind: int) -> Iterator[Held]:
+        framing = 2 + (page_log.COPY_HEAD_BYTES - page_log.NAMED_BYTES) * (kind == SHARE)
+        held = None
+        for one in stream.entries(start, skips_unread=True):
+            record = one.record
+            if one.before:
+                held = None
+            if record and one.is_sure and record[0] & (KIND_BITS | CANNOT_SEAL) == kind:
+                if record[0] & OPENS_SHARE:
+                    held = Held(page_log.name_in(record), stream, one.position)
+                if held and held.name == page_log.name_in(record):
+                    held.records += 1
+                    held.size += framing + len(record)
+                    if record[0] & CLOSES_SHARE:
+                        yield held
+                        held = None
+
+    def items_of(self, held: Held) -> Iterator[bytes]:
+        """As copies."""
+        left = held.records
+        for one in held.stream.entries(held.position, skips_unread=True):
+            record = one.record
+            if not (left and record and one.is_sure):
+                return
+            left -= 1
+            copy = record if page_log.is_copy(record) else page_log.copy_record(self._mote, record)
+            yield page_log.pack_item(copy, 0)
