@@ -14,7 +14,7 @@ install: .venv/program
 setup: .venv/ready compiled
 
 # The program and what it needs to run.
-.venv/program: pyproject.toml constraints.txt setup.py src/frostline/coding/native.c
+.venv/program: pyproject.toml constraints.txt setup.py $(wildcard src/frostline/*/native*.c)
 	$(PYTHON) -m venv .venv
 	$(PIP) --editable .
 	touch $@
@@ -149,4 +149,4 @@ devices: .venv/program
 	$(BIN)/python -m checks.devices $(addprefix --speed=,$(SPEED))
 
 clean:
-	rm -rf .venv build runs src/*.egg-info src/frostline/coding/*.so
+	rm -rf .venv build runs src/*.egg-info src/frostline/*/*.so

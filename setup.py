@@ -1,6 +1,6 @@
 """Builds the optional native code. Switches in the environment choose what is built.
 
-By default only the row kernels are, from C, and a failure to compile them is no error.
+By default only the row kernels and the simulator's heap are, from C, and a failure to compile them is no error.
 
 FROSTLINE_COMPILE=1 also compiles the mote and the simulator's loop with mypyc, which must be installed:
 
@@ -16,6 +16,7 @@ installed, the next build then compiles only what an edit has changed.
 """
 
 import os
+import re
 import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -27,11 +28,26 @@ from setuptools.command.build_ext import build_ext
 
 PACKAGE = Path("src/frostline")
 HOT_MODULES = (
+    "coding/gf65536.py",
+    "coding/outer.py",
+    "coding/shares.py",
+    "formats/batch.py",
     "formats/cc2420.py",
     "formats/csl.py",
+    "formats/frames.py",
+    "formats/hops.py",
+    "formats/limits.py",
     "formats/link_hint.py",
+    "formats/marks.py",
+    "formats/ordering.py",
     "formats/packing.py",
+    "formats/page_log.py",
+    "formats/reading.py",
+    "formats/records.py",
+    "formats/share.py",
     "formats/value.py",
+    "formats/waves.py",
+    "record/mote_events.py",
     "mote/**/*.py",
     "rivals/**/*.py",
     "testbed/air.py",
@@ -82,6 +98,16 @@ class CompileSideBySide(build_ext):
         super().build_extensions()
 
 
+def with_final_constants(name: str, scratch: str) -> str:
+    """A copy with the same lines, in which a name in capitals is `Final`. Any other is looked up at each use."""
+    text = re.sub(
+        r"(?m)^(_?[A-Z][A-Z0-9_]+) = (?!TypeVar|\w+ = )", r"\1: Final = ", Path(name).read_text("utf-8")
+    )
+    copy = Path(scratch, name.replace(os.sep, "."))
+    copy.write_text(text + "from typing import Final\n", "utf-8")
+    return str(copy)
+
+
 def hot_modules(scratch: str) -> list[Extension]:
     from mypyc.build import mypycify
 
@@ -89,9 +115,11 @@ def hot_modules(scratch: str) -> list[Extension]:
     paths = [path for path in paths if ".".join(path.parent.parts[1:]) in PACKAGES]
     names = sorted(str(path) for path in paths if path.name not in LEFT_PLAIN)
     options = ["--config-file=", "--ignore-missing-imports", f"--cache-dir={scratch}/cache"]
+    for name in names:
+        options += ["--shadow-file", name, with_final_constants(name, scratch)]
     return mypycify(
         [*options, *names],
-        opt_level="1" if PARTS else "2",
+        opt_level="1",
         debug_level="0",
         separate=bool(PARTS),
         multi_file=not PARTS,
@@ -104,16 +132,19 @@ def extensions(scratch: str) -> list[Extension]:
     is_editable = "editable_wheel" in sys.argv
     if is_editable:
         # One left by an earlier editable build would still be imported, whatever became of this one.
-        for stale in PACKAGE.glob("coding/native.*.so"):
+        for stale in PACKAGE.glob("*/native*.so"):
             stale.unlink()
     if os.environ.get("FROSTLINE_PLAIN") == "1":
         return []
-    kernels = Extension("frostline.coding.native", [str(PACKAGE / "coding/native.c")], optional=True)
+    kernels = [
+        Extension(".".join(path.with_suffix("").parts[1:]), [str(path)], optional=True)
+        for path in sorted(PACKAGE.glob("*/native*.c"))
+    ]
     if os.environ.get("FROSTLINE_COMPILE") != "1" or "dist_info" in sys.argv:  # pip asks for that first
-        return [kernels]
+        return kernels
     if is_editable:
         sys.exit("FROSTLINE_COMPILE=1 is not for an editable install, where it would hide every later edit")
-    return [kernels, *hot_modules(scratch)]
+    return [*kernels, *hot_modules(scratch)]
 
 
 # Each build has a folder of its own, or it would pick up the compiled modules of the one before.

@@ -194,7 +194,7 @@ def test_wake_up_frames_are_paid_and_are_not_counted(lead: int, wakes: int, idle
 def test_a_long_sequence_is_no_more_events_than_a_short_one() -> None:
     def events(wake_ups: int) -> int:
         order = wake(wake_ups=wake_ups, lead=wake_ups, at=8 * SECOND)
-        return next(play(order, sample(8 * SECOND - 800, period=8 * SECOND), until_s=9).queue._serials)
+        return play(order, sample(8 * SECOND - 800, period=8 * SECOND), until_s=9).queue._agenda.added
 
     assert events(7_680) == events(50) < 20
 

@@ -59,7 +59,7 @@ class Hop:
 
 
 def is_hop(frame: bytes) -> bool:
-    return bool(frame) and 0 <= frame[0] - FIRST_KIND < len(KINDS)
+    return len(frame) > 0 and 0 <= frame[0] - FIRST_KIND < len(KINDS)
 
 
 def is_car(frame: bytes) -> bool:
@@ -68,8 +68,10 @@ def is_car(frame: bytes) -> bool:
 
 def open_hop(key: bytes, sender: int, receiver: int, frame: bytes) -> Hop | None:
     """Of a frame that `is_hop`. None unless it is authentic, and for that receiver."""
-    motes, at = divmod(frame[1], 16) if len(frame) > 1 else (0, 0)
-    if not at + 1 < motes <= _WAY_MAX or int.from_bytes(frame[2 + 2 * at : 4 + 2 * at], "big") != receiver:
+    if len(frame) <= 2 * _WAY_MAX:
+        return None
+    motes, at = frame[1] >> 4, frame[1] & 15
+    if not at + 1 < motes <= _WAY_MAX or frame[2 + 2 * at] << 8 | frame[3 + 2 * at] != receiver:
         return None
     signed = frame[:-FRAME_MAC_BYTES]
     if len(signed) <= 2 * motes or not compare_digest(frame[-FRAME_MAC_BYTES:], _mac_of(key, sender, signed)):

@@ -1,14 +1,18 @@
 """The runner's queue: calls waiting for their time, in an order that depends on the run alone."""
 
 import gc
-import math
 from collections.abc import Callable
 from enum import IntEnum
-from heapq import heappop, heappush
-from itertools import count
 from typing import Any
 
 from frostline.formats.survey import HOUR_S
+
+try:
+    from frostline.testbed.native_agenda import Agenda
+except ImportError:  # it was not built
+    from frostline.testbed.agenda import Agenda
+
+_Call = tuple[float, Callable[..., None], tuple[Any, ...]]
 
 # Motes hold millions of long-lived objects and make few cycles, so the default 700 buys only full scans.
 _COLLECTOR_THRESHOLDS = 200_000, 20, 100
@@ -31,24 +35,24 @@ class EventQueue:
 
     def __init__(self) -> None:
         self.now_s = 0.0
-        self._calls: list[tuple[float, Priority, int, Callable[..., None], tuple[Any, ...]]] = []
-        self._serials = count()
+        self._agenda = Agenda()
+        self._push: Callable[[float, Priority, _Call], None] = self._agenda.push
 
     @property
     def next_s(self) -> float:
-        return self._calls[0][0] if self._calls else math.inf
+        return self._agenda.next_s()
 
     def add(self, at_s: float, priority: Priority, action: Callable[..., None], *arguments: object) -> None:
-        heappush(self._calls, (at_s, priority, next(self._serials), action, arguments))
+        self._push(at_s, priority, (at_s, action, arguments))
 
     def run_until(self, end_s: float) -> None:
         """Make every call up to and at `end_s`."""
-        calls = self._calls
+        pop_by: Callable[[float], _Call | None] = self._agenda.pop_by
         thresholds = gc.get_threshold()
         gc.set_threshold(*_COLLECTOR_THRESHOLDS)
         try:
-            while calls and calls[0][0] <= end_s:
-                self.now_s, _, _, action, arguments = heappop(calls)
+            while (call := pop_by(end_s)) is not None:
+                self.now_s, action, arguments = call
                 action(*arguments)
         except Exception as error:
             error.add_note(f"at survey hour {self.now_s / HOUR_S:.6f}")

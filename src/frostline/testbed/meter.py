@@ -6,9 +6,8 @@ It prices the ideal radio, and on_time_meter.py the cc2420.
 """
 
 import math
-from bisect import bisect_right
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from frostline.formats.cc2420 import OVERHEAD_BYTES
 from frostline.formats.survey import HOUR_S
@@ -20,62 +19,111 @@ RECEIVE_MJ_PER_BYTE = 1.80e-3
 IDLE_MJ_PER_S = 400 / HOUR_S
 LOW_BATTERY_MJ = 100_000  # over twenty times what an hour within the frame budget costs at ten neighbours
 
+_FramesByKind = Iterable[tuple[tuple[bytes, int], int]]
 # As plain data, for another process or a live mesh's checkpoint, whose format these are.
 _KindCounts = list[tuple[bytes, int, int]]
 SavedTally = tuple[list[list[float]], list[int], list[int], list[int], _KindCounts, _KindCounts]
 SavedMeter = tuple[int, SavedTally, list[float], list[list[float]], list[float], set[int]]
 
 
+class Traffic:
+    """So many frames, with so many bytes in all."""
+
+    def __init__(self, frames: int = 0, size: int = 0) -> None:
+        self.frames = frames
+        self.size = size
+
+
+class _Kind:
+    """The frames with one first byte and one size."""
+
+    def __init__(self, first: bytes, size: int) -> None:
+        self.first = first
+        self.size = size
+        self.sent = self.heard = 0
+
+
 class Tally:
-    """Counts of frames, by mote and by kind."""
+    """Counts of frames, by mote and by kind. They are in objects, where compiled code adds in place."""
 
     def __init__(self, motes: int) -> None:
         self.sent_at_s: list[list[float]] = [[] for _ in range(motes)]
         self.tx_bytes = [0] * motes
-        self.rx_frames = [0] * motes
-        self.rx_bytes = [0] * motes
-        self.tx_kinds: Counter[tuple[bytes, int]] = Counter()  # frames, by first byte and size
-        self.rx_kinds: Counter[tuple[bytes, int]] = Counter()
+        self.heard = [Traffic() for _ in range(motes)]
+        self._kinds: dict[int, _Kind] = {}
+
+    @property
+    def rx_bytes(self) -> list[int]:
+        return [one.size for one in self.heard]
+
+    @property
+    def tx_kinds(self) -> Counter[tuple[bytes, int]]:
+        """Frames, by first byte and size."""
+        return Counter({(one.first, one.size): one.sent for one in self._kinds.values() if one.sent})
+
+    @property
+    def rx_kinds(self) -> Counter[tuple[bytes, int]]:
+        return Counter({(one.first, one.size): one.heard for one in self._kinds.values() if one.heard})
 
     def saved(self) -> SavedTally:
         tx_kinds = [(first, size, frames) for (first, size), frames in self.tx_kinds.items()]
         rx_kinds = [(first, size, frames) for (first, size), frames in self.rx_kinds.items()]
-        return self.sent_at_s, self.tx_bytes, self.rx_frames, self.rx_bytes, tx_kinds, rx_kinds
+        rx_frames = [one.frames for one in self.heard]
+        return self.sent_at_s, self.tx_bytes, rx_frames, self.rx_bytes, tx_kinds, rx_kinds
 
     @staticmethod
     def of(saved: SavedTally) -> "Tally":
         tally = Tally(0)
-        tally.sent_at_s, tally.tx_bytes, tally.rx_frames, tally.rx_bytes, tx_kinds, rx_kinds = saved
-        tally.tx_kinds = Counter({(first, size): frames for first, size, frames in tx_kinds})
-        tally.rx_kinds = Counter({(first, size): frames for first, size, frames in rx_kinds})
+        tally.sent_at_s, tally.tx_bytes, rx_frames, rx_bytes, tx_kinds, rx_kinds = saved
+        tally.heard = [Traffic(frames, size) for frames, size in zip(rx_frames, rx_bytes, strict=True)]
+        tally.add_kinds(
+            [((first, size), frames) for first, size, frames in tx_kinds],
+            [((first, size), frames) for first, size, frames in rx_kinds],
+        )
         return tally
+
+    def _kind(self, frame: bytes, size: int) -> _Kind:
+        key = 256 * size + frame[0] if size else 0
+        kind = self._kinds.get(key)
+        if kind is None:
+            kind = self._kinds[key] = _Kind(frame[:1], size)
+        return kind
 
     def sent(self, sender: int, frame: bytes, now_s: float) -> None:
         self.sent_at_s[sender].append(now_s)
         self.tx_bytes[sender] += len(frame)
-        self.tx_kinds[frame[:1], len(frame)] += 1
+        self._kind(frame, len(frame)).sent += 1
 
-    def received(self, receivers: Sequence[int], frame: bytes) -> None:
-        rx_frames = self.rx_frames
-        rx_bytes = self.rx_bytes
+    def received(self, receivers: list[int], frame: bytes) -> None:
         size = len(frame)
-        self.rx_kinds[frame[:1], size] += len(receivers)
+        self._kind(frame, size).heard += len(receivers)
         for receiver in receivers:
-            rx_frames[receiver] += 1
-            rx_bytes[receiver] += size
+            heard = self.heard[receiver]
+            heard.frames += 1
+            heard.size += size
 
     def add(self, other: "Tally") -> None:
-        for mote, sent_at_s in enumerate(other.sent_at_s):
-            self.sent_at_s[mote] += sent_at_s
-            self.tx_bytes[mote] += other.tx_bytes[mote]
-            self.rx_frames[mote] += other.rx_frames[mote]
-            self.rx_bytes[mote] += other.rx_bytes[mote]
-        self.tx_kinds.update(other.tx_kinds)
-        self.rx_kinds.update(other.rx_kinds)
+        for mote, heard in enumerate(other.heard):
+            self.add_mote(mote, other.sent_at_s[mote], other.tx_bytes[mote], heard.frames, heard.size)
+        self.add_kinds(other.tx_kinds.items(), other.rx_kinds.items())
+
+    def add_mote(
+        self, mote: int, sent_at_s: list[float], tx_bytes: int, rx_frames: int, rx_bytes: int
+    ) -> None:
+        self.sent_at_s[mote] += sent_at_s
+        self.tx_bytes[mote] += tx_bytes
+        self.heard[mote].frames += rx_frames
+        self.heard[mote].size += rx_bytes
+
+    def add_kinds(self, sent: _FramesByKind, heard: _FramesByKind) -> None:
+        for (first, size), frames in sent:
+            self._kind(first, size).sent += frames
+        for (first, size), frames in heard:
+            self._kind(first, size).heard += frames
 
     def energy_mj(self, mote: int) -> float:
         sent_bytes = self.tx_bytes[mote] + OVERHEAD_BYTES * len(self.sent_at_s[mote])
-        received_bytes = self.rx_bytes[mote] + OVERHEAD_BYTES * self.rx_frames[mote]
+        received_bytes = self.heard[mote].size + OVERHEAD_BYTES * self.heard[mote].frames
         return sent_bytes * SEND_MJ_PER_BYTE + received_bytes * RECEIVE_MJ_PER_BYTE
 
 
@@ -131,9 +179,10 @@ class Meter:
     def kinds(self) -> list[KindRow]:
         """The open hour so far, by kind of frame."""
         sums: dict[str, tuple[int, float, float]] = {}
-        for first, size in sorted(self.tally.tx_kinds | self.tally.rx_kinds):
-            sent = self.tally.tx_kinds[first, size]
-            heard = self.tally.rx_kinds[first, size]
+        tx_kinds, rx_kinds = self.tally.tx_kinds, self.tally.rx_kinds
+        for first, size in sorted(tx_kinds | rx_kinds):
+            sent = tx_kinds[first, size]
+            heard = rx_kinds[first, size]
             frames, tx_mj, rx_mj = sums.get(kind := _name_of_kind(first), (0, 0.0, 0.0))
             tx_mj += sent * (size + OVERHEAD_BYTES) * SEND_MJ_PER_BYTE
             rx_mj += heard * (size + OVERHEAD_BYTES) * RECEIVE_MJ_PER_BYTE
@@ -150,7 +199,8 @@ class Meter:
             self._budgets_mj[mote] -= energy_mj
             sent_at_s.sort()
             if mote in self._was_up or self._up_since_s[mote] < start_s + HOUR_S:
-                counts = len(sent_at_s), tally.tx_bytes[mote], tally.rx_frames[mote], tally.rx_bytes[mote]
+                heard = tally.heard[mote]
+                counts = len(sent_at_s), tally.tx_bytes[mote], heard.frames, heard.size
                 peak_frames = _peak_frames(self._sent_before_s[mote], sent_at_s, start_s)
                 rows.append(
                     RadioRow(self.hour, mote, *counts, round(energy_mj, 5), flash_bytes_of(mote), peak_frames)
@@ -170,5 +220,11 @@ def _name_of_kind(first_byte: bytes) -> str:
 def _peak_frames(before_s: list[float], during_s: list[float], start_s: float) -> int:
     """The fullest window ends either on a frame or as the hour opens."""
     times_s = before_s + during_s
-    ends = enumerate([start_s, *during_s], len(before_s))
-    return max(sent - bisect_right(times_s, end_s - HOUR_S) for sent, end_s in ends)
+    peak = first = 0
+    sent = len(before_s)
+    for end_s in [start_s, *during_s]:
+        while first < sent and times_s[first] <= end_s - HOUR_S:
+            first += 1
+        peak = max(peak, sent - first)
+        sent += 1
+    return peak

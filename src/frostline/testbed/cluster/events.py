@@ -78,18 +78,14 @@ class Metered(Event):
         radio = {}
         for mote in flash_bytes:
             sent_at_s = [round(at_s, 1) for at_s in tally.sent_at_s[mote]]
-            if sent_at_s or tally.rx_frames[mote]:
-                radio[mote] = sent_at_s, tally.tx_bytes[mote], tally.rx_frames[mote], tally.rx_bytes[mote]
+            if (heard := tally.heard[mote]).frames or sent_at_s:
+                radio[mote] = sent_at_s, tally.tx_bytes[mote], heard.frames, heard.size
         return cls(now_s, hour, radio, [*tally.tx_kinds.items()], [*tally.rx_kinds.items()], flash_bytes)
 
     def add_to(self, tally: Tally) -> None:
-        for mote, (sent_at_s, tx_bytes, rx_frames, rx_bytes) in self.radio.items():
-            tally.sent_at_s[mote] += sent_at_s
-            tally.tx_bytes[mote] += tx_bytes
-            tally.rx_frames[mote] += rx_frames
-            tally.rx_bytes[mote] += rx_bytes
-        tally.tx_kinds.update(dict(self.tx_kinds))
-        tally.rx_kinds.update(dict(self.rx_kinds))
+        for mote, counts in self.radio.items():
+            tally.add_mote(mote, *counts)
+        tally.add_kinds(self.tx_kinds, self.rx_kinds)
 
 
 # A host's faults are not among these: the scenario has them, also for a host that never lives to tell.

@@ -8,8 +8,10 @@ whose power fails in a write has no core and is not yet stopped, so an offer to 
 import math
 import random
 from collections.abc import Callable, Collection, Iterator, Sequence
+from typing import TypeAlias
 
 from frostline.formats.survey import FRAME_BYTES, Survey
+from frostline.mote.mote import Mote
 from frostline.mote.ports import MoteFactory, MoteProtocol, Refused
 from frostline.record.events import Finalised
 from frostline.record.mote_events import MOTE_EVENTS, take_events
@@ -28,6 +30,8 @@ OVERDUE_WAKE_S = 0.001  # so that time passes even if a mote's alarm stays in th
 BOOT_AGAIN_S = 60.0  # after a boot in which the flash failed
 _HUGE_PAGES_MOTES_MIN = 1_000  # fewer stay within the processor's reach anyway
 
+Core: TypeAlias = Mote | MoteProtocol  # compiled code reaches the first without looking up names
+
 
 class Mesh:
     """Implements `Backend`. Its alarms and frames wait in the runner's own queue, which is also its clock."""
@@ -44,7 +48,7 @@ class Mesh:
     ) -> None:
         motes = len(scenario.basin)
         self.flashes = [MemoryFlash(deployed(survey.protocol, survey.flash_bytes)) for _ in range(motes)]
-        self.cores: dict[int, MoteProtocol] = {}
+        self.cores: dict[int, Core] = {}
         self._channel = Channel(scenario.basin.links, stream(scenario.seed, "air"))
         self._seed = scenario.seed
         self._survey = survey
@@ -216,7 +220,7 @@ class Mesh:
         self._alarms_s[mote] = math.inf
         self._channel.set_listening(mote, False)
 
-    def _settle(self, mote: int, core: MoteProtocol) -> None:
+    def _settle(self, mote: int, core: Core) -> None:
         """Act on what a call left behind. An alarm that moved later is only put right when it rings."""
         queue = self._queue
         now_s = queue.now_s
@@ -235,7 +239,7 @@ class Mesh:
                 due_s if due_s > now_s else now_s + OVERDUE_WAKE_S, Priority.MOTE, self._ring, mote, alarm_s
             )
 
-    def _transmit(self, mote: int, core: MoteProtocol) -> None:
+    def _transmit(self, mote: int, core: Core) -> None:
         if core.outbox:
             sent_s = max(self._queue.now_s, self._radio_free_s[mote])
             for frame in core.outbox:
@@ -262,7 +266,7 @@ class Mesh:
                 return
         self._settle(mote, core)
 
-    def _send(self, sender: int, core: MoteProtocol, frame: bytes) -> None:
+    def _send(self, sender: int, core: Core, frame: bytes) -> None:
         if self._is_stopped[sender] or self.cores.get(sender) is not core:
             return
         now_s = self._queue.now_s

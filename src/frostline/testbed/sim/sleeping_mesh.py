@@ -7,7 +7,8 @@ from typing import cast
 from frostline.formats.cc2420 import TICKS_PER_S
 from frostline.formats.survey import Survey
 from frostline.mote.link.orders import Result
-from frostline.mote.ports import MoteFactory, MoteProtocol, SleepingMote
+from frostline.mote.mote import Mote
+from frostline.mote.ports import MoteFactory, SleepingMote
 from frostline.record.run_folder import RunFolder
 from frostline.testbed.board_crystal import BoardCrystal
 from frostline.testbed.channel import Tap
@@ -17,7 +18,7 @@ from frostline.testbed.flash import PowerCut
 from frostline.testbed.on_time_meter import OnTimeMeter
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.resolved import ResolvedScenario
-from frostline.testbed.sim.mesh import Mesh
+from frostline.testbed.sim.mesh import Core, Mesh
 from frostline.testbed.sim.slow_motes import SlowMotes
 from frostline.testbed.timed_air import TimedAir
 
@@ -89,13 +90,13 @@ class SleepingMesh(Mesh):
         if self._board_meters:
             self._board_meters[mote].told_result(self._queue.now_s)
         try:
-            cast(SleepingMote, core).handle_radio(result, self.clock_s(mote))
+            cast("Mote | SleepingMote", core).handle_radio(result, self.clock_s(mote))
         except PowerCut:
             self._lose_core(mote)
             return
         self._settle(mote, core)
 
-    def _transmit(self, mote: int, core: MoteProtocol) -> None:
+    def _transmit(self, mote: int, core: Core) -> None:
         flash = self.flashes[mote]
         if flash.writes or flash.erases:
             self.air.use_flash(mote, flash.writes, flash.erases)
@@ -106,10 +107,10 @@ class SleepingMesh(Mesh):
             busy_s = self._slow_motes.take_busy_s(mote)
             self.air.keep_busy(mote, busy_s)
             self._board_meters[mote].computed(busy_s)
-        if order := cast(SleepingMote, core).take_order():
+        if order := cast("Mote | SleepingMote", core).take_order():
             self.air.carry_out(mote, order)
 
-    def _settle(self, mote: int, core: MoteProtocol) -> None:
+    def _settle(self, mote: int, core: Core) -> None:
         super()._settle(mote, core)
         if mote in self._low_motes:
             self._queue.add(self._queue.now_s, Priority.MOTE, self._mind_battery, mote)

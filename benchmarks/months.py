@@ -1,0 +1,241 @@
+"""Does a mesh keep a month of readings with no flight, while its motes die?
+
+    .venv/bin/python -m benchmarks.months FOLDER [MONTH ...] [--motes 300] [--radio board] [--protocol NAME]
+
+\b
+evenly     a fifth of the motes die, evenly over the month
+at-once    they all die on the first day
+landslide  40% of the motes die on day 10, a contiguous quarter among them, and 5% more later
+half-year  twelve motes with a window of a week, and no flight for half a year
+
+Each is written to a folder in FOLDER, played, decoded and checked, by the commands that a user would give. A run
+that has finished there is not played again. Payloads are random. A few motes give a third of the readings,
+and the other sources one an hour. When a source dies another mote takes its place, so that k are offered in
+every hour.
+"""
+
+import math
+import os
+import random
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import click
+import numpy as np
+import pandas as pd
+
+from frostline.audit.subsets import distances_m
+from frostline.cli.main import main
+from frostline.cli.run import protocol_option
+from frostline.csv_files import write_rows
+from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
+from frostline.testbed.random_streams import stream
+from frostline.testbed.scenario.resolve import load_scenario
+from frostline.testbed.scenario.resolved import ResolvedScenario
+from frostline.testbed.scenario.schema import write_scenario
+
+MONTHS = "evenly", "at-once", "landslide", "half-year"
+WINDOW_HOURS = 720
+AFTERMATH_HOURS = 40
+READINGS_PER_BUSY_MOTE = 27  # an hour, so ten motes give a third of 800
+LATE_HOURS = 3  # the longer of promise 7's deadlines
+
+
+def table_of(month: str, motes: int, window_hours: int = WINDOW_HOURS) -> dict[str, Any]:
+    """A scenario without its traffic."""
+    if month == "half-year":
+        settings = {"readings_per_hour": 2, "window_hours": 168, "quorum": 6, "holders": 4}
+        ground = {"basin": {"motes": 12}, "radio": {"neighbours": 8, "loss": 0.05}}
+        flights = [{"at": 0.5}, {"at": 4380}]
+        return {"name": month, "seed": 1, "hours": 4381, **settings, **ground, "flight": flights}
+
+    def deaths(count: int, start: float, end: float) -> list[dict[str, Any]]:
+        hours = (start + (end - start) * (one + 0.5) / count for one in range(count))
+        return [{"at": round(at, 4), "kind": "destroy", "fraction": 1 / motes} for at in hours]
+
+    side_m, slides_at = math.sqrt(2_500 * motes), window_hours / 3 - 5.75
+    slope = {"x": round(0.73 * side_m), "y": round(0.69 * side_m), "fraction": 0.25}
+    faults = {
+        "evenly": deaths(motes // 5, 1, window_hours),
+        "at-once": deaths(motes // 5, 1, 24),
+        "landslide": [
+            {"at": slides_at, "kind": "destroy", "disc": slope},
+            {"at": slides_at, "kind": "destroy", "fraction": 0.15},
+            *deaths(motes // 20, slides_at, window_hours),
+        ],
+    }
+    return {
+        "name": month,
+        "seed": 30,
+        "hours": window_hours + AFTERMATH_HOURS,
+        "readings_per_hour": motes * 4 // 15,
+        "window_hours": window_hours,
+        "basin": {"motes": motes},
+        "radio": {"neighbours": 10, "loss": 0.1},
+        "fault": faults[month],
+        "flight": [{"at": 1}, {"at": window_hours}, {"at": window_hours + AFTERMATH_HOURS - 0.1}],
+    }
+
+
+def death_hours(scenario: ResolvedScenario) -> list[float]:
+    """By mote."""
+    deaths = {mote: fault.at_s / HOUR_S for fault in reversed(scenario.faults) for mote in fault.motes}
+    return [deaths.get(mote, math.inf) for mote in range(len(scenario.basin))]
+
+
+def uneven_traffic(scenario: ResolvedScenario, rng: random.Random) -> Iterator[tuple[float, int, str]]:
+    """Rows of a readings.csv."""
+    dies_at = death_hours(scenario)
+    of_the_busy = scenario.readings_per_hour // 3
+    busy = math.ceil(of_the_busy / READINGS_PER_BUSY_MOTE)
+    candidates = rng.sample(range(len(dies_at)), len(dies_at))
+    sources = [candidates.pop() for _ in range(busy + scenario.readings_per_hour - of_the_busy)]
+    minutes = [rng.random() for _ in sources]
+    for hour in range(math.ceil(scenario.hours)):
+        offers = [(rng.random(), rng.randrange(busy)) for _ in range(of_the_busy)]
+        for minute, place in sorted(offers + [(minutes[one], one) for one in range(busy, len(sources))]):
+            at = round(hour + math.floor(1e6 * minute) / 1e6, 6)
+            while dies_at[sources[place]] <= at:
+                sources[place] = candidates.pop()
+            yield at, sources[place], rng.randbytes(PAYLOAD_BYTES).hex()
+
+
+def write_month(folder: Path, table: dict[str, Any]) -> ResolvedScenario:
+    """Returns it without its traffic."""
+    folder.mkdir(parents=True, exist_ok=True)
+    write_scenario(folder / "scenario.toml", table)
+    scenario = load_scenario(folder / "scenario.toml")
+    if scenario.name != "half-year":
+        rows = uneven_traffic(scenario, stream(scenario.seed, "month"))
+        write_rows(folder / "readings.csv", "at,mote,payload", rows)
+        write_scenario(folder / "scenario.toml", table | {"traffic": {"readings": "readings.csv"}})
+    return scenario
+
+
+class Done(NamedTuple):
+    """What a command printed, and what it cost."""
+
+    output: str
+    cost: str
+
+
+def _frostline(*words: object) -> Done:
+    started_s = time.perf_counter()
+    command = [sys.executable, "-m", "frostline", *map(str, words)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as child:
+        output = "".join(child.stdout or ())
+        _, status, usage = os.wait4(child.pid, 0)
+    if os.waitstatus_to_exitcode(status) not in (0, 1) or not output:
+        raise click.ClickException(f"`frostline {words[0]}` failed")
+    times = f"{time.perf_counter() - started_s:,.0f} s, {usage.ru_utime + usage.ru_stime:,.0f} s of processor"
+    return Done(output, f"{times}, {usage.ru_maxrss / 2**20:.1f} GB")
+
+
+def _share(chosen: "pd.Series[bool]") -> str:
+    return f"{chosen.sum():,} of {len(chosen):,} ({chosen.mean():.2%})" if len(chosen) else "none"
+
+
+class Month:
+    """The lines of a finished run's report."""
+
+    def __init__(self, folder: Path, scenario: ResolvedScenario) -> None:
+        self._folder = folder
+        self._run = folder / "run"
+        self._scenario = scenario
+        self._flight_at = scenario.flights[1].at_s / HOUR_S
+        self._ledger = ledger = pd.read_csv(self._run / "ledger.csv", dtype={"payload": str})
+        ledger["dies_at"] = np.array(death_hours(scenario))[ledger["mote"]]
+
+    def sealing(self) -> Iterator[str]:
+        ledger = self._ledger
+        due = ledger[ledger["at"] + LATE_HOURS < ledger["dies_at"].clip(upper=self._scenario.hours)]
+        waits = due["sealed_at"] - due["at"]
+        yield f"sealed within 90 minutes: {_share(waits <= 1.5)}; 3 hours: {_share(waits <= LATE_HOURS)}"
+        refused = ledger[ledger["outcome"] != "accepted"]
+        gaps = ledger.groupby("mote")["at"].diff()
+        hourly = ~refused["mote"].isin(ledger["mote"][gaps < 0.99])
+        yield f"refused: {len(refused):,}, of which {hourly.sum():,} by sources of a reading an hour"
+        yield f"expired: {ledger['expired_at'].count():,}"
+
+    def flash(self) -> Iterator[str]:
+        """Of motes that are no sources, for as long as they erase nothing."""
+        rows = pd.read_csv(self._run / "radio.csv", usecols=["hour", "mote", "flash_bytes"])
+        rows = rows[~rows["mote"].isin(self._ledger["mote"]) & (rows["hour"] < self._flight_at)]
+        means = rows.groupby("hour")["flash_bytes"].mean().to_numpy()
+        means = means[np.maximum.accumulate(means) < 0.85 * self._scenario.flash_bytes]
+        if len(means) > 1:
+            growth = (means[-1] - means[0]) / (len(means) - 1)
+            yield f"a mote that is no source stores {growth:.0f} bytes an hour, up to hour {len(means)}"
+
+    def quorums(self) -> Iterator[str]:
+        """Of the flight that ends the month. `frostline check` tries many more, and an adversary's."""
+        scenario, ledger = self._scenario, self._ledger
+        owed = ledger["sealed_at"].le(self._flight_at) & ledger["at"].ge(
+            self._flight_at - scenario.window_hours
+        )
+        away_m = distances_m(np.array(scenario.basin.positions_m), np.zeros(2))
+        choices = {
+            "at random": stream(scenario.seed, "quorum").sample(self._answered(), scenario.quorum),
+            "in a corner": sorted(self._answered(), key=lambda mote: away_m[mote])[: scenario.quorum],
+        }
+        for label, motes in choices.items():
+            is_home, cost = self._decode(motes)
+            yield f"{len(motes):,} motes {label} give back {_share(is_home[owed])} sealed readings: {cost}"
+
+    def yields(self) -> Iterator[str]:
+        ledger = self._ledger
+        offered, survived = ledger["at"] <= self._flight_at, ledger["dies_at"] > self._flight_at
+        is_home, cost = self._decode(self._answered())
+        yield f"yield: {_share(is_home[offered])} come home from all motes: {cost}"
+        yield f"plain loggers would give {_share(survived[offered])}"
+        orphaned = ~survived & ledger["outcome"].eq("accepted") & ledger["sealed_at"].isna()
+        had_time = ledger["at"] + LATE_HOURS <= ledger["dies_at"]
+        yield f"home, of those pending for 3 hours when their source died: {_share(is_home[orphaned & had_time])}"
+
+    def _answered(self) -> list[int]:
+        return pd.read_csv(self._run / "flights" / "1" / "answers.csv")["mote"].tolist()
+
+    def _decode(self, motes: list[int]) -> "tuple[pd.Series[bool], str]":
+        """Which rows of the ledger come back, with the right payload."""
+        files = (self._run / "flights" / "1" / f"{mote}.bin" for mote in motes)
+        out = self._folder / "decoded"
+        done = _frostline("decode", "--survey", self._run / "survey.toml", "--out", out, *files)
+        payloads = pd.read_csv(out / "readings.csv", dtype=str, index_col="reading")["payload"]
+        return self._ledger["reading"].map(payloads) == self._ledger["payload"], done.cost
+
+
+@click.command(help=__doc__)
+@click.argument("folder", type=click.Path(path_type=Path))
+@click.argument("names", nargs=-1, type=click.Choice(MONTHS), metavar="[MONTH ...]")
+@click.option("--motes", type=click.IntRange(60), default=3_000, help="With k in proportion.")
+@click.option("--window", type=click.IntRange(24), default=WINDOW_HOURS, help="Hours without a flight.")
+@click.option("--radio", type=click.Choice(["ideal", "cc2420", "board"]), default="ideal")
+@click.option("--jobs", type=click.IntRange(1), default=1, help="Cores for the check.")
+@protocol_option
+def months(
+    folder: Path, names: tuple[str, ...], motes: int, window: int, radio: str, jobs: int, protocol: str
+) -> None:
+    for name in names or MONTHS:
+        home = folder / f"{name}-{motes}-{window}-{radio}-{protocol}"
+        scenario = write_month(home, table_of(name, motes, window))
+        click.echo(
+            f"{name}: {len(scenario.basin):,} motes, {scenario.hours:,g} hours, {radio} radio, {protocol}"
+        )
+        if not (home / "cost.txt").exists():
+            options = "--out", home / "run", "--overwrite", "--radio", radio, "--protocol", protocol
+            (home / "cost.txt").write_text(_frostline("sim", home / "scenario.toml", *options).cost)
+        click.echo(f"  played in {(home / 'cost.txt').read_text()}")
+        month = Month(home, scenario)
+        for lines in month.sealing(), month.flash(), month.quorums(), month.yields():
+            for line in lines:
+                click.echo(f"  {line}")
+        checked = _frostline("check", home / "run", "--jobs", jobs)
+        click.echo(f"  checked in {checked.cost}\n{checked.output}")
+
+
+if __name__ == "__main__":
+    main(months)

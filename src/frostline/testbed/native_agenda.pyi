@@ -1,0 +1,1 @@
+from frostline.testbed.agenda import Agenda as Agenda
