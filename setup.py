@@ -1,6 +1,6 @@
 """Builds the optional native code. Switches in the environment choose what is built.
 
-By default only the row kernels and the simulator's heap are, from C, and a failure to compile them is no error.
+By default only the row kernels and the simulator's heap are, from C, and a failure there is no error.
 
 FROSTLINE_COMPILE=1 also compiles the mote and the simulator's loop with mypyc, which must be installed:
 
@@ -99,7 +99,7 @@ class CompileSideBySide(build_ext):
 
 
 def with_final_constants(name: str, scratch: str) -> str:
-    """A copy with the same lines, in which a name in capitals is `Final`. Any other is looked up at each use."""
+    """A copy with the same lines, in which a name in capitals is `Final`, and so needs no look-up."""
     text = re.sub(
         r"(?m)^(_?[A-Z][A-Z0-9_]+) = (?!TypeVar|\w+ = )", r"\1: Final = ", Path(name).read_text("utf-8")
     )

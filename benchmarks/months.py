@@ -8,10 +8,10 @@ at-once    they all die on the first day
 landslide  40% of the motes die on day 10, a contiguous quarter among them, and 5% more later
 half-year  twelve motes with a window of a week, and no flight for half a year
 
-Each is written to a folder in FOLDER, played, decoded and checked, by the commands that a user would give. A run
-that has finished there is not played again. Payloads are random. A few motes give a third of the readings,
-and the other sources one an hour. When a source dies another mote takes its place, so that k are offered in
-every hour.
+Each is written to a folder in FOLDER, played, decoded and checked, by the commands that a user would give.
+A run that has finished there is not played again. Payloads are random. A few motes give a third of the
+readings, and the other sources one an hour. When a source dies another mote takes its place, so that k are
+offered in every hour.
 """
 
 import math
@@ -194,7 +194,7 @@ class Month:
         yield f"plain loggers would give {_share(survived[offered])}"
         orphaned = ~survived & ledger["outcome"].eq("accepted") & ledger["sealed_at"].isna()
         had_time = ledger["at"] + LATE_HOURS <= ledger["dies_at"]
-        yield f"home, of those pending for 3 hours when their source died: {_share(is_home[orphaned & had_time])}"
+        yield f"home, of those whose source died after 3 hours' wait: {_share(is_home[orphaned & had_time])}"
 
     def _answered(self) -> list[int]:
         return pd.read_csv(self._run / "flights" / "1" / "answers.csv")["mote"].tolist()

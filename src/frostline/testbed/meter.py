@@ -53,6 +53,10 @@ class Tally:
         self._kinds: dict[int, _Kind] = {}
 
     @property
+    def rx_frames(self) -> list[int]:
+        return [one.frames for one in self.heard]
+
+    @property
     def rx_bytes(self) -> list[int]:
         return [one.size for one in self.heard]
 
@@ -68,8 +72,7 @@ class Tally:
     def saved(self) -> SavedTally:
         tx_kinds = [(first, size, frames) for (first, size), frames in self.tx_kinds.items()]
         rx_kinds = [(first, size, frames) for (first, size), frames in self.rx_kinds.items()]
-        rx_frames = [one.frames for one in self.heard]
-        return self.sent_at_s, self.tx_bytes, rx_frames, self.rx_bytes, tx_kinds, rx_kinds
+        return self.sent_at_s, self.tx_bytes, self.rx_frames, self.rx_bytes, tx_kinds, rx_kinds
 
     @staticmethod
     def of(saved: SavedTally) -> "Tally":
