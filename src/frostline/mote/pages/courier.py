@@ -37,7 +37,7 @@ _HELPS_FOR_S: Final = 30  # after a frame, by when its answer has come back
 _GIVE_UP_S: Final = 240  # without progress, which most flickers do not last
 _PAUSE_MIN_S: Final = 6  # after all ways have failed. It grows by half each time
 _PAUSE_MAX_S: Final = 30
-_PATIENCE_MS: Final = 2_000  # for an answer, where nothing acknowledges
+_PATIENCE_MS: Final = 300  # for an answer, where nothing acknowledges. Late answers raise it
 _PATIENCE_MAX_MS: Final = 30_000  # where neighbours are slow too
 _REPLY_S: Final = 6  # where motes sleep: a reply that is lost is tried again at later samples
 _HELPER_S: Final = 8  # more, since it may be sampling only every 7.5 s
@@ -46,7 +46,9 @@ _AWAKE_HELPER_S: Final = 2
 _ORDER_S: Final = 0.012
 _ANSWER_S: Final = 0.045  # or has sent the answer and has the order after that
 _TRIES: Final = 2  # of a link that acknowledges and does not answer. The link layer makes six of each
-_BARE_TRIES: Final = 6  # of any way, where it does not
+# Of a link that does not, for each that an answer has lately taken. A detour gets a third.
+_BARE_TRIES: Final = 6
+_USUAL_TRIES_MAX: Final = 500  # in hundredths, since a link that loses half both ways takes four
 _RELAYED_MAX: Final = 24  # fragments at once, for which a helper has room
 _HELPER_FRAMES_MIN: Final = 200  # that a helper keeps for its own work
 _ARRIVING_MAX: Final = 6  # long messages
@@ -84,6 +86,7 @@ class Courier:
         self._detours: dict[int, tuple[int, list[int]]] = {}  # by target: until when it is tried first
         self.transfers: list[Transfer] = []  # at most a few for each neighbour and wave
         self.patience_ms = _PATIENCE_MS
+        self.usual_tries = 300  # in hundredths
         self._deliver = deliver
         self._arriving: list[tuple[int, bytes, dict[int, bytes]]] = []  # origin, tag, cars. Newest last
         self._arrived: list[bytes] = []
@@ -279,6 +282,7 @@ class Transfer:
             self._ways = courier.detour_to(to) + self._ways
         self._proven: list[list[int]] = []  # the detour by which it was last answered
         self._tries = self._passes = 0
+        self._unanswered = 1  # tries since the last answer, by any way
         self._has_sent_fragments = self._is_answered = False  # in this try
         self._has_arrived = False
         self._pause_s = _PAUSE_MIN_S
@@ -306,11 +310,16 @@ class Transfer:
 
     def take_answer(self, missing: int, way: list[int]) -> None:
         """It has come back along that way, which therefore works."""
+        courier = self._courier
+        courier.usual_tries = min((3 * courier.usual_tries + 100 * self._unanswered) // 4, _USUAL_TRIES_MAX)
+        self._unanswered = 1
         missing &= 0 if self._has_arrived else (1 << self._count) - 1
         has_gained = missing != self._missing and not missing & ~self._missing  # or it had to begin again
         self._missing = missing
+        if has_gained or not self._has_link_acks:
+            self._tries = 0
         if has_gained:
-            self._tries, self._progress_s = 0, int(self._courier.timers.now_s)
+            self._progress_s = int(courier.timers.now_s)
         has_left = self._parcel is not None and self._parcel.is_acknowledged and not self._is_overdue()
         if not missing:
             self._has_arrived = True
@@ -384,8 +393,10 @@ class Transfer:
             self._end(False)
         else:
             self._tries += 1
+            self._unanswered += 1
+            bare = _BARE_TRIES * courier.usual_tries // (100 if len(self._ways[0]) == 2 else 300)
             is_working = has_left and (len(self._ways[0]) == 2 or self._has_sent_fragments)
-            if self._tries < (_TRIES * is_working if self._has_link_acks else _BARE_TRIES):
+            if self._tries < (_TRIES * is_working if self._has_link_acks else bare):
                 self._try(False)
             elif self._is_brief:
                 self._end(False)
