@@ -85,6 +85,7 @@ class RoundLink(LinkLayer):
         self._has_resumed = False
         self._hint: tuple[int, ...] = ()
         self._hint_until = -inf
+        self._hint_celsius: int | None = None
         self._tree_peers: Collection[int] = ()
 
     @staticmethod
@@ -105,9 +106,13 @@ class RoundLink(LinkLayer):
     # Across a reboot
 
     def time_hint(self) -> tuple[int, ...]:
-        """It changes after each round, and otherwise seldom, since each change is written to flash."""
+        """It changes with the clock's rate, so that a reboot leaves the samples where they were.
+
+        Otherwise it changes seldom, since each change is written to flash.
+        """
         station = self._station
-        if station.clock.now >= self._hint_until:
+        if station.clock.now >= self._hint_until or station.clock.celsius != self._hint_celsius:
+            self._hint_celsius = station.clock.celsius
             best = [link.mote for link in station.links.hints(self._tree_peers)]
             self._hint = (self.last_step(),) + snapshot.take(station, best)
             self._hint_until = station.clock.now + _HINT_S * TICKS_PER_S

@@ -26,6 +26,7 @@ _FRAMES_UNHEARD_MAX: Final = 4
 _REPEATS_WITHIN: Final = ticks(60)  # a later call with the same sequence number is a new one
 # Frames that are close together are lost together, so they say less of a link than their number.
 _TRAIN_WEIGHT: Final = 0.5
+_ACK_WEIGHT: Final = 1 / 12  # of each, in the share that is lost
 
 
 class Callee:
@@ -74,6 +75,8 @@ class Callee:
     def deliver(self, peer: Peer, call: Call, train: list[bytes] | None, ended: float) -> None:
         """If nothing came of its train, the call may come again, and is then no repeat."""
         is_repeat = call.sequence == peer.sequence_in and ended - peer.sequence_in_at < _REPEATS_WITHIN
+        if call.train is None:
+            self.station.acks_lost += _ACK_WEIGHT * (is_repeat - self.station.acks_lost)
         if train is not None:
             peer.sequence_in, peer.sequence_in_at = call.sequence, ended
         peer.reply_times = [] if call.hangs_up else [ended + wait for wait in REPLY_WAITS]
@@ -145,7 +148,10 @@ class HearTrain(Step):
                 link, round(_TRAIN_WEIGHT * len(outcome.heard)), round(_TRAIN_WEIGHT * self._frames)
             )
             link.note_burst(_TRAIN_WEIGHT * len(outcome.heard), _TRAIN_WEIGHT * self._frames)
-        self._callee.deliver(self.peer, self._call, [one.frame for one in outcome.heard] or None, self._ends)
+        if outcome.heard:
+            self._callee.deliver(self.peer, self._call, [one.frame for one in outcome.heard], self._ends)
+        elif self._frames < _FRAMES_UNHEARD_MAX:
+            self.miss()
 
     def miss(self) -> None:
         self._callee.deliver(self.peer, self._call, None, self._ends)

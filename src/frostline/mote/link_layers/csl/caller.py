@@ -26,6 +26,7 @@ from frostline.mote.link_layers.csl.timing import (
     FOLLOW_UP,
     FOLLOW_UP_SAMPLES,
     GAP,
+    REBOOT_ERROR,
     REPLY_WAITS,
     SLOW,
     STANDBY,
@@ -58,6 +59,9 @@ _WIDE_BACK_OFF: Final = 1_000
 _WIDE_BACK_OFF_MAX: Final = ticks(120)
 _NOTICE_PERIODS: Final = 3  # of sampling, for each neighbour to be told of a shared train
 _NOTICE_MAX: Final = ticks(3)
+_SCATTERED_LOSS: Final = 0.22
+_REPEATED_FRAMES: Final = 16
+_COPIES_MAX: Final = 4
 _TICKS_PER_CAR: Final = 6  # for the callee's processor to take one in, before it replies
 _FOLLOW_UP_PERIOD: Final = period_of(FOLLOW_UP)
 
@@ -65,6 +69,13 @@ _FOLLOW_UP_PERIOD: Final = period_of(FOLLOW_UP)
 def _lead_for(station: Station, frames: Sequence[bytes]) -> int:
     """A train is ordered so much earlier: for the line, and as long again for the processor to pack it."""
     return 2 * station.line_ticks(frames)
+
+
+def _with_repeats(station: Station, peer: Peer, cars: Sequence[bytes]) -> Sequence[bytes]:
+    """Where frames are lost one by one, asking again takes a dozen. So a short train is repeated."""
+    if station.acks_lost < _SCATTERED_LOSS or station.links[peer.mote].prr_out > 1 - _SCATTERED_LOSS:
+        return cars
+    return list(cars) * min(max(_REPEATED_FRAMES // len(cars), 1), _COPIES_MAX)
 
 
 class SharedTrain:
@@ -198,6 +209,7 @@ class Caller:
             doubt = min(tries - 1 + _DOUBTS * peer.failures, _DOUBTS) / _DOUBTS
             error = max(error, doubt * _DOUBTED_RATE * (earliest - peer.clock.at))
             guard = error * _GUARD_ERRORS * (1 + tries / 3 + peer.failures / 2)
+            guard = max(guard, REBOOT_ERROR) if is_last and peer.failures <= 1 else guard
         elif guard < _PREAMBLE_STRETCH * PREAMBLE_GUARD:
             guard = min(guard, PREAMBLE_GUARD)
         if guard > GUARD_FREE or peer.failures:
@@ -288,7 +300,7 @@ class SendCall(Step):
         if shared:
             self._announced = shared.part_for(peer.mote, aim.call_at)
         elif messages and messages[-1].cars:
-            self._frames = messages[-1].cars[: station.budget.bulk_left()]
+            self._frames = _with_repeats(station, peer, messages[-1].cars)[: station.budget.bulk_left()]
         if frames := self._frames:
             line, length = station.line_ticks(frames), train_ticks(frames)
             delay = CALL_TICKS + GAP + 2 * line

@@ -8,7 +8,7 @@ from frostline.formats.ordering import dict_in_order
 from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.link.orders import ticks
 from frostline.mote.link_layers.csl.clock_model import BARE, ClockModel
-from frostline.mote.link_layers.csl.timing import ROUNDING, STANDBY, guard_after, signed
+from frostline.mote.link_layers.csl.timing import REBOOT_ERROR, ROUNDING, STANDBY, guard_after, signed
 
 PEERS_MAX: Final = 24  # which is what the RAM has room for
 _PRESUMED_ALIVE: Final = ticks(10 * 3_600)
@@ -96,6 +96,8 @@ class Peers:
             pass
         elif peer.clock.could_be(time, offset):
             peer.clock.observe(time, offset)
+        elif abs(signed(offset - peer.clock.offset_at(time))) < REBOOT_ERROR:
+            peer.clock.restart(time, offset)
         elif expects_jump or peer.failures or _agrees(peer.stray, time, offset):
             self._restart(peer, time, offset, expects_jump)
         else:

@@ -52,6 +52,8 @@ class Station:
         self.listened_at = -inf  # as far as an outcome has shown
         self.inbox: list[tuple[int, list[bytes] | None, list[bytes]]] = []  # None: all of it was lost
         self.ack_note = 0
+        # Of its recent acknowledgements. Where loss comes in bursts few are, however poor the links.
+        self.acks_lost = 0.0
         self._ack = b""  # for any caller,
         self._ack_of = b"", 0, False, 0  # with this key, level, unsteadiness and note
 

@@ -30,6 +30,7 @@ SLOW: Final = 6
 FOLLOW_UP: Final = 2
 FOLLOW_UP_SAMPLES: Final = 8
 ROUNDING: Final = 3  # ticks, by which two motes may differ on an instant that they have just agreed
+REBOOT_ERROR: Final = ticks(0.008)  # by which a mote may carry its clock wrongly through an outage
 DRIFT_MAX: Final = 80e-6  # between two crystals
 _EMPTY_FRAME_S: Final = air_s(0) + TURN_S
 
