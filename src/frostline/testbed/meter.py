@@ -37,10 +37,12 @@ class Traffic:
 class _Kind:
     """The frames with one first byte and one size."""
 
-    def __init__(self, first: bytes, size: int) -> None:
-        self.first = first
-        self.size = size
+    def __init__(self) -> None:
         self.sent = self.heard = 0
+
+
+def _first_and_size(key: int) -> tuple[bytes, int]:
+    return bytes([key % 256] if key else []), key // 256
 
 
 class Tally:
@@ -63,11 +65,11 @@ class Tally:
     @property
     def tx_kinds(self) -> Counter[tuple[bytes, int]]:
         """Frames, by first byte and size."""
-        return Counter({(one.first, one.size): one.sent for one in self._kinds.values() if one.sent})
+        return Counter({_first_and_size(key): one.sent for key, one in self._kinds.items() if one.sent})
 
     @property
     def rx_kinds(self) -> Counter[tuple[bytes, int]]:
-        return Counter({(one.first, one.size): one.heard for one in self._kinds.values() if one.heard})
+        return Counter({_first_and_size(key): one.heard for key, one in self._kinds.items() if one.heard})
 
     def saved(self) -> SavedTally:
         tx_kinds = [(first, size, frames) for (first, size), frames in self.tx_kinds.items()]
@@ -89,7 +91,7 @@ class Tally:
         key = 256 * size + frame[0] if size else 0
         kind = self._kinds.get(key)
         if kind is None:
-            kind = self._kinds[key] = _Kind(frame[:1], size)
+            kind = self._kinds[key] = _Kind()
         return kind
 
     def sent(self, sender: int, frame: bytes, now_s: float) -> None:
