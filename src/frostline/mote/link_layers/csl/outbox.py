@@ -64,7 +64,7 @@ class Queue:
     def next_messages(self, train_frames: int) -> list[Parcel]:
         """For a call with so many bulk frames. Messages ask about those, so never overtake them.
 
-        A call has one train. So a message with cars is its last, and waits for the bulk frames.
+        A message with cars goes alone, since it is lost if they all are.
         """
         if self.sent is not None:
             return self.sent
@@ -72,7 +72,7 @@ class Queue:
         messages = []
         for parcel in self.messages:
             room -= len(parcel.frame) + 1
-            if room < 0 or (train_frames and parcel.cars):
+            if room < 0 or (parcel.cars and (train_frames or messages)):
                 break
             messages.append(parcel)
             if parcel.cars:
