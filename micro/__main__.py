@@ -10,8 +10,9 @@ from pathlib import Path
 
 import click
 
+from frostline.errors import UserError
 from frostline.testbed.bytecodes import Bytecodes
-from micro import interpreter, sources
+from micro import interpreter, programmer, sources
 
 _script = click.argument("script", type=click.Path(exists=True, dir_okay=False, path_type=Path))
 
@@ -60,6 +61,21 @@ def count(script: Path) -> None:
         runpy.run_path(str(script), run_name="__main__")
     for function, bytecodes in [*counted.by_function().most_common(20), ("in all", counted.total)]:
         click.echo(f"{bytecodes:12,} {function}")
+
+
+@main.command()
+@click.argument("folder", type=click.Path(exists=True, file_okay=False, path_type=Path))
+@click.argument("socket", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.option("--heap-kb", default=interpreter.WHOLE_HEAP_KB, show_default=True)
+def run(folder: Path, socket: Path, heap_kb: int) -> None:
+    """Run the mote that was provisioned into FOLDER, on the SOCKET of `frostline radios`.
+
+    Each line of input is a payload in hex. Lines of output begin with accepted, refused, sealed or expired.
+    """
+    try:
+        programmer.run(folder, socket, heap_kb)
+    except UserError as error:
+        raise click.ClickException(str(error)) from error
 
 
 main()

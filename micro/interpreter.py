@@ -10,8 +10,13 @@ from tempfile import TemporaryDirectory
 from micro.sources import HERE, LIBRARY, PACKAGE, bytecode, needed
 
 HEAP_KB = 600  # of the 64-bit build, with the code in it: about what fits an nRF52840 (docs/porting.md)
+WHOLE_HEAP_KB = 720  # a whole mote does not yet fit that
 REPLAY = HERE / "replay.py"
-_OF_THE_REPLAYER = "__init__.py", "traces/__init__.py", "traces/records.py", "traces/replayer.py"
+# Beside the mote's own: a plain twin, and what the replayer and the small host use.
+_OTHERS = (
+    "__init__.py", "coding/integers.py", "device/coprocessor/credit.py", "testbed/traces/records.py",
+    "testbed/traces/replayer.py",
+)  # fmt: skip
 MISSING = "MicroPython is missing: `make micropython` installs it from conda-forge, with micromamba"
 
 
@@ -28,7 +33,7 @@ def under_micropython(script: Path, *arguments: str | Path, heap_kb: int = HEAP_
     if not (micropython := program()):
         raise Failed(MISSING)
     with TemporaryDirectory() as folder:
-        _build(Path(folder))
+        build(Path(folder))
         command = [micropython, "-X", f"heapsize={heap_kb}K", script, *arguments]
         return _output_of(command, {"MICROPYPATH": f":{folder}"})
 
@@ -63,9 +68,9 @@ def least_heap_kb(script: Path, *arguments: str | Path, most_kb: int = 4_096) ->
     return runs
 
 
-def _build(folder: Path) -> None:
-    names = ["__init__.py", *needed(), *(f"testbed/{name}" for name in _OF_THE_REPLAYER)]
-    sources = {Path("frostline", name): PACKAGE / name for name in names}
+def build(folder: Path) -> None:
+    sources = {Path("frostline", name): PACKAGE / name for name in (*needed(), *_OTHERS)}
+    sources |= {path.relative_to(HERE.parent): path for path in HERE.glob("host/*.py")}
     sources |= {path.relative_to(LIBRARY): path for path in LIBRARY.rglob("*.py")}
     for name, path in sources.items():
         (folder / name).parent.mkdir(parents=True, exist_ok=True)

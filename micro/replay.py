@@ -2,11 +2,14 @@
 
 import sys
 
-from frostline.formats.config import MoteConfig
-from frostline.testbed.traces.replayer import Replayer
-
 module, factory = sys.argv[2:4] or ("frostline.mote.mote", "Mote")
 sys.path.extend(sys.argv[4:])
+if sys.implementation.name == "micropython":
+    __import__("loading").load(module)
+
+from frostline.formats.config import MoteConfig  # noqa: E402
+from frostline.testbed.traces.replayer import Replayer  # noqa: E402
+
 with open(sys.argv[1], "rb") as file:  # noqa: PTH123
     played = Replayer(getattr(__import__(module, None, None, [factory]), factory), MoteConfig, file)
     played.play()

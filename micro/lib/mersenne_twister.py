@@ -1,7 +1,7 @@
 """MT19937, drawn from just as CPython's `random.Random` is, so that a seed gives the same numbers on both."""
 
 from array import array
-from math import cos, log, pi, sin, sqrt
+from math import ceil, cos, log, pi, sin, sqrt
 
 _WORDS = 624
 _WORD = 0xFFFF_FFFF
@@ -87,14 +87,14 @@ class Random:
         return items[self.randrange(len(items))]
 
     def sample(self, items: list, count: int) -> list:
-        """Of five at most, beyond which CPython chooses otherwise between its two ways."""
-        assert count <= min(5, len(items))
+        """From a short list CPython takes out each item that it draws, and from a long one it draws again."""
+        is_short = len(items) <= 21 + (4 ** ceil(log(3 * count, 4)) if count > 5 else 0)
         left, places = list(range(len(items))), []
         while len(places) < count:
             at = self.randrange(len(left))
             if left[at] not in places:
                 places.append(left[at])
-            if len(items) <= 21:
+            if is_short:
                 left[at] = left[-1]
                 left.pop()
         return [items[place] for place in places]

@@ -24,35 +24,21 @@ class _Union:
         return kinds
 
 
-class NamedTuple:
-    """formats/named.py gives a subclass its `_fields`. A default is an attribute of that class."""
+def set_fields(self: object, *values: object, **named: object) -> None:
+    """formats/named.py gives a class its `_fields`. A default is an attribute of that class."""
+    for name, value in zip(self._fields, values):  # noqa: B905
+        setattr(self, name, value)
+    for name, value in named.items():
+        setattr(self, name, value)
 
+
+class NamedTuple(tuple):
     def __init__(self, *values: object, **named: object) -> None:
-        for name, value in zip(self._fields, values):  # noqa: B905
-            setattr(self, name, value)
-        for name, value in named.items():
-            setattr(self, name, value)
-
-    def _values(self) -> tuple:
-        return tuple([getattr(self, name) for name in self._fields])
+        set_fields(self, *values, **named)
+        super().__init__([getattr(self, name) for name in self._fields])
 
     def _replace(self, **named: object) -> "NamedTuple":
-        return type(self)(*self._values(), **named)
-
-    def __iter__(self) -> object:
-        return iter(self._values())
-
-    def __getitem__(self, place: int | slice) -> object:
-        return self._values()[place]
-
-    def __eq__(self, other: object) -> bool:
-        return type(other) is type(self) and self._values() == other._values()
-
-    def __lt__(self, other: "NamedTuple") -> bool:
-        return self._values() < other._values()
-
-    def __hash__(self) -> int:
-        return hash(self._values())
+        return type(self)(*self, **named)
 
 
 class Protocol:

@@ -5,8 +5,9 @@ from collections.abc import Iterator
 import pytest
 
 from frostline.device.coprocessor import session
+from frostline.device.coprocessor.credit import CREDIT_LOW_S
 from frostline.device.coprocessor.line import pack
-from frostline.device.coprocessor.messages import ALERT_S, CREDIT_LOW_S, CREDIT_MAX_S, Burst, VisitFrame
+from frostline.device.coprocessor.messages import ALERT_S, CREDIT_MAX_S, Burst, VisitFrame
 from frostline.device.radio import DRONE, RadioDown
 from frostline.formats.cc2420 import DRONE_CALL_S, TICKS_PER_S
 from frostline.formats.survey import HOUR_S

@@ -1,7 +1,6 @@
 """What a host grants its radio for frames that may be the drone's."""
 
-from frostline.device.coprocessor.credit import Credit
-from frostline.device.coprocessor.messages import CREDIT_LOW_S
+from frostline.device.coprocessor.credit import CREDIT_LOW_S, Credit
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
 from tests.support.mote_host import MoteHost
 

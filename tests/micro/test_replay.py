@@ -1,8 +1,8 @@
 """Motes of a simulated mesh are played again under MicroPython, in a capped heap.
 
 Every order to the radio, with its frames and its ticks, and every use of the flash must be CPython's. These
-motes are the link layer (link_mote.py) and the store (store_mote.py), each under a stand-in, since a whole
-mote does not yet import there.
+motes are the link layer (link_mote.py) and the store (store_mote.py), each under a stand-in, and in half
+the heap of a whole mote (test_whole_motes.py).
 """
 
 from pathlib import Path

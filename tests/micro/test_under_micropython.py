@@ -16,8 +16,10 @@ def test_a_script_prints_the_same_under_both_pythons(script):
 
 
 def test_every_file_that_a_mote_needs_imports(tmp_path):
-    lines = [f"import {sources.module_of(name)}" for name in sources.needed()]
-    (script := tmp_path / "all.py").write_text("\n".join([*lines, "print('imported')"]))
+    lines = [f"load({sources.module_of(name)!r})" for name in sources.needed()]
+    (script := tmp_path / "all.py").write_text(
+        "\n".join(["from loading import load", *lines, "print('imported')"])
+    )
     assert under_micropython(script) == "imported\n"
 
 

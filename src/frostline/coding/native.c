@@ -303,7 +303,65 @@ static PyObject *eliminate(PyObject *Py_UNUSED(module), PyObject *args) {
     return result;
 }
 
+/* The two functions of integers.py, which defines them. */
+
+enum { INTEGER_BITS_MAX = 49 };
+
+static int append_integer(PyObject *packed, PyObject *value) {
+    int is_wide;
+    long long rest = PyLong_AsLongLongAndOverflow(value, &is_wide);
+    if (rest < 0 && is_wide <= 0) {
+        if (!PyErr_Occurred()) refuse("an integer is negative");
+        return 0;
+    }
+    uint8_t bytes[9];
+    Py_ssize_t count = 0, size = PyByteArray_GET_SIZE(packed);
+    for (; rest > 0x7F; rest >>= 7) bytes[count++] = (uint8_t)(rest | 0x80);
+    bytes[count++] = (uint8_t)(is_wide ? PyLong_AsUnsignedLongMask(value) | 0x80 : (unsigned long)rest);
+    if (PyByteArray_Resize(packed, size + count) < 0) return 0;
+    memcpy(PyByteArray_AS_STRING(packed) + size, bytes, count);
+    if (!is_wide) return 1;
+    PyObject *higher = PyObject_CallMethod(value, "__rshift__", "i", 7);
+    int is_done = higher && append_integer(packed, higher);
+    Py_XDECREF(higher);
+    return is_done;
+}
+
+static PyObject *pack_integers(PyObject *Py_UNUSED(module), PyObject *given) {
+    PyObject *values = PySequence_Tuple(given), *packed = values ? PyByteArray_FromStringAndSize(NULL, 0) : NULL;
+    for (Py_ssize_t place = 0; packed && place < PyTuple_GET_SIZE(values); place++)
+        if (!append_integer(packed, PyTuple_GET_ITEM(values, place))) Py_CLEAR(packed);
+    PyObject *result = packed ? PyBytes_FromObject(packed) : NULL;
+    Py_XDECREF(packed);
+    Py_XDECREF(values);
+    return result;
+}
+
+static PyObject *split_integers(PyObject *Py_UNUSED(module), PyObject *args) {
+    Py_buffer raw;
+    Py_ssize_t most, at = 0;
+    if (!PyArg_ParseTuple(args, "y*n", &raw, &most)) return NULL;
+    const uint8_t *bytes = raw.buf;
+    PyObject *values = PyList_New(0);
+    while (values && at < raw.len && PyList_GET_SIZE(values) != most) {
+        uint64_t value = 0, byte = 0x80;
+        for (int shift = 0; byte > 0x7F && shift < INTEGER_BITS_MAX && at < raw.len; shift += 7) {
+            byte = bytes[at++];
+            value |= (byte & 0x7F) << shift;
+        }
+        PyObject *one = byte > 0x7F ? refuse("an integer does not end") : PyLong_FromUnsignedLongLong(value);
+        if (!one || PyList_Append(values, one) < 0) Py_CLEAR(values);
+        Py_XDECREF(one);
+    }
+    PyObject *result = values ? Py_BuildValue("Ny#", PyList_AsTuple(values), bytes + at, raw.len - at) : NULL;
+    Py_XDECREF(values);
+    PyBuffer_Release(&raw);
+    return result;
+}
+
 static PyMethodDef kernels[] = {
+    {"pack_integers", pack_integers, METH_O, NULL},
+    {"split_integers", split_integers, METH_VARARGS, NULL},
     {"eliminate", eliminate, METH_VARARGS, NULL},
     {"combine", combine, METH_VARARGS, NULL},
     {"absorb", absorb, METH_VARARGS, NULL},

@@ -1,4 +1,4 @@
-"""All that a mote takes from native code: a keyed hash, a CRC, rows of the field, and random numbers.
+"""What a mote takes from native code: a keyed hash, a CRC, rows of the field, integers, random numbers.
 
 A board replaces this one module, and must give the same bytes. micro/lib has its twin for MicroPython, which
 is also the list of what may be used: of `Random`, for one, only a few methods.
@@ -10,8 +10,9 @@ from random import Random
 from zlib import crc32
 
 try:
-    from frostline.coding.native import combine
+    from frostline.coding.native import combine, pack_integers, split_integers
 except ImportError:  # it was not built
+    from frostline.coding.integers import pack_integers, split_integers
     from frostline.coding.reference import combine
 
-__all__ = ["Random", "blake2s", "combine", "compare_digest", "crc32"]
+__all__ = ["Random", "blake2s", "combine", "compare_digest", "crc32", "pack_integers", "split_integers"]

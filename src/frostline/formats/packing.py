@@ -7,49 +7,23 @@ cost one byte each. The last field may instead be raw bytes or a tuple of intege
 from collections.abc import Sequence
 from typing import Any, Generic, TypeVar
 
+from frostline.coding import primitives
+from frostline.coding.primitives import pack_integers as pack_integers
 from frostline.formats.malformed import Malformed
 
 Item = TypeVar("Item", bound="tuple[Any, ...]")
 
-_BITS_MAX = 49
-
-
-def pack_integers(values: Sequence[int]) -> bytes:
-    out = []
-    for value in values:
-        while value > 0x7F:
-            out.append(value & 0x7F | 0x80)
-            value >>= 7
-        out.append(value)
-    return bytes(out)
-
 
 def unpack_integers(raw: bytes) -> tuple[int, ...]:
-    return tuple(_take_integers(raw, 0, len(raw))[0])
+    return split_integers(raw, len(raw))[0]
 
 
-def split_integers(raw: bytes, count: int) -> tuple[tuple[int, ...], bytes]:
-    """So many integers, and the bytes after them."""
-    values, at = _take_integers(raw, 0, count)
-    return tuple(values), raw[at:]
-
-
-def _take_integers(raw: bytes, at: int, most: int) -> tuple[list[int], int]:
-    values: list[int] = []
-    value = shift = 0
-    for byte in raw[at:]:
-        if len(values) == most or shift >= _BITS_MAX:
-            break
-        at += 1
-        if byte < 0x80:
-            values.append(value | byte << shift)
-            value = shift = 0
-        else:
-            value |= (byte & 0x7F) << shift
-            shift += 7
-    if shift:
-        raise Malformed("an integer does not end")
-    return values, at
+def split_integers(raw: bytes, most: int) -> tuple[tuple[int, ...], bytes]:
+    """Up to so many integers, and the bytes after them."""
+    try:
+        return primitives.split_integers(raw, most)
+    except ValueError:
+        raise Malformed("an integer does not end") from None
 
 
 class Codec(Generic[Item]):
@@ -71,12 +45,12 @@ class Codec(Generic[Item]):
         if not raw or raw[0] >= len(self._layouts):
             raise Malformed("unknown kind")
         kind, integers, tail = self._layouts[raw[0]]
-        values, at = _take_integers(raw, 1, integers)
-        if len(values) < integers or (tail is None and at < len(raw)):
+        values, rest = split_integers(raw[1:], integers)
+        if len(values) < integers or (tail is None and rest):
             raise Malformed(f"a {kind.__name__} of the wrong length")
-        fields: list[Any] = values
+        fields: tuple[Any, ...] = values
         if tail is not None:
-            fields.append(raw[at:] if tail is bytes else tuple(_take_integers(raw, at, len(raw))[0]))
+            fields += (rest if tail is bytes else unpack_integers(rest),)
         item: Item = kind(*fields)
         return item
 

@@ -3,6 +3,7 @@
 Only the mote's own files count. What a board has in native code does not, nor does the host's flash.
 """
 
+import contextlib
 import sys
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -15,9 +16,9 @@ from frostline.mote.link.orders import ticks
 
 _PACKAGE = Path(__file__).parents[1]
 _PARTS = "mote", "formats", "coding", "rivals"
-# A named tuple's and a dataclass's own methods have no file.
-_COUNTED = (*(f"{_PACKAGE / part}/" for part in _PARTS), "<string>")
-_NATIVE_ON_A_BOARD = str(_PACKAGE / "coding" / "reference.py")
+# A named tuple's and a dataclass's own methods have no file. `suppress` is Python on a board too.
+_COUNTED = (*(f"{_PACKAGE / part}/" for part in _PARTS), "<string>", contextlib.__file__)
+_NATIVE_ON_A_BOARD = f"{_PACKAGE}/coding/reference.py", f"{_PACKAGE}/coding/integers.py"
 
 
 def caches() -> Iterator[tuple[object, str, Any]]:
@@ -71,7 +72,7 @@ class Bytecodes:
     def _enter_frame(self, frame: FrameType, *_: object) -> Callable[..., Any] | None:
         code = frame.f_code
         if code not in self._tracers:
-            is_counted = code.co_filename.startswith(_COUNTED) and code.co_filename != _NATIVE_ON_A_BOARD
+            is_counted = code.co_filename.startswith(_COUNTED) and code.co_filename not in _NATIVE_ON_A_BOARD
             self._tracers[code] = self._tracer_of(code) if is_counted else None
         self._calls[code] += 1
         frame.f_trace_lines = False

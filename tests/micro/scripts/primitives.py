@@ -11,7 +11,7 @@ for seed in 0, 1, 2**32, 3**100:
         longer.update(memoryview(message)[size // 2 :])
         print(digest.digest().hex(), longer.digest().hex(), crc32(message), crc32(message, seed % 2**32))
         print(compare_digest(message, key), compare_digest(message, message[:-1] + b"\7"))
-        print(rng.sample(list(range(size)), min(size, size % 6)), rng.choice(list(range(size + 1))))
+        print(rng.sample(list(range(size)), min(size, size % 9)), rng.choice(list(range(size + 1))))
     for size in range(39):
         rows = bytes(rng.randrange(256) * (rng.random() < 0.7) for _ in range(size * (size + 5)))
         print(combine(rng.randbytes(size), rows).hex())

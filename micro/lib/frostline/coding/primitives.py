@@ -6,7 +6,9 @@ from mersenne_twister import Random
 from plain_blake2s import Blake2s as blake2s  # noqa: N813
 from plain_rows import combine
 
-__all__ = ["Random", "blake2s", "combine", "compare_digest", "crc32"]
+from frostline.coding.integers import pack_integers, split_integers
+
+__all__ = ["Random", "blake2s", "combine", "compare_digest", "crc32", "pack_integers", "split_integers"]
 
 
 def compare_digest(left: bytes, right: bytes) -> bool:

@@ -3,12 +3,12 @@
 Anybody can send the drone's wake-up frames, so only a request that proves itself makes that time free.
 """
 
-from frostline.device.coprocessor.messages import CREDIT_LOW_S
 from frostline.formats.cc2420 import TICKS_PER_S
 from frostline.mote.link.budget import TxBudget
 from frostline.mote.link.token_bucket import TokenBucket
 from frostline.mote.link_layers.csl.on_time import frames_for
 
+CREDIT_LOW_S = 1.0  # a radio has so much after a reset, and asks for more when it has less
 _AT_ONCE = 20  # enough to stay alert while the drone visits a crowd of neighbours
 _EVERY_S = 240
 _FRAMES = frames_for(CREDIT_LOW_S * TICKS_PER_S)

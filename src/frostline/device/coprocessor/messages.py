@@ -26,7 +26,6 @@ ALERT_S = 30.0  # after the drone's last wake-up frame. A drone that is silent f
 ALERT_PERIOD_S = 1 / 32  # on for 1.1% of the time
 # All that it spends on the drone's frames comes out of a *credit*. The host adds to that, and so does time.
 CREDIT_MAX_S = 4.0  # which an hour adds too. Twice this fits in what 1,500 frames leave of the 72 s
-CREDIT_LOW_S = 1.0  # it has so much after a reset, and asks for more when it has less
 
 
 class Hello(Fields, frozen=True, tag=1):

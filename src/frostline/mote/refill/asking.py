@@ -11,6 +11,7 @@ from functools import partial
 from frostline.formats import page_log
 from frostline.formats.config import MoteConfig
 from frostline.formats.frames import Copy, CopyRequest, NoCopy
+from frostline.formats.ordering import stably_sorted
 from frostline.formats.page_log import CLOSES_SHARE, PAGE_NAME_BYTES
 from frostline.mote.events import RepairEnded, RepairStarted, Telemetry
 from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
@@ -102,7 +103,7 @@ class Refill:
             self._timers.after(_RETRY_S, self._begin)
             return
         config, neighbours, newcomers = self._config, self._radio.neighbours, self._newcomers
-        peers = sorted(
+        peers = stably_sorted(
             neighbours.usable() or neighbours.table,
             key=lambda one: (
                 one not in newcomers,

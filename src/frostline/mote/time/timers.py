@@ -66,13 +66,10 @@ class Timers:
         limit_s = self.now_s + _EARLY_S / self.timeout_scale
         deadlines = self._deadlines
         while True:
-            first_s = inf
-            for action, at_s in deadlines.items():  # several times quicker than `min` on so few
-                if at_s < first_s:
-                    first = action
-                    first_s = at_s
+            first_s = min(deadlines.values()) if deadlines else inf
             if first_s > limit_s:
                 break
+            first = list(deadlines)[list(deadlines.values()).index(first_s)]
             del deadlines[first]
             try:  # noqa: SIM105
                 first()

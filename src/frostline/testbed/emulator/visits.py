@@ -8,7 +8,8 @@ import random
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from frostline.device.coprocessor.messages import ALERT_PERIOD_S, ALERT_S, CREDIT_LOW_S, CREDIT_MAX_S, Burst
+from frostline.device.coprocessor.credit import CREDIT_LOW_S
+from frostline.device.coprocessor.messages import ALERT_PERIOD_S, ALERT_S, CREDIT_MAX_S, Burst
 from frostline.device.radio import DRONE
 from frostline.formats.cc2420 import DRONE_CALL_S, SAMPLE_S, TICKS_PER_S, TURN_S, air_s
 from frostline.formats.survey import HOUR_S

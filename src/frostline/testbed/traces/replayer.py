@@ -65,7 +65,7 @@ class Replayer:
         try:
             result = self._make(method, arguments)
         except (Exception, PowerCut) as error:
-            if read(self._file) != (END, None, type(error).__name__, self._take_outputs()):
+            if read(self._file) != plain((END, None, type(error).__name__, self._take_outputs())):
                 raise
         else:
             self._expect(END, result, None, self._take_outputs())
@@ -98,7 +98,7 @@ class Replayer:
     def _boot(self, fields: Any, rng_state: Any, clock_s: float, protocol: str) -> None:
         self.boots += 1
         rng = Random(0)
-        rng.setstate(rng_state)
+        rng.setstate((rng_state[0], tuple(rng_state.pop(1)), rng_state[-1]))
         arguments = self._config_type(**dict(fields)), _TracedFlash(self._use_flash), rng, clock_s, protocol
         self._mote = self.enter("boot", self._factory, arguments)
 

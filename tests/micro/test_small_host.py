@@ -1,0 +1,83 @@
+"""Motes that run under MicroPython, beside ordinary daemons, on the emulated co-processors."""
+
+import signal
+import subprocess
+import sys
+from random import Random
+
+import pytest
+from msgspec import msgpack
+
+from frostline.device.coprocessor import line
+from frostline.device.coprocessor.messages import Burst, Reply
+from frostline.mote.pages.context import PAGES
+from micro import sources
+from micro.host import wire
+from tests.device.test_asleep import exported, seal
+from tests.support.bench import wait_until
+from tests.support.sleeping_bench import SleepingBench
+
+DAEMONS, BOARDS = range(3), range(3, 9)
+
+
+class Board:
+    """The bench kills it, as it does a daemon."""
+
+    def __init__(self, bench, mote):
+        self._output = bench.folder(mote) / "output"
+        command = [sys.executable, "-m", "micro", "run", bench.folder(mote), bench.socket]
+        with self._output.open("a") as file:
+            self.process = bench.daemons[mote] = subprocess.Popen(
+                command, cwd=sources.HERE.parent, stdin=subprocess.PIPE, stdout=file, stderr=file, bufsize=0
+            )
+
+    def said(self, word):
+        text = self._output.read_text()
+        assert self.process.poll() is None, text
+        return [one.split()[1] for one in text.split("\n")[:-1] if one.startswith(word)]
+
+    def submit(self, payload):
+        before = len(self.said("accepted"))
+        with self.process.stdin as sensor:
+            sensor.write(b"no hex\n" + payload.hex().encode() + b"\n")
+        wait_until(lambda: self.said("accepted")[before:], "a board accepts a reading")
+        assert self.said("refused")
+        return self.said("accepted")[-1]
+
+
+@pytest.mark.usefixtures("micropython", "met_at_once")
+def test_six_boards_seal_readings_beside_daemons_and_a_flight_brings_them_home(tmp_path):
+    """A seal takes seven holders, so none is made without the boards."""
+    options = "--motes", 9, "--readings-per-hour", 9, "--quorum", 4, "--holders", 7, "--protocol", PAGES
+    with SleepingBench(tmp_path, *options) as bench:
+        bench.radios.send_signal(signal.SIGSTOP)
+        boards = {mote: Board(bench, mote) for mote in BOARDS}
+        wait_until(
+            lambda: all((bench.folder(one) / "rom/settings.json").exists() for one in BOARDS), "they run"
+        )
+        bench.deploy(*DAEMONS)
+        sent = {boards[mote].submit(b"board %d" % mote): b"board %d" % mote for mote in BOARDS}
+        bench.kill(8)
+        boards[8] = Board(bench, 8)
+        sent[boards[8].submit(b"after the kill")] = b"after the kill"
+        wait_until(
+            lambda: {one for board in boards.values() for one in board.said("sealed")} == {*sent}, "seals"
+        )
+        sent |= seal(bench, DAEMONS, "daemon")
+        bench.kill(*DAEMONS)
+        bench.fly(tmp_path / "drone")
+
+    assert len(sent) == 10 and exported(tmp_path) == sent
+
+
+def test_the_small_host_frames_messages_as_the_libraries_do():
+    rng = Random(1)
+    for size in range(100):
+        frames = [bytes(rng.randrange(size % 2, 256) for _ in range(size)) for _ in range(size % 20)]
+        alarm = rng.choice((-1, 1)) * rng.getrandbits(size % 50)
+        message = [3, size, size**4, alarm, None, [size, frames], 0.5]
+        reply = Reply(size, size**4, alarm, None, Burst(size, frames), 0.5)
+        assert line.Parser().feed(wire.frame_of(message)) == [reply]
+        assert wire.message_in(line.pack(reply)[1:-1]) == message
+        assert wire.message_in(line.pack(reply)[1:-2]) is None
+    assert wire.message_in(line.frame_of(msgpack.encode([True, False]))[1:-1]) == [True, False]
