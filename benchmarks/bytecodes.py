@@ -24,7 +24,7 @@ from frostline.record.events import RadioRow
 from frostline.record.processor import means_by_mote
 from frostline.testbed.sim.simulator import Simulator
 from frostline.testbed.sim.slow_motes import provisioned
-from frostline.testbed.traces.counting import Count, count_all
+from frostline.testbed.traces.counting import EVERY_HOUR, Count, count_all
 from frostline.testbed.traces.recorder import Recorder
 
 _RECORDED_EVERY = 10
@@ -78,7 +78,7 @@ def bytecodes(folder: Path, motes: int, hours: int, protocol: str, only: str, mo
     ranked = [folder / f"{mote}.trace" for mote in sorted(means_mj, key=lambda mote: -means_mj[mote])]
     spread = [ranked[(2 * place + 1) * len(ranked) // (2 * _SPREAD)] for place in range(_SPREAD)]
     for name, traces in ("a mean mote", spread), (f"the busiest {_BUSY} of {len(ranked)}", ranked[:_BUSY]):
-        click.echo("\n".join(profile_lines(name, count_all(Mote, traces, jobs, first_hour=1), only, most)))
+        click.echo("\n".join(profile_lines(name, count_all(Mote, traces, jobs, EVERY_HOUR[1:]), only, most)))
 
 
 if __name__ == "__main__":

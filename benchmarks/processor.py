@@ -2,19 +2,18 @@
 
     .venv/bin/python -m benchmarks.processor FOLDER [--hours H] [--motes N] [--seed S]
 
-It plays the season of benchmarks/energy.py, unless FOLDER has it, and then counts a sample of its motes.
+It plays the season of benchmarks/energy.py into FOLDER, and counts a sample of its motes.
 The last line is the fit for record/processor.py, by which a run that was not counted is estimated.
 """
 
-from collections import Counter
 from functools import partial
 from pathlib import Path
-from statistics import fmean
 
 import click
 import numpy as np
 from scipy.optimize import nnls
 
+from benchmarks.bytecodes import profile_lines
 from benchmarks.energy import Case, season_of
 from frostline.cli.main import main
 from frostline.cli.options import jobs_option
@@ -24,34 +23,15 @@ from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.events import RadioRow
 from frostline.record.figures import figures_of
-from frostline.testbed.sim.processor_meter import meter_processors, sample_of
-from frostline.testbed.sim.simulator import Simulator
+from frostline.testbed.sim.processor_meter import ProcessorMeter, pilot_of
 from frostline.testbed.traces.counting import Count
 
 
-def profile_lines(name: str, counts: list[Count]) -> list[str]:
-    by_function = sum((count.by_function for count in counts), Counter())
-    by_folder: Counter[str] = Counter()
-    for function, bytecodes in by_function.items():
-        by_folder["/".join(function.partition(":")[0].split("/")[:2])] += bytecodes
-    hourly = fmean(fmean(count.running.values()) for count in counts)
-    visits = fmean(count.visits.total() for count in counts)
-    replies = np.quantile([reply for count in counts for reply in count.replies], (0.5, 0.9, 0.99))
-    return [
-        f"\n{name}: {hourly:,.0f} bytecodes an hour, and {visits:,.0f} in visits",
-        "after a frame: median {:,.0f}, 90% {:,.0f}, 99% {:,.0f}".format(*replies),
-        *(
-            f"{bytecodes / by_function.total():6.1%} {part}"
-            for part, bytecodes in by_folder.most_common(8) + by_function.most_common(15)
-        ),
-    ]
-
-
 def fit_line(radio: list[RadioRow], counts: dict[int, Count]) -> str:
-    """By least squares of the relative errors in each counted mote's mean hour."""
+    """By least squares of the relative errors in each counted mote's mean hour after the first."""
     hours: dict[int, list[tuple[int, ...]]] = {mote: [] for mote in counts}
     for row in radio:
-        if row.mote in counts:
+        if row.hour and row.mote in counts and row.hour in counts[row.mote].running:
             hours[row.mote].append((1, row.tx_bytes, row.rx_frames, counts[row.mote].running[row.hour]))
     means = np.array([np.mean(rows, axis=0) for rows in hours.values()])
     shares = means[:, :3] / means[:, 3:]
@@ -67,18 +47,18 @@ def fit_line(radio: list[RadioRow], counts: dict[int, Count]) -> str:
 @click.option("--hours", default=12)
 @click.option("--motes", default=3_000)
 @click.option("--seed", default=1)
+@click.option("--protocol", default=DEFAULT_PROTOCOL)
 @jobs_option
-def processor(folder: Path, hours: int, motes: int, seed: int, jobs: int | None) -> None:
+def processor(folder: Path, hours: int, motes: int, seed: int, protocol: str, jobs: int | None) -> None:
     season = season_of(Case(DEFAULT_SLEEPING, "rough", seed, "board"), motes)
-    if not folder.exists():
-        Simulator(season, folder, DEFAULT_PROTOCOL).run(hours)
-    counts = meter_processors(season, DEFAULT_PROTOCOL, folder, jobs=jobs)
+    with ProcessorMeter(pilot_of(season, protocol, hours)) as meter:
+        meter.simulator(season, folder, protocol).run(hours)
+        counts = meter.count(folder, jobs)
     radio = read_table(folder / "radio.csv", partial(parse_as, RadioRow))
-    busy, others = sample_of(radio)
     lines = [
         *figures_of(folder).lines(),
-        *profile_lines("the busiest 1%", [counts[mote] for mote in busy[: -(-motes // 100)]]),
-        *profile_lines("the others", [counts[mote] for mote in others]),
+        *profile_lines("the pilot's busiest 1%", [counts[mote] for mote in meter.busy[: -(-motes // 100)]]),
+        *profile_lines("the others", [counts[mote] for mote in meter.others]),
         fit_line(radio, counts),
     ]
     click.echo("\n".join(lines))

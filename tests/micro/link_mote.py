@@ -27,8 +27,8 @@ class Budget:
     is_half_spent = is_nearly_spent = False
     planned = spent = 0
 
-    def charge(self):
-        self.spent += 1
+    def charge(self, frames=1):
+        self.spent += frames
 
     def frames_left(self):
         return max(1_400 - self.spent, 0)

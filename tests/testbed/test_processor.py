@@ -16,7 +16,13 @@ from frostline.record.processor import processors_of
 from frostline.testbed.bytecodes import Bytecodes, bytecodes_of
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.script import new_run_folder
-from frostline.testbed.sim.processor_meter import meter_processors, require_countable, sample_of
+from frostline.testbed.sim.processor_meter import (
+    ProcessorMeter,
+    meter_processors,
+    pilot_of,
+    require_countable,
+    sample_of,
+)
 from frostline.testbed.sim.simulator import Simulator
 from frostline.testbed.sim.slow_motes import provisioned
 from tests.support.stub_motes import scenario
@@ -131,3 +137,24 @@ def test_an_order_reaches_the_radio_only_when_the_bytecodes_before_it_are_done(t
         [0.002 + 3.5e-6 * count for count, _ in delays]
     )
     simulator.finish()
+
+
+def test_a_long_run_is_metered_as_it_is_played_and_stays_the_same(tmp_path, monkeypatch):
+    monkeypatch.setattr("frostline.testbed.sim.processor_meter._HOURS_MAX", 2)
+    season, plain, run = on_board(5, hours=4), tmp_path / "plain", tmp_path / "run"
+    Simulator(season, plain, "guided").run()
+    whole = meter_processors(season, "guided", plain, jobs=1)
+    with ProcessorMeter(pilot := pilot_of(season, "guided")) as meter:
+        meter.simulator(season, run, "guided").run()
+        assert meter.count(run, jobs=1) == whole
+    assert {one.hour for one in pilot} == {0}
+    assert (run / "radio.csv").read_bytes() == (plain / "radio.csv").read_bytes()
+    assert {cells["hour"] for cells in rows_of(run / "processor.csv")} == {"0", "2"}
+
+
+def test_hours_that_were_not_counted_go_by_the_mote_s_own_and_busy_motes_by_the_busy(tmp_path):
+    heard = 1_000, 0, 1_000, 0
+    radio = [row(mote, rx_frames=heard[mote])._replace(hour=hour) for hour in (1, 2) for mote in range(4)]
+    header = "hour,mote,bytecodes,visit_bytecodes,is_busy"
+    (tmp_path / "processor.csv").write_text(f"{header}\n0,1,8000000,0,0\n1,0,9000000,0,1\n1,1,2000000,0,0\n")
+    assert processors_of(tmp_path, [row(1), *radio]) == (pytest.approx([280] + 4 * [315, 70]), 2)

@@ -3,6 +3,7 @@
 import signal
 import sys
 from collections.abc import Callable
+from contextlib import ExitStack
 from itertools import count
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -156,24 +157,24 @@ def sim(
     from frostline.audit.monitor.checker import Monitor
     from frostline.testbed.pcap import capture, tap_for
     from frostline.testbed.scenario.resolve import load_scenario
-    from frostline.testbed.sim.processor_meter import meter_processors, require_countable
+    from frostline.testbed.sim.processor_meter import ProcessorMeter, pilot_hours, pilot_of, require_countable
     from frostline.testbed.sim.simulator import Simulator
 
     resolved = load_scenario(scenario, protocol).on_radio(radio, link_layer)
     if processor:
         require_countable(resolved, hours)
     caution_about(resolved.survey(protocol, b""))
-    with (
-        claimed(out, overwrite),
-        capture(pcap, resolved.link_layer) as sniff,
-        progress_bar(resolved.name, resolved.last_hour(hours)) as show_hour,
-    ):
-        simulator = Simulator(resolved, out, protocol, tap=tap_for(sniff))
-        checker = Monitor.attached_to(simulator) if monitor else None
-        simulator.run(hours, show_hour)
-    if processor:
-        with progress_bar(f"{resolved.name}, again for its processors", simulator.hour) as show_hour:
-            meter_processors(resolved, protocol, out, show_hour)
+    with claimed(out, overwrite), capture(pcap, resolved.link_layer) as sniff, ExitStack() as stack:
+        meter = None
+        if processor:
+            with progress_bar("finding the busiest motes", pilot_hours(resolved, hours)) as show_hour:
+                meter = stack.enter_context(ProcessorMeter(pilot_of(resolved, protocol, hours, show_hour)))
+        with progress_bar(resolved.name, resolved.last_hour(hours)) as show_hour:
+            simulator = (meter.simulator if meter else Simulator)(resolved, out, protocol, tap=tap_for(sniff))
+            checker = Monitor.attached_to(simulator) if monitor else None
+            simulator.run(hours, show_hour)
+        if meter:
+            meter.count(out)
     print_summary(out, as_json)
     if checker:
         print_findings([checker.finding()], as_json)

@@ -1,12 +1,13 @@
 """What the motes' processors spent, in a run on a radio that sleeps (docs/results.md).
 
-`frostline sim --processor` counts a sample of motes exactly, and leaves processor.csv. Every other mote's
-bytecodes are estimated from what its radio did.
+`frostline sim --processor` counts a sample of motes and hours exactly, and leaves processor.csv. All other
+bytecodes are estimated from what the radio did.
 """
 
 from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
+from itertools import groupby
 from pathlib import Path
 from statistics import fmean
 from typing import NamedTuple
@@ -22,6 +23,8 @@ MJ_PER_BYTECODE = 35e-6  # an estimate for MicroPython on an nRF52840
 HOURLY_BYTECODES = 430_000
 SENT_BYTE_BYTECODES = 54
 HEARD_FRAME_BYTECODES = 5_150
+
+_ByHourAndMote = dict[tuple[int, int], float]
 
 
 class ProcessorRow(NamedTuple):
@@ -50,12 +53,36 @@ def processors_of(run: Path, radio: Sequence[RadioRow]) -> Processors | None:
     survey = run / "survey.toml"
     if not (rows or (survey.exists() and read_survey(survey).link_layer == DEFAULT_SLEEPING)):
         return None
-    exact = {(row.hour, row.mote): row.bytecodes for row in rows}
-    others = {(row.hour, row.mote) for row in rows if not row.is_busy}
-    estimate = sum(estimated_bytecodes(row) for row in radio if (row.hour, row.mote) in others)
-    scale = sum(exact[cell] for cell in others) / estimate if estimate else 1.0
-    bytecodes = [exact.get((row.hour, row.mote), scale * estimated_bytecodes(row)) for row in radio]
-    return Processors([MJ_PER_BYTECODE * count for count in bytecodes], len({row.mote for row in rows}))
+    bytecodes = {(row.hour, row.mote): float(estimated_bytecodes(row)) for row in radio}
+    for is_first in True, False:  # the first hour has the boots, and is like no other
+        part = {cell: estimate for cell, estimate in bytecodes.items() if (cell[0] == 0) == is_first}
+        bytecodes |= _corrected(part, [row for row in rows if row[:2] in part])
+    return Processors(
+        [MJ_PER_BYTECODE * count for count in bytecodes.values()], len({row.mote for row in rows})
+    )
+
+
+def _corrected(estimates: _ByHourAndMote, rows: Sequence[ProcessorRow]) -> _ByHourAndMote:
+    """A counted mote's other hours go by its own, and other motes by those that are about as busy."""
+
+    def level_and_scale(some: Sequence[ProcessorRow]) -> tuple[float, float]:
+        level = fmean(estimates[row[:2]] for row in some)
+        return level, fmean(row.bytecodes for row in some) / level
+
+    if not rows:
+        return estimates
+    (low, usual), (high, busy) = (
+        level_and_scale([row for row in rows if row.is_busy == is_busy] or rows) for is_busy in (0, 1)
+    )
+    by_mote = groupby(sorted(rows, key=lambda row: row.mote), lambda row: row.mote)
+    own = {mote: level_and_scale([*some])[1] for mote, some in by_mote}
+
+    def scale(mote: int, estimate: float) -> float:
+        busyness = min(max((estimate - low) / (high - low), 0), 1) if high > low else 0
+        return own.get(mote, usual + busyness * (busy - usual))
+
+    scaled = {cell: estimate * scale(cell[1], estimate) for cell, estimate in estimates.items()}
+    return scaled | {row[:2]: row.bytecodes for row in rows}
 
 
 def method_of(counted_motes: int) -> str:

@@ -1,10 +1,11 @@
-"""Meters the processors of a finished run, which so pays nothing for it.
+"""Meters the processors of a run, from a sample of its motes and hours. Other runs pay nothing for that.
 
-Only at its end is it known which motes were the busiest. So it is played once more, to the same bytes, with
-those and a spread of the others recorded. Their traces are then replayed and counted.
+The sample is recorded as the run is played, and its traces are then replayed and counted. It must hold the
+busiest motes, so it is picked by a *pilot*: the same run's first hours, played beforehand.
 """
 
 from collections.abc import Callable, Sequence
+from contextlib import ExitStack
 from functools import partial
 from math import ceil
 from pathlib import Path
@@ -12,7 +13,7 @@ from tempfile import TemporaryDirectory
 
 from frostline.csv_files import parse_as, read_table, write_rows
 from frostline.errors import UserError
-from frostline.formats.survey import DIRECT
+from frostline.formats.survey import DIRECT, HOUR_S
 from frostline.mote.mote import Mote
 from frostline.record.events import RadioRow
 from frostline.record.processor import (
@@ -22,6 +23,8 @@ from frostline.record.processor import (
     estimated_bytecodes,
     means_by_mote,
 )
+from frostline.testbed.channel import Tap
+from frostline.testbed.event_queue import Priority
 from frostline.testbed.scenario.resolved import ResolvedScenario
 from frostline.testbed.sim.simulator import Simulator
 from frostline.testbed.sim.slow_motes import provisioned
@@ -30,6 +33,8 @@ from frostline.testbed.traces.recorder import Recorder
 
 _BUSY_SHARE = 0.04  # they are picked by an estimate, which has put one of the true 1% as low as this
 _OTHERS = 24
+_HOURS_MAX = 10  # that are counted, evenly spread
+_PILOT_SHARE = 0.06  # of the hours
 
 
 def sample_of(radio: Sequence[RadioRow]) -> tuple[list[int], list[int]]:
@@ -51,38 +56,72 @@ def require_countable(scenario: ResolvedScenario, hours: float | None) -> None:
         raise UserError("the processor is metered by the whole hour; run for one at least")
 
 
-def meter_processors(
+class ProcessorMeter(ExitStack):
+    """Within its `with`, play its `simulator` to the finish, and then `count`."""
+
+    def __init__(self, pilot: Sequence[RadioRow]) -> None:
+        super().__init__()
+        self.busy, self.others = sample_of(pilot)
+        scratch = Path(self.enter_context(TemporaryDirectory()))
+        self._recorder = self.enter_context(Recorder(Mote, self.busy + self.others, scratch))
+
+    def simulator(
+        self, scenario: ResolvedScenario, run: Path, protocol: str, tap: Tap | None = None
+    ) -> Simulator:
+        simulator = Simulator(scenario, run, protocol, provisioned(self._recorder), tap)
+        for hour in range(1, int(scenario.last_hour(None)) + 1):
+            simulator.runner.queue.add(float(hour * HOUR_S), max(Priority), self._recorder.end_hour)
+        return simulator
+
+    def count(self, run: Path, jobs: int | None = None) -> dict[int, Count]:
+        """Write the run's processor.csv, which has whole hours as radio.csv does."""
+        self._recorder.close()
+        radio, traces = _radio_of(run), self._recorder.traces
+        last = max(row.hour for row in radio)
+        hours = range(0, last + 1, 1 + last // _HOURS_MAX)
+        counts = dict(zip(traces, count_all(Mote, [*traces.values()], jobs, hours), strict=True))
+        rows = [
+            ProcessorRow(
+                row.hour,
+                row.mote,
+                count.running[row.hour],
+                count.visits[row.hour],
+                int(row.mote in self.busy),
+            )
+            for row in radio
+            if row.hour in hours and (count := counts.get(row.mote))
+        ]
+        write_rows(run / PROCESSOR_FILE, ",".join(ProcessorRow._fields), rows)
+        return counts
+
+
+def pilot_hours(scenario: ResolvedScenario, hours: float | None) -> int:
+    return ceil(_PILOT_SHARE * scenario.last_hour(hours))
+
+
+def pilot_of(
     scenario: ResolvedScenario,
     protocol: str,
-    run: Path,
+    hours: float | None = None,
     on_progress: Callable[[float], None] | None = None,
-    jobs: int | None = None,
-) -> dict[int, Count]:
-    """Write the run's processor.csv, which has whole hours as radio.csv does."""
-    radio = _radio_of(run)
-    busy, others = sample_of(radio)
+) -> list[RadioRow]:
+    """For a run of so many hours."""
     with TemporaryDirectory() as scratch:
-        again = Path(scratch) / "run"
-        with Recorder(Mote, busy + others, Path(scratch)) as recorder:
-            simulator = Simulator(scenario, again, protocol, provisioned(recorder))
-            for hour in sorted({row.hour for row in radio}):
-                simulator.run_until(hour + 1)
-                recorder.end_hour()
-                if on_progress:
-                    on_progress(hour + 1)
-            simulator.finish()
+        run = Path(scratch) / "run"
+        Simulator(scenario, run, protocol).run(pilot_hours(scenario, hours), on_progress)
+        return _radio_of(run)
+
+
+def meter_processors(
+    scenario: ResolvedScenario, protocol: str, run: Path, jobs: int | None = None
+) -> dict[int, Count]:
+    """For a run that has finished without a meter. It is its own pilot, and is played once more."""
+    radio = _radio_of(run)
+    with ProcessorMeter(radio) as meter, TemporaryDirectory() as scratch:
+        meter.simulator(scenario, again := Path(scratch) / "run", protocol).run(radio[-1].hour + 1)
         if _radio_of(again) != radio:
             raise RuntimeError(f"{run} is not what this scenario gives, or not with this code")
-        counts = dict(zip(recorder.traces, count_all(Mote, [*recorder.traces.values()], jobs), strict=True))
-    rows = [
-        ProcessorRow(
-            row.hour, row.mote, count.running[row.hour], count.visits[row.hour], int(row.mote in busy)
-        )
-        for row in radio
-        if (count := counts.get(row.mote))
-    ]
-    write_rows(run / PROCESSOR_FILE, ",".join(ProcessorRow._fields), rows)
-    return counts
+        return meter.count(run, jobs)
 
 
 def _radio_of(run: Path) -> list[RadioRow]:

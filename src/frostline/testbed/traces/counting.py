@@ -21,6 +21,8 @@ from frostline.testbed.bytecodes import Bytecodes
 from frostline.testbed.process.worker import name_of
 from frostline.testbed.traces.replayer import Replayer
 
+EVERY_HOUR = range(sys.maxsize)
+
 
 class Count(NamedTuple):
     """Of one mote."""
@@ -33,14 +35,14 @@ class Count(NamedTuple):
 
 
 class _Counter(Replayer):
-    def __init__(self, factory: MoteFactory, file: BinaryIO, first_hour: int) -> None:
+    def __init__(self, factory: MoteFactory, file: BinaryIO, hours: range) -> None:
         super().__init__(factory, MoteConfig, file)
         self.bytecodes = Bytecodes()
         self.count = Count(Counter(), Counter(), [], Counter(), Counter())
-        self._first_hour = first_hour
+        self._counted_hours = hours
 
     def enter(self, method: str, call: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
-        if self.hours < self._first_hour:
+        if self.hours not in self._counted_hours:
             return call(*arguments)
         before = self.bytecodes.total
         try:
@@ -54,9 +56,9 @@ class _Counter(Replayer):
                 self.count.replies.append(bytecodes)
 
 
-def count_here(factory: MoteFactory, trace: Path, first_hour: int = 0) -> Count:
+def count_here(factory: MoteFactory, trace: Path, hours: range = EVERY_HOUR) -> Count:
     with trace.open("rb") as file:
-        counter = _Counter(factory, file, first_hour)
+        counter = _Counter(factory, file, hours)
         counter.play()
     counter.count.by_function.update(counter.bytecodes.by_function())
     counter.count.calls.update(counter.bytecodes.calls())
@@ -64,20 +66,27 @@ def count_here(factory: MoteFactory, trace: Path, first_hour: int = 0) -> Count:
 
 
 def count_all(
-    factory: MoteFactory, traces: Sequence[Path], jobs: int | None = None, first_hour: int = 0
+    factory: MoteFactory, traces: Sequence[Path], jobs: int | None = None, hours: range = EVERY_HOUR
 ) -> list[Count]:
     """The factory must be a class or a function that another process can import."""
     with ThreadPoolExecutor(jobs or os.cpu_count()) as pool:
-        return list(pool.map(partial(_count_apart, factory, first_hour), traces))
+        return list(pool.map(partial(_count_apart, factory, hours), traces))
 
 
-def _count_apart(factory: MoteFactory, first_hour: int, trace: Path) -> Count:
-    command = [sys.executable, "-m", __name__, name_of(factory), str(trace), str(first_hour)]
+def _count_apart(factory: MoteFactory, hours: range, trace: Path) -> Count:
+    command = [
+        sys.executable,
+        "-m",
+        __name__,
+        name_of(factory),
+        str(trace),
+        *map(str, (hours.start, hours.stop, hours.step)),
+    ]
     printed = subprocess.check_output(command, env=environment_of_the_source())
     running, visits, replies, by_function, calls = msgpack.decode(printed)
     return Count(Counter(running), Counter(visits), replies, Counter(by_function), Counter(calls))
 
 
 if __name__ == "__main__":
-    counted = count_here(resolve_name(sys.argv[1]), Path(sys.argv[2]), int(sys.argv[3]))
+    counted = count_here(resolve_name(sys.argv[1]), Path(sys.argv[2]), range(*map(int, sys.argv[3:])))
     sys.stdout.buffer.write(msgpack.encode(counted))
