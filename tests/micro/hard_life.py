@@ -22,6 +22,7 @@ YEAR_HOURS = 8_760
 FAULTS = [
     {"at": 0.05, "kind": "skew", "fraction": 1, "hours": YEAR_HOURS},
     {"at": 1.3, "kind": "crash", "fraction": 1, "until": 1.35},
+    {"at": 1.4, "kind": "loss", "fraction": 1, "until": 1.7, "loss": 0.5},
     {"at": 1.6, "kind": "fade", "fraction": 1, "until": 2.3, "chance": 0.3, "minutes": 3},
     {"at": 2.3, "kind": "unwritable", "fraction": 1, "until": 2.9, "chance": 0.5},
     {"at": 2.7, "kind": "corrupt", "fraction": 1, "bits": 20},

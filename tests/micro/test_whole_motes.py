@@ -8,9 +8,11 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+import pytest
+
 from frostline.mote.events import DamageFound, FlashFailed, KeyChanged, RoundDecided, RoundJoined
 from frostline.testbed.traces import records
-from micro.interpreter import REPLAY, WHOLE_HEAP_KB, under_cpython, under_micropython
+from micro.interpreter import REPLAY, WHOLE_HEAP_KB, Failed, under_cpython, under_micropython
 from tests.micro.hard_life import YEAR_HOURS, record
 from tests.micro.test_replay import records_of
 
@@ -40,3 +42,12 @@ def test_a_leaf_a_relay_and_an_owner_do_under_micropython_all_that_they_did(micr
         fate for trace in chosen for end in records_of(trace, records.END) if end[3] for fate in end[3][2]
     ]
     assert "sealed" in dict(fates).values()
+    assert_a_changed_bit_is_found(traces[leaf], tmp_path / "changed")
+
+
+def assert_a_changed_bit_is_found(trace, changed):
+    actions = [order[3] for _, order in records_of(trace, records.ORDER) if order and order[3]]
+    frame = [action[3][0] for action in actions if action[0] == "Transmit" and action[3]][100]
+    changed.write_bytes(trace.read_bytes().replace(frame, frame[:-1] + bytes((frame[-1] ^ 1,))))
+    with pytest.raises(Failed, match="Differs: call"):
+        under_micropython(REPLAY, changed, heap_kb=WHOLE_HEAP_KB)

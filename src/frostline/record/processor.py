@@ -20,9 +20,9 @@ from frostline.record.events import RadioRow
 PROCESSOR_FILE = "processor.csv"
 MJ_PER_BYTECODE = 35e-6  # an estimate for MicroPython on an nRF52840
 # Fitted to exact counts of `guided` on the board (journal/processor.md). `benchmarks.processor` refits them.
-HOURLY_BYTECODES = 430_000
-SENT_BYTE_BYTECODES = 54
-HEARD_FRAME_BYTECODES = 5_150
+HOURLY_BYTECODES = 144_000
+SENT_BYTE_BYTECODES = 62
+HEARD_FRAME_BYTECODES = 3_050
 
 _ByHourAndMote = dict[tuple[int, int], float]
 
