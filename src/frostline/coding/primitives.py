@@ -11,8 +11,18 @@ from zlib import crc32
 
 try:
     from frostline.coding.native import combine, pack_integers, split_integers
+    from frostline.coding.native_mac import mac
 except ImportError:  # it was not built
     from frostline.coding.integers import pack_integers, split_integers
-    from frostline.coding.reference import combine
+    from frostline.coding.reference import combine, mac
 
-__all__ = ["Random", "blake2s", "combine", "compare_digest", "crc32", "pack_integers", "split_integers"]
+__all__ = [
+    "Random",
+    "blake2s",
+    "combine",
+    "compare_digest",
+    "crc32",
+    "mac",
+    "pack_integers",
+    "split_integers",
+]

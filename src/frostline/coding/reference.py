@@ -1,4 +1,4 @@
-"""The reference implementation of the row kernels, which defines `native.c` and is its fallback.
+"""The reference implementation of the row kernels and the MAC, which defines the C and is its fallback.
 
 A matrix is rows of one length, concatenated. An echelon is a matrix in reduced row echelon form together
 with `pivots`, the ascending columns of its leading ones, a byte for each row. Pivots lie in the first
@@ -7,6 +7,7 @@ with `pivots`, the ascending columns of its leading ones, a byte for each row. P
 
 from bisect import bisect
 from collections.abc import Iterator
+from hashlib import blake2s
 
 from frostline.coding.gf256 import PRODUCTS, inverse
 
@@ -102,3 +103,8 @@ def _codewords(rows: bytes | bytearray, size: int, length: int) -> Iterator[byte
 
 def _add(left: bytes | bytearray, right: bytes) -> bytes:
     return (int.from_bytes(left) ^ int.from_bytes(right)).to_bytes(len(left))
+
+
+def mac(key: bytes, purpose: bytes, message: bytes, size: int) -> bytes:
+    """A message authentication code. `purpose` (8 bytes at most) keeps one use from serving another."""
+    return blake2s(message, key=key, person=purpose, digest_size=size).digest()

@@ -6,7 +6,7 @@ from the page's name and the mote's id under the mesh key, so none is stored or 
 batch of the page. They are elements of GF(256) whatever the outer code's field, and none is zero.
 """
 
-from frostline.coding.primitives import blake2s, combine
+from frostline.coding.primitives import combine, mac
 
 
 class Coding:
@@ -63,7 +63,7 @@ def weights_of(mesh_key: bytes, page_name: bytes, mote: int, coding: Coding) -> 
     block = 0
     while len(weights) < coding.sums:
         while len(drawn) < count:
-            digest = blake2s(seed + block.to_bytes(2, "big"), key=mesh_key, person=b"share").digest()
+            digest = mac(mesh_key, b"share", seed + block.to_bytes(2, "big"), 32)
             drawn += digest.replace(b"\0", b"")  # to put 1 in its place would double that weight's chance
             block += 1
         weights.append(drawn[:count])

@@ -1,6 +1,6 @@
 """What is the same in every survey: sizes, budgets, defaults, and the MAC."""
 
-from frostline.coding.primitives import blake2s
+from frostline.coding.primitives import mac as mac
 
 FORMAT = 8  # raise it with any change of a layout that an older program would misread (version.py)
 PAYLOAD_BYTES = 64
@@ -29,8 +29,3 @@ def ids_max(deployed: int) -> int:
 def quorum_of(readings_per_hour: int) -> int:
     """The default quorum, ⌈1.15 k⌉, in integers so that no rounding can make it one too many."""
     return -(-115 * readings_per_hour // 100)
-
-
-def mac(key: bytes, purpose: bytes, message: bytes, size: int) -> bytes:
-    """A message authentication code. `purpose` (8 bytes at most) keeps one use from serving another."""
-    return blake2s(message, key=key, person=purpose, digest_size=size).digest()

@@ -8,7 +8,16 @@ from plain_rows import combine
 
 from frostline.coding.integers import pack_integers, split_integers
 
-__all__ = ["Random", "blake2s", "combine", "compare_digest", "crc32", "pack_integers", "split_integers"]
+__all__ = [
+    "Random",
+    "blake2s",
+    "combine",
+    "compare_digest",
+    "crc32",
+    "mac",
+    "pack_integers",
+    "split_integers",
+]
 
 
 def compare_digest(left: bytes, right: bytes) -> bool:
@@ -16,3 +25,7 @@ def compare_digest(left: bytes, right: bytes) -> bool:
     for one, other in zip(left, right):  # noqa: B905
         difference |= one ^ other
     return not difference
+
+
+def mac(key: bytes, purpose: bytes, message: bytes, size: int) -> bytes:
+    return blake2s(message, key=key, person=purpose, digest_size=size).digest()

@@ -1,0 +1,1 @@
+from frostline.coding.reference import mac as mac
