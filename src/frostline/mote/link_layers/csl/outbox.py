@@ -69,7 +69,7 @@ class Queue:
         if self.sent is not None:
             return self.sent
         room = MESSAGES_BYTES if train_frames >= len(self.train) else 0
-        messages = []
+        messages: list[Parcel] = []
         for parcel in self.messages:
             room -= len(parcel.frame) + 1
             if room < 0 or (parcel.cars and (train_frames or messages)):
