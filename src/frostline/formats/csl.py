@@ -26,6 +26,7 @@ _ANYONE_AHEAD: Final = MOTES_MAX + 1
 _LEVEL: Final = 0x07
 _HANGS_UP: Final = 0x80  # beside a call's percentage
 _STAMP_BYTES: Final = 3
+_NOTE_BYTES: Final = 3
 _CALL_BYTES: Final = 6  # before the train and the messages
 _TRAIN_FIELDS: Final = 4
 _TRAIN_BYTES_MAX: Final = 9
@@ -93,7 +94,7 @@ class Ack(Value):
         self.is_unsteady = is_unsteady
         self.stamp = stamp  # of the call
         self.percent_in = percent_in
-        self.note = note  # a byte of the protocol's, which is left out if it is 0
+        self.note = note  # the protocol's, which is left out if it is 0
 
     def fields(self) -> tuple[int, bool, int | None, int, int]:
         return self.level, self.is_unsteady, self.stamp, self.percent_in, self.note
@@ -175,14 +176,16 @@ def read_call(frame: bytes) -> Call | None:
 def pack_ack(key: bytes, sender: int, ack: Ack) -> bytes:
     stamp = b"" if ack.stamp is None else ack.stamp.to_bytes(_STAMP_BYTES) + bytes((ack.percent_in,))
     first = bytes((_ACK | (_UNSTEADY if ack.is_unsteady else 0) | ack.level,))
-    return _signed(key, sender, MOTES_MAX, first + stamp + (bytes((ack.note,)) if ack.note else b""))
+    return _signed(
+        key, sender, MOTES_MAX, first + stamp + (ack.note.to_bytes(_NOTE_BYTES, "big") if ack.note else b"")
+    )
 
 
 def open_ack(key: bytes, sender: int, frame: bytes) -> Ack | None:
     body = _opened(key, sender, MOTES_MAX, frame, _ACK)
     if not body:
         return None
-    note = 0 if len(body) % 2 else body[-1]
+    note = 0 if len(body) % 2 else int.from_bytes(body[-_NOTE_BYTES:], "big")
     if len(body) < 2 + _STAMP_BYTES:
         return Ack(body[0] & _LEVEL, _is_unsteady(body), None, 0, note)
     return Ack(body[0] & _LEVEL, _is_unsteady(body), int.from_bytes(body[1:4]), body[4], note)

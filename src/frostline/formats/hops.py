@@ -1,7 +1,9 @@
-"""The frames that carry the messages of waves.py, over a link or along a *way* of up to three hops.
+"""The frames that carry the messages of waves.py, from one mote to its neighbour.
+
+A frame's *way* is its message's origin, its own sender and receiver, and the message's target, each once.
 
 byte 0    24, plus the place of its kind in `KINDS`
-byte 1    the motes on the way (4 bits), and the sender's place among them (4 bits)
+byte 1    the motes on the way (4 bits), the helpers that have had it (2), and the sender's place (2)
 way       the ids of all but the sender, from the origin to the target, in two bytes each
 body      of a message: 0 or `UNANSWERED` and the message, or its count of fragments, digest, tag and head
 MAC       4 bytes under the mesh key, which bind the sender too
@@ -25,7 +27,12 @@ class Missing:
     """It answers a message. Its body is the digest, and a bit for each fragment that has yet to come."""
 
 
-KINDS: Final[tuple[type, ...]] = Wave, Report, Offer, Outcome, Links, Fragment, Missing
+class Receipt:
+    """A message that is the digest of one which helpers have brought to its target."""
+
+
+KINDS: Final[tuple[type, ...]] = Wave, Report, Offer, Outcome, Links, Fragment, Missing, Receipt
+HELPERS_MAX: Final = 3
 FIRST_KIND: Final = 24  # after those of frames.py, and before those of csl.py
 UNANSWERED: Final = 255  # the link layer's acknowledgement will do
 DIGEST_BYTES: Final = 4
@@ -42,15 +49,18 @@ _WAY_MAX: Final = 4
 class Hop:
     """A frame that the mote at place `at` of its `way` sends to the next."""
 
-    def __init__(self, kind: type, way: list[int], at: int, body: bytes) -> None:
+    def __init__(self, kind: type, way: list[int], at: int, body: bytes, helpers: int = 0) -> None:
         self.kind = kind
         self.way = way
         self.at = at
         self.body = body
+        self.helpers = helpers
 
     def pack(self, key: bytes) -> bytes:
         sender = self.way[self.at]
-        signed = bytes((FIRST_KIND + KINDS.index(self.kind), len(self.way) << 4 | self.at))
+        signed = bytes(
+            (FIRST_KIND + KINDS.index(self.kind), len(self.way) << 4 | self.helpers << 2 | self.at)
+        )
         for mote in self.way:
             if mote != sender:
                 signed += (mote & 0xFFFF).to_bytes(2, "big")
@@ -70,7 +80,7 @@ def open_hop(key: bytes, sender: int, receiver: int, frame: bytes) -> Hop | None
     """Of a frame that `is_hop`. None unless it is authentic, and for that receiver."""
     if len(frame) <= 2 * _WAY_MAX:
         return None
-    motes, at = frame[1] >> 4, frame[1] & 15
+    motes, at = frame[1] >> 4, frame[1] & 3
     if not at + 1 < motes <= _WAY_MAX or frame[2 + 2 * at] << 8 | frame[3 + 2 * at] != receiver:
         return None
     signed = frame[:-FRAME_MAC_BYTES]
@@ -78,7 +88,7 @@ def open_hop(key: bytes, sender: int, receiver: int, frame: bytes) -> Hop | None
         return None
     way = [frame[start] << 8 | frame[start + 1] for start in range(2, 2 * motes, 2)]
     way.insert(at, sender)
-    return Hop(KINDS[frame[0] - FIRST_KIND], way, at, signed[2 * motes :])
+    return Hop(KINDS[frame[0] - FIRST_KIND], way, at, signed[2 * motes :], frame[1] >> 2 & HELPERS_MAX)
 
 
 def digest_of(key: bytes, message: bytes) -> bytes:

@@ -36,16 +36,21 @@ class _Reader:
 class Forecast:
     """What one turn has found, by which the next goes."""
 
-    def __init__(self, can_seal: int, reach: int, fresh: int, old: int, load: int, wear: int) -> None:
+    def __init__(
+        self, can_seal: int, reach: int, fresh: int, old: int, load: int, wear: int, is_fading: int = 0
+    ) -> None:
         self.can_seal = can_seal
         self.reach = reach  # the members that were present
         self.fresh = fresh  # the chance with which a fresh reading may go
         self.old = old
         self.load = load  # the mean mote's frames of the last hour
         self.wear = wear  # and its radio's mJ of the last days
+        self.is_fading = is_fading  # so many good links failed that all should be ready to help
 
     def pack(self) -> bytes:
-        return pack_integers((self.can_seal, self.reach, self.fresh, self.old, self.load, self.wear))
+        return pack_integers(
+            (self.can_seal, self.reach, self.fresh, self.old, self.load, self.wear, self.is_fading)
+        )
 
 
 class Outcome:
@@ -79,11 +84,12 @@ class Wave:
         self.precedence = precedence  # among rival owners of a turn, the lowest wins
         self.repeat = repeat
         self.forecast = forecast
-        self.is_closed = 0  # the page, as the wave began
         self.roster_version = 0
         self.roster_mark = b""
         self.due_in_s = 0  # the next turn. This and the rest are each sender's own
+        self.is_closed = 0  # the page
         self.depth = 0  # its hops from the owner
+        self.life = 0  # which changes if it has rebooted and joined again
         self.outcomes: list[Outcome] = []
 
     def rank(self) -> tuple[int, int, bytes, int]:
@@ -92,7 +98,8 @@ class Wave:
 
     def pack(self) -> bytes:
         own = self.turn, self.precedence, self.repeat, self.is_closed, self.roster_version, self.due_in_s
-        head = self.name + pack_integers(own + (self.depth, len(self.roster_mark), len(self.outcomes)))
+        rest = self.depth, self.life, len(self.roster_mark), len(self.outcomes)
+        head = self.name + pack_integers(own + rest)
         return (
             head + self.forecast.pack() + self.roster_mark + b"".join([one.pack() for one in self.outcomes])
         )
@@ -101,15 +108,16 @@ class Wave:
 def parse_wave(raw: bytes) -> Wave:
     reader = _Reader(raw)
     name = reader.take(PAGE_NAME_BYTES)
-    turn, precedence, repeat, is_closed, version, due_in_s, depth, mark_bytes, outcomes = reader.integers(9)
-    wave = Wave(name, turn, precedence, repeat, Forecast(*reader.integers(6)))
-    wave.is_closed, wave.due_in_s, wave.depth = is_closed, due_in_s, depth
+    turn, precedence, repeat, is_closed, version, due_in_s = reader.integers(6)
+    depth, life, mark_bytes, outcomes = reader.integers(4)
+    wave = Wave(name, turn, precedence, repeat, Forecast(*reader.integers(7)))
+    wave.is_closed, wave.due_in_s, wave.depth, wave.life = is_closed, due_in_s, depth, life
     wave.roster_version, wave.roster_mark = version, reader.take(mark_bytes)
     wave.outcomes = [_outcome_in(reader) for _ in range(outcomes)]
     return wave
 
 
-# A report's sums, by their places in its list. Each mote's part goes once, like `HERE`.
+# A report's sums, by their places in its list. They are of the whole branch, and replace the last.
 MOTES: Final = 0
 DOUBTING: Final = 1  # motes that may have lost a roster
 FRESH: Final = 2  # readings that were free to go
@@ -117,41 +125,55 @@ OLD: Final = 3
 EARNING: Final = 4  # readings that go for the first time, and so earn their room (mote/store/room.py)
 LOAD: Final = 5
 WEAR: Final = 6
-SUMS: Final = 7
+ABLE: Final = 7  # motes that can vote
+CALLS: Final = 8  # of the flood, over good links that worked when last tried
+UNHEARD: Final = 9  # of those
+SUMS: Final = 10
 
 
 class Report:
-    """What is news of my branch. The first, which is empty, makes me your child under that `nonce`."""
+    """What is news of my branch. The first, which is empty, makes me your child under that `nonce`.
+
+    One with the number 0 answers an offer, and says that I know no such nonce.
+    """
 
     def __init__(self, name: bytes, repeat: int, nonce: bytes, number: int) -> None:
         self.name = name
         self.repeat = repeat
         self.nonce = nonce
         self.number = number  # from 1
+        self.life = 0  # yours, so that your twin does not take it too
         self.has_more = 1  # so wait for me
         self.has_source = 0  # so tell me the outcome
         self.affords = 0  # the readings in a page that the branch's large relays have frames for
-        self.sums = [0] * SUMS
+        self.sums: list[int] = []  # none once the page is closed, and then no candidates
         self.candidates: list[int] = []  # for the next owner: a score, and below it 16 bits of id
         self.parts = b""  # marks.py
         self.cargo: list[bytes] = []
 
     def pack(self) -> bytes:
-        fields = [self.repeat, self.number, self.has_more, self.has_source, self.affords]
-        fields += [len(self.candidates), len(self.parts), len(self.cargo)] + self.sums + self.candidates
+        flags = self.has_more | self.has_source << 1 | bool(self.sums) << 2 | self.repeat << 3
+        fields = [flags, self.number, self.life, len(self.parts)]
+        if self.sums:
+            fields += [self.affords, len(self.candidates)] + self.sums + self.candidates
         return self.name + self.nonce + pack_integers(fields) + self.parts + b"".join(self.cargo)
 
 
 def parse_report(raw: bytes) -> Report:
     reader = _Reader(raw)
     name, nonce = reader.take(PAGE_NAME_BYTES), reader.take(NONCE_BYTES)
-    repeat, number, has_more, has_source, affords, candidates, parts_bytes, readings = reader.integers(8)
-    report = Report(name, repeat, nonce, number)
-    report.has_more, report.has_source, report.affords = has_more, has_source, affords
-    report.sums = list(reader.integers(SUMS))
-    report.candidates = list(reader.integers(candidates))
+    flags, number, life, parts_bytes = reader.integers(4)
+    report = Report(name, flags >> 3, nonce, number)
+    report.life, report.has_more, report.has_source = life, flags & 1, flags >> 1 & 1
+    if flags & 4:
+        report.affords, candidates = reader.integers(2)
+        report.sums = list(reader.integers(SUMS))
+        report.candidates = list(reader.integers(candidates))
     report.parts = reader.take(parts_bytes)
-    report.cargo = [reader.take(CARGO_BYTES) for _ in range(readings)]
+    cargo = reader.rest
+    if len(cargo) % CARGO_BYTES:
+        raise Malformed("a reading ends early")
+    report.cargo = [cargo[at : at + CARGO_BYTES] for at in range(0, len(cargo), CARGO_BYTES)]
     return report
 
 
@@ -169,19 +191,28 @@ class Terms:
         self.earning = 0  # the sum of that name
         self.twin = 0  # one more than an id that two devices have, or 0
         self.sample = 0  # of those present, if there is no page and none could seal
+        self.sooner_s = 0  # than its wave said, the next turn is due
         self.heirs: list[int] = []  # who start the next turn, in order
         self.before: list[bytes] = []  # pages that were closed before this one
 
     def pack(self) -> bytes:
         fields = [self.batches, self.ids, self.plan, self.symbol_bytes, self.last_symbol_bytes, self.sample]
-        fields += [self.max_age_hours, self.earning, self.twin, len(self.heirs), len(self.before)]
+        fields += [
+            self.max_age_hours,
+            self.earning,
+            self.twin,
+            self.sooner_s,
+            len(self.heirs),
+            len(self.before),
+        ]
         return self.forecast.pack() + pack_integers(fields + self.heirs) + b"".join(self.before)
 
 
 def _terms_in(reader: _Reader) -> Terms:
-    terms = Terms(Forecast(*reader.integers(6)))
+    terms = Terms(Forecast(*reader.integers(7)))
     terms.batches, terms.ids, terms.plan, terms.symbol_bytes, terms.last_symbol_bytes = reader.integers(5)
-    terms.sample, terms.max_age_hours, terms.earning, terms.twin, heirs, before = reader.integers(6)
+    terms.sample, terms.max_age_hours, terms.earning, terms.twin = reader.integers(4)
+    terms.sooner_s, heirs, before = reader.integers(3)
     terms.heirs = list(reader.integers(heirs))
     terms.before = [reader.take(PAGE_NAME_BYTES) for _ in range(before)]
     return terms

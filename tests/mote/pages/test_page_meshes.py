@@ -5,10 +5,11 @@ import pytest
 from frostline.formats.limits import HOUR_S
 from frostline.formats.waves import Offer
 from frostline.mote.events import RoundDecided, RoundStarted
-from frostline.mote.pages.context import PAGES
+from frostline.mote.pages.context import PAGES, PERIOD_MAX_S
 from frostline.testbed.eavesdropping import kind_of
 from tests.support.small_mesh import breaches, play_mesh
 
+TURN_MINUTES = PERIOD_MAX_S / 60 + 5
 BENCH = {"motes": 15, "k": 30, "quorum": 10, "holders": 4, "neighbours": 6, "hours": 4}
 
 
@@ -30,8 +31,8 @@ def test_a_bench_seals_in_each_turn_and_a_flight_confirms_it(tmp_path, model):
     run = play_mesh(
         tmp_path, PAGES, **BENCH, radio={"model": model, "neighbours": 6, "loss": 0.1}, flight=[{"at": 3.9}]
     )
-    assert max(waits_minutes(run)) < 25
-    assert count(run, RoundDecided) == 12
+    assert max(waits_minutes(run)) < TURN_MINUTES
+    assert count(run, RoundDecided) == 9
     assert not breaches(tmp_path)
 
 
@@ -45,7 +46,7 @@ def test_the_readings_of_an_owner_that_dies_as_it_closes_seal_in_a_later_turn(tm
     play_mesh(tmp_path / "trial", PAGES, tap=tap, **BENCH)
     death = {"at": (offers[0][0] + 0.001) / HOUR_S, "kind": "destroy", "motes": [offers[0][1]]}
     run = play_mesh(tmp_path / "run", PAGES, **BENCH, fault=[death], flight=[{"at": 3.9}])
-    assert 25 < max(waits_minutes(run)) < 90
+    assert TURN_MINUTES < max(waits_minutes(run)) < 90
     assert not breaches(tmp_path / "run")
 
 
@@ -60,7 +61,7 @@ def test_two_halves_seal_nothing_apart_and_have_one_timetable_once_they_meet(tmp
     }
     run = play_mesh(tmp_path, PAGES, **keys, fault=[split])
     assert not [one for one in run.ledger if one.state == "sealed" and 1.1 < one.sealed_at_s / HOUR_S < 3]
-    assert max(waits_minutes(run, 1, 3)) < 180 and max(waits_minutes(run, 4, 5)) < 25
+    assert max(waits_minutes(run, 1, 3)) < 180 and max(waits_minutes(run, 4, 5)) < TURN_MINUTES
     assert count(run, RoundStarted) < 3 * (6 + 2) + 5
     assert not breaches(tmp_path)
 
@@ -85,8 +86,8 @@ def test_after_a_landslide_readings_wait_for_the_roll_call(tmp_path):
 def test_stripes_take_turns_and_each_seals_the_readings_of_all(tmp_path, monkeypatch):
     monkeypatch.setattr("frostline.formats.stripes.READINGS_PER_STRIPE", 30)
     monkeypatch.setattr("frostline.formats.survey.UNSTRIPED_MOTES_MAX", 0)
-    run = play_mesh(tmp_path, PAGES, motes=150, k=60, hours=1.5, flight=[{"at": 1.5}])
-    assert max(waits_minutes(run, 0, 1)) < 25
+    run = play_mesh(tmp_path, PAGES, motes=150, k=60, hours=2, flight=[{"at": 2}])
+    assert max(waits_minutes(run, 0, 1)) < TURN_MINUTES
     for mote, core in run.mesh.cores.items():
         assert [name[-1] % 2 for name in core.state.pages.recent] == [run.survey.stripe_of(mote)] * 2
     assert not breaches(tmp_path)

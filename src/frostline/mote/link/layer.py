@@ -58,7 +58,7 @@ class LinkLayer:
         self.on_other_group: Callable[[int], None] = _ignore
         # It finds RAM for up to so many frames of a train, and says how many. A round's codewords share that.
         self.train_room: Callable[[int], int] = any_room
-        self.ack_note = 0  # a byte for whoever calls, where it `acknowledges`
+        self.ack_note = 0  # three bytes for whoever calls, where it `acknowledges`
         self.train: list[bytes] = []  # that came with the frame which is being delivered
         self._budget = context.budget
         self.mesh_key = context.config.mesh_key  # mote/keys.py sets this and the next

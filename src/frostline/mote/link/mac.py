@@ -29,7 +29,8 @@ class Parcel:
         self.wants_reply = True  # at once, so the sender listens for one
         self.period_s = 0.0  # of the neighbour's samples, if the sender knows better than the MAC
         self.tries = 0  # if so few will do on a good link. Failing then says nothing of the neighbour
-        self.ack_note = 0  # the byte that the neighbour has had its radio acknowledge with
+        self.misses = 0  # tries before the one that was acknowledged
+        self.ack_note = 0  # three bytes that the neighbour has had its radio acknowledge with
         self.on_end: Callable[[], None] | None = None  # told once it is acknowledged or given up
 
     def end(self, is_acknowledged: bool) -> None:

@@ -9,12 +9,16 @@ from typing import Final
 
 from frostline.formats.marks import HERE, PLACES_MAX
 from frostline.formats.waves import (
+    ABLE,
+    CALLS,
     CARGO_BYTES,
     DOUBTING,
+    EARNING,
     LOAD,
     MOTES,
     NONCE_BYTES,
     SUMS,
+    UNHEARD,
     WEAR,
     Offer,
     Report,
@@ -34,10 +38,13 @@ from frostline.mote.pages.timetable import HEIRS, Timetable, passed_on
 _CHILDREN_MAX: Final = 48  # as many as a mote has neighbours
 _PARTS_BYTES_MAX: Final = 900  # in a report. With its cargo, that fits a message
 _CARGO_MAX: Final = 46  # readings in a report
-_LATE_GAP_S: Final = 20  # between reports that nobody waits for, so that stragglers share them
+_PART_GAP_S: Final = 30  # between reports of much news, while more is to come
+_PASSING_GAP_S: Final = 8
+_LATE_GAP_S: Final = 10  # between reports that nobody waits for, so that stragglers share them
 _HELD_UP_SHARE: Final = 40  # of a quorum. A straggler holds up no more, so a page can spare several such
 _HELD_UP_MIN: Final = 16  # motes
-_LOOK_EVERY_S: Final = 10  # while it waits
+_SHARED_PERCENT: Final = 40  # of a page. Children that each want more take all of it, in one train
+_READINGS_IN_100_FRAMES: Final = 120  # with their calls
 _KEPT_FRAMES: Final = 120  # for serving and for votes, which neither cargo nor a page may take
 
 
@@ -59,10 +66,10 @@ class Branch:
         self.parent = parent
         self.nonce = mote.rng.randbytes(NONCE_BYTES)
         self.joined_s = mote.now_s()
-        self.flood = Flood(mote, courier, self._pack_wave, self.step)
+        self.flood = Flood(mote, courier, self._pack_wave, self.step, self._take_note)
         self.marks = Marks(PLACES_MAX)
-        self.sums = [0] * SUMS  # this and the cargo have yet to be reported
-        self.cargo: list[bytes] = []
+        self.cargo: list[bytes] = []  # that has yet to be reported
+        self.is_busy = True  # more of this branch is to come soon
         self.terms: Terms | None = None
         self.page: Page | None = None
         self.is_stopped = False
@@ -77,25 +84,34 @@ class Branch:
         self._as_joined = stakes.order.votes, mote.state.pages.visits
         self._is_source = self._wants_piece = False
         self._reports = self._offers = self._echo = 0
-        self._lifted = 0  # readings
+        self._own_sums = [0] * SUMS
+        self._lifted: list[bytes] = []  # cargo, which is kept until the close in case the parent reboots
+        self._parents_life, wave.life = wave.life, self.nonce[0] >> 1
         self._reported_s = self.joined_s
         self._is_awaited = True  # by its parent
+        self._has_earned = False
+        self._has_part = False  # of a child's news, since the last report
         self._has_rest = False  # that the last report had no room for
         self._served_until_s = 0  # while the parent has said that more follows
         self._transfer: Transfer | None = None
 
-    def start(self) -> None:
-        mote, own = self._mote, self._mote.config.mote
-        self.cargo = self._stakes.offer_readings(self.wave, self.sums)
+    def start(self, owed_frames: int = 0) -> None:
+        mote, own, sums = self._mote, self._mote.config.mote, self._own_sums
+        self.cargo = self._stakes.offer_readings(self.wave, sums)
         self._is_source = self._stakes.has_readings_in(self.wave.name)
-        can_vote, vote = self._stakes.can_vote(self.wave), self._stakes.vote(self.wave)
+        can_vote, vote = self._stakes.could_vote(self.wave), self._stakes.vote(self.wave)
         if can_vote or self._is_source:
             self.marks.add(own, HERE * can_vote | vote)
             self._wants_piece = not vote
-        self.sums[MOTES] = 1
-        self.sums[DOUBTING] = int(can_vote and mote.roster.is_member and mote.roster.is_in_doubt)
-        self.sums[LOAD], self.sums[WEAR] = mote.radio.budget.spent(), mote.wear_mj()
-        self.flood.start(self.wave.forecast, self.wave.depth, self._last_peers)
+        sums[MOTES], sums[ABLE] = 1, int(can_vote)
+        sums[DOUBTING] = int(can_vote and mote.roster.is_member and mote.roster.is_in_doubt)
+        sums[LOAD], sums[WEAR] = mote.radio.budget.spent(), mote.wear_mj()
+        layer, note = mote.radio.layer, self._note_for(self.parent)
+        if layer.acknowledges and layer.ack_note // PLACES_MAX != note // PLACES_MAX:
+            self._reports = 1  # its acknowledgement has said as much as the first
+        layer.ack_note = note
+        self._courier.ways.is_fading = bool(self.wave.forecast.is_fading)
+        self.flood.start(self.wave, self._last_peers, owed_frames)
         self.flood.note_joined(self.parent)
         self.step()
 
@@ -118,14 +134,9 @@ class Branch:
         self.wave.due_in_s, self.wave.outcomes = self._timetable.due_in_s(), self._stakes.news()
         return self.wave.pack()
 
-    def is_busy(self) -> bool:
-        """Whether more of this branch is to come soon."""
-        return (
-            self.flood.is_busy or self._is_being_served() or any(one.is_awaited() for one in self._children)
-        )
-
-    def _is_being_served(self) -> bool:
-        return self._mote.now_s() < self._served_until_s
+    def _note_for(self, parent: int) -> int:
+        """What the radio of a child of that mote acknowledges with. The top byte stands for the wave."""
+        return (1 + (self.wave.name[-2] + self.wave.repeat) % 255) * PLACES_MAX + parent % PLACES_MAX
 
     def peers(self) -> list[int]:
         """Its neighbours in this tree and, until that has grown, in the last."""
@@ -133,39 +144,105 @@ class Branch:
         return sorted({one for one in peers[:_CHILDREN_MAX] if one != self._mote.config.mote})
 
     def motes(self) -> int:
-        return 1 + sum([child.motes for child in self._children])
+        return 1 + sum([child.motes() for child in self._children])
+
+    def sums(self) -> list[int]:
+        sums = self._own_sums
+        sums[CALLS], sums[UNHEARD] = self.flood.calls, self.flood.unheard()
+        for child in self._children:
+            sums = [sums[at] + child.sums[at] for at in range(SUMS)]
+        return sums
+
+    def owed_frames(self) -> int:
+        """About what it will take to serve the branch."""
+        return 0 if self.terms else min(self.motes(), self._mote.page_readings)
 
     def has_source(self) -> bool:
         return self._is_source or any(child.has_source for child in self._children)
+
+    def awaits_offer(self) -> bool:
+        has_wants = self._wants_piece or any(child.wants and child.is_ready for child in self._children)
+        return not self.is_cut_off and (not self.terms or (self.page is not None and has_wants))
+
+    def is_reporting(self) -> bool:
+        return self._transfer is not None or (
+            self._is_awaited and not self.is_cut_off and self.wave.depth > 0
+        )
 
     def is_over(self) -> bool:
         """Whether nothing depends on it any more. It still serves those who come late."""
         return bool(self._stakes.outcome_of(self.wave.name) or (self.terms and not self.page))
 
     def held_bytes(self) -> int:
-        return CARGO_BYTES * len(self.cargo) + (self.page.held_bytes() if self.page else 0)
+        return CARGO_BYTES * len(self.cargo + self._lifted) + (self.page.held_bytes() if self.page else 0)
 
     def release(self) -> None:
         """Its room is needed. Votes still go up."""
-        self.cargo = []
+        self.cargo, self._lifted = [], []
         if self.page:
             self.page.release()
 
     # Events
 
-    def take_report(self, sender: int, report: Report) -> None:
+    def take_wave(self, sender: int, wave: Wave) -> None:
+        """Its own again. A parent that has rebooted and joined anew is told everything once more."""
         self.flood.note_joined(sender)
-        known = [one for one in self._children if one.id == sender and one.nonce == report.nonce]
-        child = known[0] if known else Child(self._mote, self._courier, sender, report.nonce, self.step)
-        if report.number <= child.reports or (not known and len(self._children) == _CHILDREN_MAX):
+        self._take_note(sender, self._note_for(sender))
+        if sender == self.parent and wave.life != self._parents_life:
+            if self._transfer:
+                self._transfer.stop()
+            self._parents_life, self._transfer, self._offers = wave.life, None, 0
+            self.cargo, self._lifted = sorted(self.cargo + self._lifted), []
+            self.is_cut_off, self._has_rest = False, True
+            self._has_earned = True  # the first time may have counted too
+            self.marks.say_again()
+            self.step()
+
+    def _take_note(self, neighbour: int, note: int) -> None:
+        """One that was not in the wave when it was called is now a child. Its nonce comes with its report."""
+        childs = self._note_for(self._mote.config.mote)
+        is_new = note // PLACES_MAX != childs // PLACES_MAX
+        same = [one for one in self._children if one.id == neighbour]
+        if same and not same[-1].nonce:
+            if not (is_new or note == childs):
+                self._children.remove(same[-1])
+                self.step()
+        elif (is_new or (note == childs and not same)) and len(self._children) < _CHILDREN_MAX:
+            self._add_child(neighbour, b"")
+            if not self.flood.is_busy:
+                self.step()
+        elif same and note != childs:
+            same[-1].note_replaced()
+            self.step()
+
+    def _add_child(self, neighbour: int, nonce: bytes) -> Child:
+        for other in self._children:
+            if other.id == neighbour:
+                other.note_replaced()
+        self._children.append(Child(self._mote, self._courier, neighbour, nonce, self.step))
+        return self._children[-1]
+
+    def take_unknown(self, sender: int, nonce: bytes) -> None:
+        for child in self._children:
+            if child.id == sender and child.nonce == nonce and child.is_ready:
+                child.note_rebooted()
+                self.step()
+
+    def take_report(self, sender: int, report: Report) -> None:
+        if report.life != self.wave.life:
+            return
+        self.flood.note_joined(sender)
+        known = [one for one in self._children if one.id == sender and one.nonce in (report.nonce, b"")]
+        is_refused = report.number <= known[0].reports if known else len(self._children) == _CHILDREN_MAX
+        if is_refused:
             return
         self.marks.merge(report.parts)
-        if not known:
-            self._children.append(child)
+        child = known[0] if known else self._add_child(sender, report.nonce)
         child.take_report(report)
-        self.sums = [self.sums[at] + report.sums[at] for at in range(SUMS)]
-        if not self.terms:
-            self.cargo = sorted(self.cargo + report.cargo)[: self._mote.page_readings - self._lifted]
+        self._has_part |= bool(report.has_more and report.parts)
+        if report.cargo and not self.terms:
+            cargo = sorted(set(self.cargo + report.cargo) - set(self._lifted))
+            self.cargo = cargo[: self._mote.page_readings - len(self._lifted)]
         self.step()
 
     def take_offer(self, offer: Offer) -> None:
@@ -187,8 +264,10 @@ class Branch:
     def take_terms(self, terms: Terms, echo: int) -> None:
         if terms.batches:
             self.page = Page(self._mote.config, self._mote.shape, self.wave.name, terms)
-        self.terms, self._echo, self.cargo = terms, echo, []
+        self.terms, self._echo, self.cargo, self._lifted = terms, echo, [], []
         self._timetable.take_terms(self.wave, terms)
+        self.wave.is_closed = 1
+        self._courier.ways.is_fading = bool(terms.forecast.is_fading)
         self._stakes.take_terms(self.wave.name, terms)
 
     def close(self, terms: Terms) -> None:
@@ -198,22 +277,55 @@ class Branch:
         self.take_terms(terms, 1)
 
     def step(self) -> None:
-        mote, page, own = self._mote, self.page, self._mote.config.mote
+        mote, page, own, now_s = self._mote, self.page, self._mote.config.mote, self._mote.now_s()
         if page and self._wants_piece and page.has_piece(own):
             self._wants_piece = False
             self._stakes.take_piece(page, page.take_piece(own), self._as_joined if self._echo else None)
             if vote := self._stakes.vote(self.wave):
                 self.marks.add(own, vote)
-        outcome, is_served = self._stakes.outcome_of(self.wave.name), not self._is_being_served()
+        looks_s = [self._served_until_s] if now_s < self._served_until_s else []
+        if self._children:
+            self._serve(now_s)
         for child in self._children:
-            if is_served or (page and child.takes_batches(page)):
-                child.serve(self.terms, self._echo, page, outcome)
+            if child.take_recall(now_s):
+                self.flood.recall(child.id)
+            if look_s := child.next_look_s(now_s):
+                looks_s.append(look_s)
+        self.is_busy, awaited = self.flood.is_busy or bool(looks_s), len(looks_s)
         self._on_step()  # first, so that the report tells how often the mote will sample
-        is_busy, can_report = self.is_busy(), self.parent != own and not self.is_cut_off
-        if can_report and not self._transfer and self._is_report_due(is_busy):
-            self._report(is_busy)
-        if is_busy or (can_report and self._has_news()):
-            mote.timers.within(_LOOK_EVERY_S, self.step)
+        if self.parent != own and not (self.is_cut_off or self._transfer):
+            if (due_s := self._report_due_s(awaited)) > now_s:
+                looks_s.append(due_s)
+            elif due_s >= 0:
+                self._report()
+        if looks_s:
+            mote.timers.after(max(min(looks_s) - now_s, 1), self.step)
+        else:
+            mote.timers.cancel(self.step)
+
+    def _serve(self, now_s: int) -> None:
+        page, outcome = self.page, self._stakes.outcome_of(self.wave.name)
+        ahead = self._share_batches(page, now_s) if page and page.batches else []
+        for child in self._children if self.terms or outcome else []:
+            if child not in ahead and (child.takes_batches or now_s >= self._served_until_s):
+                child.serve(self.terms, self._echo, page, outcome)
+
+    def _share_batches(self, page: Page, now_s: int) -> list[Child]:
+        """Large children are kept in step, so that one train serves all. Return those that must wait."""
+        least = max(page.pieces_max * _SHARED_PERCENT // 100, 1)
+        large = [one for one in self._children if one.batches < page.terms.batches and one.keeps_up(now_s)]
+        large = [one for one in large if one.takes_batches or len(one.wants) > least]
+        beginning = len([one for one in large if not one.batches])
+        for child in large:
+            child.takes_batches |= beginning > 1 or len(child.wants) > page.pieces_max
+        large = [one for one in large if one.takes_batches]
+        if len(large) < 2:
+            return []
+        had = min([one.batches_had() for one in large])
+        due = [one for one in large if one.batches_had() == one.batches == had]
+        if len(due) > 1 and (batches := due[0].next_batches(page)):
+            self._courier.share(b"".join(batches), [one.id for one in due])
+        return [one for one in large if one not in due]
 
     # Reporting
 
@@ -222,37 +334,45 @@ class Branch:
         is_of_use = not self.is_over() or (self.page is not None and not self.page.is_whole)
         return is_of_use and (bool(self.cargo) or self.marks.has_news())
 
-    def _is_report_due(self, is_busy: bool) -> bool:
-        if not self._reports or self._has_rest or (self._is_awaited and not is_busy):
-            return True
-        can_wait = is_busy and self.marks.news() <= max(
-            self._mote.config.quorum // _HELD_UP_SHARE, _HELD_UP_MIN
-        )
-        is_time = self._mote.now_s() >= self._reported_s + (REPORT_EVERY_S if can_wait else _LATE_GAP_S)
-        return is_time and (self._is_awaited or self._has_news())
+    def _report_due_s(self, awaited: int) -> int:
+        """When the next should go, or -1 if none need."""
+        if not self._reports or self._has_rest or (self._is_awaited and not self.is_busy):
+            return 0
+        if not (self._is_awaited or self._has_news()):
+            return -1
+        held_max = max(self._mote.config.quorum // _HELD_UP_SHARE, _HELD_UP_MIN)
+        if self.marks.news() <= held_max:
+            return self._reported_s + (REPORT_EVERY_S if self.is_busy else _LATE_GAP_S)
+        # What a straggler has held up below has nothing to be merged with, if nobody else is awaited.
+        return self._reported_s + (_PASSING_GAP_S if self._has_part and awaited <= 1 else _PART_GAP_S)
 
-    def _report(self, is_busy: bool) -> None:
+    def _report(self) -> None:
         self._reports += 1
         report = Report(self.wave.name, self.wave.repeat, self.nonce, self._reports)
+        report.life = self._parents_life
         for child in self._children:
             child.note_echo(self._reports)
         if self._reports > 1:
             self._fill(report)
-            self._has_rest = self._has_news()
-            report.has_more = int(is_busy or self._has_rest)
+            self._has_rest, self._has_part = self._has_news(), False
+            report.has_more = int(self.is_busy or self._has_rest)
         self._is_awaited, self._reported_s = bool(report.has_more), self._mote.now_s()
         self._transfer = Transfer(self._courier, self.parent, Report, report.pack(), self._on_reported)
+        self._transfer.note_waiting(self.motes())
 
     def _fill(self, report: Report) -> None:
         """Readings that the mote has no frames for are dropped, and their sources send them again."""
-        report.has_source, report.affords = int(self.has_source()), self.affords()
-        report.sums, self.sums = self.sums, [0] * SUMS
-        is_most = 2 * self.motes() > self.wave.forecast.reach * self._mote.config.stripes
-        report.candidates = [] if self.terms else passed_on(self.candidates(), is_most)
+        report.has_source = int(self.has_source())
+        if not self.terms:
+            is_most = 2 * self.motes() > self.wave.forecast.reach * self._mote.config.stripes
+            report.sums, report.affords = self.sums(), self.affords()
+            if self._has_earned:
+                report.sums[EARNING] = 0
+            report.candidates = passed_on(self.candidates(), is_most)
         report.parts = self.marks.take_frame(_PARTS_BYTES_MAX)
         cargo = self.cargo[: self._spare_frames()]
         report.cargo, self.cargo = cargo[:_CARGO_MAX], cargo[_CARGO_MAX:]
-        self._lifted += len(report.cargo)
+        self._lifted += report.cargo
 
     def candidates(self) -> list[int]:
         """For the next owner, the best last. A relay does not stand, since it has this page to pay for."""
@@ -277,9 +397,14 @@ class Branch:
         """The readings that this mote can pass on, and so can each relay below that a seal needs."""
         quorum, most = self._mote.config.quorum, self._mote.page_readings
         whole = 1 + quorum // 3  # about so many pieces are as long as the page
-        frames = 1  # for a hundred readings, each of which takes about one with its calls
+        frames, shared = 1, 0  # for each hundred that the page fills
         for child in self._children:
-            frames += 10_000 * min(len(child.wants), whole) // (whole * self._courier.ways.percent(child.id))
-            if 6 * child.motes > quorum:
+            part = 100 * min(len(child.wants), whole) // whole
+            tries = int(100 / max(self._mote.radio.neighbours[child.id].prr_min, 0.2))  # in hundredths
+            if part > _SHARED_PERCENT:
+                frames, shared = frames + tries - shared, 100
+            else:
+                frames += part * tries // 100
+            if 4 * child.motes() > quorum:
                 most = min(most, child.affords)
-        return min(most, 100 * self._spare_frames() // frames)
+        return min(most, _READINGS_IN_100_FRAMES * self._spare_frames() // frames)

@@ -3,15 +3,17 @@
 from collections.abc import Callable
 from typing import Final
 
-from frostline.formats.marks import HOLDS, ids_in, parse_parts
-from frostline.formats.waves import MOTES, Offer, Outcome, Report, Terms
+from frostline.formats.marks import HOLDS, PLACES_MAX, ids_in, parse_parts
+from frostline.formats.waves import EARNING, MOTES, SUMS, Offer, Outcome, Report, Terms
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.courier import Courier, Transfer
 from frostline.mote.pages.page import Page
 from frostline.mote.pages.timetable import HEIRS
 
-REPORT_EVERY_S: Final = 90  # while a mote is waited for, to show that it lives
-SILENCE_S: Final = REPORT_EVERY_S + 150  # after which it is not. Most flickers end within the difference
+REPORT_EVERY_S: Final = 50  # while a mote is waited for, to show that it lives
+_RECALL_S: Final = REPORT_EVERY_S + 25  # after which it is called to the wave again
+SILENCE_S: Final = REPORT_EVERY_S + 120  # after which it is not waited for. Most flickers end by then
+_STALLED_S: Final = 8  # after which a batch holds up no sibling
 _WANTS_MAX: Final = 700  # ids. So many pieces are longer than any page, so the rest need no names
 _ECHOES_MAX: Final = 48  # reports of the parent's. A later one echoes what that one did
 _DATA_BYTES_MAX: Final = 4_200  # in an offer
@@ -26,7 +28,9 @@ class Child:
         self.id = child
         self.nonce = nonce
         self.reports = 0  # the number of its last
-        self.motes = 0
+        self.sums = [0] * SUMS
+        self.takes_batches = False  # in place of pieces. It can then have each as soon as its parent does
+        self.batches = 0  # that it has been sent
         self.affords = 0
         self.has_source = False
         self.candidates: list[int] = []
@@ -36,23 +40,67 @@ class Child:
         self._on_sent = on_sent
         self._echoes = bytearray()  # its last report, as the parent began each of its own
         self._awaited_until_s = 0
-        self._is_ready = False  # it has said what it wants, and has not been given up since
+        self._recall_s = 0  # or 0 once it has been
+        self._sent_s = 0
+        self.is_ready = False  # it has said what it wants, and has not been given up since
         self._offers = 0
-        self._batches = 0  # that it has been sent
         self._knows_outcome = False
         self._transfer: Transfer | None = None
+        self._await()
 
-    def is_awaited(self) -> bool:
-        return self._mote.now_s() < self._awaited_until_s
+    def motes(self) -> int:
+        return self.sums[MOTES]
+
+    def next_look_s(self, now_s: int) -> int:
+        """When its parent should look at it again, or 0 if it is not waited for."""
+        if now_s >= self._awaited_until_s:
+            return 0
+        if self.takes_batches and self._transfer and self.keeps_up(now_s):
+            return self._sent_s + _STALLED_S
+        return self._recall_s or self._awaited_until_s
+
+    def keeps_up(self, now_s: int) -> bool:
+        return self.is_ready and not (self._transfer and now_s >= self._sent_s + _STALLED_S)
+
+    def batches_had(self) -> int:
+        return self.batches - bool(self._transfer)
+
+    def take_recall(self, now_s: int) -> bool:
+        """Whether it has just been silent for so long that it may have rebooted."""
+        if not 0 < self._recall_s <= now_s < self._awaited_until_s:
+            return False
+        self._recall_s = 0
+        return True
+
+    def note_rebooted(self) -> None:
+        """It is waited for until it has joined again."""
+        self.stop()
+        self._await()
+        self.is_ready, self._recall_s = False, self._mote.now_s()
+
+    def note_replaced(self) -> None:
+        """Its id has joined again, here or elsewhere. Unless it was silent, that may be a twin."""
+        if not self._recall_s:
+            self.stop()
+            self._awaited_until_s, self.is_ready = 0, False
+        if self.sums[MOTES] > 1 or not self._recall_s:  # its branch will be counted again
+            self.sums = [self.sums[at] * (at == EARNING) for at in range(SUMS)]
+
+    def _await(self) -> None:
+        now_s = self._mote.now_s()
+        self._recall_s, self._awaited_until_s = now_s + _RECALL_S, now_s + SILENCE_S
+        if self._courier.ways.is_fading:  # so it is likelier to come back, and another wave is slow
+            self._awaited_until_s += min(self.motes(), SILENCE_S)
 
     def take_report(self, report: Report) -> None:
-        self.reports, self.affords = report.number, report.affords
-        self.motes += report.sums[MOTES]
-        self.has_source, self.candidates = bool(report.has_source), report.candidates[-HEIRS:]
-        self._is_ready = report.number > 1
-        self._awaited_until_s = self._mote.now_s() + SILENCE_S if report.has_more else 0
-        for marks, chunk, places in parse_parts(report.parts):
-            if not marks & HOLDS and not self._batches:
+        self.nonce, self.reports, self.has_source = report.nonce, report.number, bool(report.has_source)
+        if report.sums:
+            self.sums, self.affords, self.candidates = report.sums, report.affords, report.candidates[-HEIRS:]
+        self.is_ready, self._awaited_until_s = report.number > 1, 0
+        if report.has_more:
+            self._await()
+        for marks, chunk, places in [] if self.batches else parse_parts(report.parts):
+            if not marks & HOLDS:
                 self.wants += ids_in(chunk, places)[: _WANTS_MAX - len(self.wants)]
 
     def note_echo(self, number: int) -> None:
@@ -61,38 +109,46 @@ class Child:
             self._echoes.extend(bytes(number - 1 - len(self._echoes)))
             self._echoes.append(min(self.reports, _ECHOES_MAX))
 
-    def takes_batches(self, page: Page) -> bool:
-        """In place of pieces. It can then have each as soon as its parent does."""
-        return bool(page.batches) and (self._batches > 0 or len(self.wants) > max(page.pieces_max, 1))
+    def next_batches(self, page: Page) -> list[bytes]:
+        return page.batches[self.batches : self.batches + _DATA_BYTES_MAX // len(page.batches[0])]
 
     def serve(self, terms: Terms | None, echo: int, page: Page | None, outcome: Outcome | None) -> None:
         """Send what is next, if anything is. `echo` is what the parent's own offer had."""
-        if self._transfer or not self._is_ready:
+        if self._transfer or not self.is_ready:
             return
         if terms:
             echo = min(echo, _ECHOES_MAX)
             echoed = self._echoes[echo - 1] if 0 < echo <= len(self._echoes) else 0
             offer = Offer(self.nonce, self._offers + 1, echoed, terms)
-            if page and self.takes_batches(page):
+            if page and page.batches and self.takes_batches:
                 self._fill_with_batches(offer, page)
             elif page and self.wants:
                 self._fill_with_pieces(offer, page)
             if offer.data or not self._offers:
                 self._offers += 1
                 if offer.data:
-                    self._awaited_until_s = self._mote.now_s() + SILENCE_S
-                self._transfer = Transfer(self._courier, self.id, Offer, offer.pack(), self._on_end)
+                    self._await()
+                    self._sent_s = self._mote.now_s()
+                data, offer.data = offer.data, b""
+                self._transfer = Transfer(
+                    self._courier, self.id, Offer, offer.pack(), self._on_end, bulk=data
+                )
+                self._transfer.note_waiting(self.motes())
                 return
-        if outcome and self.has_source and not self._knows_outcome:
+        if outcome and not self._knows_outcome and (self.has_source or self._has_heir(terms)):
             self._knows_outcome = True
             self._transfer = Transfer(self._courier, self.id, Outcome, outcome.pack(), self._on_end)
 
+    def _has_heir(self, terms: Terms | None) -> bool:
+        """The first, whose wave will tell the outcome to all."""
+        return terms is not None and any(one % PLACES_MAX in terms.heirs[:1] for one in self.candidates)
+
     def _fill_with_batches(self, offer: Offer, page: Page) -> None:
-        batches = page.batches[self._batches : self._batches + _DATA_BYTES_MAX // len(page.batches[0])]
-        offer.batch, offer.data = self._batches + 1, b"".join(batches)
-        self._batches += len(batches)
+        batches = self.next_batches(page)
+        offer.batch, offer.data = self.batches + 1, b"".join(batches)
+        self.batches += len(batches)
         self.wants = []
-        offer.has_more = int(self._batches < page.terms.batches)
+        offer.has_more = int(self.batches < page.terms.batches)
 
     def _fill_with_pieces(self, offer: Offer, page: Page) -> None:
         pieces: list[bytes] = []
@@ -110,9 +166,10 @@ class Child:
 
     def _on_end(self, has_arrived: bool) -> None:
         self._transfer = None
-        self._is_ready = has_arrived
+        self.is_ready = has_arrived
         self._on_sent()
 
     def stop(self) -> None:
         if self._transfer:
             self._transfer.stop()
+            self._transfer = None

@@ -10,6 +10,7 @@ from frostline.formats.limits import HOUR_S
 from frostline.formats.marks import DOUBLED, HERE, PLACES_MAX
 from frostline.formats.share import HEAD_BYTES_MAX, SLICES_MAX, SUMS_MAX, WIDTH_BYTES_MAX
 from frostline.formats.waves import (
+    CALLS,
     CERTAIN,
     DOUBTING,
     EARNING,
@@ -18,6 +19,7 @@ from frostline.formats.waves import (
     MOTES,
     OLD,
     RANK_BYTES,
+    UNHEARD,
     WEAR,
     Forecast,
     Terms,
@@ -33,7 +35,11 @@ from frostline.mote.seal_bound import usual_slack
 from frostline.mote.store.spreading import has_grown, sample_of
 from frostline.mote.thin_bound import PART_BYTES_MAX, Plan
 
-_SPARE_SHARE: Final = 6  # of the votes that a quorum leaves, one in so many may fail to come
+_SPARE_PERCENT: Final = 42  # of the votes that a quorum leaves, so many may fail to come
+_LEFT_SHARE: Final = 8  # of a page. If more readings than that are left behind, the next turn is hurried
+_MISSED_SHARE: Final = 25  # of the motes: likewise
+_HURRIED_LOAD_MAX: Final = 500  # frames of the mean mote's, beyond which more turns would seal less
+_FADING_SHARE: Final = 12  # of calls over good links. If more go unheard, links are fading
 _USUAL_PERIODS: Final = 2  # of traffic, which a page may take on when the flash has nothing to spare
 _TWINS_MAX: Final = 4  # more doubled ids are likelier the branch of a relay that rebooted
 
@@ -53,25 +59,26 @@ class Closing:
         self._mote = mote
         self._branch = branch
         self._tally = tally
+        self._sums = branch.sums()
         self._ids = max(tally.ids(), branch.marks.ids())
         self._places = places_for(self._ids, mote.config.stripes)
         store = mote.state.store
         batches = max(-(-len(branch.cargo) // mote.shape.readings), 1)
         self._most_bytes = store.room.batch_bytes + store.spare_bytes() // batches
-        self._sealing = self._plan_to_seal(self._most_bytes, branch.sums[DOUBTING])
+        self._sealing = self._plan_to_seal(self._most_bytes, self._sums[DOUBTING])
         self.can_seal = self._sealing is not None
 
     def _plan_for(self, absent: int, most_bytes: int) -> Plan | None:
-        """It spares as many votes as cost no more flash."""
+        """It spares as many votes as cost no more flash, and no more rows for each mote."""
         shape, quorum = self._mote.shape, self._mote.config.quorum
         plan = thin_bound.choose_with_slack(self._places, absent, shape, quorum, most_bytes)
-        spare = (quorum - absent) // _SPARE_SHARE
+        spare = (quorum - absent) * _SPARE_PERCENT // 100
         while plan and spare > usual_slack(quorum):
-            if roomy := thin_bound.choose(
-                self._places, quorum - 1 - absent - spare, shape, quorum, plan.batch_bytes
-            ):
+            blind = quorum - 1 - absent - spare
+            roomy = thin_bound.choose(self._places, blind, shape, quorum, plan.batch_bytes)
+            if roomy and (roomy.coding.rows_each <= plan.coding.rows_each or 6 * spare <= quorum):
                 return roomy
-            spare //= 2
+            spare = spare * 3 // 4
         return plan
 
     def _plan_to_seal(self, most_bytes: int, doubting: int) -> Plan | None:
@@ -96,7 +103,7 @@ class Closing:
             return (
                 Obstacle.RELAY_BUDGET if self._branch.affords() < len(self._branch.cargo) else Obstacle.NONE
             )
-        if self._plan_to_seal(PART_BYTES_MAX, self._branch.sums[DOUBTING]):
+        if self._plan_to_seal(PART_BYTES_MAX, self._sums[DOUBTING]):
             return Obstacle.FLASH_FULL
         return Obstacle.ROSTER_IN_DOUBT if self._plan_to_seal(PART_BYTES_MAX, 0) else Obstacle.TOO_FEW_MOTES
 
@@ -105,7 +112,9 @@ class Closing:
         branch, plan = self._branch, self._sealing or self._plan_to_store()
         room = min(branch.affords(), self._flash_batches(plan) * self._mote.shape.readings)
         cargo = branch.cargo[:room] if self._is_worth_storing() else []
-        terms = Terms(self._forecast(room))
+        sooner_s = self._mote.sooner_s if self._should_hurry(len(cargo)) else 0
+        terms = Terms(self._forecast(room, len(cargo), self._mote.period_s - sooner_s))
+        terms.sooner_s = sooner_s
         terms.heirs = [one % PLACES_MAX for one in reversed(branch.candidates())]
         twins = branch.marks.listed(DOUBLED)
         terms.twin = twins[0] + 1 if 0 < len(twins) <= _TWINS_MAX else 0
@@ -113,7 +122,7 @@ class Closing:
             terms.sample = 0 if self.can_seal else sample_with(self._mote, branch, HERE)
             return terms, []
         terms.ids, terms.plan, terms.before = self._ids, plan.number, before
-        terms.earning = branch.sums[EARNING]
+        terms.earning = self._sums[EARNING]
         terms.max_age_hours = min(-(-max([age_minutes(one) for one in cargo]) // 60), AGE_HOURS_MAX)
         return terms, self._pack(terms, [one[RANK_BYTES:] for one in cargo])
 
@@ -131,14 +140,32 @@ class Closing:
         fitting = min(room_bytes, SUMS_BYTES_MAX) // (plan.batch_bytes + WIDTH_BYTES_MAX)
         return min(1 + (usual_bytes + store.spare_bytes()) // store.room.batch_bytes, fitting)
 
-    def _forecast(self, room: int) -> Forecast:
+    def _is_fading(self) -> bool:
+        return _FADING_SHARE * (self._sums[UNHEARD] - 1) > self._sums[CALLS]
+
+    def _should_hurry(self, taken: int) -> bool:
+        mote, sums, tally = self._mote, self._sums, self._tally
+        if not self.can_seal or sums[LOAD] > _HURRIED_LOAD_MAX * sums[MOTES]:
+            return False
+        if self._is_fading() and 4 * (mote.now_s() - self._branch.joined_s) > mote.period_s:
+            return False  # the two would overlap
+        missed = min(self._branch.wave.forecast.reach, tally.members) - tally.members + tally.absent()
+        has_left = _LEFT_SHARE * (sums[FRESH] + sums[OLD] - taken) > taken
+        return (has_left or _MISSED_SHARE * missed > tally.members) and mote.state.store.spare_bytes() > 0
+
+    def _forecast(self, room: int, taken: int, period_s: int) -> Forecast:
         """The chances admit a little more than a page, so however much waits, a turn lifts about one."""
-        sums, tally = self._branch.sums, self._tally
-        room = max(room, self._mote.page_readings // 2)  # the next turn has other relays
-        fresh = min(1 + CERTAIN * 12 * room // (10 * sums[FRESH] + 10), CERTAIN)
-        old = min(1 + CERTAIN * max(11 * room - 10 * sums[FRESH], 0) // (10 * sums[OLD] + 10), CERTAIN)
+        sums, tally = self._sums, self._tally
+        room = max(room, self._mote.page_readings * 3 // 4)  # the next turn has other relays
+        will_be_fresh = max(sums[FRESH] - taken, 0) + self._mote.config.readings_per_hour * period_s // HOUR_S
+        will_be_old = max(sums[OLD] - max(taken - sums[FRESH], 0), 0)
+        fresh = min(1 + CERTAIN * 13 * room // (10 * will_be_fresh + 10), CERTAIN)
+        old = min(1 + CERTAIN * max(12 * room - 10 * will_be_fresh, 0) // (10 * will_be_old + 10), CERTAIN)
         load, wear = sums[LOAD] // sums[MOTES], sums[WEAR] // sums[MOTES]
-        return Forecast(int(self.can_seal), tally.members - tally.absent(), fresh, old, load, wear)
+        reach = tally.members - tally.absent()
+        if self.can_seal and self._branch.is_busy:  # or each turn would wait for fewer than the last
+            reach = max(reach, min(self._branch.wave.forecast.reach, tally.members))
+        return Forecast(int(self.can_seal), reach, fresh, old, load, wear, int(self._is_fading()))
 
     def _pack(self, terms: Terms, readings: list[bytes]) -> list[bytes]:
         """All but the last are padded to one length, so that the terms need only two."""

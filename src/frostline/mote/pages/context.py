@@ -13,11 +13,13 @@ if TYPE_CHECKING:
     from frostline.mote.rounds import RoundParts
 
 PAGES: Final = "pages"  # the protocol
-PERIOD_MAX_S: Final = 20 * 60  # two turns may fail, and a reading still seals within 90 minutes
-_PERIOD_MIN_S: Final = 4 * 60  # a wave takes longer, and a mote has room for only a few
+PERIOD_MAX_S: Final = 27 * 60  # two turns may fail, and a reading still seals within 90 minutes
+_PERIOD_MIN_S: Final = 150  # since each turn costs every mote about 20 frames
+_HURRIED_MIN_S: Final = 5 * 60  # by when relays know what the last page will cost them
 _WAVES_BYTES: Final = 38_400  # of a mote's 64 KB, for all that grows with the survey
 _ID_BITS: Final = 5  # of that, for each mote's marks
-_USUAL_PERCENT: Final = 63  # of a page. The rest clears a backlog within twice its wait
+_USUAL_PERCENT: Final = 85  # of a page, so that chance seldom overfills one
+_HURRIED_PERCENT: Final = 50  # the rest clears a backlog within its wait
 _AIR_BYTES_PER_MJ: Final = 555
 
 
@@ -32,7 +34,7 @@ def page_readings(config: "MoteConfig", shape: "BatchShape") -> int:
 
 
 def period_s(config: "MoteConfig", shape: "BatchShape") -> int:
-    """From one turn to the next. Nothing ever hurries it."""
+    """From one turn to the next, unless that is hurried."""
     filled_s = _USUAL_PERCENT * page_readings(config, shape) * (HOUR_S // 100) // config.readings_per_hour
     return min(max(filled_s, _PERIOD_MIN_S), PERIOD_MAX_S)
 
@@ -50,6 +52,8 @@ class Context:
         self.telemetry = parts.telemetry
         self.page_readings = page_readings(config, shape)
         self.period_s = period_s(config, shape)
+        hurried_s = max(self.period_s * _HURRIED_PERCENT // _USUAL_PERCENT, _HURRIED_MIN_S)
+        self.sooner_s = max(self.period_s - hurried_s, 0)  # after a turn that left readings behind
         self.crossing_s = 60 + int(4 * sqrt(config.deployed))  # for a flood to cross the basin
 
     def now_s(self) -> int:

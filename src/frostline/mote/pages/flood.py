@@ -4,98 +4,141 @@ from collections.abc import Callable
 from functools import partial
 from typing import Final
 
-from frostline.formats.waves import Forecast, Wave
+from frostline.formats.waves import Wave
 from frostline.mote.pages.context import Context
-from frostline.mote.pages.courier import Courier, Transfer
+from frostline.mote.pages.courier import AWAKE_S, Courier, Transfer
 
+DOZING_S: Final = 4.0  # between samples, at a leaf of the tree
 _HOP_MS: Final = 400  # about one sample, so that fewer hops win among equals
-_RETRY_MS: Final = 3_000  # for each further try that a call and its answer take over that link
-_LOAD_FRAMES: Final = 200  # beyond the usual, which cost a second. It grows as the square
-_WEAR_MS: Final = 180  # at the usual wear. It doubles with each `_WEAR_MJ` more, four times at most
-_WEAR_MJ: Final = 45
-_WAIT_MAX_MS: Final = 40_000  # by then any other way has been taken
-# Near the owner each child is sent the whole page. So there a mote calls all but two late.
-_FORK_MAX: Final = 2
-_FORK_DEPTH: Final = 3
-_FORK_MS: Final = 3_000
-_JOIN_MS: Final = 2_000  # after the last call, for a first report that was not sent as its reply
-_AGAIN_S: Final = 45  # until calls that failed are made again, since most flickers are short
+_SPREAD_MS: Final = 2_500  # at random, or half of all calls collide
+_RETRY_MS: Final = 2_000  # for each further try that a call and its answer take over that link
+_LINK_MAX_MS: Final = 10_000
+_LONE_MS: Final = 6_000  # where links fade, for one that may have no helper
+# A mote that has spent more than the usual waits for a *toll*, so that the next trunk goes round it.
+_LOAD_FRAMES: Final = 260  # of the last hour, which cost a second
+_LOAD_MAX_MS: Final = 45_000
+_WEAR_MJ: Final = 300  # of the last days, which do so with a third of the usual wear added
+_WEAR_MAX_MS: Final = 20_000
+_AWAITED_MS: Final = 4_000  # a later call seldom finds a child, if there is another way to it
+_JOIN_MS: Final = 2_000  # after the last call, for a first report, where radios do not acknowledge
+_SETTLE_S: Final = 7  # for which a mote stays awake at least, by when most neighbours have called
+_AGAIN_S: Final = 20  # until calls that failed are made again, and twice as long each time
 _PASSES: Final = 3
-_WAYS_ROUND_MIN: Final = 3  # of two better hops, for a link to be left out
+
+
+def _toll_ms(excess: int, unit: int, most_ms: int) -> int:
+    """It grows as the fourth power, so the few that matter are shunned, and the many slow no flood."""
+    tenths = min(10 * max(excess, 0) // unit, 100)
+    return min(tenths * tenths * tenths * tenths // 10, most_ms)
 
 
 class Flood:
-    """Calls each neighbour that has not called. `on_done` is told when none is waited for."""
+    """Calls each neighbour that has not called. `on_done` is told when none is waited for.
+
+    `on_note` is told of each neighbour whose radio acknowledges, and with what.
+    """
 
     def __init__(
-        self, mote: Context, courier: Courier, pack: Callable[[], bytes], on_done: Callable[[], None]
+        self,
+        mote: Context,
+        courier: Courier,
+        pack: Callable[[], bytes],
+        on_done: Callable[[], None],
+        on_note: Callable[[int, int], None],
     ) -> None:
         self.is_busy = True
+        self.calls = 0  # over good links that worked when last tried
+        self._unanswered: list[int] = []  # of those
+        self._settled_s = mote.now_s() + _SETTLE_S
         self._mote = mote
         self._courier = courier
         self._pack = pack
         self._on_done = on_done
+        self._on_note = on_note
         self._waiting: list[tuple[int, int]] = []  # when to call, in ms from the start, and whom
         self._at_ms = 0
         self._calls: dict[int, Transfer] = {}
         self._awaited: list[int] = []  # until each has had one try
         self._failed: list[int] = []
+        self._spare: list[int] = []  # neighbours to which there is another way, and so one pass will do
         self._passes = 1
+        self._period_s = 0.0  # between the samples of those that it calls, or 0 if it cannot tell
 
-    def start(self, forecast: Forecast, depth: int, peers: list[int]) -> None:
-        """Its `peers` in the last tree are called however their links seem, since those spanned the mesh.
-
-        It waits only for them and for those that it knows no better way to. Any other is seldom its child.
-        """
-        mote, ways = self._mote, self._courier.ways
+    def start(self, wave: Wave, peers: list[int], owed_frames: int) -> None:
+        """Its `peers` in the last tree are called however their links seem, since those spanned the mesh."""
+        mote, ways, forecast = self._mote, self._courier.ways, wave.forecast
+        self._period_s = DOZING_S if (wave.repeat or wave.is_closed) and not ways.is_fading else AWAKE_S
         mote.radio.neighbours.refresh()
         typical = int(100 * mote.radio.neighbours.typical_prr)
-        load = max(mote.radio.budget.spent() - forecast.load, 0)
-        doublings = min(max((mote.wear_mj() - forecast.wear) // _WEAR_MJ, 0), 4)
-        toll_ms = 0 if not depth else (_WEAR_MS << doublings) + load * load // (_LOAD_FRAMES**2 // 1_000)
-        ways_round = ways.ways_round()
+        load = mote.radio.budget.spent() + owed_frames
+        toll_ms = _toll_ms(load - forecast.load, _LOAD_FRAMES, _LOAD_MAX_MS)
+        toll_ms += _toll_ms(mote.wear_mj() - forecast.wear, _WEAR_MJ + forecast.wear // 3, _WEAR_MAX_MS)
+        ways_round = ways.for_a_flood()
         for peer in peers:
-            ways_round[peer] = 0
-        self._awaited = [one for one in sorted(ways_round) if not ways_round[one]]
-        for neighbour in [one for one in ways_round if ways_round[one] < _WAYS_ROUND_MIN]:
+            ways_round.setdefault(peer, 0)
+        for neighbour in sorted(ways_round):
             percent = min(ways.percent(neighbour), typical)
-            link_ms = _RETRY_MS * typical * typical // (percent * percent) - _RETRY_MS
-            self._waiting.append((min(_HOP_MS + link_ms + toll_ms, _WAIT_MAX_MS), neighbour))
+            link_ms = min(_RETRY_MS * typical * typical // (percent * percent) - _RETRY_MS, _LINK_MAX_MS)
+            link_ms += _LONE_MS if ways.is_fading and ways.is_lone(neighbour) else 0
+            wait_ms = _HOP_MS + link_ms + (toll_ms if wave.depth else 0)
+            self._waiting.append((wait_ms + mote.rng.randrange(_SPREAD_MS), neighbour))
+            if neighbour not in ways.silent and (wait_ms <= _AWAITED_MS or not ways_round[neighbour]):
+                self._awaited.append(neighbour)
         self._waiting.sort()
-        for at in range(_FORK_MAX, len(self._waiting)) if depth < _FORK_DEPTH else []:
-            self._waiting[at] = self._waiting[at][0] + _FORK_MS * (_FORK_DEPTH - depth), self._waiting[at][1]
+        self._spare = [one for one in sorted(ways_round) if ways_round[one] and one not in peers]
         self._call_next()
         self._settle(-1)
 
     def _call_next(self) -> None:
         while self._waiting and self._waiting[0][0] <= self._at_ms:
-            self.call(self._waiting.pop(0)[1])
+            self.call(self._waiting.pop(0)[1], self._period_s)
         if self._waiting:
             self._mote.timers.after((self._waiting[0][0] - self._at_ms) / 1_000, self._call_next)
             self._at_ms = self._waiting[0][0]
 
-    def call(self, neighbour: int) -> None:
+    def call(self, neighbour: int, period_s: float = 0.0) -> None:
+        """Briefly, if it is known how often that one samples."""
         if neighbour not in self._calls:
-            on_end = partial(self._on_end, neighbour)
+            on_end, tries = (
+                partial(self._on_end, neighbour),
+                self._courier.hasty_tries() + (not self._courier.ways.is_fading) if period_s else 0,
+            )
             self._calls[neighbour] = Transfer(
-                self._courier, neighbour, Wave, self._pack(), on_end, is_brief=True
+                self._courier, neighbour, Wave, self._pack(), on_end, True, b"", period_s or DOZING_S, tries
             )
 
+    def unheard(self) -> int:
+        """Of its `calls`. Where two collided, the neighbour has mostly called back."""
+        return len([one for one in self._unanswered if one in self._courier.ways.silent])
+
+    def recall(self, child: int) -> None:
+        """It may have rebooted, and would then join again."""
+        self._passes, self._spare = 1, []
+        self.call(child, DOZING_S * self._courier.ways.is_fading)
+
     def _on_end(self, neighbour: int, has_arrived: bool) -> None:
-        del self._calls[neighbour]
-        if has_arrived:
-            self._courier.ways.note_heard(neighbour, self._mote.now_s())
-        else:
-            self._courier.ways.note_silent(neighbour)
-        if not has_arrived and neighbour not in self._failed and self._passes < _PASSES:
+        note = self._calls.pop(neighbour).ack_note
+        if has_arrived and self._mote.radio.layer.acknowledges:
+            self._on_note(neighbour, note)
+        ways = self._courier.ways
+        if neighbour in ways.silent:
+            ways.silent.remove(neighbour)
+        elif (
+            self._passes == 1 and self._period_s == AWAKE_S and self._mote.radio.neighbours.is_good(neighbour)
+        ):
+            self.calls += 1
+            self._unanswered += [neighbour] * (not has_arrived)
+        if not has_arrived:
+            ways.note_silent(neighbour)
+        if not has_arrived and neighbour not in self._failed + self._spare and self._passes < _PASSES:
             self._failed.append(neighbour)
-            self._mote.timers.within(_AGAIN_S, self._call_again)
+            self._mote.timers.within(_AGAIN_S * self._passes, self._call_again)
         self._settle(neighbour)
 
     def _call_again(self) -> None:
         self._passes += 1
         while self._failed:
-            self.call(self._failed.pop())
+            self.call(self._failed.pop(), DOZING_S * (self._passes < _PASSES))
 
     def note_joined(self, neighbour: int) -> None:
         """It is in this wave, and needs no call."""
@@ -109,7 +152,8 @@ class Flood:
     def _settle(self, neighbour: int) -> None:
         self._awaited = [one for one in self._awaited if one != neighbour]
         if self.is_busy and not self._awaited:
-            self._mote.timers.within(_JOIN_MS / 1_000, self._finish)
+            join_s = 0.0 if self._mote.radio.layer.acknowledges else _JOIN_MS / 1_000
+            self._mote.timers.within(max(self._settled_s - self._mote.timers.now_s, join_s), self._finish)
 
     def _finish(self) -> None:
         self.is_busy = False

@@ -8,7 +8,7 @@ from typing import Final
 
 from frostline.formats.marks import HOLDS
 from frostline.formats.reading import tick_of
-from frostline.formats.waves import Forecast, Outcome, Wave
+from frostline.formats.waves import ABLE, Forecast, Outcome, Wave
 from frostline.mote.events import Obstacle, RoundDecided
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.closing import Closing, sample_with
@@ -20,10 +20,11 @@ from frostline.mote.pages.timetable import Timetable
 from frostline.mote.thin_bound import spare_holders
 
 _REPEATS_MAX: Final = 2  # each costs every mote about 20 frames
-_STILL_S: Final = 90  # with next to no news, after the last child has been given up
+_STILL_S: Final = 45  # with next to no news, after the last child has been given up
+_FADING_STILL_S: Final = 150
 _CLOSE_BY_S: Final = 15 * 60  # whatever is still awaited. A page's name allows for readings up to 30 minutes
 _LOOK_EVERY_S: Final = 10
-_SHORT_SHARE: Final = 16  # of a quorum. So many fewer than in the last turn are not waited for
+_SHORT_SHARE: Final = 10  # of a quorum. So many fewer than in the last turn are not waited for
 
 
 class Owner:
@@ -36,13 +37,16 @@ class Owner:
         self._mote = mote
         self._stakes = stakes
         self._join = join
+        self._timetable = timetable
         self._turn = timetable.turn + 1
         self._precedence = timetable.precedence
         self._stripe = self._turn % stripes
         nonce = mote.rng.randrange((1 << 32) // stripes) * stripes + self._stripe
         self.name = tick_of(mote.state.clock.wall_s).to_bytes(3, "big") + nonce.to_bytes(4, "big")
         can_seal = int(bool(last.can_seal) and stakes.failures < 2)  # or each turn would store them all again
-        self._forecast = Forecast(can_seal, last.reach, last.fresh, last.old, last.load, last.wear)
+        self._forecast = Forecast(
+            can_seal, last.reach, last.fresh, last.old, last.load, last.wear, last.is_fading
+        )
         self._began_s = self._news_s = mote.now_s()
         self._short_s = 0  # when too few had last reported
         self._counted = 0  # marks, at that news
@@ -60,7 +64,7 @@ class Owner:
         )
         wave.roster_version, wave.roster_mark = roster.version, roster.mark
         wave.is_closed = int(last is not None and last.page is not None)
-        wave.due_in_s = max(self._began_s + mote.period_s - mote.now_s(), 0)
+        wave.due_in_s = self._timetable.due_in_s() if last else mote.period_s
         branch = self._join(wave)
         if last and last.page:
             branch.take_terms(last.page.terms, 0)
@@ -73,6 +77,9 @@ class Owner:
         self._wave, self._news_s, self._counted = (branch, tally), mote.now_s(), 0
         branch.start()
 
+    def is_over(self) -> bool:
+        return self._wave is None
+
     def look(self) -> None:
         """After each event of its wave, and now and then."""
         if not self._wave or self._wave[0].is_stopped or self._wave[0].is_over():
@@ -80,10 +87,12 @@ class Owner:
             return
         mote, (branch, tally) = self._mote, self._wave
         mote.timers.after(_LOOK_EVERY_S, self.look)
+        tally.able = branch.sums()[ABLE]
         counted = tally.present() + tally.voters()
-        if branch.is_busy() or counted > self._counted + mote.config.quorum // 100:
+        if branch.is_busy or counted > self._counted + mote.config.quorum // 100:
             self._counted, self._news_s = counted, mote.now_s()
-        is_still = mote.now_s() >= self._news_s + _STILL_S
+        forecast = branch.terms.forecast if branch.terms else self._forecast
+        is_still = mote.now_s() >= self._news_s + (_FADING_STILL_S if forecast.is_fading else _STILL_S)
         if not mote.roster.is_standing(branch.wave.roster_version, branch.wave.roster_mark):
             if self._may_repeat(branch):
                 self.flood()
@@ -97,6 +106,8 @@ class Owner:
     def _may_repeat(self, branch: Branch) -> bool:
         if self._mote.radio.budget.is_nearly_spent:  # it would end the last wave, and not pay for the next
             return False
+        if self._timetable.turn != self._turn:  # nobody would follow it
+            return False
         within_s = PERIOD_MAX_S if branch.page else _CLOSE_BY_S - self._mote.crossing_s
         return branch.wave.repeat < _REPEATS_MAX and self._mote.now_s() < self._began_s + within_s
 
@@ -105,7 +116,7 @@ class Owner:
         short = min(self._forecast.reach, tally.members) - (tally.members - tally.absent())
         if short > mote.config.quorum // _SHORT_SHARE or not self._forecast.can_seal:  # so more may come
             self._short_s = mote.now_s()
-        has_waited = not branch.is_busy() or mote.now_s() >= self._short_s + _STILL_S
+        has_waited = not branch.is_busy or mote.now_s() >= self._short_s + _STILL_S
         is_all = has_waited and short <= mote.config.quorum // _SHORT_SHARE
         if not (is_all or is_still or mote.now_s() >= self._began_s + _CLOSE_BY_S):
             return
@@ -126,7 +137,7 @@ class Owner:
 
     def _count(self, branch: Branch, tally: Tally, page: Page, is_still: bool) -> None:
         if not page.terms.forecast.can_seal:
-            if not branch.is_busy():
+            if not branch.is_busy:
                 self._decide(branch, tally, False)
         elif tally.is_sealed(self._blind_max, self._spare_holders(page)):
             self._decide(branch, tally, True)

@@ -75,15 +75,19 @@ class Page:
 
     def add_batches(self, first: int, data: bytes) -> None:
         """They must come in order."""
-        while data and first == len(self.batches) < self.terms.batches:
+        while data and first <= len(self.batches) < self.terms.batches:
             size = self.plan.coding.generation_size * self._symbol_bytes[first]
             if len(data) < size:
                 raise Malformed("a batch ends early")
-            for body in bodies_of(data[:size]):
-                source = source_of(body)
-                self._receipts[source] = self._receipts.get(source, b"") + self.receipt_of(body)
-            self.batches.append(data[:size])
+            if first == len(self.batches):
+                self._add_batch(data[:size])
             first, data = first + 1, data[size:]
+
+    def _add_batch(self, batch: bytes) -> None:
+        for body in bodies_of(batch):
+            source = source_of(body)
+            self._receipts[source] = self._receipts.get(source, b"") + self.receipt_of(body)
+        self.batches.append(batch)
 
     def add_pieces(self, data: bytes) -> None:
         at = 0
@@ -107,8 +111,7 @@ class Page:
         return len(self._pieces.get(mote, b"")) or self._receipts_start + len(self._receipts_for(mote))
 
     def take_piece(self, mote: int) -> bytes:
-        """One that came from the parent is given only once."""
-        return self._pieces.pop(mote, b"") or self._make_piece(mote)
+        return self._pieces.get(mote) or self._make_piece(mote)
 
     def _receipts_for(self, mote: int) -> bytes:
         return self._receipts.get(mote, b"")[: RECEIPTS_MAX * RECEIPT_BYTES]

@@ -12,27 +12,35 @@ from typing import Final
 from frostline.formats import waves
 from frostline.formats.hops import is_hop
 from frostline.formats.malformed import Malformed
+from frostline.formats.page_log import PAGE_NAME_BYTES
 from frostline.formats.records import HintRecord, to_signed, to_unsigned
 from frostline.formats.waves import Links, Offer, Outcome, Report, Wave
 from frostline.mote.events import LeaveReason, RoundJoined, RoundStarted, StartReason
 from frostline.mote.pages.branch import Branch
+from frostline.mote.pages.child import SILENCE_S
 from frostline.mote.pages.context import Context, held_bytes_max
 from frostline.mote.pages.courier import AWAKE_S, Courier, Transfer
+from frostline.mote.pages.flood import DOZING_S
 from frostline.mote.pages.owner import Owner
 from frostline.mote.pages.stakes import Stakes, number_of
-from frostline.mote.pages.timetable import Timetable
+from frostline.mote.pages.timetable import HINT_FIELDS, Timetable
 from frostline.mote.rounds import RoundParts, Rounds
+from frostline.mote.state import SHORT_OUTAGE_S
 
-_WAVES_MAX: Final = 3  # at the shortest period so many overlap
+_WAVES_MAX: Final = 8  # at the shortest period so many overlap
 _WAVE_LIFE_S: Final = 50 * 60  # longer than any wait for the next turn. It bounds only RAM
 _HELLOS_FOR_A_STRANGER: Final = 3  # each of which is answered in turn, until the link is known
-_DOZING_S: Final = 2.0  # between samples, at a mote for which few wait
-_RELAYED_MIN: Final = 8  # motes, for a relay to stay awake
-_SAMPLES_FOR_S: Final = 8 * 60  # after a wave's last event here, by when it has mostly gone on or failed
+# Seconds between samples, by the motes that wait on this one. A way through the tree has few small branches.
+_PERIODS_S: Final = (40, AWAKE_S), (10, 1.0), (3, 2.0), (0, DOZING_S)
+_POOR_PERCENT: Final = 70  # over a poorer link a call takes several samples, so those come twice as often
+_SAMPLES_FOR_S: Final = 14 * 60  # after a wave's last event here, by when it has mostly gone on or failed
+_VOTED_SAMPLES_FOR_S: Final = 5 * 60  # likewise, once the branch has had its pieces
+_ASKING_GAP_S: Final = 20  # at most, between requests for lists, which would otherwise collide
+_ASLEEP_S: Final = 8.0  # between samples, at most
 
 
 class PageRounds(Rounds):
-    """Every 20 minutes or sooner an owner floods, gathers a page of readings, and counts the votes for it."""
+    """Every 27 minutes or sooner an owner floods, gathers a page of readings, and counts the votes for it."""
 
     def __init__(self, parts: RoundParts) -> None:
         self._parts = parts
@@ -42,7 +50,9 @@ class PageRounds(Rounds):
         self._timetable = Timetable(mote, self._start_turn)
         self._branches: list[Branch] = []  # by rank, the highest last
         self._owner: Owner | None = None
-        self._has_asked_for_links = False  # in the last wave
+        self._unasked: list[int] = []  # for their lists
+        self._sampling = 0.0, 0  # the period that the link layer has, and until when
+        self._hinted: tuple[int, ...] = ()
 
     def is_in_round(self) -> bool:
         return bool(self._branches)
@@ -53,25 +63,30 @@ class PageRounds(Rounds):
     # The mote's calls
 
     def resume(self) -> bool:
-        """Its hint has only the link layer's part, since any neighbour tells the turn."""
-        hint, radio = self._mote.state.hint, self._mote.radio
-        if not (hint and hint.fields) or len(hint.fields) != radio.layer.hint_fields:
+        hint, layer = self._mote.state.hint, self._mote.radio.layer
+        if not hint or len(hint.fields) != layer.hint_fields + HINT_FIELDS:
             return False
-        return radio.layer.resume_time(tuple([to_signed(field) for field in hint.fields]), ())
+        self._hinted = tuple([to_signed(field) for field in hint.fields])
+        return layer.resume_time(self._hinted[:-HINT_FIELDS], ())
 
     def start(self, has_resumed: bool) -> None:
-        self._timetable.start()
+        if has_resumed and 0 <= self._mote.state.down_s < SHORT_OUTAGE_S:
+            self._timetable.resume(self._hinted[-HINT_FIELDS:])
+            if self._timetable.due_in_s() > self._mote.period_s // 2:  # so it may be called back to a wave
+                self._mote.radio.layer.expect_calls("helping", AWAKE_S, 0, SILENCE_S // 2)
+        else:
+            self._timetable.start()
 
     def tend(self) -> None:
         mote = self._mote
         for branch in [one for one in self._branches if mote.now_s() > one.joined_s + _WAVE_LIFE_S]:
             branch.tell_of_leaving(LeaveReason.TIMED_OUT)
             self._drop([branch])
-        if self._branches and (time := mote.radio.layer.time_hint()):
-            hint = HintRecord(tuple([to_unsigned(field) for field in time]))
-            if hint != mote.state.hint:
-                with suppress(OSError):
-                    mote.state.write(hint)
+        time = mote.radio.layer.time_hint() if self._branches else None
+        if time and (hint := time + self._timetable.hint()) != self._hinted:
+            with suppress(OSError):
+                mote.state.write(HintRecord(tuple([to_unsigned(field) for field in hint])))
+                self._hinted = hint
 
     def note_hello(self, sender: int) -> None:
         """Two motes that meet long after their boots measure their link now."""
@@ -123,22 +138,29 @@ class PageRounds(Rounds):
         for outcome in wave.outcomes:
             self._take_outcome(outcome)
         if best and wave.rank() == best.wave.rank():
-            best.flood.note_joined(sender)
+            best.take_wave(sender, wave)
         else:
             self._mote.telemetry.report(RoundJoined(number_of(wave.name), sender))
             wave.depth += 1
-            self._join(wave, sender).start()
+            branch = self._join(wave, sender)
+            branch.start(sum([one.owed_frames() for one in self._branches]))
             self._parts.note_version(sender, wave.roster_version)
 
     def _take_report(self, sender: int, report: Report) -> None:
         for branch in self._branches:
-            if branch.wave.name == report.name and branch.wave.repeat == report.repeat:
+            if not report.number:
+                branch.take_unknown(sender, report.nonce)
+            elif branch.wave.name == report.name and branch.wave.repeat == report.repeat:
                 branch.take_report(sender, report)
 
     def _take_offer(self, sender: int, offer: Offer) -> None:
         for branch in self._branches:
             if branch.parent == sender and branch.nonce == offer.nonce:
                 branch.take_offer(offer)
+        is_parent = any(branch.parent == sender for branch in self._branches)  # so it is for a twin
+        if not (is_parent or self._courier.is_sending(sender, Report)):
+            unknown = Report(bytes(PAGE_NAME_BYTES), 0, offer.nonce, 0)
+            Transfer(self._courier, sender, Report, unknown.pack(), is_brief=True)
 
     def _take_outcome(self, outcome: Outcome) -> None:
         if self._stakes.take_outcome(outcome):
@@ -154,7 +176,13 @@ class PageRounds(Rounds):
     def _tell_links(self, neighbour: int, asks: int) -> None:
         if not self._courier.is_sending(neighbour, Links):
             message = Links(asks, self._courier.ways.own_list()).pack()
-            Transfer(self._courier, neighbour, Links, message, is_brief=True)
+            Transfer(self._courier, neighbour, Links, message, is_brief=True, period_s=_ASLEEP_S, tries=3)
+
+    def _ask_for_a_list(self) -> None:
+        self._unasked = [one for one in self._unasked if not self._courier.ways.has_list(one)]
+        if self._unasked:
+            self._tell_links(self._unasked.pop(self._mote.rng.randrange(len(self._unasked))), 1)
+            self._mote.timers.after(1 + self._mote.rng.randrange(_ASKING_GAP_S), self._ask_for_a_list)
 
     # Waves
 
@@ -182,7 +210,12 @@ class PageRounds(Rounds):
         )
         self._drop(self._branches[: 1 - _WAVES_MAX])
         self._timetable.follow(wave)
-        self._has_asked_for_links = False
+        self._courier.ways.renew()
+        self._unasked = self._courier.ways.unlisted()
+        if self._unasked:
+            self._mote.timers.within(
+                _ASKING_GAP_S + self._mote.rng.randrange(_ASKING_GAP_S), self._ask_for_a_list
+            )
         if self._mote.radio.says_hellos:  # the round's own frames measure no link
             self._parts.say_hello(1)
         branch = Branch(
@@ -198,20 +231,25 @@ class PageRounds(Rounds):
 
     def _on_step(self) -> None:
         periods = [period for period in [self._period_for(branch) for branch in self._branches] if period]
-        for_s = _SAMPLES_FOR_S if periods else 0
-        self._mote.radio.layer.expect_calls("sampling", min(periods + [_DOZING_S]), 0, for_s)
-        if self._owner:
+        period_s, now_s, for_s = min(periods) if periods else 0.0, self._mote.now_s(), 0
+        if periods:
+            is_waiting = any(one.is_busy or one.awaits_offer() for one in self._branches)
+            for_s = _SAMPLES_FOR_S if is_waiting else _VOTED_SAMPLES_FOR_S
+        if period_s != self._sampling[0] or (periods and abs(now_s + for_s - self._sampling[1]) > 60):
+            self._sampling = period_s, now_s + for_s
+            self._mote.radio.layer.expect_calls("sampling", period_s or AWAKE_S, 0, for_s)
+        if self._owner and not self._owner.is_over():
             self._mote.timers.after(0, self._owner.look)
-        if not (self._has_asked_for_links or self._branches[-1].flood.is_busy):
-            self._has_asked_for_links = True
-            for neighbour in self._courier.ways.unlisted():
-                self._tell_links(neighbour, 1)
 
     def _period_for(self, branch: Branch) -> float:
         """Between the samples that this wave needs, or 0 if it needs none."""
-        may_help = self._mote.now_s() < self._courier.ways.fading_until_s and not branch.is_over()
-        if may_help or branch.is_busy():
+        ways, is_waiting = self._courier.ways, branch.is_busy or branch.awaits_offer()
+        if ways.is_fading or (branch.is_busy and not branch.terms):
             return AWAKE_S
-        if branch.is_over() or branch.is_cut_off or (branch.terms and not branch.has_source()):
+        if not (is_waiting or branch.is_reporting() or (branch.has_source() and not branch.is_over())):
             return 0.0
-        return AWAKE_S if branch.motes() >= _RELAYED_MIN else _DOZING_S
+        motes = branch.motes()
+        period_s = min([period_s for least, period_s in _PERIODS_S if motes >= least])
+        if branch.is_busy or ways.percent(branch.parent) < _POOR_PERCENT:
+            return max(period_s / 2, AWAKE_S)
+        return period_s if is_waiting else min(2 * period_s, DOZING_S)

@@ -20,10 +20,11 @@ from frostline.mote.store.store import NoRoom
 if TYPE_CHECKING:
     from frostline.mote.state import OwnReading
 
-_STAKES_MAX: Final = 8  # pages, which at the shortest period is as long as a reading is held back
+_STAKES_MAX: Final = 16  # pages, which at the shortest period is as long as a reading is held back
 _TOLD_MAX: Final = 2  # outcomes in a wave, and earlier pages in an offer. One may have passed a mote by
 _FRESH_S: Final = 75 * 60  # an older reading cannot seal within 90 minutes
-_HELD_BACK_S: Final = 30 * 60  # once offered. That is past the next turn, so a slow page is not stored twice
+_HELD_BACK_S: Final = 10 * 60  # once offered, so that a slow page is not stored twice,
+_HELD_BACK_CROSSINGS: Final = 3  # and so much longer
 _IS_OLD: Final = 1 << 15  # in a rank. Below it is the age in minutes, counted down
 
 
@@ -66,7 +67,7 @@ class Stakes:
         self._was_named = False  # as a twin, by the last page
 
     def _stake_in(self, name: bytes) -> _Stake:
-        for stake in self._stakes:
+        for stake in reversed(self._stakes):
             if stake.name == name:
                 return stake
         self._stakes = self._stakes[1 - _STAKES_MAX :] + [_Stake(name)]
@@ -77,7 +78,7 @@ class Stakes:
         self._stakes = []
 
     def outcome_of(self, name: bytes) -> Outcome | None:
-        for stake in self._stakes:
+        for stake in reversed(self._stakes):
             if stake.name == name:
                 return stake.outcome
         return None
@@ -124,8 +125,9 @@ class Stakes:
         """The fresh and the old. A backlog goes again for its seal only while the flash has room to spare."""
         mote, store = self._mote, self._mote.state.store
         held: list[int] = []
+        held_since_s = mote.now_s() - _HELD_BACK_S - _HELD_BACK_CROSSINGS * mote.crossing_s
         for stake in self._stakes:
-            if mote.now_s() < stake.offered_s + _HELD_BACK_S:
+            if stake.offered_s > held_since_s and not stake.outcome:
                 held += [
                     one.address for one in (stake.offered if stake.receipted is None else stake.receipted)
                 ]
@@ -154,6 +156,10 @@ class Stakes:
         return self._can_store(wave.name) and not self._mote.roster.rules_out(
             wave.roster_version, wave.roster_mark
         )
+
+    def could_vote(self, wave: Wave) -> bool:
+        """As it joins. A boot's first vote is never for a page that was closed before then (order.py)."""
+        return self.can_vote(wave) and bool(self.order.votes or not wave.is_closed)
 
     def vote(self, wave: Wave) -> int:
         """Its marks, or 0 if it has none to cast."""

@@ -21,6 +21,7 @@ class Tally:
         self._in_service = in_service
         self._quorum = quorum
         self._holders = holders
+        self.able = 0  # the motes that can vote, by the sums. No seal rests on it
         self.members = sum([count(self._members_in(at)) for at in range(-(-len(members) // CHUNK_BYTES))])
 
     def ids(self) -> int:
@@ -30,11 +31,17 @@ class Tally:
 
     def present(self) -> int:
         """The motes that can vote, as far as this wave has shown."""
-        return sum(self._count(HERE))
+        return sum(self._present())
 
     def absent(self) -> int:
         """The members that are not among those."""
-        return self.members - self._count(HERE)[0]
+        return self.members - self._present()[0]
+
+    def _present(self) -> tuple[int, int]:
+        """Members and others. A `HERE` that was lost with a relay is not said again, but the sums are."""
+        members, others = self._count(HERE)
+        doubled = sum([count(places) for places in self._marks.having[DOUBLED]])
+        return min(max(members, self.able - others - 2 * doubled), self.members), others
 
     def voters(self) -> int:
         return self._count(HOLDS)[0]
@@ -49,7 +56,7 @@ class Tally:
 
     def could_seal(self, blind_max: int, spare_holders: int, in_doubt: int) -> bool:
         """If all that are present voted, of whom so many doubt their rosters."""
-        members, strangers = self._count(HERE)
+        members, strangers = self._present()
         return members >= self._needed(blind_max, spare_holders, strangers, in_doubt)
 
     def _needed(self, blind_max: int, spare: int, strangers: int, in_doubt: int) -> int:

@@ -10,6 +10,7 @@ from frostline.mote.pages.context import Context
 from frostline.mote.pages.courier import AWAKE_S
 
 HEIRS: Final = 3  # each waits a crossing longer than the last, and anybody else longer than all
+HINT_FIELDS: Final = 3
 _ELECTION_CROSSINGS: Final = 2  # over which the others' waits are spread
 _LEAD_S: Final = (
     5  # by which an heir's neighbours sample before it calls, since each has its own idea of when
@@ -17,7 +18,7 @@ _LEAD_S: Final = (
 _DISCOVERY_S: Final = 4 * 60  # after a boot, by when `csl` has measured the links
 _HELLOS_S: Final = 13 * 60  # or Hellos have, where the link layer does not
 _LINK_FRAMES: Final = 50  # of the last hour count against a candidate as much as a sound link counts for it
-_LINK_MJ: Final = 60  # and so does this much wear
+_LINK_MJ: Final = 100  # and so does this much wear beyond the usual
 _SCORE_MID: Final = 64
 _LINK_HOPS: Final = 2  # and so do so many hops from the middle
 
@@ -41,12 +42,22 @@ class Timetable:
         self.is_heir = False
         self._mote = mote
         self._on_due = on_due
-        self._due_s = 0
+        self._due_s = self._delay_s = 0
 
     def start(self) -> None:
         """It knows of no turn. If others do, they answer its wave with theirs."""
         self._due_s = self._mote.now_s() + (_HELLOS_S if self._mote.radio.says_hellos else _DISCOVERY_S)
         self._wait(self._election_s())
+
+    def hint(self) -> tuple[int, ...]:
+        return self.turn, self._due_s, self._delay_s
+
+    def resume(self, hint: tuple[int, ...]) -> None:
+        """After a short outage. The time that it gives is no surer than a neighbour's word."""
+        mote = self._mote
+        self.turn, due_s, delay_s = hint
+        self._due_s = min(max(due_s, mote.now_s()), mote.now_s() + mote.period_s)
+        self._wait(min(delay_s, (HEIRS + _ELECTION_CROSSINGS) * mote.crossing_s))
 
     def due_in_s(self) -> int:
         return max(self._due_s - self._mote.now_s(), 0)
@@ -63,9 +74,13 @@ class Timetable:
             mote.radio.layer.note_connected(forecast.reach < mote.roster.size() // mote.config.stripes)
         if wave.turn == self.turn:
             self.forecast = forecast
-            if mote.config.mote in terms.heirs[:HEIRS]:
-                self.is_heir = True
+            if not wave.is_closed:  # or it told the new time itself
+                self._due_s -= min(terms.sooner_s, mote.sooner_s)
+            self.is_heir = mote.config.mote in terms.heirs[:HEIRS]
+            if self.is_heir:
                 self._wait(terms.heirs.index(mote.config.mote) * mote.crossing_s)
+            elif terms.sooner_s:
+                self._wait(HEIRS * mote.crossing_s + self._election_s())
 
     def _election_s(self) -> int:
         """So few are early that the first is mostly alone."""
@@ -77,6 +92,7 @@ class Timetable:
         """A part that cannot seal yields to one that can."""
         mote = self._mote
         longest_s = (HEIRS + _ELECTION_CROSSINGS) * mote.crossing_s
+        self._delay_s = delay_s
         self.precedence = delay_s + (0 if self.forecast.can_seal else longest_s)
         mote.timers.after(self.due_in_s() + _LEAD_S + delay_s, self._on_due)
         mote.radio.layer.expect_calls("awaiting", AWAKE_S, self.due_in_s(), longest_s)
@@ -87,5 +103,6 @@ class Timetable:
         if mote.roster.is_in_doubt or mote.state.is_failing or mote.state.is_disowned:
             return []
         score = _SCORE_MID + sum([neighbours.is_sound(one) for one in neighbours.table])
-        score -= mote.radio.budget.spent() // _LINK_FRAMES + (mote.wear_mj() - forecast.wear) // _LINK_MJ
+        score -= mote.radio.budget.spent() // _LINK_FRAMES
+        score -= max(mote.wear_mj() - forecast.wear, 0) // _LINK_MJ
         return [min(max(score, 0), 2 * _SCORE_MID) * _LINK_HOPS * PLACES_MAX + mote.config.mote]

@@ -9,9 +9,14 @@ if TYPE_CHECKING:
 
 LINKS_MAX: Final = 12  # in one mote's list, which then fits a call
 _LISTS_MAX: Final = 24  # as many as `csl` has neighbours
-_DETOURS_MAX: Final = 3  # that are tried before the link is again, by when most flickers are over
-_FADING_S: Final = 30 * 60  # after a good link has failed and come back, so through the next turn
-_JITTER: Final = 200  # two hops' cost, so that each round of tries takes other ways
+_HELPERS_TRIED: Final = 4  # that are tried before the link is again, by when most flickers are over
+_WAYS_ROUND_MIN: Final = 2  # of two better hops, for a good link to be left out of a flood
+_GOOD_PERCENT: Final = (
+    78  # of a typical link. One way round will do for a poorer one, and one more if links fade
+)
+_POOR_FLOODS: Final = 6  # in one of so many, a link that promise 7 does not count on is tried
+_RENEWED_FLOODS: Final = 16  # in one of so many, a neighbour is asked for its list again
+_JITTER: Final = 120  # a hop's cost, so that each round of tries takes other ways
 
 
 class Ways:
@@ -21,34 +26,57 @@ class Ways:
         self._radio = radio
         self._rng = rng
         self._lists: dict[int, dict[int, int]] = {}  # by neighbour
-        self.fading_until_s = 0
+        self._vias: dict[int, list[int]] = {}  # by neighbour: those with a better link to both its ends
+        self.is_fading = False  # by the last forecast
         self.silent: list[int] = []  # neighbours that did not answer a flood, and have not been heard since
 
     def percent(self, neighbour: int) -> int:
-        """A link counts as it has been at its best, since only use measures one."""
+        """A link's best counts for half, since only use measures one, and weather moves them all."""
         link = self._radio.neighbours[neighbour]
-        return max(int(100 * max(link.prr_min, link.best)), 1)
+        now = link.prr_min
+        return max(int(50 * (now + max(now, link.best))), 1)
 
     def own_list(self) -> dict[int, int]:
         best = sorted([(-self.percent(mote), mote) for mote in self._radio.neighbours.worth_calling()])
         return {mote: -negated for negated, mote in best[:LINKS_MAX]}
 
     def take_list(self, neighbour: int, percents: dict[int, int]) -> None:
+        """Both ends judge their link now, by the same two lists, so that neither waits in vain for a call."""
         for gone in [mote for mote in self._lists if mote not in self._radio.neighbours.table]:
-            del self._lists[gone]
+            self.forget(gone)
         if len(percents) <= LINKS_MAX and (neighbour in self._lists or len(self._lists) < _LISTS_MAX):
             self._lists[neighbour] = percents
+            direct = min(self.percent(neighbour), percents.get(self._radio.mote, 100))
+            self._vias[neighbour] = [
+                via for via, first in self.own_list().items() if min(first, percents.get(via, 0)) > direct
+            ]
 
     def forget(self, neighbour: int) -> None:
         self._lists.pop(neighbour, None)
+        self._vias.pop(neighbour, None)
+
+    def renew(self) -> None:
+        """At each flood."""
+        if self._lists and not self._rng.randrange(_RENEWED_FLOODS):
+            self.forget(sorted(self._lists)[self._rng.randrange(len(self._lists))])
 
     def unlisted(self) -> list[int]:
-        return [
-            mote for mote in sorted(self._working()) if mote not in self._lists and mote not in self.silent
-        ]
+        """Those that are worth asking for their lists."""
+        links = self._radio.neighbours
+        found = [mote for mote in links.table if mote not in self._lists and links.is_sound(mote)]
+        best = self.own_list() if found else {}
+        return sorted([mote for mote in found if mote in best and self._is_working(mote)])
 
-    def _working(self) -> dict[int, int]:
-        return {mote: one for mote, one in self.own_list().items() if not self._radio.layer.failures(mote)}
+    def is_lone(self, neighbour: int) -> bool:
+        """Whether the two are known to have no neighbour in common."""
+        listed = self._lists.get(neighbour)
+        return listed is not None and not any(one in self._lists for one in listed)
+
+    def has_list(self, neighbour: int) -> bool:
+        return neighbour in self._lists
+
+    def _is_working(self, neighbour: int) -> bool:
+        return neighbour not in self.silent and not self._radio.layer.failures(neighbour)
 
     def _between(self, one: int, other: int) -> int:
         return self._lists.get(one, {}).get(other) or self._lists.get(other, {}).get(one, 0)
@@ -57,36 +85,40 @@ class Ways:
         if neighbour not in self.silent:
             self.silent = self.silent[1 - _LISTS_MAX :] + [neighbour]
 
-    def note_heard(self, neighbour: int, now_s: int) -> None:
-        if neighbour in self.silent:
-            self.silent.remove(neighbour)
-            if self._radio.neighbours.is_good(neighbour):
-                self.fading_until_s = now_s + _FADING_S
-
-    def ways_round(self) -> dict[int, int]:
-        """By neighbour that is worth a call: how many ways of two better hops lead to it."""
-        working = {mote: one for mote, one in self._working().items() if mote not in self.silent}
-        counts = {}
-        for mote in self._radio.neighbours.worth_calling():
-            direct = self.percent(mote)
-            counts[mote] = sum(
-                [min(first, self._between(via, mote)) > direct for via, first in working.items()]
-            )
+    def for_a_flood(self) -> dict[int, int]:
+        """The neighbours to call, and for each how many ways of two better hops lead to it."""
+        links, counts = self._radio.neighbours, {}
+        worth = links.worth_calling()
+        working = [mote for mote in worth if self._is_working(mote)]
+        good = _GOOD_PERCENT * links.typical_prr
+        tries_poor = not self._lists or not self._rng.randrange(_POOR_FLOODS)
+        for mote in worth:
+            direct, vias = self.percent(mote), self._vias.get(mote)
+            if vias is None:
+                if not (tries_poor or links.is_sound(mote)):
+                    continue
+                vias = [via for via in working if self._between(via, mote) > direct < self.percent(via)]
+            count = len([via for via in vias if via in working])
+            if count < (_WAYS_ROUND_MIN if direct >= good else 1) + self.is_fading:
+                counts[mote] = count
         return counts
 
-    def detours(self, target: int) -> list[list[int]]:
-        """The best few ways of two or three hops, each from this mote to that one."""
-        own, found = self._radio.mote, []
-        for via, first in sorted(self._working().items()):
-            if via == target:
+    def helpers(self, target: int, but: list[int]) -> list[int]:
+        """The neighbours that have the best ways of one or two hops to it."""
+        found = []
+        for via, first in sorted(self.own_list().items()):
+            if via == target or via in but:
                 continue
-            if last := self._between(via, target):
-                found.append((self._cost([first, last]), [own, via, target]))
-            for then, second in sorted(self._lists.get(via, {}).items()):
-                if second and then not in (own, via, target) and (last := self._between(then, target)):
-                    found.append((self._cost([first, second, last]), [own, via, then, target]))
-        return [way for _, way in sorted(found)[:_DETOURS_MAX]]
+            costs = [_cost_of(self._between(via, target))]
+            for then, second in self._lists.get(via, {}).items():
+                if then != self._radio.mote and then not in but:
+                    costs.append(_cost_of(second) + _cost_of(self._between(then, target)))
+            if min(costs) < _cost_of(0):
+                doubt = self._rng.randrange(_JITTER) + (0 if self._is_working(via) else _JITTER)
+                found.append((_cost_of(first) + min(costs) + doubt, via))
+        return [via for _, via in sorted(found)[:_HELPERS_TRIED]]
 
-    def _cost(self, percents: list[int]) -> int:
-        """The tries that a call and its answer take over all the hops, in hundredths."""
-        return sum([1_000_000 // (one * one) for one in percents]) + self._rng.randrange(_JITTER)
+
+def _cost_of(percent: int) -> int:
+    """The tries that a call and its answer take over such a link, in hundredths."""
+    return 1_000_000 // max(percent * percent, 1)

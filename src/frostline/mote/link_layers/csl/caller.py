@@ -57,7 +57,7 @@ _BACK_OFF: Final = ticks(4)
 _WIDE_GUARD: Final = ticks(0.02)
 _WIDE_BACK_OFF: Final = 1_000
 _WIDE_BACK_OFF_MAX: Final = ticks(120)
-_NOTICE_PERIODS: Final = 3  # of sampling, for each neighbour to be told of a shared train
+_NOTICE_PERIODS: Final = 6  # of sampling, for each neighbour to be told of a shared train
 _NOTICE_MAX: Final = ticks(3)
 _SCATTERED_LOSS: Final = 0.22
 _REPEATED_FRAMES: Final = 16
@@ -189,7 +189,8 @@ class Caller:
         ):
             level = STANDBY
         elif tries:
-            is_known = station.sampler.knows_level(peer) and not peer.failures
+            is_told = first is not None and first.period_s > 0
+            is_known = (is_told or station.sampler.knows_level(peer)) and not peer.failures
             level = min(level + (tries // 2 if is_known else 2 * tries), STANDBY)
         left = 0  # of the follow-up samples
         if queue.slow_try_at > -inf:

@@ -95,7 +95,7 @@ class Queue:
 
     def note_acknowledged(self, note: int = 0) -> None:
         for parcel in self.sent or ():
-            parcel.ack_note = note
+            parcel.ack_note, parcel.misses = note, self.tries
             parcel.end(True)
         self.sent = None
         self.is_keep_alive = False
