@@ -362,7 +362,8 @@ class Branch:
 
     def _fill(self, report: Report) -> None:
         """Readings that the mote has no frames for are dropped, and their sources send them again."""
-        report.has_source = int(self.has_source())
+        # Where listening costs nothing, every mote asks for the outcome, and so can witness the seal.
+        report.has_source = int(self.has_source() or self._mote.radio.layer.overhears)
         if not self.terms:
             is_most = 2 * self.motes() > self.wave.forecast.reach * self._mote.config.stripes
             report.sums, report.affords = self.sums(), self.affords()

@@ -30,6 +30,7 @@ from frostline.mote.state import SHORT_OUTAGE_S
 _WAVES_MAX: Final = 8  # at the shortest period so many overlap
 _WAVE_LIFE_S: Final = 50 * 60  # longer than any wait for the next turn. It bounds only RAM
 _HELLOS_FOR_A_STRANGER: Final = 3  # each of which is answered in turn, until the link is known
+_STRANGERS_MAX: Final = 3
 # Seconds between samples, by the motes that wait on this one. A way through the tree has few small branches.
 _PERIODS_S: Final = (40, AWAKE_S), (10, 1.0), (3, 2.0), (0, DOZING_S)
 _POOR_PERCENT: Final = 70  # over a poorer link a call takes several samples, so those come twice as often
@@ -52,6 +53,7 @@ class PageRounds(Rounds):
         self._owner: Owner | None = None
         self._unasked: list[int] = []  # for their lists
         self._sampling = 0.0, 0  # the period that the link layer has, and until when
+        self._strangers: list[int] = []  # whom the next flood calls, however their links seem
         self._hinted: tuple[int, ...] = ()
 
     def is_in_round(self) -> bool:
@@ -93,6 +95,9 @@ class PageRounds(Rounds):
         radio = self._mote.radio
         if radio.says_hellos and sender in radio.neighbours.table and not radio.neighbours[sender].is_known:
             self._parts.say_hello(_HELLOS_FOR_A_STRANGER)
+        # A link looks poor for hours after a partition, by all the frames that it has missed.
+        if not (self._timetable.forecast.can_seal or radio.neighbours.is_usable(sender)):
+            self._strangers = self._strangers[1 - _STRANGERS_MAX :] + [sender]
 
     def on_clock_gap(self) -> None:
         """A page that it closed now might have readings of hours that its name does not show."""
@@ -198,7 +203,8 @@ class PageRounds(Rounds):
 
     def _join(self, wave: Wave, parent: int) -> Branch:
         """It replaces the last of its own name, and any rival whose page is not known to be closed."""
-        peers = self._branches[-1].peers() if self._branches else []
+        peers = (self._branches[-1].peers() if self._branches else []) + self._strangers
+        self._strangers = []
         rivals = [one for one in self._branches if one.wave.turn == wave.turn and not one.terms]
         for rival in rivals:
             if not (wave.is_closed and rival.wave.name == wave.name):
