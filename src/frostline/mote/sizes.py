@@ -33,7 +33,7 @@ def usual_bytes(config: MoteConfig, absent: int = 0) -> int:
 def room_of(config: MoteConfig, protocol: str = "") -> Room:
     """With no protocol, under the default."""
     k, shape = config.stripe_readings_per_hour, shape_of(config)
-    pages = -(-HOUR_S // (period_s(config, shape) * config.stripes)) if protocol == PAGES else 1
+    pages = -(-10 * HOUR_S // (period_s(config, shape) * config.stripes)) if protocol == PAGES else 10
     full_bytes = filled_bytes = usual_bytes(config)
     if config.record_bytes < PAYLOAD_BYTES:  # each sum is rounded up to a byte
         symbol_bytes = -(-trimmed_bytes(shape.readings, config.record_bytes) // shape.generation_size)

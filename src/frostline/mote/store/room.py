@@ -24,7 +24,7 @@ _BLOCK_ROOM_BYTES = ROOM_END - ROOM_START - ENTRY_BYTES_MAX // 2  # no entry spa
 class Room:
     """`batch_bytes` is what a mote stores of a full batch in fair weather, which has `batch_readings`.
 
-    An hour has `hour_pages`, and one in ten has one more.
+    Ten hours have `ten_hours_pages`, and one more that was not planned.
     If the survey's records are short, a batch of as many takes only `filled_bytes`.
     """
 
@@ -35,7 +35,7 @@ class Room:
         readings_per_hour: int,
         batch_readings: int,
         batch_bytes: int,
-        hour_pages: int = 1,
+        ten_hours_pages: int = 10,
         filled_bytes: int = 0,
     ) -> None:
         self.flash_bytes = flash_bytes
@@ -46,10 +46,11 @@ class Room:
         self.segment_bytes = flash_bytes // BLOCK_BYTES // SEGMENTS * _BLOCK_ROOM_BYTES  # of entries
         self.readings_per_hour = readings_per_hour
         sums_bytes = -(-readings_per_hour * filled_bytes // batch_readings)
-        heads = 1 + sums_bytes // (hour_pages * ENTRY_BYTES_MAX)
+        heads = 1 + 10 * sums_bytes // (ten_hours_pages * ENTRY_BYTES_MAX)
         page_bytes = heads * RECORD_HEAD_BYTES + filled_bytes // 2  # its last batch is rounded up
         self.hour_bytes = max(
-            sums_bytes + page_bytes * (10 * hour_pages + 1) // 10, (hour_pages + 1) * PAGE_BYTES_MIN
+            sums_bytes + page_bytes * (ten_hours_pages + 1) // 10,
+            (ten_hours_pages + 10) * PAGE_BYTES_MIN // 10,
         )
         hours = self.kept_s // HOUR_S
         self.window_bytes = hours * self.hour_bytes
