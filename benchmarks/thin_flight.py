@@ -40,7 +40,7 @@ from frostline.mote.visit import VisitServer
 from frostline.testbed.drone_link import BYTES_PER_S
 from frostline.testbed.replayed_motes import AnswerView
 
-_PAGES_AN_HOUR = 1.1
+_PAGES_AN_HOUR = 60 / 27
 _IN_REACH = 10
 _NEIGHBOURS = 10
 _WHOLE_SHARE = page_log.OPENS_SHARE | page_log.CLOSES_SHARE
@@ -113,7 +113,7 @@ class DeskServer(VisitServer):
         super().__init__(basin.survey.key_of(mote), self._desk, random.Random(mote))
 
     def _page(self, request: visit.LogRequest) -> Iterator[bytes]:
-        self._desk.picked = int.from_bytes(request.picked, "little") * (request.form == page_log.WHOLE)
+        self._desk.picked = int.from_bytes(request.picked, "little") * (request.form == page_log.SUMS)
         return super()._page(request)
 
 
@@ -180,8 +180,8 @@ class VirtualRadio(DroneTraffic):
 
 def _kind_of(request: visit.Request) -> str:
     if isinstance(request, visit.LogRequest):
-        return ("shares", "heads", "outline", "rows", "own readings", "own index")[
-            4 * request.stream + request.form
+        return ("", "heads", "outline", "rows", "shares", "own readings", "own index")[
+            5 * request.stream + request.form
         ]
     is_probe = isinstance(request, visit.OpenRequest) and request.is_probe
     return "probes" if is_probe else type(request).__name__

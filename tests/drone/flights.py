@@ -11,7 +11,7 @@ from frostline.drone.decode import Recovered
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed
-from frostline.formats.page_log import PAGES, WHOLE
+from frostline.formats.page_log import PAGES, SUMS
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.visit import REQUESTS, LogRequest, Request
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -43,7 +43,7 @@ def kind_of_request(frame: bytes) -> type:
 
 def is_for_shares(frame: bytes) -> bool:
     request = request_in(frame)
-    return isinstance(request, LogRequest) and (request.stream, request.form) == (PAGES, WHOLE)
+    return isinstance(request, LogRequest) and (request.stream, request.form) == (PAGES, SUMS)
 
 
 def real(simulator: Simulator) -> Basin:

@@ -20,6 +20,7 @@ from frostline.formats.page_log import (
     PAGES,
     ROWS,
     SECTION,
+    SUMS,
     WHOLE,
 )
 from frostline.formats.visit import POSITION_BYTES, LogRequest
@@ -114,16 +115,31 @@ def read_records(
     client: VisitClient, listing: Listing, places: Sequence[int], take: Callable[[list[Item]], None]
 ) -> Dialogue[None]:
     """Those whose heads are at these places of the listing."""
-    head_of = page_log.head_of if listing.origin.stream == PAGES else page_log.short_id_in
+    is_of_pages = listing.origin.stream == PAGES
 
     def check(some: Sequence[int], items: list[Item]) -> None:
-        if [head_of(record) for record, _ in items] != [listing.heads[place][0] for place in some]:
-            raise VisitFailed
-        take(items)
+        heads = [listing.heads[place][0] for place in some]
+        record_of = _share_of if is_of_pages else _reading_of
+        take([(record_of(head, given), marks) for head, (given, marks) in zip(heads, items, strict=True)])
 
     if len(listing.heads) > page_log.ENTRIES_MAX:
         raise Malformed("an index has too many entries")
-    yield from read_picked(client, listing.origin._replace(form=WHOLE), places, check)
+    yield from read_picked(
+        client, listing.origin._replace(form=SUMS if is_of_pages else WHOLE), places, check
+    )
+
+
+def _share_of(head: bytes, sums: bytes) -> bytes:
+    record = page_log.with_sums(head, sums)
+    if page_log.head_of(record) != head or page_log.sums_in(record) != sums:
+        raise VisitFailed
+    return record
+
+
+def _reading_of(short_id: bytes, cut: bytes) -> bytes:
+    if page_log.short_id_in(cut) != short_id:
+        raise VisitFailed
+    return cut
 
 
 class _Known(NamedTuple):

@@ -12,13 +12,14 @@ An item is a byte of marks, a length, and the record. The drone may ask for less
     heads      a share has the length of its sums in place of those, and a reading only its MAC and some time
     outline    each *section* of shares and outcomes is its position, its length and a digest of its heads
     rows       a share's row, and a byte for any other record
+    sums       a check byte of a share's head, and its sums. They are for a drone that has the head
 
 Most motes have the same sections, so the drone seldom needs their heads, and rows only while it lacks rank.
 """
 
 from collections.abc import Iterator
 
-from frostline.coding.primitives import blake2s
+from frostline.coding.primitives import blake2s, crc32
 from frostline.formats.limits import PAYLOAD_BYTES
 from frostline.formats.malformed import Malformed
 from frostline.formats.share import parse_share, row_place
@@ -43,7 +44,7 @@ PAGES = 0
 READINGS = 1
 COPIES = 2
 
-WHOLE, HEADS, OUTLINE, ROWS = range(4)
+WHOLE, HEADS, OUTLINE, ROWS, SUMS = range(5)
 ENTRIES_MAX = 512  # that one reply stands for, so that a bitmap of them fits a request
 SECTION_ENTRIES_MAX = 64
 _SECTION_PAGES = 16  # on average. Names decide where one ends, so a page that a mote lacks changes no other
@@ -123,6 +124,17 @@ def head_of(record: bytes) -> bytes:
 def blank_share(head: bytes) -> bytes:
     """The share with that head, if all its sums were zero."""
     return head[NAMED_BYTES + 1 :] + bytes(sum(head[NAMED_BYTES : NAMED_BYTES + 1]))
+
+
+def sums_in(record: bytes) -> bytes:
+    head = head_of(record)
+    size = sum(head[NAMED_BYTES : NAMED_BYTES + 1]) if head != record else 0
+    return record and bytes((crc32(head) & 0xFF,)) + record[len(record) - size :]
+
+
+def with_sums(head: bytes, sums: bytes) -> bytes:
+    """The record, if `sums_in` of it gives those again."""
+    return head[:NAMED_BYTES] + head[NAMED_BYTES + 1 :] + sums[1:]
 
 
 def row_in(record: bytes) -> bytes:

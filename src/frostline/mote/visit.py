@@ -47,6 +47,7 @@ _PARTS: dict[tuple[int, int], Callable[[bytes], bytes]] = {
     (page_log.PAGES, HEADS): page_log.head_of,
     (page_log.PAGES, OUTLINE): page_log.head_of,
     (page_log.PAGES, ROWS): page_log.row_in,
+    (page_log.PAGES, page_log.SUMS): page_log.sums_in,
     (page_log.COPIES, WHOLE): bytes,
     (page_log.READINGS, WHOLE): bytes,
     (page_log.READINGS, HEADS): page_log.short_id_in,
