@@ -18,7 +18,7 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from datetime import UTC, datetime
 from functools import partial
@@ -185,7 +185,25 @@ def export(home: Path) -> None:
     run("export again", *PROGRAM, "export", home, "--out", out)
     with (out / "readings.csv").open("rb") as file:
         assert sum(1 for _ in file) == 1 + int((home / "readings").read_text())
-    shutil.rmtree(out)
+    shutil.rmtree(copy := home.with_name(f"{home.name}-flown"), ignore_errors=True)
+    apart(fly_once_more, shutil.copytree(home, copy, ignore=shutil.ignore_patterns(out.name)))
+    run("export after a flight", *PROGRAM, "export", copy, "--out", out)
+    for folder in out, copy:
+        shutil.rmtree(folder)
+
+
+def fly_once_more(home: Path) -> None:
+    with open_archive(home / "drone/archive.sqlite", create=True, scratch=True) as archive:
+        Season(home, 0, 1).fly(archive, len(archive.flights()))
+
+
+def apart(work: Callable[..., None], *arguments: object) -> None:
+    """Since a child's peak of memory begins at its parent's."""
+    process = Process(target=work, args=arguments)
+    process.start()
+    process.join()
+    if process.exitcode:
+        sys.exit(f"{work.__name__} failed")
 
 
 def watch(home: Path) -> None:
@@ -254,15 +272,12 @@ def main() -> None:
     if unknown := set(options.rows) - ROWS.keys():
         parser.error(f"there is no row {min(unknown)}")
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # or its idle threads count as processor time
+    os.environ.pop("PYTHONDONTWRITEBYTECODE", None)  # an installed program has its bytecode
+    subprocess.run([*PROGRAM, "--help"], stdout=subprocess.DEVNULL, check=True)
     home = options.folder / f"days-{options.days}-thin-{options.thin}"
     if not (home / "readings").exists():
-        # Apart, since a child's peak of memory begins at its parent's.
-        builder = Process(target=build, args=(home, options.days, options.thin, options.by_flights))
         began_s = time.time()
-        builder.start()
-        builder.join()
-        if builder.exitcode:
-            sys.exit("the build failed")
+        apart(build, home, options.days, options.thin, options.by_flights)
         show("build", began_s)
     for row in options.rows or ROWS:
         ROWS[row](home)

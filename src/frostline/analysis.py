@@ -9,6 +9,7 @@ from datetime import datetime
 from functools import cached_property
 from itertools import groupby, pairwise
 from math import prod
+from operator import itemgetter
 from os import PathLike
 from pathlib import Path
 from statistics import median_low
@@ -112,20 +113,23 @@ class SurveyData:
             self.motes = self._motes_of(archive)
             chosen = self.motes.index if motes is None else sorted(set(map(self._id_of, motes)))
             archive.check(None if motes is None else chosen)
-            self.motes = self._motes_of(archive)  # again, since that may have found damage
+            if archive.tables.is_a_copy:  # that may have found damage
+                self.motes = self._motes_of(archive)
             self._readings = {mote: _compact(archive.columns_of(mote)) for mote in chosen}
-            hours = pd.DataFrame(archive.every_hour(), columns=HourSummary._fields)
+            hours = _by_column(archive.every_hour(), HourSummary._fields)
             self._flown_s = max((flight.at_s for flight in archive.flights()), default=0)
             gaps = archive.gaps()
-            judged = pd.DataFrame(archive.judged(), columns=HourVerdict._fields).reindex(hours.index)
+            judged = archive.judged() + [HourVerdict("unconfirmed", None, 0)] * (
+                len(hours) - len(archive.judged())
+            )
             accounts = accounts_of(archive)
             self._accounts = {mote: accounts[mote] for mote in chosen if mote in accounts}
             for line in archive.damage() + source_lines(self._accounts, archive):
                 warnings.warn(line, SurveyWarning, stacklevel=3)
         hours.insert(0, "time", self._times(hours["hour"] * HOUR_S))
-        hours["complete_as_of"] = self._times(judged["complete_as_of_s"].astype(float))
-        hours["before_first_flight"] = judged["is_early"].eq(True)
-        hours = hours.join(pd.DataFrame(doubts_by_hour(accounts, len(hours)), columns=HourDoubts._fields))
+        hours["complete_as_of"] = self._times([one.complete_as_of_s for one in judged])
+        hours["before_first_flight"] = np.array([one.is_early for one in judged], bool)
+        hours = hours.join(_by_column(doubts_by_hour(accounts, len(hours)), HourDoubts._fields))
         self.hours = hours.astype({"verdict": _VERDICTS}).set_index("hour")
         self._gaps = name_spans(gaps, self._metadata.calendar) if gaps else ""
         if gaps:  # promise 4
@@ -440,15 +444,30 @@ class SurveyData:
         return int(found[0])
 
 
+def _by_column(rows: Sequence[Sequence[Any]], names: Sequence[str]) -> pd.DataFrame:
+    """Of counts, and a verdict."""
+    return pd.DataFrame(
+        {
+            name: np.fromiter(map(itemgetter(place), rows), object if name == "verdict" else int)
+            for place, name in enumerate(names)
+        }
+    )
+
+
 def _compact(readings: Readings) -> Readings:
-    """So that only an id and a payload are objects of their own."""
-    states: Any = list(map(sys.intern, readings.state))
-    return readings._replace(
-        mote=array("i", readings.mote),
-        at_s=array("d", readings.at_s),
-        state=states,
-        batch=list(map(sys.intern, readings.batch)),
-        flight=array("i", readings.flight),
+    """So that only an id and a payload are objects of their own. No table names a batch."""
+    count = len(readings.state)
+    states: Any = list(map(sys.intern, readings.state)) if "pending" in readings.state else ["sealed"] * count
+    return Readings(
+        tuple(readings.reading),  # which the garbage collector then leaves alone
+        array("i", readings.mote[:1]) * count,
+        array("d", readings.at_s),
+        tuple(readings.payload),
+        tuple(states),
+        ("",) * count,
+        tuple(readings.is_corrected),
+        tuple(readings.is_doubted),
+        array("i", readings.flight),
     )
 
 

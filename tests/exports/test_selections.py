@@ -13,14 +13,14 @@ from frostline.analysis import load
 from frostline.csv_files import rows_of
 from frostline.drone.archive import Readings, open_for_flight, queries
 from frostline.drone.archive.merge import merge_archives
-from frostline.drone.corrections import Correction
-from frostline.drone.exports import profiles
+from frostline.drone.corrections import Correction, Doubt
+from frostline.drone.exports import bulk, cells, drafts, profiles
 from frostline.drone.exports.boreholes import measurements_of
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.errors import UserError
 from frostline.formats.reading import IN_DOUBT
 from tests.drone.archives import PROBE, START_S, SURVEY, add_flight, close_early, reading, season
-from tests.support.commands import frostline
+from tests.support.commands import frostline, told_in_json
 
 
 @pytest.fixture
@@ -132,6 +132,53 @@ def test_an_export_into_an_earlier_one_writes_only_the_files_that_change(path):
     assert "health.csv" in written("--start", "2026-01-02")
 
 
+def test_an_export_after_a_flight_works_out_only_the_last_days_rows(path, monkeypatch):
+    for hour in range(60, 241, 12):
+        add_flight(path, hour)
+    out, written, text_of = export(path, "out"), [], bulk.text_of
+    monkeypatch.setattr(bulk, "text_of", lambda lines: written.extend(lines) or text_of(lines))
+    export(add_flight(path, 252), "out")
+    readings, reports = 6 * (252 - 192), 6
+    assert len(written) == 2 * readings + reports
+    assert files_in(out) == files_in(export(path, "fresh"))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_whatever_flights_bring_an_export_into_an_earlier_one_is_as_a_fresh_one(path, monkeypatch, seed):
+    monkeypatch.setattr(drafts, "_OPEN_HOURS", 6)
+    rng, pending = random.Random(seed), []
+    events = ["late", "pending", "sealed", "old row", "other", "corrected", "doubted", "killed", "undated"]
+    for hour, event in zip(range(60, 300, 12), rng.sample([*events, "again", *10 * [""]], 20), strict=True):
+        mote, then = rng.randrange(6), rng.randrange(hour - 40, hour)
+        brought = [reading(one, at) for one in rng.sample(range(6), 4) for at in range(hour - 12, hour)]
+        if event in ("late", "pending"):
+            pending.append(reading(mote, then + 0.5, "pending", salt=1 << 20))
+            brought += pending
+        elif event == "again":
+            brought.append(reading(brought[0].mote, hour - 11.5, salt=1 << 22, payload=brought[0].payload))
+        elif event == "sealed":
+            brought += [one._replace(state="sealed") for one in pending]
+        elif event in ("old row", "other"):
+            payload = bytes(64) if event == "other" else PROBE.pack([1, 2, 3], at(then + 0.3))
+            brought.append(reading(mote, hour - 1, salt=1 << 21, payload=payload))
+        with open_for_flight(add_flight(path, hour, brought)) as archive:
+            rosters = archive.rosters()
+            if event == "corrected":
+                step_s = rng.choice([-50_000, 100])
+                rosters.note_correction(mote, Correction(512 + 2 * then, 8, step_s, hour * 3600))
+            elif event == "doubted":
+                rosters.doubts[mote] = [Doubt(then * 3600, (then + 3) * 3600)]
+            archive.keep_rosters(rosters)
+            with archive.saving():
+                if event == "killed":
+                    archive.begin_flight(SURVEY, (), (hour + 1) * 3600)
+                elif event == "undated":
+                    archive.undate_flight(len(archive.flights()) - 1)
+        said = [told_in_json("export", path, "--out", path.parents[1] / one) for one in ("out", str(hour))]
+        assert said[0] | {"unchanged": 0, "removed": []} == said[1], event
+        assert files_in(path.parents[1] / "out") == files_in(path.parents[1] / str(hour)), event
+
+
 @pytest.mark.parametrize("has_its_note", [True, False])
 def test_another_teams_archive_replaces_the_export_only_once_they_are_merged(path, has_its_note):
     (other := path.with_name("other")).write_bytes(path.read_bytes())
@@ -160,11 +207,28 @@ def test_payloads_that_are_unpacked_at_once_give_what_the_rules_do():
             rows.append((*reading(0, hour, salt=rarely(hour, IN_DOUBT), payload=payload), 0))
         readings, left_out = Readings(*zip(*rows, strict=True)), Counter()
         found = measurements_of(readings.rows(), metadata, PROBE, left_out)
-        if quick := profiles._if_plain(readings, metadata, PROBE):
-            plain += 1
-            assert not left_out and not any(one.flags or one.is_in_doubt or one.merged for one in found)
-            assert list(quick.times_s) == [one.time.timestamp() for one in found]
-            assert [readings.reading[place] for place in quick.readings] == [one.reading[0] for one in found]
-            values_c = np.array([one.temperatures_c for one in found], float)
-            assert np.array_equal(quick.values_c, values_c, equal_nan=True)
+        quick = profiles.profiles_of(readings, metadata, PROBE, its_left_out := Counter())
+        plain += len(profiles.plain_profiles(readings, metadata, PROBE).readings) == len(rows)
+        unusual = {row: one for row, one in enumerate(found) if one.flags or one.is_in_doubt or one.merged}
+        assert its_left_out == left_out and quick.unusual == unusual
+        assert list(quick.times_s) == [one.time.timestamp() for one in found]
+        assert [readings.reading[place] for place in quick.readings] == [one.reading[0] for one in found]
+        values_c = np.array([one.temperatures_c for one in found], float)
+        assert np.array_equal(quick.values_c, values_c, equal_nan=True)
     assert 50 < plain < 250
+
+
+def test_cells_that_are_made_at_once_are_as_python_writes_each():
+    rng = np.random.default_rng(1)
+    steps = np.append([0, -1, 1, -10_000, 750_000, -750_000, -5_000], rng.integers(-750_000, 750_000, 4_993))
+    values_c, times_s = steps / 10_000, rng.uniform(-1e9, 4e9, len(steps)).round(3)
+    for hours in rng.uniform(0, 3e8, len(steps)).round(3) / 3600, rng.uniform(-1, 1e6, len(steps)):
+        temperatures = cells.temperatures(np.column_stack([values_c, np.nan * values_c]))
+        lines = cells.lines_of(cells.with_five_decimals(hours), cells.in_iso(times_s), *temperatures)
+        assert bytes(cells.text_of(lines)).decode().splitlines() == [
+            f"{hour:.5f},{datetime.fromtimestamp(time_s, UTC):%Y-%m-%dT%H:%M:%SZ},{value_c},"
+            for hour, time_s, value_c in zip(hours, times_s, values_c.tolist(), strict=True)
+        ]
+    counts = [7, 7, 7], [0, 99_999, 5], [100_000, 0, 2**32 - 1], [None, -1, 2], [0.5, 1.0, 2.25], 3 * [None]
+    text = cells.text_of(cells.lines_of(*map(cells.numbers, counts)))
+    assert text == b"7,0,100000,,0.5,\n7,99999,0,-1,1.0,\n7,5,4294967295,2,2.25,\n"

@@ -8,6 +8,7 @@ mote took a reading.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from functools import cache
 from itertools import accumulate, starmap
 from math import ceil, floor, inf
 from typing import NamedTuple
@@ -148,7 +149,7 @@ def doubts_by_hour(accounts: Mapping[int, Account], hours: int) -> list[HourDoub
     refusing = _count_by_hour((one.refusals for one in accounts.values()), hours)
     silent = _count_by_hour((one.silences_in_service for one in accounts.values()), hours)
     lacking = _count_by_hour((one.holes for one in accounts.values()), hours)
-    return list(map(HourDoubts, refusing, silent, lacking))
+    return list(map(cache(HourDoubts), refusing, silent, lacking))
 
 
 def _count_by_hour(by_source: Iterable[Sequence[Span | Refusal | Hole]], hours: int) -> list[int]:

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from frostline.atomic_write import atomic_writes
 from frostline.drone.archive import ARCHIVE, open_archive
-from frostline.drone.archive.file import awaits_upgrade, seems_flown
+from frostline.drone.archive.file import seems_flown
 from frostline.drone.archive.images import stamp_of
 from frostline.drone.archive.record import fingerprint_of
 from frostline.errors import UserError
@@ -174,7 +174,7 @@ def _has_flights(folder: Path, survey: Survey | None) -> bool:
 @lru_cache(maxsize=16)
 def _had_flights(path: Path, _stamp: object, survey: Survey | None) -> bool:
     """`watch` asks at every request."""
-    if awaits_upgrade(path) and seems_flown(path, survey):
+    if seems_flown(path, survey):  # whoever then opens it checks it
         return True
     with open_archive(path) as archive:
         return (not survey or archive.is_of(survey)) and bool(archive.chain().covers or archive.damage())

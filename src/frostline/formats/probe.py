@@ -9,6 +9,7 @@ import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
+from functools import cache
 from itertools import pairwise
 from typing import NamedTuple
 from zlib import crc32
@@ -89,17 +90,23 @@ class ProbeLayout:
 
     def has_packed(self, payloads: Iterable[bytes]) -> bool:
         """Whether `unpack` would take them all."""
-        seed = self._seed()
+        seed = self.seed()
         return all(
             len(one) == PAYLOAD_BYTES and crc32(one[CHECK_BYTES:], seed) == int.from_bytes(one[:CHECK_BYTES])
             for one in payloads
         )
 
     def _check(self, body: bytes) -> bytes:
-        return crc32(body, self._seed()).to_bytes(CHECK_BYTES)
+        return crc32(body, self.seed()).to_bytes(CHECK_BYTES)
 
-    def _seed(self) -> int:
-        return crc32(",".join(f"{depth:.{_DEPTH_DECIMALS}f}" for depth in self.depths_m).encode())
+    def seed(self) -> int:
+        """Of a payload's check."""
+        return _seed_of(self.depths_m)
+
+
+@cache
+def _seed_of(depths_m: tuple[float, ...]) -> int:
+    return crc32(",".join(f"{depth:.{_DEPTH_DECIMALS}f}" for depth in depths_m).encode())
 
 
 def own_time_s(payload: bytes) -> int:

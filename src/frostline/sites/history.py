@@ -15,6 +15,7 @@ from frostline.drone.archive import Archive, Readings
 from frostline.drone.decode import Recovered
 from frostline.drone.exports.boreholes import is_possible_for
 from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.drone.exports.profiles import PLAINLY_POSSIBLE_S
 from frostline.drone.sources import Account, accounts_of
 from frostline.errors import Malformed
 from frostline.formats.probe import Profile
@@ -23,8 +24,6 @@ from frostline.sites import records
 from frostline.sites.gaps import ARRIVAL, FAULTS, Causes, Gap, between_deployments, gaps_in
 from frostline.sites.series import Flag, Raw, Series, has_a_slot, series_of
 from frostline.sites.stations import Channel, Deployment, Site, Station
-
-_PLAINLY_POSSIBLE_S = 86_400  # between a sensor's time and its mote's. Most records need no closer look
 
 
 class Holdings(NamedTuple):
@@ -148,7 +147,7 @@ def _records(
         if one.channels == channels:  # and on its mote: an earlier one may run on, out of the ground
             found["deployment"][one.covers(times_s) & (motes == one.mote).any(axis=0)] = place
     leads_s = times_s - _start_s(metadata) - np.array(readings.at_s)[found["first"]]
-    for row in np.flatnonzero(~(np.abs(leads_s) < _PLAINLY_POSSIBLE_S)):
+    for row in np.flatnonzero(~(np.abs(leads_s) < PLAINLY_POSSIBLE_S)):
         time, first = datetime.fromtimestamp(times_s[row], UTC), _reading_at(readings, places[firsts[row]])
         found["in_doubt"][row] = not is_possible_for(time, first, metadata)
     whole = [body for body in bodies if body is not None]

@@ -78,7 +78,7 @@ class ArchiveView:
         self.visits = Counter(row.state for row in self.motes)
         self.reading_counts = archive.reading_counts()
         metadata = metadata.or_else(self.start, self.depths_m)
-        self._landings_s = archive.landings_s()
+        self.landings_s = archive.landings_s()
         self.last_readings: list[Recovered] = []
         self.fetched_s: dict[str, float] = {}  # of those
         self.late: set[int] = set()  # motes, when last heard
@@ -86,9 +86,9 @@ class ArchiveView:
         rosters = archive.rosters()
         self.is_old = rosters is not None and rosters.is_old
         for mote in self.reading_counts:
-            found = _latest_and_pending(archive, mote, metadata, self._landings_s)
+            found = _latest_and_pending(archive, mote, metadata, self.landings_s)
             readings, flights = list(found.rows()), dict(zip(found.reading, found.flight, strict=True))
-            fetched_s = {reading: self._landings_s.get(flight, inf) for reading, flight in flights.items()}
+            fetched_s = {reading: self.landings_s.get(flight, inf) for reading, flight in flights.items()}
             for one in may_be_latest(readings, metadata, fetched_s):
                 self.last_readings.append(one)
                 self.fetched_s[one.reading] = fetched_s[one.reading]
@@ -110,11 +110,6 @@ class ArchiveView:
         }
         measured = {mote for mote, report in self.reports.items() if report.vitals.up_s >= _MEASURING_S}
         self.unlinked = {mote for mote in measured - linked if self.motes[mote].state not in _UNHEARD}
-
-    def fetch_times_s(self, archive: Archive, mote: int) -> dict[str, float]:
-        """By reading of this mote: when it had come home at the latest."""
-        flights = archive.fetching_flights(mote)
-        return {reading: self._landings_s.get(flight, inf) for reading, flight in flights.items()}
 
     def _leads_s(self, flights: dict[str, int], step: tuple[int, int] | None) -> dict[str, int]:
         """By reading that it may have stamped before its clock was last set from far out: by how far."""

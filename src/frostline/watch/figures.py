@@ -2,13 +2,14 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from html import escape
+from operator import attrgetter, sub, truediv
 from typing import Any
 
 from frostline.formats.dates import minute_of
 from frostline.report.charts import BLUE, GREY, ORANGE, PALE, PURPLE, RED, TEAL
 from frostline.report.page import counted
 from frostline.watch.means import means_of, shared_means
-from frostline.watch.profiles import Series, ShownReading, series_of
+from frostline.watch.profiles import MoteReadings, Series, ShownReading, series_of
 from frostline.watch.view import EARLY, NOT_FETCHED, Hour, View
 
 Figure = dict[str, Any]
@@ -61,10 +62,11 @@ _BY_DEPTH: Figure = {
 
 def hours_figure(view: View) -> Figure:
     """Steps and a strip, not bars, so that a year of hours is still a few shapes."""
-    edges = [_on_axis(view, hour) for hour in range(len(view.hours) + 1)]
+    starts = [*(step.hour for step in view.steps), len(view.hours)]
+    edges, lengths = [_on_axis(view, hour) for hour in starts], list(map(sub, starts[1:], starts))
     traces: list[Figure] = []
     for name, (colour, field) in _STACKS.items():
-        if any(counts := [getattr(hour, field) for hour in view.hours]):
+        if any(counts := list(map(truediv, map(attrgetter(field), view.steps), lengths))):
             line = {"shape": "hv", "width": 0}
             steps = {
                 "x": edges,
@@ -79,8 +81,8 @@ def hours_figure(view: View) -> Figure:
         "type": "heatmap",
         "x": edges,
         "y": [0, 1],
-        "z": [[verdicts.index(hour.label) for hour in view.hours]],
-        "hovertext": [[_words_of(view, hour) for hour in view.hours]],
+        "z": [[verdicts.index(hour.label) for hour in view.steps]],
+        "hovertext": [[_words_of(view, *step) for step in zip(view.steps, lengths, strict=True)]],
         "hoverinfo": "text",
         "zmin": 0,
         "zmax": len(verdicts) - 1,
@@ -104,17 +106,20 @@ def hours_figure(view: View) -> Figure:
         },
     }
     traces.append(strip)
-    if refusals := [hour.hour for hour in view.hours if hour.refusing_sources]:
+    if refusals := [
+        hour.hour + n / 2 for hour, n in zip(view.steps, lengths, strict=True) if hour.refusing_sources
+    ]:
         marker = {"symbol": "x-thin-open", "color": INK, "size": _RING_PX, "line": {"width": 1.5}}
-        points = {"x": [_on_axis(view, hour + 0.5) for hour in refusals], "y": [0.5] * len(refusals)}
+        points = {"x": [_on_axis(view, hour) for hour in refusals], "y": [0.5] * len(refusals)}
         style = {"mode": "markers", "marker": marker, "yaxis": "y2", "hoverinfo": "skip"}
         traces.append({"name": "readings may have been refused"} | points | style)
     return figure_of(traces, layout)
 
 
-def _words_of(view: View, hour: Hour) -> str:
+def _words_of(view: View, hour: Hour, length: int) -> str:
     counts = (f"{count:,} {name}" for name, (_, field) in _STACKS.items() if (count := getattr(hour, field)))
-    verdict = f"{view.calendar.when(hour.hour, 'd')}: {hour.label}"
+    several = f"{length} hours from " if length > 1 else ""
+    verdict = f"{several}{view.calendar.when(hour.hour, 'd')}: {hour.label}"
     if hour.verdict == "complete" and hour.complete_until is not None:
         verdict += f"<br>as of {view.calendar.when(hour.complete_until)}"
     sources = {"refusing": hour.refusing_sources, "silent": hour.silent_sources}
@@ -147,12 +152,12 @@ def rounds_figure(view: View) -> Figure | None:
     return figure_of(traces, layout)
 
 
-def temperature_figure(readings: Sequence[ShownReading], depths_m: Sequence[float]) -> Figure | None:
+def temperature_figure(readings: MoteReadings, home: Series, depths_m: Sequence[float]) -> Figure | None:
     """A line for each depth, above the same values as colours by depth and time.
 
     Only what is home is drawn so. What is on the motes has rings, and the rest have crosses and no value.
     """
-    home, away = series_of(readings), series_of(readings, "basin")
+    away = series_of(readings, "basin")
     traces = [*_lines(home, depths_m, ""), *_section(home, depths_m)]
     for line in _lines(away, depths_m, ", not home yet"):
         rings = {"symbol": "circle-open", "size": _RING_PX}
@@ -160,7 +165,7 @@ def temperature_figure(readings: Sequence[ShownReading], depths_m: Sequence[floa
     held = {time for one in (home, away) for time, profile in zip(*one[1:], strict=True) if profile}
     missing = [
         one
-        for one in readings
+        for one in readings.singled_out
         if one.profile and not one.is_undated and one.on_axis(home.is_dated) not in held
     ]
     if not (traces or missing):
@@ -327,6 +332,8 @@ def _curve_of(values: Sequence[float | None]) -> Figure:
     """A value between two missing ones is on no line, so it has a marker however long the curve is."""
     if len(values) <= _MARKERS_MAX:
         return {"y": values, "mode": "lines+markers", "marker": {"size": _MARKER_PX}}
+    if None not in values:
+        return {"y": values, "mode": "lines"}
     around = zip([None, *values], values, [*values[1:], None], strict=False)
     sizes = [_MARKER_PX * (one is not None and before is after is None) for before, one, after in around]
     if not any(sizes):

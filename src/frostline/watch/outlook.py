@@ -48,12 +48,12 @@ def outlook_of(view: View) -> Outlook:
         at_most = standing + archive.visits["unvisited"]
     quorum = view.survey.quorum if view.survey else None
     is_young = bool(archive and archive.is_sure_since_first_met)
-    complete = [hour for hour in view.hours if hour.verdict == "complete"]
+    complete = view.complete_hours
     return Outlook(
         boreholes=len(archive.reading_counts) if archive else 0,
         newest_at=archive.newest_at if archive else None,
-        complete_hours=len(complete),
-        dated_hours=sum(hour.complete_until != archive.hour for hour in complete) if archive else 0,
+        complete_hours=complete.total(),
+        dated_hours=complete.total() - complete[archive.hour] if archive else 0,
         flown_hours=len(archive.hours) if archive else 0,
         on_the_motes=in_the_basin - unopened if mesh else None,
         unsealed=sum(line.readings for line in fates if line.fate == Fate.PENDING.name.lower()),

@@ -12,7 +12,7 @@ from frostline.report.states import tally
 from frostline.watch import figures
 from frostline.watch.map_figure import layers_of, map_figure
 from frostline.watch.outlook import outlook_of
-from frostline.watch.profiles import latest_of, series_of
+from frostline.watch.profiles import LISTED_MAX, MoteReadings, latest_of, series_of
 from frostline.watch.site_view import SiteState, SiteView
 from frostline.watch.view import View
 from frostline.watch.watcher import Watcher
@@ -30,10 +30,10 @@ def page_state(
     depths_m = view.metadata.probe.depths_m if view.metadata.probe else ()
     depth = next((depth for depth in range(len(depths_m)) if str(depth) == chosen.get("depth")), 0)
     mote = view.find_mote(chosen.get("mote", ""))
-    readings = [] if mote is None else watcher.readings_of(view, mote)
-    home = [one for one in readings if one.is_home]
+    readings = MoteReadings() if mote is None else watcher.readings_of(view, mote)
+    home, series = [one for one in readings.singled_out if one.is_home], series_of(readings)
     the_map = map_figure(view, layer, depth, mote)
-    temperatures = figures.temperature_figure(readings, depths_m)
+    temperatures = figures.temperature_figure(readings, series, depths_m)
     others = {
         name: view.find_mote(name) for name in map(str.strip, chosen.get("compare", "").split(",")) if name
     }
@@ -49,10 +49,10 @@ def page_state(
         "unknown": [name for name, one in others.items() if one is None],
         "plotted": len(by_time["data"]) if by_time else 0,
         "has_means": by_depth is not None,
-        "not_compared": sum(not one.is_home for its_own in of_each.values() for one in its_own),
+        "not_compared": sum(not one.is_home for its_own in of_each.values() for one in its_own.singled_out),
         "curves": figures.depth_colours(depths_m) if temperatures else {},
-        "flags": list(name_flags(flag for one in readings for flag in one.flags)),
-        "fates": tally(one.fate for one in readings),
+        "flags": list(name_flags(flag for one in readings.singled_out for flag in one.flags)),
+        "fates": tally(one.fate for one in readings.singled_out),
         "traces": the_map["data"] if the_map else [],
         "view": view,
         "site": watcher.site if isinstance(watcher.site, SiteView) else None,
@@ -60,7 +60,9 @@ def page_state(
         "layer": layer,
         "depth": depth,
         "selected": mote,
-        "readings": readings,
+        "readings": readings.singled_out,
+        "readings_home": readings.home,
+        "readings_max": LISTED_MAX,
         "colours": figures.VERDICT_COLOURS,
     }
     panels: Any = templates.get_template("panels.html").make_module(context)
@@ -81,9 +83,7 @@ def page_state(
             "hours": figures.hours_figure(view),
             "rounds": figures.rounds_figure(view),
             "temperatures": temperatures,
-            "envelope": figures.envelope_figure(
-                series_of(readings), latest_of(home) if home else None, depths_m
-            ),
+            "envelope": figures.envelope_figure(series, latest_of(home) if home else None, depths_m),
             "comparison": by_time,
             "means": by_depth,
         },

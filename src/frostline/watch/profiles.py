@@ -1,16 +1,22 @@
 """One mote's readings, and the temperatures in them if the payload is declared."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
-from itertools import islice, pairwise
+from itertools import islice, repeat
 from math import inf
+from operator import itemgetter
 from typing import NamedTuple
 
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+
+from frostline.drone.archive import Readings
 from frostline.drone.decode import Recovered
 from frostline.drone.exports.boreholes import Flag, measurements_of, merge_by_depth
 from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.drone.exports.profiles import Profiles, plain_profiles
 from frostline.errors import Malformed
 from frostline.formats.probe import Profile, own_time_s
 from frostline.formats.reading import is_clamped
@@ -22,6 +28,7 @@ _BREAK_STEPS = 1.75  # of the usual step: less than one missed profile, and more
 _INTERVAL_STEPS = 4  # so many long steps in a row are a new interval, and fewer are missed profiles
 _LEAD_MAX_S = 24 * HOUR_S  # of a sensor's time on its mote's stamp. It allows for a logger in any zone
 _DRIFT_MAX_S = HOUR_S  # of a stamp past the flight that fetched it
+LISTED_MAX = 4  # of a mote's latest readings
 
 
 class ShownReading(NamedTuple):
@@ -64,6 +71,39 @@ class ShownReading(NamedTuple):
             if (text := self.payload.rstrip(b"\0").decode()) and text.isprintable():
                 return text
         return self.payload.hex()
+
+
+class MoteReadings(NamedTuple):
+    """All of one mote's. Years of plain profiles are only charted, and need no object each."""
+
+    singled_out: Sequence[ShownReading] = ()  # the latest, and all of which there is anything to say
+    plain: Profiles | None = None  # the others, which are home
+
+    @property
+    def home(self) -> int:
+        return sum(one.is_home for one in self.singled_out) + (len(self.plain.times_s) if self.plain else 0)
+
+
+def mote_readings(
+    archived: Readings,
+    offered: Sequence[tuple[LedgerEntry, Fate]],
+    metadata: SurveyMetadata,
+    landings_s: Mapping[int, float],
+) -> MoteReadings:
+    plain = None
+    if metadata.probe and metadata.start and not offered:
+        times_s, values_c, places, _ = plain_profiles(archived, metadata, metadata.probe)
+        ats_s = np.array(archived.at_s)[places]
+        by_s = np.fromiter(map(landings_s.get, archived.flight, repeat(inf)), float)[places]
+        is_sound = (ats_s <= by_s) & (times_s < metadata.start.timestamp() + ats_s + _LEAD_MAX_S)
+        rows = np.flatnonzero(is_sound)[:-LISTED_MAX]
+        plain = Profiles(times_s[rows], values_c[rows], places[rows], {})
+        archived = archived.at(np.delete(np.arange(len(archived.at_s)), plain.readings).tolist())
+    fetched_s = {
+        one: landings_s.get(by, inf) for one, by in zip(archived.reading, archived.flight, strict=True)
+    }
+    flags = flags_of(archived.rows(), metadata)
+    return MoteReadings(shown_readings(archived.rows(), offered, metadata, fetched_s, flags), plain)
 
 
 def shown_readings(
@@ -203,13 +243,14 @@ class Series(NamedTuple):
 
     def by_depth(self) -> list[list[float | None]]:
         """A row for each of the probe's sensors, with a cell for each time."""
-        depths = len(next(filter(None, self.profiles), ()))
-        return [[profile[depth] if profile else None for profile in self.profiles] for depth in range(depths)]
+        nothing = [None] * len(next(filter(None, self.profiles), ()))
+        profiles = [profile or nothing for profile in self.profiles]
+        return [list(map(itemgetter(depth), profiles)) for depth in range(len(nothing))]
 
 
-def series_of(readings: Sequence[ShownReading], where: Whereabouts = "home") -> Series:
+def series_of(readings: MoteReadings, where: Whereabouts = "home") -> Series:
     """Those that are elsewhere leave holes. Profiles of one time merge by depth."""
-    measured = [one for one in readings if one.profile and not one.is_undated]
+    measured = [one for one in readings.singled_out if one.profile and not one.is_undated]
     is_dated = all(one.time for one in measured)
     chosen = defaultdict(list)
     for one in measured:
@@ -219,18 +260,24 @@ def series_of(readings: Sequence[ShownReading], where: Whereabouts = "home") -> 
     if chosen:
         by_time |= dict.fromkeys(one.on_axis(is_dated) for one in measured)
         by_time |= {time: _merged(its_own) for time, its_own in chosen.items()}
-    pairs = list(pairwise(sorted(by_time)))
-    steps = [later - earlier for earlier, later in pairs]
-    for number, (earlier, later) in enumerate(pairs):
-        # A logger may be set to another interval, so each run of steps that has this one may vouch for it.
-        usual = [_usual_step(steps, first) for first in range(number + 1 - _INTERVAL_STEPS, number + 1)]
-        if later - earlier > _BREAK_STEPS * max(usual):
-            by_time |= {earlier + usual[0]: None, later - usual[-1]: None}  # both, to keep the cells' widths
+    if readings.plain and where == "home":
+        times_s, values_c, *_ = readings.plain
+        cells = values_c.astype(object)
+        cells[np.isnan(values_c)] = None
+        profiles = zip(*cells.T.tolist(), strict=True)
+        by_time.update(zip((1_000 * times_s).tolist(), profiles, strict=True))
+    by_time |= dict.fromkeys(_breaks_in(sorted(by_time)))
     times = sorted(by_time)
-    return Series(is_dated, times, [by_time[time] for time in times])
+    return Series(is_dated, times, list(map(by_time.get, times)))
 
 
-def _usual_step(steps: Sequence[float], first: int) -> float:
-    """The shortest of the run from `first` on, or as near to it as the series has enough."""
-    first = max(min(first, len(steps) - _INTERVAL_STEPS), 0)
-    return min(steps[first : first + _INTERVAL_STEPS])
+def _breaks_in(times: Sequence[float]) -> Iterator[float]:
+    """At both ends of each gap, to keep the cells' widths."""
+    if not len(steps := np.diff(times)):
+        return
+    shortest = sliding_window_view(steps, min(_INTERVAL_STEPS, len(steps))).min(axis=1)
+    # A logger may be set to another interval, so each run of steps that has this one may vouch for it.
+    usual = shortest.take(np.arange(1 - _INTERVAL_STEPS, 1)[:, None] + np.arange(len(steps)), mode="clip")
+    for number in np.flatnonzero(steps > _BREAK_STEPS * usual.max(axis=0)).tolist():
+        yield times[number] + float(usual[0, number])
+        yield times[number + 1] - float(usual[-1, number])

@@ -4,9 +4,10 @@ import secrets
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from functools import cached_property
-from itertools import groupby
+from itertools import groupby, repeat
 from math import ceil, inf
-from typing import TYPE_CHECKING, Literal, NamedTuple
+from operator import attrgetter
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 from frostline.drone.coverage import CoverChain, name_spans
 from frostline.drone.exports.metadata import SurveyMetadata
@@ -24,6 +25,10 @@ if TYPE_CHECKING:  # it needs the testbed, and a real survey has none
 
 NOT_FETCHED: Literal["not fetched"] = "not fetched"  # later than the archive's last take-off
 EARLY = "before the first flight"
+_STEPS = 744  # a month of single hours, and about as many for all the time before
+_JUDGEMENT = attrgetter(
+    "verdict", "is_early", "complete_until", "refusing_sources", "silent_sources", "lacking_sources"
+)
 
 
 class Hour(NamedTuple):
@@ -192,23 +197,34 @@ class View:
             {one.hour: one.readings for one in archive.hours + archive.later_hours} if archive else {}
         )
         away = (mesh.sealed_only, mesh.unsealed_only, mesh.missing) if mesh else [Counter[int]()] * 3
-        hours = []
-        for number in range(max(ceil(self.hour), len(home), 1)):
-            sealed, unsealed, missing = (counts[number] for counts in away)
-            hour = Hour(number, NOT_FETCHED, home[number], sealed, unsealed, missing)
-            if archive and number < len(archive.judged):
-                judged, doubts = archive.judged[number], archive.doubts[number]
-                flight = judged.complete_until_flight
-                hour = hour._replace(
-                    verdict=judged.verdict,
-                    is_early=judged.is_early,
-                    complete_until=None if flight is None else archive.flights[flight].at_s / HOUR_S,
-                    refusing_sources=doubts.refusing_sources,
-                    silent_sources=doubts.silent_sources,
-                    lacking_sources=doubts.lacking_sources,
-                )
-            hours.append(hour)
-        return hours
+        numbers = range(max(ceil(self.hour), len(home), 1))
+        judged, doubts, flights = (
+            (archive.judged, archive.doubts, archive.flights) if archive else ([], [], [])
+        )
+        take_offs: dict[int | None, float] = {one.flight: one.at_s / HOUR_S for one in flights}
+        counts = zip(*(map(some.get, numbers, repeat(0)) for some in (home, *away)), strict=True)
+        hours = [
+            Hour._make(
+                (number, one.verdict, *its, one.is_early, take_offs.get(one.complete_until_flight), *doubt)
+            )
+            for number, one, doubt, its in zip(numbers, judged, doubts, counts, strict=False)
+        ]
+        return hours + [Hour(number, NOT_FETCHED, *its) for number, its in enumerate(counts, len(hours))]
+
+    @cached_property
+    def complete_hours(self) -> Counter[float | None]:
+        """By the hour as of which they are."""
+        return Counter(hour.complete_until for hour in self.hours if hour.verdict == "complete")
+
+    @cached_property
+    def steps(self) -> list[Hour]:
+        """Of a chart. Older hours add up in one if their verdicts and doubts are alike."""
+        older, latest = self.hours[:-_STEPS], self.hours[-_STEPS:]
+        size, steps = max(ceil(len(older) / _STEPS), 1), []
+        for _, run in groupby(older, _JUDGEMENT):
+            alike = list(run)
+            steps += [_added_up(alike[first : first + size]) for first in range(0, len(alike), size)]
+        return steps + latest
 
     @cached_property
     def spans(self) -> list[HourSpan]:
@@ -240,3 +256,9 @@ class View:
     @property
     def archived(self) -> int:
         return sum(self.archive.reading_counts.values()) if self.archive else 0
+
+
+def _added_up(hours: Sequence[Hour]) -> Hour:
+    counts = "archived", "sealed_only", "unsealed_only", "missing"
+    sums: dict[str, Any] = {field: sum(map(attrgetter(field), hours)) for field in counts}
+    return hours[0]._replace(**sums)

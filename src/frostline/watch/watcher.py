@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
 from frostline.device.clock import SurveyClock
-from frostline.drone.archive import open_archive
+from frostline.drone.archive import Readings, open_archive
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError
@@ -17,7 +17,7 @@ from frostline.record.mote_events import MOTE_EVENTS
 from frostline.sites.site_file import find_site, read_site
 from frostline.watch.archive_view import ArchiveView
 from frostline.watch.motes import Thresholds
-from frostline.watch.profiles import ShownReading, flags_of, shown_readings
+from frostline.watch.profiles import MoteReadings, mote_readings
 from frostline.watch.site_view import SiteView
 from frostline.watch.view import View
 
@@ -85,18 +85,17 @@ class Watcher:
                 self._stamps["view"] = stamp
             return self._view
 
-    def readings_of(self, view: View, mote: int) -> list[ShownReading]:
+    def readings_of(self, view: View, mote: int) -> MoteReadings:
         offered = [pair for pair in view.mesh.ledger if pair[0].offer.mote == mote] if view.mesh else []
         if view.archive is None:
-            return shown_readings([], offered, view.metadata, {})
+            return mote_readings(Readings(), offered, view.metadata, {})
         with open_archive(archive_at(self._sources.archive)) as archive, archive.snapshot():
-            fetched_s = view.archive.fetch_times_s(archive, mote)
-            archived = list(archive.readings_of(mote))
+            archived = archive.columns_of(mote)
             if archive.tables.is_a_copy and archive.damage() != view.archive.damage:  # in an old block
                 with self._lock:
                     self.has_met_damage = True
                     self._stamps["archive"] = None
-        return shown_readings(archived, offered, view.metadata, fetched_s, flags_of(archived, view.metadata))
+        return mote_readings(archived, offered, view.metadata, view.archive.landings_s)
 
     def _declared(self) -> SurveyMetadata:
         survey = self._survey

@@ -15,8 +15,9 @@ from frostline.audit.values import ValueCheck
 from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
 from frostline.drone.decode import Recovered
+from frostline.drone.exports.bulk import write_readings
 from frostline.drone.exports.metadata import SurveyMetadata
-from frostline.drone.exports.tables import write_hours, write_readings
+from frostline.drone.exports.tables import write_hours
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from frostline.testbed.replayed_motes import fly_again

@@ -10,6 +10,7 @@ from functools import reduce
 from operator import xor
 from typing import Any
 
+from isal import isal_zlib
 from msgspec.msgpack import decode, encode
 
 from frostline.drone.archive.tables import Row, checksum
@@ -39,7 +40,7 @@ def block_of(table: str, mote: int, rows: Sequence[Row]) -> Row:
 
 
 def columns_in(block: Row) -> list[list[Any]]:
-    columns: list[list[Any]] = decode(zlib.decompress(block[4]))
+    columns: list[list[Any]] = decode(isal_zlib.decompress(block[4]))  # in half of zlib's time
     return columns
 
 

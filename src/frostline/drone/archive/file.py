@@ -10,6 +10,7 @@ it had to set aside.
 """
 
 import fcntl
+import gc
 import os
 import shutil
 import sqlite3
@@ -49,6 +50,7 @@ from frostline.formats.survey import Survey
 
 _BEFORE_UPGRADE = "before-upgrade"
 _SQLITES_LOCK = 510, 0x40000002  # the length and the offset of what each of its connections holds
+_OBJECTS_PER_COLLECTION = 200_000
 _CHECKED_FOR_A_FLIGHT = [table for table in COLUMNS if table not in ("blocks", "parities", "batches")]
 
 
@@ -69,7 +71,10 @@ def open_archive(
         raise UserError(f"{path}: there is no such archive; `frostline fly` makes one")
     file = path.resolve()  # SQLite keeps its log beside the file, and not beside a link to it
     try:
-        with _updating(file, survey, not scratch, progress) if create else _reading(file, progress) as tables:
+        with (
+            _collecting_seldom(),
+            _updating(file, survey, not scratch, progress) if create else _reading(file, progress) as tables,
+        ):
             archive, head = Archive(path, tables), tables.head()
             yield archive
             if create and tables.head() != head:
@@ -85,6 +90,18 @@ def open_archive(
             f"{path}: {error}; nothing that was saved is lost, but some may be only in {path.name}-wal,"
             " so keep the two together"
         ) from error
+
+
+@contextmanager
+def _collecting_seldom() -> Iterator[None]:
+    """Rows make no cycles, and Python would search all that were read for those again and again."""
+    usual = gc.get_threshold()[0]
+    gc.set_threshold(_OBJECTS_PER_COLLECTION)
+    try:
+        yield
+    finally:
+        if usual != _OBJECTS_PER_COLLECTION:  # or another thread will put it back
+            gc.set_threshold(usual)
 
 
 @contextmanager
@@ -114,7 +131,7 @@ def awaits_upgrade(path: Path) -> bool:
 
 
 def seems_flown(path: Path, survey: Survey | None) -> bool:
-    """Unchecked, so that an earlier release's archive need not be taken over just to be found."""
+    """Unchecked, so that an archive need not be checked or taken over just to be found."""
     with suppress(*UNREADABLE), closing(open_as_it_is(path)) as connection:
         known = connection.execute("SELECT fingerprint FROM survey, flights LIMIT 1").fetchone()
         return known is not None and (not survey or known == (fingerprint_of(survey),))
@@ -151,7 +168,9 @@ def _reading(path: Path, progress: Progress) -> Iterator[Tables]:
             if not _has_todays_header(file) or (is_still and size_of(beside(path, LOG))):
                 raise Damaged
             connection = open_as_it_is(path) if is_still else _join_the_flight(path)
-            require_sound_start(tables := Tables(stack.enter_context(closing(connection))))
+            tables = Tables(stack.enter_context(closing(connection)))
+            tables.second = stack.enter_context(closing(open_as_it_is(path))) if is_still else None
+            require_sound_start(tables)
             tables.mend, tables.require_unchanged = sound_copy, require_unchanged
         except Damaged:
             tables = Tables(sound_copy(), is_a_copy=True)
@@ -189,9 +208,10 @@ def _is_fit_to_fly(path: Path) -> bool:
         return False
     with path.open("rb") as file, suppress(Damaged), closing(open_as_it_is(path)) as connection:
         require_sound_start(tables := Tables(connection))
-        tables.require(*_CHECKED_FOR_A_FLIGHT)
-        tables.require_room()
-        Archive(path, tables).check_recent()
+        with closing(open_as_it_is(path)) as tables.second:
+            tables.require(*_CHECKED_FOR_A_FLIGHT)
+            tables.require_room()
+            Archive(path, tables).check_recent()
         return _has_todays_header(file)
     return False
 

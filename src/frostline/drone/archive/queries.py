@@ -4,7 +4,6 @@ Each query checks what it reads. One that comes upon damage goes on with a sound
 for the loss. So whoever gives both readings and verdicts must `check` those readings first.
 """
 
-from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, pairwise
@@ -92,10 +91,7 @@ class Queries(Record):
         """The mote's readings from the first time on and before the second, in order of time."""
         stamps_s = (-inf, inf) if mote in self._corrections() else (from_s, until_s)
         found = self._dated(series.columns_of(self.tables, "readings", int(mote), *stamps_s))
-        if not found.at_s or from_s <= found.at_s[0] <= found.at_s[-1] < until_s:
-            return found
-        within = slice(bisect_left(found.at_s, from_s), bisect_left(found.at_s, until_s))
-        return Readings._make(column[within] for column in found)
+        return found.between(from_s, until_s)
 
     def closed_until_s(self, mote: int) -> float:
         """None of the mote's blocks has a later stamp."""
@@ -130,11 +126,6 @@ class Queries(Record):
                 cuts_s, count = [*cuts_s, hour * HOUR_S], readings
         return list(pairwise([*cuts_s, inf]))
 
-    def fetching_flights(self, mote: int) -> dict[str, int]:
-        """By reading of this mote: the flight that first brought it."""
-        found = self.columns_of(mote)
-        return dict(zip(found.reading, found.flight, strict=True))
-
     def _dated(self, stored: Sequence[Sequence[Any]]) -> Readings:
         """Of one mote. A reading's row keeps the time that was signed."""
         if not any(stored):
@@ -161,20 +152,33 @@ class Queries(Record):
         totals = [self.tables.total(table, mote) for table in (*SERIES, "blocks")]
         return totals, self._corrections().get(mote), self.undated_flights()
 
+    def version_before(self, until_s: float, motes: Iterable[int]) -> int:
+        """It changes with any of these motes' readings from before that hour, or with their times."""
+        redated = []
+        for mote in sorted(self._corrections().keys() & motes):
+            summary = self.summaries()[mote]
+            if summary.in_doubt or summary.moved:
+                hours = (-inf, inf) if summary.in_doubt else (summary.moved[0][0], summary.moved[-1][0] + 1)
+                stored = series.columns_of(self.tables, "readings", mote, *(hour * HOUR_S for hour in hours))
+                rows = (one for one in self._dated(stored).rows() if one.is_corrected or one.is_doubted)
+                redated += [one for one in rows if min(one.at_s, one.stamp_s) < until_s]
+        stamped = self._ask("hours", "checksum", "WHERE hour < ? ORDER BY hour", until_s / HOUR_S)
+        return checksum("hours", [stamped, redated, self.undated_flights()])
+
     # Health reports
 
     def health(self) -> Iterator[HealthRow]:
         """Every report, by mote and then by flight."""
         return chain.from_iterable(map(self.health_of, self.sources()))
 
-    def health_columns_of(self, mote: int) -> list[list[Any]]:
+    def health_columns_of(self, mote: int, from_s: float = -inf) -> list[list[Any]]:
         """Those of the table, in the order of flights, with None as the time of a report that has no date."""
-        columns = series.columns_of(self.tables, "health", mote)
+        columns = series.columns_of(self.tables, "health", mote, from_s)
         if self.undated_flights().keys().isdisjoint(columns[1]) and columns[1] == sorted(columns[1]):
             return columns
         rows = (
             (mote, one.flight, one.heard_s if one.is_dated else None, *one.battery, *one.vitals)
-            for one in self.health_of(mote)
+            for one in self._reports(zip(*columns, strict=True))
         )
         return list(map(list, zip(*rows, strict=True)))
 

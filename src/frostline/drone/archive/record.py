@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from datetime import UTC, datetime
-from functools import wraps
+from functools import cache, wraps
 from math import inf, nextafter
 from pathlib import Path
 from typing import Any, TypeVar
@@ -180,6 +180,7 @@ class Record:
                     if flight is not None:
                         due[hour] = min(flight, due.get(hour, flight))
         judged = []
+        complete = cache(lambda until: HourVerdict("complete", until, 0, chain.covers[until].at_s))
         for hour in chain.hours:
             until = (chains[since[hour]] if hour in since else chain).complete_until(hour)
             if until is not None and until >= due.get(hour, inf):
@@ -187,7 +188,7 @@ class Record:
             # What sealed in mid-flight is the next flight's to fetch, and no loss yet.
             is_lacking = hour in due and until != last
             if until is not None and chain.stands(hour, until) and not is_lacking:
-                judged.append(HourVerdict("complete", until, 0, chain.covers[until].at_s))
+                judged.append(complete(until))
             elif ranks[hour] or is_lacking:  # a flight that was killed has noted no rank
                 judged.append(HourVerdict("undecodable", until, ranks[hour]))
             else:
@@ -266,6 +267,7 @@ class Record:
             for mote, x, y, state, *health in self._run(f"{select('motes')} ORDER BY mote")
         ]
 
+    @remembered("flights", "landings")
     def flights(self) -> list[ArchivedFlight]:
         new = dict(self._run("SELECT flight, readings FROM landings"))
         return [

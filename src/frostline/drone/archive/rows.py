@@ -1,5 +1,6 @@
 """What the archive gives and takes. Times are survey seconds."""
 
+from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cache
 from typing import Literal, NamedTuple
@@ -27,6 +28,15 @@ class Readings(NamedTuple):
 
     def rows(self) -> Iterator[Recovered]:
         return map(Recovered._make, zip(*self[:-1], strict=True))
+
+    def between(self, from_s: float, until_s: float) -> "Readings":
+        if not self.at_s or from_s <= self.at_s[0] <= self.at_s[-1] < until_s:
+            return self
+        within = slice(bisect_left(self.at_s, from_s), bisect_left(self.at_s, until_s))
+        return Readings._make(column[within] for column in self)
+
+    def at(self, places: Sequence[int]) -> "Readings":
+        return Readings._make([column[place] for place in places] for column in self)
 
     def are_in_doubt(self) -> list[bool]:
         """As `Recovered.is_in_doubt`, which is asked only if the drone or some id has a doubt."""

@@ -94,7 +94,9 @@ class Heap:
 
 def open_as_it_is(path: Path) -> sqlite3.Connection:
     """The file alone, whatever lies beside it, and even if it is shorter than its header says."""
-    connection = sqlite3.connect(f"{path.absolute().as_uri()}?immutable=1", uri=True, isolation_level=None)
+    connection = sqlite3.connect(
+        f"{path.absolute().as_uri()}?immutable=1", uri=True, isolation_level=None, check_same_thread=False
+    )
     connection.execute("PRAGMA writable_schema = ON")
     return connection
 

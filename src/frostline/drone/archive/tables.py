@@ -9,7 +9,10 @@ and a command need check only the parts that it reads.
 import sqlite3
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from hashlib import blake2b
+from struct import Struct
 from typing import Any, NamedTuple, TypeVar
 
 from msgspec.msgpack import encode
@@ -83,6 +86,7 @@ SCHEMA = [
     "CREATE UNIQUE INDEX awaiting_once ON awaiting_seal (name, reading)",
     "CREATE UNIQUE INDEX codeword_once ON codewords (name, mote, row)",
 ]
+_CHECKSUM = Struct(">q")
 _HASHES = {table: blake2b(digest_size=8, person=table.encode()) for table in _TABLES}
 
 
@@ -133,6 +137,7 @@ class Tables:
     ) -> None:
         self.connection = connection
         self.is_a_copy = is_a_copy  # which is known to be whole
+        self.second: sqlite3.Connection | None = None  # to a file that stands still, for another thread
         self.mend: Callable[[], sqlite3.Connection] | None = None
         self.require_unchanged: Callable[[], None] = lambda: None  # by a program that heeds no lock
         self._checked: set[str | Part] = set(checked)
@@ -158,9 +163,8 @@ class Tables:
         return int(self.run(query, (table, part)).fetchone()[0])
 
     def require(self, *tables: str) -> None:
-        for table in "totals", *tables:
-            if table not in self._checked and not self.is_a_copy:
-                self._mending(self._check_table, table)
+        if not self.is_a_copy and not self._checked.issuperset(wanted := ("totals", *tables)):
+            self._mending(self._check_tables, [table for table in wanted if table not in self._checked])
 
     def require_all(self) -> None:
         for table in COLUMNS:
@@ -210,8 +214,17 @@ class Tables:
         self._checked.add((table, part))
         return rows
 
-    def _check_table(self, table: str) -> None:
-        self._check_structure(table)
+    def _check_tables(self, tables: Sequence[str]) -> None:
+        with ThreadPoolExecutor(1) as helper:
+            check_structures: Callable[[], None] = partial(self._check_structure, *tables)
+            if self.second and not self.is_a_copy:
+                check_structures = helper.submit(Tables(self.second)._check_structure, *tables).result
+            for table in tables:
+                self._check_sum(table)
+            check_structures()
+        self._checked.update(tables)
+
+    def _check_sum(self, table: str) -> None:
         if table == "totals":
             found = sum(total for (total,) in self.run("SELECT total FROM totals"))
             recorded = self.head().total
@@ -220,17 +233,16 @@ class Tables:
             recorded = sum(self.totals(table).values()) & SUM_MASK
         if found & SUM_MASK != recorded:
             raise Damaged
-        self._checked.add(table)
 
     def _check_newest(self, table: str, count: int) -> None:
         (last,) = self.run(f"SELECT coalesce(max(rowid), 0) FROM {table}").fetchone()
         if last <= count:
-            self._check_table(table)
+            self._check_tables([table])
         elif len(self._read(table, "rowid > ?", [last - count])) != count:
             raise Damaged
 
-    def _check_structure(self, what: str) -> None:
-        if self.run(f"PRAGMA integrity_check({what})").fetchall() != [("ok",)]:
+    def _check_structure(self, *tables: str) -> None:
+        if any(self.run(f"PRAGMA integrity_check({one})").fetchall() != [("ok",)] for one in tables):
             raise Damaged
 
 
@@ -250,9 +262,12 @@ def checksum(table: str, values: object) -> int:
 
 
 def _sum_of(table: str, rows: Iterable[Row]) -> int:
-    total = 0
+    """`checksum` is written out, since a flight waits for this to run over a third of a million rows."""
+    total, fresh, number_of = 0, _HASHES[table].copy, _CHECKSUM.unpack
     for row in rows:
-        if checksum(table, row[:-1]) != row[-1]:
+        digest = fresh()
+        digest.update(encode(row[:-1]))
+        if number_of(digest.digest())[0] != row[-1]:
             raise Damaged
         total += row[-1]
     return total & SUM_MASK

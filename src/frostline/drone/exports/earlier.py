@@ -26,12 +26,31 @@ _ROWS_AT_ONCE = 500_000
 _ROUNDING_S = 0.02  # of an hour with five decimals
 
 
+class Head(NamedTuple):
+    """The beginning of a file: the rows of all readings from before some time."""
+
+    until_s: float
+    size: int = 0
+    counts: dict[str, int] = {}  # noqa: RUF012
+    last_s: float = 0  # of a series: the time of its last row
+    flights: int = 0  # of health.csv: it has the reports to so many,
+    spans: dict[int, tuple[int, int]] = {}  # noqa: RUF012 (between these bytes, by mote)
+
+
+class Kept(NamedTuple):
+    """An earlier file, whose head still holds."""
+
+    path: Path
+    head: Head
+
+
 class Made(NamedTuple):
     """One file, as it was written."""
 
     digest: str  # of what it was made from
     stamp: tuple[int, int]  # its size, and when it was last changed
     counts: dict[str, int]  # that the export's summary takes from it
+    head: Head | None = None
 
 
 class Note(NamedTuple):
@@ -40,6 +59,8 @@ class Note(NamedTuple):
     files: dict[str, Made] = {}  # noqa: RUF012
     # If it is of a range of time. Its series may then have readings that its readings.csv does not list.
     take_offs_s: tuple[float, ...] = ()
+    head_s: float = 0  # no head goes further
+    past: str = ""  # a digest of all that heads rest on
 
     @classmethod
     def of(cls, folder: Path) -> "Note":

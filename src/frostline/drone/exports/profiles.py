@@ -1,11 +1,13 @@
 """One mote's temperatures as arrays, for exports and tables of millions of them.
 
-`measurements_of` has the rules. Most motes need none of those, and their payloads are unpacked all at once.
+`measurements_of` has the rules. Most readings need none of those, and are unpacked all at once.
 """
 
 from collections.abc import Sequence
 from datetime import UTC, datetime
+from functools import cache
 from typing import NamedTuple
+from zlib import crc32
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,8 +17,10 @@ from frostline.drone.exports.boreholes import Borehole, Flag, LeftOut, Measureme
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.formats import probe as layout
 from frostline.formats.probe import MEASURED_C_MAX, ProbeLayout, is_possible
-from frostline.formats.reading import is_clamped
+from frostline.formats.reading import LAST_TICK, TICK_S
 from frostline.formats.survey import PAYLOAD_BYTES
+
+PLAINLY_POSSIBLE_S = 86_400  # between a sensor's time and its mote's. Most records need no closer look
 
 
 class Profiles(NamedTuple):
@@ -67,41 +71,68 @@ class Profiles(NamedTuple):
 def profiles_of(
     readings: Readings, metadata: SurveyMetadata, probe: ProbeLayout, left_out: LeftOut
 ) -> Profiles:
-    if plain := _if_plain(readings, metadata, probe):
+    plain = plain_profiles(readings, metadata, probe)
+    if len(plain.readings) == len(readings.at_s):
         return plain
-    found = measurements_of(readings.rows(), metadata, probe, left_out)
-    places = {reading: place for place, reading in enumerate(readings.reading)}
+    others = np.delete(np.arange(len(readings.at_s)), plain.readings).tolist()
+    found = measurements_of(readings.at(others).rows(), metadata, probe, left_out)
+    places = {readings.reading[place]: place for place in others}
+    times_s = np.append([one.time.timestamp() for one in found], plain.times_s)
+    values_c = np.array([one.temperatures_c for one in found], float).reshape(-1, len(probe.depths_m))
+    firsts = np.array([places[one.reading.reading] for one in found], np.intp)
+    order = np.argsort(times_s, kind="stable")
+    rows = zip(np.flatnonzero(order < len(found)).tolist(), found, strict=True)
     return Profiles(
-        np.array([one.time.timestamp() for one in found]),
-        np.array([one.temperatures_c for one in found], float).reshape(-1, len(probe.depths_m)),
-        np.array([places[one.reading.reading] for one in found], np.intp),
-        {row: one for row, one in enumerate(found) if one.flags or one.is_in_doubt or one.merged},
+        times_s[order],
+        np.concatenate([values_c, plain.values_c])[order],
+        np.append(firsts, plain.readings)[order],
+        {row: one for row, one in rows if one.flags or one.is_in_doubt or one.merged},
     )
 
 
-def _if_plain(readings: Readings, metadata: SurveyMetadata, probe: ProbeLayout) -> Profiles | None:
-    """Unless some reading is no profile, shares its time, or has anything to flag or to doubt."""
-    if not (readings.at_s and metadata.start) or any(map(is_clamped, (readings.at_s[0], readings.at_s[-1]))):
-        return None
-    if any(readings.are_in_doubt()) or not probe.has_packed(readings.payload):
-        return None
+def plain_profiles(readings: Readings, metadata: SurveyMetadata, probe: ProbeLayout) -> Profiles:
+    """Of the readings that are profiles, are alone at their times, and have nothing to flag or to doubt."""
+    if not metadata.start or set(map(len, readings.payload)) != {PAYLOAD_BYTES}:
+        return Profiles(np.empty(0), np.empty((0, len(probe.depths_m))), np.empty(0, np.intp), {})
     raw = np.frombuffer(b"".join(readings.payload), np.uint8).reshape(-1, PAYLOAD_BYTES)
-    own_s = raw[:, layout.CHECK_BYTES : layout.VALUES_START].copy().view(">u4").ravel()
-    taken_s = np.array(readings.at_s) + metadata.start.timestamp()
+    checks, own_s = raw[:, : layout.VALUES_START].view(">u4").T
+    ats_s = np.array(readings.at_s)
+    taken_s = ats_s + metadata.start.timestamp()
     times_s = np.where(own_s, own_s, taken_s)
-    order = np.argsort(times_s, kind="stable")
     cells = raw[:, layout.VALUES_START :][:, : layout.VALUE_BYTES * len(probe.depths_m)]
     high, middle, low = np.moveaxis(cells.reshape(len(raw), -1, layout.VALUE_BYTES), 2, 0)
     steps = high.astype(np.int8).astype(np.int32) << 16 | middle.astype(np.int32) << 8 | low
     values_c = np.where(steps == layout.MISSING, np.nan, steps / layout.STEPS_PER_DEGREE)
-    furthest = np.argmin(times_s - taken_s), np.argmax(times_s - taken_s)
-    if (
-        not np.diff(times_s[order]).all()
-        or (np.abs(values_c) > MEASURED_C_MAX).any()
-        or not all(is_possible(_time(times_s[row]), _time(taken_s[row])) for row in furthest)
+    is_plain = checks == _crcs_of(raw[:, layout.CHECK_BYTES :], probe.seed())
+    is_plain &= (ats_s >= TICK_S) & (ats_s < LAST_TICK * TICK_S)
+    is_plain[np.flatnonzero(np.abs(values_c) > MEASURED_C_MAX) // len(probe.depths_m)] = False
+    if any(in_doubt := readings.are_in_doubt()):
+        is_plain[in_doubt] = False
+    leads_s = times_s - taken_s
+    if not all(
+        is_possible(_time(times_s[row]), _time(taken_s[row])) for row in (leads_s.argmin(), leads_s.argmax())
     ):
-        return None
-    return Profiles(times_s[order], values_c[order], order, {})
+        for row in np.flatnonzero(np.abs(leads_s) > PLAINLY_POSSIBLE_S):
+            is_plain[row] &= is_possible(_time(times_s[row]), _time(taken_s[row]))
+    order = np.argsort(times_s, kind="stable")
+    shared = np.flatnonzero(np.diff(times_s[order]) == 0)
+    is_plain[order[shared]] = is_plain[order[shared + 1]] = False
+    order = order[is_plain[order]]
+    return Profiles(times_s[order], values_c.take(order, axis=0), order, {})
+
+
+def _crcs_of(bodies: NDArray[np.uint8], seed: int) -> NDArray[np.uint32]:
+    """A CRC is that of as many zeros, changed by each other byte according to its value and its place."""
+    crcs = np.full(len(bodies), crc32(bytes(bodies.shape[1]), seed), np.uint32)
+    for place in np.flatnonzero(bodies.max(axis=0)).tolist():
+        crcs ^= _crc_changes(bodies.shape[1] - place).take(bodies[:, place])
+    return crcs
+
+
+@cache
+def _crc_changes(from_the_end: int) -> NDArray[np.uint32]:
+    crcs = np.array([crc32(byte.to_bytes(from_the_end, "little")) for byte in range(256)], np.uint32)
+    return crcs ^ crcs[:1]
 
 
 def _time(unix_s: float) -> datetime:

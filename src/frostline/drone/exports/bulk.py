@@ -1,0 +1,203 @@
+"""The CSV files that grow with every flight: readings.csv, health.csv, and each mote's series.
+
+Each may begin with a copy of its earlier self's `Head`, so that an export after a flight works out only
+the last days' rows.
+"""
+
+import os
+import shutil
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, closing
+from itertools import compress, pairwise
+from math import inf
+from pathlib import Path
+from struct import Struct
+from tempfile import TemporaryFile
+from typing import IO, Any, BinaryIO
+
+import numpy as np
+from numpy.typing import NDArray
+
+from frostline.drone.archive import Archive, Readings
+from frostline.drone.archive.rows import erase_cycles_of
+from frostline.drone.exports import cells
+from frostline.drone.exports.cells import Cells, Piece, lines_of, text_of
+from frostline.drone.exports.earlier import Head, Kept
+from frostline.drone.exports.metadata import SurveyMetadata, iso
+from frostline.drone.exports.profiles import Profiles
+from frostline.drone.exports.selection import Selection
+from frostline.errors import writing
+from frostline.formats.health import Battery, Vitals
+from frostline.formats.survey import HOUR_S
+
+_SIZES = Struct("=QQ")  # of a piece's times, and of its lines
+_LINES_AT_ONCE = 32_768
+
+
+class ReadingsTable:
+    """The archive gives one mote at a time, and the file goes by time. So lines wait on disk, by stretch."""
+
+    def __init__(
+        self, archive: Archive, metadata: SurveyMetadata, path: Path, kept: Kept | None, head_s: float
+    ) -> None:
+        self.from_s = kept.head.until_s if kept else -inf
+        self.counts = Counter(kept.head.counts if kept else {})
+        self._metadata, self._path, self._kept = metadata, path, kept
+        self._head_s, self._head_counts = head_s, self.counts.copy()
+        self._ends_s = sorted({head_s, *(until_s for _, until_s in archive.stretches())})
+        self._waiting: dict[float, IO[bytes]] = {}  # by its end
+
+    def add(self, readings: Readings) -> None:
+        if not readings.at_s:
+            return
+        ats_s, in_doubt = np.array(readings.at_s, float), readings.are_in_doubt()
+        in_doubt = in_doubt if any(in_doubt) else []
+        lines = _reading_lines(readings, ats_s, bool(in_doubt), self._metadata)
+        stops = np.searchsorted(ats_s, self._ends_s).tolist()
+        with writing(self._path):
+            for end_s, (first, stop) in zip(self._ends_s, pairwise([0, *stops]), strict=True):
+                if first < stop:
+                    if end_s not in self._waiting:
+                        self._waiting[end_s] = TemporaryFile(dir=self._path.parent)  # noqa: SIM115
+                    piece = ats_s[first:stop].tobytes(), lines[first:stop].view(np.uint8).data
+                    self._waiting[end_s].write(b"".join([_SIZES.pack(*map(len, piece)), *piece]))
+        for counts, stop in (
+            (self.counts, len(lines)),
+            (self._head_counts, bisect_left(readings.at_s, self._head_s)),
+        ):
+            counts.update(readings=stop, times_in_doubt=sum(in_doubt[:stop]))
+
+    def finish(self) -> Head:
+        header = "reading,mote,at,payload,state,batch,time,dating,stamped_at"
+        with writing(self._path), _begun(self._path, header, self._kept) as file:
+            for end_s in self._ends_s:
+                if waiting := self._waiting.pop(end_s, None):
+                    with waiting:
+                        file.writelines(_in_order(waiting))
+                if end_s == self._head_s:
+                    size = file.tell()
+        return Head(self._head_s, size, dict(self._head_counts))
+
+    def close(self) -> None:
+        for waiting in self._waiting.values():
+            waiting.close()
+
+
+def write_readings(archive: Archive, metadata: SurveyMetadata, path: Path) -> None:
+    with closing(ReadingsTable(archive, metadata, path, None, 0)) as table:
+        for mote in archive.sources():
+            table.add(archive.columns_of(mote))
+        table.finish()
+
+
+def _in_order(waiting: IO[bytes]) -> Iterator[memoryview]:
+    times_s, pieces = [], []
+    waiting.seek(0)
+    while sizes := waiting.read(_SIZES.size):
+        its_times, its_lines = map(waiting.read, _SIZES.unpack(sizes))
+        times_s.append(np.frombuffer(its_times))
+        pieces.append(np.frombuffer(its_lines, f"S{len(its_lines) // len(times_s[-1])}"))
+    order, lines = np.argsort(np.concatenate(times_s), kind="stable"), np.concatenate(pieces)
+    for first in range(0, len(order), _LINES_AT_ONCE):
+        yield text_of(lines.take(order[first : first + _LINES_AT_ONCE]))
+
+
+def _reading_lines(
+    readings: Readings, ats_s: NDArray[np.float64], has_doubts: bool, metadata: SurveyMetadata
+) -> Piece:
+    ats, times = _time_cells(ats_s, metadata)
+    datings: Cells = [b"stamped,", *ats]
+    if has_doubts or any(readings.is_corrected):
+        datings = cells.words([f"{one.dating},{one.stamp_s / HOUR_S:.5f}" for one in readings.rows()])
+    ids, batches, mote = (
+        cells.words(readings.reading),
+        cells.words(readings.batch),
+        [b"%d" % readings.mote[0]],
+    )
+    states = cells.words(readings.state) if "pending" in readings.state else [b"sealed"]
+    return lines_of(ids, mote, ats, cells.in_hex(readings.payload), states, batches, times, datings)
+
+
+def write_tsp(
+    profiles: Profiles,
+    name: str,
+    place: tuple[float, float] | None,
+    depths_m: Sequence[float],
+    path: Path,
+    kept: Kept | None,
+    head_rows: int,
+) -> int:
+    """The wide table that `tsp.read_tsp` reads. Return its size up to so many of these profiles."""
+    facts = {"indexing_variable": "depth", "site_id": name}
+    if place:
+        facts |= {"longitude": f"{place[0]:.7f}", "latitude": f"{place[1]:.7f}"}
+    if in_doubt := [one.time for one in profiles.unusual.values() if one.is_in_doubt]:
+        facts["times_in_doubt"] = " ".join(f"{iso(time)}" for time in in_doubt)
+    if conflicts := dict.fromkeys(flag.time for flag in profiles.flags if flag.flag == "conflict"):
+        facts["times_in_conflict"] = " ".join(f"{iso(time)}" for time in conflicts)
+    lines = lines_of(cells.in_iso(profiles.times_s), *cells.temperatures(profiles.values_c))
+    preamble = "".join(f"# {key}={value}\n" for key, value in facts.items())
+    with writing(path), _begun(path, preamble + ",".join(["timestamp", *map(str, depths_m)]), kept) as file:
+        file.write(text_of(lines[:head_rows]))
+        size = file.tell()
+        file.write(text_of(lines[head_rows:]))
+    return size
+
+
+def write_health(
+    archive: Archive,
+    metadata: SurveyMetadata,
+    path: Path,
+    chosen: Selection,
+    kept: Kept | None,
+    head_s: float,
+) -> Head:
+    """It goes by mote, so each mote's rows have a head of their own."""
+    head = Head(head_s, flights=archive.settled_flights(), spans={})
+    if kept and not all(one.finished for one in archive.flights()[kept.head.flights :]):
+        kept = None  # a flight that was killed may have given its reports any time
+    from_s, first = (kept.head.until_s, kept.head.flights) if kept else (-inf, 0)
+    header = "mote", "flight", "at", "time", *Battery._fields, "erase_cycles", *Vitals._fields
+    with ExitStack() as stack, writing(path), _begun(path, ",".join(header), None) as file:
+        earlier = stack.enter_context(kept.path.open("rb")) if kept else None
+        for mote in chosen.among(archive.sources()):
+            start = file.tell()
+            if kept and earlier and (span := kept.head.spans.get(mote)):
+                file.write(os.pread(earlier.fileno(), span[1] - span[0], span[0]))
+            flights, lines = _health_lines(archive.health_columns_of(mote, from_s), metadata, chosen)
+            stop = bisect_left(flights, head.flights)
+            file.write(text_of(lines[bisect_left(flights, first) : stop]))
+            head.spans[mote] = start, file.tell()
+            file.write(text_of(lines[stop:]))
+    return head
+
+
+def _health_lines(
+    columns: list[list[Any]], metadata: SurveyMetadata, chosen: Selection
+) -> tuple[list[int], Piece]:
+    """With the flight of each."""
+    motes, flights, heard_s, mv, percent, *vitals = columns
+    figures = map(cells.numbers, [mv, percent, list(map(erase_cycles_of, vitals[0])), *vitals])
+    ats_s = np.array(heard_s, float)
+    is_undated = np.isnan(ats_s)
+    times = (cells.unless(is_undated, one) for one in _time_cells(np.where(is_undated, 0, ats_s), metadata))
+    lines = lines_of(cells.numbers(motes), cells.numbers(flights), *times, *figures)
+    are_chosen = ~((ats_s < chosen.from_s) | (ats_s >= chosen.until_s))
+    return list(compress(flights, are_chosen.tolist())), lines[are_chosen]
+
+
+def _begun(path: Path, header: str, kept: Kept | None) -> BinaryIO:
+    """The earlier file itself is not appended to, since a failure would then spoil the earlier export."""
+    if kept:
+        os.truncate(shutil.copyfile(kept.path, path), kept.head.size)
+    else:
+        path.write_bytes(f"{header}\n".encode())
+    return path.open("ab")
+
+
+def _time_cells(ats_s: NDArray[np.float64], metadata: SurveyMetadata) -> tuple[Cells, Cells]:
+    """As survey hours, and in UTC."""
+    times = cells.in_iso(np.round(ats_s, 6) + metadata.start.timestamp()) if metadata.start else []
+    return cells.with_five_decimals(ats_s / HOUR_S), times

@@ -1,0 +1,135 @@
+"""The large files of an export, made one mote at a time, so that years need little memory."""
+
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from math import inf
+from typing import TYPE_CHECKING
+
+from frostline.drone.archive import Archive, MoteRow, Readings
+from frostline.drone.exports.boreholes import Flag, LeftOut, site_ids
+from frostline.drone.exports.bulk import ReadingsTable, write_health, write_tsp
+from frostline.drone.exports.drafts import TEMPERATURES, Drafts
+from frostline.drone.exports.earlier import Head, Kept
+from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.drone.exports.profiles import profiles_of
+from frostline.drone.exports.selection import Selection
+from frostline.errors import UserError, writing
+from frostline.formats.probe import ProbeLayout, probe_at
+
+if TYPE_CHECKING:
+    from frostline.drone.exports.parquet import Temperatures
+
+
+class ByMote:
+    """After `write`, it has the `counts` for the export's summary, and the `flags`."""
+
+    def __init__(
+        self, archive: Archive, metadata: SurveyMetadata, chosen: Selection, files: Drafts, netcdf: bool
+    ) -> None:
+        self.counts, self.flags = Counter[str](), list[Flag]()
+        self._archive, self._metadata, self._chosen, self._files = archive, metadata, chosen, files
+        self._suffixes = ["csv", "nc"] if netcdf else ["csv"]
+        self._temperatures: Temperatures | None = None
+        self._last_read = -1, inf, -inf, Readings()
+
+    def write(self, motes: Sequence[MoteRow], source: str, parquet: bool, say: Callable[[str], None]) -> None:
+        """`source` is a digest of all the chosen motes' readings."""
+        archive, files, probe = self._archive, self._files, self._metadata.probe
+        survey, geography = archive.survey_name(), self._metadata.geography
+        names = site_ids([f"{survey}-{geography.title(row.mote)}" for row in motes])
+        with ExitStack() as stack:
+            table = None
+            if made := files.keep("readings.csv", source):
+                self.counts.update(made.counts)
+            else:
+                path, kept = files.draft("readings.csv"), files.head_of("readings.csv")
+                table = ReadingsTable(archive, self._metadata, path, kept, files.head_s)
+                stack.enter_context(closing(table))
+            if probe and parquet and not files.keep(TEMPERATURES, source):
+                from frostline.drone.exports.parquet import Temperatures
+
+                stack.enter_context(writing(files.folder / TEMPERATURES))
+                self._temperatures = Temperatures(files.draft(TEMPERATURES), probe.depths_m)
+                stack.enter_context(closing(self._temperatures))
+            for mote in self._chosen.among(archive.sources()):
+                say(f"writing readings and boreholes: mote {mote:,} of {len(motes):,}")
+                if probe:
+                    self._renew_borehole(motes[mote], names[mote], probe)
+                if table:
+                    table.add(self._read(mote, max(table.from_s, self._chosen.from_s), self._chosen.until_s))
+            # The survey's own depths must not keep other payloads from being exported.
+            has_profiles = any(map(self.counts.get, ("boreholes", "clashing", "undated")))
+            if self.counts["other_payloads"] and not has_profiles and probe != probe_at(archive.depths_m()):
+                raise UserError(
+                    f"no payload in {archive.path} was packed for these --depths; give the sensors' own"
+                )
+            if self._temperatures:
+                files.note(TEMPERATURES, None if self.flags else source)
+            say("writing readings.csv and health.csv")
+            # The first mostly waits for the disk and for numpy.
+            head = stack.enter_context(ThreadPoolExecutor(1)).submit(table.finish) if table else None
+            if self._chosen.among(archive.last_health()) and not files.keep("health.csv", source):
+                path, kept = files.draft("health.csv"), files.head_of("health.csv")
+                its_head = write_health(archive, self._metadata, path, self._chosen, kept, files.head_s)
+                files.note("health.csv", source, head=its_head)
+            if table and head:
+                files.note("readings.csv", source, table.counts, head.result())
+                self.counts.update(table.counts)
+
+    def _read(self, mote: int, from_s: float, until_s: float) -> Readings:
+        last, first_s, stop_s, readings = self._last_read
+        if mote != last or from_s < first_s or until_s > stop_s:
+            readings = self._archive.columns_of(mote, from_s, until_s)
+            self._last_read = mote, from_s, until_s, readings
+        return readings.between(from_s, until_s)
+
+    def _names_of(self, mote: int) -> list[str]:
+        return [f"boreholes/mote-{mote}.{suffix}" for suffix in self._suffixes]
+
+    def _renew_borehole(self, row: MoteRow, name: str, probe: ProbeLayout) -> None:
+        own, its_version = self._names_of(row.mote), self._archive.version_of(row.mote)
+        kept = [made for one in own if (made := self._files.keep(one, its_version))]
+        if len(kept) == len(own) and not self._temperatures:
+            self.counts.update(kept[0].counts)
+        else:
+            needs_all = self._temperatures or len(own) > 1
+            self._write_borehole(row, name, probe, None if needs_all else self._files.head_of(own[0]))
+
+    def _write_borehole(self, row: MoteRow, name: str, probe: ProbeLayout, kept: Kept | None) -> None:
+        (mote, x_m, y_m, *_), metadata, files = row, self._metadata, self._files
+        left_out: LeftOut = Counter()
+        # A profile is chosen by its own time, unless nothing relates that to the survey's hours.
+        from_s, until_s = (-inf, inf) if metadata.start else self._chosen[:2]
+        readings = self._read(mote, kept.head.until_s if kept else from_s, until_s)
+        profiles = profiles_of(readings, metadata, probe, left_out)
+        is_plain = not (left_out or profiles.unusual)
+        if kept and not (is_plain and (profiles.times_s > kept.head.last_s).all()):
+            self._write_borehole(row, name, probe, None)
+            return
+        if metadata.start:
+            profiles = profiles.between(*(metadata.start.timestamp() + at_s for at_s in self._chosen[:2]))
+        counts = {str(key): count for key, count in left_out.items()}
+        before = kept.head if kept else Head(0, counts={"profiles": 0})
+        if total := before.counts["profiles"] + len(profiles.times_s):
+            counts |= {"boreholes": 1, "profiles": total}
+            place = None if x_m is None or y_m is None else metadata.geography.locate(x_m, y_m)
+            are_older = profiles.readings < bisect_left(readings.at_s, files.head_s)
+            own, older = self._names_of(mote), int(are_older.sum())
+            size = write_tsp(profiles, name, place, probe.depths_m, files.draft(own[0]), kept, older)
+            head = None
+            if is_plain and are_older[:older].all():
+                last_s = float(profiles.times_s[:older].max(initial=before.last_s))
+                head = Head(files.head_s, size, {"profiles": before.counts["profiles"] + older}, last_s)
+            if len(own) > 1:
+                from frostline.drone.exports.netcdf import write_netcdf
+
+                write_netcdf(profiles.as_borehole(name, place, probe.depths_m), files.draft(own[1]))
+            if self._temperatures:
+                self._temperatures.add(mote, profiles)
+            for one in own:  # flags are found anew each time, and may depend on the present
+                files.note(one, None if profiles.flags else self._archive.version_of(mote), counts, head)
+        self.counts.update(counts)
+        self.flags += profiles.flags

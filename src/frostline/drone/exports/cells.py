@@ -1,0 +1,135 @@
+"""Columns as the text of CSV, with no object for each value. No cell may need quotes.
+
+A column's cells are made of *pieces*: arrays of bytes of a fixed width, mostly looked up in small tables.
+Zero bytes pad them, and are dropped from the text.
+"""
+
+from array import array
+from binascii import hexlify
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import cache
+from typing import Any
+
+import numpy as np
+from msgspec.json import encode
+from numpy.typing import NDArray
+
+from frostline.formats.probe import DEGREES_MAX, STEPS_PER_DEGREE
+
+Piece = NDArray[np.bytes_]
+Cells = Sequence[Piece | bytes]
+
+_DAY_S = 86_400
+_FIVE_DIGITS = 100_000
+
+
+def lines_of(*columns: Cells) -> Piece:
+    """Each line begins as a copy of what all have in common."""
+    common, places = bytearray(), []
+    for column in columns:
+        for piece in *column, b",":
+            if isinstance(piece, bytes):
+                common += piece
+            else:
+                places.append((len(common), piece))
+                common += bytes(piece.itemsize)
+    common[-1:] = b"\n"
+    text = common * len(places[0][1])
+    for place, piece in places if text else ():
+        np.ndarray(piece.shape, piece.dtype, text, place, [len(common)])[:] = piece
+    return np.frombuffer(text, f"S{len(common)}")
+
+
+def text_of(lines: Piece) -> memoryview:
+    padded = lines.view(np.uint8)
+    return memoryview(padded[padded != 0])
+
+
+def words(texts: Sequence[str]) -> Cells:
+    """Mostly they are all as long as the first, and then lie in place once they are joined."""
+    joined = "\0".join([*texts, ""]).encode()
+    width = joined.find(0) + 1
+    if (
+        not texts
+        or len(joined) != width * len(texts)
+        or joined[width - 1 :: width].strip(b"\0")
+        or width == 1
+    ):
+        return [np.array(texts, bytes)]
+    return [np.frombuffer(joined, f"S{width}").astype(f"S{width - 1}")]
+
+
+def in_hex(payloads: Sequence[bytes]) -> Cells:
+    if len(lengths := set(map(len, payloads))) != 1 or 0 in lengths:
+        return words([one.hex() for one in payloads])
+    return [np.frombuffer(hexlify(b"".join(payloads)), f"S{2 * max(lengths)}")]
+
+
+def numbers(column: Sequence[Any]) -> Cells:
+    """As the module `csv` writes them. None is empty."""
+    if column and column[0] == column[-1] and column.count(column[0]) == len(column):
+        return [encode(column[0]).replace(b"null", b"")]
+    with suppress(TypeError, OverflowError):  # unless all are counts
+        high, low = np.divmod(np.frombuffer(array("I", column), np.uintc), _FIVE_DIGITS)
+        digits = _table(str, _FIVE_DIGITS)
+        if not high.any():
+            return [digits.take(low)]
+        padded = np.where(high, _table(_five_digits, _FIVE_DIGITS).take(low), b"")
+        return digits.take(np.where(high, high, low)), padded
+    return [np.array(encode(column)[1:-1].replace(b"null", b"").split(b","), bytes)]
+
+
+def with_five_decimals(values: NDArray[np.float64]) -> Cells:
+    scaled = values * _FIVE_DIGITS
+    steps = np.rint(scaled)
+    if not ((scaled >= 0) & (steps < _FIVE_DIGITS**2)).all():
+        return words([f"{value:.5f}" for value in values.tolist()])
+    for row in np.flatnonzero(np.abs(scaled - steps) > 0.499):  # where the product's own rounding may tell
+        steps[row] = int(f"{values[row]:.5f}".replace(".", ""))
+    whole, decimals = np.divmod(steps.astype(np.int64), _FIVE_DIGITS)
+    return _table(str, _FIVE_DIGITS).take(whole), b".", _table(_five_digits, _FIVE_DIGITS).take(decimals)
+
+
+def temperatures(values_c: NDArray[np.float64]) -> list[Cells]:
+    """By depth, of values that a payload held, as `str` gives them. NaN is empty."""
+    is_missing = np.isnan(values_c.T)
+    steps = np.rint(np.where(is_missing, 0, np.abs(values_c.T)) * STEPS_PER_DEGREE).astype(np.int32)
+    degrees = steps // STEPS_PER_DEGREE
+    whole = _table(_signed, 4 * DEGREES_MAX).take(2 * degrees + (values_c.T < 0))
+    decimals = _table(_fewest_decimals, STEPS_PER_DEGREE).take(steps - degrees * STEPS_PER_DEGREE)
+    whole[is_missing] = decimals[is_missing] = b""
+    return list(zip(whole, decimals, strict=True))
+
+
+def in_iso(times_s: NDArray[np.float64]) -> Cells:
+    """As `iso` gives one."""
+    days, seconds = np.divmod(np.floor(times_s).astype(np.int64), _DAY_S)
+    first, last = (days.min(), days.max()) if len(days) else (0, 0)
+    dates = np.arange(first, last + 1).astype("datetime64[D]").astype("S10")
+    return dates.take(days - first), _table(_time_of_day, _DAY_S).take(seconds)
+
+
+def unless(is_empty: NDArray[np.bool_], cells: Cells) -> Cells:
+    return [np.where(is_empty, b"", piece) for piece in cells] if is_empty.any() else cells
+
+
+@cache
+def _table(text_for: Callable[[int], str], count: int) -> Piece:
+    return np.array(list(map(text_for, range(count))), bytes)
+
+
+def _five_digits(steps: int) -> str:
+    return f"{steps:05}"
+
+
+def _fewest_decimals(steps: int) -> str:
+    return str(steps / STEPS_PER_DEGREE)[1:]
+
+
+def _signed(number: int) -> str:
+    return "-" * (number % 2) + str(number // 2)
+
+
+def _time_of_day(seconds: int) -> str:
+    return f"T{seconds // 3_600:02}:{seconds // 60 % 60:02}:{seconds % 60:02}Z"

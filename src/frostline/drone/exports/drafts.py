@@ -1,0 +1,173 @@
+"""The files of one export. Each is drafted aside, or else kept as the earlier export made it."""
+
+import filecmp
+import re
+from collections.abc import Callable, Collection
+from importlib.metadata import version
+from pathlib import Path
+
+import msgspec
+
+from frostline.atomic_write import begins_as, in_the_way
+from frostline.drone.archive import Archive
+from frostline.drone.exports.earlier import NOTE, Head, Kept, Made, Note, digest_of, require_no_loss, stamp_of
+from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.drone.exports.selection import EVERYTHING, Selection
+from frostline.errors import UserError, writing
+from frostline.formats.survey import HOUR_S
+
+_OPEN_HOURS = 48  # before the last take-off. Later flights seldom change anything older
+# How each file of an export begins, by its name or else its suffix. A run or a team may have a namesake.
+_OPENINGS = {
+    "readings.csv": rb"reading,mote,at,payload,state,batch,time\b",
+    "hours.csv": rb"hour,verdict,readings,pending,time\b",
+    "motes.geojson": rb'{"type": "FeatureCollection", (.*{"mote": .*"heard_at": |.*"features": \[])',
+    "health.csv": rb"mote,flight,at,time,",
+    "links.csv": rb"mote,neighbour,percent_in,percent_out\b",
+    "flags.csv": rb"mote,time,depth_m,value_c,flag,",
+    "missing.csv": rb"mote,kind,from,until,",
+    ".csv": rb"# indexing_variable=depth\n# site_id=",
+    ".nc": rb"CDF.*frostline export",
+}
+TEMPERATURES = "temperatures.parquet"
+_PARQUET = "readings.parquet", "hours.parquet", "health.parquet", TEMPERATURES
+_FOOTER_BYTES = 16_384
+_NOT_ALWAYS = "health", "links", "missing", "flags"  # tables that an export leaves out if they would be empty
+
+
+class Drafts:
+    """`head_s` is the time up to which this export's files note their heads, for the next."""
+
+    def __init__(
+        self,
+        folder: Path,
+        draft_of: Callable[[Path], Path],
+        archive: Archive,
+        metadata: SurveyMetadata,
+        chosen: Selection,
+    ) -> None:
+        self.folder = folder
+        self.earlier = Note.of(folder)
+        self.places: dict[Path, Path] = {}  # by file: where its content is, until all take their places
+        self.head_s = max(len(archive.chain().hours) - 1 - _OPEN_HOURS, 0) * HOUR_S
+        self._made: dict[str, Made] = {}
+        self._draft_of, self._archive, self._motes = draft_of, archive, chosen.among(archive.sources())
+        self._options = digest_of(version("frostline"), metadata, chosen)
+        self._is_of_all_times = chosen[:2] == EVERYTHING[:2]
+        self._has_only_grown = self.earlier.lineage == archive.lineage(self.earlier.flights)
+        self._require_no_loss()
+        self._do_heads_hold = (
+            self._has_only_grown and self._is_of_all_times and 0 < self.earlier.head_s <= self.head_s
+        )
+        self._do_heads_hold = self._do_heads_hold and self.earlier.past == self._past(self.earlier.head_s)
+
+    def head_of(self, name: str) -> Kept | None:
+        made = self.earlier.files.get(name)
+        return Kept(self.folder / name, made.head) if self._do_heads_hold and made and made.head else None
+
+    def _past(self, until_s: float) -> str:
+        return digest_of(self._options, self._archive.version_before(until_s, self._motes))
+
+    def draft(self, name: str) -> Path:
+        if (path := self.folder / name).is_file() and path.stat().st_size and not _is_an_exports(path):
+            raise in_the_way(path)
+        return self.draft_unchecked(path)
+
+    def draft_unchecked(self, path: Path) -> Path:
+        self.places[path] = self._draft_of(path)
+        return self.places[path]
+
+    def keep(self, name: str, source: object) -> Made | None:
+        """The earlier file, if it was made from the same."""
+        made = self.earlier.files.get(name)
+        if not made or made.digest != digest_of(self._options, source):
+            return None
+        self.places[self.folder / name] = self.folder / name
+        self.note(
+            name, source, made.counts, made.head if made.head and made.head.until_s <= self.head_s else None
+        )
+        return made
+
+    def note(
+        self, name: str, source: object, counts: dict[str, int] | None = None, head: Head | None = None
+    ) -> None:
+        self._made[name] = Made(
+            digest_of(self._options, source), (0, 0), dict(sorted((counts or {}).items())), head
+        )
+
+    def renew(self, name: str, source: object, write: Callable[[Path], None]) -> None:
+        if not self.keep(name, source):
+            write(self.draft(name))
+            self.note(name, source)
+
+    def finish(self) -> int:
+        """Drop the drafts that change nothing, and draft the note. Return how many files stay."""
+        for path in self.places:
+            self._drop_if_alike(path)
+        unchanged, flights = (
+            sum(path == place for path, place in self.places.items()),
+            self._archive.flights(),
+        )
+        files = {
+            name: made._replace(stamp=stamp_of(self.places[self.folder / name]))
+            for name, made in self._made.items()
+        }
+        take_offs_s = () if self._is_of_all_times else tuple(one.at_s for one in flights)
+        lineage, past = self._archive.lineage(len(flights)), self._past(self.head_s)
+        with writing(note := self.folder / NOTE):
+            self.draft_unchecked(note).write_bytes(
+                msgspec.json.encode(Note(len(flights), lineage, files, take_offs_s, self.head_s, past))
+            )
+        self._drop_if_alike(note)
+        return unchanged
+
+    def _require_no_loss(self) -> None:
+        archive, earlier = self._archive, self.earlier
+        for path in self.folder / "readings.csv", self.folder / "health.csv":
+            if _is_an_exports(path) and not (self._has_only_grown and path.name in earlier.files):
+                require_no_loss(archive, path)
+        lacking = set(earlier.take_offs_s).difference(one.at_s for one in archive.flights())
+        if earlier.take_offs_s and not self._has_only_grown and (lacking or archive.damage()):
+            raise UserError(
+                f"{archive.path} is damaged, or lacks flights that {self.folder} was made from;"
+                " keep that export, and choose another --out"
+            )
+
+    def _drop_if_alike(self, path: Path) -> None:
+        filecmp.clear_cache()
+        if (
+            self.places[path] != path
+            and path.is_file()
+            and filecmp.cmp(self.places[path], path, shallow=False)
+        ):
+            self.places[path].unlink()
+            self.places[path] = path
+
+
+def _is_an_exports(path: Path) -> bool:
+    if path.suffix != ".parquet":
+        return begins_as(path, _OPENINGS.get(path.name) or _OPENINGS[path.suffix])
+    if not path.is_file():
+        return False
+    with path.open("rb") as file:  # such a file describes itself at its end
+        file.seek(max(path.stat().st_size - _FOOTER_BYTES, 0))
+        return b"frostline export" in file.read()
+
+
+def remove_stale(folder: Path, written: Collection[Path]) -> list[str]:
+    """Beside a newer hours.csv they would pass for complete. They go before that takes its place."""
+    boreholes = (
+        path for path in folder.glob("boreholes/*") if re.fullmatch(r"mote-\d+\.(csv|nc)", path.name)
+    )
+    stale = [
+        path
+        for path in (
+            *(folder / f"{name}.csv" for name in _NOT_ALWAYS),
+            *(folder / name for name in _PARQUET),
+            *sorted(boreholes),
+        )
+        if path not in written and _is_an_exports(path)
+    ]
+    for path in stale:
+        path.unlink()
+    return [str(path.relative_to(folder)) for path in stale]
