@@ -44,19 +44,18 @@ from frostline.sites.stations import Site
 
 try:
     import pandas as pd
+
+    from frostline.sites.frames import CELLS_MAX, SiteData
 except ImportError as error:
     raise UserError(f"frostline.analysis needs pandas; {how_to_install('analysis')}") from error
 
 if TYPE_CHECKING:
     import xarray
 
-    from frostline.sites.frames import SiteData
-
 _VERDICTS = pd.CategoricalDtype(get_args(Verdict))
 _FLAGS = pd.CategoricalDtype(["", *get_args(Flag.__annotations__["flag"])])
 _TIME = "datetime64[s, UTC]"
 _OF_A_MOTE = ["name", "longitude", "latitude", "x", "y"]
-_CELLS_MAX = 1 << 27  # of a dataset, so 1 GB. Motes that measure at different times multiply its size
 
 
 def load(
@@ -140,9 +139,7 @@ class SurveyData:
             )
         self._site = self._site_data(site) if site else None
 
-    def _site_data(self, site: Site) -> "SiteData":
-        from frostline.sites.frames import SiteData  # it needs pandas
-
+    def _site_data(self, site: Site) -> SiteData:
         sources = set(self.motes.index[self.motes["readings"] > 0])
         holdings = Holdings(
             lambda mote: self._readings.get(mote, Readings()),
@@ -156,7 +153,7 @@ class SurveyData:
         )
 
     @property
-    def site(self) -> "SiteData":
+    def site(self) -> SiteData:
         if self._site is None:
             raise UserError('this survey has no site.toml beside it; name one, as in site="site.toml"')
         return self._site
@@ -229,7 +226,12 @@ class SurveyData:
         return pd.DataFrame(profiles.values_c, _in_utc(profiles.times_s).rename("time"), depths_m)
 
     def to_xarray(self, every: str | None = None) -> "xarray.Dataset":
-        """Temperatures by mote, time and depth. With `every`, such as "1h" or "1D", each period's mean."""
+        """Temperatures by mote, time and depth. With `every`, such as "1h" or "1D", each period's mean.
+
+        Where only the site file has the depths, this is `site.to_xarray`, which goes by borehole.
+        """
+        if self._site and not self._metadata.probe:
+            return self._site.to_xarray(every)
         try:
             import xarray
         except ImportError as error:
@@ -254,7 +256,7 @@ class SurveyData:
         if every and len(steps):
             steps = pd.date_range(steps[0], steps[-1], freq=every).to_numpy()
         shape = len(motes), len(steps), len(depths_m)
-        if prod(shape) > _CELLS_MAX:
+        if prod(shape) > CELLS_MAX:
             raise UserError(
                 f"{shape[0]:,} motes at {shape[1]:,} times are too many for one array;"
                 ' give a longer `every`, such as "1D", or load fewer `motes`'

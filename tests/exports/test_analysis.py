@@ -186,7 +186,7 @@ def test_misuse_says_how_to_mend_it(tmp_path: Path, monkeypatch: pytest.MonkeyPa
     for mote, mend in (1, "add it to `motes`"), (3, "no mote 3"), ("HEF-2", "no mote 'HEF-2'"):
         with pytest.raises(UserError, match=mend):
             data.borehole(mote)
-    monkeypatch.setattr(analysis, "_CELLS_MAX", 8)
+    monkeypatch.setattr(analysis, "CELLS_MAX", 8)
     with pytest.raises(UserError, match="longer `every`"):
         data.to_xarray()
     monkeypatch.setitem(sys.modules, "pandas", None)

@@ -58,6 +58,14 @@ def test_a_selection_has_just_those_rows_of_the_whole_export(path, times):
     assert lines[13] == "2026-01-01T10:10:00Z,1.25,-4.0,"
 
 
+@pytest.mark.parametrize(
+    ("since", "until", "hours"),
+    [(2025, 2026, 0), (2026, 2027, 48), ("2025-12", "2026-02", 48), ("40h", "2026h", 8)],
+)
+def test_a_time_may_be_a_year_a_month_or_a_survey_hour(path, since, until, hours):
+    assert len(rows_of(export(path, "part", "--from", since, "--until", until) / "readings.csv")) == 6 * hours
+
+
 def test_a_profile_is_chosen_by_when_it_was_measured(path):
     add_flight(path, 60, [reading(0, 48, payload=PROBE.pack([7, 7, 7], at(10.5)))])
     part = export(path, "part", "--from", 10, "--until", 11)

@@ -3,6 +3,8 @@
 import subprocess
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from time import monotonic
+from types import SimpleNamespace
 
 import pytest
 
@@ -10,6 +12,7 @@ from frostline.cli import logger_file
 from frostline.device.sensor import NotAccepted, Sensor
 from frostline.errors import UserError
 from frostline.formats.probe import ProbeLayout
+from frostline.inputs.loggers import columns
 from tests.support.bench import PATIENCE_S, SIX, Bench, wait_until
 from tests.support.commands import PROGRAM, frostline
 
@@ -172,6 +175,45 @@ def test_a_growing_file_is_followed_through_restarts_and_a_new_file(tmp_path: Pa
     frostline("export", bench.survey, "--out", tmp_path / "out")
     exported = (tmp_path / "out/boreholes/mote-0.csv").read_text()
     assert exported.endswith(f"timestamp,0.0\n{lines(0, 11, 12, 13, 14, 15)}")
+
+
+def follow(mote: Mote, patch, first: str, *later: str):
+    """The file has each text in turn. Returns what was said, and how many rows were read of each."""
+    texts, counts, values_in = iter(later), [0], columns.values_in
+
+    def count(cells):
+        counts[-1] += 1
+        return values_in(cells)
+
+    def change(_seconds):
+        if (text := next(texts, None)) is None:
+            raise KeyboardInterrupt
+        mote.file.write_text(f"time,0\n{text}")
+        counts.append(0)
+
+    patch.setattr(Sensor, "submit", lambda _, *given, **__: mote.fates.clear() or mote._submit(*given))
+    patch.setattr(columns, "values_in", count)
+    patch.setattr(logger_file, "time", SimpleNamespace(sleep=change, monotonic=monotonic))
+    return mote.give(first, "--follow").stderr, counts
+
+
+def test_of_a_long_file_that_grows_little_but_the_new_rows_is_read(mote: Mote, monkeypatch) -> None:
+    """Only earlier rows show that 04/01/2026 is in January."""
+
+    def until(stop: int) -> str:
+        return "".join(
+            f"{START + timedelta(hours=hour):%d/%m/%Y %H:%M},{hour / 100}\n" for hour in range(stop)
+        )
+
+    _, counts = follow(mote, monkeypatch, until(3_000), until(3_002)[:-2], until(3_005))
+    assert mote.hours == list(range(3_005)) and counts[0] == 3_000 and max(counts[1:]) < 1_800
+
+
+def test_a_long_file_that_is_edited_or_gains_a_bad_row_is_read_whole(mote: Mote, monkeypatch) -> None:
+    first = lines(*range(3_000))
+    edited = first.replace(lines(1_501), lines(4_000)) + lines(3_000)
+    said, _ = follow(mote, monkeypatch, first, edited, f"{edited}garbled,1\n{lines(3_001)}")
+    assert mote.hours[3_000:] == [3_000, 4_000, 3_001] and "line 3003: the first column is no time" in said
 
 
 def test_a_real_mesh_takes_more_rows_than_a_mote_has_room_for(tmp_path: Path) -> None:

@@ -40,6 +40,9 @@ email = "data@example.org"
 url = "https://example.org"
 licence = "CC-BY-4.0"
 acknowledgement = "Made-up values"
+contributors = "The field team"
+program = "GTN-P"
+references = "https://example.org/methods"
 """
 
 

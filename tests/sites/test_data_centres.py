@@ -5,6 +5,7 @@ import subprocess
 
 import netCDF4
 import numpy as np
+import pandas as pd
 import pytest
 
 from frostline.errors import UserError
@@ -55,7 +56,7 @@ def test_an_export_goes_in_again_as_a_loggers_file(camp, exported, name):
     np.testing.assert_array_equal(camp.load().borehole("Ridge"), CORRECTED)
 
 
-@pytest.mark.parametrize(("standard", "criteria"), [("cf:1.8", "strict"), ("acdd:1.3", "normal")])
+@pytest.mark.parametrize(("standard", "criteria"), [("cf:1.8", "strict"), ("acdd:1.3", "strict")])
 def test_netcdf_passes_the_compliance_checker(exported, standard, criteria):
     checker = [PROGRAM.with_name("compliance-checker"), f"--test={standard}", f"--criteria={criteria}"]
     done = subprocess.run([*checker, exported / "boreholes/Ridge.nc"], capture_output=True, text=True)
@@ -126,3 +127,56 @@ def test_an_export_removes_its_own_stale_files_and_no_others(camp, exported):
     camp.site.write_text(ONE.replace("Ridge", "Empty"))
     camp.export()
     assert list(exported.glob("*/*")) == [own]
+
+
+OTHERS = """
+[[borehole]]
+name = "Valley"
+every = "1h"
+deployment = [{ mote = 1, depths_m = [0.5, 10] }]
+[[borehole]]
+name = "Empty"
+every = "1h"
+deployment = [{ mote = 3, depths_m = [0] }]
+[[sensor]]
+name = "Crack"
+every = "1h"
+field = [{ name = "width", unit = "mm" }]
+deployment = [{ mote = 2 }]
+"""
+
+
+@pytest.fixture
+def several(camp, exported):
+    camp.site.write_text(camp.site.read_text() + OTHERS)
+    camp.submit(1, table("0.5,10", {2: "-4,-5", 3: "-6,-7"}), hour=26)
+    camp.submit(2, table("width", {2: 12.5}), hour=26)
+    camp.fly(27)
+    return camp
+
+
+def test_a_dataset_has_each_borehole_at_its_own_times_and_depths(several, tmp_path):
+    dataset = several.load().to_xarray()
+    assert list(dataset.borehole) == ["Ridge", "Valley", "Empty"] and list(dataset.depth_m) == [0, 0.5, 2, 10]
+    ridge, valley, empty = dataset.temperature_c.to_numpy()
+    np.testing.assert_array_equal(ridge[[0, 1, 3], :3], CORRECTED)
+    assert valley[2:, [1, 3]].tolist() == [[-4, -5], [-6, -7]] and dataset.temperature_c.count() == 7 + 4
+    code = dataset.sel(borehole="Ridge", time="2025-08-01T01:00", depth_m=0)
+    assert (code.raw_c, dataset.flag.flag_meanings.split()[int(code.flag)]) == (85, "error_code")
+    assert code.elevation_m == 706 and np.isnan(empty).all()
+    dataset.to_netcdf(tmp_path / "site.nc")
+    means = several.load().to_xarray("2h").temperature_c.sel(depth_m=0.5)
+    np.testing.assert_allclose(means[:2], [[0.999975, np.nan], [np.nan, -5]])
+
+
+def test_parquet_has_the_sites_boreholes_and_sensors(several):
+    several.export("--parquet")
+    boreholes, sensors = (
+        pd.read_parquet(several.out / f"site/{one}.parquet") for one in ("boreholes", "sensors")
+    )
+    np.testing.assert_array_equal(boreholes["temperature_c"], [*np.ravel(CORRECTED), -4, -5, -6, -7])
+    assert list(boreholes.iloc[3].dropna()) == ["Ridge", at(1), 0, 85, "error_code"]
+    assert list(boreholes.iloc[-1]) == ["Valley", at(3), 10, -7, -7, "good"]
+    assert sensors.to_numpy().tolist() == [["Crack", at(2), "width", 12.5, 12.5, "good"]]
+    several.export()
+    assert not list(several.out.rglob("*.parquet"))

@@ -327,7 +327,12 @@ def _health_cells(told: Mapping[str, Any], calendar: Calendar) -> list[object]:
 @click.option("--out", required=True, type=Path, metavar="DIR", help="The folder for the files.")
 @site_option
 @click.option("--gtnp", is_flag=True, help="Write the site file's boreholes as GTN-P's CSV too.")
-@click.option("--from", "since", metavar="TIME", help="Only from this time on: ISO 8601, or a survey hour.")
+@click.option(
+    "--from",
+    "since",
+    metavar="TIME",
+    help="Only from this time on, such as 2026, 2026-08, 2026-08-01T06:00 (UTC), or the survey hour 500h.",
+)
 @click.option("--until", metavar="TIME", help="Only before this time.")
 @click.option(
     "--borehole",
@@ -409,7 +414,7 @@ def export(
             chosen = chosen._replace(
                 motes=tuple(sorted(set(map(int, site.as_motes(only) if site else only))))
             )
-        of_site = SiteExport(site, out, netcdf, gtnp, only, chosen)
+        of_site = SiteExport(site, out, netcdf, gtnp, only, chosen, parquet)
         also = partial(of_site.write, partial(Holdings.of, archive, metadata), say=say)
         exported = write_exports(archive, metadata, out, netcdf, say, also, chosen, parquet)
     if site:  # it names the payloads that neither has read
@@ -427,9 +432,11 @@ def export(
 def _seconds(text: str | None, option: str, metadata: SurveyMetadata, default_s: float) -> float:
     if text is None:
         return default_s
-    if re.fullmatch(r"\d{1,6}(\.\d*)?", text):
-        return float(text) * HOUR_S
-    time = checked_start(text, option)
+    is_a_year = metadata.start and re.fullmatch(r"(19|20|21)\d\d", text)
+    if not is_a_year and re.fullmatch(r"\d{1,6}(\.\d*)?h?", text):
+        return float(text.removesuffix("h")) * HOUR_S
+    its_first_day = "-01-01" if is_a_year else "-01" if re.fullmatch(r"\d{4}-(0[1-9]|1[0-2])", text) else ""
+    time = checked_start(text + its_first_day, option)
     if not metadata.start:
         raise UserError(
             f"{option} is a date, and this survey's hour 0 has none; give --start, or a survey hour"

@@ -14,6 +14,7 @@ from frostline.cli.options import limit_s, print_result
 from frostline.cli.progress import status_line
 from frostline.errors import UserError
 from frostline.inputs.loggers.profiles import UNTOLD, Logged, LoggedRow, Told, read_logged
+from frostline.inputs.loggers.table import excerpts, lines_in
 from frostline.inputs.loggers.taken import Taken
 
 _LOOK_EVERY_S = 0.5  # at a file that is followed, or a mote that is down
@@ -48,17 +49,18 @@ class LoggerFile:
         taken: Taken | None = None,
         skip_bad_rows: bool = False,
         follow: bool = False,
-        read: Callable[[Path], Logged] | None = None,
+        read: Callable[[Path, list[str]], Logged] | None = None,
     ) -> None:
         self._path, self._follows = path, follow
-        self._read = read or (lambda path: read_logged(path, depths_m, told))
+        self._read = read or (lambda path, lines: read_logged(path, depths_m, told, lines))
         self._taken = taken or Taken()
         self._said: set[str] = set()
         self._new = 0
         self._has_waited = False
         self._told_s = -_TELL_EVERY_S
         self._version = self._version_now()
-        self._logged = self._read(path)
+        self._lines = lines_in(path)
+        self._logged = self._read(path, self._lines)
         if (faults := self._logged.faults) and not skip_bad_rows:
             others = f" (and {len(faults) - 1:,} more)" if len(faults) > 1 else ""
             rest = ". --skip-bad-rows takes the other rows" if self._logged.rows else ""
@@ -100,7 +102,6 @@ class LoggerFile:
             ]
 
     def follow(self, source: Source, as_json: bool) -> NoReturn:
-        """It is read whole whenever it has changed, so a file that is replaced or rewritten loses nothing."""
         self.upload(source, None)
         while True:
             if self._new:
@@ -111,12 +112,26 @@ class LoggerFile:
             if self._version != (version := self._version_now()):
                 self._version = version
                 try:
-                    self._logged = self._read(self._path)
+                    lines = lines_in(self._path)
+                    self._logged, self._lines = self._added_in(lines) or self._read(self._path, lines), lines
                 except UserError as error:
                     self._tell(f"{error}. It is still followed")
                     continue
                 self._tell_of_the_file()
                 self._offer(source, limit_s(None))
+
+    def _added_in(self, lines: list[str]) -> Logged | None:
+        """Just the new rows. None if it takes the whole file: that was rewritten, or they need a word."""
+        with suppress(UserError):
+            if both := excerpts(self._lines, lines):
+                old, new = (self._read(self._path, one) for one in both)
+                said = [(one.faults, one.elsewhere, len(one.notes)) for one in (old, new)]
+                if said[0] == said[1] and old.rows and not self._lacking(old.rows[-1]):
+                    known = {row.payload for row in old.rows}
+                    return new._replace(
+                        rows=[row for row in new.rows if row.payload not in known], faults=[], notes=[]
+                    )
+        return None
 
     def describe_taken(self) -> str:
         if not (due := self._due()):

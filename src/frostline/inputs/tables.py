@@ -50,6 +50,8 @@ def records_of(lines: Sequence[str], separator: str, path: Path) -> Iterator[Rec
     try:
         for cells in reader:
             first, last = last + 1, reader.line_num
+            if not cells:
+                continue
             # A note in quotes may have several lines, but two ditto marks would swallow the rows between.
             if last > first and any(line.count(separator) >= len(cells) - 1 for line in lines[first:last]):
                 raise UserError(

@@ -1,7 +1,9 @@
 """The folder `site` of an export. It lists its own files, so that it replaces and removes no other."""
 
 from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import ExitStack, closing
 from datetime import datetime
+from functools import cache
 from pathlib import Path
 
 from frostline.atomic_write import in_the_way, require_replaceable
@@ -31,9 +33,10 @@ class SiteExport:
         gtnp: bool = False,
         only: Collection[int | str] = (),
         times: Selection = EVERYTHING,
+        parquet: bool = False,
     ) -> None:
         """`only` has the names of the stations to write, or the ids of their motes, if not all."""
-        self._only, self._times = set(only), times
+        self._only, self._times, self._parquet = set(only), times, parquet
         self.lines: list[str] = []  # for the user, once it is written
         self._site, self._folder = site, out / "site"
         self._written: list[str] = []
@@ -83,16 +86,19 @@ class SiteExport:
         ]
         if self._only:
             holdings = holdings._replace(motes=sorted({mote for one in chosen for mote in one.motes}))
-        for station in chosen:
-            say(f"writing the site: {len(stations):,} of {len(chosen):,}")
-            history = history_of(site, station, holdings)
-            if start := holdings.metadata.start:  # or the times are survey hours, which no sensor knows
-                hour_0_s = start.timestamp()
-                history = history.between(hour_0_s + self._times.from_s, hour_0_s + self._times.until_s)
-            stations.append(tables.station_row(history))
-            gaps += tables.gap_rows(history)
-            for pattern, write in self._writers_of(history):
-                write(history, site.about, draft(pattern.format(station.file_name)))
+        with ExitStack() as stack:
+            add_to_parquet = self._parquet_tables(stack, draft)
+            for station in chosen:
+                say(f"writing the site: {len(stations):,} of {len(chosen):,}")
+                history = history_of(site, station, holdings)
+                if start := holdings.metadata.start:  # or the times are survey hours, which no sensor knows
+                    hour_0_s = start.timestamp()
+                    history = history.between(hour_0_s + self._times.from_s, hour_0_s + self._times.until_s)
+                stations.append(tables.station_row(history))
+                gaps += tables.gap_rows(history)
+                for pattern, write in self._writers_of(history):
+                    write(history, site.about, draft(pattern.format(station.file_name)))
+                add_to_parquet(history)
         _write_table(draft("stations.csv"), tables.STATIONS, stations)
         _write_table(draft("gaps.csv"), tables.GAPS, gaps)
         for name, header, rows_of in (
@@ -105,6 +111,18 @@ class SiteExport:
         self.lines += [*tables.remarks_on(stations), *map(str, unread_in(site, holdings))]
         if self._for_data_centres and (lacking := site.lacking_for_data_centres()):
             self.lines.append(f"a data centre will want what the site file lacks: {', '.join(lacking)}")
+
+    def _parquet_tables(self, stack: ExitStack, draft: Callable[[str], Path]) -> Callable[[History], None]:
+        if not self._parquet:
+            return lambda _: None
+        from frostline.sites.parquet import StationsTable
+
+        @cache
+        def table_of(kind: str) -> StationsTable:
+            stack.enter_context(writing(self._folder / f"{kind}s.parquet"))
+            return stack.enter_context(closing(StationsTable(draft(f"{kind}s.parquet"), kind)))
+
+        return lambda history: table_of(history.station.kind).add(history)
 
     def _writers_of(self, history: History) -> Iterator[tuple[str, _Writer]]:
         if len(history.raw.times_s):

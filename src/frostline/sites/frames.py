@@ -2,19 +2,24 @@
 
 from collections.abc import Callable, Collection, Iterable
 from functools import cached_property
-from typing import Any
+from math import prod
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 import pandas as pd
 from pandas.tseries.frequencies import to_offset
 
-from frostline.errors import UserError
+from frostline.errors import UserError, how_to_install
 from frostline.sites import tables
 from frostline.sites.gaps import whole_periods
 from frostline.sites.history import History, Holdings, history_of, unread_in
 from frostline.sites.series import Flag
 from frostline.sites.stations import Site
 
+if TYPE_CHECKING:
+    import xarray
+
+CELLS_MAX = 1 << 27  # of a dataset, so 1 GB. Sources that measure at different times multiply its size
 _TIME = "datetime64[s, UTC]"
 _TYPES = dict.fromkeys(["from", "until", "first", "last"], _TIME) | {"mote": "Int64"}
 
@@ -81,6 +86,61 @@ class SiteData:
             [int(time.timestamp()) for time in (*means.index, means.index[-1] + means.index.freq)]
         )
         return means.where(whole_periods(history.station, history.series, edges_s))
+
+    def to_xarray(self, every: str | None = None) -> "xarray.Dataset":
+        """The `series`, `raw` and `flags` by borehole, time and depth. With `every`, their `means`."""
+        try:
+            import xarray
+        except ImportError as error:
+            raise UserError(f"to_xarray needs xarray; {how_to_install('analysis')}") from error
+        places = self.stations[self.stations["kind"] == "borehole"]
+        histories = list(map(self._history, places.index))
+        for remark in tables.remarks_on(map(tables.station_row, histories)):
+            self._warn(f"{remark}; see `site.gaps` and `site.flags`")
+        frames = [
+            self.means(one.station.name, every) if every else _frame(one, one.series.values)
+            for one in histories
+        ]
+        each = [
+            one.index.tz_localize(None).to_numpy("datetime64[s]") for one in frames
+        ]  # NetCDF has no zones
+        times = np.unique(np.concatenate([np.empty(0, "datetime64[s]"), *each]))
+        depths_m = np.array(sorted({depth_m for one in frames for depth_m in one.columns}), float)
+        grid, shape = ("borehole", "time", "depth_m"), (len(frames), len(times), len(depths_m))
+        if prod(shape) > CELLS_MAX:
+            raise UserError(
+                f"{shape[0]:,} boreholes at {shape[1]:,} times and {shape[2]:,} depths are too many for one"
+                ' array; give a longer `every`, such as "1D", or load fewer, as in motes=["Ridge"]'
+            )
+
+        def gridded(parts: Iterable[Any], absent: Any) -> Any:
+            cells = np.full(shape, absent)
+            for own, its_times, frame, part in zip(cells, each, frames, parts, strict=True):
+                own[np.ix_(times.searchsorted(its_times), depths_m.searchsorted(frame.columns))] = part
+            return cells
+
+        variables: dict[str, Any] = {"temperature_c": (grid, gridded(frames, np.nan), {"units": "°C"})}
+        if not every:
+            meanings = {
+                "flag_values": np.array(list(Flag), "i1"),
+                "flag_meanings": " ".join(Flag.__members__),
+            }
+            variables["raw_c"] = grid, gridded((one.series.raw for one in histories), np.nan), {"units": "°C"}
+            variables["flag"] = (
+                grid,
+                gridded((one.series.flags for one in histories), np.int8(Flag.missing)),
+                meanings,
+            )
+        coordinates = {
+            "borehole": places.index.to_numpy(str),
+            "time": times,
+            "depth_m": ("depth_m", depths_m, {"units": "m", "positive": "down"}),
+            **{
+                key: ("borehole", places[key].to_numpy(float))
+                for key in ("longitude", "latitude", "elevation_m")
+            },
+        }
+        return xarray.Dataset(variables, coordinates, {"site": self._site.about.name, "time_zone": "UTC"})
 
     @cached_property
     def stations(self) -> pd.DataFrame:

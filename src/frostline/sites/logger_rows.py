@@ -1,17 +1,22 @@
 """A logger's file as the records of the deployments that a site file has on one mote."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from datetime import datetime
-from itertools import combinations
+from itertools import combinations, zip_longest
 from pathlib import Path
 from typing import TypeVar
+
+import numpy as np
 
 from frostline.errors import UserError
 from frostline.formats.dates import minute_of
 from frostline.inputs.loggers.profiles import Logged, LoggedRow, Told, Values, read_values
+from frostline.inputs.loggers.table import lines_in
 from frostline.sites import records
 from frostline.sites.stations import Channel, Deployment, Site, name_channel
 
+_ROWS_AT_ONCE = 512
 _Option = TypeVar("_Option")
 
 
@@ -37,13 +42,22 @@ class SiteLogger:
                 " `logger` of its own, and name this file's with --for"
             )
 
-    def read(self, path: Path) -> Logged:
+    def read(self, path: Path, text: list[str] | None = None) -> Logged:
         """Each row goes by the deployment of its time. One that has no row need not fit the file."""
         read: dict[Deployment, Values] = {}
         failures: dict[Deployment, UserError] = {}
+        text = text or lines_in(path)
+        ways: list[tuple[Told, Values]] = []
+
+        def read_as(told: Told) -> Values:
+            """Once for all the deployments that read it alike."""
+            if not (found := next((values for way, values in ways if way == told), None)):
+                ways.append((told, found := read_values(path, told, text)))
+            return found._replace(faults=list(found.faults))
+
         for one in self._deployments:
             try:
-                read[one] = self._values(path, one)
+                read[one] = self._values(path, one, read_as)
             except UserError as error:
                 failures[one] = error
         if not read:
@@ -84,7 +98,7 @@ class SiteLogger:
             f" {self._deployments[0].mote} then"
         )
 
-    def _values(self, path: Path, one: Deployment) -> Values:
+    def _values(self, path: Path, one: Deployment, read_as: Callable[[Told], Values]) -> Values:
         told = Told(
             _either(self._told.zone, one.zone, "zone"),
             _either(self._told.dates, one.dates, "dates"),
@@ -94,7 +108,7 @@ class SiteLogger:
             "`columns` in the site file",
             {name: field.unit for name, field in self._station.fields.items()},
         )
-        values = read_values(path, told)
+        values = read_as(told)
         has_codes = any(field.error_codes for field in self._station.fields.values())
         if has_codes and (units := [unit for unit in values.units if unit not in (None, one.unit or "C")]):
             raise UserError(
@@ -111,15 +125,30 @@ class SiteLogger:
     def _packed(self, path: Path, one: Deployment, values: Values) -> dict[int, LoggedRow]:
         """By line. A row that cannot be packed joins the faults."""
         layout, rows = self._station.layouts(one)[0], {}
-        for time, line, cells in values.rows:
-            if one.covers(time.timestamp()):
-                by_channel: dict[Channel, float | None] = dict(zip(values.channels, cells, strict=True))
+        its_own = [row for row in values.rows if one.covers(row[0].timestamp())]
+        for first in range(0, len(its_own), _ROWS_AT_ONCE):
+            some = its_own[first : first + _ROWS_AT_ONCE]
+            bodies = self._bodies_at_once(one, values.channels, [cells for _, _, cells in some])
+            for (time, line, cells), body in zip_longest(some, bodies):
                 try:
-                    first, *further = records.split(layout, time, self._station.body_of(one, by_channel))
-                    rows[line] = LoggedRow(time, first, further)
+                    body = body or self._station.body_of(one, dict(zip(values.channels, cells, strict=True)))
+                    payload, *further = records.split(layout, time, body)
+                    rows[line] = LoggedRow(time, payload, further)
                 except ValueError as error:
                     values.faults.append(f"{path}: line {line}: {error}; mend it")
         return rows
+
+    def _bodies_at_once(
+        self, one: Deployment, channels: list[Channel], rows: list[list[float | None]]
+    ) -> list[bytes]:
+        """None at all, unless they are profiles that can all be packed."""
+        if self._station.kind != "borehole":
+            return []
+        values_c = np.full((len(rows), len(one.channels)), np.nan)
+        values_c[:, list(map(one.channels.index, channels))] = np.array(rows, float)
+        with suppress(ValueError):
+            return records.pack_profiles(values_c)
+        return []
 
 
 def _either(given: _Option | None, declared: _Option | None, key: str) -> _Option | None:

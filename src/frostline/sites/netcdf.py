@@ -50,13 +50,25 @@ def _attributes(history: History, about: About) -> dict[str, object]:
     first_s, last_s = int(series.times_s[0]), int(series.times_s[-1])
     title = f"Ground temperature in borehole {station.name}"
     corrections = [f"Corrected by {name_correction(one)}" for one in station.corrections]
-    person = {"name": about.contact, "email": about.email, "url": about.url}
+    person = {
+        "name": about.contact,
+        "email": about.email,
+        "url": about.url,
+        "institution": about.institution,
+        "type": "person" if about.contact else "",
+    }
     attributes: dict[str, object] = {
         "history": "\n".join([f"{now} frostline export, version {version('frostline')}", *corrections]),
         "Conventions": "CF-1.8, ACDD-1.3",
         "title": title,
         "summary": about.summary or f"{title}, at {len(series.channels)} depths.",
-        "keywords": "permafrost, ground temperature, borehole",
+        "keywords": "EARTH SCIENCE > CRYOSPHERE > FROZEN GROUND > PERMAFROST, EARTH SCIENCE > CRYOSPHERE >"
+        " FROZEN GROUND > SOIL TEMPERATURE",
+        "keywords_vocabulary": "GCMD Science Keywords",
+        "platform": "GROUND STATIONS",
+        "platform_vocabulary": "GCMD Platforms",
+        "instrument": "TEMPERATURE SENSORS",
+        "instrument_vocabulary": "GCMD Instruments",
         "id": station.file_name,
         "naming_authority": ".".join(reversed(about.email.partition("@")[2].split("."))),
         "project": about.name,
@@ -72,13 +84,20 @@ def _attributes(history: History, about: About) -> dict[str, object]:
         "processing_level": f"{'Corrected' if corrections else 'Not corrected'}. Flags are applied.",
         "comment": f"{len(history.gaps)} gaps lack {sum(gap.records for gap in history.gaps)} records.",
         "standard_name_vocabulary": "CF Standard Name Table v93",
-        "date_created": now,
+        **{f"date_{event}": now for event in ("created", "modified", "issued", "metadata_modified")},
+        "product_version": f"frostline {version('frostline')}",
+        "contributor_name": about.contributors,
+        "contributor_role": "contributor" if about.contributors else "",
+        "program": about.program,
+        "references": about.references,
+        "metadata_link": about.url,
         "time_coverage_start": iso(time_of(first_s)),
         "time_coverage_end": iso(time_of(last_s)),
         "time_coverage_duration": f"PT{last_s - first_s}S",
         "time_coverage_resolution": f"PT{station.deployments[-1].every_s}S",
         "geospatial_vertical_min": series.channels[0],
         "geospatial_vertical_max": series.channels[-1],
+        "geospatial_vertical_resolution": "that of the sensors' depths",
         "geospatial_vertical_units": "m",
         "geospatial_vertical_positive": "down",
         "geospatial_bounds_vertical_crs": "depth below the ground surface",
@@ -89,6 +108,10 @@ def _attributes(history: History, about: About) -> dict[str, object]:
             "geospatial_bounds": f"POINT ({latitude} {longitude})",
             "geospatial_bounds_crs": "EPSG:4326",
         }
-        for axis, degrees in ("lon", longitude), ("lat", latitude):
+        for axis, degrees, way in ("lon", longitude, "east"), ("lat", latitude, "north"):
+            attributes |= {
+                f"geospatial_{axis}_units": f"degrees_{way}",
+                f"geospatial_{axis}_resolution": "point",
+            }
             attributes |= {f"geospatial_{axis}_min": degrees, f"geospatial_{axis}_max": degrees}
     return {key: value for key, value in attributes.items() if value != ""}

@@ -6,11 +6,10 @@ The same record always gives the same parts, so those of a second attempt comple
 """
 
 import hashlib
-import math
 from collections.abc import Iterable, Sequence
 from datetime import datetime
 from decimal import Decimal
-from itertools import count
+from itertools import count, pairwise
 from typing import NamedTuple
 from zlib import crc32
 
@@ -56,7 +55,7 @@ def layouts_in(payloads: Sequence[bytes]) -> NDArray[np.uint32]:
 
 
 def split(layout: int, time: datetime, body: bytes) -> list[bytes]:
-    parts = (seconds_of(time).to_bytes(4) + part for part in _parts_of(body))
+    parts = map(seconds_of(time).to_bytes(4).__add__, _parts_of(body))
     padded = (part.ljust(PAYLOAD_BYTES - _CHECK.stop, b"\0") for part in parts)
     return [(crc32(part) ^ layout).to_bytes(_CHECK.stop) + part for part in padded]
 
@@ -102,19 +101,27 @@ def _whole(parts: dict[bytes, bytes], key: bytes) -> bytes | None:
 
 
 def pack_profile(temperatures_c: Sequence[float | None]) -> bytes:
-    """Their decimals, and then each as its step from the one above, which is short deep in the ground."""
+    return pack_profiles(np.array([temperatures_c], float))[0]
+
+
+def pack_profiles(temperatures_c: NDArray[np.float64]) -> list[bytes]:
+    """A row's decimals, and then each as its step from the one above, which is short deep in the ground."""
+    is_given = ~np.isnan(temperatures_c)
+    for value in temperatures_c[np.abs(temperatures_c) >= PROFILE_VALUE_MAX]:
+        _within(value, PROFILE_VALUE_MAX)
     scale = 10**PROFILE_DECIMALS_MAX
-    steps = [
-        None if one is None else round(_within(one, PROFILE_VALUE_MAX) * scale) for one in temperatures_c
-    ]
-    common, spare = math.gcd(scale, *filter(None, steps)), 0
-    while common % 10 ** (spare + 1) == 0:
-        spare += 1
-    numbers, above, unit = [PROFILE_DECIMALS_MAX - spare], 0, 10**spare
-    for one in steps:
-        numbers.append(0 if one is None else 1 + _unsigned((one - above) // unit))
-        above = above if one is None else one
-    return _as_bytes(numbers)
+    steps = np.rint(np.where(is_given, temperatures_c, 0) * scale).astype(np.int64)
+    common = np.gcd.reduce(steps, axis=1, initial=scale, keepdims=True)
+    spare = (common % 10 ** np.arange(1, PROFILE_DECIMALS_MAX + 1) == 0).sum(axis=1, keepdims=True)
+    last_given = np.maximum.accumulate(is_given * np.arange(steps.shape[1]), axis=1)
+    changes = np.diff(np.take_along_axis(steps, last_given, axis=1), prepend=0) // 10**spare
+    numbers = np.hstack([PROFILE_DECIMALS_MAX - spare, is_given * (1 + (changes << 1 ^ changes >> 63))])
+    sevens = numbers[:, :, None] >> np.arange(0, int(numbers.max(initial=1)).bit_length(), 7)
+    is_used = sevens > 0
+    is_used[:, :, 0] = True
+    packed = sevens[is_used]
+    text = (packed & 0x7F | (packed > 0x7F) << 7).astype(np.uint8).tobytes()
+    return [text[start:end] for start, end in pairwise([0, *is_used.sum(axis=(1, 2)).cumsum().tolist()])]
 
 
 def unpack_profiles(bodies: Sequence[bytes], depths: int) -> NDArray[np.float64]:

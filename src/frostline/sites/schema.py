@@ -160,5 +160,8 @@ class SiteTable(Struct):
     url: Line = ""
     licence: Line = ""
     acknowledgement: Text = ""
+    contributors: Text = ""
+    program: Line = ""
+    references: Text = ""
     borehole: list[BoreholeTable] = []
     sensor: list[SensorTable] = []

@@ -136,6 +136,9 @@ class About(NamedTuple):
     url: str
     licence: str
     acknowledgement: str
+    contributors: str
+    program: str
+    references: str
 
 
 class Traffic(NamedTuple):
@@ -191,7 +194,8 @@ class Site:
 
     def lacking_for_data_centres(self) -> list[str]:
         """The keys that ACDD asks for, and that only the user can give."""
-        lacking = [key for key, text in self.about._asdict().items() if not text and key != "summary"]
+        optional = "summary", "contributors", "program", "references"
+        lacking = [key for key, text in self.about._asdict().items() if not text and key not in optional]
         boreholes = [one for one in self.stations.values() if one.kind == "borehole"]
         lacking += ["longitude", "latitude"] * any(not one.place for one in boreholes)
         lacking += ["elevation_m"] * any(one.elevation_m is None for one in boreholes)

@@ -57,25 +57,16 @@ def convert(table: Path, path: Path) -> None:
             writer.write_table(pa.table(columns, schema=schema))
 
 
-class Temperatures:
-    """A row for each mote, time and depth. It is whole once it is closed."""
+class InPieces:
+    """A table that is whole once it is closed."""
 
-    def __init__(self, path: Path, depths_m: Sequence[float]) -> None:
-        self._writer = parquet.ParquetWriter(path, _TEMPERATURES, compression="zstd")
-        self._depths_m = depths_m
+    def __init__(self, path: Path, schema: Any) -> None:
+        self._writer = parquet.ParquetWriter(path, schema, compression="zstd")
+        self._schema = schema
         self._waiting: list[Any] = []
 
-    def add(self, mote: int, profiles: Profiles) -> None:
-        depths, values_c = len(self._depths_m), profiles.values_c.ravel()
-        columns = [
-            np.full(len(values_c), mote),
-            np.repeat(np.floor(profiles.times_s).astype(np.int64), depths),
-            np.tile(self._depths_m, len(profiles.times_s)),
-            pa.array(values_c, mask=np.isnan(values_c)),
-            np.repeat(profiles.are_in_doubt, depths),
-            pa.array([None, *_FLAGS[1:]]).take(profiles.flag_codes(self._depths_m, _FLAGS).ravel()),
-        ]
-        self._waiting.append(pa.table(columns, schema=_TEMPERATURES))
+    def add_columns(self, columns: list[Any]) -> None:
+        self._waiting.append(pa.table(columns, schema=self._schema))
         if sum(map(len, self._waiting)) >= _ROWS_AT_ONCE:
             self._write()
 
@@ -87,3 +78,23 @@ class Temperatures:
         if self._waiting:
             self._writer.write_table(pa.concat_tables(self._waiting))
             self._waiting = []
+
+
+class Temperatures(InPieces):
+    """A row for each mote, time and depth."""
+
+    def __init__(self, path: Path, depths_m: Sequence[float]) -> None:
+        super().__init__(path, _TEMPERATURES)
+        self._depths_m = depths_m
+
+    def add(self, mote: int, profiles: Profiles) -> None:
+        depths, values_c = len(self._depths_m), profiles.values_c.ravel()
+        columns = [
+            np.full(len(values_c), mote),
+            np.repeat(np.floor(profiles.times_s).astype(np.int64), depths),
+            np.tile(self._depths_m, len(profiles.times_s)),
+            pa.array(values_c, mask=np.isnan(values_c)),
+            np.repeat(profiles.are_in_doubt, depths),
+            pa.array([None, *_FLAGS[1:]]).take(profiles.flag_codes(self._depths_m, _FLAGS).ravel()),
+        ]
+        self.add_columns(columns)

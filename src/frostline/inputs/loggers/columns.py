@@ -2,7 +2,9 @@
 
 import re
 from collections.abc import Iterable
-from typing import NamedTuple
+from contextlib import suppress
+from math import isfinite
+from typing import Any, NamedTuple
 
 from frostline.inputs.tables import number_in
 
@@ -28,6 +30,7 @@ _MISSING = re.compile(
     re.IGNORECASE,
 )
 _NO_MARK = re.compile(r"-?0\d\d+-?")
+_LEADING_ZERO = re.compile(r" -?0\d")
 _NO_TEMPERATURE = re.compile(
     r"^(#|no\.?|nr\.?|record|index|id|line|unnamed: 0|notes?|comments?|remarks?|site|station|borehole)"
     r"( \(.*)?$"
@@ -91,6 +94,16 @@ def value_in(cell: str) -> float | None:
     if _NO_MARK.fullmatch(cell):
         return None
     return number_in(f"-{cell[:-1]}" if cell.endswith("-") else cell)
+
+
+def values_in(cells: list[str]) -> list[float | None]:
+    """As `value_in` of each. Most rows have only plain numbers, which one look can tell."""
+    text = " ".join(["", *cells]).replace(",", ".")
+    with suppress(ValueError):
+        values: list[Any] = list(map(float, text.split(" ")[1:]))
+        if len(values) == len(cells) and "_" not in text and not _LEADING_ZERO.search(text):
+            return values if isfinite(sum(values)) else [one if isfinite(one) else None for one in values]
+    return list(map(value_in, cells))
 
 
 def is_missing(cell: str) -> bool:

@@ -4,6 +4,7 @@ import re
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from datetime import UTC, datetime, tzinfo
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -86,14 +87,19 @@ def read_profiles(path: Path, depths_m: Sequence[float] = ()) -> tuple[ProbeLayo
     return logged.probe, [row.payload for row in logged.rows]
 
 
-def read_logged(path: Path, depths_m: Sequence[float], told: Told = UNTOLD) -> Logged:
-    """Raises `UserError` if the file as a whole is unclear, and names all the options that it needs."""
-    return _Reader(path, depths_m, told).logged()
+def read_logged(
+    path: Path, depths_m: Sequence[float], told: Told = UNTOLD, text: list[str] | None = None
+) -> Logged:
+    """Raises `UserError` if the file as a whole is unclear, and names all the options that it needs.
+
+    `text` is its lines, if they have been read.
+    """
+    return _Reader(path, depths_m, told, text).logged()
 
 
-def read_values(path: Path, told: Told) -> Values:
+def read_values(path: Path, told: Told, text: list[str] | None = None) -> Values:
     """Likewise. An error code stays as it was written."""
-    return _Reader(path, (), told).values()
+    return _Reader(path, (), told, text).values()
 
 
 class _Line(NamedTuple):
@@ -105,18 +111,18 @@ class _Line(NamedTuple):
 class _Reader:
     """Works the file out when it is made."""
 
-    def __init__(self, path: Path, depths_m: Sequence[float], told: Told) -> None:
+    def __init__(self, path: Path, depths_m: Sequence[float], told: Told, text: list[str] | None) -> None:
         self._path, self._depths_m, self._told = path, depths_m, told
         self._needs: list[str] = []
         self._notes: list[str] = []
         self._faults: dict[int, str] = {}
         self._cut = ""
         if told.by_heading is None:
-            table = widened(read_table(path), path)
+            table = widened(read_table(path, text), path)
             found = self._columns_of(table)
             columns, is_plain = self._with_depths(found, depths_m), _is_plain(table, found)
         else:
-            table = read_table(path)
+            table = read_table(path, text)
             columns, is_plain = self._columns_headed(table, told.by_heading), False
         lines = list(self._lines_of(table, columns))
         if not columns[0].field:
@@ -234,10 +240,10 @@ class _Reader:
         times, width = table.time_columns, len(table.headings)
         needed = max(times[-1], *(one.place for one in columns)) + 1
         unheaded = [place for place in range(times.stop, width) if not table.headings[place]]
-        decimals = _Decimals()
+        decimals, places = _Decimals(), [one.place for one in columns]
         grouping = table.grouping() if columns[0].field else ""  # no temperature has thousands
         for line, cells in table.rows:
-            own = [cells[one.place] for one in columns] if len(cells) >= needed else []
+            own = [cells[place] for place in places] if len(cells) >= needed else []
             if line == table.unended and len(cells) <= needed and not (own and decimals.fit(cells[-1])):
                 self._cut = (
                     f"{self._path}: line {line}: the file may be cut within this line, so it is left out; if"
@@ -246,7 +252,7 @@ class _Reader:
             elif not own or any(cells[width:]) or any(cells[at] for at in unheaded if at < len(cells)):
                 self._faults[line] = f"{len(cells)} values; give one for each of {_named(table.headings)}"
             elif any(own) or not any(cells[needed:]):  # or it notes an event, as HOBO's do
-                values = list(map(headed.value_in, own))
+                values = headed.values_in(own)
                 if table.unended:
                     decimals.note(own, values)
                 if grouping and self._may_have_thousands(line, own, values, columns, grouping):
@@ -354,8 +360,11 @@ class _Reader:
 
     def _rows(self) -> Iterator[tuple[datetime, int, list[float | None]]]:
         units = [(place, one.unit) for place, one in enumerate(self._columns) if one.unit]
-        codes = []
+        codes, is_in_celsius = [], all(unit == "C" for _, unit in units)
         for time, line in self._lines:
+            if is_in_celsius and not is_error_code(max(map(abs, filter(None, line.values)), default=0)):
+                yield time, line.number, line.values
+                continue
             values = list(line.values)
             for place, unit in units:
                 if (value := values[place]) is None:
@@ -381,6 +390,8 @@ class _Decimals:
         self._pads = False
 
     def note(self, cells: list[str], values: list[float | None]) -> None:
+        if len(self._counts) > 1 or (self._pads and _alike(*self._counts).fullmatch(" ".join([*cells, ""]))):
+            return
         for cell, value in zip(cells, values, strict=True):
             if value is not None:
                 self._counts.add(_decimals_of(cell))
@@ -388,6 +399,11 @@ class _Decimals:
 
     def fit(self, cell: str) -> bool:
         return self._pads and self._counts == {_decimals_of(cell)}
+
+
+@cache
+def _alike(decimals: int) -> re.Pattern[str]:
+    return re.compile(rf"(?:-?\d+[.,]\d{{{decimals}}} )*")
 
 
 def _decimals_of(cell: str) -> int:

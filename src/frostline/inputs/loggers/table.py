@@ -16,6 +16,8 @@ from frostline.inputs.text import read_lines, read_text
 HEADER = "`time` and then depths in metres, each deeper than the last, such as time,0,0.2,0.5"
 
 _LINES_MAX = 600_000  # a survey's ten years, at a row every ten minutes
+_EXCERPT_LINES = 2 * TITLE_ROWS_MAX
+_SAMPLED_LINES = 100
 _OF_TIME = re.compile("time|date|zeit|datum|heure|fecha|дата|время", re.IGNORECASE)
 _REMARK = re.compile(r"<.*>|\(.*\)|Delta Time.*|#(?![\d,]).*")  # as GeoPrecision's put between their rows
 _OF_A_BOREHOLE = re.compile(r"(borehole|site|station|dataset)([ _]?(id|name))?", re.IGNORECASE)
@@ -37,9 +39,32 @@ class Table(NamedTuple):
     grouping: Callable[[], str] = lambda: ","  # finds the mark that may set off thousands
 
 
-def read_table(path: Path) -> Table:
+def lines_in(path: Path) -> list[str]:
     """Bytes that are not UTF-8 can only be in a title or a degree sign, or else spoil a number aloud."""
-    lines = read_lines(path, "", _LINES_MAX, errors="replace")
+    return read_lines(path, "", _LINES_MAX, errors="replace")
+
+
+def excerpts(before: list[str], now: list[str]) -> tuple[list[str], list[str]] | None:
+    """Of a long file that has only grown: enough old lines to read others by, without and with the new.
+
+    Those are its head, some rows of every season for the order of its dates, and the latest. The rest are
+    left empty, so that each keeps its number.
+    """
+    whole = len(before) - 1
+    if whole < 3 * _EXCERPT_LINES or now[:whole] != before[:whole]:
+        return None
+    old = [""] * whole
+    for kept in (
+        slice(_EXCERPT_LINES),
+        slice(0, whole, whole // _SAMPLED_LINES),
+        slice(whole - _EXCERPT_LINES, whole),
+    ):
+        old[kept] = before[kept]
+    return [*old, ""], old + now[whole:]
+
+
+def read_table(path: Path, lines: list[str] | None = None) -> Table:
+    lines = lines or lines_in(path)
     if lines[0].count("\0") > 1:
         raise UserError(f"{path}: not UTF-8 text; save or export it as such")
     lines = [line.strip("\0") for line in lines]  # as a power cut leaves them on a card
