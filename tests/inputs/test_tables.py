@@ -8,6 +8,7 @@ from frostline.errors import UserError
 from frostline.inputs.layouts import load_layout, load_route
 from frostline.inputs.links import read_links
 from frostline.inputs.outlines import is_outline, load_outline
+from frostline.inputs.tables import records_of
 
 CLEAN = "name,longitude,latitude\nA 1,10.761,46.801\nB,10.7625,46.802\nC,10.76,46.8031\n"
 SEMICOLONS = CLEAN.replace(",", ";")
@@ -94,3 +95,8 @@ def test_a_last_number_that_may_be_cut_is_never_taken_silently(tmp_path, caplog,
     read(saved(tmp_path, text))
     (message,) = caplog.messages
     assert "the file may be cut" in message and told in message
+
+
+def test_the_lines_of_one_cell_do_not_run_together(tmp_path):
+    [record] = records_of(['0,"Ridge', 'north","1', '2",3'], ",", tmp_path)
+    assert record.cells == ["0", "Ridge north", "1 2", "3"]

@@ -46,7 +46,8 @@ def separator_of(lines: Sequence[str]) -> str:
 
 
 def records_of(lines: Sequence[str], separator: str, path: Path) -> Iterator[Record]:
-    reader, last = csv.reader(lines, delimiter=separator, skipinitialspace=True), 0
+    spaced = (line and f"{line} " for line in lines)  # or the lines of one cell would run together
+    reader, last = csv.reader(spaced, delimiter=separator, skipinitialspace=True), 0
     try:
         for cells in reader:
             first, last = last + 1, reader.line_num

@@ -4,8 +4,9 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from datetime import UTC, datetime
-from functools import partial
-from itertools import chain, compress
+from functools import partial, reduce
+from itertools import compress
+from operator import iadd
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -34,13 +35,20 @@ class Holdings(NamedTuple):
     accounts: Mapping[int, Account]
     flown_s: float  # the last take-off
     metadata: SurveyMetadata
+    layouts: dict[int, NDArray[np.uint32]] | None = None  # of each reading, by mote that has been read
 
     @classmethod
     def of(cls, archive: Archive, metadata: SurveyMetadata) -> "Holdings":
         flown_s = max((flight.at_s for flight in archive.flights()), default=0)
         return cls(
-            archive.columns_of, sorted(archive.reading_counts()), accounts_of(archive), flown_s, metadata
+            archive.columns_of, sorted(archive.reading_counts()), accounts_of(archive), flown_s, metadata, {}
         )
+
+    def layouts_of(self, mote: int, readings: Readings | None = None) -> NDArray[np.uint32]:
+        known = {} if self.layouts is None else self.layouts
+        if mote not in known:
+            known[mote] = records.layouts_in((readings or self.columns_of(mote)).payload)
+        return known[mote]
 
 
 class History(NamedTuple):
@@ -99,8 +107,9 @@ _Found = tuple[NDArray[Any], NDArray[np.float64]]  # of `ARRIVAL`, and the value
 def history_of(site: Site, station: Station, holdings: Holdings) -> History:
     """Every step is on columns, since a station may have a million readings."""
     each = [holdings.columns_of(mote) for mote in station.motes]
-    readings = Readings._make(list(chain.from_iterable(parts)) for parts in zip(*each, strict=True))
-    ats_s, found = np.array(readings.at_s, float), records.layouts_in(readings.payload)
+    readings = Readings._make(reduce(iadd, parts, []) for parts in zip(*each, strict=True))
+    ats_s = np.array(readings.at_s, float)
+    found = np.concatenate(list(map(holdings.layouts_of, station.motes, each)))
     layouts = {layout: one for one in station.deployments for layout in station.layouts(one)}
     others = np.flatnonzero(~np.isin(found, list(layouts)))
     blocks = [_survey_profiles(site, station, readings, others, holdings.metadata)]
@@ -223,12 +232,11 @@ def _profile_in(reading: Recovered, metadata: SurveyMetadata) -> Profile | None:
 def unread_in(site: Site, holdings: Holdings) -> Iterator[Unread]:
     """A mote that the site file does not name may have a series of its own, at the survey's depths."""
     for mote in holdings.motes:
-        readings = holdings.columns_of(mote)
-        owners = list(map(site.by_layout.get, records.layouts_in(readings.payload).tolist()))
+        owners = list(map(site.by_layout.get, holdings.layouts_of(mote).tolist()))
         counts = Counter(owners)
         if counts[None] and holdings.metadata.probe:
             as_a_profile = partial(_as_a_survey_profile, site) if mote in site.by_mote else _profile_in
-            others = compress(readings.rows(), (owner is None for owner in owners))
+            others = compress(holdings.columns_of(mote).rows(), (owner is None for owner in owners))
             counts[None] -= sum(as_a_profile(one, holdings.metadata) is not None for one in others)
         for owner, count in counts.items():
             if count and (not owner or mote not in owner.motes):

@@ -16,6 +16,7 @@ from zlib import crc32
 import numpy as np
 from numpy.typing import NDArray
 
+from frostline.drone.exports.profiles import crcs_of
 from frostline.formats.probe import seconds_of
 from frostline.formats.survey import PAYLOAD_BYTES
 
@@ -50,8 +51,8 @@ def layout_of(name: str, channels: Iterable[str]) -> int:
 
 def layouts_in(payloads: Sequence[bytes]) -> NDArray[np.uint32]:
     """Any other kind of payload gives a number at random."""
-    stop, number = _CHECK.stop, int.from_bytes
-    return np.array([number(payload[:stop]) ^ crc32(payload[stop:]) for payload in payloads], np.uint32)
+    raw = np.array(payloads, f"S{PAYLOAD_BYTES}").view(np.uint8).reshape(-1, PAYLOAD_BYTES)
+    return np.asarray(raw[:, _CHECK].view(">u4").ravel() ^ crcs_of(raw[:, _CHECK.stop :]))
 
 
 def split(layout: int, time: datetime, body: bytes) -> list[bytes]:

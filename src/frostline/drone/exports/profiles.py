@@ -103,7 +103,7 @@ def plain_profiles(readings: Readings, metadata: SurveyMetadata, probe: ProbeLay
     high, middle, low = np.moveaxis(cells.reshape(len(raw), -1, layout.VALUE_BYTES), 2, 0)
     steps = high.astype(np.int8).astype(np.int32) << 16 | middle.astype(np.int32) << 8 | low
     values_c = np.where(steps == layout.MISSING, np.nan, steps / layout.STEPS_PER_DEGREE)
-    is_plain = checks == _crcs_of(raw[:, layout.CHECK_BYTES :], probe.seed())
+    is_plain = checks == crcs_of(raw[:, layout.CHECK_BYTES :], probe.seed())
     is_plain &= (ats_s >= TICK_S) & (ats_s < LAST_TICK * TICK_S)
     is_plain[np.flatnonzero(np.abs(values_c) > MEASURED_C_MAX) // len(probe.depths_m)] = False
     if any(in_doubt := readings.are_in_doubt()):
@@ -121,10 +121,10 @@ def plain_profiles(readings: Readings, metadata: SurveyMetadata, probe: ProbeLay
     return Profiles(times_s[order], values_c.take(order, axis=0), order, {})
 
 
-def _crcs_of(bodies: NDArray[np.uint8], seed: int) -> NDArray[np.uint32]:
+def crcs_of(bodies: NDArray[np.uint8], seed: int = 0) -> NDArray[np.uint32]:
     """A CRC is that of as many zeros, changed by each other byte according to its value and its place."""
     crcs = np.full(len(bodies), crc32(bytes(bodies.shape[1]), seed), np.uint32)
-    for place in np.flatnonzero(bodies.max(axis=0)).tolist():
+    for place in np.flatnonzero(bodies.max(axis=0, initial=0)).tolist():
         crcs ^= _crc_changes(bodies.shape[1] - place).take(bodies[:, place])
     return crcs
 
