@@ -128,7 +128,8 @@ WEAR: Final = 6
 ABLE: Final = 7  # motes that can vote
 CALLS: Final = 8  # of the flood, over good links that worked when last tried
 UNHEARD: Final = 9  # of those
-SUMS: Final = 10
+NEW: Final = 10  # motes that have been in no wave since their boots
+SUMS: Final = 11
 
 
 class Report:
@@ -242,6 +243,9 @@ def parse_offer(raw: bytes) -> Offer:
     offer = Offer(nonce, number, echo, _terms_in(reader))
     offer.has_more, offer.batch, offer.data = has_more, batch, reader.rest
     return offer
+
+
+HAS_REBOOTED: Final = 2  # as what a list `asks`
 
 
 class Links:

@@ -158,6 +158,9 @@ class LinkLayer:
         """What it would need of its time after a reboot. With None, the mote keeps no hint at all."""
         return None
 
+    def renew_hint(self, peers: Collection[int]) -> None:
+        """The next is to be written anyway, and should have these."""
+
     def resume_time(self, hint: tuple[int, ...], peers: Collection[int]) -> bool:
         """Return whether the hint is recent enough to be tried, against these peers of the last tree."""
         return False

@@ -118,6 +118,9 @@ class RoundLink(LinkLayer):
             self._hint_until = station.clock.now + _HINT_S * TICKS_PER_S
         return self._hint
 
+    def renew_hint(self, peers: Collection[int]) -> None:
+        self._hint_until, self._tree_peers = -inf, peers
+
     def resume_time(self, hint: tuple[int, ...], peers: Collection[int]) -> bool:
         self._has_resumed = snapshot.resume(self._station, hint[1:])
         if self._has_resumed:

@@ -16,6 +16,7 @@ from frostline.formats.waves import (
     EARNING,
     LOAD,
     MOTES,
+    NEW,
     NONCE_BYTES,
     SUMS,
     UNHEARD,
@@ -26,7 +27,7 @@ from frostline.formats.waves import (
     Wave,
 )
 from frostline.mote.events import DropReason, LeaveReason, LinkDropped, RoundLeft
-from frostline.mote.pages.child import REPORT_EVERY_S, SILENCE_S, Child
+from frostline.mote.pages.child import REPORT_EVERY_S, SILENCE_S, WANTS_MAX, Child
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.courier import Courier, Transfer
 from frostline.mote.pages.flood import Flood
@@ -38,9 +39,8 @@ from frostline.mote.pages.timetable import HEIRS, Timetable, passed_on
 _CHILDREN_MAX: Final = 48  # as many as a mote has neighbours
 _PARTS_BYTES_MAX: Final = 900  # in a report. With its cargo, that fits a message
 _CARGO_MAX: Final = 46  # readings in a report
-_PART_GAP_S: Final = 30  # between reports of much news, while more is to come
-_PASSING_GAP_S: Final = 8
-_LATE_GAP_S: Final = 10  # between reports that nobody waits for, so that stragglers share them
+_PART_GAP_S: Final = 35  # between reports of much news, while more is to come
+_LATE_GAP_S: Final = 15  # between reports that nobody waits for, so that stragglers share them
 _HELD_UP_SHARE: Final = 40  # of a quorum. A straggler holds up no more, so a page can spare several such
 _HELD_UP_MIN: Final = 16  # motes
 _SHARED_PERCENT: Final = 40  # of a page. Children that each want more take all of it, in one train
@@ -86,11 +86,12 @@ class Branch:
         self._reports = self._offers = self._echo = 0
         self._own_sums = [0] * SUMS
         self._lifted: list[bytes] = []  # cargo, which is kept until the close in case the parent reboots
+        self._lifted_count = 0
         self._parents_life, wave.life = wave.life, self.nonce[0] >> 1
         self._reported_s = self.joined_s
         self._is_awaited = True  # by its parent
         self._has_earned = False
-        self._has_part = False  # of a child's news, since the last report
+        self._has_part = False  # from the largest child that is awaited, since the last report
         self._has_rest = False  # that the last report had no room for
         self._served_until_s = 0  # while the parent has said that more follows
         self._transfer: Transfer | None = None
@@ -103,7 +104,7 @@ class Branch:
         if can_vote or self._is_source:
             self.marks.add(own, HERE * can_vote | vote)
             self._wants_piece = not vote
-        sums[MOTES], sums[ABLE] = 1, int(can_vote)
+        sums[MOTES], sums[ABLE], sums[NEW] = 1, int(can_vote), int(not mote.radio.layer.ack_note)
         sums[DOUBTING] = int(can_vote and mote.roster.is_member and mote.roster.is_in_doubt)
         sums[LOAD], sums[WEAR] = mote.radio.budget.spent(), mote.wear_mj()
         layer, note = mote.radio.layer, self._note_for(self.parent)
@@ -155,7 +156,8 @@ class Branch:
 
     def owed_frames(self) -> int:
         """About what it will take to serve the branch."""
-        return 0 if self.terms else min(self.motes(), self._mote.page_readings)
+        has_served = self.terms is not None and not (self.is_busy or self.awaits_offer())
+        return 0 if has_served else min(self.motes(), self._mote.page_readings)
 
     def has_source(self) -> bool:
         return self._is_source or any(child.has_source for child in self._children)
@@ -174,13 +176,24 @@ class Branch:
         return bool(self._stakes.outcome_of(self.wave.name) or (self.terms and not self.page))
 
     def held_bytes(self) -> int:
-        return CARGO_BYTES * len(self.cargo + self._lifted) + (self.page.held_bytes() if self.page else 0)
+        held = self.marks.held_bytes() + CARGO_BYTES * (len(self.cargo) + len(self._lifted))
+        for child in self._children:
+            held += child.held_bytes()
+        return held + (self.page.held_bytes if self.page else 0)
 
-    def release(self) -> None:
-        """Its room is needed. Votes still go up."""
-        self.cargo, self._lifted = [], []
-        if self.page:
-            self.page.release()
+    def release_spare(self) -> None:
+        """What it keeps only for a reboot, or for those who come late."""
+        self._lifted = []
+        if self.page and not self.awaits_offer() and (self.is_over() or self.wave.depth):
+            has_served = all(
+                not one.takes_batches or one.batches == self.page.terms.batches for one in self._children
+            )
+            if has_served:
+                self.page.release()
+
+    def release_cargo(self, size: int) -> None:
+        """The youngest, whose sources send it again."""
+        self.cargo = self.cargo[: max(len(self.cargo) + -size // CARGO_BYTES, 0)]
 
     # Events
 
@@ -192,7 +205,7 @@ class Branch:
             if self._transfer:
                 self._transfer.stop()
             self._parents_life, self._transfer, self._offers = wave.life, None, 0
-            self.cargo, self._lifted = sorted(self.cargo + self._lifted), []
+            self.cargo, self._lifted, self._lifted_count = sorted(self.cargo + self._lifted), [], 0
             self.is_cut_off, self._has_rest = False, True
             self._has_earned = True  # the first time may have counted too
             self.marks.say_again()
@@ -223,8 +236,9 @@ class Branch:
         return self._children[-1]
 
     def take_unknown(self, sender: int, nonce: bytes) -> None:
+        """With no nonce, that neighbour knows none at all."""
         for child in self._children:
-            if child.id == sender and child.nonce == nonce and child.is_ready:
+            if child.id == sender and (not nonce or (child.nonce == nonce and child.is_ready)):
                 child.note_rebooted()
                 self.step()
 
@@ -239,10 +253,10 @@ class Branch:
         self.marks.merge(report.parts)
         child = known[0] if known else self._add_child(sender, report.nonce)
         child.take_report(report)
-        self._has_part |= bool(report.has_more and report.parts)
+        self._has_part |= child.motes() >= max(self._largest_awaited(), self._held_max())
         if report.cargo and not self.terms:
             cargo = sorted(set(self.cargo + report.cargo) - set(self._lifted))
-            self.cargo = cargo[: self._mote.page_readings - len(self._lifted)]
+            self.cargo = cargo[: self._mote.page_readings - self._lifted_count]
         self.step()
 
     def take_offer(self, offer: Offer) -> None:
@@ -291,10 +305,10 @@ class Branch:
                 self.flood.recall(child.id)
             if look_s := child.next_look_s(now_s):
                 looks_s.append(look_s)
-        self.is_busy, awaited = self.flood.is_busy or bool(looks_s), len(looks_s)
+        self.is_busy = self.flood.is_busy or bool(looks_s)
         self._on_step()  # first, so that the report tells how often the mote will sample
         if self.parent != own and not (self.is_cut_off or self._transfer):
-            if (due_s := self._report_due_s(awaited)) > now_s:
+            if (due_s := self._report_due_s()) > now_s:
                 looks_s.append(due_s)
             elif due_s >= 0:
                 self._report()
@@ -312,12 +326,12 @@ class Branch:
 
     def _share_batches(self, page: Page, now_s: int) -> list[Child]:
         """Large children are kept in step, so that one train serves all. Return those that must wait."""
-        least = max(page.pieces_max * _SHARED_PERCENT // 100, 1)
+        least = max(min(page.pieces_max, WANTS_MAX) * _SHARED_PERCENT // 100, 1)
         large = [one for one in self._children if one.batches < page.terms.batches and one.keeps_up(now_s)]
         large = [one for one in large if one.takes_batches or len(one.wants) > least]
         beginning = len([one for one in large if not one.batches])
         for child in large:
-            child.takes_batches |= beginning > 1 or len(child.wants) > page.pieces_max
+            child.takes_batches |= beginning > 1 or len(child.wants) > min(page.pieces_max, WANTS_MAX - 1)
         large = [one for one in large if one.takes_batches]
         if len(large) < 2:
             return []
@@ -334,17 +348,27 @@ class Branch:
         is_of_use = not self.is_over() or (self.page is not None and not self.page.is_whole)
         return is_of_use and (bool(self.cargo) or self.marks.has_news())
 
-    def _report_due_s(self, awaited: int) -> int:
-        """When the next should go, or -1 if none need."""
+    def _report_due_s(self) -> int:
+        """When the next should go, or -1 if none need.
+
+        A report of the largest child's sets off this mote's. So news runs up a trunk without a stop, and
+        takes with it what has come from the sides.
+        """
         if not self._reports or self._has_rest or (self._is_awaited and not self.is_busy):
             return 0
         if not (self._is_awaited or self._has_news()):
             return -1
-        held_max = max(self._mote.config.quorum // _HELD_UP_SHARE, _HELD_UP_MIN)
-        if self.marks.news() <= held_max:
-            return self._reported_s + (REPORT_EVERY_S if self.is_busy else _LATE_GAP_S)
-        # What a straggler has held up below has nothing to be merged with, if nobody else is awaited.
-        return self._reported_s + (_PASSING_GAP_S if self._has_part and awaited <= 1 else _PART_GAP_S)
+        if self._has_part or not self.is_busy:
+            return self._reported_s + _LATE_GAP_S
+        is_first = self.marks.news() > self._held_max() > self._largest_awaited()
+        return self._reported_s + (_PART_GAP_S if is_first else REPORT_EVERY_S)
+
+    def _held_max(self) -> int:
+        return max(self._mote.config.quorum // _HELD_UP_SHARE, _HELD_UP_MIN)
+
+    def _largest_awaited(self) -> int:
+        now_s = self._mote.now_s()
+        return max([0] + [child.motes() for child in self._children if child.next_look_s(now_s)])
 
     def _report(self) -> None:
         self._reports += 1
@@ -374,6 +398,7 @@ class Branch:
         cargo = self.cargo[: self._spare_frames()]
         report.cargo, self.cargo = cargo[:_CARGO_MAX], cargo[_CARGO_MAX:]
         self._lifted += report.cargo
+        self._lifted_count += len(report.cargo)
 
     def candidates(self) -> list[int]:
         """For the next owner, the best last. A relay does not stand, since it has this page to pay for."""
@@ -398,14 +423,16 @@ class Branch:
         """The readings that this mote can pass on, and so can each relay below that a seal needs."""
         quorum, most = self._mote.config.quorum, self._mote.page_readings
         whole = 1 + quorum // 3  # about so many pieces are as long as the page
+        is_fading = self._courier.ways.is_fading  # so half of all trains are not shared, and some go twice
         frames, shared = 1, 0  # for each hundred that the page fills
         for child in self._children:
             part = 100 * min(len(child.wants), whole) // whole
             tries = int(100 / max(self._mote.radio.neighbours[child.id].prr_min, 0.2))  # in hundredths
+            tries = max(tries, self._courier.usual_tries**2 // 220 * self._mote.radio.layer.acknowledges)
             if part > _SHARED_PERCENT:
-                frames, shared = frames + tries - shared, 100
+                frames, shared = frames + tries - shared, 50 if is_fading else 100
             else:
                 frames += part * tries // 100
             if 4 * child.motes() > quorum:
                 most = min(most, child.affords)
-        return min(most, _READINGS_IN_100_FRAMES * self._spare_frames() // frames)
+        return min(most, _READINGS_IN_100_FRAMES * self._spare_frames() // (frames + frames // 3 * is_fading))

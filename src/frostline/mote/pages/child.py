@@ -10,12 +10,13 @@ from frostline.mote.pages.courier import Courier, Transfer
 from frostline.mote.pages.page import Page
 from frostline.mote.pages.timetable import HEIRS
 
-REPORT_EVERY_S: Final = 50  # while a mote is waited for, to show that it lives
+REPORT_EVERY_S: Final = 60  # while a mote is waited for, to show that it lives
 _RECALL_S: Final = REPORT_EVERY_S + 25  # after which it is called to the wave again
 SILENCE_S: Final = REPORT_EVERY_S + 120  # after which it is not waited for. Most flickers end by then
 _STALLED_S: Final = 8  # after which a batch holds up no sibling
-_WANTS_MAX: Final = 700  # ids. So many pieces are longer than any page, so the rest need no names
+WANTS_MAX: Final = 400  # ids. A branch that wants so many takes the whole page, so the rest need no names
 _ECHOES_MAX: Final = 48  # reports of the parent's. A later one echoes what that one did
+_PACKED_BYTES: Final = 100  # of all its fields but the wants
 _DATA_BYTES_MAX: Final = 4_200  # in an offer
 
 
@@ -51,6 +52,9 @@ class Child:
     def motes(self) -> int:
         return self.sums[MOTES]
 
+    def held_bytes(self) -> int:
+        return _PACKED_BYTES + 2 * len(self.wants)
+
     def next_look_s(self, now_s: int) -> int:
         """When its parent should look at it again, or 0 if it is not waited for."""
         if now_s >= self._awaited_until_s:
@@ -73,7 +77,10 @@ class Child:
         return True
 
     def note_rebooted(self) -> None:
-        """It is waited for until it has joined again."""
+        """It is called back and waited for, if its branch has more to give or to get."""
+        is_owed = not self._offers or self.wants or (self.has_source and not self._knows_outcome)
+        if not (self.next_look_s(self._mote.now_s()) or (is_owed and self.is_ready and self.motes() > 1)):
+            return
         self.stop()
         self._await()
         self.is_ready, self._recall_s = False, self._mote.now_s()
@@ -90,6 +97,7 @@ class Child:
         now_s = self._mote.now_s()
         self._recall_s, self._awaited_until_s = now_s + _RECALL_S, now_s + SILENCE_S
         if self._courier.ways.is_fading:  # so it is likelier to come back, and another wave is slow
+            self._recall_s += REPORT_EVERY_S
             self._awaited_until_s += min(self.motes(), SILENCE_S)
 
     def take_report(self, report: Report) -> None:
@@ -101,7 +109,7 @@ class Child:
             self._await()
         for marks, chunk, places in [] if self.batches else parse_parts(report.parts):
             if not marks & HOLDS:
-                self.wants += ids_in(chunk, places)[: _WANTS_MAX - len(self.wants)]
+                self.wants += ids_in(chunk, places)[: WANTS_MAX - len(self.wants)]
 
     def note_echo(self, number: int) -> None:
         """The parent begins its report of this number. An owner's only one is its closing of the page."""

@@ -17,6 +17,7 @@ from frostline.formats.waves import (
     FRESH,
     LOAD,
     MOTES,
+    NEW,
     OLD,
     RANK_BYTES,
     UNHEARD,
@@ -36,8 +37,11 @@ from frostline.mote.store.spreading import has_grown, sample_of
 from frostline.mote.thin_bound import PART_BYTES_MAX, Plan
 
 _SPARE_PERCENT: Final = 42  # of the votes that a quorum leaves, so many may fail to come
+_WARY_SPARE_PERCENT: Final = 52
+_THICK_SPARE_PERCENT: Final = 66
 _LEFT_SHARE: Final = 8  # of a page. If more readings than that are left behind, the next turn is hurried
 _MISSED_SHARE: Final = 25  # of the motes: likewise
+_NEW_SHARE: Final = 25  # of the motes. If more have just rebooted, others may before they vote
 _HURRIED_LOAD_MAX: Final = 500  # frames of the mean mote's, beyond which more turns would seal less
 _FADING_SHARE: Final = 12  # of calls over good links. If more go unheard, links are fading
 _USUAL_PERIODS: Final = 2  # of traffic, which a page may take on when the flash has nothing to spare
@@ -53,13 +57,15 @@ def sample_with(mote: Context, branch: Branch, mark: int) -> int:
 
 
 class Closing:
-    """What the owner would make of its wave as it stands."""
+    """What the owner would make of its wave as it stands. `has_failed` is of the last page."""
 
-    def __init__(self, mote: Context, branch: Branch, tally: Tally) -> None:
+    def __init__(self, mote: Context, branch: Branch, tally: Tally, has_failed: bool) -> None:
         self._mote = mote
         self._branch = branch
         self._tally = tally
         self._sums = branch.sums()
+        self._has_reboots = _NEW_SHARE * self._sums[NEW] > self._sums[MOTES] > self._sums[NEW] > 1
+        self._is_at_risk = has_failed or self._has_reboots
         self._ids = max(tally.ids(), branch.marks.ids())
         self._places = places_for(self._ids, mote.config.stripes)
         store = mote.state.store
@@ -69,16 +75,22 @@ class Closing:
         self.can_seal = self._sealing is not None
 
     def _plan_for(self, absent: int, most_bytes: int) -> Plan | None:
-        """It spares as many votes as cost no more flash, and no more rows for each mote."""
+        """It spares as many votes as cost no more flash and, if all is calm, no more rows for each mote."""
         shape, quorum = self._mote.shape, self._mote.config.quorum
         plan = thin_bound.choose_with_slack(self._places, absent, shape, quorum, most_bytes)
-        spare = (quorum - absent) * _SPARE_PERCENT // 100
+        is_calm = not (self._is_at_risk or self._is_fading())
+        spare = (quorum - absent) * (_SPARE_PERCENT if is_calm else _WARY_SPARE_PERCENT) // 100
+        size = plan.batch_bytes if plan else 0
+        if self._has_reboots:  # a page that failed would cost more
+            spare, size = (quorum - absent) * _THICK_SPARE_PERCENT // 100, min(size * 3 // 2, most_bytes)
         while plan and spare > usual_slack(quorum):
             blind = quorum - 1 - absent - spare
-            roomy = thin_bound.choose(self._places, blind, shape, quorum, plan.batch_bytes)
-            if roomy and (roomy.coding.rows_each <= plan.coding.rows_each or 6 * spare <= quorum):
+            roomy = thin_bound.choose(self._places, blind, shape, quorum, size)
+            if roomy and (
+                roomy.coding.rows_each <= plan.coding.rows_each or 6 * spare <= quorum or not is_calm
+            ):
                 return roomy
-            spare = spare * 3 // 4
+            spare = spare * 5 // 6
         return plan
 
     def _plan_to_seal(self, most_bytes: int, doubting: int) -> Plan | None:
@@ -151,7 +163,9 @@ class Closing:
             return False  # the two would overlap
         missed = min(self._branch.wave.forecast.reach, tally.members) - tally.members + tally.absent()
         has_left = _LEFT_SHARE * (sums[FRESH] + sums[OLD] - taken) > taken
-        return (has_left or _MISSED_SHARE * missed > tally.members) and mote.state.store.spare_bytes() > 0
+        return (
+            has_left or self._is_at_risk or _MISSED_SHARE * missed > tally.members
+        ) and mote.state.store.spare_bytes() > 0
 
     def _forecast(self, room: int, taken: int, period_s: int) -> Forecast:
         """The chances admit a little more than a page, so however much waits, a turn lifts about one."""

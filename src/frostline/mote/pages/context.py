@@ -16,21 +16,24 @@ PAGES: Final = "pages"  # the protocol
 PERIOD_MAX_S: Final = 27 * 60  # two turns may fail, and a reading still seals within 90 minutes
 _PERIOD_MIN_S: Final = 150  # since each turn costs every mote about 20 frames
 _HURRIED_MIN_S: Final = 5 * 60  # by when relays know what the last page will cost them
-_WAVES_BYTES: Final = 38_400  # of a mote's 64 KB, for all that grows with the survey
-_ID_BITS: Final = 5  # of that, for each mote's marks
+HELD_BYTES_MAX: Final = 41_000  # of a mote's 64 KB: all that its waves hold, and all that is arriving
+ARRIVING_BYTES_MIN: Final = 2_400  # of that, which are kept free
+_TREE_BYTES: Final = 3_000  # that an owner's children and their wants mostly take
+_ID_BITS: Final = 5  # for the marks of each mote of a stripe, and one more for any mote
 _USUAL_PERCENT: Final = 85  # of a page, so that chance seldom overfills one
 _HURRIED_PERCENT: Final = 50  # the rest clears a backlog within its wait
 _AIR_BYTES_PER_MJ: Final = 555
 
 
-def held_bytes_max(config: "MoteConfig") -> int:
-    """Of cargo, batches and pieces, in all of a mote's waves."""
-    return max(_WAVES_BYTES - _ID_BITS * config.deployed // 8, _WAVES_BYTES // 2)
-
-
 def page_readings(config: "MoteConfig", shape: "BatchShape") -> int:
     """The most that a page has."""
-    return min(held_bytes_max(config) // (CARGO_BYTES * shape.readings), BATCHES_MAX) * shape.readings
+    free = (
+        HELD_BYTES_MAX
+        - ARRIVING_BYTES_MIN
+        - _TREE_BYTES
+        - (_ID_BITS * config.stripe_motes + config.deployed) // 8
+    )
+    return min(free // (CARGO_BYTES * shape.readings), BATCHES_MAX) * shape.readings
 
 
 def period_s(config: "MoteConfig", shape: "BatchShape") -> int:

@@ -27,6 +27,8 @@ from frostline.formats.hops import (
     Missing,
     Receipt,
 )
+from frostline.formats.limits import FRAME_BYTES
+from frostline.formats.waves import Report
 from frostline.mote.link.mac import Parcel
 from frostline.mote.pages.ways import Ways
 
@@ -50,6 +52,8 @@ _ANSWER_S: Final = 0.045  # or has sent the answer and has the order after that
 _TRIES: Final = 2  # of a link that acknowledges and does not answer. The link layer makes six of each
 _BARE_TRIES: Final = 6  # of a link that does not, for each that an answer has lately taken
 _USUAL_TRIES_MAX: Final = 500  # in hundredths, since a link that loses half both ways takes four
+_IN_VAIN_MAX: Final = 6  # trains in a row that bring nothing, after which the next is not sent at once
+_FOGGY_TRIES: Final = 220
 _HELPED_MAX: Final = 6  # messages at once
 _HELPER_FRAMES_MIN: Final = 200  # that a helper keeps for its own work
 _ARRIVING_MAX: Final = 6  # long messages
@@ -86,6 +90,7 @@ class Courier:
         self._detours: dict[int, tuple[int, int]] = {}  # by target: until when that helper is tried first
         self.transfers: list[Transfer] = []  # at most a few for each neighbour and wave
         self.patience_ms = _PATIENCE_MS
+        self.has_grown = False  # its `held_bytes` may have
         self.usual_tries = 130 if radio.layer.acknowledges else 300  # in hundredths
         self._deliver = deliver
         self._arriving: list[tuple[int, bytes, dict[int, bytes]]] = []  # origin, tag, cars. Newest last
@@ -100,9 +105,25 @@ class Courier:
     def share(self, bulk: bytes, motes: list[int]) -> None:
         """Send it once for all of them, if the link layer can. A `Transfer` of it to each must follow."""
         layer, count = self.radio.layer, -(-len(bulk) // CAR_BYTES)
+        motes = [mote for mote in motes if not self.helper_for(mote)]
         if len(motes) > 1 and layer.can_share() and 0 < count <= self.radio.budget.bulk_left():
             layer.share([(car, motes) for car in _cars_of(bulk, CAR_BYTES, (1 << count) - 1)])
             self.sharers = list(motes)
+
+    def held_bytes(self) -> int:
+        """The mote's own offers could be made again as they go."""
+        held = 0
+        for _, _, cars in self._arriving:
+            held += len(cars) * FRAME_BYTES
+        for _, _, message in self._undelivered:
+            held += len(message)
+        for transfer in self.transfers:
+            held += (transfer.count + 1) * FRAME_BYTES if transfer.helpers or transfer.kind is Report else 0
+        return held
+
+    def rounds(self) -> int:
+        """Of tries, for each hop. Where all links lose most frames, another is no better."""
+        return 3 if self.usual_tries > _FOGGY_TRIES else 1
 
     def note_tries(self, tries: int, memory: int) -> None:
         self.usual_tries = min(
@@ -245,6 +266,7 @@ class Courier:
             len(self._arriving) >= _ARRIVING_MAX or held + len(cars) > _ARRIVING_FRAGMENTS_MAX
         ):
             held -= len(self._arriving.pop(0)[2])
+        self.has_grown = True
         self._arriving.append((origin, tag, cars))
         return cars
 
@@ -307,8 +329,8 @@ class Transfer:
         self.hop = -1  # the one that is being tried, if any is
         self._unanswered = 1  # tries since the last answer, by any hop
         self._give_up_s = _GIVE_UP_S
-        self._missing = self._tries = self._passes = 0
-        self._has_sent_fragments = self._has_arrived = self._has_sought_helpers = False
+        self._missing = self._tries = self._passes = self._in_vain = 0
+        self._has_sent_fragments = self._has_arrived = self._was_handed = self._has_sought_helpers = False
         self._progress_s = int(courier.timers.now_s)
         self._parcel: Parcel | None = None
         courier.transfers.append(self)
@@ -347,23 +369,33 @@ class Transfer:
                 self._tries = 0
                 self._progress_s = int(self._courier.timers.now_s) if sender == self.to else self._progress_s
             has_left = self._parcel is not None and self._parcel.is_acknowledged and not self._is_overdue()
-            if has_gained or has_left or not self._has_sent_fragments:
+            self._in_vain = 0 if has_gained else self._in_vain + 1
+            if has_gained or (has_left and self._in_vain < _IN_VAIN_MAX) or not self._has_sent_fragments:
                 self._try(True)
 
     def _note_handed(self, neighbour: int) -> None:
         """That one has it all. If it is a helper, the origin waits for the receipt."""
         courier = self._courier
         self._end_try()
+        self._was_handed = True  # so it may be only the receipt that fails to come
         self._has_arrived |= neighbour == self.to or not self._wants_receipt
         self._hops, self.hop = [self.to] + [one for one in self._hops if one != self.to], -1
         wait_s = (
-            _ORDER_S * self._has_link_acks if self._has_arrived else _RECEIPT_S + courier.patience_ms / 500
+            _ORDER_S * self._has_link_acks
+            if self._has_arrived
+            else _RECEIPT_S * courier.rounds() + self.count // 2 + courier.patience_ms / 500
         )
         courier.timers.after(wait_s, self._look)
 
     def _is_overdue(self) -> bool:
-        is_hasty = self._has_link_acks and self._courier.ways.is_fading
-        most_s = self._give_up_s if self._wants_receipt else _RECEIPT_S if is_hasty else _GIVE_UP_S // 2
+        is_hasty = self._has_link_acks and self._courier.ways.is_fading and self._courier.rounds() == 1
+        most_s = (
+            self._give_up_s
+            if self._wants_receipt
+            else _RECEIPT_S + self.count // 2
+            if is_hasty
+            else _GIVE_UP_S // 2
+        )
         return int(self._courier.timers.now_s) > self._progress_s + most_s
 
     def _try(self, with_fragments: bool) -> None:
@@ -404,14 +436,17 @@ class Transfer:
             self.ack_note = parcel.ack_note
             self._courier.note_tries(1 + parcel.misses, 12)
             if self._is_answered:
-                wait_s = _REPLY_S / 2 if parcel.tries else float(_REPLY_S)
+                wait_s = self._courier.rounds() * _REPLY_S / 2 if parcel.tries else float(_REPLY_S)
         self._courier.timers.after(wait_s, self._look)
 
     def _look(self) -> None:
         has_left = self._parcel is not None and self._parcel.is_acknowledged
         self._tries += 1
         self._unanswered += 1
-        bare = _BARE_TRIES * self._courier.usual_tries // 100
+        if self._has_link_acks:
+            most = (1 if self._is_brief else self._courier.rounds()) * (_TRIES if has_left else 1)
+        else:
+            most = _BARE_TRIES * self._courier.usual_tries // 100
         if self._has_arrived:
             self._end(True)
         elif self.hop >= 0 and not self._is_answered and (has_left or not self._has_link_acks):
@@ -423,7 +458,7 @@ class Transfer:
             if self._on_end:
                 self._courier.ways.forget(self.to)  # its list may be out of date
             self._end(False)
-        elif self.hop >= 0 and self._tries < (_TRIES * has_left if self._has_link_acks else bare):
+        elif self.hop >= 0 and self._tries < most:
             self._try(False)
         elif self._is_brief:
             self._end(False)
@@ -439,7 +474,7 @@ class Transfer:
             self._hops, self._has_sought_helpers = courier.ways.helpers(self.to, self._before), True
         if self._hops:
             self.hop, self._tries, self._missing = self._hops.pop(0), 0, (1 << self.count) - 1
-            self._try(with_fragments)
+            self._try(with_fragments and not (self._was_handed and self.hop == self.to))
         else:
             self._passes += 1
             self.hop, self._hops, self._has_sought_helpers = -1, [self.to], False

@@ -11,15 +11,20 @@ from frostline.mote.pages.courier import AWAKE_S, Courier, Transfer
 DOZING_S: Final = 4.0  # between samples, at a leaf of the tree
 _HOP_MS: Final = 400  # about one sample, so that fewer hops win among equals
 _SPREAD_MS: Final = 2_500  # at random, or half of all calls collide
-_RETRY_MS: Final = 2_000  # for each further try that a call and its answer take over that link
+_RETRY_MS: Final = 3_500  # for each further try that a call and its answer take over that link
 _LINK_MAX_MS: Final = 10_000
-_LONE_MS: Final = 6_000  # where links fade, for one that may have no helper
+_LONE_MS: Final = 4_000  # where links fade, for one that may have no helper
 # A mote that has spent more than the usual waits for a *toll*, so that the next trunk goes round it.
 _LOAD_FRAMES: Final = 260  # of the last hour, which cost a second
-_LOAD_MAX_MS: Final = 45_000
+_LOAD_MAX_MS: Final = 75_000
 _WEAR_MJ: Final = 300  # of the last days, which do so with a third of the usual wear added
 _WEAR_MAX_MS: Final = 20_000
+# Near the owner each child takes the whole page. Where few trains can be shared, all but two are called late.
+_FORK_MAX: Final = 2
+_FORK_DEPTH: Final = 3
+_FORK_MS: Final = 4_000
 _AWAITED_MS: Final = 4_000  # a later call seldom finds a child, if there is another way to it
+_TRYING_MS: Final = 20_000  # after which a call is not waited for. Its child would come late
 _JOIN_MS: Final = 2_000  # after the last call, for a first report, where radios do not acknowledge
 _SETTLE_S: Final = 7  # for which a mote stays awake at least, by when most neighbours have called
 _AGAIN_S: Final = 20  # until calls that failed are made again, and twice as long each time
@@ -74,7 +79,7 @@ class Flood:
         toll_ms = _toll_ms(load - forecast.load, _LOAD_FRAMES, _LOAD_MAX_MS)
         toll_ms += _toll_ms(mote.wear_mj() - forecast.wear, _WEAR_MJ + forecast.wear // 3, _WEAR_MAX_MS)
         ways_round = ways.for_a_flood()
-        for peer in peers:
+        for peer in peers or mote.radio.neighbours.worth_calling():  # any may be a child from before a reboot
             ways_round.setdefault(peer, 0)
         for neighbour in sorted(ways_round):
             percent = min(ways.percent(neighbour), typical)
@@ -85,6 +90,13 @@ class Flood:
             if neighbour not in ways.silent and (wait_ms <= _AWAITED_MS or not ways_round[neighbour]):
                 self._awaited.append(neighbour)
         self._waiting.sort()
+        for at in range(_FORK_MAX, len(self._waiting)) if ways.is_fading and wave.depth < _FORK_DEPTH else []:
+            self._waiting[at] = (
+                self._waiting[at][0] + _FORK_MS * (_FORK_DEPTH - wave.depth),
+                self._waiting[at][1],
+            )
+        last_ms = max([0] + [at_ms for at_ms, one in self._waiting if one in self._awaited])
+        mote.timers.after((last_ms + _TRYING_MS + 8 * self._courier.patience_ms) / 1_000, self._finish)
         self._spare = [one for one in sorted(ways_round) if ways_round[one] and one not in peers]
         self._call_next()
         self._settle(-1)

@@ -9,6 +9,7 @@ from typing import Final
 
 from frostline.formats.malformed import Malformed
 from frostline.formats.marks import (
+    CHUNK_BYTES,
     CHUNK_PLACES,
     DOUBLED,
     HERE,
@@ -22,6 +23,7 @@ from frostline.formats.marks import (
 )
 
 _MARKS: Final = HERE, HOLDS, SURE, DOUBLED
+_STATE_BITS: Final = 5  # those, and whether they are news
 
 
 class Marks:
@@ -31,6 +33,7 @@ class Marks:
         if not 0 < places <= PLACES_MAX:
             raise ValueError("a wave has 1 to 65,536 places")
         self.places = places
+        self.heard = 0  # the places in `known`
         self.known: list[int] = []
         self.having: dict[int, list[int]] = {mark: [] for mark in _MARKS}
         self._unsent: list[int] = []
@@ -52,6 +55,7 @@ class Marks:
                     chunks.extend([0] * (chunk + 1 - len(chunks)))
             news = places & ~self.known[chunk]
             self.known[chunk] |= places
+            self.heard += count(news)
             if marks & HERE:
                 self.having[DOUBLED][chunk] |= places & self.having[HERE][chunk]
             for mark in _MARKS:
@@ -59,6 +63,12 @@ class Marks:
                     news |= places & ~self.having[mark][chunk]
                     self.having[mark][chunk] |= places
             self._unsent[chunk] |= news
+
+    def held_bytes(self) -> int:
+        """Packed, as the gaps between places in a byte each or as a bitmap, and then their marks."""
+        return min(self.heard + len(self.known), len(self.known) * CHUNK_BYTES) + -(
+            -_STATE_BITS * self.heard // 8
+        )
 
     def ids(self) -> int:
         """Every place heard of is lower."""

@@ -106,7 +106,7 @@ class Owner:
     def _may_repeat(self, branch: Branch) -> bool:
         if self._mote.radio.budget.is_nearly_spent:  # it would end the last wave, and not pay for the next
             return False
-        if self._timetable.turn != self._turn:  # nobody would follow it
+        if self._timetable.turn != self._turn or self._timetable.due_in_s() < self._mote.crossing_s:
             return False
         within_s = PERIOD_MAX_S if branch.page else _CLOSE_BY_S - self._mote.crossing_s
         return branch.wave.repeat < _REPEATS_MAX and self._mote.now_s() < self._began_s + within_s
@@ -120,7 +120,7 @@ class Owner:
         is_all = has_waited and short <= mote.config.quorum // _SHORT_SHARE
         if not (is_all or is_still or mote.now_s() >= self._began_s + _CLOSE_BY_S):
             return
-        closing = Closing(mote, branch, tally)
+        closing = Closing(mote, branch, tally, self._stakes.failures > 0)
         if not (closing.can_seal or is_all or branch.wave.repeat) and self._may_repeat(branch):
             self.flood()
             return

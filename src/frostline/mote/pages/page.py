@@ -58,6 +58,7 @@ class Page:
         if self.plan.batch_bytes > PART_BYTES_MAX:
             raise Malformed("no page has this plan")
         self.batches: list[bytes] = []
+        self.held_bytes = 0  # of those, and of pieces
         self._config = config
         self._symbol_bytes = [sizes[0]] * (terms.batches - 1) + [sizes[1]]
         self._part_bytes = [
@@ -88,6 +89,7 @@ class Page:
             source = source_of(body)
             self._receipts[source] = self._receipts.get(source, b"") + self.receipt_of(body)
         self.batches.append(batch)
+        self.held_bytes += len(batch)
 
     def add_pieces(self, data: bytes) -> None:
         at = 0
@@ -95,14 +97,13 @@ class Page:
             end = at + self._receipts_start + RECEIPT_BYTES * data[at + 2]
             if end > len(data):
                 raise Malformed("a piece ends early")
-            self._pieces[data[at] << 8 | data[at + 1]] = data[at:end]
+            mote = data[at] << 8 | data[at + 1]
+            self.held_bytes += end - at - len(self._pieces.get(mote, b""))
+            self._pieces[mote] = data[at:end]
             at = end
 
-    def held_bytes(self) -> int:
-        return sum([len(data) for data in self.batches + list(self._pieces.values())])
-
     def release(self) -> None:
-        self.batches, self._pieces, self._receipts = [], {}, {}
+        self.batches, self._pieces, self._receipts, self.held_bytes = [], {}, {}, 0
 
     def has_piece(self, mote: int) -> bool:
         return self.is_whole or mote in self._pieces

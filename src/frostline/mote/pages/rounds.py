@@ -11,14 +11,15 @@ from typing import Final
 
 from frostline.formats import waves
 from frostline.formats.hops import is_hop
+from frostline.formats.limits import FRAME_BYTES
 from frostline.formats.malformed import Malformed
 from frostline.formats.page_log import PAGE_NAME_BYTES
 from frostline.formats.records import HintRecord, to_signed, to_unsigned
-from frostline.formats.waves import Links, Offer, Outcome, Report, Wave
+from frostline.formats.waves import HAS_REBOOTED, Links, Offer, Outcome, Report, Wave
 from frostline.mote.events import LeaveReason, RoundJoined, RoundStarted, StartReason
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.child import SILENCE_S
-from frostline.mote.pages.context import Context, held_bytes_max
+from frostline.mote.pages.context import ARRIVING_BYTES_MIN, HELD_BYTES_MAX, Context
 from frostline.mote.pages.courier import AWAKE_S, Courier, Transfer
 from frostline.mote.pages.flood import DOZING_S
 from frostline.mote.pages.owner import Owner
@@ -52,9 +53,11 @@ class PageRounds(Rounds):
         self._branches: list[Branch] = []  # by rank, the highest last
         self._owner: Owner | None = None
         self._unasked: list[int] = []  # for their lists
+        self._asks = 1
         self._sampling = 0.0, 0  # the period that the link layer has, and until when
         self._strangers: list[int] = []  # whom the next flood calls, however their links seem
         self._hinted: tuple[int, ...] = ()
+        mote.radio.layer.train_room = self._train_room
 
     def is_in_round(self) -> bool:
         return bool(self._branches)
@@ -74,8 +77,10 @@ class PageRounds(Rounds):
     def start(self, has_resumed: bool) -> None:
         if has_resumed and 0 <= self._mote.state.down_s < SHORT_OUTAGE_S:
             self._timetable.resume(self._hinted[-HINT_FIELDS:])
-            if self._timetable.due_in_s() > self._mote.period_s // 2:  # so it may be called back to a wave
-                self._mote.radio.layer.expect_calls("helping", AWAKE_S, 0, SILENCE_S // 2)
+            if self._timetable.due_in_s() > self._mote.crossing_s:  # so it may be called back to a wave
+                self._mote.radio.layer.expect_calls("helping", AWAKE_S, 0, SILENCE_S // 4)
+                self._unasked, self._asks = sorted(self._courier.ways.own_list()), HAS_REBOOTED
+                self._mote.timers.after(1, self._ask_for_a_list)
         else:
             self._timetable.start()
 
@@ -84,6 +89,8 @@ class PageRounds(Rounds):
         for branch in [one for one in self._branches if mote.now_s() > one.joined_s + _WAVE_LIFE_S]:
             branch.tell_of_leaving(LeaveReason.TIMED_OUT)
             self._drop([branch])
+        if self._branches and self._timetable.hint() != self._hinted[-HINT_FIELDS:]:
+            mote.radio.layer.renew_hint(self._branches[-1].peers())
         time = mote.radio.layer.time_hint() if self._branches else None
         if time and (hint := time + self._timetable.hint()) != self._hinted:
             with suppress(OSError):
@@ -111,7 +118,12 @@ class PageRounds(Rounds):
         self._timetable.start()
 
     def take_frame(self, sender: int, frame: bytes) -> bool | None:
-        return self._courier.take_frame(sender, frame) if is_hop(frame) else None
+        if not is_hop(frame):
+            return None
+        has_held = self._courier.take_frame(sender, frame)
+        if self._courier.has_grown:
+            self._make_room()
+        return has_held
 
     # Messages
 
@@ -127,12 +139,32 @@ class PageRounds(Rounds):
                 self._take_outcome(waves.parse_outcome(raw))
             else:
                 self._take_links(sender, waves.parse_links(raw))
-        for branch in self._branches if kind is Report or kind is Offer else []:
-            if self.held_bytes() > held_bytes_max(self._mote.config):
-                branch.release()
+        self._make_room()
 
     def held_bytes(self) -> int:
-        return sum([branch.held_bytes() for branch in self._branches])
+        held = self._courier.held_bytes()
+        for branch in self._branches:
+            held += branch.held_bytes()
+        return held
+
+    def _train_room(self, frames: int) -> int:
+        if frames * FRAME_BYTES <= ARRIVING_BYTES_MIN // 2:
+            return frames
+        return min(frames, (HELD_BYTES_MAX - self.held_bytes()) // FRAME_BYTES)
+
+    def _excess_bytes(self) -> int:
+        return max(self.held_bytes() + ARRIVING_BYTES_MIN - HELD_BYTES_MAX, 0)
+
+    def _make_room(self) -> None:
+        """A closed page comes before cargo, since all have paid for it."""
+        self._courier.has_grown = False
+        if self._excess_bytes():
+            for branch in self._branches:
+                branch.release_spare()
+            for branch in reversed(self._branches):
+                branch.release_cargo(self._excess_bytes())
+            while self._branches and self._excess_bytes():
+                self._drop(self._branches[:1])
 
     def _take_wave(self, sender: int, wave: Wave) -> None:
         """A mote follows the highest wave, and answers a lower one with it."""
@@ -177,17 +209,30 @@ class PageRounds(Rounds):
         self._courier.ways.take_list(sender, links.percents)
         if links.asks:
             self._tell_links(sender, 0)
+        for branch in self._branches if links.asks == HAS_REBOOTED else []:
+            branch.take_unknown(sender, b"")
 
     def _tell_links(self, neighbour: int, asks: int) -> None:
         if not self._courier.is_sending(neighbour, Links):
             message = Links(asks, self._courier.ways.own_list()).pack()
-            Transfer(self._courier, neighbour, Links, message, is_brief=True, period_s=_ASLEEP_S, tries=3)
+            Transfer(
+                self._courier,
+                neighbour,
+                Links,
+                message,
+                is_brief=True,
+                period_s=_ASLEEP_S * bool(asks),
+                tries=3,
+            )
 
     def _ask_for_a_list(self) -> None:
-        self._unasked = [one for one in self._unasked if not self._courier.ways.has_list(one)]
+        rng, is_urgent = self._mote.rng, self._asks == HAS_REBOOTED
+        self._unasked = [one for one in self._unasked if is_urgent or not self._courier.ways.has_list(one)]
         if self._unasked:
-            self._tell_links(self._unasked.pop(self._mote.rng.randrange(len(self._unasked))), 1)
-            self._mote.timers.after(1 + self._mote.rng.randrange(_ASKING_GAP_S), self._ask_for_a_list)
+            self._tell_links(self._unasked.pop(rng.randrange(len(self._unasked))), self._asks)
+            self._mote.timers.after(
+                1 + rng.randrange(2 if is_urgent else _ASKING_GAP_S), self._ask_for_a_list
+            )
 
     # Waves
 
@@ -217,7 +262,7 @@ class PageRounds(Rounds):
         self._drop(self._branches[: 1 - _WAVES_MAX])
         self._timetable.follow(wave)
         self._courier.ways.renew()
-        self._unasked = self._courier.ways.unlisted()
+        self._unasked, self._asks = self._courier.ways.unlisted(), 1
         if self._unasked:
             self._mote.timers.within(
                 _ASKING_GAP_S + self._mote.rng.randrange(_ASKING_GAP_S), self._ask_for_a_list

@@ -21,6 +21,7 @@ if TYPE_CHECKING:
     from frostline.mote.state import OwnReading
 
 _STAKES_MAX: Final = 16  # pages, which at the shortest period is as long as a reading is held back
+OFFERED_MAX: Final = 4 * RECEIPTS_MAX  # readings, in all of those
 _TOLD_MAX: Final = 2  # outcomes in a wave, and earlier pages in an offer. One may have passed a mote by
 _FRESH_S: Final = 75 * 60  # an older reading cannot seal within 90 minutes
 _HELD_BACK_S: Final = 10 * 60  # once offered, so that a slow page is not stored twice,
@@ -110,6 +111,7 @@ class Stakes:
         sums[FRESH], sums[OLD] = len(fresh), len(old)
         admitted = self._admit(fresh, wave.forecast.fresh) + self._admit(old, wave.forecast.old)
         admitted = admitted[: min(RECEIPTS_MAX, mote.page_readings)]
+        self._make_room(len(admitted), stake)
         stake.offered, stake.offered_s = sorted(admitted, key=lambda one: one.address), mote.now_s()
         cargo = []
         for reading in admitted:
@@ -120,6 +122,13 @@ class Stakes:
         if cargo:
             sums[EARNING] = mote.source.note_assignment(stake.offered)
         return sorted(cargo)
+
+    def _make_room(self, readings: int, newest: _Stake) -> None:
+        """The oldest offers are forgotten, and their readings go again."""
+        for stake in reversed(self._stakes):
+            readings += len(stake.offered) * (stake is not newest)
+            if readings > OFFERED_MAX:
+                stake.offered, stake.receipted = [], None if stake.receipted is None else []
 
     def _free_readings(self, can_seal: bool) -> "tuple[list[OwnReading], list[OwnReading]]":
         """The fresh and the old. A backlog goes again for its seal only while the flash has room to spare."""

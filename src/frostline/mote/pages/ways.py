@@ -31,10 +31,10 @@ class Ways:
         self.silent: list[int] = []  # neighbours that did not answer a flood, and have not been heard since
 
     def percent(self, neighbour: int) -> int:
-        """A link's best counts for half, since only use measures one, and weather moves them all."""
+        """In bad weather only the links in use are seen to fall, so then a link's best counts for half."""
         link = self._radio.neighbours[neighbour]
         now = link.prr_min
-        return max(int(50 * (now + max(now, link.best))), 1)
+        return max(int(50 * (now + (max(now, link.best) if self.is_fading else now))), 1)
 
     def own_list(self) -> dict[int, int]:
         best = sorted([(-self.percent(mote), mote) for mote in self._radio.neighbours.worth_calling()])
