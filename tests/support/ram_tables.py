@@ -32,7 +32,7 @@ from frostline.mote.link_layers.csl.peers import PEERS_MAX
 from frostline.mote.link_layers.csl.timing import REPLY_WAITS
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING, LINK_LAYERS
 from frostline.mote.mote import Mote
-from frostline.mote.pages.context import held_bytes_max
+from frostline.mote.pages import context
 from frostline.mote.pages.rounds import PageRounds
 from frostline.mote.refill import asking
 from frostline.mote.roster import parts_max
@@ -206,7 +206,7 @@ def _steps(mote: Mote, kind: Any) -> list[Any]:
 
 def assert_within_caps(mote: Mote) -> None:
     if isinstance(mote.rounds, PageRounds):  # whose other tables are not listed yet
-        assert mote.rounds.held_bytes() <= held_bytes_max(mote.config)
+        assert mote.rounds.held_bytes() <= context.HELD_BYTES_MAX
         return
     for name, table in tables(mote.config, mote.shape).items():
         assert table.entries(mote) <= table.cap, f"{table.entries(mote)} {name}"

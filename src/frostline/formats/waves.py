@@ -128,7 +128,7 @@ WEAR: Final = 6
 ABLE: Final = 7  # motes that can vote
 CALLS: Final = 8  # of the flood, over good links that worked when last tried
 UNHEARD: Final = 9  # of those
-NEW: Final = 10  # motes that have been in no wave since their boots
+NEW: Final = 10  # motes that have heard no terms since their boots
 SUMS: Final = 11
 
 

@@ -104,7 +104,7 @@ class Branch:
         if can_vote or self._is_source:
             self.marks.add(own, HERE * can_vote | vote)
             self._wants_piece = not vote
-        sums[MOTES], sums[ABLE], sums[NEW] = 1, int(can_vote), int(not mote.radio.layer.ack_note)
+        sums[MOTES], sums[ABLE], sums[NEW] = 1, int(can_vote), int(self._timetable.is_new)
         sums[DOUBTING] = int(can_vote and mote.roster.is_member and mote.roster.is_in_doubt)
         sums[LOAD], sums[WEAR] = mote.radio.budget.spent(), mote.wear_mj()
         layer, note = mote.radio.layer, self._note_for(self.parent)
@@ -301,7 +301,7 @@ class Branch:
         if self._children:
             self._serve(now_s)
         for child in self._children:
-            if child.take_recall(now_s):
+            if child.take_recall(now_s) and self._timetable.turn == self.wave.turn:
                 self.flood.recall(child.id)
             if look_s := child.next_look_s(now_s):
                 looks_s.append(look_s)

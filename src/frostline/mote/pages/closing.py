@@ -164,7 +164,7 @@ class Closing:
         missed = min(self._branch.wave.forecast.reach, tally.members) - tally.members + tally.absent()
         has_left = _LEFT_SHARE * (sums[FRESH] + sums[OLD] - taken) > taken
         return (
-            has_left or self._is_at_risk or _MISSED_SHARE * missed > tally.members
+            has_left or self._is_at_risk or _MISSED_SHARE * (missed - 1) > tally.members
         ) and mote.state.store.spare_bytes() > 0
 
     def _forecast(self, room: int, taken: int, period_s: int) -> Forecast:

@@ -37,6 +37,7 @@ _PERIODS_S: Final = (40, AWAKE_S), (10, 1.0), (3, 2.0), (0, DOZING_S)
 _POOR_PERCENT: Final = 70  # over a poorer link a call takes several samples, so those come twice as often
 _SAMPLES_FOR_S: Final = 14 * 60  # after a wave's last event here, by when it has mostly gone on or failed
 _VOTED_SAMPLES_FOR_S: Final = 5 * 60  # likewise, once the branch has had its pieces
+_REJOIN_S: Final = 22  # after a reboot, by when its parent has been told, and has called it back
 _ASKING_GAP_S: Final = 20  # at most, between requests for lists, which would otherwise collide
 _ASLEEP_S: Final = 8.0  # between samples, at most
 
@@ -54,6 +55,7 @@ class PageRounds(Rounds):
         self._owner: Owner | None = None
         self._unasked: list[int] = []  # for their lists
         self._asks = 1
+        self._caller: tuple[int, Wave] | None = None  # the best, just after a reboot
         self._sampling = 0.0, 0  # the period that the link layer has, and until when
         self._strangers: list[int] = []  # whom the next flood calls, however their links seem
         self._hinted: tuple[int, ...] = ()
@@ -81,6 +83,7 @@ class PageRounds(Rounds):
                 self._mote.radio.layer.expect_calls("helping", AWAKE_S, 0, SILENCE_S // 4)
                 self._unasked, self._asks = sorted(self._courier.ways.own_list()), HAS_REBOOTED
                 self._mote.timers.after(1, self._ask_for_a_list)
+                self._mote.timers.after(_REJOIN_S, self._rejoin)
         else:
             self._timetable.start()
 
@@ -169,6 +172,11 @@ class PageRounds(Rounds):
     def _take_wave(self, sender: int, wave: Wave) -> None:
         """A mote follows the highest wave, and answers a lower one with it."""
         best = self._branches[-1] if self._branches else None
+        if not best and self._mote.timers.is_set(self._rejoin):
+            other = self._caller[1] if self._caller else wave
+            if (wave.rank(), -wave.depth) >= (other.rank(), -other.depth):
+                self._caller = sender, wave
+            return
         if best and wave.rank() < best.wave.rank():
             best.flood.call(sender)
             return
@@ -182,6 +190,12 @@ class PageRounds(Rounds):
             branch = self._join(wave, sender)
             branch.start(sum([one.owed_frames() for one in self._branches]))
             self._parts.note_version(sender, wave.roster_version)
+
+    def _rejoin(self) -> None:
+        """Not through the first that called, which may lie in its own branch."""
+        caller, self._caller = self._caller, None
+        if caller:
+            self._take_wave(*caller)
 
     def _take_report(self, sender: int, report: Report) -> None:
         for branch in self._branches:

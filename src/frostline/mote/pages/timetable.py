@@ -40,6 +40,7 @@ class Timetable:
         self.forecast = Forecast(1, mote.roster.size() // mote.config.stripes, CERTAIN, CERTAIN, 0, 0)
         self.precedence = 0  # that its own wave would have
         self.is_heir = False
+        self.is_new = True  # it has heard no terms since its boot
         self._mote = mote
         self._on_due = on_due
         self._due_s = self._delay_s = 0
@@ -70,6 +71,7 @@ class Timetable:
 
     def take_terms(self, wave: Wave, terms: Terms) -> None:
         mote, forecast = self._mote, terms.forecast
+        self.is_new = False
         if forecast.can_seal:
             mote.radio.layer.note_connected(forecast.reach < mote.roster.size() // mote.config.stripes)
         if wave.turn == self.turn:
