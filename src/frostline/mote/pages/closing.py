@@ -64,7 +64,7 @@ class Closing:
         self._branch = branch
         self._tally = tally
         self._sums = branch.sums()
-        self._has_reboots = _NEW_SHARE * self._sums[NEW] > self._sums[MOTES] > self._sums[NEW] > 1
+        self._has_reboots = _NEW_SHARE * (self._sums[NEW] - 1) > self._sums[MOTES] and branch.wave.turn > 1
         self._is_at_risk = has_failed or self._has_reboots
         self._ids = max(tally.ids(), branch.marks.ids())
         self._places = places_for(self._ids, mote.config.stripes)
