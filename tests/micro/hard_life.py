@@ -33,7 +33,7 @@ FAULTS = [
     {"at": 3.7, "kind": "skew", "fraction": 0.3, "hours": -0.5},
     {"at": 4.6, "kind": "partition", "fraction": 0.5, "until": 5.3},
 ]
-FLIGHTS = [{"at": 4.2, "new_key": True}]
+FLIGHTS = [{"at": 4.2, "new_key": True}, {"at": 5.5}]
 
 
 def full_flash(config):
@@ -60,7 +60,9 @@ def put(image, flash):
 def record(folder, seed=1):
     """Return the traces of the motes that live, and all their events with the mote of each."""
     radio = {"shadowing": "rough", "model": "board"}
-    table = scenario(MOTES, 8, seed=seed, hours=5.6, holders=4, radio=radio, fault=FAULTS, flight=FLIGHTS)
+    table = scenario(
+        MOTES, 30, quorum=10, seed=seed, hours=5.6, holders=4, radio=radio, fault=FAULTS, flight=FLIGHTS
+    )
     events = []
 
     def boot(config, *rest):
