@@ -1,3 +1,4 @@
+from itertools import product
 from random import Random
 
 import pytest
@@ -25,3 +26,13 @@ def test_native_and_plain_give_the_same_for_any_integers_and_any_bytes():
                 assert outcome(native.split_integers, raw, most) == outcome(
                     integers.split_integers, raw, most
                 )
+
+
+def test_native_and_plain_give_the_same_for_any_set():
+    native, rng = pytest.importorskip("frostline.coding.native"), Random(1)
+    assert native.offsets_in(native.bitmap_of(bytes((0, 2, 255, 255)), True)) == bytes((0, 1, 2, 255))
+    for size in 20 * [*range(35)]:
+        raw = rng.randbytes(size)
+        assert outcome(native.offsets_in, raw) == outcome(integers.offsets_in, raw)
+        for case in product((raw, bytes(sorted(raw))), (False, True)):
+            assert outcome(native.bitmap_of, *case) == outcome(integers.bitmap_of, *case)

@@ -1,8 +1,9 @@
-"""Unsigned integers, seven bits to a byte. These define their twins in `native.c`, and are the fallback."""
+"""Integers at seven bits to a byte, and sets of small ones. These define their twins in `native.c`."""
 
 from collections.abc import Sequence
 
 _BITS_MAX = 49
+_BITMAP_BYTES = 32
 
 
 def pack_integers(values: Sequence[int]) -> bytes:
@@ -31,3 +32,24 @@ def split_integers(raw: bytes, most: int) -> tuple[tuple[int, ...], bytes]:
     if shift:
         raise ValueError("an integer does not end")
     return tuple(values), raw[at:]
+
+
+def offsets_in(bitmap: bytes) -> bytes:
+    """Of its set bits, where the lowest of its first byte has 0."""
+    if len(bitmap) != _BITMAP_BYTES:
+        raise ValueError("a bitmap has 32 bytes")
+    return bytes(
+        [8 * at + bit for at, byte in enumerate(bitmap) if byte for bit in range(8) if byte >> bit & 1]
+    )
+
+
+def bitmap_of(offsets: bytes, are_runs: bool) -> bytes:
+    """The inverse of `offsets_in`. A run is its first offset and its last."""
+    step = 2 if are_runs else 1  # a lone offset is a run that ends where it begins
+    bits = 0
+    for at in range(step - 1, len(offsets), step):
+        first, last = offsets[at + 1 - step], offsets[at]
+        if last < first or bits >> first:
+            raise ValueError("the offsets do not ascend")
+        bits |= (2 << last) - (1 << first)
+    return bits.to_bytes(_BITMAP_BYTES, "little")

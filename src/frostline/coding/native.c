@@ -303,9 +303,9 @@ static PyObject *eliminate(PyObject *Py_UNUSED(module), PyObject *args) {
     return result;
 }
 
-/* The two functions of integers.py, which defines them. */
+/* The functions of integers.py, which defines them. */
 
-enum { INTEGER_BITS_MAX = 49 };
+enum { INTEGER_BITS_MAX = 49, BITMAP_BYTES = 32 };
 
 static int append_integer(PyObject *packed, PyObject *value) {
     int is_wide;
@@ -359,7 +359,34 @@ static PyObject *split_integers(PyObject *Py_UNUSED(module), PyObject *args) {
     return result;
 }
 
+static PyObject *offsets_in(PyObject *Py_UNUSED(module), PyObject *args) {
+    const char *bitmap;
+    char offsets[8 * BITMAP_BYTES];
+    Py_ssize_t size, count = 0;
+    if (!PyArg_ParseTuple(args, "y#", &bitmap, &size)) return NULL;
+    if (size != BITMAP_BYTES) return refuse("a bitmap has 32 bytes");
+    for (int offset = 0; offset < 8 * BITMAP_BYTES; offset++)
+        if ((uint8_t)bitmap[offset / 8] >> offset % 8 & 1) offsets[count++] = (char)offset;
+    return PyBytes_FromStringAndSize(offsets, count);
+}
+
+static PyObject *bitmap_of(PyObject *Py_UNUSED(module), PyObject *args) {
+    const char *offsets;
+    char bitmap[BITMAP_BYTES] = {0};
+    Py_ssize_t size;
+    int are_runs, next = 0;
+    if (!PyArg_ParseTuple(args, "y#p", &offsets, &size, &are_runs)) return NULL;
+    for (Py_ssize_t at = are_runs; at < size; at += 1 + are_runs) {
+        int first = (uint8_t)offsets[at - are_runs], last = (uint8_t)offsets[at];
+        if (last < first || first < next) return refuse("the offsets do not ascend");
+        for (next = first; next <= last; next++) bitmap[next / 8] |= (char)(1 << next % 8);
+    }
+    return PyBytes_FromStringAndSize(bitmap, BITMAP_BYTES);
+}
+
 static PyMethodDef kernels[] = {
+    {"offsets_in", offsets_in, METH_VARARGS, NULL},
+    {"bitmap_of", bitmap_of, METH_VARARGS, NULL},
     {"pack_integers", pack_integers, METH_O, NULL},
     {"split_integers", split_integers, METH_VARARGS, NULL},
     {"eliminate", eliminate, METH_VARARGS, NULL},

@@ -10,19 +10,13 @@ from random import Random
 from zlib import crc32
 
 try:
-    from frostline.coding.native import combine, pack_integers, split_integers
+    from frostline.coding.native import bitmap_of, combine, offsets_in, pack_integers, split_integers
     from frostline.coding.native_mac import mac
 except ImportError:  # it was not built
-    from frostline.coding.integers import pack_integers, split_integers
+    from frostline.coding.integers import bitmap_of, offsets_in, pack_integers, split_integers
     from frostline.coding.reference import combine, mac
 
 __all__ = [
-    "Random",
-    "blake2s",
-    "combine",
-    "compare_digest",
-    "crc32",
-    "mac",
-    "pack_integers",
-    "split_integers",
-]
+    "Random", "bitmap_of", "blake2s", "combine", "compare_digest", "crc32", "mac", "offsets_in",
+    "pack_integers", "split_integers",
+]  # fmt: skip

@@ -13,6 +13,7 @@ So any frame can be taken by itself, and no place's marks are parted.
 
 from typing import Final
 
+from frostline.coding.primitives import bitmap_of, offsets_in
 from frostline.formats.malformed import Malformed
 
 HERE: Final = 1  # a device has joined the wave. It says so once, and that is never copied
@@ -33,13 +34,7 @@ def count(places: int) -> int:
 
 
 def _offsets(places: int) -> bytes:
-    digits = bin(places)
-    offsets = bytearray()
-    at = digits.rfind("1")
-    while at >= 0:
-        offsets.append(len(digits) - 1 - at)
-        at = digits.rfind("1", 0, at)
-    return bytes(offsets)
+    return offsets_in(places.to_bytes(CHUNK_BYTES, "little"))
 
 
 def ids_in(chunk: int, places: int) -> list[int]:
@@ -81,16 +76,10 @@ def parse_parts(raw: bytes) -> list[tuple[int, int, int]]:
 
 
 def _places_in(form: int, body: bytes) -> int:
-    if not form:
-        return int.from_bytes(body, "little")
-    step = 2 if form & _RUNS else 1  # a listed place is a run that ends where it begins
-    places = 0
-    for at in range(0, len(body), step):
-        first, last = body[at], body[at + step - 1]
-        if last < first or places >> first:
-            raise Malformed("the places of a set do not ascend")
-        places |= (2 << last) - (1 << first)
-    return places
+    try:
+        return int.from_bytes(bitmap_of(body, form >= _RUNS) if form else body, "little")
+    except ValueError:
+        raise Malformed("the places of a set do not ascend") from None
 
 
 def _are_possible(marks: int) -> bool:

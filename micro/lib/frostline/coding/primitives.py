@@ -6,18 +6,12 @@ from mersenne_twister import Random
 from plain_blake2s import Blake2s as blake2s  # noqa: N813
 from plain_rows import combine
 
-from frostline.coding.integers import pack_integers, split_integers
+from frostline.coding.integers import bitmap_of, offsets_in, pack_integers, split_integers
 
 __all__ = [
-    "Random",
-    "blake2s",
-    "combine",
-    "compare_digest",
-    "crc32",
-    "mac",
-    "pack_integers",
-    "split_integers",
-]
+    "Random", "bitmap_of", "blake2s", "combine", "compare_digest", "crc32", "mac", "offsets_in",
+    "pack_integers", "split_integers",
+]  # fmt: skip
 
 
 def compare_digest(left: bytes, right: bytes) -> bool:
