@@ -56,6 +56,7 @@ def test_six_boards_seal_readings_beside_daemons_and_a_flight_brings_them_home(t
             lambda: all((bench.folder(one) / "rom/settings.json").exists() for one in BOARDS), "they run"
         )
         bench.deploy(*DAEMONS)
+        first = seal(bench, DAEMONS, "daemon")  # by the later seals, the boards have heard of these
         sent = {boards[mote].submit(b"board %d" % mote): b"board %d" % mote for mote in BOARDS}
         bench.kill(8)
         boards[8] = Board(bench, 8)
@@ -63,11 +64,10 @@ def test_six_boards_seal_readings_beside_daemons_and_a_flight_brings_them_home(t
         wait_until(
             lambda: {one for board in boards.values() for one in board.said("sealed")} == {*sent}, "seals"
         )
-        sent |= seal(bench, DAEMONS, "daemon")
         bench.kill(*DAEMONS)
         bench.fly(tmp_path / "drone")
 
-    assert len(sent) == 10 and exported(tmp_path) == sent
+    assert len(sent) == 7 and exported(tmp_path) == first | sent
 
 
 def test_the_small_host_frames_messages_as_the_libraries_do():
