@@ -14,6 +14,7 @@ from frostline.errors import UserError
 from frostline.testbed.bytecodes import Bytecodes
 from micro import interpreter, programmer, sources
 
+_AMPLE_KB = 1_024
 _script = click.argument("script", type=click.Path(exists=True, dir_okay=False, path_type=Path))
 
 
@@ -48,6 +49,19 @@ def compare(script: Path, heap_kb: int, least_heap: bool) -> None:
     click.echo(f"The same, in a heap of {heap_kb} KB.")
     if least_heap:
         click.echo(f"It runs in {interpreter.least_heap_kb(script, most_kb=heap_kb)} KB.")
+
+
+@main.command()
+@click.argument("traces", nargs=-1, required=True, type=click.Path(exists=True, dir_okay=False))
+def heap(traces: tuple[str, ...]) -> None:
+    """The heap of each mote whose trace is given. `python -m benchmarks.bytecodes` makes such TRACES."""
+    for trace in traces:
+        try:
+            weights = interpreter.under_micropython(sources.HERE / "weigh.py", trace, heap_kb=_AMPLE_KB)
+        except interpreter.Failed as error:
+            raise click.ClickException(str(error)) from error
+        least_kb = interpreter.least_heap_kb(interpreter.REPLAY, trace, most_kb=_AMPLE_KB)
+        click.echo(f"{trace}: {weights.strip()}. It runs in {least_kb} KB.")
 
 
 @main.command()
