@@ -94,6 +94,8 @@ class Closing:
         return plan
 
     def _plan_to_seal(self, most_bytes: int, doubting: int) -> Plan | None:
+        if self._tally.members < self._mote.config.quorum:  # the bound would let the whole roster be blind
+            return None
         absent = self._tally.absent()
         plan = self._plan_for(absent, most_bytes) if absent < self._mote.config.quorum else None
         if plan is None:
