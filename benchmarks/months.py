@@ -45,7 +45,7 @@ READINGS_PER_BUSY_MOTE = 27  # an hour, so ten motes give a third of 800
 LATE_HOURS = 3  # the longer of promise 7's deadlines
 
 
-def table_of(month: str, motes: int, window_hours: int = WINDOW_HOURS) -> dict[str, Any]:
+def table_of(month: str, motes: int, flight_at: int = WINDOW_HOURS) -> dict[str, Any]:
     """A scenario without its traffic."""
     if month == "half-year":
         settings = {"readings_per_hour": 2, "window_hours": 168, "quorum": 6, "holders": 4}
@@ -57,27 +57,27 @@ def table_of(month: str, motes: int, window_hours: int = WINDOW_HOURS) -> dict[s
         hours = (start + (end - start) * (one + 0.5) / count for one in range(count))
         return [{"at": round(at, 4), "kind": "destroy", "fraction": 1 / motes} for at in hours]
 
-    side_m, slides_at = math.sqrt(2_500 * motes), window_hours / 3 - 5.75
+    side_m, slides_at = math.sqrt(2_500 * motes), flight_at / 3 - 5.75
     slope = {"x": round(0.73 * side_m), "y": round(0.69 * side_m), "fraction": 0.25}
     faults = {
-        "evenly": deaths(motes // 5, 1, window_hours),
+        "evenly": deaths(motes // 5, 1, flight_at),
         "at-once": deaths(motes // 5, 1, 24),
         "landslide": [
             {"at": slides_at, "kind": "destroy", "disc": slope},
             {"at": slides_at, "kind": "destroy", "fraction": 0.15},
-            *deaths(motes // 20, slides_at, window_hours),
+            *deaths(motes // 20, slides_at, flight_at),
         ],
     }
     return {
         "name": month,
         "seed": 30,
-        "hours": window_hours + AFTERMATH_HOURS,
+        "hours": flight_at + AFTERMATH_HOURS,
         "readings_per_hour": motes * 4 // 15,
-        "window_hours": window_hours,
+        "window_hours": WINDOW_HOURS,
         "basin": {"motes": motes},
         "radio": {"neighbours": 10, "loss": 0.1},
         "fault": faults[month],
-        "flight": [{"at": 1}, {"at": window_hours}, {"at": window_hours + AFTERMATH_HOURS - 0.1}],
+        "flight": [{"at": 1}, {"at": flight_at}, {"at": flight_at + AFTERMATH_HOURS - 0.1}],
     }
 
 
@@ -212,16 +212,16 @@ class Month:
 @click.argument("folder", type=click.Path(path_type=Path))
 @click.argument("names", nargs=-1, type=click.Choice(MONTHS), metavar="[MONTH ...]")
 @click.option("--motes", type=click.IntRange(60), default=3_000, help="With k in proportion.")
-@click.option("--window", type=click.IntRange(24), default=WINDOW_HOURS, help="Hours without a flight.")
+@click.option("--hours", type=click.IntRange(24), default=WINDOW_HOURS, help="Of a shorter month.")
 @click.option("--radio", type=click.Choice(["ideal", "cc2420", "board"]), default="ideal")
 @click.option("--jobs", type=click.IntRange(1), default=1, help="Cores for the check.")
 @protocol_option
 def months(
-    folder: Path, names: tuple[str, ...], motes: int, window: int, radio: str, jobs: int, protocol: str
+    folder: Path, names: tuple[str, ...], motes: int, hours: int, radio: str, jobs: int, protocol: str
 ) -> None:
     for name in names or MONTHS:
-        home = folder / f"{name}-{motes}-{window}-{radio}-{protocol}"
-        scenario = write_month(home, table_of(name, motes, window))
+        home = folder / f"{name}-{motes}-{hours}-{radio}-{protocol}"
+        scenario = write_month(home, table_of(name, motes, hours))
         click.echo(
             f"{name}: {len(scenario.basin):,} motes, {scenario.hours:,g} hours, {radio} radio, {protocol}"
         )
