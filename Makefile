@@ -29,12 +29,14 @@ setup: .venv/ready compiled
 	touch $@
 
 # The faster simulator. It is moved into place only when whole, and without it the source runs.
+# WHOLE=1 builds it anew in one piece, for runs of hours: an eighth faster, for five minutes of a core after any edit
+# (journal/simulator-speed.md).
 compiled: .venv/ready
 ifneq ($(FROSTLINE_PLAIN),1)
-	@$(BIN)/python -m frostline.compiled || { \
+	@test -z "$(WHOLE)" && $(BIN)/python -m frostline.compiled || { \
 		echo "Compiling the simulator."; \
 		rm -rf .venv/compiled .venv/compiling .venv/parts; \
-		FROSTLINE_COMPILE=1 FROSTLINE_RIVALS=1 FROSTLINE_PARTS=.venv/parts PYTHONHASHSEED=0 \
+		FROSTLINE_COMPILE=1 FROSTLINE_RIVALS=1 FROSTLINE_PARTS=$(if $(WHOLE),,.venv/parts) PYTHONHASHSEED=0 \
 			$(PIP) --no-build-isolation --no-deps --no-compile --target .venv/compiling . \
 			&& mv .venv/compiling .venv/compiled \
 			|| echo "It did not compile, so simulations will be slower."; }

@@ -12,7 +12,7 @@ FROSTLINE_RIVALS=1 takes in the rival designs of `rivals/`, which every other bu
 `make compiled`: a rival subclasses the mote's classes, and a compiled class admits only compiled subclasses.
 
 FROSTLINE_PARTS=folder compiles each module by itself, from C that it writes in that folder. With ccache
-installed, the next build then compiles only what an edit has changed.
+installed, the next build then compiles only what an edit has changed. It runs an eighth slower.
 """
 
 import os
@@ -28,10 +28,15 @@ from setuptools.command.build_ext import build_ext
 
 PACKAGE = Path("src/frostline")
 HOT_MODULES = (
+    "coding/basis.py",
     "coding/gf65536.py",
     "coding/outer.py",
+    "coding/share_system.py",
     "coding/shares.py",
+    "coding/wide_basis.py",
+    "drone/pages.py",
     "formats/batch.py",
+    "formats/batch_check.py",
     "formats/cc2420.py",
     "formats/csl.py",
     "formats/frames.py",
@@ -45,6 +50,7 @@ HOT_MODULES = (
     "formats/reading.py",
     "formats/records.py",
     "formats/share.py",
+    "formats/syndromes.py",
     "formats/value.py",
     "formats/waves.py",
     "record/mote_events.py",
@@ -65,6 +71,7 @@ HOT_MODULES = (
     "testbed/meter.py",
     "testbed/event_queue.py",
     "testbed/sim/mesh.py",
+    "upgrade/codewords.py",
 )
 LEFT_PLAIN = "__init__.py", "ports.py"  # compiled, a protocol would admit only its own subclasses
 LEFT_OUT = "frostline.rivals.tests*" if os.environ.get("FROSTLINE_RIVALS") == "1" else "frostline.rivals*"
@@ -117,15 +124,19 @@ def hot_modules(scratch: str) -> list[Extension]:
     options = ["--config-file=", "--ignore-missing-imports", f"--cache-dir={scratch}/cache"]
     for name in names:
         options += ["--shadow-file", name, with_final_constants(name, scratch)]
-    return mypycify(
+    modules = mypycify(
         [*options, *names],
-        opt_level="1",
+        opt_level="1" if PARTS else "2",
         debug_level="0",
         separate=bool(PARTS),
         multi_file=not PARTS,
         include_runtime_files=False,
         target_dir=f"{PARTS or scratch}/c",
     )
+    for module in [] if PARTS else modules:
+        module.extra_compile_args = [*module.extra_compile_args, "-flto=auto"]
+        module.extra_link_args = ["-O2", "-flto=auto"]
+    return modules
 
 
 def extensions(scratch: str) -> list[Extension]:

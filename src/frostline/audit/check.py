@@ -19,10 +19,12 @@ from frostline.audit.promises.p7_liveness import Liveness
 from frostline.audit.promises.radio_rules import RadioRules
 from frostline.audit.record import FlightRow, read_record
 from frostline.errors import UserError
+from frostline.garbage import seldom_collecting
 
 _CHECKERS = (Durability, QuorumDecoding, NoLoss, Integrity, StaleAnswers, Budgets, Liveness, CatchingUp)
 
 
+@seldom_collecting()
 def check_run(
     path: Path, jobs: int = 1, say: Callable[[str], None] = lambda _: None, archive: Path | None = None
 ) -> dict[str, Finding]:
@@ -63,6 +65,7 @@ def check_history(
         for checker in sorted(checkers, key=lambda checker: isinstance(checker, Integrity)):
             say(f'flight {flight.number}: checking "{checker.title}"')
             checker.examine(evidence)
+        del evidence  # before the next is read, since a month's takes gigabytes
     for checker in checkers:
         checker.conclude()
     return {checker.promise: checker.finding for checker in checkers}

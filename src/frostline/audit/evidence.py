@@ -18,7 +18,7 @@ from frostline.audit.history import History
 from frostline.audit.record import FlightRow, LedgerRow, Motes
 from frostline.audit.share_matrix import ShareMatrix, batches_of
 from frostline.coding.shares import Coding
-from frostline.drone.decode import Decoded, decode
+from frostline.drone.decode import Decoded, Recovered, decode
 from frostline.errors import Malformed
 from frostline.formats.answer import Answer, HeldShare
 from frostline.formats.batch import BatchName
@@ -73,6 +73,7 @@ class FlightEvidence:
         self.batches: list[ShareMatrix] = []
         self.symbols: dict[str, dict[int, range]] = defaultdict(dict)  # by reading, then batch
         self.attempts: list[DecodeAttempt] = []
+        self._found: dict[Recovered, Recovered] = {}  # so that all attempts share one copy of each
         self.copiers: dict[int, list[int]] = {}  # by batch: the motes with copies of its page
         self._copiers: dict[bytes, list[int]] = defaultdict(list)
         self._pages: dict[bytes, list[tuple[int, HeldShare]]] = defaultdict(list)  # until they are added
@@ -104,9 +105,10 @@ class FlightEvidence:
         chosen = list(motes)
         answers = (self.record.answer(self.flight, mote) for mote in chosen)
         decoded = decode(self.record.survey, chain(also, answers))
-        self.attempts.append(
-            DecodeAttempt(f"{self.name}, {label}", chosen, decoded, {row.reading for row in decoded.readings})
-        )
+        decoded.readings[:] = map(self._found.setdefault, decoded.readings, decoded.readings)
+        returned = {row.reading for row in decoded.readings}
+        returned = next((one.returned for one in self.attempts if one.returned == returned), returned)
+        self.attempts.append(DecodeAttempt(f"{self.name}, {label}", chosen, decoded, returned))
         return self.attempts[-1]
 
     def places(self, order: Iterable[int] | Motes) -> Motes:

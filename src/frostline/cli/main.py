@@ -65,9 +65,10 @@ def frostline() -> None:
 
 def _only_simulates(words: list[str]) -> bool:
     """Motes on real processes run the source, and coverage.py sees nothing else."""
-    return words[:1] in (["sim"], ["torture"], ["plan"]) and not {"--processes", "--branches"}.intersection(
-        words
-    )
+    return words[:1] in (["sim"], ["check"], ["torture"], ["plan"]) and not {
+        "--processes",
+        "--branches",
+    }.intersection(words)
 
 
 def main(command: click.Command = frostline) -> None:

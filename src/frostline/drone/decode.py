@@ -25,6 +25,7 @@ from frostline.formats.reading import (
     stamp_s_of,
 )
 from frostline.formats.survey import HOUR_S, Survey
+from frostline.garbage import seldom_collecting
 from frostline.upgrade.answers import parse_any_answer
 
 
@@ -91,6 +92,7 @@ class Decoded(NamedTuple):
         return bool(self.hours) and all(hour.verdict == "complete" for hour in self.hours)
 
 
+@seldom_collecting()
 def decode(survey: Survey, files: Iterable[bytes]) -> Decoded:
     decoder = _Decoder(survey)
     ignored = []

@@ -1,11 +1,11 @@
 """The runner's queue: calls waiting for their time, in an order that depends on the run alone."""
 
-import gc
 from collections.abc import Callable
 from enum import IntEnum
 from typing import Any
 
 from frostline.formats.survey import HOUR_S
+from frostline.garbage import seldom_collecting
 
 try:
     from frostline.testbed.native_agenda import Agenda
@@ -13,9 +13,6 @@ except ImportError:  # it was not built
     from frostline.testbed.agenda import Agenda
 
 _Call = tuple[float, Callable[..., None], tuple[Any, ...]]
-
-# Motes hold millions of long-lived objects and make few cycles, so the default 700 buys only full scans.
-_COLLECTOR_THRESHOLDS = 200_000, 20, 100
 
 
 class Priority(IntEnum):
@@ -48,15 +45,12 @@ class EventQueue:
     def run_until(self, end_s: float) -> None:
         """Make every call up to and at `end_s`."""
         pop_by: Callable[[float], _Call | None] = self._agenda.pop_by
-        thresholds = gc.get_threshold()
-        gc.set_threshold(*_COLLECTOR_THRESHOLDS)
         try:
-            while (call := pop_by(end_s)) is not None:
-                self.now_s, action, arguments = call
-                action(*arguments)
+            with seldom_collecting():
+                while (call := pop_by(end_s)) is not None:
+                    self.now_s, action, arguments = call
+                    action(*arguments)
         except Exception as error:
             error.add_note(f"at survey hour {self.now_s / HOUR_S:.6f}")
             raise
-        finally:
-            gc.set_threshold(*thresholds)
         self.now_s = max(self.now_s, end_s)
