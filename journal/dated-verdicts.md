@@ -90,3 +90,8 @@ The second also needs what [safety assumes](../docs/seal.md#when-the-roster-chan
 After the mends, 71 random seasons were played in which two motes stayed up, though often cut off or frozen, while the other four were rolled back, wiped or set up from copies. In 918 flights, 199 of them with a sealed reading lost, witnesses moved 24 covers and no verdict was false.
 
 Only argued: a second roll call, at which motes rejoin; erasure, which raises `lost` as for any mote; and stripes, for which the rule is off. A twin that nobody hears with the other defeats this rule as it does the old one.
+
+## What "known to be missing" means
+In `torture --aimed --clocks --seeds 510026`, a backlog sealed after its hour's date, 46 motes then lost their flash, and the batch no longer decoded. The hour turned `undecodable`. Its sources had already given every reading of it, so the checker saw no cause.
+The archive cannot know that: a batch that does not decode shows only the span of its readings' hours. It could keep the dated `complete` until a source's numbers show a hole, which is never false. But a dead source shows none, and a sealed reading that is really lost would then leave its hour `complete`.
+So a sealed batch that does not decode stays a cause. The checker now asks for just that, and for the hour to be in that batch's span. Before, a missing reading of any hour excused every hour.

@@ -69,3 +69,11 @@ Silences are still those of the health reports, less what the numbers prove. A h
 ## A stamp in the future
 Two recorded histories showed that one reading from a clock that was ahead "proved" its source whole up to that stamp, and so hid a later silence in which readings were lost.
 A stamp now bounds nothing if it is later than the flight that fetched its reading, and ends no whole span if a later reading of its boot has an earlier one.
+
+## More pages
+The round of pages makes 2.2 an hour, not 1.1, and each has a head, a row and a part of the outline. Each figure is one seeded run.
+
+| seconds | 48 hours, at 2 pages an hour | a month, at 2.2 |
+| --- | --: | --: |
+| as it was | 449 | |
+| only a share's sums and a check byte are fetched, since the drone has its head | 428 | 3,672 |

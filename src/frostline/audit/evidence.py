@@ -20,7 +20,7 @@ from frostline.audit.share_matrix import ShareMatrix, batches_of
 from frostline.coding.shares import Coding
 from frostline.drone.decode import Decoded, Recovered, decode
 from frostline.errors import Malformed
-from frostline.formats.answer import Answer, HeldShare
+from frostline.formats.answer import Answer, BatchState, HeldShare
 from frostline.formats.batch import BatchName
 from frostline.formats.batch_check import places_in, unpack_batch
 from frostline.formats.page_log import name_in
@@ -74,6 +74,7 @@ class FlightEvidence:
         self.symbols: dict[str, dict[int, range]] = defaultdict(dict)  # by reading, then batch
         self.attempts: list[DecodeAttempt] = []
         self._found: dict[Recovered, Recovered] = {}  # so that all attempts share one copy of each
+        self.lacking_hours: set[int] = set()  # that a sealed batch may hold, which all answers leave short
         self.copiers: dict[int, list[int]] = {}  # by batch: the motes with copies of its page
         self._copiers: dict[bytes, list[int]] = defaultdict(list)
         self._pages: dict[bytes, list[tuple[int, HeldShare]]] = defaultdict(list)  # until they are added
@@ -132,6 +133,8 @@ class FlightEvidence:
             coding = matrix.sums.coding
             for reading, unknowns in symbols_of(self.record.survey, name, content, coding) if content else ():
                 self.symbols[reading][len(self.batches)] = unknowns
+            if not content and matrix.state == BatchState.SEALED:
+                self.lacking_hours.update(name.hours())
             self.copiers[len(self.batches)] = self._copiers[page]
             self.batches.append(matrix)
 

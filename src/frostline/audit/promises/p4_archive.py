@@ -67,7 +67,7 @@ class ArchiveIntegrity(Checker):
         says_all_is_well = not fly_again(self.record.path, evidence.flight.number, path).gaps
         export = self._judge(path, label)
         self._check_complete(evidence, export, label)
-        self._check_lasting(export, label)
+        self._check_lasting(evidence, export, label)
         kept = {found.reading for found in export.readings}
         left = [
             row.reading
@@ -131,19 +131,17 @@ class ArchiveIntegrity(Checker):
             lapsed = [f"hour {hour}" for hour in sorted(behind & fresh)]
             self.finding.breach(f"{label}: no longer complete, after a timely flight with a quorum", lapsed)
 
-    def _check_lasting(self, export: _Export, label: str) -> None:
-        """This archive is not damaged, and its clock is true. So only a later seal can replace a verdict."""
-        kept = {found.reading for found in export.readings}
-        # A batch's name tells only the span of its readings' hours, so any that is missing may be the cause.
-        is_lacking = any(
-            row.sealed_at <= export.at and row.reading not in kept for row in self.history.safely_sealed
-        )
+    def _check_lasting(self, evidence: FlightEvidence, export: _Export, label: str) -> None:
+        """This archive is not damaged, and its clock is true. So only a later seal can replace a verdict.
+
+        No archive can tell which readings a batch has that does not decode, but only the span of their hours.
+        """
         replaced = [
             f"hour {hour}"
             for hour, as_of in self._last.complete_as_of.items()
             if as_of >= hour + 1 + _SETTLED_HOURS
             and (hour in export.gaps or export.complete_as_of.get(hour, 0) < as_of)
-            and not (export.verdicts.get(hour) == "undecodable" and is_lacking)
+            and not (export.verdicts.get(hour) == "undecodable" and hour in evidence.lacking_hours)
         ]
         self.finding.breach(f"{label}: a verdict was replaced for no cause", replaced)
 
