@@ -93,6 +93,7 @@ class Mote:
 
         self.source = source = Source(config, state, rng, telemetry)
         self.notices = source.notices
+        self._readings = state.store.readings
         announce = partial(self._discovery.say_hello, 2, frames.HELLO_REPAIRED)
         self._refill = refill = Refill(config, state, timers, radio, telemetry, announce)
         on_missed = partial(refill.start, _REFILL_AFTER_ROUND_S)
@@ -149,12 +150,13 @@ class Mote:
             self._finish_call()
 
     def handle_radio(self, result: Result, clock_s: float) -> None:
-        self._read_clock(clock_s, is_jump=result.is_late and self._layer.expects_jumps())
-        if result.sender >= 0:
-            self._follow_key(result.sender, result.frame)
-        elif isinstance(result, Outcome) and result.heard:
-            self._follow_key(result.heard[0].sender, result.heard[0].frame)
-        self._layer.resume(result)
+        layer = self._layer
+        self._read_clock(clock_s, result.is_late and layer.expects_jumps())
+        if layer.next_key:
+            heard = result.heard[0] if isinstance(result, Outcome) and result.heard else result
+            if heard.sender >= 0:
+                self._follow_key(heard.sender, heard.frame)
+        layer.resume(result)
         self._finish_call()
 
     def take_order(self) -> Order | None:
@@ -232,7 +234,8 @@ class Mote:
 
     def _read_clock(self, clock_s: float, is_jump: bool = False) -> bool:
         """Begin a call. Return False if the clock had a gap."""
-        self.source.drop_expired()
+        if self._readings.expired:
+            self.source.drop_expired()
         self._layer.read_clock(clock_s)
         gap_s = self.clock.gap_s
         before_s = self.clock.monotonic_s
@@ -264,8 +267,9 @@ class Mote:
         self._layer.poll()
         if not self.radio.budget.reserve():
             self._layer.hold_back()
-        self.source.tell_expired()
-        self.wake_at_s = self._timers.monotonic_at(self._timers.next_s) + self.clock.gap_s
+        if self._readings.expired:
+            self.source.tell_expired()
+        self.wake_at_s = self._timers.next_s + self.clock.slipped_s + self.clock.gap_s
 
     # Messages
 

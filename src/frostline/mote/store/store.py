@@ -286,8 +286,6 @@ class Store:
 
     @property
     def has_expired(self) -> bool:
-        if not self.readings.expired:
-            return False
         segments = self.readings.stream.segments
         return bool(segments) and self.readings.stream.start_of(segments[0]) < self.readings.expired
 
