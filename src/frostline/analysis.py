@@ -115,21 +115,13 @@ class SurveyData:
             if archive.tables.is_a_copy:  # that may have found damage
                 self.motes = self._motes_of(archive)
             self._readings = {mote: _compact(archive.columns_of(mote)) for mote in chosen}
-            hours = _by_column(archive.every_hour(), HourSummary._fields)
+            self._hours, self._judged = archive.every_hour(), archive.judged()
             self._flown_s = max((flight.at_s for flight in archive.flights()), default=0)
             gaps = archive.gaps()
-            judged = archive.judged() + [HourVerdict("unconfirmed", None, 0)] * (
-                len(hours) - len(archive.judged())
-            )
-            accounts = accounts_of(archive)
+            accounts = self._every_account = accounts_of(archive)
             self._accounts = {mote: accounts[mote] for mote in chosen if mote in accounts}
             for line in archive.damage() + source_lines(self._accounts, archive):
                 warnings.warn(line, SurveyWarning, stacklevel=3)
-        hours.insert(0, "time", self._times(hours["hour"] * HOUR_S))
-        hours["complete_as_of"] = self._times([one.complete_as_of_s for one in judged])
-        hours["before_first_flight"] = np.array([one.is_early for one in judged], bool)
-        hours = hours.join(_by_column(doubts_by_hour(accounts, len(hours)), HourDoubts._fields))
-        self.hours = hours.astype({"verdict": _VERDICTS}).set_index("hour")
         self._gaps = name_spans(gaps, self._metadata.calendar) if gaps else ""
         if gaps:  # promise 4
             warnings.warn(f"GAP: {self._gaps} may lack sealed readings", SurveyWarning, stacklevel=3)
@@ -165,6 +157,16 @@ class SurveyData:
             f"<{self.name}: {sum(counts):,} readings from {len(counts):,} of {len(self.motes):,} motes;"
             f" {complete:,} of {len(self.hours):,} hours complete>"
         )
+
+    @cached_property
+    def hours(self) -> pd.DataFrame:
+        hours = _by_column(self._hours, HourSummary._fields)
+        judged = self._judged + [HourVerdict("unconfirmed", None, 0)] * (len(hours) - len(self._judged))
+        hours.insert(0, "time", self._times(hours["hour"] * HOUR_S))
+        hours["complete_as_of"] = self._times([one.complete_as_of_s for one in judged])
+        hours["before_first_flight"] = np.array([one.is_early for one in judged], bool)
+        hours = hours.join(_by_column(doubts_by_hour(self._every_account, len(hours)), HourDoubts._fields))
+        return hours.astype({"verdict": _VERDICTS}).set_index("hour")
 
     @cached_property
     def readings(self) -> pd.DataFrame:

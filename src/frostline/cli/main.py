@@ -19,8 +19,7 @@ _SECTIONS = {
     "Deploy a survey": {"survey": "survey"}
     | dict.fromkeys(["provision", "mote"], "device")
     | {"site": "site", "sensor": "sensor", "radios": "radios"},
-    "Bring the readings home": dict.fromkeys(["fly", "export", "health"], "drone")
-    | {"archive": "archive"}
+    "Bring the readings home": {"fly": "drone", "export": "export", "health": "health", "archive": "archive"}
     | dict.fromkeys(["decode", "inspect"], "decode"),
     "Watch a survey": {"watch": "watch"},
     "See whether the promises held": dict.fromkeys(["check", "report", "torture"], "audit"),

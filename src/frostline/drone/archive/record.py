@@ -211,7 +211,7 @@ class Record:
             return []
         line = (
             f"before the first flight: {name_spans(spans, Calendar(self.start()))} cannot be confirmed,"
-            " since no mote vouches for the time before the drone met it"
+            " since no mote can show that it lost nothing before the drone met it"
         )
         if self.was_first_flight_late():
             line += "; what the motes took over a window before it may have been erased"
