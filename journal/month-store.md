@@ -105,3 +105,15 @@ A flash of 0.3.0 is nearly full of whole codewords, whose blocks are of the same
 - `--aimed --wear --seeds 29` failed the check of times, by 111 s. A flash took no writes from before the drone set its clock until its mote restarted. The drone's archive knows that the setting was in RAM, and corrects such times or marks them (`tests/device/test_lost_setting.py`).
   A decode of one flight's answers cannot, and no mend can make it. The mote boots with the same flash and clock as if the drone had never come, so it signs the same readings, and a quorum gives the same answers. To refuse readings after every boot until a visit would break promise 7.
   That is the flash of a rollback, which promise 4 excuses. So the checker was wrong, and now takes it for one, but only if every write failed from the setting to the boot. The seed is as it was.
+
+## A backlog after weeks
+The first whole months, at 300 motes, had a landslide on day 10 and a roll call on day 30. Forty hours after that, 74% of hourly readings were still refused.
+
+- **A trap.** A source counted its own pending readings against the room to spare. So the fullest sources never sent their backlog, and had no room for a fresh reading, which alone earns room. Now only the pages' excess counts.
+- **If nothing is to spare,** that would still be a trap. But a refusal shows as well as a reading that time has passed, since at most k an hour are offered. So each earns the room of one old reading, which frees a place on its source for good.
+- **The order.** A backlog went oldest first, though the newest has the nearest deadline.
+
+**A wrong guess:** to erase the unsealed pages once the drone has fetched them, and give their room to the backlog. A backlog's new pages lie among fresh ones, and stay for a window from their seal. By then the unsealed ones would have gone anyway, so the flash is as short as before.
+Only to seal the old pages where they lie would mend that. It needs late votes on flash, receipts that outlast a boot, and a verdict that allows for both, and is not built (S10).
+
+Letting pending readings take whatever room is free would refuse fewer. But the flash could then fill within a window, which is when a fast clock erases sealed shares (M15), so the limit stays.

@@ -12,8 +12,10 @@ from frostline.mote.ports import Refused
 from frostline.mote.round.round import Round
 from frostline.mote.sizes import room_of
 from frostline.mote.store.readings import age_s
+from frostline.mote.store.store import Store
 from tests.support.bench import SIX
 from tests.support.desk import Desk
+from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.ram_tables import assert_within_caps
 from tests.support.scripted_round import assign, joined, wait_for
@@ -189,3 +191,36 @@ def test_sealing_goes_on_after_full_flashes_were_off_for_over_a_window(tmp_path,
     desk.start(*ALL)
     desk.fly("--trust-clock")
     assert share_sealed(desk, 28, range(141, 155), 0, rng) >= 0.99
+
+
+def test_a_source_that_is_full_of_a_backlog_logs_again_though_nothing_is_to_spare(tmp_path, monkeypatch):
+    options, rng = (*SIX, "--readings-per-hour", 28, "--window-hours", 56, "--protocol", "pages"), Random(1)
+    desk = started(tmp_path, monkeypatch, *options, motes=range(3))
+    monkeypatch.setattr(Store, "spare_bytes", lambda *_: 0)
+
+    def offer_for(hours: int) -> int:
+        refused = 0
+        for _ in range(25 * hours):
+            desk.wait(HOUR_S / 25)
+            try:
+                desk.hosts[0].offer(rng.randbytes(64))
+            except Refused:
+                refused += 1
+        return refused
+
+    assert offer_for(24)
+    desk.start(3, 4, 5)
+    offer_for(3)
+    assert not offer_for(3)
+
+
+@known_bug("S10")
+def test_a_backlog_that_is_larger_than_the_spare_room_seals_within_twice_its_wait(tmp_path, monkeypatch):
+    options, rng = (*SIX, "--readings-per-hour", 28, "--window-hours", 56), Random(1)
+    desk = started(tmp_path, monkeypatch, *options, motes=range(3))
+    backlog = offer_steadily(desk, 28, range(1, 11), 0, rng)
+    desk.start(3, 4, 5)
+    fresh = offer_steadily(desk, 28, range(11, 32), 0, rng)
+    assert fates(desk, fresh[:-56]) == {"sealed": 19 * 28}
+    with promised():
+        assert fates(desk, backlog) == {"sealed": 10 * 28}

@@ -33,6 +33,7 @@ from frostline.mote.time.stamps import Stamper
 
 CHOSEN_MAX = 960  # readings in one round, which is as many as it can take on in the best case
 _YOUNG_MAX = 64  # whose ages are watched
+_BACKLOG_MAX = 128  # that are looked at for one round
 _RETOLD_AT_ONCE = 256
 _URGENT_S_MIN = 1.6 * HOUR_S  # a reading this young goes in every round that can seal,
 _URGENT_S_MAX = 3 * HOUR_S  # and so does one this young if it came after the last stall
@@ -60,6 +61,7 @@ class Source:
         self._rng = rng
         self._telemetry = telemetry
         self._has_refused = False  # since the last reading
+        self._unspent = 0  # refusals. Each leaves room for an old reading, or a full source would stay so
         self._refusal_writes = TokenBucket(_REFUSALS_SAVED_AT_ONCE, 1 / HEARTBEAT_S)
         self._usual = TokenBucket(config.readings_per_hour, config.readings_per_hour / HOUR_S)
         self._spreading = Spreading(store, config.quorum)
@@ -140,7 +142,7 @@ class Source:
     def note_refusal(self, reason: str, ago_s: float) -> None:
         """Count the refusal of a reading that was offered up to so long ago, durably if the flash allows."""
         self._telemetry.report(ReadingRefused(reason))
-        self._has_refused = True
+        self._has_refused, self._unspent = True, min(self._unspent + 1, _BACKLOG_MAX)
         self.refusals = with_refusal(self.refusals, self._clock.wall_s - ago_s, ago_s)
         if self._refusal_writes.tokens(self._state.now_s) >= 1 and not self._state.is_failing:
             self._refusal_writes.spend(self._state.now_s, 1)
@@ -234,8 +236,15 @@ class Source:
         return is_new or age_s < self._urgent_s()
 
     def _for_a_seal(self, backlog_share: float) -> Iterator[Entry]:
-        for one in self._readings.pending():
+        """Of a long backlog only the newest, whose deadline is nearest."""
+        in_place_of_refused = self._unspent
+        for one in self._readings.pending(
+            min(self._readings.start_of_newest(_BACKLOG_MAX), self._sent_until)
+        ):
             if self._is_fresh(one.position, float(self._age_s(one))) or self._rng.random() < backlog_share:
+                yield one
+            elif in_place_of_refused:
+                in_place_of_refused -= 1
                 yield one
 
     def _for_storing(self, backlog_share: float) -> Iterator[Entry]:
@@ -250,7 +259,7 @@ class Source:
         return max(self._clock.age_s(reading.created) + 60, by_wall_s)
 
     def note_assignment(self, sent: list[OwnReading]) -> int:
-        """Others will store these. Return how many are new to any round, and were accepted just now."""
+        """Others will store these. Return how many earn their room: the new, and one for each refusal."""
         if not sent:  # and then it may be owed no decision
             return 0
         if not self._unanswered:
@@ -262,7 +271,10 @@ class Source:
         if self._unanswered >= _UNANSWERED_MIN:
             self._sent_until = max(self._sent_until, self._after(sent[-1]))
         self._save_sent()
-        return sum(self._clock.age_s(reading.created) < _URGENT_S_MAX for reading in new)
+        fresh = sum(self._clock.age_s(reading.created) < _URGENT_S_MAX for reading in new)
+        spent = min(self._unspent, len(sent) - fresh)
+        self._unspent -= spent
+        return fresh + spent
 
     def _save_sent(self) -> None:
         """Or a source that lost power in every round would send all its readings in each."""

@@ -140,14 +140,15 @@ class Stakes:
                 held += [
                     one.address for one in (stake.offered if stake.receipted is None else stake.receipted)
                 ]
-        has_room = not can_seal or store.spare_bytes(mote.source.pending_count) > store.room.batch_bytes
+        has_room = not can_seal or store.spare_bytes() > store.room.batch_bytes
         try:
             chosen, _ = mote.source.choose(can_seal, float(has_room))
         except OSError:
             return [], []
         free = [one for one in chosen if one.address not in held]
         since_s = mote.state.now_s - _FRESH_S
-        return [one for one in free if one.created > since_s], [one for one in free if one.created <= since_s]
+        old = [one for one in free if one.created <= since_s]
+        return [one for one in free if one.created > since_s], old[::-1] if can_seal else old
 
     def _admit(self, readings: "list[OwnReading]", chance: int) -> "list[OwnReading]":
         return readings[: (len(readings) * chance + self._mote.rng.randrange(CERTAIN)) // CERTAIN]

@@ -81,6 +81,14 @@ class Readings:
                 if one.record and not one.is_flagged:
                     yield one
 
+    def start_of_newest(self, count: int) -> int:
+        """A position after which at least so many are pending, or 0."""
+        for number in sorted(self._pending, reverse=True):
+            count -= self._pending[number]
+            if count <= 0:
+                return number * self.stream.segment_bytes
+        return 0
+
     def advance_settled(self) -> None:
         """The sensor has been told of every seal and expiry so far."""
         first = self.stream.end
