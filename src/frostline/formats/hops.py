@@ -3,7 +3,7 @@
 A frame's *way* is its message's origin, its own sender and receiver, and the message's target, each once.
 
 byte 0    24, plus the place of its kind in `KINDS`
-byte 1    the motes on the way (4 bits), the helpers that have had it (2), and the sender's place (2)
+byte 1    the motes on the way (4 bits), the helpers that have had it (3), and the sender's place (1)
 way       the ids of all but the sender, from the origin to the target, in two bytes each
 body      of a message: 0 or `UNANSWERED` and the message, or its count of fragments, digest, tag and head
 MAC       4 bytes under the mesh key, which bind the sender too
@@ -27,12 +27,8 @@ class Missing:
     """It answers a message. Its body is the digest, and a bit for each fragment that has yet to come."""
 
 
-class Receipt:
-    """A message that is the digest of one which helpers have brought to its target."""
-
-
-KINDS: Final[tuple[type, ...]] = Wave, Report, Offer, Outcome, Links, Fragment, Missing, Receipt
-HELPERS_MAX: Final = 3
+KINDS: Final[tuple[type, ...]] = Wave, Report, Offer, Outcome, Links, Fragment, Missing
+HELPERS_MAX: Final = 7
 FIRST_KIND: Final = 24  # after those of frames.py, and before those of csl.py
 UNANSWERED: Final = 255  # the link layer's acknowledgement will do
 DIGEST_BYTES: Final = 4
@@ -59,7 +55,7 @@ class Hop:
     def pack(self, key: bytes) -> bytes:
         sender = self.way[self.at]
         signed = bytes(
-            (FIRST_KIND + KINDS.index(self.kind), len(self.way) << 4 | self.helpers << 2 | self.at)
+            (FIRST_KIND + KINDS.index(self.kind), len(self.way) << 4 | self.helpers << 1 | self.at)
         )
         for mote in self.way:
             if mote != sender:
@@ -80,7 +76,7 @@ def open_hop(key: bytes, sender: int, receiver: int, frame: bytes) -> Hop | None
     """Of a frame that `is_hop`. None unless it is authentic, and for that receiver."""
     if len(frame) <= 2 * _WAY_MAX:
         return None
-    motes, at = frame[1] >> 4, frame[1] & 3
+    motes, at = frame[1] >> 4, frame[1] & 1
     if not at + 1 < motes <= _WAY_MAX or frame[2 + 2 * at] << 8 | frame[3 + 2 * at] != receiver:
         return None
     signed = frame[:-FRAME_MAC_BYTES]
@@ -88,7 +84,7 @@ def open_hop(key: bytes, sender: int, receiver: int, frame: bytes) -> Hop | None
         return None
     way = [frame[start] << 8 | frame[start + 1] for start in range(2, 2 * motes, 2)]
     way.insert(at, sender)
-    return Hop(KINDS[frame[0] - FIRST_KIND], way, at, signed[2 * motes :], frame[1] >> 2 & HELPERS_MAX)
+    return Hop(KINDS[frame[0] - FIRST_KIND], way, at, signed[2 * motes :], frame[1] >> 1 & HELPERS_MAX)
 
 
 def digest_of(key: bytes, message: bytes) -> bytes:

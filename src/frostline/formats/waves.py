@@ -37,7 +37,15 @@ class Forecast:
     """What one turn has found, by which the next goes."""
 
     def __init__(
-        self, can_seal: int, reach: int, fresh: int, old: int, load: int, wear: int, is_fading: int = 0
+        self,
+        can_seal: int,
+        reach: int,
+        fresh: int,
+        old: int,
+        load: int,
+        wear: int,
+        is_fading: int = 0,
+        is_foggy: int = 0,
     ) -> None:
         self.can_seal = can_seal
         self.reach = reach  # the members that were present
@@ -46,10 +54,20 @@ class Forecast:
         self.load = load  # the mean mote's frames of the last hour
         self.wear = wear  # and its radio's mJ of the last days
         self.is_fading = is_fading  # so many good links failed that all should be ready to help
+        self.is_foggy = is_foggy  # all links lose most calls, so another is no better
 
     def pack(self) -> bytes:
         return pack_integers(
-            (self.can_seal, self.reach, self.fresh, self.old, self.load, self.wear, self.is_fading)
+            (
+                self.can_seal,
+                self.reach,
+                self.fresh,
+                self.old,
+                self.load,
+                self.wear,
+                self.is_fading,
+                self.is_foggy,
+            )
         )
 
 
@@ -110,7 +128,7 @@ def parse_wave(raw: bytes) -> Wave:
     name = reader.take(PAGE_NAME_BYTES)
     turn, precedence, repeat, is_closed, version, due_in_s = reader.integers(6)
     depth, life, mark_bytes, outcomes = reader.integers(4)
-    wave = Wave(name, turn, precedence, repeat, Forecast(*reader.integers(7)))
+    wave = Wave(name, turn, precedence, repeat, Forecast(*reader.integers(8)))
     wave.is_closed, wave.due_in_s, wave.depth, wave.life = is_closed, due_in_s, depth, life
     wave.roster_version, wave.roster_mark = version, reader.take(mark_bytes)
     wave.outcomes = [_outcome_in(reader) for _ in range(outcomes)]
@@ -129,7 +147,8 @@ ABLE: Final = 7  # motes that can vote
 CALLS: Final = 8  # of the flood, over good links that worked when last tried
 UNHEARD: Final = 9  # of those
 NEW: Final = 10  # motes that have heard no terms since their boots
-SUMS: Final = 11
+TRIES: Final = 11  # in hundredths, that each mote's answered calls have lately taken
+SUMS: Final = 12
 
 
 class Report:
@@ -143,6 +162,8 @@ class Report:
         self.repeat = repeat
         self.nonce = nonce
         self.number = number  # from 1
+        self.first = 0  # the number of the last that began to say everything, for the first time or again
+        self.batches = 0  # that I have
         self.life = 0  # yours, so that your twin does not take it too
         self.has_more = 1  # so wait for me
         self.has_source = 0  # so tell me the outcome
@@ -154,7 +175,7 @@ class Report:
 
     def pack(self) -> bytes:
         flags = self.has_more | self.has_source << 1 | bool(self.sums) << 2 | self.repeat << 3
-        fields = [flags, self.number, self.life, len(self.parts)]
+        fields = [flags, self.number, self.first, self.batches, self.life, len(self.parts)]
         if self.sums:
             fields += [self.affords, len(self.candidates)] + self.sums + self.candidates
         return self.name + self.nonce + pack_integers(fields) + self.parts + b"".join(self.cargo)
@@ -163,9 +184,10 @@ class Report:
 def parse_report(raw: bytes) -> Report:
     reader = _Reader(raw)
     name, nonce = reader.take(PAGE_NAME_BYTES), reader.take(NONCE_BYTES)
-    flags, number, life, parts_bytes = reader.integers(4)
+    flags, number, first, batches, life, parts_bytes = reader.integers(6)
     report = Report(name, flags >> 3, nonce, number)
     report.life, report.has_more, report.has_source = life, flags & 1, flags >> 1 & 1
+    report.first, report.batches = first, batches
     if flags & 4:
         report.affords, candidates = reader.integers(2)
         report.sums = list(reader.integers(SUMS))
@@ -210,7 +232,7 @@ class Terms:
 
 
 def _terms_in(reader: _Reader) -> Terms:
-    terms = Terms(Forecast(*reader.integers(7)))
+    terms = Terms(Forecast(*reader.integers(8)))
     terms.batches, terms.ids, terms.plan, terms.symbol_bytes, terms.last_symbol_bytes = reader.integers(5)
     terms.sample, terms.max_age_hours, terms.earning, terms.twin = reader.integers(4)
     terms.sooner_s, heirs, before = reader.integers(3)

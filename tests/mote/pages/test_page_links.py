@@ -118,7 +118,8 @@ def test_a_message_for_the_dead_is_given_up():
     Transfer(mesh.hosts[0].mote.rounds._courier, 1, waves.Outcome, b"frost", ends.append)
     mesh.hosts[0].call("handle_timer")
     mesh.wait(700)
-    assert ends == [False]
+    transfers = [one for host in mesh.hosts for one in host.mote.rounds._courier.transfers]
+    assert len(ends) == 1 and not transfers
 
 
 def test_a_page_whose_offers_are_all_lost_seals_by_another_wave_and_is_stored_once():

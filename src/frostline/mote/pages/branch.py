@@ -19,6 +19,7 @@ from frostline.formats.waves import (
     NEW,
     NONCE_BYTES,
     SUMS,
+    TRIES,
     UNHEARD,
     WEAR,
     Offer,
@@ -45,6 +46,7 @@ _HELD_UP_SHARE: Final = 40  # of a quorum. A straggler holds up no more, so a pa
 _HELD_UP_MIN: Final = 16  # motes
 _SHARED_PERCENT: Final = 40  # of a page. Children that each want more take all of it, in one train
 _READINGS_IN_100_FRAMES: Final = 120  # with their calls
+_FOGGY_TRIES: Final = 280  # in hundredths, of each frame, over a link that has yet to be seen to fall
 _KEPT_FRAMES: Final = 120  # for serving and for votes, which neither cargo nor a page may take
 
 
@@ -86,12 +88,14 @@ class Branch:
         self._reports = self._offers = self._echo = 0
         self._own_sums = [0] * SUMS
         self._lifted: list[bytes] = []  # cargo, which is kept until the close in case the parent reboots
-        self._lifted_count = 0
+        self._lifted_count = self._overtaken_offers = 0
+        self._first_report = 2
+        self._has_more_offers = False
         self._parents_life, wave.life = wave.life, self.nonce[0] >> 1
         self._reported_s = self.joined_s
         self._is_awaited = True  # by its parent
         self._has_earned = False
-        self._has_part = False  # from the largest child that is awaited, since the last report
+        self._has_part = False  # of a child's news, and so much that it should go on at once
         self._has_rest = False  # that the last report had no room for
         self._served_until_s = 0  # while the parent has said that more follows
         self._transfer: Transfer | None = None
@@ -111,7 +115,8 @@ class Branch:
         if layer.acknowledges and layer.ack_note // PLACES_MAX != note // PLACES_MAX:
             self._reports = 1  # its acknowledgement has said as much as the first
         layer.ack_note = note
-        self._courier.ways.is_fading = bool(self.wave.forecast.is_fading)
+        self._courier.ways.take_forecast(self.wave.forecast)
+        sums[TRIES] = self._courier.usual_tries * layer.acknowledges
         self.flood.start(self.wave, self._last_peers, owed_frames)
         self.flood.note_joined(self.parent)
         self.step()
@@ -198,21 +203,32 @@ class Branch:
     # Events
 
     def take_wave(self, sender: int, wave: Wave) -> None:
-        """Its own again. A parent that has rebooted and joined anew is told everything once more."""
+        """Its own again. A parent that calls has missed a report, or has rebooted and joined anew."""
         self.flood.note_joined(sender)
         self._take_note(sender, self._note_for(sender))
         if sender == self.parent and wave.life != self._parents_life:
+            self._parents_life, self._offers = wave.life, 0
+            self.cargo, self._lifted, self._lifted_count = sorted(self.cargo + self._lifted), [], 0
+            self._has_earned = True  # the first time may have counted too
             if self._transfer:
                 self._transfer.stop()
-            self._parents_life, self._transfer, self._offers = wave.life, None, 0
-            self.cargo, self._lifted, self._lifted_count = sorted(self.cargo + self._lifted), [], 0
-            self.is_cut_off, self._has_rest = False, True
-            self._has_earned = True  # the first time may have counted too
-            self.marks.say_again()
-            self.step()
+                self._transfer = None
+        elif (
+            sender != self.parent or self._transfer or self._mote.now_s() < self._reported_s + REPORT_EVERY_S
+        ):
+            return
+        self._say_again()
+        self.step()
+
+    def _say_again(self) -> None:
+        self._first_report, self._overtaken_offers, self._served_until_s = self._reports + 1, 0, 0
+        self.is_cut_off, self._has_rest = False, True
+        self.marks.say_again()
 
     def _take_note(self, neighbour: int, note: int) -> None:
         """One that was not in the wave when it was called is now a child. Its nonce comes with its report."""
+        if not note:  # a reply took the place of its acknowledgement
+            return
         childs = self._note_for(self._mote.config.mote)
         is_new = note // PLACES_MAX != childs // PLACES_MAX
         same = [one for one in self._children if one.id == neighbour]
@@ -247,26 +263,31 @@ class Branch:
             return
         self.flood.note_joined(sender)
         known = [one for one in self._children if one.id == sender and one.nonce in (report.nonce, b"")]
-        is_refused = report.number <= known[0].reports if known else len(self._children) == _CHILDREN_MAX
+        is_refused = not known[0].lacks(report.number) if known else len(self._children) == _CHILDREN_MAX
         if is_refused:
             return
         self.marks.merge(report.parts)
         child = known[0] if known else self._add_child(sender, report.nonce)
         child.take_report(report)
-        self._has_part |= child.motes() >= max(self._largest_awaited(), self._held_max())
+        if report.has_more and report.parts:
+            much = min(self.motes() // 4, self._mote.config.quorum // 8)
+            self._has_part |= self.marks.news() > max(much, self._held_max())
         if report.cargo and not self.terms:
             cargo = sorted(set(self.cargo + report.cargo) - set(self._lifted))
             self.cargo = cargo[: self._mote.page_readings - self._lifted_count]
         self.step()
 
     def take_offer(self, offer: Offer) -> None:
-        if offer.number <= self._offers:
+        """One that comes twice does no harm."""
+        if offer.number <= self._offers and not self._overtaken_offers:
             return
         if not self.terms:
             self.take_terms(offer.terms, offer.echo)
-        self._offers = offer.number
-        now_s = self._mote.now_s()
-        self._served_until_s = now_s + SILENCE_S if offer.has_more else 0
+        self._overtaken_offers += max(offer.number - self._offers, 0) - 1
+        if offer.number > self._offers:
+            self._offers, self._has_more_offers = offer.number, bool(offer.has_more)
+        self._overtaken_offers, now_s = max(self._overtaken_offers, 0), self._mote.now_s()
+        self._served_until_s = now_s + SILENCE_S if self._has_more_offers or self._overtaken_offers else 0
         if self.page and offer.data:
             self._is_awaited, self._reported_s, self.is_cut_off = True, now_s, False
             if offer.batch:
@@ -281,7 +302,7 @@ class Branch:
         self.terms, self._echo, self.cargo, self._lifted = terms, echo, [], []
         self._timetable.take_terms(self.wave, terms)
         self.wave.is_closed = 1
-        self._courier.ways.is_fading = bool(terms.forecast.is_fading)
+        self._courier.ways.take_forecast(terms.forecast)
         self._stakes.take_terms(self.wave.name, terms)
 
     def close(self, terms: Terms) -> None:
@@ -297,6 +318,8 @@ class Branch:
             self._stakes.take_piece(page, page.take_piece(own), self._as_joined if self._echo else None)
             if vote := self._stakes.vote(self.wave):
                 self.marks.add(own, vote)
+        if 0 < self._served_until_s <= now_s:  # an offer is lost
+            self._say_again()
         looks_s = [self._served_until_s] if now_s < self._served_until_s else []
         if self._children:
             self._serve(now_s)
@@ -324,9 +347,12 @@ class Branch:
             if child not in ahead and (child.takes_batches or now_s >= self._served_until_s):
                 child.serve(self.terms, self._echo, page, outcome)
 
+    def _shared_percent(self) -> int:
+        return 2 * _SHARED_PERCENT if self._courier.ways.is_fading else _SHARED_PERCENT
+
     def _share_batches(self, page: Page, now_s: int) -> list[Child]:
         """Large children are kept in step, so that one train serves all. Return those that must wait."""
-        least = max(min(page.pieces_max, WANTS_MAX) * _SHARED_PERCENT // 100, 1)
+        least = max(min(page.pieces_max, WANTS_MAX) * self._shared_percent() // 100, 1)
         large = [one for one in self._children if one.batches < page.terms.batches and one.keeps_up(now_s)]
         large = [one for one in large if one.takes_batches or len(one.wants) > least]
         beginning = len([one for one in large if not one.batches])
@@ -349,31 +375,25 @@ class Branch:
         return is_of_use and (bool(self.cargo) or self.marks.has_news())
 
     def _report_due_s(self) -> int:
-        """When the next should go, or -1 if none need.
-
-        A report of the largest child's sets off this mote's. So news runs up a trunk without a stop, and
-        takes with it what has come from the sides.
-        """
+        """When the next should go, or -1 if none need."""
         if not self._reports or self._has_rest or (self._is_awaited and not self.is_busy):
             return 0
         if not (self._is_awaited or self._has_news()):
             return -1
-        if self._has_part or not self.is_busy:
-            return self._reported_s + _LATE_GAP_S
-        is_first = self.marks.news() > self._held_max() > self._largest_awaited()
-        return self._reported_s + (_PART_GAP_S if is_first else REPORT_EVERY_S)
+        has_much = self.marks.news() > self._held_max()
+        if self._has_part or (has_much and not self.is_busy):
+            return 0
+        return self._reported_s + (
+            _PART_GAP_S if has_much else REPORT_EVERY_S if self.is_busy else _LATE_GAP_S
+        )
 
     def _held_max(self) -> int:
         return max(self._mote.config.quorum // _HELD_UP_SHARE, _HELD_UP_MIN)
 
-    def _largest_awaited(self) -> int:
-        now_s = self._mote.now_s()
-        return max([0] + [child.motes() for child in self._children if child.next_look_s(now_s)])
-
     def _report(self) -> None:
         self._reports += 1
         report = Report(self.wave.name, self.wave.repeat, self.nonce, self._reports)
-        report.life = self._parents_life
+        report.life, report.first = self._parents_life, self._first_report
         for child in self._children:
             child.note_echo(self._reports)
         if self._reports > 1:
@@ -388,6 +408,7 @@ class Branch:
         """Readings that the mote has no frames for are dropped, and their sources send them again."""
         # Where listening costs nothing, every mote asks for the outcome, and so can witness the seal.
         report.has_source = int(self.has_source() or self._mote.radio.layer.overhears)
+        report.batches = len(self.page.batches) if self.page else 0
         if not self.terms:
             is_most = 2 * self.motes() > self.wave.forecast.reach * self._mote.config.stripes
             report.sums, report.affords = self.sums(), self.affords()
@@ -417,7 +438,7 @@ class Branch:
         self.step()
 
     def _spare_frames(self) -> int:
-        return max(self._mote.radio.budget.bulk_left() - _KEPT_FRAMES, 0)
+        return max(self._mote.radio.budget.bulk_left() - _KEPT_FRAMES * (1 + self._courier.ways.is_fading), 0)
 
     def affords(self) -> int:
         """The readings that this mote can pass on, and so can each relay below that a seal needs."""
@@ -428,8 +449,8 @@ class Branch:
         for child in self._children:
             part = 100 * min(len(child.wants), whole) // whole
             tries = int(100 / max(self._mote.radio.neighbours[child.id].prr_min, 0.2))  # in hundredths
-            tries = max(tries, self._courier.usual_tries**2 // 220 * self._mote.radio.layer.acknowledges)
-            if part > _SHARED_PERCENT:
+            tries = max(tries, _FOGGY_TRIES * self._courier.ways.is_foggy)
+            if part > self._shared_percent():
                 frames, shared = frames + tries - shared, 50 if is_fading else 100
             else:
                 frames += part * tries // 100

@@ -16,6 +16,7 @@ SILENCE_S: Final = REPORT_EVERY_S + 120  # after which it is not waited for. Mos
 _STALLED_S: Final = 8  # after which a batch holds up no sibling
 WANTS_MAX: Final = 400  # ids. A branch that wants so many takes the whole page, so the rest need no names
 _ECHOES_MAX: Final = 48  # reports of the parent's. A later one echoes what that one did
+_OVERTAKEN_MAX: Final = 8
 _PACKED_BYTES: Final = 100  # of all its fields but the wants
 _DATA_BYTES_MAX: Final = 4_200  # in an offer
 
@@ -44,6 +45,8 @@ class Child:
         self._recall_s = 0  # or 0 once it has been
         self._sent_s = 0
         self.is_ready = False  # it has said what it wants, and has not been given up since
+        self._overtaken: list[int] = []  # the numbers of its reports that have yet to come
+        self._has_more = True
         self._offers = 0
         self._knows_outcome = False
         self._transfer: Transfer | None = None
@@ -100,12 +103,26 @@ class Child:
             self._recall_s += REPORT_EVERY_S
             self._awaited_until_s += min(self.motes(), SILENCE_S)
 
+    def lacks(self, number: int) -> bool:
+        return number > self.reports or number in self._overtaken
+
     def take_report(self, report: Report) -> None:
-        self.nonce, self.reports, self.has_source = report.nonce, report.number, bool(report.has_source)
-        if report.sums:
-            self.sums, self.affords, self.candidates = report.sums, report.affords, report.candidates[-HEIRS:]
-        self.is_ready, self._awaited_until_s = report.number > 1, 0
-        if report.has_more:
+        """One that it `lacks`."""
+        if report.number > self.reports:
+            first = max(self.reports + 1, report.first, report.number - _OVERTAKEN_MAX)
+            self._overtaken = (self._overtaken + list(range(first, report.number)))[-_OVERTAKEN_MAX:]
+            if report.first > self.reports:  # so it lacks what it has been sent
+                self.batches, self.wants = min(report.batches, self.batches), []
+                self._overtaken = [one for one in self._overtaken if one >= report.first]
+            self.nonce, self.reports, self.has_source = report.nonce, report.number, bool(report.has_source)
+            self._has_more = bool(report.has_more)
+            if report.sums:
+                self.sums, self.affords = report.sums, report.affords
+                self.candidates = report.candidates[-HEIRS:]
+        else:
+            self._overtaken.remove(report.number)
+        self.is_ready, self._awaited_until_s = self.reports > 1, 0
+        if self._has_more or self._overtaken:
             self._await()
         for marks, chunk, places in [] if self.batches else parse_parts(report.parts):
             if not marks & HOLDS:

@@ -20,6 +20,7 @@ from frostline.formats.waves import (
     NEW,
     OLD,
     RANK_BYTES,
+    TRIES,
     UNHEARD,
     WEAR,
     Forecast,
@@ -39,11 +40,13 @@ from frostline.mote.thin_bound import PART_BYTES_MAX, Plan
 _SPARE_PERCENT: Final = 42  # of the votes that a quorum leaves, so many may fail to come
 _WARY_SPARE_PERCENT: Final = 52
 _THICK_SPARE_PERCENT: Final = 66
+_WARY_ROWS_MAX: Final = 4  # for each mote. Relays and the drone compute so many times as much
 _LEFT_SHARE: Final = 8  # of a page. If more readings than that are left behind, the next turn is hurried
 _MISSED_SHARE: Final = 25  # of the motes: likewise
 _NEW_SHARE: Final = 25  # of the motes. If more have just rebooted, others may before they vote
 _HURRIED_LOAD_MAX: Final = 500  # frames of the mean mote's, beyond which more turns would seal less
 _FADING_SHARE: Final = 12  # of calls over good links. If more go unheard, links are fading
+_FOGGY_TRIES: Final = 155  # in hundredths. They are 130 to 140 in fair weather and in flicker
 _USUAL_PERIODS: Final = 2  # of traffic, which a page may take on when the flash has nothing to spare
 _TWINS_MAX: Final = 4  # more doubled ids are likelier the branch of a relay that rebooted
 
@@ -86,9 +89,8 @@ class Closing:
         while plan and spare > usual_slack(quorum):
             blind = quorum - 1 - absent - spare
             roomy = thin_bound.choose(self._places, blind, shape, quorum, size)
-            if roomy and (
-                roomy.coding.rows_each <= plan.coding.rows_each or 6 * spare <= quorum or not is_calm
-            ):
+            rows_max = max(plan.coding.rows_each, 1 if is_calm else _WARY_ROWS_MAX)
+            if roomy and (roomy.coding.rows_each <= rows_max or 6 * spare <= quorum):
                 return roomy
             spare = spare * 5 // 6
         return plan
@@ -161,10 +163,10 @@ class Closing:
         mote, sums, tally = self._mote, self._sums, self._tally
         if not self.can_seal or sums[LOAD] > _HURRIED_LOAD_MAX * sums[MOTES]:
             return False
-        if self._is_fading() and 4 * (mote.now_s() - self._branch.joined_s) > mote.period_s:
+        if self._is_fading() and 3 * (mote.now_s() - self._branch.joined_s) > mote.period_s:
             return False  # the two would overlap
         missed = min(self._branch.wave.forecast.reach, tally.members) - tally.members + tally.absent()
-        has_left = _LEFT_SHARE * (sums[FRESH] + sums[OLD] - taken) > taken
+        has_left = _LEFT_SHARE * (sums[FRESH] + sums[OLD] - taken) > max(taken, mote.page_readings // 4)
         return (
             has_left or self._is_at_risk or _MISSED_SHARE * (missed - 1) > tally.members
         ) and mote.state.store.spare_bytes() > 0
@@ -176,12 +178,19 @@ class Closing:
         will_be_fresh = max(sums[FRESH] - taken, 0) + self._mote.config.readings_per_hour * period_s // HOUR_S
         will_be_old = max(sums[OLD] - max(taken - sums[FRESH], 0), 0)
         fresh = min(1 + CERTAIN * 13 * room // (10 * will_be_fresh + 10), CERTAIN)
-        old = min(1 + CERTAIN * max(12 * room - 10 * will_be_fresh, 0) // (10 * will_be_old + 10), CERTAIN)
+        old = min(
+            1
+            + CERTAIN
+            * max(12 * room - 10 * will_be_fresh, 10 * (room - sums[FRESH]), 0)
+            // (10 * will_be_old + 10),
+            CERTAIN,
+        )
         load, wear = sums[LOAD] // sums[MOTES], sums[WEAR] // sums[MOTES]
         reach = tally.members - tally.absent()
         if self.can_seal and self._branch.is_busy:  # or each turn would wait for fewer than the last
             reach = max(reach, min(self._branch.wave.forecast.reach, tally.members))
-        return Forecast(int(self.can_seal), reach, fresh, old, load, wear, int(self._is_fading()))
+        is_foggy = int(sums[TRIES] > _FOGGY_TRIES * sums[MOTES])
+        return Forecast(int(self.can_seal), reach, fresh, old, load, wear, int(self._is_fading()), is_foggy)
 
     def _pack(self, terms: Terms, readings: list[bytes]) -> list[bytes]:
         """All but the last are padded to one length, so that the terms need only two."""

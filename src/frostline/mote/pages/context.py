@@ -18,7 +18,7 @@ _PERIOD_MIN_S: Final = 150  # since each turn costs every mote about 20 frames
 _HURRIED_MIN_S: Final = 5 * 60  # by when relays know what the last page will cost them
 HELD_BYTES_MAX: Final = 41_000  # of a mote's 64 KB: all that its waves hold, and all that is arriving
 ARRIVING_BYTES_MIN: Final = 2_400  # of that, which are kept free
-_TREE_BYTES: Final = 2_800  # that an owner's children and their wants mostly take
+_TREE_BYTES: Final = 2_400  # that an owner's children and their wants mostly take
 _ID_BITS: Final = 5  # for the marks of each mote of a stripe, and one more for any mote
 _USUAL_PERCENT: Final = 85  # of a page, so that chance seldom overfills one
 _HURRIED_PERCENT: Final = 50  # the rest clears a backlog within its wait
@@ -33,7 +33,7 @@ def page_readings(config: "MoteConfig", shape: "BatchShape") -> int:
         - _TREE_BYTES
         - (_ID_BITS * config.stripe_motes + config.deployed) // 8
     )
-    return min(free // (CARGO_BYTES * shape.readings), BATCHES_MAX) * shape.readings
+    return min(free // CARGO_BYTES, BATCHES_MAX * shape.readings)
 
 
 def period_s(config: "MoteConfig", shape: "BatchShape") -> int:

@@ -2,8 +2,8 @@
 
 The receiver answers a message with the fragments that it lacks, unless the link's acknowledgement says as
 much. Until that is none, the sender tries the link, then a few helpers, then pauses and begins again. A
-helper takes the whole message and does the same, but briefly. The target then sends the origin a `Receipt`.
-A message may arrive twice, late or never, and the round allows for each.
+helper takes the whole message and does the same. Nothing tells the origin, which would halve the pace.
+A message may arrive twice, out of order or never, and the round allows for each.
 """
 
 from collections.abc import Callable
@@ -25,7 +25,6 @@ from frostline.formats.hops import (
     Fragment,
     Hop,
     Missing,
-    Receipt,
 )
 from frostline.formats.limits import FRAME_BYTES
 from frostline.formats.waves import Report
@@ -45,7 +44,6 @@ _PAUSE_MAX_S: Final = 30
 _PATIENCE_MS: Final = 300  # for an answer, where nothing acknowledges. Late answers raise it
 _PATIENCE_MAX_MS: Final = 30_000  # where neighbours are slow too
 _REPLY_S: Final = 6  # where motes sleep: a reply that is lost is tried again at later samples
-_RECEIPT_S: Final = 30  # by when helpers have mostly got there and back, or given up
 # The round may compute for seconds. So it is told of a frame only once the radio has its next order,
 _ORDER_S: Final = 0.012
 _ANSWER_S: Final = 0.045  # or has sent the answer and has the order after that
@@ -53,11 +51,12 @@ _TRIES: Final = 2  # of a link that acknowledges and does not answer. The link l
 _BARE_TRIES: Final = 6  # of a link that does not, for each that an answer has lately taken
 _USUAL_TRIES_MAX: Final = 500  # in hundredths, since a link that loses half both ways takes four
 _IN_VAIN_MAX: Final = 6  # trains in a row that bring nothing, after which the next is not sent at once
-_FOGGY_TRIES: Final = 220
-_HELPED_MAX: Final = 6  # messages at once
+_HASTY_TRIES: Final = 3  # of a call, after which a faded link is likelier than loss
+_HELPED_MAX: Final = 16  # messages at once,
+_HELPED_FRAGMENTS_MAX: Final = 3 * FRAGMENTS_MAX  # and their fragments
 _HELPER_FRAMES_MIN: Final = 200  # that a helper keeps for its own work
 _ARRIVING_MAX: Final = 6  # long messages
-_ARRIVING_FRAGMENTS_MAX: Final = 72  # of those and the helped, so that one and a half of the longest fit
+_ARRIVING_FRAGMENTS_MAX: Final = 72  # of those, so that one and a half of the longest fit
 _ARRIVED_MAX: Final = 8  # whose digests are kept, in case the last answer was lost
 
 _DETOURS_MAX: Final = 8  # whose helpers are kept,
@@ -122,8 +121,8 @@ class Courier:
         return held
 
     def rounds(self) -> int:
-        """Of tries, for each hop. Where all links lose most frames, another is no better."""
-        return 3 if self.usual_tries > _FOGGY_TRIES else 1
+        """Of tries, for each hop."""
+        return 3 if self.ways.is_foggy else 1
 
     def note_tries(self, tries: int, memory: int) -> None:
         self.usual_tries = min(
@@ -131,11 +130,10 @@ class Courier:
         )
 
     def hasty_tries(self) -> int:
-        """Of a call, after which a faded link is likelier than loss: three, but six in fog."""
-        return min(max((4 * self.usual_tries - 180) // 100, 3), 6)
+        return _HASTY_TRIES * (1 + self.ways.is_foggy)
 
     def helper_for(self, mote: int) -> list[int]:
-        """The one that has lately brought a message from it, if any has."""
+        """The one that has lately brought a message from it or taken one for it, if any has."""
         until_s, helper = self._detours.get(mote, (0, 0))
         return [helper] if self.timers.now_s < until_s else []
 
@@ -175,9 +173,9 @@ class Courier:
         digest = rest[:DIGEST_BYTES] if is_long or is_plain else hops.digest_of(radio.layer.mesh_key, rest)
         message, missing = rest, 0
         helped = [one for one in self.transfers if one.helpers] if target != radio.mote else []
-        if any(one.digest == digest and one.to == target for one in helped):
+        if any(one.digest == digest and one.to == target and one.hop != sender for one in helped):
             message = b""
-        elif target != radio.mote and not self._can_help(len(helped), count * is_long):
+        elif target != radio.mote and not self._can_help(helped, count * is_long):
             return
         elif is_long:
             message, missing = self._assemble(sender, count, rest, target == radio.mote)
@@ -186,34 +184,25 @@ class Courier:
             parcel = self.parcel_of(Hop(Missing, [radio.mote, sender], 0, answer))
             parcel.wants_reply, parcel.tries = missing > 0, self.hasty_tries() * self.ways.is_fading
             radio.post(parcel, sender)
-        self._note_way(origin, sender)
+        if origin != radio.mote:
+            self.note_way(origin, sender)
         if target != radio.mote:
             radio.layer.expect_calls("helping", AWAKE_S, 0, _HELPS_FOR_S)
             if message:
                 Transfer(self, target, hop.kind, message, came_by=hop)
             return
-        if hop.kind is Receipt:
-            for transfer in [one for one in self.transfers if one.to == origin and one.digest == message]:
-                transfer.take_answer(origin, 0)
-            return
-        if origin != sender and not missing:
-            for transfer in [one for one in self.transfers if one.kind is Receipt and not one.helpers][:-1]:
-                transfer.stop()
-            Transfer(self, origin, Receipt, digest, first_helper=sender)
         if message and radio.layer.acknowledges and len(self._undelivered) < _ARRIVING_MAX:
             self._undelivered.append((origin, hop.kind, message))
             self.timers.within(_ORDER_S if count == UNANSWERED else _ANSWER_S, self._deliver_all)
         elif message:
             self._deliver(origin, hop.kind, message)
 
-    def _can_help(self, helped: int, fragments: int) -> bool:
-        has_room = helped < _HELPED_MAX and self._helped_fragments() + fragments <= FRAGMENTS_MAX
-        return has_room and self.radio.budget.bulk_left() > _HELPER_FRAMES_MIN * bool(fragments)
+    def _can_help(self, helped: "list[Transfer]", fragments: int) -> bool:
+        held = sum([one.count for one in helped]) + fragments
+        has_frames = self.radio.budget.bulk_left() > held + _HELPER_FRAMES_MIN or not fragments
+        return len(helped) < _HELPED_MAX and held <= _HELPED_FRAGMENTS_MAX and has_frames
 
-    def _helped_fragments(self) -> int:
-        return sum([one.count for one in self.transfers if one.helpers])
-
-    def _note_way(self, origin: int, sender: int) -> None:
+    def note_way(self, origin: int, sender: int) -> None:
         if origin == sender:
             self._detours.pop(origin, None)
         elif self.helper_for(origin) != [sender]:
@@ -250,7 +239,7 @@ class Courier:
     def _take_cars(self, origin: int, tag: bytes, train: list[bytes]) -> dict[int, bytes]:
         """Return all of that message's, which becomes the newest."""
         cars: dict[int, bytes] = {}
-        held = self._helped_fragments()
+        held = 0
         for one in list(self._arriving):
             if one[0] == origin and one[1] == tag:
                 cars = one[2]
@@ -272,7 +261,7 @@ class Courier:
 
 
 class Transfer:
-    """One message on its way. `on_end` is told whether it arrived, unless it is stopped.
+    """One message on its way. `on_end` is told whether it or a helper has it, unless it is stopped.
 
     One that `is_brief` takes no detour and makes no pause, and with no `on_end` it is sent only once.
     What arrives is `message` and then `bulk`. `period_s` and `tries` are a `Parcel`'s.
@@ -291,7 +280,6 @@ class Transfer:
         period_s: float = 0.0,
         tries: int = 0,
         came_by: Hop | None = None,
-        first_helper: int = -1,
     ) -> None:
         layer = courier.radio.layer
         self.to = to
@@ -305,7 +293,9 @@ class Transfer:
         self._effort = period_s, tries
         self._has_link_acks = layer.acknowledges
         self._before = came_by.way[: came_by.at + 1] if came_by else []  # the origin, and the last helper
-        self._wants_receipt = not (came_by or kind is Receipt)
+        self._origin = [
+            one for one in self._before[:1] if one != courier.radio.mote
+        ]  # unless it is this mote
         head = len(message)
         message += bulk
         if is_shared := to in courier.sharers:
@@ -323,14 +313,13 @@ class Transfer:
             message = self.digest + bytes((crc32(tail) & 0xFF,)) + message[:head]
         self._opening = message
         self._hops = [to]  # the neighbours that have yet to be tried in this pass
-        if not (is_brief or is_shared or self.helpers == HELPERS_MAX):
-            first = [first_helper] if first_helper >= 0 else courier.helper_for(to)
-            self._hops = [one for one in first if one not in self._before] + self._hops
+        if not (is_brief or is_shared or self.helpers > 1):
+            self._hops = [one for one in courier.helper_for(to) if one not in self._before] + self._hops
         self.hop = -1  # the one that is being tried, if any is
         self._unanswered = 1  # tries since the last answer, by any hop
-        self._give_up_s = _GIVE_UP_S
+        self._give_up_s = min(_GIVE_UP_S + 40 * self.count, _GIVE_UP_MAX_S) if came_by else _GIVE_UP_S
         self._missing = self._tries = self._passes = self._in_vain = 0
-        self._has_sent_fragments = self._has_arrived = self._was_handed = self._has_sought_helpers = False
+        self._has_sent_fragments = self._has_arrived = self._has_sought_helpers = False
         self._progress_s = int(courier.timers.now_s)
         self._parcel: Parcel | None = None
         courier.transfers.append(self)
@@ -361,8 +350,10 @@ class Transfer:
             self._courier.note_tries(self._unanswered, 4)
             self._unanswered, self._tries = 1, 0
         if not missing:
-            self._note_handed(sender)
-        elif sender == self.hop:
+            self._end_try()
+            self._has_arrived, self.hop = True, sender
+            self._courier.timers.after(_ORDER_S * self._has_link_acks, self._look)
+        elif sender == self.hop and not self._has_arrived:
             has_gained = missing != self._missing and not missing & ~self._missing  # or it had to begin again
             self._missing = missing
             if has_gained:
@@ -373,30 +364,8 @@ class Transfer:
             if has_gained or (has_left and self._in_vain < _IN_VAIN_MAX) or not self._has_sent_fragments:
                 self._try(True)
 
-    def _note_handed(self, neighbour: int) -> None:
-        """That one has it all. If it is a helper, the origin waits for the receipt."""
-        courier = self._courier
-        self._end_try()
-        self._was_handed = True  # so it may be only the receipt that fails to come
-        self._has_arrived |= neighbour == self.to or not self._wants_receipt
-        self._hops, self.hop = [self.to] + [one for one in self._hops if one != self.to], -1
-        wait_s = (
-            _ORDER_S * self._has_link_acks
-            if self._has_arrived
-            else _RECEIPT_S * courier.rounds() + self.count // 2 + courier.patience_ms / 500
-        )
-        courier.timers.after(wait_s, self._look)
-
     def _is_overdue(self) -> bool:
-        is_hasty = self._has_link_acks and self._courier.ways.is_fading and self._courier.rounds() == 1
-        most_s = (
-            self._give_up_s
-            if self._wants_receipt
-            else _RECEIPT_S + self.count // 2
-            if is_hasty
-            else _GIVE_UP_S // 2
-        )
-        return int(self._courier.timers.now_s) > self._progress_s + most_s
+        return int(self._courier.timers.now_s) > self._progress_s + self._give_up_s
 
     def _try(self, with_fragments: bool) -> None:
         """Fragments go only if all of them can be paid for."""
@@ -408,11 +377,9 @@ class Transfer:
             if len(cars) > courier.radio.budget.bulk_left():
                 courier.timers.after(_PAUSE_MAX_S, self._look)
                 return
-        way = self._before[:1] + [courier.radio.mote, self.hop] + [self.to] * (self.hop != self.to)
+        way = self._origin + [courier.radio.mote, self.hop] + [self.to] * (self.hop != self.to)
         body = bytes((self.count if self._is_answered else UNANSWERED,)) + self._opening
-        self._parcel = parcel = courier.parcel_of(
-            Hop(self.kind, way, min(self.helpers, 1), body, self.helpers)
-        )
+        self._parcel = parcel = courier.parcel_of(Hop(self.kind, way, len(self._origin), body, self.helpers))
         if self._has_link_acks:
             parcel.cars, parcel.wants_reply, parcel.on_end = cars, self._is_answered, self._on_called
             if self.hop == self.to:
@@ -434,7 +401,8 @@ class Transfer:
         parcel, wait_s = self._parcel, _ORDER_S
         if parcel and parcel.is_acknowledged:
             self.ack_note = parcel.ack_note
-            self._courier.note_tries(1 + parcel.misses, 12)
+            if parcel.misses < _HASTY_TRIES:
+                self._courier.note_tries(1 + parcel.misses, 4)
             if self._is_answered:
                 wait_s = self._courier.rounds() * _REPLY_S / 2 if parcel.tries else float(_REPLY_S)
         self._courier.timers.after(wait_s, self._look)
@@ -447,13 +415,10 @@ class Transfer:
             most = (1 if self._is_brief else self._courier.rounds()) * (_TRIES if has_left else 1)
         else:
             most = _BARE_TRIES * self._courier.usual_tries // 100
-        if self._has_arrived:
+        is_done = self.hop >= 0 and not self._is_answered and (has_left or not self._has_link_acks)
+        if self._has_arrived or is_done:
+            self._courier.note_way(self.to, self.hop)
             self._end(True)
-        elif self.hop >= 0 and not self._is_answered and (has_left or not self._has_link_acks):
-            if self.hop == self.to:
-                self._end(True)
-            else:
-                self._note_handed(self.hop)
         elif self._is_overdue():
             if self._on_end:
                 self._courier.ways.forget(self.to)  # its list may be out of date
@@ -468,13 +433,17 @@ class Transfer:
     def _try_next_hop(self, with_fragments: bool) -> None:
         courier = self._courier
         self._end_try()
-        if self.helpers and self._hops[:1] == [self.to] and not courier.radio.neighbours.is_usable(self.to):
+        is_far = 0 < self.helpers < HELPERS_MAX and not courier.radio.neighbours.is_usable(self.to)
+        if is_far and self._hops[:1] == [self.to] and not self._passes:
             self._hops.pop(0)
         if not (self._hops or self._has_sought_helpers or self.helpers == HELPERS_MAX):
-            self._hops, self._has_sought_helpers = courier.ways.helpers(self.to, self._before), True
+            but = [] if self._passes else self._before  # by now their links may work again
+            self._hops = courier.ways.helpers(self.to, but, self.helpers < HELPERS_MAX - 2)
+            self._hops += [one for one in self._before[-1:] if is_far and one not in self._hops]
+            self._has_sought_helpers = True
         if self._hops:
             self.hop, self._tries, self._missing = self._hops.pop(0), 0, (1 << self.count) - 1
-            self._try(with_fragments and not (self._was_handed and self.hop == self.to))
+            self._try(with_fragments)
         else:
             self._passes += 1
             self.hop, self._hops, self._has_sought_helpers = -1, [self.to], False

@@ -9,9 +9,9 @@ from frostline.mote.pages.context import Context
 from frostline.mote.pages.courier import AWAKE_S, Courier, Transfer
 
 DOZING_S: Final = 4.0  # between samples, at a leaf of the tree
-_HOP_MS: Final = 400  # about one sample, so that fewer hops win among equals
+_HOP_MS: Final = 900  # so that fewer hops win among equals
 _SPREAD_MS: Final = 2_500  # at random, or half of all calls collide
-_RETRY_MS: Final = 3_500  # for each further try that a call and its answer take over that link
+_RETRY_MS: Final = 3_200  # for each further try that a call and its answer take over that link
 _LINK_MAX_MS: Final = 10_000
 _LONE_MS: Final = 4_000  # where links fade, for one that may have no helper
 # A mote that has spent more than the usual waits for a *toll*, so that the next trunk goes round it.
@@ -102,21 +102,19 @@ class Flood:
         self._settle(-1)
 
     def _call_next(self) -> None:
+        tries = self._courier.hasty_tries() + (not self._courier.ways.is_fading)
         while self._waiting and self._waiting[0][0] <= self._at_ms:
-            self.call(self._waiting.pop(0)[1], self._period_s)
+            self.call(self._waiting.pop(0)[1], self._period_s, tries)
         if self._waiting:
             self._mote.timers.after((self._waiting[0][0] - self._at_ms) / 1_000, self._call_next)
             self._at_ms = self._waiting[0][0]
 
-    def call(self, neighbour: int, period_s: float = 0.0) -> None:
-        """Briefly, if it is known how often that one samples."""
+    def call(self, neighbour: int, period_s: float = DOZING_S, tries: int = 0) -> None:
+        """With no `tries`, until the link layer gives up."""
         if neighbour not in self._calls:
-            on_end, tries = (
-                partial(self._on_end, neighbour),
-                self._courier.hasty_tries() + (not self._courier.ways.is_fading) if period_s else 0,
-            )
+            on_end = partial(self._on_end, neighbour)
             self._calls[neighbour] = Transfer(
-                self._courier, neighbour, Wave, self._pack(), on_end, True, b"", period_s or DOZING_S, tries
+                self._courier, neighbour, Wave, self._pack(), on_end, True, b"", period_s, tries
             )
 
     def unheard(self) -> int:
@@ -126,7 +124,7 @@ class Flood:
     def recall(self, child: int) -> None:
         """It may have rebooted, and would then join again."""
         self._passes, self._spare = 1, []
-        self.call(child, DOZING_S * self._courier.ways.is_fading)
+        self.call(child, DOZING_S, self._courier.hasty_tries() * self._courier.ways.is_fading)
 
     def _on_end(self, neighbour: int, has_arrived: bool) -> None:
         note = self._calls.pop(neighbour).ack_note
@@ -149,8 +147,9 @@ class Flood:
 
     def _call_again(self) -> None:
         self._passes += 1
+        is_last = self._passes >= _PASSES and not self._courier.ways.is_fading
         while self._failed:
-            self.call(self._failed.pop(), DOZING_S * (self._passes < _PASSES))
+            self.call(self._failed.pop(), DOZING_S, 0 if is_last else self._courier.hasty_tries())
 
     def note_joined(self, neighbour: int) -> None:
         """It is in this wave, and needs no call."""
@@ -168,6 +167,8 @@ class Flood:
             self._mote.timers.within(max(self._settled_s - self._mote.timers.now_s, join_s), self._finish)
 
     def _finish(self) -> None:
+        if self.is_busy and self.unheard():  # so that the first turn of a bad spell is not slow
+            self._courier.ways.is_fading = True
         self.is_busy = False
         self._on_done()
 

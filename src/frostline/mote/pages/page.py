@@ -67,6 +67,7 @@ class Page:
         self._receipts_start = _HEAD_BYTES + sum(self._part_bytes)
         # So many pieces are as long as the batches.
         self.pieces_max = shape.generation_size * sum(self._symbol_bytes) // self._receipts_start
+        self._early: dict[int, bytes] = {}  # batches that have overtaken another
         self._pieces: dict[int, bytes] = {}
         self._receipts: dict[int, bytes] = {}  # by source, from the batches
 
@@ -75,21 +76,23 @@ class Page:
         return len(self.batches) == self.terms.batches
 
     def add_batches(self, first: int, data: bytes) -> None:
-        """They must come in order."""
-        while data and first <= len(self.batches) < self.terms.batches:
+        """In any order."""
+        while data and first < self.terms.batches:
             size = self.plan.coding.generation_size * self._symbol_bytes[first]
             if len(data) < size:
                 raise Malformed("a batch ends early")
-            if first == len(self.batches):
-                self._add_batch(data[:size])
+            if first >= len(self.batches) and first not in self._early:
+                self._early[first] = data[:size]
+                self.held_bytes += size
             first, data = first + 1, data[size:]
+        while len(self.batches) in self._early:
+            self._add_batch(self._early.pop(len(self.batches)))
 
     def _add_batch(self, batch: bytes) -> None:
         for body in bodies_of(batch):
             source = source_of(body)
             self._receipts[source] = self._receipts.get(source, b"") + self.receipt_of(body)
         self.batches.append(batch)
-        self.held_bytes += len(batch)
 
     def add_pieces(self, data: bytes) -> None:
         at = 0
@@ -104,6 +107,7 @@ class Page:
 
     def release(self) -> None:
         self.batches, self._pieces, self._receipts, self.held_bytes = [], {}, {}, 0
+        self._early = {}
 
     def has_piece(self, mote: int) -> bool:
         return self.is_whole or mote in self._pieces

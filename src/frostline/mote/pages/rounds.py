@@ -59,6 +59,7 @@ class PageRounds(Rounds):
         self._sampling = 0.0, 0  # the period that the link layer has, and until when
         self._strangers: list[int] = []  # whom the next flood calls, however their links seem
         self._hinted: tuple[int, ...] = ()
+        mote.radio.layer.ack_note = 1  # in no wave
         mote.radio.layer.train_room = self._train_room
 
     def is_in_round(self) -> bool:

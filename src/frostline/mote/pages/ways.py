@@ -3,6 +3,7 @@
 from typing import TYPE_CHECKING, Final
 
 from frostline.coding.primitives import Random
+from frostline.formats.waves import Forecast
 
 if TYPE_CHECKING:
     from frostline.mote.link.transceiver import Transceiver
@@ -27,8 +28,11 @@ class Ways:
         self._rng = rng
         self._lists: dict[int, dict[int, int]] = {}  # by neighbour
         self._vias: dict[int, list[int]] = {}  # by neighbour: those with a better link to both its ends
-        self.is_fading = False  # by the last forecast
+        self.is_fading = self.is_foggy = False  # by the last forecast
         self.silent: list[int] = []  # neighbours that did not answer a flood, and have not been heard since
+
+    def take_forecast(self, forecast: Forecast) -> None:
+        self.is_fading, self.is_foggy = bool(forecast.is_fading or forecast.is_foggy), bool(forecast.is_foggy)
 
     def percent(self, neighbour: int) -> int:
         """In bad weather only the links in use are seen to fall, so then a link's best counts for half."""
@@ -103,15 +107,15 @@ class Ways:
                 counts[mote] = count
         return counts
 
-    def helpers(self, target: int, but: list[int]) -> list[int]:
-        """The neighbours that have the best ways of one or two hops to it."""
+    def helpers(self, target: int, but: list[int], may_be_far: bool = True) -> list[int]:
+        """The neighbours that have the best ways to it, of one hop or, if they `may_be_far`, of two."""
         found = []
         for via, first in sorted(self.own_list().items()):
             if via == target or via in but:
                 continue
             costs = [_cost_of(self._between(via, target))]
             for then, second in self._lists.get(via, {}).items():
-                if then != self._radio.mote and then not in but:
+                if may_be_far and then != self._radio.mote and then not in but:
                     costs.append(_cost_of(second) + _cost_of(self._between(then, target)))
             if min(costs) < _cost_of(0):
                 doubt = self._rng.randrange(_JITTER) + (0 if self._is_working(via) else _JITTER)
