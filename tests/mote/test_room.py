@@ -20,7 +20,7 @@ from tests.support.mote_host import MoteHost
 from tests.support.ram_tables import assert_within_caps
 from tests.support.scripted_round import assign, joined, wait_for
 from tests.support.seasons_on_a_desk import fates, offer_steadily, share_sealed, started
-from tests.support.small_mesh import FULL_SIZE
+from tests.support.small_mesh import FULL_SIZE, breaches, play_mesh
 from tests.support.stored import SUM, pending_on, store_page
 
 ALL = range(6)
@@ -215,12 +215,16 @@ def test_a_source_that_is_full_of_a_backlog_logs_again_though_nothing_is_to_spar
 
 
 @known_bug("S10")
-def test_a_backlog_that_is_larger_than_the_spare_room_seals_within_twice_its_wait(tmp_path, monkeypatch):
-    options, rng = (*SIX, "--readings-per-hour", 28, "--window-hours", 56), Random(1)
-    desk = started(tmp_path, monkeypatch, *options, motes=range(3))
-    backlog = offer_steadily(desk, 28, range(1, 11), 0, rng)
-    desk.start(3, 4, 5)
-    fresh = offer_steadily(desk, 28, range(11, 32), 0, rng)
-    assert fates(desk, fresh[:-56]) == {"sealed": 19 * 28}
+def test_a_backlog_that_is_larger_than_the_spare_room_seals_within_twice_its_wait(tmp_path):
+    longest = room_of(Survey("", 24, 90, "", b"", 48, 16, 4).config_of(0)).longest_window_hours()
+    survey = {"motes": 24, "k": 90, "quorum": 16, "holders": 4, "window_hours": longest}
+    play_mesh(
+        tmp_path,
+        **survey,
+        hours=122,
+        fault=[{"at": 1, "kind": "partition", "motes": [*range(12)], "until": 41}],
+    )
+    found = breaches(tmp_path)
+    assert found.keys() <= {"7"} and all("backlog" in line for line in found.get("7", ()))
     with promised():
-        assert fates(desk, backlog) == {"sealed": 10 * 28}
+        assert not found
