@@ -78,8 +78,8 @@ class PageRounds(Rounds):
         return layer.resume_time(self._hinted[:-HINT_FIELDS], ())
 
     def start(self, has_resumed: bool) -> None:
-        if has_resumed and 0 <= self._mote.state.down_s < SHORT_OUTAGE_S:
-            self._timetable.resume(self._hinted[-HINT_FIELDS:])
+        if not self._mote.state.is_first_boot and 0 <= self._mote.state.down_s < SHORT_OUTAGE_S:
+            self._timetable.resume(self._hinted[-HINT_FIELDS:] if has_resumed else (0, -1, 0))
             if self._timetable.due_in_s() > self._mote.crossing_s:  # so it may be called back to a wave
                 self._mote.radio.layer.expect_calls("helping", AWAKE_S, 0, SILENCE_S // 4)
                 self._unasked, self._asks = sorted(self._courier.ways.own_list()), HAS_REBOOTED

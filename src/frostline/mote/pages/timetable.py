@@ -57,6 +57,8 @@ class Timetable:
         """After a short outage. The time that it gives is no surer than a neighbour's word."""
         mote = self._mote
         self.turn, due_s, delay_s = hint
+        if due_s + delay_s < mote.now_s():  # it may have died of starting that turn, and would again
+            due_s, delay_s = mote.now_s() + mote.period_s, HEIRS * mote.crossing_s + self._election_s()
         self._due_s = min(max(due_s, mote.now_s()), mote.now_s() + mote.period_s)
         self._wait(min(delay_s, (HEIRS + _ELECTION_CROSSINGS) * mote.crossing_s))
 
