@@ -1,4 +1,4 @@
-"""Time a network's commands on a dozen boreholes of twelve depths, logged hourly (journal/site-file.md).
+"""Time a network's commands on a dozen boreholes of twelve depths (journal/archive-speed.md).
 
     python -m benchmarks.long_site FOLDER [--days 365]
 

@@ -1,4 +1,4 @@
-"""Build the archive of a long survey, and time the commands that use it (journal/archive-blocks.md).
+"""Build the archive of a long survey, and time the commands that use it (journal/archive-speed.md).
 
     python benchmarks/long_survey.py FOLDER [--days 365] [--thin 1] [--by-flights] [ROW ...]
 

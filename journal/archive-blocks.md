@@ -54,9 +54,4 @@ Ten days' archive was also timed on an idle machine, a1ef43ab and 77ef08a3 in tu
 | `export` | 15.0 to 19.4, in 44 MB | 6.7 to 9.2, in 238 MB |
 | `export` again | 16.9 to 22.0 | 2.7 to 3.7 |
 
-## What is left
-- `fly` spends 1.5 s on checking 270,000 loose rows, links and recent blocks. That is bounded, and is what lets it fetch damaged readings again while motes have them.
-- `load` and `export` make an object of each value. Of 12 s to read all blocks, zlib takes 6.4 and zstd would take 3.1, which was not worth a dependency. An export has no one hot spot. To reach 40 s it needs blocks of fixed-width arrays, or several processes.
-- After a flight an export writes each changed file whole, and nearly all change. To append would let a failure spoil the earlier export.
-- Over ten years the cost is in 87,600 hours, each a row of a table and a bar of the page.
-- After a killed flight, and while there is damage, commands work on a copy again. Pending readings stay loose, so a mesh that cannot seal for weeks slows the check before a flight.
+[The next page](archive-speed.md) takes up the aims that this missed.

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from datetime import datetime
 from functools import cached_property
-from itertools import groupby, pairwise
+from itertools import chain, groupby, pairwise
 from math import prod
 from operator import itemgetter
 from os import PathLike
@@ -179,10 +179,12 @@ class SurveyData:
         order = np.argsort(np.floor(ats_s), kind="stable") if self._metadata.start else np.arange(len(ats_s))
         motes, are_sealed = _joined((one.mote for one in every), int), _joined(map(_are_sealed, every), bool)
         table = self._table_of(motes[order], ats_s[order], are_sealed[order], self._times(ats_s[order]))
-        table.insert(2, "payload", _joined((one.payload for one in every), object)[order])
-        table["time_in_doubt"] = _joined((one.are_in_doubt() for one in every), bool)[order]
+        table.insert(2, "payload", _objects((one.payload for one in every), len(order))[order])
+        table["time_in_doubt"] = np.frombuffer(b"".join(bytes(one.are_in_doubt()) for one in every), bool)[
+            order
+        ]
         table["stamp"] = self._times(_joined(stamps_s, float)[order])
-        table["reading"] = _joined((one.reading for one in every), object)[order]
+        table["reading"] = _objects((one.reading for one in every), len(order))[order]
         return table
 
     @cached_property
@@ -476,11 +478,17 @@ def _compact(readings: Readings) -> Readings:
 
 
 def _are_sealed(readings: Readings) -> Any:
+    if "pending" not in readings.state:
+        return np.ones(len(readings.state), bool)
     return np.array(readings.state, object) == "sealed"
 
 
 def _joined(columns: Iterable[Any], kind: Any) -> Any:
     return np.concatenate([np.empty(0, kind), *(np.asarray(column, kind) for column in columns)])
+
+
+def _objects(columns: Iterable[Sequence[object]], count: int) -> Any:
+    return np.fromiter(chain.from_iterable(columns), object, count)
 
 
 def _in_utc(unix_s: Any) -> pd.DatetimeIndex:

@@ -1,0 +1,63 @@
+# Making the archive's commands quick
+
+[Blocks](archive-blocks.md) left `fly`, `load` and `export` short of their aims with a year, and the page with ten. Profiles by py-spy showed three causes: blocks read two or three times, an object for each value, and an object for each hour.
+
+All times are of a machine with 30 to 40 runnable processes on its 32 cores, where one command varies by a third. Bytecode is cached, as after an installation. That alone is 0.4 to 1 s of the earlier page's figures.
+
+## What each change gained
+With a year at k = 800, unless a row says otherwise. Most are differences between two profiles.
+
+| change | gain |
+| --- | --- |
+| One pass over the motes. Lines of `readings.csv` wait on disk by stretch of time, and are then sorted | export 99 to 63 s |
+| Cells looked up in small tables, as arrays of bytes | export 63 to 50 s |
+| isal inflates the blocks. zlib-ng took 3.9 s | 6.1 to 3.1 s a pass |
+| Payloads' CRCs by a table for each place, since a CRC is linear | 2.0 to 0.9 s |
+| `readings.csv` is sorted by a thread while `health.csv` is written | about 4 s, given a second core |
+| An export copies each file's *head* from the earlier one, if a digest of the archive before that time still holds | after a flight, 35 to 11 s |
+| SQLite checks the tables' structure on a second connection | the check before a flight, 1.2 to 0.8 s |
+| Finding the archive no longer checks it, since opening it does | 0.2 s of each command, with ten years |
+| Hours before the last month share a step of the chart, if their verdicts and doubts are alike | 2.0 to 0.1 s a page, with ten years |
+| Only unusual readings get objects. One error code used to send all of its mote's down the slow way | 1.7 to 0.1 s a page, with ten years |
+
+The garbage collector now runs seldom while an archive is open. That was not measured apart.
+
+## What failed, or was not done
+- `bytes.replace` to drop the padding was three times as quick as numpy's mask on readings, and three times as slow on temperatures, which have more of it. It also holds the interpreter's lock, so the thread gained nothing.
+- To append to the earlier export would save the copy, but a failure would then spoil that export.
+- To check each mote's rows only as a flight meets it would save a second. Damage would then end the flight, where now it is mended before the take-off.
+- To skip a block's checksum at its second reading would save 1.3 s, and give values that were not checked as they were read.
+
+## What it gives
+`benchmarks/long_survey.py`, before and after in turn, three times each. These are the least and the most seconds.
+
+| | a year, before | a year | two days | ten years, before | ten years |
+| --- | --: | --: | --: | --: | --: |
+| `fly`, until a mote has answered | 2.6 to 3.2 | 2.1 to 2.3 | 1.2 to 1.6 | 3.3 to 3.8 | 2.5 to 2.9 |
+| `health` | 1.3 to 1.6 | 1.0 to 1.1 | 0.9 to 1.0 | 1.5 to 1.9 | 1.1 to 1.3 |
+| one borehole | 1.5 to 1.7 | 1.3 to 1.4 | 1.2 | 3.2 to 3.9 | 1.9 to 2.5 |
+| a mote's page | 0.6 to 0.8 | 0.2 | 0.2 | 5.2 to 6.4 | 0.4 to 0.6 |
+| `watch` | 4.2 to 4.7 | 3.3 to 3.4 | 2.6 to 3.2 | 7.8 to 9.2 | 3.8 to 5.5 |
+
+The drone's first call is 0.33 s before that answer, at 1.7 to 1.8 s in three further runs.
+`export` took 99 s, and now 35, 41, 42 and 49 s in 0.3 GB, with the same bytes. `load` with every profile unpacked took 35 s, and now 20 and 23 s in 2.3 GB. As one table of readings it takes 27 s of processor and 3.0 GB.
+
+A mote's page with ten years misses twice the time of two days. It charts 23,000 profiles where that has 13, and to open the archive and read them takes as long as that whole page.
+After a killed flight a command still checks a whole copy, which takes 6 s with a year. `archive check` takes 132 s.
+
+## A site's commands
+`python -m benchmarks.long_site`: a dozen boreholes of twelve depths, logged hourly. Seconds, once each.
+
+| | a month | a year | ten years |
+| --- | --: | --: | --: |
+| `status`, and likewise `report` | 0.7 | 1.6 | 11 |
+| `archive check` | 0.4 | 1.5 | 12 |
+| `export` | 0.8 | 2.3 | 23 |
+| with NetCDF, GTN-P and Parquet | 1.5 | 3.8 | 34 |
+| one borehole by `load` | 0.7 | 1.2 | 4.4 |
+| `to_xarray` | 1.7 | 2.2 | 11 |
+
+These grow with the record, since a site's flags and gaps are worked out from all of it, by a site file that may have changed. To read each mote once and not twice has since saved a tenth of the processor's time.
+
+A logger's file of 87,600 rows of 60 thermistors took 19.9 s to read and pack. It takes 7.4 s with rows packed as arrays, and gives the same payloads.
+`--follow` paid that for each new row. It now compares the old lines, and parses only an excerpt with the new ones, in 0.4 s. Any edit, fault or new remark makes it parse all again.
