@@ -77,3 +77,6 @@ The round of pages makes 2.2 an hour, not 1.1, and each has a head, a row and a 
 | --- | --: | --: |
 | as it was | 449 | |
 | only a share's sums and a check byte are fetched, since the drone has its head | 428 | 3,672 |
+| and a section has 32 pages, not 16; `--seed 7`, and 2.2 pages an hour in both | 411 | 3,568 |
+
+Longer sections cost a mote that has missed a page twice as many heads. The benchmark's motes miss none.
