@@ -262,3 +262,10 @@ def test_a_fault_at_the_instant_of_a_flight_comes_before_it_whatever_the_roundin
     assert at * 3_600 / 3_600 < at
     play_mesh(tmp_path, hours=0.5, fault=[{"at": at, "kind": "corrupt", "blocks": 9}], flight=[{"at": at}])
     assert not breaches(tmp_path)
+
+
+def test_the_findings_are_the_same_when_decodes_go_to_other_cores(sound_run, monkeypatch):
+    alone = frostline("check", sound_run, "--json", "--jobs", "1")
+    monkeypatch.setattr("frostline.audit.check._MOTE_HOURS_WORTH_FORKING", 0)
+    shared = frostline("check", sound_run, "--json", "--jobs", "2")
+    assert (shared.exit_code, shared.stdout) == (0, alone.stdout)

@@ -146,7 +146,7 @@ class _Search:
             self._tableau, self._free = before
 
     def _motes_outside(self) -> int:
-        return len(np.unique(self._holders[self.outside()]))
+        return int(np.count_nonzero(np.bincount(self._holders[self.outside()])))
 
     def _round_a_point(self) -> Motes:
         centre_m = self._places_m[self._rng.randrange(len(self._places_m))]

@@ -22,6 +22,7 @@ from frostline.errors import UserError
 from frostline.garbage import seldom_collecting
 
 _CHECKERS = (Durability, QuorumDecoding, NoLoss, Integrity, StaleAnswers, Budgets, Liveness, CatchingUp)
+_MOTE_HOURS_WORTH_FORKING = 30_000  # of shares, which take about a second to decode
 
 
 @seldom_collecting()
@@ -59,7 +60,11 @@ def check_history(
         checkers.append(RadioRules(history, jobs))
     for flight in flights:
         say(f"flight {flight.number}: decoding its answers")
-        evidence = FlightEvidence(history, flight)
+        mote_hours = len(flight.current) * min(flight.at, history.record.survey.window_hours)
+        flight_jobs = jobs if mote_hours >= _MOTE_HOURS_WORTH_FORKING else 1
+        for checker in checkers:
+            checker.prepare(flight, flight_jobs)
+        evidence = FlightEvidence(history, flight, flight_jobs)
         on_evidence(evidence)
         # `Integrity` goes last, since it judges the decodes of all the others too.
         for checker in sorted(checkers, key=lambda checker: isinstance(checker, Integrity)):

@@ -6,9 +6,9 @@ them is enough, so owed readings are sorted into groups by the set of batches th
 
 import random
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import chain
 from typing import NamedTuple
 
@@ -17,6 +17,7 @@ import numpy as np
 from frostline.audit.history import History
 from frostline.audit.record import FlightRow, LedgerRow, Motes
 from frostline.audit.share_matrix import ShareMatrix, batches_of
+from frostline.audit.workers import begin
 from frostline.coding.shares import Coding
 from frostline.drone.decode import Decoded, Recovered, decode
 from frostline.errors import Malformed
@@ -60,8 +61,9 @@ def symbols_of(
 class FlightEvidence:
     """One flight's batches, the readings due from it, and every decode that was tried on its answers."""
 
-    def __init__(self, history: History, flight: FlightRow) -> None:
+    def __init__(self, history: History, flight: FlightRow, jobs: int = 1) -> None:
         self.history = history
+        self.jobs = jobs
         self.flight = flight
         self.record = history.record
         self.name = f"flight {flight.number} at hour {flight.at:.3f}"
@@ -78,6 +80,7 @@ class FlightEvidence:
         self.copiers: dict[int, list[int]] = {}  # by batch: the motes with copies of its page
         self._copiers: dict[bytes, list[int]] = defaultdict(list)
         self._pages: dict[bytes, list[tuple[int, HeldShare]]] = defaultdict(list)  # until they are added
+        everyone = self.begin_decode("all answers", flight.current)
         for mote in flight.current:
             with suppress(Malformed):  # the mote then holds nothing, as the decoder will find too
                 self._read_shares(
@@ -85,7 +88,7 @@ class FlightEvidence:
                 )
         for page in sorted(self._pages):
             self._add_page(page, self._pages.pop(page))
-        self.everyone = self.decode("all answers", flight.current)
+        self.everyone = everyone()
         self._place_the_rest()
         self.window_start = self.drone_at - self.record.survey.window_hours
         self.sealed = [row for row in history.safely_sealed if row.sealed_at <= flight.at]
@@ -103,9 +106,18 @@ class FlightEvidence:
 
     def decode(self, label: str, motes: Iterable[int], also: Iterable[bytes] = ()) -> DecodeAttempt:
         """Every attempt is kept, so that each can be held to promise 4."""
+        return self.begin_decode(label, motes, also)()
+
+    def begin_decode(
+        self, label: str, motes: Iterable[int], also: Iterable[bytes] = ()
+    ) -> Callable[[], DecodeAttempt]:
+        """What it returns is to be called once, and waits for the attempt."""
         chosen = list(motes)
         answers = (self.record.answer(self.flight, mote) for mote in chosen)
-        decoded = decode(self.record.survey, chain(also, answers))
+        wait = begin(partial(decode, self.record.survey, chain(list(also), answers)), self.jobs)
+        return lambda: self._keep(label, chosen, wait())
+
+    def _keep(self, label: str, chosen: list[int], decoded: Decoded) -> DecodeAttempt:
         decoded.readings[:] = map(self._found.setdefault, decoded.readings, decoded.readings)
         returned = {row.reading for row in decoded.readings}
         returned = next((one.returned for one in self.attempts if one.returned == returned), returned)

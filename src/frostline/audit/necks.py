@@ -23,8 +23,10 @@ from scipy.sparse.csgraph import (
 
 from frostline.audit.history import History
 from frostline.audit.record import Mask, Motes
+from frostline.audit.workers import share_out
 from frostline.formats.survey import FRAMES_PER_HOUR
 
+_MOTES_WORTH_FORKING = 30_000  # in all the graphs together
 _LOAD_PER_MOTE_MIN = FRAMES_PER_HOUR / 4  # half of what passes a link that delivers half
 _FAR_ENDS = 4
 _PATCH_QUORUMS = 0, 1 / 8, 1 / 4, 1 / 2, 1  # a small patch finds a short arm, and a large one sees past it
@@ -49,22 +51,31 @@ class _Cut(NamedTuple):
     capacity: float
 
 
-def binding_necks(history: History) -> list[Neck]:
+def binding_necks(history: History, jobs: int = 1) -> list[Neck]:
     """The most overloaded of each hour that has any, as the basin is in the middle of it."""
     necks = []
-    known: dict[bytes, list[_Cut]] = {}
     offers = _offers_by_hour(history)
     busiest = int(np.argmax(sum(offers.values())))
     most_width = int(max(map(np.sum, offers.values()), default=0) / _LOAD_PER_MOTE_MIN)
-    for hour, offered in sorted(offers.items()):
-        if offered.sum() <= _LOAD_PER_MOTE_MIN:
-            continue
+
+    def graph_in(hour: int) -> csr_array:
         interval = history.interval_at(hour + 0.5)
-        graph = history.deliveries(interval, history.joined[interval])
-        key = graph.indices.tobytes() + graph.data.tobytes()
-        if graph.nnz and key not in known:
-            known[key] = list(_cuts(graph, busiest, history.record.survey.quorum, most_width))
-        found = [_judge(history, hour, cut, offered) for cut in known.get(key, ())]
+        return history.deliveries(interval, history.joined[interval])
+
+    def cuts_in(hour: int) -> list[_Cut]:
+        graph = graph_in(hour)
+        return list(_cuts(graph, busiest, history.record.survey.quorum, most_width)) if graph.nnz else []
+
+    firsts: dict[bytes, int] = {}  # by graph, the first hour that has it
+    alike = {}
+    for hour in sorted(hour for hour, offered in offers.items() if offered.sum() > _LOAD_PER_MOTE_MIN):
+        graph = graph_in(hour)
+        alike[hour] = firsts.setdefault(graph.indices.tobytes() + graph.data.tobytes(), hour)
+    hours = list(firsts.values())
+    jobs = jobs if len(hours) * history.record.survey.motes >= _MOTES_WORTH_FORKING else 1
+    cuts = dict(zip(hours, share_out(cuts_in, hours, jobs), strict=True))
+    for hour, first in alike.items():
+        found = [_judge(history, hour, cut, offers[hour]) for cut in cuts[first]]
         if binding := [neck for neck in found if 2 * neck.load > neck.capacity]:
             necks.append(max(binding, key=lambda neck: neck.load / neck.capacity))
     return necks

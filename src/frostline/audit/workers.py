@@ -19,8 +19,23 @@ def cores() -> int:
 def share_out(work: Callable[[_Item], _Result], items: Sequence[_Item], jobs: int) -> list[_Result]:
     if jobs == 1:
         return [work(item) for item in items]
-    with ProcessPoolExecutor(jobs, multiprocessing.get_context("fork"), _inherited.append, (work,)) as pool:
+    with _forked(work, jobs) as pool:
         return list(pool.map(_do, items, chunksize=1 + len(items) // (8 * jobs)))
+
+
+def begin(work: Callable[[], _Result], jobs: int) -> Callable[[], _Result]:
+    """Do it meanwhile on another core or, with one job, at once. What is returned waits for its result."""
+    if jobs == 1:
+        result = work()
+        return lambda: result
+    pool = _forked(lambda _: work(), 1)
+    future = pool.submit(_do, None)
+    pool.shutdown(wait=False)
+    return future.result
+
+
+def _forked(work: Callable[[Any], Any], jobs: int) -> ProcessPoolExecutor:
+    return ProcessPoolExecutor(jobs, multiprocessing.get_context("fork"), _inherited.append, (work,))
 
 
 def _do(item: object) -> Any:

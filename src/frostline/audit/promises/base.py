@@ -5,6 +5,7 @@ from typing import ClassVar
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.finding import Finding
 from frostline.audit.history import History
+from frostline.audit.record import FlightRow
 
 
 class Checker:
@@ -18,6 +19,9 @@ class Checker:
         self.record = history.record
         self.jobs = jobs
         self.finding = Finding(self.promise, self.title)
+
+    def prepare(self, flight: FlightRow, jobs: int) -> None:
+        """Begin what needs no evidence, while that is gathered."""
 
     def examine(self, evidence: FlightEvidence) -> None:
         """Hold one flight to the promise."""

@@ -17,8 +17,9 @@ from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import DATA_LOSSES, LedgerRow, Mask, Record
-from frostline.audit.share_matrix import bits_of
+from frostline.audit.share_matrix import Sums, bits_of
 from frostline.audit.subsets import contiguous
+from frostline.audit.workers import share_out
 
 
 def _legible(evidence: FlightEvidence) -> Mask:
@@ -42,8 +43,8 @@ class Quarters:
 
     def fewest_outside(self, holders: int) -> tuple[int, str]:
         """How many holders lie outside the quarter that has most of them, and which that is."""
-        outside, quarter = min(((holders & ~quarter).bit_count(), quarter) for quarter in self._labels)
-        return outside, self._labels[quarter]
+        negated, quarter = min([(-(holders & quarter).bit_count(), quarter) for quarter in self._labels])
+        return holders.bit_count() + negated, self._labels[quarter]
 
 
 class Durability(Checker):
@@ -68,16 +69,19 @@ class Durability(Checker):
             for fault in self.record.faults
             if fault.kind in DATA_LOSSES and fault.at <= evidence.flight.at
         ]
+        of_owed = (evidence.batches[number].sums for group in evidence.groups for number in group.batches)
+        pages = list(dict.fromkeys(of_owed))
+        found = share_out(lambda place: pages[place].mixers(survey.motes), range(len(pages)), evidence.jobs)
+        by_page = dict(zip(pages, found, strict=True))
 
-        @cache
-        def mixers(number: int) -> list[int]:
-            return evidence.batches[number].mixers(survey.motes)
+        def mixers(sums: Sums, symbols: range) -> int:
+            return reduce(or_, by_page[sums][symbols.start : symbols.stop], 0)
 
         few = []
         concentrated = []
         for row in evidence.owed:
             places = evidence.symbols[row.reading].items()
-            holders = reduce(or_, (mixers(batch)[one] for batch, symbols in places for one in symbols), 0)
+            holders = reduce(or_, (mixers(evidence.batches[batch].sums, some) for batch, some in places), 0)
             damaged = reduce(or_, (motes for end, motes in losses if end >= row.at), 0)
             self._ruled_out[row.reading] |= legible & ~damaged & ~holders
             stripes = {history.stripes[evidence.batches[batch].holders[0]] for batch, _ in places}

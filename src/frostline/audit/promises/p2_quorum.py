@@ -16,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 
 from frostline.audit.adversary import blind_by_design, blind_set
-from frostline.audit.evidence import DueReadings, FlightEvidence
+from frostline.audit.evidence import DecodeAttempt, DueReadings, FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.promises.base import Checker
 from frostline.audit.promises.eviction_order import EvictionOrder
@@ -62,11 +62,12 @@ class QuorumDecoding(Checker):
         if not evidence.groups:
             return
         attack = _Attack(evidence, self.jobs)
+        quorums = []
         for figure, orders in (("random", slice(_RANDOM_ORDERS)), ("shape", slice(_RANDOM_ORDERS, None))):
             needed = attack.needed[:, orders].max(axis=0)
             label, motes = attack.orders[orders][needed.argmax()]
             self.finding.most(f"needed_{figure}", int(needed.max()))
-            self._try(evidence, label, motes[:quorum].tolist())
+            quorums.append(evidence.begin_decode(label, motes[:quorum].tolist()))
         blind = attack.strongest()
         self.finding.most("largest_blind_set", size := attack.size_of(blind.motes))
         self.finding.count("groups", len(attack.groups))
@@ -77,7 +78,9 @@ class QuorumDecoding(Checker):
         evidence.rng.shuffle(others)
         names = " and ".join(evidence.batches[number].name for number in blind.group.batches) or "no batch"
         label = f"the adversary's quorum ({size} motes are blind to {names})"
-        self._try(evidence, label, self._first_quorum([*blind.motes.tolist(), *others]))
+        quorums.append(evidence.begin_decode(label, self._first_quorum([*blind.motes.tolist(), *others])))
+        for attempt in quorums:
+            self._judge(evidence, attempt())
 
     def _first_quorum(self, motes: list[int]) -> list[int]:
         survey = self.record.survey
@@ -89,8 +92,7 @@ class QuorumDecoding(Checker):
 
         return sorted(motes, key=is_spare)[: survey.quorum]
 
-    def _try(self, evidence: FlightEvidence, label: str, motes: list[int]) -> None:
-        attempt = evidence.decode(label, motes)
+    def _judge(self, evidence: FlightEvidence, attempt: DecodeAttempt) -> None:
         missing = [
             f"{row.reading}, sealed at hour {row.sealed_at:.3f}"
             for row in evidence.owed

@@ -11,7 +11,9 @@ from typing import NamedTuple
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.promises.base import Checker
+from frostline.audit.record import FlightRow
 from frostline.audit.values import ValueCheck
+from frostline.audit.workers import begin
 from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
 from frostline.drone.decode import Recovered
@@ -56,16 +58,22 @@ class ArchiveIntegrity(Checker):
         super().__init__(history, jobs)
         self._values = ValueCheck(history)
         self._scratch = tempfile.TemporaryDirectory(prefix="frostline-check-")
+        self._path = Path(self._scratch.name) / "archive.sqlite"
         self._is_given = given is not None
         self._last = self._judge(given, str(given)) if given else _Export(-math.inf, {}, [], {}, [], set())
+
+    def prepare(self, flight: FlightRow, jobs: int) -> None:
+        if not self._is_given:
+            self._is_all_well = begin(
+                lambda: not fly_again(self.record.path, flight.number, self._path).gaps, jobs
+            )
 
     def examine(self, evidence: FlightEvidence) -> None:
         if self._is_given:
             return
-        path = Path(self._scratch.name) / "archive.sqlite"
         label = f"the archive after {evidence.name}"
-        says_all_is_well = not fly_again(self.record.path, evidence.flight.number, path).gaps
-        export = self._judge(path, label)
+        says_all_is_well = self._is_all_well()
+        export = self._judge(self._path, label)
         self._check_complete(evidence, export, label)
         self._check_lasting(evidence, export, label)
         kept = {found.reading for found in export.readings}

@@ -29,15 +29,19 @@ class Integrity(Checker):
         away_m = distances_m(positions_m, positions_m[evidence.rng.choice(answered)])
         evidence.rng.shuffle(answered)
         current = [mote for mote in answered if evidence.flight.current[mote]]
-        for attempt in (
-            evidence.decode("a few motes", answered[:_FEW_MOTES]),
-            evidence.decode("a small patch", sorted(answered, key=away_m.__getitem__)[: quorum // 3]),
-        ):
-            self._check_nothing_withheld(evidence, attempt)
-        evidence.decode("current motes", current[:quorum])
-        evidence.decode(
-            "the stalest motes", sorted(answered, key=evidence.flight.current.__getitem__)[:quorum]
-        )
+        few = [
+            evidence.begin_decode("a few motes", answered[:_FEW_MOTES]),
+            evidence.begin_decode("a small patch", sorted(answered, key=away_m.__getitem__)[: quorum // 3]),
+        ]
+        stalest = sorted(answered, key=evidence.flight.current.__getitem__)
+        quorums = [
+            evidence.begin_decode("current motes", current[:quorum]),
+            evidence.begin_decode("the stalest motes", stalest[:quorum]),
+        ]
+        for wait in few:
+            self._check_nothing_withheld(evidence, wait())
+        for wait in quorums:
+            wait()
         picked = None
         if self.record.survey.stripes > 1:
             short = evidence.rng.randrange(self.record.survey.stripes)
@@ -85,11 +89,9 @@ class Integrity(Checker):
             return
         places = evidence.places(attempt.motes)
         size = len(attempt.motes)
-        withheld = [
-            row.reading
-            for batches, readings in evidence.groups
-            if any(evidence.batches[number].needed(places, size) <= size for number in batches)
-            for row in readings
-            if row.reading not in attempt.returned
-        ]
+        withheld = []
+        for batches, readings in evidence.groups:
+            absent = [row.reading for row in readings if row.reading not in attempt.returned]
+            if absent and any(evidence.batches[number].needed(places, size) <= size for number in batches):
+                withheld += absent
         self.finding.breach(f"{attempt.label}: of full rank, yet not returned", withheld)

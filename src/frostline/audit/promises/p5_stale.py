@@ -32,13 +32,16 @@ class StaleAnswers(Checker):
         if not current:
             return
         soundest = sorted(current, key=lambda mote: (not current[mote], mote in stale, evidence.rng.random()))
-        base = evidence.decode("the soundest motes", soundest[: self.record.survey.quorum])
-        added = sorted(stale.difference(base.motes))
+        del soundest[self.record.survey.quorum :]
+        sound = evidence.begin_decode("the soundest motes", soundest)
+        added = sorted(stale.difference(soundest))
         self.finding.count("stale_answers", len(added))
         also = (
-            file for files in (self._junk(evidence, base.motes[0]), self._older(evidence)) for file in files
+            file for files in (self._junk(evidence, soundest[0]), self._older(evidence)) for file in files
         )
-        self._compare(base, evidence.decode("with junk, old and stale answers", added + base.motes, also))
+        mixed = evidence.begin_decode("with junk, old and stale answers", added + soundest, also)
+        base = sound()
+        self._compare(base, mixed())
         self._compare(base, evidence.everyone)
 
     def conclude(self) -> None:

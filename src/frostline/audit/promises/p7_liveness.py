@@ -66,7 +66,7 @@ class Liveness(Checker):
 
     @cached_property
     def _necks(self) -> list[Neck]:
-        return binding_necks(self.history)
+        return binding_necks(self.history, self.jobs)
 
     @cached_property
     def _load(self) -> Counter[int]:
