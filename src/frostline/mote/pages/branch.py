@@ -348,6 +348,8 @@ class Branch:
                 child.serve(self.terms, self._echo, page, outcome)
 
     def _shared_percent(self) -> int:
+        if not self._mote.radio.layer.shares_bursts:
+            return 100
         return 2 * _SHARED_PERCENT if self._courier.ways.is_fading else _SHARED_PERCENT
 
     def _share_batches(self, page: Page, now_s: int) -> list[Child]:

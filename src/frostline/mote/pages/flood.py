@@ -90,7 +90,8 @@ class Flood:
             if neighbour not in ways.silent and (wait_ms <= _AWAITED_MS or not ways_round[neighbour]):
                 self._awaited.append(neighbour)
         self._waiting.sort()
-        for at in range(_FORK_MAX, len(self._waiting)) if ways.is_fading and wave.depth < _FORK_DEPTH else []:
+        shares_few = ways.is_fading or not mote.radio.layer.shares_bursts
+        for at in range(_FORK_MAX, len(self._waiting)) if shares_few and wave.depth < _FORK_DEPTH else []:
             self._waiting[at] = (
                 self._waiting[at][0] + _FORK_MS * (_FORK_DEPTH - wave.depth),
                 self._waiting[at][1],
