@@ -34,7 +34,7 @@ from frostline.mote.pages.courier import Courier, Transfer
 from frostline.mote.pages.flood import Flood
 from frostline.mote.pages.marks import Marks
 from frostline.mote.pages.page import Page
-from frostline.mote.pages.stakes import Stakes, number_of
+from frostline.mote.pages.stakes import Stakes, affordable, number_of
 from frostline.mote.pages.timetable import HEIRS, Timetable, passed_on
 
 _CHILDREN_MAX: Final = 48  # as many as a mote has neighbours
@@ -302,6 +302,8 @@ class Branch:
         self.terms, self._echo, self.cargo, self._lifted = terms, echo, [], []
         self._timetable.take_terms(self.wave, terms)
         self.wave.is_closed = 1
+        heavy = [child.id for child in self._children if 8 * child.motes() > self._mote.config.quorum]
+        self._courier.ways.heavy = heavy + [self.parent] * bool(heavy)
         self._courier.ways.take_forecast(terms.forecast)
         self._stakes.take_terms(self.wave.name, terms)
 
@@ -418,7 +420,11 @@ class Branch:
                 report.sums[EARNING] = 0
             report.candidates = passed_on(self.candidates(), is_most)
         report.parts = self.marks.take_frame(_PARTS_BYTES_MAX)
-        cargo = self.cargo[: self._spare_frames()]
+        cargo = (
+            affordable(self.cargo, self._own_affords(), self._lifted_count)[: self._spare_frames()]
+            if self.cargo
+            else []
+        )
         report.cargo, self.cargo = cargo[:_CARGO_MAX], cargo[_CARGO_MAX:]
         self._lifted += report.cargo
         self._lifted_count += len(report.cargo)
@@ -440,12 +446,17 @@ class Branch:
         self.step()
 
     def _spare_frames(self) -> int:
-        return max(self._mote.radio.budget.bulk_left() - _KEPT_FRAMES * (1 + self._courier.ways.is_fading), 0)
+        return max(
+            self._mote.radio.budget.bulk_left() - _KEPT_FRAMES * (2 + self._courier.ways.is_fading) // 2, 0
+        )
 
     def affords(self) -> int:
         """The readings that this mote can pass on, and so can each relay below that a seal needs."""
-        quorum, most = self._mote.config.quorum, self._mote.page_readings
-        whole = 1 + quorum // 3  # about so many pieces are as long as the page
+        large = [child.affords for child in self._children if 4 * child.motes() > self._mote.config.quorum]
+        return min(large + [self._own_affords()])
+
+    def _own_affords(self) -> int:
+        whole = 1 + self._mote.config.quorum // 3  # about so many pieces are as long as the page
         is_fading = self._courier.ways.is_fading  # so half of all trains are not shared, and some go twice
         frames, shared = 1, 0  # for each hundred that the page fills
         for child in self._children:
@@ -456,6 +467,5 @@ class Branch:
                 frames, shared = frames + tries - shared, 50 if is_fading else 100
             else:
                 frames += part * tries // 100
-            if 4 * child.motes() > quorum:
-                most = min(most, child.affords)
-        return min(most, _READINGS_IN_100_FRAMES * self._spare_frames() // (frames + frames // 3 * is_fading))
+        frames += frames // 5 * is_fading
+        return min(2 * self._mote.page_readings, _READINGS_IN_100_FRAMES * self._spare_frames() // frames)

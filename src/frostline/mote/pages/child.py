@@ -7,12 +7,14 @@ from frostline.formats.marks import HOLDS, PLACES_MAX, ids_in, parse_parts
 from frostline.formats.waves import EARNING, MOTES, SUMS, Offer, Outcome, Report, Terms
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.courier import Courier, Transfer
+from frostline.mote.pages.flood import DOZING_S
 from frostline.mote.pages.page import Page
 from frostline.mote.pages.timetable import HEIRS
 
 REPORT_EVERY_S: Final = 60  # while a mote is waited for, to show that it lives
 _RECALL_S: Final = REPORT_EVERY_S + 25  # after which it is called to the wave again
 SILENCE_S: Final = REPORT_EVERY_S + 120  # after which it is not waited for. Most flickers end by then
+RELAYED_MIN: Final = 10  # motes, for a relay to wait long for the outcome
 _STALLED_S: Final = 8  # after which a batch holds up no sibling
 WANTS_MAX: Final = 400  # ids. A branch that wants so many takes the whole page, so the rest need no names
 _ECHOES_MAX: Final = 48  # reports of the parent's. A later one echoes what that one did
@@ -162,7 +164,19 @@ class Child:
                 return
         if outcome and not self._knows_outcome and (self.has_source or self._has_heir(terms)):
             self._knows_outcome = True
-            self._transfer = Transfer(self._courier, self.id, Outcome, outcome.pack(), self._on_end)
+            is_brief = (
+                self._courier.ways.is_fading and self.motes() < RELAYED_MIN
+            )  # the next wave tells it too
+            self._transfer = Transfer(
+                self._courier,
+                self.id,
+                Outcome,
+                outcome.pack(),
+                self._on_end,
+                is_brief,
+                b"",
+                DOZING_S * is_brief,
+            )
 
     def _has_heir(self, terms: Terms | None) -> bool:
         """The first, whose wave will tell the outcome to all."""

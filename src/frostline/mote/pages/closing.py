@@ -31,7 +31,7 @@ from frostline.mote.events import Obstacle
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.page import SUMS_BYTES_MAX, places_for
-from frostline.mote.pages.stakes import age_minutes
+from frostline.mote.pages.stakes import affordable, age_minutes
 from frostline.mote.pages.tally import Tally
 from frostline.mote.seal_bound import usual_slack
 from frostline.mote.store.spreading import has_grown, sample_of
@@ -126,8 +126,10 @@ class Closing:
     def close(self, before: list[bytes]) -> tuple[Terms, list[bytes]]:
         """The terms and the batches."""
         branch, plan = self._branch, self._sealing or self._plan_to_store()
-        room = min(branch.affords(), self._flash_batches(plan) * self._mote.shape.readings)
-        cargo = branch.cargo[:room] if self._is_worth_storing() else []
+        room = min(
+            branch.affords(), self._mote.page_readings, self._flash_batches(plan) * self._mote.shape.readings
+        )
+        cargo = affordable(branch.cargo, branch.affords())[:room] if self._is_worth_storing() else []
         sooner_s = self._mote.sooner_s if self._should_hurry(len(cargo)) else 0
         terms = Terms(self._forecast(room, len(cargo), self._mote.period_s - sooner_s))
         terms.sooner_s = sooner_s
@@ -163,18 +165,19 @@ class Closing:
         mote, sums, tally = self._mote, self._sums, self._tally
         if not self.can_seal or sums[LOAD] > _HURRIED_LOAD_MAX * sums[MOTES]:
             return False
-        if self._is_fading() and 3 * (mote.now_s() - self._branch.joined_s) > mote.period_s:
-            return False  # the two would overlap
+        is_heavy = (
+            self._is_fading() and 2 * sums[FRESH] > mote.page_readings
+        )  # for a trunk that needs helpers
         missed = min(self._branch.wave.forecast.reach, tally.members) - tally.members + tally.absent()
         has_left = _LEFT_SHARE * (sums[FRESH] + sums[OLD] - taken) > max(taken, mote.page_readings // 4)
         return (
-            has_left or self._is_at_risk or _MISSED_SHARE * (missed - 1) > tally.members
+            has_left or is_heavy or self._is_at_risk or _MISSED_SHARE * (missed - 1) > tally.members
         ) and mote.state.store.spare_bytes() > 0
 
     def _forecast(self, room: int, taken: int, period_s: int) -> Forecast:
         """The chances admit a little more than a page, so however much waits, a turn lifts about one."""
         sums, tally = self._sums, self._tally
-        room = max(room, self._mote.page_readings * 3 // 4)  # the next turn has other relays
+        room = max(room, self._mote.page_readings * 2 // 3)  # the next turn has other relays
         will_be_fresh = max(sums[FRESH] - taken, 0) + self._mote.config.readings_per_hour * period_s // HOUR_S
         will_be_old = max(sums[OLD] - max(taken - sums[FRESH], 0), 0)
         fresh = min(1 + CERTAIN * 13 * room // (10 * will_be_fresh + 10), CERTAIN)

@@ -120,6 +120,16 @@ class Courier:
             held += (transfer.count + 1) * FRAME_BYTES if transfer.helpers or transfer.kind is Report else 0
         return held
 
+    def release(self) -> bool:
+        """Give up the oldest message that is arriving, or else one that it helps. Return whether any was."""
+        helped = [one for one in self.transfers if one.helpers]
+        if len(self._arriving) > bool(helped):
+            self._arriving.pop(0)
+            return True
+        if helped:
+            helped[-1].stop()
+        return bool(helped)
+
     def rounds(self) -> int:
         """Of tries, for each hop."""
         return 3 if self.ways.is_foggy else 1
@@ -200,7 +210,9 @@ class Courier:
     def _can_help(self, helped: "list[Transfer]", fragments: int) -> bool:
         held = sum([one.count for one in helped]) + fragments
         has_frames = self.radio.budget.bulk_left() > held + _HELPER_FRAMES_MIN or not fragments
-        return len(helped) < _HELPED_MAX and held <= _HELPED_FRAGMENTS_MAX and has_frames
+        room = fragments + FRAGMENTS_MAX  # so that one of its own can still come
+        has_room = not fragments or self.radio.layer.train_room(room) == room
+        return has_room and len(helped) < _HELPED_MAX and held <= _HELPED_FRAGMENTS_MAX and has_frames
 
     def note_way(self, origin: int, sender: int) -> None:
         if origin == sender:

@@ -12,6 +12,7 @@ DOZING_S: Final = 4.0  # between samples, at a leaf of the tree
 _HOP_MS: Final = 900  # so that fewer hops win among equals
 _SPREAD_MS: Final = 2_500  # at random, or half of all calls collide
 _RETRY_MS: Final = 3_200  # for each further try that a call and its answer take over that link
+_LISTENING_PACE: Final = 4  # times as fast, where no call waits for a sample
 _LINK_MAX_MS: Final = 10_000
 _LONE_MS: Final = 4_000  # where links fade, for one that may have no helper
 # A mote that has spent more than the usual waits for a *toll*, so that the next trunk goes round it.
@@ -78,6 +79,7 @@ class Flood:
         load = mote.radio.budget.spent() + owed_frames
         toll_ms = _toll_ms(load - forecast.load, _LOAD_FRAMES, _LOAD_MAX_MS)
         toll_ms += _toll_ms(mote.wear_mj() - forecast.wear, _WEAR_MJ + forecast.wear // 3, _WEAR_MAX_MS)
+        pace = _LISTENING_PACE if mote.radio.layer.overhears else 1
         ways_round = ways.for_a_flood()
         for peer in peers or mote.radio.neighbours.worth_calling():  # any may be a child from before a reboot
             ways_round.setdefault(peer, 0)
@@ -86,7 +88,7 @@ class Flood:
             link_ms = min(_RETRY_MS * typical * typical // (percent * percent) - _RETRY_MS, _LINK_MAX_MS)
             link_ms += _LONE_MS if ways.is_fading and ways.is_lone(neighbour) else 0
             wait_ms = _HOP_MS + link_ms + (toll_ms if wave.depth else 0)
-            self._waiting.append((wait_ms + mote.rng.randrange(_SPREAD_MS), neighbour))
+            self._waiting.append(((wait_ms + mote.rng.randrange(_SPREAD_MS)) // pace, neighbour))
             if neighbour not in ways.silent and (wait_ms <= _AWAITED_MS or not ways_round[neighbour]):
                 self._awaited.append(neighbour)
         self._waiting.sort()

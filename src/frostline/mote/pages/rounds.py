@@ -18,7 +18,7 @@ from frostline.formats.records import HintRecord, to_signed, to_unsigned
 from frostline.formats.waves import HAS_REBOOTED, Links, Offer, Outcome, Report, Wave
 from frostline.mote.events import LeaveReason, RoundJoined, RoundStarted, StartReason
 from frostline.mote.pages.branch import Branch
-from frostline.mote.pages.child import SILENCE_S
+from frostline.mote.pages.child import RELAYED_MIN, SILENCE_S
 from frostline.mote.pages.context import ARRIVING_BYTES_MIN, HELD_BYTES_MAX, Context
 from frostline.mote.pages.courier import AWAKE_S, Courier, Transfer
 from frostline.mote.pages.flood import DOZING_S
@@ -36,7 +36,7 @@ _STRANGERS_MAX: Final = 3
 _PERIODS_S: Final = (40, AWAKE_S), (10, 1.0), (3, 2.0), (0, DOZING_S)
 _POOR_PERCENT: Final = 70  # over a poorer link a call takes several samples, so those come twice as often
 _SAMPLES_FOR_S: Final = 14 * 60  # after a wave's last event here, by when it has mostly gone on or failed
-_VOTED_SAMPLES_FOR_S: Final = 5 * 60  # likewise, once the branch has had its pieces
+_VOTED_SAMPLES_FOR_S: Final = 4 * 60  # likewise, once the branch has had its pieces
 _REJOIN_S: Final = 22  # after a reboot, by when its parent has been told, and has called it back
 _ASKING_GAP_S: Final = 20  # at most, between requests for lists, which would otherwise collide
 _ASLEEP_S: Final = 8.0  # between samples, at most
@@ -167,6 +167,9 @@ class PageRounds(Rounds):
                 branch.release_spare()
             for branch in reversed(self._branches):
                 branch.release_cargo(self._excess_bytes())
+            self._drop([one for one in self._branches[:-1] if one.is_over() and self._excess_bytes()])
+            while self._excess_bytes() and self._courier.release():
+                pass
             while self._branches and self._excess_bytes():
                 self._drop(self._branches[:1])
 
@@ -299,7 +302,10 @@ class PageRounds(Rounds):
         periods = [period for period in [self._period_for(branch) for branch in self._branches] if period]
         period_s, now_s, for_s = min(periods) if periods else 0.0, self._mote.now_s(), 0
         if periods:
-            is_waiting = any(one.is_busy or one.awaits_offer() for one in self._branches)
+            is_waiting = any(
+                one.is_busy or one.awaits_offer() or (one.motes() >= RELAYED_MIN and not one.is_over())
+                for one in self._branches
+            )
             for_s = _SAMPLES_FOR_S if is_waiting else _VOTED_SAMPLES_FOR_S
         if period_s != self._sampling[0] or (periods and abs(now_s + for_s - self._sampling[1]) > 60):
             self._sampling = period_s, now_s + for_s

@@ -42,6 +42,12 @@ def age_minutes(cargo: bytes) -> int:
     return _IS_OLD - 1 - int.from_bytes(cargo[:RANK_BYTES], "big") % _IS_OLD
 
 
+def affordable(cargo: list[bytes], affords: int, lifted: int = 0) -> list[bytes]:
+    """Old readings may take only half of what the relays can afford, since fresh ones may need them next."""
+    fresh = len([one for one in cargo if one[0] < _IS_OLD >> 8])
+    return cargo[: max(min(fresh, affords - lifted), affords // 2 - lifted, 0)]
+
+
 class _Stake:
     """What one boot knows of one page."""
 

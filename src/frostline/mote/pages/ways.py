@@ -29,6 +29,7 @@ class Ways:
         self._lists: dict[int, dict[int, int]] = {}  # by neighbour
         self._vias: dict[int, list[int]] = {}  # by neighbour: those with a better link to both its ends
         self.is_fading = self.is_foggy = False  # by the last forecast
+        self.heavy: list[int] = []  # neighbours that have a large branch of the last wave to pay for
         self.silent: list[int] = []  # neighbours that did not answer a flood, and have not been heard since
 
     def take_forecast(self, forecast: Forecast) -> None:
@@ -119,6 +120,7 @@ class Ways:
                     costs.append(_cost_of(second) + _cost_of(self._between(then, target)))
             if min(costs) < _cost_of(0):
                 doubt = self._rng.randrange(_JITTER) + (0 if self._is_working(via) else _JITTER)
+                doubt += 2 * _JITTER * (via in self.heavy)
                 found.append((_cost_of(first) + min(costs) + doubt, via))
         return [via for _, via in sorted(found)[:_HELPERS_TRIED]]
 
