@@ -97,3 +97,14 @@ def test_wiped_motes_that_have_been_written_off_do_not_keep_the_roster_from_seal
     wipe = {"at": 0.5, "kind": "wipe", "until": 1.2, "motes": list(range(9, 15))}
     run = play_mesh(tmp_path, PAGES, **BENCH | {"neighbours": 14}, fault=[wipe], flight=[{"at": 1}])
     assert all(one.sealed_at_s for one in run.ledger if one.reading and 1.2 < one.offer.at_s / HOUR_S < 3)
+
+
+def test_a_short_reboot_of_every_mote_leaves_the_timetable_as_it_was(tmp_path):
+    keys = BENCH | {
+        "hours": 2,
+        "radio": {"model": "board", "neighbours": 6, "loss": 0.1},
+        "flight": [{"at": 1.9}],
+    }
+    run = play_mesh(tmp_path, PAGES, **keys, fault=[{"at": 1.2, "until": 1.21, "kind": "crash"}])
+    assert max(waits_minutes(run, 0, 1.5)) < TURN_MINUTES
+    assert count(run, RoundStarted) == count(run, RoundDecided) == 2

@@ -90,7 +90,7 @@ class Closing:
             blind = quorum - 1 - absent - spare
             roomy = thin_bound.choose(self._places, blind, shape, quorum, size)
             rows_max = max(plan.coding.rows_each, 1 if is_calm else _WARY_ROWS_MAX)
-            if roomy and (roomy.coding.rows_each <= rows_max or 6 * spare <= quorum):
+            if roomy and (roomy.coding.rows_each <= rows_max or self._has_reboots or 6 * spare <= quorum):
                 return roomy
             spare = spare * 5 // 6
         return plan

@@ -1,0 +1,91 @@
+"""What mends a wave in place: helpers, a child that says everything again, and a relay that is called back."""
+
+import pytest
+
+from frostline.formats import waves
+from frostline.formats.limits import HOUR_S
+from frostline.mote.events import RoundStarted
+from frostline.mote.pages.context import HELD_BYTES_MAX, PERIOD_MAX_S
+from frostline.mote.pages.rounds import PageRounds
+from frostline.mote.pages.stakes import affordable
+from tests.mote.pages.test_page_links import Seven
+
+
+def a_line_before_its_second_turn():
+    """With a reading at each mote."""
+    mesh = Seven()
+    mesh.passes = lambda sender, receiver, _: abs(sender - receiver) == 1
+    mesh.hosts[0].offer()
+    mesh.wait(HOUR_S / 2)
+    return mesh, mesh.sealed() | {host.offer() for host in mesh.hosts}
+
+
+def assert_sealed_by_one_wave(mesh, readings):
+    turns = sum(mesh.count(RoundStarted))
+    mesh.wait(PERIOD_MAX_S)
+    assert mesh.sealed() == readings and sum(mesh.count(RoundStarted)) <= turns + 1
+    assert not any(one.wave.repeat for host in mesh.hosts for one in host.mote.rounds._branches)
+
+
+def has_load(kind, raw):
+    if kind is waves.Offer:
+        return bool(waves.parse_offer(raw).data)
+    return kind is waves.Report and not waves.parse_report(raw).sums and bool(waves.parse_report(raw).parts)
+
+
+@pytest.mark.parametrize("lost_kind", [waves.Offer, waves.Report])
+def test_pieces_or_votes_that_are_lost_after_they_were_answered_go_again(monkeypatch, lost_kind):
+    """As when their helper dies."""
+    mesh, readings = a_line_before_its_second_turn()
+    take, lost = PageRounds._take_message, set()
+
+    def lose_each_motes_first(self, sender, kind, raw):
+        if (
+            kind is lost_kind
+            and has_load(kind, raw)
+            and self._branches[-1].wave.depth <= 1
+            and self not in lost
+        ):
+            lost.add(self)
+        else:
+            take(self, sender, kind, raw)
+
+    monkeypatch.setattr(PageRounds, "_take_message", lose_each_motes_first)
+    for host in mesh.hosts:
+        host.mote.rounds._courier._deliver = host.mote.rounds._take_message
+    assert_sealed_by_one_wave(mesh, readings)
+    assert lost
+
+
+def test_a_relay_that_forgets_its_wave_is_called_back_and_told_everything_again():
+    mesh, readings = a_line_before_its_second_turn()
+    while not (
+        relays := [
+            host.mote.rounds
+            for host in mesh.hosts
+            for one in host.mote.rounds._branches[-1:]
+            if one.wave.turn == 2 and one.wave.depth == 1 and one._children
+        ]
+    ):
+        mesh.wait(0.1)
+    relays[0]._stakes.forget()
+    relays[0]._drop(list(relays[0]._branches))
+    assert_sealed_by_one_wave(mesh, readings)
+
+
+def test_stray_fragments_are_given_up_before_a_wave_is():
+    mesh, _ = a_line_before_its_second_turn()
+    rounds = mesh.hosts[3].mote.rounds
+    (branch,) = rounds._branches
+    branch._wants_piece, branch.page.held_bytes = True, 34_000
+    for sender in 2, 4:
+        rounds._courier._take_cars(sender, b"t", [bytes([64 + one]) + b"t" + bytes(114) for one in range(35)])
+    assert rounds.held_bytes() > HELD_BYTES_MAX
+    rounds._make_room()
+    assert rounds._branches == [branch] and rounds.held_bytes() < HELD_BYTES_MAX
+
+
+def test_old_readings_take_only_half_of_what_the_relays_can_afford():
+    fresh, old = [b"\x7f"] * 30, [b"\xff"] * 200
+    assert [len(affordable(fresh + old, affords)) for affords in (20, 50, 100, 500)] == [20, 30, 50, 230]
+    assert len(affordable(fresh + old, 100, lifted=90)) == 10
