@@ -1,4 +1,4 @@
-"""What mends a wave in place: helpers, a child that says everything again, and a relay that is called back."""
+"""What mends a wave in place: a child that says everything again, and a relay that is called back."""
 
 import pytest
 

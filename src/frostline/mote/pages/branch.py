@@ -287,7 +287,11 @@ class Branch:
         if offer.number > self._offers:
             self._offers, self._has_more_offers = offer.number, bool(offer.has_more)
         self._overtaken_offers, now_s = max(self._overtaken_offers, 0), self._mote.now_s()
-        self._served_until_s = now_s + SILENCE_S if self._has_more_offers or self._overtaken_offers else 0
+        self._served_until_s = (
+            now_s + self._courier.ways.slowness * SILENCE_S
+            if self._has_more_offers or self._overtaken_offers
+            else 0
+        )
         if self.page and offer.data:
             self._is_awaited, self._reported_s, self.is_cut_off = True, now_s, False
             if offer.batch:
@@ -387,9 +391,10 @@ class Branch:
         has_much = self.marks.news() > self._held_max()
         if self._has_part or (has_much and not self.is_busy):
             return 0
-        return self._reported_s + (
-            _PART_GAP_S if has_much else REPORT_EVERY_S if self.is_busy else _LATE_GAP_S
-        )
+        slowness = self._courier.ways.slowness
+        if has_much:
+            return self._reported_s + _PART_GAP_S * (1 + slowness) // 2
+        return self._reported_s + slowness * (REPORT_EVERY_S if self.is_busy else _LATE_GAP_S)
 
     def _held_max(self) -> int:
         return max(self._mote.config.quorum // _HELD_UP_SHARE, _HELD_UP_MIN)

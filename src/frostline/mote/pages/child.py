@@ -99,11 +99,9 @@ class Child:
             self.sums = [self.sums[at] * (at == EARNING) for at in range(SUMS)]
 
     def _await(self) -> None:
-        now_s = self._mote.now_s()
-        self._recall_s, self._awaited_until_s = now_s + _RECALL_S, now_s + SILENCE_S
-        if self._courier.ways.is_fading:  # so it is likelier to come back, and another wave is slow
-            self._recall_s += REPORT_EVERY_S
-            self._awaited_until_s += min(self.motes(), SILENCE_S)
+        now_s, slowness = self._mote.now_s(), self._courier.ways.slowness
+        self._recall_s, self._awaited_until_s = now_s + slowness * _RECALL_S, now_s + slowness * SILENCE_S
+        self._recall_s += (slowness - 1) * REPORT_EVERY_S
 
     def lacks(self, number: int) -> bool:
         return number > self.reports or number in self._overtaken

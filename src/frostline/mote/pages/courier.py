@@ -62,7 +62,7 @@ _ARRIVED_MAX: Final = 8  # whose digests are kept, in case the last answer was l
 _DETOURS_MAX: Final = 8  # whose helpers are kept,
 _DETOUR_KEPT_S: Final = 60  # for about as long as a link stays faded
 # Where links fade all are awake, and another way is quicker than the link layer's last tries.
-_HASTY_PAUSE_MAX_S: Final = 10
+_HASTY_PAUSE_MAX_S: Final = 18
 _PATIENT_PASSES: Final = 4  # in one of so many the link has them all, in case the neighbour has dozed off
 
 

@@ -24,7 +24,7 @@ _STILL_S: Final = 45  # with next to no news, after the last child has been give
 _FADING_STILL_S: Final = 150
 _CLOSE_BY_S: Final = 15 * 60  # whatever is still awaited. A page's name allows for readings up to 30 minutes
 _LOOK_EVERY_S: Final = 10
-_SHORT_SHARE: Final = 10  # of a quorum. So many fewer than in the last turn are not waited for
+_SHORT_SHARE: Final = 10  # of a quorum. So many fewer than last time are not waited for, in each crossing
 
 
 class Owner:
@@ -114,10 +114,15 @@ class Owner:
     def _gather(self, branch: Branch, tally: Tally, is_still: bool) -> None:
         mote = self._mote
         short = min(self._forecast.reach, tally.members) - (tally.members - tally.absent())
-        if short > mote.config.quorum // _SHORT_SHARE or not self._forecast.can_seal:  # so more may come
+        spared = (
+            mote.config.quorum
+            // _SHORT_SHARE
+            * min(1 + (mote.now_s() - branch.joined_s) // mote.crossing_s, 3)
+        )
+        if short > spared or not self._forecast.can_seal:  # so more may come
             self._short_s = mote.now_s()
         has_waited = not branch.is_busy or mote.now_s() >= self._short_s + _STILL_S
-        is_all = has_waited and short <= mote.config.quorum // _SHORT_SHARE
+        is_all = has_waited and short <= spared
         if not (is_all or is_still or mote.now_s() >= self._began_s + _CLOSE_BY_S):
             return
         closing = Closing(mote, branch, tally, self._stakes.failures > 0)

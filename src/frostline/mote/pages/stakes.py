@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Final
 
 from frostline.formats.limits import HOUR_S
 from frostline.formats.marks import HOLDS, SURE
-from frostline.formats.waves import CERTAIN, EARNING, FRESH, OLD, RANK_BYTES, Outcome, Terms, Wave
+from frostline.formats.waves import CERTAIN, EARNING, FRESH, OLD, RANK_BYTES, Forecast, Outcome, Terms, Wave
 from frostline.mote.events import RoundEnded, TwinFound
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.order import VoteOrder
@@ -26,6 +26,7 @@ _TOLD_MAX: Final = 2  # outcomes in a wave, and earlier pages in an offer. One m
 _FRESH_S: Final = 75 * 60  # an older reading cannot seal within 90 minutes
 _HELD_BACK_S: Final = 10 * 60  # once offered, so that a slow page is not stored twice,
 _HELD_BACK_CROSSINGS: Final = 3  # and so much longer
+_FADING_CROSSINGS: Final = 4  # and longer still, where links fade
 _IS_OLD: Final = 1 << 15  # in a rank. Below it is the age in minutes, counted down
 
 
@@ -113,7 +114,7 @@ class Stakes:
         mote, stake = self._mote, self._stake_in(wave.name)
         if wave.is_closed or stake.is_closed or not mote.source.pending_count or not mote.state.works():
             return []
-        fresh, old = self._free_readings(bool(wave.forecast.can_seal))
+        fresh, old = self._free_readings(wave.forecast)
         sums[FRESH], sums[OLD] = len(fresh), len(old)
         admitted = self._admit(fresh, wave.forecast.fresh) + self._admit(old, wave.forecast.old)
         admitted = admitted[: min(RECEIPTS_MAX, mote.page_readings)]
@@ -136,11 +137,15 @@ class Stakes:
             if readings > OFFERED_MAX:
                 stake.offered, stake.receipted = [], None if stake.receipted is None else []
 
-    def _free_readings(self, can_seal: bool) -> "tuple[list[OwnReading], list[OwnReading]]":
+    def _free_readings(self, forecast: Forecast) -> "tuple[list[OwnReading], list[OwnReading]]":
         """The fresh and the old. A backlog goes again for its seal only while the flash has room to spare."""
         mote, store = self._mote, self._mote.state.store
         held: list[int] = []
-        held_since_s = mote.now_s() - _HELD_BACK_S - _HELD_BACK_CROSSINGS * mote.crossing_s
+        crossings = _HELD_BACK_CROSSINGS + _FADING_CROSSINGS * bool(forecast.is_fading or forecast.is_foggy)
+        can_seal, held_since_s = (
+            bool(forecast.can_seal),
+            mote.now_s() - _HELD_BACK_S - crossings * mote.crossing_s,
+        )
         for stake in self._stakes:
             if stake.offered_s > held_since_s and not stake.outcome:
                 held += [

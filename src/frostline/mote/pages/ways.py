@@ -17,6 +17,7 @@ _GOOD_PERCENT: Final = (
 )
 _POOR_FLOODS: Final = 6  # in one of so many, a link that promise 7 does not count on is tried
 _RENEWED_FLOODS: Final = 16  # in one of so many, a neighbour is asked for its list again
+_FADING_SLOWNESS: Final = 3
 _JITTER: Final = 120  # a hop's cost, so that each round of tries takes other ways
 
 
@@ -29,11 +30,14 @@ class Ways:
         self._lists: dict[int, dict[int, int]] = {}  # by neighbour
         self._vias: dict[int, list[int]] = {}  # by neighbour: those with a better link to both its ends
         self.is_fading = self.is_foggy = False  # by the last forecast
+        self.slowness = 1  # by which waits for a neighbour's word are stretched. Both ends have the same
         self.heavy: list[int] = []  # neighbours that have a large branch of the last wave to pay for
         self.silent: list[int] = []  # neighbours that did not answer a flood, and have not been heard since
 
     def take_forecast(self, forecast: Forecast) -> None:
         self.is_fading, self.is_foggy = bool(forecast.is_fading or forecast.is_foggy), bool(forecast.is_foggy)
+
+        self.slowness = _FADING_SLOWNESS if self.is_fading else 1
 
     def percent(self, neighbour: int) -> int:
         """In bad weather only the links in use are seen to fall, so then a link's best counts for half."""
