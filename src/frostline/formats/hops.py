@@ -1,6 +1,7 @@
 """The frames that carry the messages of waves.py, from one mote to its neighbour.
 
 A frame's *way* is its message's origin, its own sender and receiver, and the message's target, each once.
+That of a `Fragment` is its sender and up to three receivers.
 
 byte 0    24, plus the place of its kind in `KINDS`
 byte 1    the motes on the way (4 bits), the helpers that have had it (3), and the sender's place (1)
@@ -40,6 +41,8 @@ HEAD_BYTES_MAX: Final = SHORT_BYTES_MAX - DIGEST_BYTES - 1
 FRAGMENTS_MAX: Final = 48  # a whole batch and its offer, in one train
 MISSING_BYTES: Final = FRAGMENTS_MAX // 8
 _WAY_MAX: Final = 4
+SHARERS_MAX: Final = _WAY_MAX - 1
+_FRAGMENT: Final = FIRST_KIND + KINDS.index(Fragment)
 
 
 class Hop:
@@ -77,8 +80,13 @@ def open_hop(key: bytes, sender: int, receiver: int, frame: bytes) -> Hop | None
     if len(frame) <= 2 * _WAY_MAX:
         return None
     motes, at = frame[1] >> 4, frame[1] & 1
-    if not at + 1 < motes <= _WAY_MAX or frame[2 + 2 * at] << 8 | frame[3 + 2 * at] != receiver:
+    if not at + 1 < motes <= _WAY_MAX:
         return None
+    start = 2 + 2 * at
+    while frame[start] << 8 | frame[start + 1] != receiver:
+        start += 2
+        if frame[0] != _FRAGMENT or start == 2 * motes:
+            return None
     signed = frame[:-FRAME_MAC_BYTES]
     if len(signed) <= 2 * motes or not compare_digest(frame[-FRAME_MAC_BYTES:], _mac_of(key, sender, signed)):
         return None

@@ -54,21 +54,22 @@ class Forecast:
         self.load = load  # the mean mote's frames of the last hour
         self.wear = wear  # and its radio's mJ of the last days
         self.is_fading = is_fading  # so many good links failed that all should be ready to help
+        self.is_overloaded = 0  # more wait than can seal in time, so the newest go first
         self.is_foggy = is_foggy  # all links lose most calls, so another is no better
 
     def pack(self) -> bytes:
-        return pack_integers(
-            (
-                self.can_seal,
-                self.reach,
-                self.fresh,
-                self.old,
-                self.load,
-                self.wear,
-                self.is_fading,
-                self.is_foggy,
-            )
-        )
+        flags = self.can_seal | self.is_fading << 1 | self.is_foggy << 2 | self.is_overloaded << 3
+        return pack_integers((flags, self.reach, self.fresh, self.old, self.load, self.wear))
+
+    def copy(self) -> "Forecast":
+        return _forecast_in(_Reader(self.pack()))
+
+
+def _forecast_in(reader: _Reader) -> Forecast:
+    flags, reach, fresh, old, load, wear = reader.integers(6)
+    forecast = Forecast(flags & 1, reach, fresh, old, load, wear, flags >> 1 & 1, flags >> 2 & 1)
+    forecast.is_overloaded = flags >> 3 & 1
+    return forecast
 
 
 class Outcome:
@@ -128,7 +129,7 @@ def parse_wave(raw: bytes) -> Wave:
     name = reader.take(PAGE_NAME_BYTES)
     turn, precedence, repeat, is_closed, version, due_in_s = reader.integers(6)
     depth, life, mark_bytes, outcomes = reader.integers(4)
-    wave = Wave(name, turn, precedence, repeat, Forecast(*reader.integers(8)))
+    wave = Wave(name, turn, precedence, repeat, _forecast_in(reader))
     wave.is_closed, wave.due_in_s, wave.depth, wave.life = is_closed, due_in_s, depth, life
     wave.roster_version, wave.roster_mark = version, reader.take(mark_bytes)
     wave.outcomes = [_outcome_in(reader) for _ in range(outcomes)]
@@ -232,7 +233,7 @@ class Terms:
 
 
 def _terms_in(reader: _Reader) -> Terms:
-    terms = Terms(Forecast(*reader.integers(8)))
+    terms = Terms(_forecast_in(reader))
     terms.batches, terms.ids, terms.plan, terms.symbol_bytes, terms.last_symbol_bytes = reader.integers(5)
     terms.sample, terms.max_age_hours, terms.earning, terms.twin = reader.integers(4)
     terms.sooner_s, heirs, before = reader.integers(3)

@@ -67,8 +67,10 @@ def test_the_longest_frames_fit_and_only_their_next_mote_opens_them():
         len(hops.Hop(waves.Report, way, 0, bytes(1 + hops.SHORT_BYTES_MAX)).pack(key)) == MESSAGES_BYTES - 1
     )
     assert hops.open_hop(key, 2, 65_535, fragment).way == way
-    for wrong in (key, 3, 65_535), (key, 2, 4), (b"\1" * 32, 2, 65_535):
+    for wrong in (key, 3, 65_535), (key, 2, 1), (key, 2, 5), (b"\1" * 32, 2, 65_535):
         assert hops.open_hop(*wrong, fragment) is None
+    assert hops.open_hop(key, 2, 4, fragment)  # which shares it
+    assert hops.open_hop(key, 2, 4, hops.Hop(waves.Report, way, 1, bytes(9)).pack(key)) is None
     assert not any(hops.open_hop(key, 2, 65_535, fragment[:size]) for size in range(1, FRAME_BYTES))
 
 

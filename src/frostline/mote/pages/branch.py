@@ -354,9 +354,9 @@ class Branch:
                 child.serve(self.terms, self._echo, page, outcome)
 
     def _shared_percent(self) -> int:
-        if not self._mote.radio.layer.shares_bursts:
+        if not self._courier.shares():
             return 100
-        return 2 * _SHARED_PERCENT if self._courier.ways.is_fading else _SHARED_PERCENT
+        return 3 * _SHARED_PERCENT // 2 if self._courier.ways.is_fading else _SHARED_PERCENT
 
     def _share_batches(self, page: Page, now_s: int) -> list[Child]:
         """Large children are kept in step, so that one train serves all. Return those that must wait."""

@@ -193,7 +193,13 @@ class Closing:
         if self.can_seal and self._branch.is_busy:  # or each turn would wait for fewer than the last
             reach = max(reach, min(self._branch.wave.forecast.reach, tally.members))
         is_foggy = int(sums[TRIES] > _FOGGY_TRIES * sums[MOTES])
-        return Forecast(int(self.can_seal), reach, fresh, old, load, wear, int(self._is_fading()), is_foggy)
+        forecast = Forecast(
+            int(self.can_seal), reach, fresh, old, load, wear, int(self._is_fading()), is_foggy
+        )
+        was_overloaded = self._branch.wave.forecast.is_overloaded
+        most = room // 2 if was_overloaded else max(self._mote.config.readings_per_hour, room)
+        forecast.is_overloaded = int(self.can_seal and sums[FRESH] - taken > most)
+        return forecast
 
     def _pack(self, terms: Terms, readings: list[bytes]) -> list[bytes]:
         """All but the last are padded to one length, so that the terms need only two."""

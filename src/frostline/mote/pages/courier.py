@@ -20,6 +20,7 @@ from frostline.formats.hops import (
     HEAD_BYTES_MAX,
     HELPERS_MAX,
     MISSING_BYTES,
+    SHARERS_MAX,
     SHORT_BYTES_MAX,
     UNANSWERED,
     Fragment,
@@ -103,11 +104,25 @@ class Courier:
 
     def share(self, bulk: bytes, motes: list[int]) -> None:
         """Send it once for all of them, if the link layer can. A `Transfer` of it to each must follow."""
-        layer, count = self.radio.layer, -(-len(bulk) // CAR_BYTES)
+        layer = self.radio.layer
         motes = [mote for mote in motes if not self.helper_for(mote)]
-        if len(motes) > 1 and layer.can_share() and 0 < count <= self.radio.budget.bulk_left():
-            layer.share([(car, motes) for car in _cars_of(bulk, CAR_BYTES, (1 << count) - 1)])
+        cars = (
+            _cars_of(bulk, CAR_BYTES if layer.acknowledges else FRAGMENT_BYTES, -1) if len(motes) > 1 else []
+        )
+        if not 0 < len(cars) <= self.radio.budget.bulk_left():
+            return
+        if layer.can_share():
+            layer.share([(car, motes) for car in cars])
             self.sharers = list(motes)
+        elif layer.overhears:
+            for at in range(0, len(motes), SHARERS_MAX):
+                way = [self.radio.mote] + motes[at : at + SHARERS_MAX]
+                for car in cars:
+                    self.radio.post(self.parcel_of(Hop(Fragment, way, 0, car)), way[1])
+            self.sharers = list(motes)
+
+    def shares(self) -> bool:
+        return self.radio.layer.shares_bursts or self.radio.layer.overhears
 
     def held_bytes(self) -> int:
         """The mote's own offers could be made again as they go."""

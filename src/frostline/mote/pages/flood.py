@@ -92,7 +92,7 @@ class Flood:
             if neighbour not in ways.silent and (wait_ms <= _AWAITED_MS or not ways_round[neighbour]):
                 self._awaited.append(neighbour)
         self._waiting.sort()
-        shares_few = ways.is_fading or not mote.radio.layer.shares_bursts
+        shares_few = ways.is_fading or not self._courier.shares()
         for at in range(_FORK_MAX, len(self._waiting)) if shares_few and wave.depth < _FORK_DEPTH else []:
             self._waiting[at] = (
                 self._waiting[at][0] + _FORK_MS * (_FORK_DEPTH - wave.depth),

@@ -8,7 +8,7 @@ from typing import Final
 
 from frostline.formats.marks import HOLDS
 from frostline.formats.reading import tick_of
-from frostline.formats.waves import ABLE, Forecast, Outcome, Wave
+from frostline.formats.waves import ABLE, Outcome, Wave
 from frostline.mote.events import Obstacle, RoundDecided
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.closing import Closing, sample_with
@@ -44,9 +44,8 @@ class Owner:
         nonce = mote.rng.randrange((1 << 32) // stripes) * stripes + self._stripe
         self.name = tick_of(mote.state.clock.wall_s).to_bytes(3, "big") + nonce.to_bytes(4, "big")
         can_seal = int(bool(last.can_seal) and stakes.failures < 2)  # or each turn would store them all again
-        self._forecast = Forecast(
-            can_seal, last.reach, last.fresh, last.old, last.load, last.wear, last.is_fading, last.is_foggy
-        )
+        self._forecast = last.copy()
+        self._forecast.can_seal = can_seal
         self._began_s = self._news_s = mote.now_s()
         self._short_s = 0  # when too few had last reported
         self._counted = 0  # marks, at that news

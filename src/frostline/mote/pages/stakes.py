@@ -27,7 +27,9 @@ _FRESH_S: Final = 75 * 60  # an older reading cannot seal within 90 minutes
 _HELD_BACK_S: Final = 10 * 60  # once offered, so that a slow page is not stored twice,
 _HELD_BACK_CROSSINGS: Final = 3  # and so much longer
 _FADING_CROSSINGS: Final = 4  # and longer still, where links fade
-_IS_OLD: Final = 1 << 15  # in a rank. Below it is the age in minutes, counted down
+# A rank has these two bits, and below them the age in minutes, which is counted down if either is set.
+_IS_OLD: Final = 1 << 15
+_OLDEST_FIRST: Final = 1 << 14
 
 
 def number_of(name: bytes) -> int:
@@ -40,7 +42,8 @@ def word_for(outcome: Outcome) -> str:
 
 
 def age_minutes(cargo: bytes) -> int:
-    return _IS_OLD - 1 - int.from_bytes(cargo[:RANK_BYTES], "big") % _IS_OLD
+    rank = int.from_bytes(cargo[:RANK_BYTES], "big")
+    return rank if rank < _OLDEST_FIRST else _OLDEST_FIRST - 1 - rank % _OLDEST_FIRST
 
 
 def affordable(cargo: list[bytes], affords: int, lifted: int = 0) -> list[bytes]:
@@ -116,15 +119,19 @@ class Stakes:
             return []
         fresh, old = self._free_readings(wave.forecast)
         sums[FRESH], sums[OLD] = len(fresh), len(old)
-        admitted = self._admit(fresh, wave.forecast.fresh) + self._admit(old, wave.forecast.old)
+        is_overloaded, turn_s = wave.forecast.is_overloaded, mote.period_s - mote.sooner_s + 60
+        newest = [one for one in fresh if is_overloaded and one.created > mote.state.now_s - turn_s]
+        rest = [one for one in fresh if one not in newest]
+        admitted = newest + self._admit(rest, wave.forecast.fresh) + self._admit(old, wave.forecast.old)
         admitted = admitted[: min(RECEIPTS_MAX, mote.page_readings)]
         self._make_room(len(admitted), stake)
         stake.offered, stake.offered_s = sorted(admitted, key=lambda one: one.address), mote.now_s()
         cargo = []
         for reading in admitted:
             if raw := mote.state.readable(reading):
-                minutes = min(max(int(mote.source.age_max_s(reading)) // 60 + 1, 0), _IS_OLD - 1)
+                minutes = min(max(int(mote.source.age_max_s(reading)) // 60 + 1, 0), _OLDEST_FIRST - 1)
                 rank = _IS_OLD * (reading not in fresh) + _IS_OLD - 1 - minutes
+                rank = minutes if is_overloaded and rank < _IS_OLD else rank
                 cargo.append(rank.to_bytes(RANK_BYTES, "big") + raw)
         if cargo:
             sums[EARNING] = mote.source.note_assignment(stake.offered)
