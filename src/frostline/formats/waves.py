@@ -53,12 +53,14 @@ class Forecast:
         self.old = old
         self.load = load  # the mean mote's frames of the last hour
         self.wear = wear  # and its radio's mJ of the last days
-        self.is_fading = is_fading  # so many good links failed that all should be ready to help
+        self.is_fading = is_fading  # links come and go within a turn, so all should be ready to help
+        self.is_sparse = 0  # many good links are out, so a flood should take more
         self.is_overloaded = 0  # more wait than can seal in time, so the newest go first
         self.is_foggy = is_foggy  # all links lose most calls, so another is no better
 
     def pack(self) -> bytes:
         flags = self.can_seal | self.is_fading << 1 | self.is_foggy << 2 | self.is_overloaded << 3
+        flags |= self.is_sparse << 4
         return pack_integers((flags, self.reach, self.fresh, self.old, self.load, self.wear))
 
     def copy(self) -> "Forecast":
@@ -68,7 +70,7 @@ class Forecast:
 def _forecast_in(reader: _Reader) -> Forecast:
     flags, reach, fresh, old, load, wear = reader.integers(6)
     forecast = Forecast(flags & 1, reach, fresh, old, load, wear, flags >> 1 & 1, flags >> 2 & 1)
-    forecast.is_overloaded = flags >> 3 & 1
+    forecast.is_overloaded, forecast.is_sparse = flags >> 3 & 1, flags >> 4 & 1
     return forecast
 
 
@@ -149,7 +151,8 @@ CALLS: Final = 8  # of the flood, over good links that worked when last tried
 UNHEARD: Final = 9  # of those
 NEW: Final = 10  # motes that have heard no terms since their boots
 TRIES: Final = 11  # in hundredths, that each mote's answered calls have lately taken
-SUMS: Final = 12
+DETOURED: Final = 12  # motes to which a helper has brought a message since they joined
+SUMS: Final = 13
 
 
 class Report:

@@ -87,5 +87,5 @@ def test_stray_fragments_are_given_up_before_a_wave_is():
 
 def test_old_readings_take_only_half_of_what_the_relays_can_afford():
     fresh, old = [b"\x7f"] * 30, [b"\xff"] * 200
-    assert [len(affordable(fresh + old, affords)) for affords in (20, 50, 100, 500)] == [20, 30, 50, 230]
+    assert [len(affordable(fresh + old, affords)) for affords in (20, 50, 100, 500)] == [20, 40, 65, 230]
     assert len(affordable(fresh + old, 100, lifted=90)) == 10

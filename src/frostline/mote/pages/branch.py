@@ -12,6 +12,7 @@ from frostline.formats.waves import (
     ABLE,
     CALLS,
     CARGO_BYTES,
+    DETOURED,
     DOUBTING,
     EARNING,
     LOAD,
@@ -89,7 +90,7 @@ class Branch:
         self._own_sums = [0] * SUMS
         self._lifted: list[bytes] = []  # cargo, which is kept until the close in case the parent reboots
         self._lifted_count = self._overtaken_offers = 0
-        self._first_report = 2
+        self._first_report, self._detoured = 2, courier.detoured
         self._has_more_offers = False
         self._parents_life, wave.life = wave.life, self.nonce[0] >> 1
         self._reported_s = self.joined_s
@@ -116,7 +117,6 @@ class Branch:
             self._reports = 1  # its acknowledgement has said as much as the first
         layer.ack_note = note
         self._courier.ways.take_forecast(self.wave.forecast)
-        sums[TRIES] = self._courier.usual_tries * layer.acknowledges
         self.flood.start(self.wave, self._last_peers, owed_frames)
         self.flood.note_joined(self.parent)
         self.step()
@@ -155,6 +155,8 @@ class Branch:
     def sums(self) -> list[int]:
         sums = self._own_sums
         sums[CALLS], sums[UNHEARD] = self.flood.calls, self.flood.unheard()
+        sums[TRIES] = self._courier.usual_tries * self._mote.radio.layer.acknowledges
+        sums[DETOURED] = int(self._courier.detoured > self._detoured)
         for child in self._children:
             sums = [sums[at] + child.sums[at] for at in range(SUMS)]
         return sums
@@ -462,7 +464,7 @@ class Branch:
 
     def _own_affords(self) -> int:
         whole = 1 + self._mote.config.quorum // 3  # about so many pieces are as long as the page
-        is_fading = self._courier.ways.is_fading  # so half of all trains are not shared, and some go twice
+        is_fading = self._courier.ways.slowness > 1  # so fewer trains are shared, and some go twice
         frames, shared = 1, 0  # for each hundred that the page fills
         for child in self._children:
             part = 100 * min(len(child.wants), whole) // whole

@@ -12,6 +12,7 @@ from frostline.formats.share import HEAD_BYTES_MAX, SLICES_MAX, SUMS_MAX, WIDTH_
 from frostline.formats.waves import (
     CALLS,
     CERTAIN,
+    DETOURED,
     DOUBTING,
     EARNING,
     FRESH,
@@ -45,7 +46,8 @@ _LEFT_SHARE: Final = 8  # of a page. If more readings than that are left behind,
 _MISSED_SHARE: Final = 25  # of the motes: likewise
 _NEW_SHARE: Final = 25  # of the motes. If more have just rebooted, others may before they vote
 _HURRIED_LOAD_MAX: Final = 500  # frames of the mean mote's, beyond which more turns would seal less
-_FADING_SHARE: Final = 12  # of calls over good links. If more go unheard, links are fading
+_SPARSE_SHARE: Final = 12  # of calls over good links. If more go unheard, many are out
+_FADING_SHARE: Final = 20  # of the motes. If more then need helpers, links are fading
 _FOGGY_TRIES: Final = 155  # in hundredths. They are 130 to 140 in fair weather and in flicker
 _USUAL_PERIODS: Final = 2  # of traffic, which a page may take on when the flash has nothing to spare
 _TWINS_MAX: Final = 4  # more doubled ids are likelier the branch of a relay that rebooted
@@ -81,7 +83,7 @@ class Closing:
         """It spares as many votes as cost no more flash and, if all is calm, no more rows for each mote."""
         shape, quorum = self._mote.shape, self._mote.config.quorum
         plan = thin_bound.choose_with_slack(self._places, absent, shape, quorum, most_bytes)
-        is_calm = not (self._is_at_risk or self._is_fading())
+        is_calm = not (self._is_at_risk or self._is_sparse())
         spare = (quorum - absent) * (_SPARE_PERCENT if is_calm else _WARY_SPARE_PERCENT) // 100
         size = plan.batch_bytes if plan else 0
         if self._has_reboots:  # a page that failed would cost more
@@ -116,9 +118,7 @@ class Closing:
 
     def obstacle(self) -> Obstacle:
         if self.can_seal:
-            return (
-                Obstacle.RELAY_BUDGET if self._branch.affords() < len(self._branch.cargo) else Obstacle.NONE
-            )
+            return Obstacle.RELAY_BUDGET if self._affords() < len(self._branch.cargo) else Obstacle.NONE
         if self._plan_to_seal(PART_BYTES_MAX, self._sums[DOUBTING]):
             return Obstacle.FLASH_FULL
         return Obstacle.ROSTER_IN_DOUBT if self._plan_to_seal(PART_BYTES_MAX, 0) else Obstacle.TOO_FEW_MOTES
@@ -127,9 +127,9 @@ class Closing:
         """The terms and the batches."""
         branch, plan = self._branch, self._sealing or self._plan_to_store()
         room = min(
-            branch.affords(), self._mote.page_readings, self._flash_batches(plan) * self._mote.shape.readings
+            self._affords(), self._mote.page_readings, self._flash_batches(plan) * self._mote.shape.readings
         )
-        cargo = affordable(branch.cargo, branch.affords())[:room] if self._is_worth_storing() else []
+        cargo = affordable(branch.cargo, self._affords())[:room] if self._is_worth_storing() else []
         sooner_s = self._mote.sooner_s if self._should_hurry(len(cargo)) else 0
         terms = Terms(self._forecast(room, len(cargo), self._mote.period_s - sooner_s))
         terms.sooner_s = sooner_s
@@ -158,12 +158,29 @@ class Closing:
         fitting = min(room_bytes, SUMS_BYTES_MAX) // (plan.batch_bytes + WIDTH_BYTES_MAX)
         return min(1 + (usual_bytes + store.spare_bytes()) // store.room.batch_bytes, fitting)
 
+    def _is_sparse(self) -> bool:
+        return _SPARSE_SHARE * (self._sums[UNHEARD] - 1) > self._sums[CALLS]
+
     def _is_fading(self) -> bool:
-        return _FADING_SHARE * (self._sums[UNHEARD] - 1) > self._sums[CALLS]
+        return self._is_sparse() and _FADING_SHARE * self._sums[DETOURED] > self._sums[MOTES]
+
+    def _is_foggy(self) -> bool:
+        return self._sums[TRIES] > _FOGGY_TRIES * self._sums[MOTES]
+
+    def _affords(self) -> int:
+        """Relays have reckoned with the weather of the last turn."""
+        if self._is_foggy() and not self._branch.wave.forecast.is_foggy:
+            return self._branch.affords() // 3
+        has_worsened = self._is_fading() and not self._branch.wave.forecast.is_fading
+        return self._branch.affords() * (5 - 2 * has_worsened) // 5
 
     def _should_hurry(self, taken: int) -> bool:
         mote, sums, tally = self._mote, self._sums, self._tally
-        if not self.can_seal or sums[LOAD] > _HURRIED_LOAD_MAX * sums[MOTES]:
+        if (
+            not self.can_seal
+            or (self._is_foggy() and self._is_sparse())
+            or sums[LOAD] > _HURRIED_LOAD_MAX * sums[MOTES]
+        ):
             return False
         is_heavy = (
             self._is_fading() and 2 * sums[FRESH] > mote.page_readings
@@ -192,10 +209,11 @@ class Closing:
         reach = tally.members - tally.absent()
         if self.can_seal and self._branch.is_busy:  # or each turn would wait for fewer than the last
             reach = max(reach, min(self._branch.wave.forecast.reach, tally.members))
-        is_foggy = int(sums[TRIES] > _FOGGY_TRIES * sums[MOTES])
+        is_foggy = int(self._is_foggy())
         forecast = Forecast(
             int(self.can_seal), reach, fresh, old, load, wear, int(self._is_fading()), is_foggy
         )
+        forecast.is_sparse = int(self._is_sparse())
         was_overloaded = self._branch.wave.forecast.is_overloaded
         most = room // 2 if was_overloaded else max(self._mote.config.readings_per_hour, room)
         forecast.is_overloaded = int(self.can_seal and sums[FRESH] - taken > most)

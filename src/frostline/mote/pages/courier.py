@@ -90,6 +90,7 @@ class Courier:
         self._detours: dict[int, tuple[int, int]] = {}  # by target: until when that helper is tried first
         self.transfers: list[Transfer] = []  # at most a few for each neighbour and wave
         self.patience_ms = _PATIENCE_MS
+        self.detoured = 0  # messages that helpers have brought it
         self.has_grown = False  # its `held_bytes` may have
         self.usual_tries = 130 if radio.layer.acknowledges else 300  # in hundredths
         self._deliver = deliver
@@ -216,6 +217,7 @@ class Courier:
             if message:
                 Transfer(self, target, hop.kind, message, came_by=hop)
             return
+        self.detoured += bool(message) and origin != sender
         if message and radio.layer.acknowledges and len(self._undelivered) < _ARRIVING_MAX:
             self._undelivered.append((origin, hop.kind, message))
             self.timers.within(_ORDER_S if count == UNANSWERED else _ANSWER_S, self._deliver_all)

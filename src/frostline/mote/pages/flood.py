@@ -20,10 +20,6 @@ _LOAD_FRAMES: Final = 260  # of the last hour, which cost a second
 _LOAD_MAX_MS: Final = 75_000
 _WEAR_MJ: Final = 300  # of the last days, which do so with a third of the usual wear added
 _WEAR_MAX_MS: Final = 20_000
-# Near the owner each child takes the whole page. Where few trains can be shared, all but two are called late.
-_FORK_MAX: Final = 2
-_FORK_DEPTH: Final = 3
-_FORK_MS: Final = 4_000
 _AWAITED_MS: Final = 4_000  # a later call seldom finds a child, if there is another way to it
 _TRYING_MS: Final = 20_000  # after which a call is not waited for. Its child would come late
 _JOIN_MS: Final = 2_000  # after the last call, for a first report, where radios do not acknowledge
@@ -92,12 +88,6 @@ class Flood:
             if neighbour not in ways.silent and (wait_ms <= _AWAITED_MS or not ways_round[neighbour]):
                 self._awaited.append(neighbour)
         self._waiting.sort()
-        shares_few = ways.is_fading or not self._courier.shares()
-        for at in range(_FORK_MAX, len(self._waiting)) if shares_few and wave.depth < _FORK_DEPTH else []:
-            self._waiting[at] = (
-                self._waiting[at][0] + _FORK_MS * (_FORK_DEPTH - wave.depth),
-                self._waiting[at][1],
-            )
         last_ms = max([0] + [at_ms for at_ms, one in self._waiting if one in self._awaited])
         mote.timers.after((last_ms + _TRYING_MS + 8 * self._courier.patience_ms) / 1_000, self._finish)
         self._spare = [one for one in sorted(ways_round) if ways_round[one] and one not in peers]
@@ -170,8 +160,8 @@ class Flood:
             self._mote.timers.within(max(self._settled_s - self._mote.timers.now_s, join_s), self._finish)
 
     def _finish(self) -> None:
-        if self.is_busy and self.unheard():  # so that the first turn of a bad spell is not slow
-            self._courier.ways.is_fading = True
+        if self.is_busy and self.unheard() and not self._courier.ways.is_sparse:
+            self._courier.ways.is_fading = True  # so that the first turn of a bad spell is not slow
         self.is_busy = False
         self._on_done()
 

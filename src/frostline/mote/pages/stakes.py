@@ -47,9 +47,10 @@ def age_minutes(cargo: bytes) -> int:
 
 
 def affordable(cargo: list[bytes], affords: int, lifted: int = 0) -> list[bytes]:
-    """Old readings may take only half of what the relays can afford, since fresh ones may need them next."""
+    """Old readings may take only half of what else relays can afford, since fresh ones may need them next."""
     fresh = len([one for one in cargo if one[0] < _IS_OLD >> 8])
-    return cargo[: max(min(fresh, affords - lifted), affords // 2 - lifted, 0)]
+    left = max(affords - lifted, 0)
+    return cargo[: min(left, (left + fresh) // 2)]
 
 
 class _Stake:

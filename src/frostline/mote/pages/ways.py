@@ -29,7 +29,7 @@ class Ways:
         self._rng = rng
         self._lists: dict[int, dict[int, int]] = {}  # by neighbour
         self._vias: dict[int, list[int]] = {}  # by neighbour: those with a better link to both its ends
-        self.is_fading = self.is_foggy = False  # by the last forecast
+        self.is_fading = self.is_foggy = self.is_sparse = False  # by the last forecast
         self.slowness = 1  # by which waits for a neighbour's word are stretched. Both ends have the same
         self.heavy: list[int] = []  # neighbours that have a large branch of the last wave to pay for
         self.silent: list[int] = []  # neighbours that did not answer a flood, and have not been heard since
@@ -37,7 +37,7 @@ class Ways:
     def take_forecast(self, forecast: Forecast) -> None:
         self.is_fading, self.is_foggy = bool(forecast.is_fading or forecast.is_foggy), bool(forecast.is_foggy)
 
-        self.slowness = _FADING_SLOWNESS if self.is_fading else 1
+        self.is_sparse, self.slowness = bool(forecast.is_sparse), _FADING_SLOWNESS if self.is_fading else 1
 
     def percent(self, neighbour: int) -> int:
         """In bad weather only the links in use are seen to fall, so then a link's best counts for half."""
@@ -108,7 +108,7 @@ class Ways:
                     continue
                 vias = [via for via in working if self._between(via, mote) > direct < self.percent(via)]
             count = len([via for via in vias if via in working])
-            if count < (_WAYS_ROUND_MIN if direct >= good else 1) + self.is_fading:
+            if count < (_WAYS_ROUND_MIN if direct >= good else 1) + self.is_sparse:
                 counts[mote] = count
         return counts
 
