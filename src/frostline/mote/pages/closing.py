@@ -165,7 +165,8 @@ class Closing:
         return self._is_sparse() and _FADING_SHARE * self._sums[DETOURED] > self._sums[MOTES]
 
     def _is_foggy(self) -> bool:
-        return self._sums[TRIES] > _FOGGY_TRIES * self._sums[MOTES]
+        """Where links have always been poor, the link layer allows for it, and few calls go unheard."""
+        return self._is_sparse() and self._sums[TRIES] > _FOGGY_TRIES * self._sums[MOTES]
 
     def _affords(self) -> int:
         """Relays have reckoned with the weather of the last turn."""
@@ -176,11 +177,7 @@ class Closing:
 
     def _should_hurry(self, taken: int) -> bool:
         mote, sums, tally = self._mote, self._sums, self._tally
-        if (
-            not self.can_seal
-            or (self._is_foggy() and self._is_sparse())
-            or sums[LOAD] > _HURRIED_LOAD_MAX * sums[MOTES]
-        ):
+        if not self.can_seal or self._is_foggy() or sums[LOAD] > _HURRIED_LOAD_MAX * sums[MOTES]:
             return False
         is_heavy = (
             self._is_fading() and 2 * sums[FRESH] > mote.page_readings
