@@ -167,7 +167,7 @@ class Stakes:
         free = [one for one in chosen if one.address not in held]
         since_s = mote.state.now_s - _FRESH_S
         old = [one for one in free if one.created <= since_s]
-        return [one for one in free if one.created > since_s], old[::-1] if can_seal else old
+        return [one for one in free if one.created > since_s], list(reversed(old)) if can_seal else old
 
     def _admit(self, readings: "list[OwnReading]", chance: int) -> "list[OwnReading]":
         return readings[: (len(readings) * chance + self._mote.rng.randrange(CERTAIN)) // CERTAIN]

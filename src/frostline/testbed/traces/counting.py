@@ -69,24 +69,25 @@ def count_all(
     factory: MoteFactory, traces: Sequence[Path], jobs: int | None = None, hours: range = EVERY_HOUR
 ) -> list[Count]:
     """The factory must be a class or a function that another process can import."""
-    with ThreadPoolExecutor(jobs or os.cpu_count()) as pool:
-        return list(pool.map(partial(_count_apart, factory, hours), traces))
+    jobs = min(jobs or os.cpu_count() or 1, len(traces))
+    with ThreadPoolExecutor(jobs) as pool:
+        dealt = list(
+            pool.map(partial(_count_apart, factory, hours), [traces[job::jobs] for job in range(jobs)])
+        )
+    return [dealt[place % jobs][place // jobs] for place in range(len(traces))]
 
 
-def _count_apart(factory: MoteFactory, hours: range, trace: Path) -> Count:
-    command = [
-        sys.executable,
-        "-m",
-        __name__,
-        name_of(factory),
-        str(trace),
-        *map(str, (hours.start, hours.stop, hours.step)),
-    ]
+def _count_apart(factory: MoteFactory, hours: range, traces: Sequence[Path]) -> list[Count]:
+    arguments = name_of(factory), hours.start, hours.stop, hours.step, *traces
+    command = [sys.executable, "-m", __name__, *map(str, arguments)]
     printed = subprocess.check_output(command, env=environment_of_the_source())
-    running, visits, replies, by_function, calls = msgpack.decode(printed)
-    return Count(Counter(running), Counter(visits), replies, Counter(by_function), Counter(calls))
+    return [
+        Count(Counter(running), Counter(visits), replies, Counter(by_function), Counter(calls))
+        for running, visits, replies, by_function, calls in msgpack.decode(printed)
+    ]
 
 
 if __name__ == "__main__":
-    counted = count_here(resolve_name(sys.argv[1]), Path(sys.argv[2]), range(*map(int, sys.argv[3:])))
-    sys.stdout.buffer.write(msgpack.encode(counted))
+    wanted = range(*map(int, sys.argv[2:5]))
+    counts = [count_here(resolve_name(sys.argv[1]), Path(trace), wanted) for trace in sys.argv[5:]]
+    sys.stdout.buffer.write(msgpack.encode(counts))
