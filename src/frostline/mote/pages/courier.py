@@ -42,7 +42,7 @@ _GIVE_UP_S: Final = 240  # without progress, which most flickers do not last
 _GIVE_UP_MAX_S: Final = 720  # if many motes wait for it
 _PAUSE_MIN_S: Final = 6  # after all ways have failed. It grows by as much each time
 _PAUSE_MAX_S: Final = 30
-_PATIENCE_MS: Final = 300  # for an answer, where nothing acknowledges. Late answers raise it
+_PATIENCE_MS: Final = 100  # for an answer, where nothing acknowledges. Late answers raise it
 _PATIENCE_MAX_MS: Final = 30_000  # where neighbours are slow too
 _REPLY_S: Final = 6  # where motes sleep: a reply that is lost is tried again at later samples
 # The round may compute for seconds. So it is told of a frame only once the radio has its next order,

@@ -107,8 +107,14 @@ class PageRounds(Rounds):
         if radio.says_hellos and sender in radio.neighbours.table and not radio.neighbours[sender].is_known:
             self._parts.say_hello(_HELLOS_FOR_A_STRANGER)
         # A link looks poor for hours after a partition, by all the frames that it has missed.
-        if not (self._timetable.forecast.can_seal or radio.neighbours.is_usable(sender)):
+        if self._may_be_split() and not (radio.neighbours.is_sound(sender) or sender in self._strangers):
             self._strangers = self._strangers[1 - _STRANGERS_MAX :] + [sender]
+
+    def _may_be_split(self) -> bool:
+        """More were absent from the last turn than promise 7 allows."""
+        config, forecast = self._mote.config, self._timetable.forecast
+        absent = self._mote.roster.size() // config.stripes - forecast.reach
+        return not forecast.can_seal or 6 * absent > config.quorum
 
     def on_clock_gap(self) -> None:
         """A page that it closed now might have readings of hours that its name does not show."""
@@ -286,7 +292,7 @@ class PageRounds(Rounds):
                 _ASKING_GAP_S + self._mote.rng.randrange(_ASKING_GAP_S), self._ask_for_a_list
             )
         if self._mote.radio.says_hellos:  # the round's own frames measure no link
-            self._parts.say_hello(1)
+            self._parts.say_hello(1 + _HELLOS_FOR_A_STRANGER * self._may_be_split())
         branch = Branch(
             self._mote, self._courier, self._stakes, self._timetable, wave, parent, peers, self._on_step
         )
