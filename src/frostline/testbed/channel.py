@@ -7,7 +7,7 @@ that stops listening.
 
 import random
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from frostline.formats.survey import FRAME_BYTES
 
@@ -30,19 +30,30 @@ class Duplication(NamedTuple):
     delay_s: float
 
 
+class _Fan:
+    """A sender's links, and the same as two lists, for which a draw need not visit each link in memory."""
+
+    def __init__(self, links: OutLinks, ids: list[Any]) -> None:
+        alike: dict[object, object] = {}
+        pairs: list[Any] = links
+        self.links = links
+        self.receivers: list[Any] = [ids[receiver] for receiver, _ in links]
+        self.deliveries: list[Any] = [alike.setdefault(pair[1], pair[1]) for pair in pairs]
+
+
 class Channel:
     """A fault impairs it under the fault's number, and takes that back with `remove`."""
 
     def __init__(self, links: list[OutLinks], rng: random.Random) -> None:
         # One object for each id: every reception looks ids up, and dicts compare by identity first.
-        ids = list(range(len(links)))
-        self._links = [[(ids[receiver], delivery) for receiver, delivery in out] for out in links]
+        self._ids: list[Any] = list(range(len(links)))  # compiled code would make an `int` anew
+        self._links = [list(out) for out in links]
         self._random = rng.random
         self._deaf: set[int] = set()
         self._link_filters: dict[int, Callable[[int, OutLinks], OutLinks]] = {}
         self._frame_filters: dict[int, Callable[[int, OutLinks, float], OutLinks]] = {}
         self._duplications: dict[int, Duplication] = {}
-        self._links_now: dict[int, OutLinks] = {}  # worked out on first use after a change
+        self._links_now: dict[int, _Fan] = {}  # worked out on first use after a change
 
     def filter_links(self, number: int, change: Callable[[int, OutLinks], OutLinks]) -> None:
         """`change` takes a sender and its links. It is asked once, so it must not vary with time."""
@@ -71,13 +82,15 @@ class Channel:
 
     def receivers(self, sender: int, now_s: float) -> list[int]:
         """Draw who gets one frame."""
-        return self.draw(self.links(sender, now_s))
+        if self._frame_filters:
+            return self.draw(self.links(sender, now_s))
+        fan, draw = self._fan_of(sender), self._random
+        deliveries: list[float] = fan.deliveries
+        return [fan.receivers[at] for at in range(len(deliveries)) if draw() < deliveries[at]]
 
     def links(self, sender: int, now_s: float) -> OutLinks:
         """The sender's links as the faults in force leave them."""
-        links = self._links_now.get(sender)
-        if links is None:
-            links = self._links_now[sender] = self._filtered_links(sender)
+        links = self._fan_of(sender).links
         for change in self._frame_filters.values():
             links = change(sender, links, now_s)
         return links
@@ -96,6 +109,12 @@ class Channel:
             for senders, chance, delay_s in self._duplications.values()
             if sender in senders and self._random() < chance
         ]
+
+    def _fan_of(self, sender: int) -> _Fan:
+        fan = self._links_now.get(sender)
+        if fan is None:
+            fan = self._links_now[sender] = _Fan(self._filtered_links(sender), self._ids)
+        return fan
 
     def _filtered_links(self, sender: int) -> OutLinks:
         links = [link for link in self._links[sender] if link[0] not in self._deaf]

@@ -71,7 +71,7 @@ class MemoryFlash:
     def read(self, offset: int, size: int) -> bytes:
         self._may_fail("read")
         self._check_range(offset, size)
-        block, start = divmod(offset, BLOCK_BYTES)
+        block, start = offset // BLOCK_BYTES, offset % BLOCK_BYTES
         if 0 < size <= BLOCK_BYTES - start:
             return self._blocks[block][start : start + size].ljust(size, ERASED)
         spanned = self._blocks[block : (offset + size) // BLOCK_BYTES + 1]
@@ -80,7 +80,7 @@ class MemoryFlash:
     def program(self, offset: int, data: bytes) -> None:
         self._may_fail("write")
         self._check_range(offset, len(data))
-        block, start = divmod(offset, BLOCK_BYTES)
+        block, start = offset // BLOCK_BYTES, offset % BLOCK_BYTES
         while data:
             piece = bytes(data[: BLOCK_BYTES - start])
             data = data[BLOCK_BYTES - start :]
@@ -219,11 +219,12 @@ class MemoryFlash:
 
 def _programmed(held: bytes, start: int, data: bytes) -> bytes:
     end = start + len(data)
-    if start < len(held):
-        under = held[start:end].ljust(len(data), ERASED)
-        data = (int.from_bytes(under) & int.from_bytes(data)).to_bytes(len(data))
+    if start >= len(held):
+        return held + (ERASED * (start - len(held)) + data).rstrip(ERASED)
+    under = held[start:end].ljust(len(data), ERASED)
+    data = (int.from_bytes(under) & int.from_bytes(data)).to_bytes(len(data))
     view = memoryview(held)  # so that the block is copied only once
-    return b"".join((view[:start], ERASED * (start - len(held)), data, view[end:])).rstrip(ERASED)
+    return b"".join((view[:start], data, view[end:])).rstrip(ERASED)
 
 
 def _torn(before: bytes, after: bytes, rng: random.Random) -> bytes:

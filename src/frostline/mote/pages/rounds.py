@@ -93,9 +93,11 @@ class PageRounds(Rounds):
         for branch in [one for one in self._branches if mote.now_s() > one.joined_s + _WAVE_LIFE_S]:
             branch.tell_of_leaving(LeaveReason.TIMED_OUT)
             self._drop([branch])
-        if self._branches and self._timetable.hint() != self._hinted[-HINT_FIELDS:]:
+        if not (self._branches and mote.radio.layer.hint_fields):
+            return
+        if self._timetable.hint() != self._hinted[-HINT_FIELDS:]:
             mote.radio.layer.renew_hint(self._branches[-1].peers())
-        time = mote.radio.layer.time_hint() if self._branches else None
+        time = mote.radio.layer.time_hint()
         if time and (hint := time + self._timetable.hint()) != self._hinted:
             with suppress(OSError):
                 mote.state.write(HintRecord(tuple([to_unsigned(field) for field in hint])))
