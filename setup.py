@@ -75,7 +75,7 @@ HOT_MODULES = (
 )
 LEFT_PLAIN = "__init__.py", "ports.py"  # compiled, a protocol would admit only its own subclasses
 LEFT_OUT = "frostline.rivals.tests*" if os.environ.get("FROSTLINE_RIVALS") == "1" else "frostline.rivals*"
-PACKAGES = find_namespace_packages("src", exclude=[LEFT_OUT, "frostline.rivals.frozen", "*.__pycache__"])
+PACKAGES = find_namespace_packages("src", exclude=[LEFT_OUT, "frostline.rivals.frozen*", "*.__pycache__"])
 PARTS = os.environ.get("FROSTLINE_PARTS")
 JOBS = int(os.environ.get("JOBS") or os.cpu_count() or 1)
 

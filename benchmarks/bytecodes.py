@@ -65,7 +65,7 @@ def profile_lines(name: str, counts: list[Count], only: str = "", most: int = 25
 @click.argument("folder", type=click.Path(path_type=Path))
 @click.option("--motes", default=300)
 @click.option("--hours", default=3)
-@click.option("--protocol", default="pages")
+@click.option("--protocol", default="guided")
 @click.option("--only", default="", help="List only the functions with this in their path or name.")
 @click.option("--most", default=25, help="Functions to list.")
 @click.option("--jobs", default=1)

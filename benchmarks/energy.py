@@ -49,7 +49,7 @@ from frostline.testbed.sim.simulator import Simulator
 HOURS = 50
 FLIGHT_HOURS = 11.9, 23.9, 35.9, 47.9, 49.9
 LATE_HOURS = 1.5  # promise 7's deadline while all motes are up
-LINK_LAYERS = DEFAULT_SLEEPING, "rendezvous", "lpl", "scp", "tsch"
+LINK_LAYERS = DEFAULT_SLEEPING, "lpl", "tsch"
 LINK_LAYERS_ON_THE_BOARD = DEFAULT_SLEEPING, "lpl-timed", "tsch-timed"
 _PURPOSES_FILE = "purposes.json"
 

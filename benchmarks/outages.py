@@ -25,11 +25,12 @@ from typing import NamedTuple
 from frostline.audit.history import History
 from frostline.audit.promises.p7_liveness import FAST_TIER, SLOW_TIER, Liveness
 from frostline.audit.record import LedgerRow, read_record
-from frostline.formats.frames import Decision, Join, kind_of
 from frostline.formats.survey import HOUR_S
+from frostline.formats.waves import Outcome, Report
 from frostline.record.log import read_events
 from frostline.testbed.cluster.events import Incarnation, Metered, ObserverEvent, incarnations_in
 from frostline.testbed.cluster.observer import LOG_NAME
+from frostline.testbed.eavesdropping import kind_of
 
 _AFTER_HOURS = 1.0
 _TOO_MANY = "too many silent to seal"
@@ -53,9 +54,9 @@ def round_changes(incarnation: Incarnation) -> list[tuple[float, bool]]:
     changes = [(incarnation.booted.at_s / HOUR_S, False)]
     for metered in incarnation.of_kind(Metered):
         kinds = {kind_of(first) for (first, _), _ in (*metered.tx_kinds, *metered.rx_kinds)}
-        if Decision in kinds:
+        if Outcome in kinds:
             changes.append((metered.at_s / HOUR_S, False))
-        elif any(kind_of(first) is Join for (first, _), _ in metered.tx_kinds):
+        elif any(kind_of(first) is Report for (first, _), _ in metered.tx_kinds):
             changes.append((metered.at_s / HOUR_S, True))
     return changes
 

@@ -18,7 +18,6 @@ from frostline.device.flash import open_flash
 from frostline.device.folder import MoteFolder
 from frostline.device.settings_file import read_settings
 from frostline.errors import UserError
-from frostline.mote.pages.context import PAGES
 from micro import interpreter
 
 _START = "import sys, loading; loading.load(name := 'micro.host.board'); sys.modules[name].main(sys.argv[-1])"
@@ -31,8 +30,8 @@ def run(path: Path, radio: Path, heap_kb: int) -> NoReturn:
     folder, rom = MoteFolder(path), path / "rom"
     settings = read_settings(folder.settings)
     config = settings.config
-    if (settings.protocol, config.link_layer) != (PAGES, LINK_LAYER):
-        raise UserError(f"a board runs only surveys made with --protocol {PAGES} --radio coprocessor")
+    if config.link_layer != LINK_LAYER:
+        raise UserError("a board runs only surveys made with --radio coprocessor")
     os.set_inheritable(open_locked(path, os.O_RDONLY, "another mote; stop that one first"), True)
     with closing(open_flash(folder.flash, config.flash_bytes)) as flash:
         prepare_flash(flash, config, folder.first_image)

@@ -13,7 +13,7 @@ from frostline.mote.events import RoundDecided
 from frostline.mote.link.orders import Order, Result
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
-from frostline.mote.refill import Refill
+from frostline.mote.refill.asking import Refill
 from frostline.record.mote_events import read_mote_events
 from frostline.testbed.scenario.resolved import ResolvedScenario
 from frostline.testbed.sim.simulator import Simulator

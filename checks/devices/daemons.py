@@ -1,5 +1,6 @@
 """Inside the emulated machine: the motes' daemons, as their operator and their sensors see them."""
 
+import re
 import subprocess
 import time
 from contextlib import suppress
@@ -58,7 +59,7 @@ class Daemons:
         wait_until(are_all_up, "the daemons answer")
 
     def kill(self, motes):
-        """Returns those that died in a round: the last thing that they logged of one was joining it."""
+        """Returns those that died in a round."""
         killed = [self.running.pop(mote) for mote in motes]
         for daemon in killed:
             daemon.kill()
@@ -70,7 +71,10 @@ class Daemons:
         return (self._logs / f"{mote}.log").read_text()
 
     def is_in_round(self, mote):
-        log = self.log(mote)
-        return max(map(log.rfind, ["RoundJoined", "RoundStarted"])) > max(
-            map(log.rfind, ["RoundEnded", "RoundLeft", "RoundDecided", " is up, "])
+        """Only a round's owner is sure to log its end at once."""
+        joined = re.findall(
+            r"Round(?:Joined|Started)\((round=\d+,)", self.log(mote).rpartition(" is up, ")[2]
+        )
+        return bool(joined) and not any(
+            f"RoundDecided({joined[-1]}" in path.read_text() for path in self._logs.glob("*.log")
         )

@@ -2,13 +2,12 @@
 
 from typing import Final
 
-from frostline.formats.frames import Coded, Fragment, Join, Probe, RankReport, is_of_a_round
+from frostline.formats.hops import Fragment
 from frostline.rivals.polling.frame import INNER_BYTES
 
 _ENTRIES_MAX: Final = 200
 TRAIN_FRAMES: Final = 56  # so that a turn is over within a quarter of a second
 _OPTIONAL_ATTEMPTS: Final = 4  # none of which strobes for a whole period, if the phase is known
-_SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport))  # by a newer one
 
 
 class Entry:
@@ -18,7 +17,7 @@ class Entry:
         self.frame = frame
         self.kind = kind
         self.peer = peer
-        self.is_long = kind is Coded or kind is Fragment or len(frame) >= INNER_BYTES
+        self.is_long = kind is Fragment or len(frame) >= INNER_BYTES
         self.is_optional = False  # worth only the cheap tries
         self.attempts = 0  # calls that went unanswered
 
@@ -30,14 +29,8 @@ class Backlog:
         self.entries: list[Entry] = []
 
     def add(self, entry: Entry) -> None:
-        for other in self.entries:
-            if other.peer == entry.peer and other.kind is entry.kind:
-                if entry.kind in _SUPERSEDED:
-                    entry.attempts = other.attempts
-                    self.entries.remove(other)
-                    break
-                if other.frame == entry.frame:
-                    return
+        if any(other.peer == entry.peer and other.frame == entry.frame for other in self.entries):
+            return
         if len(self.entries) < _ENTRIES_MAX:
             self.entries.append(entry)
 
@@ -83,6 +76,3 @@ class Backlog:
         kept = [e for e in failed if e.attempts < (_OPTIONAL_ATTEMPTS if e.is_optional else attempts_max)]
         self.entries += kept
         return len(kept) < len(failed)
-
-    def forget_round(self) -> None:
-        self.entries = [entry for entry in self.entries if not is_of_a_round(entry.kind)]

@@ -11,11 +11,9 @@ It needs no common time and no word from the round. It is not the default becaus
 passes the frame budget (journal/link-layer-peers.md). Use it to compare, on the cc2420.
 """
 
-from collections.abc import Sequence
 from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
-from frostline.formats.frames import TreeBeacon
 from frostline.mote.link.layer import LinkContext, Steps
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, Listen, Order, Sampling, Send, Sleep, ticks
@@ -33,7 +31,6 @@ _BUSY: Final = ticks(50e-3)  # the least wait after the channel was busy
 _ATTEMPTS = 5
 _LOCKED_ATTEMPTS = 4  # after so many, the neighbour's phase is taken to have changed
 _LAST_COPIES: Final = 2  # of a call, for a callee that has sensed it but lost the frame
-_JOIN_WAIT: Final = ticks(20)
 _LATENCY_PERIODS = 3  # that a call and its repeats may take
 
 
@@ -46,7 +43,6 @@ class LowPowerListening(TurnTaker):
         super().__init__(context)
         self.time.reset(0, context.rng.randrange(CYCLE))
         self._is_first_boot = context.is_first_boot
-        self._invited_at = -FOREVER
         self._lead = LEAD  # from choosing a call until it can begin
         self._locks: dict[int, ScheduleTime] = {}  # by neighbour
         self._not_before: dict[int, int] = {}  # by the peer of a waiting frame
@@ -55,22 +51,8 @@ class LowPowerListening(TurnTaker):
         self.order = self._given = order
         self._given_at = self.now
 
-    def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
-        super().send(frame, kind, to)
-        if kind is TreeBeacon:
-            self._invited_at = self.now
-
-    def is_sending(self, kind: type) -> bool:
-        """A parent stays open while it sends beacons, and a Join may need calls of its own to reach it."""
-        is_inviting = kind is TreeBeacon and 0 <= self.now - self._invited_at < _JOIN_WAIT
-        return is_inviting or super().is_sending(kind)
-
     def latency_s(self, neighbour: int) -> float:
         return _LATENCY_PERIODS * PERIOD / TICKS_PER_S
-
-    def opening_round_s(self) -> float:
-        """With one root, and while the phases of the neighbours are still fresh."""
-        return HELLOS / TICKS_PER_S if self._is_first_boot and 0 <= self.now < TICKS_PER_S else 0.0
 
     def turn_channel(self, caller: int) -> int:
         return DRONE_CHANNEL

@@ -9,7 +9,7 @@ from collections.abc import Generator, Sequence
 from typing import Final
 
 from frostline.formats.cc2420 import CHANNELS, TICKS_PER_S, TURN_S, air_s
-from frostline.formats.frames import Ack, RankReport
+from frostline.formats.hops import Missing
 from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.link.layer import DutyCycled, LinkContext, Steps
 from frostline.mote.link.orders import (
@@ -95,10 +95,6 @@ class TurnTaker(DutyCycled):
     def failures(self, neighbour: int) -> int:
         return self._failures.get(neighbour, 0)
 
-    def enter_round(self) -> None:
-        self.backlog.forget_round()
-        self._failures.clear()
-
     # Calls
 
     def call_for(self, peer: int) -> tuple[PollFrame, list[Entry]]:
@@ -113,8 +109,6 @@ class TurnTaker(DutyCycled):
     def _frame_for(self, peer: int, entries: list[Entry]) -> PollFrame:
         frame = PollFrame(peer, [entry.frame for entry in entries])
         frame.more = peer != NOBODY and self.backlog.count(peer) > len(entries)
-        # A repeat of one would ask for codewords that may have come meanwhile.
-        self.backlog.remove([entry for entry in entries if entry.kind is RankReport])
         return frame
 
     def copies_for(self, peer: int) -> int:
@@ -205,14 +199,16 @@ class TurnTaker(DutyCycled):
             mine = self._frame_for(peer, sent)
             mine.peer = NOBODY
             mine.stamp = 0 if is_call and tells_time else -1
-            mine.is_final = is_call and not (mine.more or theirs.more) and all(e.kind is Ack for e in sent)
+            mine.is_final = (
+                is_call and not (mine.more or theirs.more) and all(e.kind is Missing for e in sent)
+            )
             if train:
                 yield Send(channel, 0, train, "trains")
             yield Send(channel, 0, self.copies(mine, self.copies_for(peer), 0), "turns")
             if mine.is_final or not (sent or mine.more or theirs.more):
                 self.backlog.remove(sent)
                 return
-            may_bring_train = theirs.more or any(entry.kind is RankReport for entry in sent)
+            may_bring_train = theirs.more
             reply = yield from self._hear(peer, channel, _TRAIN_QUIET if may_bring_train else ANSWER_QUIET)
             if not reply:
                 return

@@ -1,4 +1,4 @@
-"""The two link layers that poll the channel, on drifting clocks and rough ground."""
+"""The link layer that polls the channel, on drifting clocks and rough ground."""
 
 from pathlib import Path
 from statistics import fmean
@@ -20,7 +20,7 @@ HOURS = 4
 BUDGETS = "6"  # the promise to which a peer is not held
 
 
-@pytest.mark.parametrize(("link_layer", "excused"), [("scp", ()), ("lpl", (BUDGETS,))])
+@pytest.mark.parametrize(("link_layer", "excused"), [("lpl", (BUDGETS,))])
 def test_readings_seal_and_rebooted_motes_rejoin(
     link_layer: str, excused: tuple[str, ...], tmp_path: Path
 ) -> None:

@@ -11,7 +11,6 @@ from collections.abc import Generator
 from typing import Final
 
 from frostline.formats.cc2420 import BYTE_S, DRONE_CHANNEL
-from frostline.formats.frames import RankReport
 from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.link.layer import LinkContext, Steps
 from frostline.mote.link.orders import (
@@ -140,8 +139,7 @@ class TimedLowPowerListening(LowPowerListening):
             self._note_unanswered(first)
 
     def _was_taken(self, step: Step, result: Outcome) -> bool:
-        """A repeat of a rank report would ask for codewords that may have come meanwhile."""
-        self.backlog.remove([entry for entry in step.short if result.heard or entry.kind is RankReport])
+        self.backlog.remove(step.short if result.heard else [])
         return bool(result.heard)
 
     def _answer(self, wake_up: Heard) -> Steps:

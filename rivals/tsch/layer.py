@@ -9,11 +9,9 @@ It is a peer to compare with, and is not held to promise 6. journal/tsch.md says
 """
 
 from collections.abc import Generator, Sequence
-from math import sqrt
 from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
-from frostline.formats.frames import is_of_a_round
 from frostline.mote.link.layer import LinkContext, Steps
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX, percent
 from frostline.mote.link.orders import (
@@ -49,9 +47,8 @@ _BEACON_SLOTS: Final = 180_000  # between beacons after that, on average
 _KEPT_IN_STEP: Final = 0.2  # a link that completes fewer round trips gets no keep-alives
 _OUT_OF_STEP: Final = ticks(15 * 60)  # with no keep-alive either way
 _SCAN: Final = ticks(60)
-_EARLY: Final = ticks(5)  # before a round is due, since the decision that said so reached some motes late
-_LINGER: Final = ticks(10)  # after a round, to pass on its decision
-_OPENING_S: Final = 5 * 60.0  # until the first round, by when keep-alives have measured the links both ways
+_LINGER: Final = ticks(10)  # for what it still has to pass on
+_OPENING_S: Final = 5 * 60  # until the first round, by when keep-alives have measured the links both ways
 _LATENCY_TURNS: Final = 8  # of the unicast slotframe
 
 
@@ -66,10 +63,8 @@ class Tsch(SlotEngine):
         self._broadcasts: list[bytes] = []
         self._beacon_from = 0  # a slot
         self._is_forming = context.is_first_boot
-        self._is_in_round = False
         # In ticks
-        self._due_from = self._due_until = self._lingers_until = 0
-        self._wave_ticks = ticks(60 + 4 * sqrt(context.config.deployed))  # for a tree to cross the basin
+        self._expected: dict[str, tuple[int, int]] = {}  # by reason, the ticks between which calls are
         self._in_step_at = -FOREVER
 
     # What the mote asks of it
@@ -103,32 +98,10 @@ class Tsch(SlotEngine):
     def failures(self, neighbour: int) -> int:
         return self.peers[neighbour].failures if neighbour in self.peers else 0
 
-    def opening_round_s(self) -> float:
-        """Until then it is active, since keep-alives are at first too many for the standby cells."""
-        if not self._is_opening:
-            return 0.0
-        self.expect_round(_OPENING_S)
-        self._due_from = self.now
-        return _OPENING_S
-
-    def enter_round(self) -> None:
-        """If this mote was expecting the round, so were its neighbours."""
-        for peer in self.peers.values():
-            peer.queue = [waiting for waiting in peer.queue if not is_of_a_round(waiting.kind)]
-            peer.is_active |= self.is_active
-        self._due_until = self._due_from
-        self._is_in_round = self.has_news = True
-
-    def leave_round(self, source: int | None, children: Sequence[int], has_sealed: bool) -> None:
-        self._is_in_round = False
-        self._lingers_until = self.now + _LINGER
+    def expect_calls(self, reason: str, period_s: float, in_s: int, for_s: int) -> None:
+        """It is active while it has any reason to be."""
+        self._expected[reason] = self.now + ticks(in_s), self.now + ticks(in_s + for_s) + _LINGER
         self.has_news = True
-
-    def expect_round(self, in_s: float, took_s: float = 0.0) -> float:
-        self._due_from = self.now + ticks(in_s) - _EARLY
-        self._due_until = self._due_from + self._wave_ticks
-        self.has_news = True
-        return in_s
 
     @property
     def _is_opening(self) -> bool:
@@ -147,6 +120,7 @@ class Tsch(SlotEngine):
     def run(self) -> Steps:
         self.clock = SlotClock(self.now)
         if self._is_opening:
+            self.expect_calls("opening", 0.0, 0, _OPENING_S)
             self._in_step_at = self.now
             self._beacon_from = self._rng.randrange(FORMED // _FORMING_BEACONS)
         while True:
@@ -203,8 +177,7 @@ class Tsch(SlotEngine):
         return slot, to, is_keepalive
 
     def _update_state(self, slot: int) -> None:
-        is_due = self._due_from <= self.now < self._due_until
-        is_active = self._is_in_round or is_due or self.now < self._lingers_until
+        is_active = any(since <= self.now < until for since, until in self._expected.values())
         if self.is_active and not is_active:
             for peer in self.peers.values():
                 peer.is_active &= bool(peer.queue)
@@ -232,8 +205,7 @@ class Tsch(SlotEngine):
         )
         if not self.is_active:
             return idle
-        purpose = "unicast cells" if self._is_in_round else "awaiting"
-        return *idle, self._sampling(self._cells.unicast, slot, purpose, GUARD_S)
+        return *idle, self._sampling(self._cells.unicast, slot, "unicast cells", GUARD_S)
 
     def _sampling(self, cell: Cell, slot: int, purpose: str, guard_s: float) -> Sampling:
         first = cell.slot_from(slot)
@@ -244,9 +216,7 @@ class Tsch(SlotEngine):
 
     def _wake_by(self, tick: int, drone_from: int) -> int:
         deadlines = [
-            self._due_from,
-            self._due_until,
-            self._lingers_until,
+            *[tick for span in self._expected.values() for tick in span],
             self._in_step_at + _OUT_OF_STEP + 1,
         ]
         if self._is_forming:
@@ -331,7 +301,7 @@ class Tsch(SlotEngine):
             self.clock.set(self.now, FORMED, self.now)
         self._in_step_at = self.drone_heard_at = self.now
         self._is_forming = False
-        self._lingers_until = self.now
+        self._expected.clear()
         self._beacon_from = slot = self.clock.slot_after(self.now)
         for peer in self.peers.values():
             peer.start_afresh(slot)

@@ -3,10 +3,8 @@
 from random import Random
 from typing import Final
 
-from frostline.formats.frames import Join, Probe, RankReport, RoundQuery
 from frostline.rivals.tsch.schedule import STANDBY_SLOTS, Cells
 
-_SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport, RoundQuery))  # by a newer one
 _TRIES: Final = 8  # the most that the standard allows
 _FEW_TRIES: Final = 2
 _DOUBTING_TRIES: Final = 3  # after so many, the neighbour may not be active after all
@@ -82,9 +80,7 @@ class Peer:
         self._silent_wait = STANDBY_SLOTS
 
     def add(self, kind: type, frame: bytes) -> None:
-        if kind in _SUPERSEDED:
-            self.discard(kind)
-        elif any(waiting.frame == frame for waiting in self.queue):
+        if any(waiting.frame == frame for waiting in self.queue):
             return
         self.is_optional = False
         self._sequence = (self._sequence + 1) % 256
@@ -95,7 +91,7 @@ class Peer:
 
     def discard(self, kind: type) -> None:
         self.queue = [waiting for waiting in self.queue if waiting.kind is not kind]
-        if not self.queue and kind not in _SUPERSEDED:
+        if not self.queue:
             self.data.reset(0)
 
     def note_heard(self, is_active: bool) -> None:

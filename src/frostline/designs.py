@@ -19,14 +19,22 @@ Design = TypeVar("Design")
 class Designs(Mapping[str, Design]):
     """Where the rivals are not installed, asking for one raises `UserError`, even with `in`."""
 
-    def __init__(self, kind: str, own: Mapping[str, Design], rivals: Mapping[str, str]) -> None:
-        """`rivals` gives each one's place in `rivals/`, as "module:Class"."""
+    def __init__(
+        self, kind: str, own: Mapping[str, Design], rivals: Mapping[str, str], frozen: Mapping[str, str]
+    ) -> None:
+        """`rivals` gives each one's place in `rivals/`, as "module:Class", and `frozen` its last commit."""
+        self._frozen = frozen
         self.rivals = rivals
         self._kind = kind
         self._names = (*own, *rivals)
         self._loaded = dict(own)
 
     def __getitem__(self, name: str) -> Design:
+        if name in self._frozen:
+            raise UserError(
+                f"the {self._kind} {name!r} needs a round that motes no longer have; run it from commit "
+                f"{self._frozen[name]} of the repository (rivals/README.md)"
+            )
         if name not in self._loaded:
             module, _, design = self.rivals[name].partition(":")
             if find_spec(_RIVALS) is None:

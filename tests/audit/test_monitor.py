@@ -15,8 +15,9 @@ from frostline.audit.monitor.holdings import Holdings
 from frostline.audit.record import read_record
 from frostline.drone.runs import Coverage
 from frostline.formats.survey import HOUR_S
+from frostline.formats.waves import Wave
 from frostline.mote.mote import Mote
-from frostline.mote.round.participant import Participant
+from frostline.mote.pages.stakes import Stakes
 from tests.audit.test_planted_bugs import BUGS
 from tests.support.commands import frostline
 from tests.support.small_mesh import contents, hasty, play_mesh, small_mesh
@@ -80,8 +81,9 @@ def test_a_seal_before_its_time_that_the_next_round_makes_good(tmp_path: Path) -
 
 
 def test_a_pledge_before_the_sync(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    assert not monitored(tmp_path / "sound", hours=1)  # which also makes the first image, while syncs work
     monkeypatch.setattr(*BUGS["skip_the_sync"])
-    assert "fewer than 40" in monitored(tmp_path, hours=1)
+    assert "fewer than 40" in monitored(tmp_path / "buggy", hours=1)
 
 
 def last_seal(out: Path) -> tuple[float, list[int]]:
@@ -132,16 +134,15 @@ def test_unless_the_votes_were_in_another_round_or_the_loss_is_old(
 
 def test_a_vote_for_a_codeword_already_lost(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     """Each mote loses its newest block just before it votes. A second loss, after the votes, is no excuse."""
-    vote = Participant.vote
+    vote = Stakes.vote
 
-    def late(participant: Participant) -> Any:
-        participant._store_share()
-        if participant.config.mote % 3:
-            store = participant._state.store
-            store.chip._blank(store.pages.segments[-1].place)
-        return vote(participant)
+    def late(stakes: Stakes, wave: Wave) -> int:
+        marks, mote = vote(stakes, wave), stakes._mote
+        if marks and mote.config.mote % 3:
+            mote.state.store.chip._blank(mote.state.store.pages.segments[-1].place)
+        return marks
 
-    monkeypatch.setattr(Participant, "vote", late)
+    monkeypatch.setattr(Stakes, "vote", late)
     assert "fewer than 40" in monitored(tmp_path / "once", hours=ONE_ROUND_HOURS)
     assert "fewer than 40" in struck_as_it_seals(tmp_path, NEWEST_BLOCK)
 

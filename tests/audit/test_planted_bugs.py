@@ -87,6 +87,11 @@ def as_if_unbroken(*given: Any, read: Any = MoteLog.of) -> MoteLog:
     return replace(log, runs=[Run(0, [page for run in log.runs for page in run.pages])])
 
 
+def without_storing(pages: Pages, *_: Any) -> list[int]:
+    pages.reads_back = bool
+    return [0]
+
+
 def halved(*arguments: Any, needed: Any = seal_bound.backed_needed) -> int:
     return -(-needed(*arguments) // 2)
 
@@ -98,7 +103,7 @@ def with_any_quorum(survey: Survey, *rest: Any, judge: Any = verdicts.judge_hour
 # Each bug is the class or module that it is in, the name that it replaces, and what it puts there.
 BUGS = {
     "seal_on_accepting": (Source, "accept", partialmethod(hasty, "sealed")),
-    "pledge_without_storing": (Pages, "add_share", lambda *_: []),
+    "pledge_without_storing": (Pages, "add_share", without_storing),
     "seal_at_forty_holders": (seal_bound, "backed_needed", lambda *_: DEFAULT_HOLDERS + 1),
     "count_each_mote_twice": (seal_bound, "backed_needed", halved),
     "call_a_wiped_mote_current": (MoteLog, "of", as_if_unbroken),

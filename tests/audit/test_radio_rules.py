@@ -29,7 +29,7 @@ from tests.support.small_mesh import breaches, breaches_of, play_mesh, rewrite_r
 
 RADIO = {"neighbours": 8, "loss": 0.1, "model": "cc2420"}
 SEASON = {"radio": RADIO, "hours": 3, "flight": [{"at": 1.3, "motes": list(range(32))}, {"at": 2.9}]}
-IMMEDIATE = RADIO | {"link_layer": "rendezvous"}  # test_board_rules.py has the twins on timed orders
+IMMEDIATE = RADIO | {"link_layer": "tsch"}  # test_board_rules.py has the twins on timed orders
 VICTIM = 7
 CHECKERS = {"R": RadioRules, "6": Budgets}
 

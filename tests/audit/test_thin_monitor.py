@@ -7,13 +7,12 @@ import pytest
 from frostline.audit.monitor.checker import Monitor
 from frostline.audit.torture.settings import draw_settings
 from frostline.coding import shares
-from frostline.mote.refill import Refill
-from frostline.mote.store.pages import Pages
+from frostline.mote.refill.asking import Refill
 from frostline.mote.store.stream import Stream
 from frostline.testbed.flash import MemoryFlash
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
-from tests.audit.test_planted_bugs import plant
+from tests.audit.test_planted_bugs import BUGS, plant
 from tests.audit.test_thin_runs import CAMP, VALLEY, few_seeds
 from tests.support.commands import frostline
 from tests.support.small_mesh import fail, small_mesh
@@ -51,7 +50,7 @@ def test_check_catches_a_wiped_mote_that_copies_no_shares(tmp_path, monkeypatch,
 
 
 def test_votes_for_shares_that_were_never_written(tmp_path, monkeypatch):
-    monkeypatch.setattr(Pages, "add_share", lambda *_: [])
+    monkeypatch.setattr(*BUGS["pledge_without_storing"])
     assert "sealed on fewer than 40 other motes" in monitored(tmp_path, CAMP).breaches[1]
 
 

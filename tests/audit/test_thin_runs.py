@@ -3,6 +3,7 @@
 import json
 from contextlib import nullcontext
 from random import Random
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -25,7 +26,7 @@ from frostline.errors import UserError
 from frostline.formats.answer import HeldShare
 from frostline.formats.survey import Survey
 from frostline.mote import thin_bound
-from frostline.mote.disseminate.share_maker import ShareMaker
+from frostline.mote.pages import page as mote_page
 from frostline.mote.settings import _flash_unfit, _window_too_long, check_settings
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
@@ -64,7 +65,10 @@ def test_a_sound_run_keeps_the_promises_and_the_adversary_finds_what_the_rows_al
     findings = findings_of(valley)
     assert [finding.breaches for finding in findings.values()] == [[]] * 5
     assert findings["1"].figures["fewest_holders_seen"] == 299
-    assert 8 * 9 + 3 <= findings["2"].figures["largest_blind_set"] <= 80  # the bound
+    history = History(read_record(valley))
+    batches = FlightEvidence(history, history.record.flights[0]).batches
+    by_design = max(blind_by_design(batch, np.ones(300, bool)) for batch in batches)
+    assert 30 < by_design + 3 <= findings["2"].figures["largest_blind_set"] <= 80  # the bound
     assert findings["2"].figures["needed_random"] <= 40
 
 
@@ -105,7 +109,7 @@ def test_only_an_adversary_who_reads_the_weights_catches_motes_that_share_their_
 
 def test_rows_that_are_too_wide_are_caught(tmp_path, monkeypatch):
     def hopeful(motes, allowed, *rest, widest=thin_bound._widest):
-        return widest(motes, allowed + 30, *rest)
+        return widest(motes, max(allowed, 110), *rest)
 
     monkeypatch.setattr(thin_bound, "_widest", hopeful)
     monkeypatch.setattr(thin_bound, "blind_max", lambda *_: 0)
@@ -114,11 +118,12 @@ def test_rows_that_are_too_wide_are_caught(tmp_path, monkeypatch):
 
 
 def test_a_share_of_the_wrong_row_is_left_out_and_its_mote_named(tmp_path, monkeypatch):
-    def make(maker, config, *rest, make=ShareMaker.__init__):
-        make(maker, config, *rest)
-        maker._row += config.mote == 7
+    def mislabelled(page, piece, shares_in=mote_page.Page.shares_in):
+        row = page._row_of(page._config.mote) + (page._config.mote == 7)
+        with patch.object(page, "_row_of", lambda _: row):
+            return shares_in(page, piece)
 
-    monkeypatch.setattr(ShareMaker, "__init__", make)
+    monkeypatch.setattr(mote_page.Page, "shares_in", mislabelled)
     play(tmp_path / "run", VALLEY | {"hours": 1.5})
     findings = findings_of(tmp_path / "run")
     assert (findings["2"].breaches, findings["4"].breaches) == ([], [])

@@ -8,7 +8,8 @@ from benchmarks.energy import Case, floor_mj, measure
 from benchmarks.outages import excuse_lots, round_changes
 from frostline.audit.history import History
 from frostline.audit.record import read_record
-from frostline.formats.frames import KINDS, Decision, Join
+from frostline.formats.hops import FIRST_KIND, KINDS
+from frostline.formats.waves import Outcome, Report
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.events import RadioRow
 from frostline.record.figures import figures_of
@@ -41,7 +42,7 @@ def test_the_floor_is_standby_and_air_time() -> None:
 
 
 def test_a_host_is_in_a_round_from_its_own_join_until_it_hears_a_decision() -> None:
-    join, decision = ([((bytes([KINDS.index(kind)]), 20), 1)] for kind in (Join, Decision))
+    join, decision = ([((bytes([FIRST_KIND + KINDS.index(kind)]), 20), 1)] for kind in (Report, Outcome))
     booted = Booted(0.0, None)
     overheard, joined = Metered(900.0, 0, {}, [], join, {}), Metered(1_800.0, 0, {}, join, [], {})
     events = [booted, overheard, joined, Metered(2_700.0, 0, {}, [], decision, {})]

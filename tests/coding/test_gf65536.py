@@ -6,7 +6,6 @@ import pytest
 
 from frostline.coding import gf65536, outer
 from frostline.coding.basis import Basis, combine
-from frostline.coding.combinations import RowRange, combination, vectors
 from frostline.coding.gf256 import PRODUCTS
 from frostline.coding.wide_basis import Gf65536Basis, full_rank, split
 
@@ -26,16 +25,6 @@ def test_any_width_rows_are_independent(width: int) -> None:
     for rows in runs + strides + [rng.sample(range(outer.rows_in(2)), width) for _ in range(100)]:
         basis = Gf65536Basis(width)
         assert all(basis.absorb(outer.row(row, width, 2)) for row in rows)
-
-
-def test_combinations_of_a_range_span_that_range_and_no_more() -> None:
-    run, combinations = RowRange(first=998, rows=4), Gf65536Basis(WIDTH)
-    wanted = vectors(run, 1_000, WIDTH, 2)
-    assert combinations.rank_deficit(wanted) == 4
-    for seed in range(256):
-        combinations.absorb(combination(run, seed, 1_000, WIDTH, 2))
-    assert (combinations.rank, combinations.rank_deficit(wanted)) == (4, 0)
-    assert combinations.express(outer.row(2, WIDTH, 2)) is None
 
 
 def test_recoded_codewords_split_into_ones_over_gf256_that_decode() -> None:

@@ -8,7 +8,7 @@ import pytest
 
 from frostline.coding import outer
 from frostline.coding.basis import Basis
-from frostline.coding.combinations import RowRange, combination, members
+from tests.support.row_ranges import RowRange, members
 
 
 def span(rows: Iterable[int], width: int) -> Basis:
@@ -28,14 +28,6 @@ def test_any_width_rows_are_independent(width: int) -> None:
     runs = [members(RowRange(first, width), outer.rows_in(1)) for first in range(outer.rows_in(1))]
     for rows in runs + [rng.sample(range(outer.rows_in(1)), width) for _ in range(1_000)]:
         assert span(rows, width).rank == width
-
-
-def test_combinations_of_a_range_that_wraps_span_that_range_and_no_more() -> None:
-    run, combinations = RowRange(first=38, rows=5), Basis(32)
-    for seed in range(256):
-        combinations.absorb(combination(run, seed, 40, 32))
-    assert combinations.rank == 5
-    assert not any(combinations.rank_deficit(outer.row(row, 32)) for row in (38, 39, 0, 1, 2))
 
 
 def test_every_row_has_weight_on_every_symbol() -> None:

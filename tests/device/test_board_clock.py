@@ -79,9 +79,7 @@ def test_a_mote_whose_clock_stands_still_is_to_the_mesh_as_a_dead_one(board: Boa
     def takes_part() -> tuple[bool, bool]:
         opened, sent = board.mote.radio.opened, []
         board.daemon._radio.send = sent.append
-        board.daemon._take_frame(
-            1, pack_frame(CONFIG.mesh_key, board.mote.radio.round_name, 1, 0, blank(Hello))
-        )
+        board.daemon._take_frame(1, pack_frame(CONFIG.mesh_key, 1, 0, blank(Hello)))
         board.daemon.broadcast([b"frame"])
         return board.mote.radio.opened > opened, bool(sent)
 

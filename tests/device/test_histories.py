@@ -120,7 +120,7 @@ def test_an_upload_of_a_weeks_rows_stops_no_usual_reading(begin):
 
 
 def test_a_backlog_seals_in_time_with_the_longest_window_that_is_allowed(begin):
-    desk, rng = begin("--readings-per-hour", 28, "--window-hours", 58, motes=range(3)), Random(1)
+    desk, rng = begin("--readings-per-hour", 28, "--window-hours", 57, motes=range(3)), Random(1)
     backlog = offer_steadily(desk, 28, range(1, 5), 0, rng)
     desk.start(3, 4, 5)
     offer_steadily(desk, 28, range(5, 15), 0, rng)

@@ -28,6 +28,7 @@ from tests.support.bench import SIX
 from tests.support.commands import frostline, program
 from tests.support.desk import Desk
 from tests.support.small_mesh import contents
+from tests.support.stages import stage_of
 
 ALL = range(6)
 MONTH_HOURS = 720
@@ -447,9 +448,10 @@ def test_a_few_wrong_motes_are_set_right_if_they_are_still_in_reach(new: Desk) -
 def test_motes_that_were_told_no_time_in_mid_round_end_the_cover_by_their_last_visit(desk: Desk) -> None:
     desk.until(2)
     visited_at = desk.facts()["at"]
+    desk.until(2.3)
     reading = desk.awake()[0].offer()
-    elections = [host.mote.rounds.election for host in desk.hosts.values()]
-    while not all(one.running and one.running.report for one in elections):
+    while not all(stage_of(host.mote) for host in desk.hosts.values()):
+        assert desk.now_s < 9 * HOUR_S
         desk.wait(0.05)
     desk.frozen = {3, 4, 5}  # so that the round stands still
     facts = desk.facts(route=sorted(desk.awake()))

@@ -8,10 +8,9 @@ import pytest
 
 from frostline.device.clock import SurveyClock
 from frostline.device.host import Host
-from frostline.formats.frames import Ack, Decision, Join, Outcome, Phase, SubtreeReport, TreeBeacon, Vote
 from frostline.testbed.flash import MemoryFlash, deployed
 from tests.support.mote_host import MoteHost
-from tests.support.scripted_round import ASSIGNMENT, PARENT, assign, joined, wait_for
+from tests.support.scripted_round import PARENT, answer_for, has_voted, joined, offer_for, sealing, tell, wave
 from tests.support.small_mesh import SURVEY
 
 
@@ -34,22 +33,15 @@ def boot(monkeypatch: pytest.MonkeyPatch):
 
 def test_a_decision_for_an_earlier_boot_seals_nothing(boot) -> None:
     first = joined(boot())
-    wait_for(first, lambda: first.said(SubtreeReport))
-    assign(first)
-    wait_for(first, lambda: first.said(Vote))
-    nonce = first.said(Vote)[-1].join_nonce
+    recorded = wave(), offer_for(first), sealing()
+    tell(first, PARENT, recorded[1])
+    assert has_voted(first)
 
     second = boot()
     reading = second.offer()
-    second.hear(PARENT, TreeBeacon(0, 7, 0, 8))
-    wait_for(second, lambda: second.said(Join))
-    for recorded in (
-        Ack(Phase.JOIN, 0, (nonce,)),
-        ASSIGNMENT._replace(children=(nonce, 10, 0)),
-        Decision(Outcome.SEALED, passed=1, children=(2 * nonce + 1,)),
-    ):
-        second.hear(PARENT, recorded)
-        second.wait(120)
+    for message in recorded:
+        tell(second, PARENT, message)
+        answer_for(second, 120)
     assert (reading, "sealed") not in second.notices
 
 

@@ -38,7 +38,7 @@ def test_the_wheel_holds_no_rival(installed: Path) -> None:
     assert not list(installed.rglob("rivals"))
     source = "".join(path.read_text() for path in installed.rglob("*.py"))
     defined = set(re.findall(r"^class (\w+)", source, re.MULTILINE))
-    assert defined & {"TreeRounds", "Csl", *CLASSES} == {"TreeRounds", "Csl"}
+    assert defined & {"PageRounds", "Csl", *CLASSES} == {"PageRounds", "Csl"}
 
 
 def test_the_wheel_runs_the_defaults_and_refuses_a_rival(installed: Path, tmp_path: Path) -> None:

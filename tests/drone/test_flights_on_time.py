@@ -13,6 +13,7 @@ from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import offer_steadily, started
+from tests.support.stages import REPORTED, branch_of, is_owner, stage_of
 
 OTHERS, WIPED = list(range(6)), [6, 7, 8]
 
@@ -49,13 +50,13 @@ def oldest_hour(host: MoteHost) -> float:
 
 def freeze_root(desk: Desk, motes: Sequence[int] = OTHERS) -> None:
     """Once the others have joined its round. Then wait until they have reported."""
-    elections = {mote: desk.hosts[mote].mote.rounds.election for mote in motes}
+    cores = {mote: desk.hosts[mote].mote for mote in motes}
     for _ in range(4 * HOUR_S):
-        rounds = {mote: one.running for mote, one in elections.items() if one.running}
-        seeking = {mote for mote, one in rounds.items() if one.tree.parent is None}
-        if len(rounds) == len(motes) and len(seeking) == 1 and not rounds[min(seeking)].report:
-            desk.frozen = seeking
-        if desk.frozen and all(one.report for mote, one in rounds.items() if mote not in seeking):
+        stages = {mote: stage_of(core) for mote, core in cores.items()}
+        owners = {mote for mote, core in cores.items() if stages[mote] and is_owner(core)}
+        if all(stages.values()) and len(owners) == 1 and not branch_of(cores[min(owners)]).terms:
+            desk.frozen = owners
+        if desk.frozen and all(stages[mote] == REPORTED for mote in cores.keys() - owners):
             return
         desk.wait(0.5)
     raise AssertionError("they do not report")
@@ -92,7 +93,7 @@ def lapsed_hours(folder, patch, is_first_in_mid_round: bool) -> set[int]:
 
 
 def is_in_a_round(desk: Desk) -> bool:
-    return any(desk.hosts[mote].mote.rounds.election.running for mote in OTHERS)
+    return any(stage_of(desk.hosts[mote].mote) for mote in OTHERS)
 
 
 @known_bug("A14")

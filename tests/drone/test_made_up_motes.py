@@ -8,7 +8,6 @@ import pytest
 from frostline.drone.archive import open_archive
 from frostline.drone.flight import Flight
 from frostline.formats.answer import BatchState
-from frostline.formats.frames import BATCHES_MAX
 from frostline.formats.reading import reading_id
 from frostline.testbed.drone_link import DroneLink
 from tests.drone.flights import (
@@ -21,6 +20,7 @@ from tests.drone.flights import (
 )
 from tests.drone.synthetic import ROWS, Batch, Held, close_batch, draw_batch, scramble, take_reading
 from tests.support.known import known_bug, promised
+from tests.support.stored import MANY_BATCHES
 
 QUORUM = range(SURVEY.quorum)
 MORE = range(SURVEY.quorum + 40)
@@ -147,7 +147,7 @@ def test_every_batch_of_a_page_of_many_narrow_ones_is_fetched(rng: random.Random
     first = draw_batch(rng, 2.2, 2).name
     batches = [
         close_batch(first._replace(number=number), [take_reading(rng, number, 2.2)], 2)
-        for number in range(BATCHES_MAX)
+        for number in range(MANY_BATCHES)
     ]
     rows = 0, 0, 1  # the second adds nothing
     holdings = {mote: [batch.at_row(row) for batch in batches] for mote, row in enumerate(rows)}

@@ -38,23 +38,23 @@ def test_only_a_flight_that_is_sure_of_its_window_puts_the_next_off(flights: lis
 
 
 def test_the_promise_is_told_apart_from_the_room_on_flash() -> None:
-    assert HoldingTime.of(FULL_SIZE) == (48, 968)
+    assert HoldingTime.of(FULL_SIZE) == (48, 830)
     assert "promised to hold 2 days (48 hours)" in HoldingTime.of(FULL_SIZE).describe()
-    assert "about 40.3 days (968 hours), which is not promised" in HoldingTime.of(FULL_SIZE).describe()
-    assert "no room to spare" in HoldingTime.of(replace(FULL_SIZE, window_hours=968)).describe()
-    early, late, too_late = (due(now, (12, 0)).describe() for now in (20, 60.01, 981))
+    assert "about 34.5 days (830 hours), which is not promised" in HoldingTime.of(FULL_SIZE).describe()
+    assert "no room to spare" in HoldingTime.of(replace(FULL_SIZE, window_hours=830)).describe()
+    early, late, too_late = (due(now, (12, 0)).describe() for now in (20, 60.01, 843))
     assert early.startswith("by hour 60, in 40 hours")
     assert late.startswith("OVERDUE since hour 60")
-    assert all("until about hour 980, but that is no promise" in one for one in (early, late))
-    assert "may have lasted only until about hour 980" in too_late
+    assert all("until about hour 842, but that is no promise" in one for one in (early, late))
+    assert "may have lasted only until about hour 842" in too_late
 
 
-@pytest.mark.parametrize(("window_hours", "is_told"), [(48, False), (956, False), (957, True), (968, True)])
+@pytest.mark.parametrize(("window_hours", "is_told"), [(48, False), (818, False), (819, True), (830, True)])
 def test_a_survey_whose_flash_cannot_spare_twelve_hours_is_told(
     tmp_path: Path, window_hours: int, is_told: bool
 ) -> None:
     size = "--motes", 3_000, "--readings-per-hour", 800, "--window-hours", window_hours
-    assert ("A window of 956 hours or less" in frostline("survey", "new", tmp_path, *size).stderr) == is_told
+    assert ("A window of 818 hours or less" in frostline("survey", "new", tmp_path, *size).stderr) == is_told
 
 
 def test_a_real_survey_gets_a_date() -> None:

@@ -28,14 +28,14 @@ def seal_s(tmp_path_factory: pytest.TempPathFactory) -> float:
 def test_a_seal_at_any_point_of_a_flight_leaves_every_hour_complete(tmp_path: Path, seal_s: float) -> None:
     """A batch that seals near the end is in too few visits to decode, and the next flight finishes it."""
     met = Counter[str]()
-    for before_s in 10, 150, 300, 450, 500, 550:
+    for before_s in 10, 150, 300, 450, 500, 550, 585:
         folder = tmp_path / str(before_s)
         simulator = small_mesh(folder, hours=4)
         simulator.run_until((seal_s - before_s) / HOUR_S)
         for _ in range(2):
             met += judge(simulator, Overflight(simulator, 600).fly(folder), folder)
     assert met["with_a_quorum"] == met["flights"]
-    assert met["with_a_seal_beneath"] == 6 and met["with_a_sealed_batch_left_short"]
+    assert met["with_a_seal_beneath"] == 7 and met["with_a_sealed_batch_left_short"]
 
 
 def test_a_roll_call_takes_time_and_the_next_flight_finds_its_roster_in_the_archive(tmp_path: Path) -> None:

@@ -82,7 +82,10 @@ def restart(at, motes=EVERYONE, hours=0.1):
 
 @pytest.fixture(scope="module")
 def camp(tmp_path_factory):
-    return play(tmp_path_factory.mktemp("camp"), 3.0, CAMP, flight=[{"at": 3.0}])
+    run = play(tmp_path_factory.mktemp("camp"), 2.999, CAMP, flight=[{"at": 3.0}])
+    run.runner.offer(0, bytes(64))  # so that one is pending
+    run.run_until(3.0)
+    return run
 
 
 @pytest.mark.parametrize("loss", [0, 0.3])

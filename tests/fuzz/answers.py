@@ -16,7 +16,6 @@ from frostline.formats.answer import (
     parse_answer,
 )
 from frostline.formats.batch import NAME_BYTES, BatchName
-from frostline.formats.frames import BATCHES_MAX
 from frostline.formats.reading import READING_BYTES
 from tests.drone.synthetic import (
     SURVEY,
@@ -29,6 +28,7 @@ from tests.drone.synthetic import (
     scramble,
 )
 from tests.fuzz.hostile import mutate
+from tests.support.stored import MANY_BATCHES
 
 _HOUR = 3.5
 _LIAR = SURVEY.deployed - 1
@@ -81,7 +81,7 @@ def _forged_reading(rng: random.Random, batch: Batch) -> bytes:
 
 def _hostile_codewords(rng: random.Random, batch: Batch) -> list[Held]:
     state = rng.choice(list(BatchState))
-    stray = BatchName.unpack(rng.randbytes(NAME_BYTES))._replace(number=rng.randrange(BATCHES_MAX))
+    stray = BatchName.unpack(rng.randbytes(NAME_BYTES))._replace(number=rng.randrange(MANY_BATCHES))
     name = rng.choice([batch.name, batch.name._replace(number=1), stray])
     count = rng.choice([1, 1, batch.generation_size + 1])
     match rng.randrange(4):

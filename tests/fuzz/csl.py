@@ -13,10 +13,11 @@ from typing import Any
 
 from frostline.formats import csl
 from frostline.formats.cc2420 import DRONE_CALL_S, SAMPLE_S, TICKS_PER_S
-from frostline.formats.frames import KINDS, MAC_BYTES, Coded, Decision, pack_frame
-from frostline.formats.hint import Hint, RoundHint
-from frostline.formats.link_hint import LinkHint
+from frostline.formats.frames import KINDS, MAC_BYTES, pack_frame
+from frostline.formats.hops import Fragment
+from frostline.formats.records import HintRecord, to_unsigned
 from frostline.formats.survey import FRAME_BYTES, FRAMES_PER_HOUR, HOUR_S, MOTES_MAX
+from frostline.mote.link.mac import Parcel
 from frostline.mote.link.orders import LATE, Result
 from frostline.mote.link.timed_orders import (
     ANYONE,
@@ -169,7 +170,7 @@ class _Siege:
         self._reached[f"listening for {action.purpose}"] += 1
         if rng.random() >= self._answered:
             return int(action.give_up)
-        kind = {"discovery": csl.Beacon, "trains": Coded}.get(action.purpose, csl.Call)
+        kind = {"discovery": csl.Beacon, "trains": Fragment}.get(action.purpose, csl.Call)
         for _ in range(rng.randint(1, max(action.count, 1))):
             outcome.heard.append(self._heard(action.sender, kind, rng.randint(action.at, action.give_up)))
         outcome.frames_sent = int(action.ack is not None)
@@ -204,7 +205,7 @@ class _Siege:
             old = rng.choice(self._aired)
             return Heard(old.sender if old.to == to else sender, to, old.frame, tick)
         if way == "of another kind":
-            kind = rng.choice([csl.Call, csl.Ack, csl.Beacon, Coded])
+            kind = rng.choice([csl.Call, csl.Ack, csl.Beacon, Fragment])
         frame = (
             rng.randbytes(rng.randrange(FRAME_BYTES)) if way == "random" else self._frame(sender, kind, tick)
         )
@@ -248,7 +249,7 @@ class _Siege:
         if rng.random() < 0.5:
             return rng.randbytes(rng.randrange(20))
         message = invent(rng, rng.choice(KINDS), [0, 1, self._me, sender])
-        return pack_frame(self._key, self._host.round_name, sender, 0, message)
+        return pack_frame(self._key, sender, 0, message)
 
     def _is_absurd(self) -> bool:
         return self._rng.random() < self._absurd
@@ -267,7 +268,7 @@ class _Siege:
                 layer.send(rng.randbytes(rng.randint(1, FRAME_BYTES)), rng.choice(KINDS), [to])
             case 3:
                 for _ in range(rng.choice([1, 10, 70])):
-                    layer.send(rng.randbytes(FRAME_BYTES), Coded, [to])
+                    layer.post(Parcel(rng.randbytes(FRAME_BYTES), Fragment, True, rng.random() < 0.5), to)
             case 4 if layer.can_share():
                 frames = [rng.randbytes(FRAME_BYTES) for _ in range(rng.choice([1, 10, 70]))]
                 layer.share(
@@ -302,13 +303,10 @@ class _Siege:
         rng, host = self._rng, self._host
         time = [
             rng.choice([1, 1, -1]) * integer(rng, [0]) if self._is_absurd() else field
-            for field in self._layer.time_hint()
+            for field in self._layer.time_hint() + host.mote.rounds._timetable.hint()
         ]
-        known = list(host.mote.radio.neighbours.table)[:4]
-        links = [LinkHint(mote, *map(self._field, (30, 90, 90, 1, 1))) for mote in known]
         with suppress(OSError, ValueError):  # a record that is too long
-            hint = Hint(tuple(time), RoundHint(0, 0, 0, 0, 0), Decision(0), links)
-            host.mote.state.write(hint.pack())
+            host.mote.state.write(HintRecord(tuple(map(to_unsigned, time))))
         self._host, self._orders = host.reboot(rng.choice([0.1, 100, 5 * HOUR_S])), []
         self._reached["resumed" if self._layer.mac.station.peers.table else "booted afresh"] += 1
 

@@ -16,7 +16,7 @@ from frostline.formats.records import RECORDS, FlashRecord
 from frostline.formats.roster import Roster
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
 from frostline.mote.ports import Refused
-from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.protocols import protocol_names
 from frostline.mote.roster import parts_of
 from frostline.mote.sizes import room_of
 from frostline.mote.store import registers
@@ -46,7 +46,7 @@ def run_with_lost_blocks(seed: int, cases: int) -> Counter[str]:
 
 
 def _try_image(rng: random.Random, reached: Counter[str], ways: Sequence[_Way] = ()) -> None:
-    protocol = rng.choice(list(PROTOCOLS))
+    protocol = rng.choice(protocol_names())
     recorded = recording(protocol)
     mote = rng.randrange(len(recorded.images))
     way = rng.choice(ways or [_random, _truncated, _mutated, _nonsense, _nonsense])

@@ -8,18 +8,36 @@ all of them the round would end before any got deep.
 import random
 from collections import Counter, deque
 from contextlib import suppress
+from copy import copy
+from typing import Any
 
-from frostline.formats import frames
-from frostline.formats.frames import KINDS, Coded, Message, open_frame, pack_frame, sign_frame
-from frostline.formats.survey import FRAME_BYTES, HOUR_S, MOTES_MAX
+from frostline.formats import frames, hops
+from frostline.formats.frames import KINDS, Message, open_frame, pack_frame, sign_frame
+from frostline.formats.hops import Hop
+from frostline.formats.malformed import Malformed
+from frostline.formats.marks import PLACES_MAX
+from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.mote.ports import Refused
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from tests.fuzz.hostile import assert_no_wrong_value, bend, integers_in, invent, mutate, recording, run_cases
+from frostline.testbed.eavesdropping import kind_of
+from tests.fuzz.hostile import (
+    assert_no_wrong_value,
+    bend,
+    field,
+    integer,
+    integers_in,
+    invent,
+    mutate,
+    recording,
+    run_cases,
+)
 from tests.support.mote_host import Input, MoteHost
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
+from tests.support.scripted_round import Listener, changed, frames_of, hop_in
+from tests.support.stages import branch_of, stage_of
 
 _CASES_PER_SIEGE = 250
-_KINDS = (*KINDS, Coded)
+_KINDS = (*KINDS, *hops.KINDS)
 
 
 def run(seed: int, cases: int) -> Counter[str]:
@@ -31,14 +49,16 @@ def run(seed: int, cases: int) -> Counter[str]:
 class _Siege:
     def __init__(self, rng: random.Random, reached: Counter[str]) -> None:
         self._rng, self._reached = rng, reached
-        self._recorded = recording(rng.choice([DEFAULT_PROTOCOL]))
+        self._recorded = recording(DEFAULT_PROTOCOL)
         trace = rng.choice(self._recorded.traces)
         self._host: MoteHost = trace.boot()
         self._events = deque(trace.events)
         self._heard = [event.arguments for event in trace.events if event.method == "receive_frame"]
         self._kinds = rng.sample(_KINDS, rng.choice([1, 2, 4, len(_KINDS)]))
         self._repeats = rng.choice([0, 0, 0.95])  # the chance of the last message again, from a crowd
-        self._last: Message | None = None
+        self._last: Any = None
+        self._listener = Listener()
+        self._train: deque[tuple[int, bytes]] = deque()  # the rest of a long message
         self._recent: deque[tuple[int, Message]] = deque(maxlen=40)
         self._likely = deque([self._host.config.mote], maxlen=rng.choice([8, 60]))
 
@@ -49,8 +69,7 @@ class _Siege:
         self._go_on(self._recent.maxlen)
         real_per_hostile = rng.choice([0.1, 1, 4])
         for _ in range(_CASES_PER_SIEGE):
-            running = host.mote.rounds.election.running
-            self._reached[f"at {running.state.name}" if running else "between rounds"] += 1
+            self._reached[stage_of(host.mote) or "between rounds"] += 1
             self._play(Input("receive_frame", self._hostile_frame(), host.clock_s))
             assert_within_caps(host.mote)
             self._go_on(int(rng.random() + real_per_hostile))
@@ -64,7 +83,7 @@ class _Siege:
         by_kind: dict[type, list[int]] = {}
         for place, event in enumerate(self._events):
             if event.method == "receive_frame":
-                by_kind.setdefault(frames.kind_of(event.arguments[1]), []).append(place)
+                by_kind.setdefault(kind_of(event.arguments[1]), []).append(place)
         return self._rng.choice(self._rng.choice(list(by_kind.values())))
 
     def _go_on(self, events: int) -> None:
@@ -82,60 +101,93 @@ class _Siege:
             host.play([event])
         heard = [event.arguments] if event.method == "receive_frame" else []
         for sender, frame in heard + [(host.config.mote, frame) for frame in host.sent]:
-            if opened := open_frame(host.config.mesh_key, host.round_name, sender, frame):
+            if opened := open_frame(host.config.mesh_key, sender, frame):
                 self._recent.append((sender, opened[0]))
                 self._likely += integers_in(opened[0])
+            elif hop := hop_in(host.config.mesh_key, sender, frame):
+                with suppress(Malformed, IndexError):  # one of its own
+                    self._recent.append((sender, self._listener.message_in(hop) or hop))
 
     def _hostile_frame(self) -> tuple[int, bytes]:
-        rng, host = self._rng, self._host
-        key, name = host.config.mesh_key, host.round_name
+        rng = self._rng
         sender, frame = rng.choice(self._heard)
         way = rng.choices(["random", "mutated", "replayed", "tagged"], [1, 1, 2, 16])[0]
         self._reached[way] += 1
         if way != "tagged":
             noise = rng.randbytes(rng.randrange(2 * FRAME_BYTES))
             return sender, {"random": noise, "mutated": mutate(rng, frame), "replayed": frame}[way]
-        while True:
+        while not self._train:
             sender, message = self._hostile_message()
-            if rng.random() < 0.1 and not isinstance(message, Coded):
-                sender, message = self._by_detour(sender, message)
-            frame = pack_frame(key, name, sender, rng.randrange(256), message)
-            if rng.random() < 0.1:
-                frame = sign_frame(key, name, sender, mutate(rng, frame[: -frames.MAC_BYTES]) or b"\0")
-            if len(frame) <= FRAME_BYTES:
-                self._reached[type(message).__name__] += 1
-                return sender, frame
-            self._last = None
+            made = self._frames_of(sender, message)
+            if made and max(map(len, made)) <= FRAME_BYTES:
+                self._reached[_kind(message).__name__] += 1
+                self._train += [(sender, frame) for frame in made]
+            else:
+                self._last = None
+        return self._train.popleft()
 
-    def _by_detour(self, origin: int, message: Message) -> tuple[int, Message]:
-        """It ends at the mote, passes through it, or is a search that it may extend."""
-        rng = self._rng
-        likely = [self._host.config.mote] * 8 + [sender for sender, _ in self._recent]
-        target, *helpers = rng.choices(likely, k=rng.randint(1, 4))
-        route = origin, *helpers
-        inner = frames.pack_inner(message)
-        return rng.choice(route), frames.Detour.along(
-            rng.randrange(128), target, rng.randrange(8), route, inner
-        )
+    def _frames_of(self, sender: int, message: Any) -> list[bytes]:
+        rng, key = self._rng, self._host.config.mesh_key
+        is_garbled = rng.random() < 0.1
+        if type(message) in KINDS:
+            body = pack_frame(key, sender, rng.randrange(256), message)[: -frames.MAC_BYTES]
+            return [sign_frame(key, sender, (mutate(rng, body) or b"\0") if is_garbled else body)]
+        way, at = self._way_from(sender)
+        raw = message.body if isinstance(message, Hop) else message.pack()
+        raw = mutate(rng, raw) if is_garbled else raw
+        if isinstance(message, Hop) or len(way) > at + 2:
+            return [Hop(_kind(message), way, at, raw).pack(key)]
+        return frames_of(key, way, type(message), raw[: hops.FRAGMENTS_MAX * hops.FRAGMENT_BYTES])
 
-    def _hostile_message(self) -> tuple[int, Message]:
+    def _way_from(self, sender: int) -> tuple[list[int], int]:
+        """A detour ends at the mote or passes through it. The second value is the sender's place."""
+        rng, own = self._rng, self._host.config.mote
+        if rng.random() < 0.9:
+            return [sender, own], 0
+        self._reached["by a detour"] += 1
+        others = rng.choices([own, *(mote for mote, _ in self._recent)], k=rng.randint(1, 2))
+        at = rng.randint(0, len(others))
+        return [*others[:at], sender, own, *others[at:]], at
+
+    def _hostile_message(self) -> tuple[int, Any]:
         rng, host = self._rng, self._host
         kind, likely = rng.choice(self._kinds), [*self._likely, host.config.mote, host.config.mote]
         if self._last and rng.random() < self._repeats:
-            return rng.randrange(MOTES_MAX), _fit(bend(rng, self._last, [*integers_in(self._last), 0]))
-        like = [entry for entry in self._recent if type(entry[1]) is kind]
+            return rng.randrange(PLACES_MAX), _bent(rng, self._last, likely)
+        like = [entry for entry in self._recent if _kind(entry[1]) is kind]
+        sender = rng.choice(self._heard)[0]
         if like and rng.random() < 0.7:
             sender, message = rng.choice(like)
-            message = bend(rng, message, likely)
+            message = _bent(rng, message, likely)
+        elif kind in KINDS:
+            message = invent(rng, kind, likely)
         else:
-            sender, message = rng.choice(self._heard)[0], invent(rng, kind, likely)
-        current = host.mote.rounds.election.round
-        peers = list(current.tree.heard_s) if current else []
-        sender = rng.choice([sender, sender, rng.choice(peers or [sender]), rng.randrange(MOTES_MAX)])
-        self._last = _fit(message)
-        return sender, self._last
+            message = Hop(kind, [], 0, field(rng, bytes, likely))
+        peers = current.peers() if (current := branch_of(host.mote)) else []
+        self._last = message
+        return rng.choice([sender, sender, rng.choice(peers or [sender]), rng.randrange(PLACES_MAX)]), message
 
 
-def _fit(message: Message) -> Message:
-    """A Coded frame has seven bits for its number and its flag."""
-    return message._replace(number=message.number % 128) if isinstance(message, Coded) else message
+def _kind(message: Any) -> type:
+    return message.kind if isinstance(message, Hop) else type(message)
+
+
+def _bent(rng: random.Random, value: Any, likely: list[int]) -> Any:
+    """A copy with one thing changed, at any depth."""
+    if isinstance(value, tuple):
+        return bend(rng, value, [*integers_in(value), *likely])
+    if isinstance(value, int):
+        return integer(rng, [value, *likely])
+    if isinstance(value, bytes):
+        return mutate(rng, value)
+    if isinstance(value, dict):
+        return value | {integer(rng, likely): integer(rng, likely)}
+    if isinstance(value, list):
+        at = rng.randrange(len(value) or 1)
+        return (
+            value[:at]
+            + [_bent(rng, one, likely) for one in value[at : at + 1]] * rng.choice([0, 1, 1, 1, 9])
+            + value[at + 1 :]
+        )
+    name = "body" if isinstance(value, Hop) else rng.choice(list(vars(value)))
+    return changed(copy(value), **{name: _bent(rng, getattr(value, name), likely)})

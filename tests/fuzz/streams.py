@@ -23,7 +23,6 @@ from frostline.formats.frames import (
     Copy,
     CopyRequest,
     NoCopy,
-    kind_of,
     open_frame,
     pack_frame,
 )
@@ -38,6 +37,7 @@ from frostline.mote.sizes import room_of
 from frostline.mote.store.chip import Chip, Header
 from frostline.mote.store.entry import RECORD_BYTES_MAX
 from frostline.mote.store.store import Store
+from frostline.testbed.eavesdropping import kind_of
 from frostline.testbed.flash import BLANK, MemoryFlash, Snapshot
 from tests.fuzz.flash import _mutated, _random, _truncated
 from tests.fuzz.hostile import bend, integer, integers_in, invent, mutate, run_cases
@@ -101,11 +101,11 @@ def _mislead_a_refill(rng: random.Random, reached: Counter[str]) -> None:
             sent, sender.outbox[:] = sender.outbox[:], []
             for frame in sent:
                 if kind_of(frame) in kinds and rng.random() < chance:
-                    message, _ = open_frame(key, b"", sender.config.mote, frame)
+                    message, _ = open_frame(key, sender.config.mote, frame)
                     likely = [0, *integers_in(message)]
                     message = rng.choice([bend(rng, message, likely), invent(rng, rng.choice(kinds), likely)])
                     with suppress(ValueError):  # it is too long
-                        frame = pack_frame(key, b"", sender.config.mote, 0, message)
+                        frame = pack_frame(key, sender.config.mote, 0, message)
                     reached[type(message).__name__] += 1
                     left -= 1
                 hearer.receive_frame(sender.config.mote, frame, clock_s)

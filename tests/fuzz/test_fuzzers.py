@@ -3,10 +3,10 @@
 from typing import get_args
 
 from frostline.device.coprocessor.messages import Message
-from frostline.formats import visit
+from frostline.formats import hops, visit
 from frostline.formats.frames import KINDS
-from frostline.mote.round.states import TRANSITIONS
 from tests.fuzz import answers, coprocessor, csl, flash, frames, streams, visits
+from tests.support.stages import STAGES
 
 
 def test_hostile_files_change_nothing():
@@ -39,9 +39,9 @@ def test_hostile_frames_do_no_harm_to_a_refill():
 
 def test_hostile_frames_at_every_state_do_no_harm():
     reached = frames.run(seed=1, cases=60_000)
-    assert reached.keys() >= {"random", "mutated", "replayed", "between rounds", "Coded"}
-    assert reached.keys() >= {kind.__name__ for kind in KINDS}
-    assert reached.keys() >= {f"at {state.name}" for state, exits in TRANSITIONS.items() if exits}
+    assert reached.keys() >= {"random", "mutated", "replayed", "between rounds", "by a detour"}
+    assert reached.keys() >= {kind.__name__ for kind in (*KINDS, *hops.KINDS)}
+    assert reached.keys() >= {*STAGES}
 
 
 def test_hostile_requests_and_replies_do_no_harm():

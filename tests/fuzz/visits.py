@@ -20,7 +20,7 @@ from frostline.formats.exchange import Exchange
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES
 from frostline.formats.version import FORMAT
-from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.protocols import protocol_names
 from frostline.mote.visit import VisitServer
 from frostline.testbed.replayed_motes import AnswerView
 from tests.drone.flights import fly, served_by
@@ -38,7 +38,7 @@ def run(seed: int, cases: int) -> Counter[str]:
 
 
 def _attack_both_sides(rng: random.Random, reached: Counter[str]) -> None:
-    recorded = recording(rng.choice(list(PROTOCOLS)))
+    recorded = recording(rng.choice(protocol_names()))
     replies = _mislead_the_drone(rng, recorded, reached)
     _besiege_a_mote(rng, recorded, _CASES_PER_SIEGE - replies, reached)
     _mislead_the_drone(rng, recorded, reached, rng.choice(_KEY_EPOCHS))

@@ -10,6 +10,7 @@ from tests.support.commands import program
 from tests.support.known import known_bug, promised
 from tests.support.refill import refill_of_a_full_window
 from tests.support.small_mesh import breaches, play_mesh, small_mesh
+from tests.support.stages import is_owner, stage_of
 
 
 @known_bug("S1")
@@ -83,7 +84,7 @@ def test_a_clock_that_stops_in_a_round_delays_no_other_motes_seals(tmp_path: Pat
         simulator = small_mesh(tmp_path / str(seed), factory=Stoppable, hours=6, seed=seed)
         simulator.run_until(1.5)
         core = simulator.mesh.cores[27]
-        while not (core.rounds.election.running and core.rounds.election.running.tree.parent is not None):
+        while not stage_of(core) or is_owner(core):
             assert simulator.hour < 4
             simulator.run_until(simulator.hour + 0.1 / HOUR_S)
         core.stopped_s = core.clock.hardware_s

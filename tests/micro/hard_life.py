@@ -7,7 +7,7 @@ from random import Random
 from frostline.device.image_flash import ImageFlash
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
 from frostline.mote.mote import Mote
-from frostline.mote.pages.context import PAGES
+from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.sizes import room_of
 from frostline.mote.store.pages import Pages
 from frostline.mote.store.store import Store, deploy
@@ -40,7 +40,7 @@ def full_flash(config):
     """A year of made-up pages, which are more than it can hold."""
     flash, rng = ImageFlash(), Random(1)
     deploy(flash, config.flash_bytes)
-    store = Store(flash, room_of(config, PAGES), print)
+    store = Store(flash, room_of(config), print)
     pages = Pages(store)
     for now_s in range(HOUR_S, YEAR_HOURS * HOUR_S, 8 * HOUR_S):
         name = bytes(3) + rng.randbytes(4)
@@ -72,7 +72,7 @@ def record(folder, seed=1):
         return mote
 
     with Recorder(boot, range(MOTES - 2), folder) as recorder:
-        run = Simulator(resolve_scenario(table), folder / "run", PAGES, provisioned(recorder))
+        run = Simulator(resolve_scenario(table), folder / "run", DEFAULT_PROTOCOL, provisioned(recorder))
         run.mesh.power_off(range(MOTES), Random(1))
         run.mesh.corrupt_flash(range(MOTES), partial(put, full_flash(run.survey.config_of(0))))
         run.mesh.start(range(MOTES))

@@ -10,7 +10,6 @@ from msgspec import msgpack
 
 from frostline.device.coprocessor import line
 from frostline.device.coprocessor.messages import Burst, Reply
-from frostline.mote.pages.context import PAGES
 from micro import sources
 from micro.host import wire
 from tests.device.test_asleep import exported, seal
@@ -48,7 +47,7 @@ class Board:
 @pytest.mark.usefixtures("micropython", "met_at_once")
 def test_six_boards_seal_readings_beside_daemons_and_a_flight_brings_them_home(tmp_path):
     """A seal takes seven holders, so none is made without the boards."""
-    options = "--motes", 9, "--readings-per-hour", 9, "--quorum", 4, "--holders", 7, "--protocol", PAGES
+    options = "--motes", 9, "--readings-per-hour", 9, "--quorum", 4, "--holders", 7
     with SleepingBench(tmp_path, *options) as bench:
         bench.radios.send_signal(signal.SIGSTOP)
         boards = {mote: Board(bench, mote) for mote in BOARDS}

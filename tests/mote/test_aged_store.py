@@ -6,24 +6,32 @@ from random import Random
 
 import pytest
 
-from frostline.formats.frames import BATCHES_MAX, RoundName
+from frostline.formats.frames import RoundName
 from frostline.formats.limits import WINDOW_S
 from frostline.formats.survey import HOUR_S
 from frostline.mote.events import DamageFound
-from frostline.mote.round.collect import Collector
 from frostline.mote.store.spreading import sample_of
 from frostline.mote.store.store import NoRoom
 from frostline.testbed.flash import BLOCKS
 from tests.support.bench import SIX
 from tests.support.mote_host import MARGIN_S, MoteHost
 from tests.support.seasons_on_a_desk import offer_steadily, started
-from tests.support.stored import SUM, pages_on, pending_on, seal_all, sealed_pages, store_page, write_blocks
+from tests.support.stored import (
+    MANY_BATCHES,
+    SUM,
+    pages_on,
+    pending_on,
+    seal_all,
+    sealed_pages,
+    store_page,
+    write_blocks,
+)
 
 
 def fill(host: MoteHost) -> None:
     with pytest.raises(NoRoom):
         for tick in range(1, 100):
-            store_page(host.mote, RoundName(tick, 0), BATCHES_MAX)
+            store_page(host.mote, RoundName(tick, 0), MANY_BATCHES)
 
 
 @pytest.mark.parametrize("is_visited", [False, True])
@@ -37,7 +45,7 @@ def test_a_full_flash_gives_up_rounds_that_are_past_before_unsealed_ones(host, h
             host.tell_time(host.clock_s)
     unsealed = RoundName(1_000, 0), RoundName(1_001, 0)
     for name in unsealed:
-        store_page(host.mote, name, BATCHES_MAX, can_seal=False)
+        store_page(host.mote, name, MANY_BATCHES, can_seal=False)
     assert len(old - pages_on(host.mote)) <= 3, "no more go than must"
     for _ in range(BLOCKS):  # with readings that have sealed, which give way
         host.offer_a_segment()
@@ -45,7 +53,7 @@ def test_a_full_flash_gives_up_rounds_that_are_past_before_unsealed_ones(host, h
     sums = Counter()
     for one in host.reboot().pull().shares:
         sums[one.name] += one.share.count(SUM)
-    assert [sums[name.pack()] for name in unsealed] == [BATCHES_MAX] * 2
+    assert [sums[name.pack()] for name in unsealed] == [MANY_BATCHES] * 2
 
 
 @pytest.mark.parametrize("boots", [1, 2])
@@ -145,12 +153,12 @@ def test_a_full_flash_keeps_a_dead_motes_readings_through_two_days_without_a_sea
 def test_a_reading_that_expires_and_is_erased_in_a_round_is_no_damage(host: MoteHost) -> None:
     host.offer_a_segment()
     mote = host.mote
-    collector = Collector(mote.state, mote.shape.readings)
-    collector.close_batches(pending_on(mote)[:1], is_root=True)
+    offered = pending_on(mote)[0]
+    assert mote.state.readable(offered)
     host.wait(WINDOW_S + MARGIN_S + HOUR_S)
     assert host.expired_for_room()
     host.wait(HOUR_S)
-    assert not collector.readings_of(0) and not mote.telemetry.count(DamageFound)
+    assert not mote.state.readable(offered) and not mote.telemetry.count(DamageFound)
 
 
 def test_rounds_that_cannot_seal_cost_no_page_of_the_window_whatever_the_clocks_say(tmp_path, monkeypatch):

@@ -4,24 +4,13 @@ from pathlib import Path
 
 import pytest
 
-from frostline.formats.frames import (
-    BATCHES_MAX,
-    FRAGMENT_BYTES,
-    Copy,
-    Fragment,
-    Hello,
-    Join,
-    NoCopy,
-    Phase,
-    RosterRequest,
-    RoundName,
-    TreeBeacon,
-)
+from frostline.formats.frames import Copy, Hello, NoCopy, RosterRequest, RoundName
+from frostline.formats.marks import HERE
 from frostline.formats.survey import DIRECT, FRAMES_PER_HOUR, HOUR_S, MOTES_MAX, Survey
+from frostline.formats.waves import CARGO_BYTES, SUMS
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
+from frostline.mote.pages.branch import _CHILDREN_MAX
 from frostline.mote.refill.serving import TAGS
-from frostline.mote.round.states import RoundState
-from frostline.mote.round.tree import CHILDREN_MAX
 from frostline.mote.sizes import room_of, shape_of
 from frostline.mote.store.store import NoRoom
 from frostline.mote.time.clock import HEARTBEAT_S
@@ -32,8 +21,10 @@ from tests.support.ram_tables import (
     assert_within_caps,
     packed_bytes,
 )
+from tests.support.scripted_round import changed, report_for, tell
 from tests.support.small_mesh import FULL_SIZE, FailingFlash, fail, small_mesh
-from tests.support.stored import FOR_ALL_PAGES, pending_on, store_page
+from tests.support.stages import GATHERING, REPORTED, SERVING, branch_of, children_of, stage_of
+from tests.support.stored import FOR_ALL_PAGES, MANY_BATCHES, pending_on, store_page
 
 LARGER = [(30_000, 800), (12_000, 3_200), (30_000, 8_000), (30_000, 1_199)]  # motes, and k
 
@@ -63,11 +54,11 @@ def test_every_container_in_a_round_is_in_the_sum_and_within_its_cap(tmp_path: P
     while simulator.hour < 2 and not any(entry.sealed_at_s for entry in simulator.ledger):
         simulator.run_until(simulator.hour + 2 / HOUR_S)
         for mote in list(simulator.mesh.cores.values())[::8]:
-            if running := mote.rounds.election.running:
-                states.add(running.state)
+            if stage := stage_of(mote):
+                states.add(stage)
                 assert_within_caps(mote)
                 assert_small_tables_are_small(mote)
-    assert states >= {RoundState.COLLECTING, RoundState.REPORTED, RoundState.DISSEMINATING}
+    assert states >= {GATHERING, REPORTED, SERVING}
 
 
 def test_a_table_that_is_not_in_the_sum_or_is_over_its_cap_is_caught(host: MoteHost) -> None:
@@ -80,30 +71,29 @@ def test_a_table_that_is_not_in_the_sum_or_is_over_its_cap_is_caught(host: MoteH
         assert_small_tables_are_small(host.mote)
 
 
-@pytest.mark.parametrize("name", ["Tree.heard_s", "Tree._probes", "an entry of Tree._acks"])
+@pytest.mark.parametrize("name", ["Flood._awaited", "Flood._failed", "an entry of Ways._lists"])
 def test_a_column_or_a_list_within_an_entry_that_grows_is_caught(host: MoteHost, name: str) -> None:
-    while not host.said(TreeBeacon):
+    while not stage_of(host.mote):
         host.wait(1)
-    tree = host.mote.rounds.election.round.tree
+    flood = branch_of(host.mote).flood
     assert_small_tables_are_small(host.mote)
     if name.startswith("an entry"):
-        tree._acks[Phase.JOIN] = list(range(200))
+        host.mote.rounds._courier.ways._lists[1] = dict.fromkeys(range(200), 0)
     else:
-        getattr(tree, name.removeprefix("Tree.")).update(dict.fromkeys(range(200), 0))
+        getattr(flood, name.removeprefix("Flood.")).extend(range(200))
     with pytest.raises(AssertionError, match=f"200 entries in {name}"):
         assert_small_tables_are_small(host.mote)
 
 
 def test_a_crowd_of_children_with_readings_fits() -> None:
     host = MoteHost(config=FULL_SIZE)
-    while not host.said(TreeBeacon):
+    while not stage_of(host.mote):
         host.wait(1)
     for child in range(1, 1_000):
         host.hear(child, blank(Hello))
-        host.hear(child, blank(Join, join_nonce=child))
-        for number in range(18):
-            host.hear(child, Fragment(number, bytes(FRAGMENT_BYTES)))
-    assert len(host.mote.rounds.election.round.tree.children) == CHILDREN_MAX
+        report = report_for(branch_of(host.mote).wave, 2, [child], HERE)
+        tell(host, child, changed(report, cargo=[bytes(CARGO_BYTES)] * 20))
+    assert len(children_of(host.mote)) == _CHILDREN_MAX
     assert_within_caps(host.mote)
     assert_small_tables_are_small(host.mote)
 
@@ -112,16 +102,20 @@ def test_huge_numbers_from_neighbours_overfill_no_frame() -> None:
     """The host fails on a long frame."""
     host, huge = MoteHost(config=FULL_SIZE), (1 << 49) - 1
     for tick in range(1 << 23, (1 << 23) + 20):
-        store_page(host.mote, RoundName(tick, 1 << 31), BATCHES_MAX)
+        store_page(host.mote, RoundName(tick, 1 << 31), MANY_BATCHES)
     host.wait(HOUR_S)
     for field in "tag", "since_tick", "piece":
         host.hear(MOTES_MAX - 1, FOR_ALL_PAGES._replace(tag=TAGS - 1)._replace(**{field: huge}))
     assert host.said(Copy) and host.said(NoCopy)
     host.sent.clear()
-    while not host.said(TreeBeacon):
+    while not stage_of(host.mote):
         host.wait(1)
     for child in range(1, 30):
-        host.hear(child, blank(Join, join_nonce=huge - child))
+        tell(
+            host,
+            child,
+            changed(report_for(branch_of(host.mote).wave, huge, [child], HERE), sums=[huge] * SUMS),
+        )
     host.wait(HOUR_S)
 
 
@@ -141,16 +135,16 @@ def test_settled_readings_make_way_and_pending_ones_never(host: MoteHost) -> Non
 def test_rounds_long_gone_do_not_crowd_out_new_ones(host: MoteHost) -> None:
     with pytest.raises(NoRoom):
         for number in range(100):
-            store_page(host.mote, RoundName(number, 0), BATCHES_MAX)
+            store_page(host.mote, RoundName(number, 0), MANY_BATCHES)
     host.wait(10)
     host.tell_time(host.clock_s)
     host.wait(host.mote.state.store.room.kept_s + HOUR_S)
     host.wait(10)
     host.tell_time(host.clock_s)
-    store_page(host.mote, RoundName(0, 1), BATCHES_MAX)
+    store_page(host.mote, RoundName(0, 1), MANY_BATCHES)
     host = host.reboot()
     assert_within_caps(host.mote)
-    store_page(host.mote, RoundName(0, 2), BATCHES_MAX)
+    store_page(host.mote, RoundName(0, 2), MANY_BATCHES)
 
 
 @pytest.mark.parametrize("config", [None, FULL_SIZE], ids=["small", "full size"])

@@ -5,12 +5,13 @@ from math import ceil
 
 import pytest
 
-from frostline.formats.frames import RoundName, TreeBeacon
+from frostline.formats.frames import RoundName
 from frostline.formats.reading import describe_reading, tick_of
 from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.mote.time.clock import GAP_S, HEARTBEAT_S, Clock
 from frostline.testbed.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
+from tests.support.scripted_round import joined
 from tests.support.stored import pending_on, store_page
 
 YEAR_S = 365 * 24 * HOUR_S
@@ -75,7 +76,7 @@ def test_a_reading_dated_by_a_slow_clock_does_not_expire_when_the_drone_sets_it(
 def test_no_neighbour_moves_the_wall_time(lie_s: float, rebooted: bool) -> None:
     host = MoteHost(clock_s=10 * HOUR_S)
     host = host.reboot() if rebooted else host
-    host.hear(1, TreeBeacon(tick_of(host.clock_s + lie_s), 7, 0, 8))
+    joined(host, tick=tick_of(host.clock_s + lie_s))
     assert host.clock_s - 20 < stamp_of_a_new_reading(host) <= host.clock_s
 
 

@@ -7,14 +7,17 @@ import pytest
 from frostline.formats.survey import HOUR_S
 from frostline.testbed.faults import Crash
 from tests.support.small_mesh import small_mesh
+from tests.support.stages import branch_of
 
 WEAK = 5
 HOURS = 18
 
 
 @pytest.mark.parametrize("model", ["ideal", "board"])
-@pytest.mark.parametrize("seed", [1, 2, 3])
-def test_a_mote_that_dies_in_every_round_does_not_hold_up_the_others(tmp_path, seed: int, model: str) -> None:
+@pytest.mark.parametrize(("seed", "after_s"), [(1, 30), (2, 5), (3, 0)])
+def test_a_mote_that_dies_in_every_round_does_not_hold_up_the_others(
+    tmp_path, seed: int, after_s: int, model: str
+) -> None:
     rows = [f"{n / 23},{WEAK if n % 2 else n // 2 % WEAK},{n:0128x}\n" for n in range(1, 23 * HOURS)]
     (readings := tmp_path / "readings.csv").write_text("".join(["at,mote,payload\n", *rows]))
     radio = {"model": model, "neighbours": 5, "loss": 0.05}
@@ -26,8 +29,8 @@ def test_a_mote_that_dies_in_every_round_does_not_hold_up_the_others(tmp_path, s
     deaths = 0
     while simulator.hour < HOURS - 0.1:
         simulator.run_until(simulator.hour + 5 / HOUR_S)
-        running = mesh.cores[WEAK].rounds.election.running if WEAK in mesh.cores else None
-        if running and running.participant.elapsed_s > 30:
+        core = mesh.cores.get(WEAK)
+        if core and (branch := branch_of(core)) and core.rounds._mote.now_s() > branch.joined_s + after_s:
             now_s = mesh.now_s()
             simulator.runner.faults.inject(
                 Crash(number=deaths, at_s=now_s, motes=(WEAK,), until_s=now_s + 180)

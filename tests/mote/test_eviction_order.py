@@ -5,12 +5,17 @@ from pathlib import Path
 import pytest
 
 from frostline.formats import page_log
-from frostline.formats.frames import RoundName, SubtreeReport, Vote
+from frostline.formats.frames import RoundName
 from frostline.formats.survey import HOUR_S
+from frostline.formats.waves import EARNING
+from frostline.mote.pages.stakes import age_minutes
 from frostline.mote.store.store import NoRoom
 from frostline.testbed.sim.simulator import Simulator
 from tests.support.mote_host import MoteHost
-from tests.support.scripted_round import assign, joined, wait_for
+from tests.support.scripted_round import (
+    joined,
+    report_of,
+)
 from tests.support.small_mesh import FULL_SIZE, small_mesh
 from tests.support.stored import SUM, pages_on, sealed_pages, store_page
 from tests.support.stub_motes import traffic
@@ -66,8 +71,7 @@ def test_fast_clocks_evict_nothing_of_the_window_for_a_backlog_of_motes_that_wer
 def test_a_batchs_name_reaches_back_over_the_hours_for_which_its_source_was_down(host: MoteHost) -> None:
     host.offer()
     host = joined(host.reboot(down_s=5 * HOUR_S))
-    wait_for(host, lambda: host.said(SubtreeReport))
-    assert host.said(SubtreeReport)[-1].max_age_hours == 6
+    assert 5 * 60 < age_minutes(*report_of(host).cargo) <= 6 * 60
 
 
 @pytest.mark.parametrize(("is_rebooted", "count"), [(False, 1), (True, 0)])
@@ -76,10 +80,7 @@ def test_a_round_counts_only_readings_that_are_known_to_be_new(
 ) -> None:
     host.offer()
     host = joined(host.reboot() if is_rebooted else host)
-    wait_for(host, lambda: host.said(SubtreeReport))
-    assign(host)
-    wait_for(host, lambda: host.said(Vote))
-    assert host.said(Vote)[-1].accepted == count
+    assert report_of(host).sums[EARNING] == count
 
 
 def test_copies_leave_room_for_a_window_of_the_rounds_that_a_mote_votes_for() -> None:

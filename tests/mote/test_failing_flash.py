@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from frostline.drone.rosters import Rosters
-from frostline.formats.frames import Decision, Outcome, RoundName, SubtreeReport, Vote
+from frostline.formats.frames import RoundName
 from frostline.formats.reading import tick_of
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
@@ -16,7 +16,7 @@ from frostline.mote.ports import ReadingEvent
 from frostline.testbed.flash import MemoryFlash, deployed
 from frostline.testbed.sim.simulator import Simulator
 from tests.support.mote_host import MoteHost
-from tests.support.scripted_round import PARENT, assign, joined, wait_for
+from tests.support.scripted_round import PARENT, has_voted, joined, report_of, sealing, serve, tell
 from tests.support.small_mesh import MOTES, FailingFlash, fail, small_mesh
 from tests.support.stored import pages_on, store_page
 from tests.support.stub_motes import traffic
@@ -75,11 +75,10 @@ def test_no_error_leaves_a_mote_whose_link_layer_asks_for_the_roster() -> None:
 @OPERATIONS
 def test_a_mote_votes_for_nothing_if_its_flash_fails_after_its_report(operation: str) -> None:
     host = joined(MoteHost(FailingFlash(MemoryFlash(deployed()), "nothing")))
-    wait_for(host, lambda: host.said(SubtreeReport))
+    report_of(host)
     setattr(host.flash, operation, fail)
-    assign(host, batches=1)
-    wait_for(host, lambda: host.said(Vote))
-    assert not host.said(Vote)[-1].backed
+    serve(host)
+    assert not has_voted(host)
 
 
 @pytest.mark.parametrize("hours", [0.2, 50])
@@ -87,11 +86,9 @@ def test_a_seal_that_the_flash_would_not_take_is_written_later_and_not_sought_ag
     host = MoteHost(FailingFlash(MemoryFlash(deployed()), "nothing"))
     reading = host.offer()
     joined(host)
-    wait_for(host, lambda: host.said(SubtreeReport))
-    assign(host, batches=1)
+    serve(host)
     program, host.flash.program = host.flash.program, fail
-    passed = 2 * host.said(SubtreeReport)[-1].join_nonce + 1
-    host.hear(PARENT, Decision(Outcome.SEALED, passed=1, children=(passed,)))
+    tell(host, PARENT, sealing())
     host.wait(hours * HOUR_S)
     assert not host.notices and host.mote.source.choose(can_seal=True, backlog_share=1) == ([], 0)
     host.flash.program = program

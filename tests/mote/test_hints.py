@@ -6,11 +6,6 @@ from typing import Any
 
 import pytest
 
-from frostline.errors import Malformed
-from frostline.formats.frames import Decision, Outcome
-from frostline.formats.hint import Hint, RoundHint
-from frostline.formats.link_hint import LinkHint
-from frostline.formats.records import RECORDS, HintRecord
 from frostline.mote.events import RoundDecided, RoundEnded, RoundStarted, StartReason
 from frostline.mote.store import registers
 from frostline.record.mote_events import read_mote_events
@@ -61,19 +56,6 @@ def hints_on_flash(simulator: Simulator, mote: int) -> set[bytes]:
     return {one.record for one in entries if one.record[:1] == bytes([registers.HINT])}
 
 
-def test_a_hint_survives_its_bytes_and_one_that_ends_early_is_refused() -> None:
-    time = (-(1 << 40), 3_000_000, 5, -39_000, 1, 0, 41_000, 1 << 26, 7, -90, 0)
-    links = [LinkHint(29_999, 96, 100, 0, 0, 1), LinkHint(0, 1, 1, 50, 7, 0)]
-    hint = Hint(
-        time, RoundHint(-86_400, 0, 7_200, 1, 1 << 20), Decision(Outcome.SEALED, 5, due_ticks=200), links
-    )
-    record = RECORDS.unpack(RECORDS.pack(hint.pack()))
-    assert isinstance(record, HintRecord)
-    assert Hint.unpack(record, len(time)) == hint
-    with pytest.raises(Malformed):
-        Hint.unpack(HintRecord(record.fields[:20]), len(time))
-
-
 def test_a_hint_is_written_about_once_a_round_and_never_on_the_ideal_radio(tmp_path: Path) -> None:
     sleeping = play_mesh(tmp_path / "sleeping", hours=6, radio=SLEEPING)
     rounds = len(round_starts(tmp_path / "sleeping"))
@@ -87,30 +69,6 @@ def test_the_next_root_keeps_its_turn_through_a_reboot(tmp_path: Path) -> None:
     crash = {"at": due - 0.3, "until": due - 0.29, "kind": "crash", "motes": [root]}
     mesh_with(tmp_path / "crash", 4, crash).run()
     assert round_starts(tmp_path / "crash")[-1] == (pytest.approx(due, abs=0.001), root, StartReason.ITS_TURN)
-
-
-def test_a_reboot_does_not_lift_the_limit_on_starting_rounds(tmp_path: Path) -> None:
-    simulator = mesh_with(tmp_path, 4, {"at": 3.3, "until": 3.31, "kind": "crash"} | LONE)
-    simulator.run_until(3.25)
-    before = core(simulator, 27)
-    for _ in range(5):
-        before.rounds.election._rate_limit.draw()
-    drawn_s = before.clock.hardware_s  # when it last woke, which is before hour 3.25
-    simulator.run_until(3.32)
-    after = core(simulator, 27)
-    left_s = 15 * 60 - (after.clock.hardware_s - drawn_s)
-    assert after is not before and after.rounds.election._rate_limit.wait_s() == pytest.approx(left_s, abs=1)
-    full_s = [mote.rounds.election._rate_limit.full_s + mote.clock.gap_s for mote in (before, after)]
-    assert full_s[1] == pytest.approx(full_s[0], abs=1)
-
-
-def test_a_mote_that_knew_of_no_next_round_does_not_open_the_survey_again(tmp_path: Path) -> None:
-    simulator = mesh_with(tmp_path, 4, {"at": 3.3, "until": 3.31, "kind": "crash", "motes": [0]})
-    simulator.run_until(3.25)
-    core(simulator, 0).rounds.election._retry_times.appointed_s = None
-    simulator.run_until(3.311)
-    election = core(simulator, 0).rounds.election
-    assert election.last_decision and not election._timers.is_set(election._take_turn)
 
 
 def test_a_root_that_is_rolled_back_does_not_take_its_turn_again(tmp_path: Path) -> None:

@@ -105,7 +105,7 @@ def test_a_light_load_and_a_fixed_route_never_stop_sealing(tmp_path: Path) -> No
         k=28,
         quorum=3,
         holders=3,
-        window_hours=58,
+        window_hours=57,
         hours=hours,
         radio={"links": str(tmp_path / "links.csv")},
         traffic={"readings": str(tmp_path / traffic(tmp_path, *offers)["readings"])},

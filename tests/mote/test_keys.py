@@ -16,7 +16,6 @@ from frostline.formats.frames import (
     NoCopy,
     RosterPart,
     RoundName,
-    TreeBeacon,
     open_frame,
     pack_frame,
 )
@@ -27,7 +26,9 @@ from frostline.formats.visit import parse_request_frame
 from frostline.mote.roster import parts_of
 from frostline.testbed.flash import BLOCKS, MemoryFlash, PowerCut, deployed
 from tests.support.mote_host import MoteHost
+from tests.support.scripted_round import PARENT, joined, sealing, serve, tell
 from tests.support.small_mesh import MOTES, SURVEY
+from tests.support.stages import branch_of
 from tests.support.stored import FOR_ALL_PAGES, overwrite, store_page, write_blocks
 
 TRUE = Roster.of(1, range(MOTES - 1), MOTES)
@@ -56,11 +57,11 @@ def meet(host: MoteHost, rosters: Rosters, frames: list[bytes] | None = None, mo
 
 def hear(host: MoteHost, epoch: int, *messages: Message) -> None:
     for message in messages:
-        host.call("receive_frame", 1, pack_frame(KEYS[epoch], host.round_name, 1, 0, message))
+        host.call("receive_frame", 1, pack_frame(KEYS[epoch], 1, 0, message))
 
 
 def said(host: MoteHost, epoch: int, kind: type) -> list:
-    opened = map(partial(open_frame, KEYS[epoch], b"", host.config.mote), host.sent)
+    opened = map(partial(open_frame, KEYS[epoch], host.config.mote), host.sent)
     return [message for message, _ in filter(None, opened) if isinstance(message, kind)]
 
 
@@ -204,14 +205,16 @@ def test_a_mote_that_came_late_to_the_key_offers_no_neighbour_what_it_had_stored
     assert any(RoundName(0, 8).pack() in copy.data for copy in said(host, 1, Copy))
 
 
-def test_a_change_of_key_ends_the_round() -> None:
+@pytest.mark.parametrize("epoch", [0, 1])
+def test_a_change_of_key_ends_the_round(epoch: int) -> None:
+    """The receipt came under the old key, and may be forged."""
     host = MoteHost()
     meet(host, record(0, 1))
-    beacon = TreeBeacon(0, 7, TRUE.version, 8, roster_mark=host.mote.roster.mark)
-    hear(host, 0, beacon)
-    assert host.mote.rounds.election.running
-    hear(host, 1, beacon)
-    assert not host.mote.rounds.election.round
+    host.offer()
+    serve(joined(host, roster_version=TRUE.version, roster_mark=host.mote.roster.mark))
+    hear(host, epoch, Hello(0, 0, ()))
+    tell(host, PARENT, sealing())
+    assert bool(host.notices) == bool(branch_of(host.mote)) == (epoch == 0)
 
 
 @pytest.mark.parametrize("last", [MOTES, 735, 743, 744, 1_511, 20_000])

@@ -1,13 +1,15 @@
-"""Estimating a link in both directions, and choosing a parent by it."""
+"""Estimating a link in both directions."""
 
 import random
 
 import pytest
 
-from frostline.formats.frames import Ack, Join, Phase, Reject, TreeBeacon
+from frostline.formats.waves import Report
 from frostline.mote.link.estimator import LinkEstimator
 from frostline.mote.link.neighbours import NeighbourTable
-from tests.support.mote_host import MoteHost, blank
+from tests.support.mote_host import MoteHost
+from tests.support.scripted_round import tell, told, wave
+from tests.support.stages import branch_of
 
 
 def known(neighbours: NeighbourTable, mote: int, prr_in: float, prr_out: float) -> None:
@@ -70,49 +72,11 @@ def test_unanswered_tries_count_against_a_report_until_they_are_old() -> None:
     assert link.prr_out > 0.85
 
 
-def test_a_parent_that_hears_the_child_is_chosen_over_an_earlier_one_that_is_only_heard() -> None:
-    host, deaf, sound = MoteHost(), 1, 2
-    known(host.mote.radio.neighbours, deaf, 1, 0.2)
-    known(host.mote.radio.neighbours, sound, 0.8, 0.8)
-    host.hear(deaf, TreeBeacon(0, 1, 0, 8))
-    host.wait(30)
-    host.hear(sound, TreeBeacon(0, 1, 0, 8))
-    host.wait(5)
-    assert {join.to for join in host.said(Join)} == {sound}
-
-
 def test_a_grey_link_is_taken_when_no_other_invites() -> None:
     """A good link can look grey after a fog, and it may be the only way."""
     host, good, grey = MoteHost(), 1, 2
     known(host.mote.radio.neighbours, good, 1, 1)
     known(host.mote.radio.neighbours, grey, 1 / 6, 1 / 6)
-    host.hear(grey, TreeBeacon(0, 1, 0, 8))
-    host.wait(55)
-    assert not host.said(Join)
-    host.wait(10)
-    assert {join.to for join in host.said(Join)} == {grey}
-
-
-def test_a_parent_corrects_a_child_that_overrates_the_link_and_then_takes_it(host: MoteHost) -> None:
-    known(host.mote.radio.neighbours, 1, 0.25, 0.9)
-    known(host.mote.radio.neighbours, 2, 1, 1)
-    while not host.said(TreeBeacon):
-        host.wait(1)
-    host.hear(1, blank(Join, join_nonce=7, prr_in=90, prr_out=80))
-    host.wait(1)
-    (correction,) = host.said(Reject)
-    assert correction.prr_in == pytest.approx(25, abs=5)
-    assert not host.said(Ack)
-    host.hear(1, blank(Join, join_nonce=7, prr_in=90, prr_out=correction.prr_in))
-    host.wait(1)
-    assert host.said(Ack) == [Ack(Phase.JOIN, 0, (7,))]
-
-
-def test_a_corrected_child_turns_to_a_better_parent(host: MoteHost) -> None:
-    for parent in 1, 2:
-        known(host.mote.radio.neighbours, parent, 1, 1.1 - parent / 10)
-        host.hear(parent, TreeBeacon(0, 1, 0, 8))
-    host.wait(1)
-    host.hear(1, Reject(0, 20))
-    host.wait(1)
-    assert [join.to for join in host.said(Join)] == [1, 2]
+    tell(host, grey, wave())
+    host.wait(65)
+    assert branch_of(host.mote).parent == grey and told(host, Report)

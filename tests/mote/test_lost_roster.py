@@ -5,14 +5,21 @@ from pathlib import Path
 import pytest
 
 from frostline.drone.rosters import OpenRoster, Rosters
-from frostline.formats.frames import SubtreeReport
+from frostline.formats.marks import HERE, HOLDS
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from frostline.formats.visit import TimeSync
+from frostline.formats.waves import DOUBTING
 from frostline.mote.roster import parts_of
 from frostline.testbed.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
-from tests.support.scripted_round import PARENT, joined, wait_for
+from tests.support.scripted_round import (
+    PARENT,
+    joined,
+    marks_of,
+    report_of,
+    serve,
+)
 from tests.support.small_mesh import MOTES, breaches, play_mesh, small_mesh
 from tests.support.stored import address_of, overwrite
 
@@ -84,10 +91,8 @@ def test_the_drone_ends_the_doubt_of_a_mote_that_it_cannot_admit_only_for_the_ne
 
 
 def test_a_mote_in_doubt_says_so_and_is_a_member_all_the_same() -> None:
-    host = joined(MoteHost(MemoryFlash()))
-    wait_for(host, lambda: host.said(SubtreeReport))
-    report = host.said(SubtreeReport)[-1]
-    assert report.members == report.in_doubt == 1
+    serve(host := joined(MoteHost(MemoryFlash())))
+    assert marks_of(host) == HERE | HOLDS and report_of(host).sums[DOUBTING] == 1
 
 
 @pytest.mark.parametrize("takes_the_roster", [True, False])

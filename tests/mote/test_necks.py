@@ -7,14 +7,15 @@ from pathlib import Path
 import pytest
 
 from frostline.csv_files import write_rows
-from frostline.formats.frames import FULL_SHARE, Decision, Outcome, SubtreeReport
-from frostline.formats.survey import Survey
-from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.sizes import shape_of
+from frostline.formats.limits import HOUR_S
+from frostline.formats.marks import HERE
+from frostline.formats.waves import CERTAIN, FRESH, OLD, Offer
+from frostline.mote.pages.context import page_readings
 from tests.support.known import known_bug, promised
-from tests.support.mote_host import blank
-from tests.support.roots import decide, root_of
-from tests.support.small_mesh import breaches, play_mesh
+from tests.support.mote_host import MoteHost
+from tests.support.scripted_round import CHILD, changed, report_for, tell, told, wait_for
+from tests.support.small_mesh import FULL_SIZE, breaches, play_mesh, small_mesh
+from tests.support.stages import branch_of
 
 SIDE = 7  # of the smaller lobe, which alone cannot seal
 COLUMNS = 18  # with an empty one between the lobes
@@ -41,28 +42,6 @@ def test_lobes_meet_again_across_one_poor_link(tmp_path: Path, seed: int, parts_
     season = {"seed": seed, "hours": HEALS_HOUR + 4, "readings_per_hour": 90, "fault": [partition]}
     play_mesh(tmp_path / "run", **season, **write_lobes(tmp_path))
     assert not breaches(tmp_path / "run")
-
-
-@pytest.mark.parametrize(("new_batches", "least", "most"), [(1, 5, 7), (7, 0.8, 1.1)])
-def test_a_backlog_gets_the_room_at_a_neck_that_new_readings_leave(
-    new_batches: int, least: float, most: float
-) -> None:
-    config = Survey("neck", 1_200, 800, DEFAULT_PROTOCOL, bytes(32)).config_of(0)
-    report = blank(
-        SubtreeReport, motes=1_200, members=1_200, batches=new_batches, batch_budget=7, backlog=1_000
-    )
-    root = root_of(config, 1_200, report, Decision(Outcome.SEALED, passed=2**7 - 1))
-    share = decide(root, 1_200).backlog_share / FULL_SHARE
-    assert least < share * report.backlog / shape_of(config).readings < most
-
-
-def test_a_backlog_of_hundreds_of_times_the_spare_room_gets_that_room_on_average() -> None:
-    config = Survey("neck", 1_200, 800, DEFAULT_PROTOCOL, bytes(32)).config_of(0)
-    room = shape_of(config).readings
-    report = blank(SubtreeReport, motes=1_200, members=1_200, batches=7, batch_budget=7, backlog=400 * room)
-    root = root_of(config, 1_200, report, Decision(Outcome.SEALED, passed=2**7 - 1))
-    shares = [decide(root, 1_200).backlog_share / FULL_SHARE for _ in range(1_000)]
-    assert 0.8 < sum(shares) / len(shares) * report.backlog / room < 1.2
 
 
 def breaches_in_two_groups(folder: Path, east: Container[int], pairs: list, faults: list, hours: int) -> dict:
@@ -100,3 +79,36 @@ def test_groups_that_were_parted_when_all_booted_find_each_other(tmp_path: Path)
     assert set(found) <= {"7"}
     with promised():
         assert not found
+
+
+def test_a_bridge_that_was_misjudged_is_measured_again_when_a_turn_lacks_motes(tmp_path: Path) -> None:
+    radio, death = (
+        {"neighbours": 8, "loss": 0.1, "model": "cc2420"},
+        {"at": 0.5, "kind": "destroy", "motes": [63]},
+    )
+    simulator = small_mesh(tmp_path, radio=radio, fault=[death])
+    simulator.run_until(0.5)
+    neighbours = simulator.mesh.cores[5].radio.neighbours
+    [other] = neighbours.best(1)
+    neighbours[other].recall(0.7, 17, 0.3)
+    neighbours[other].shared, neighbours[other].best = 0, 0.0
+    assert not neighbours.is_sound(other)
+    while simulator.ledger.last_seal_s < 0.5 * HOUR_S and simulator.hour < 1.5:
+        simulator.run_until(simulator.hour + 0.01)
+    simulator.run_until(simulator.hour + 0.03)
+    assert neighbours.is_good(other)
+
+
+@pytest.mark.parametrize("fresh_pages", [0.1, 1])
+@pytest.mark.parametrize("old_pages", [2, 400])
+def test_a_backlog_of_any_size_gets_the_room_that_fresh_readings_leave(fresh_pages, old_pages) -> None:
+    host = MoteHost(config=FULL_SIZE)
+    wait_for(host, lambda: branch_of(host.mote))
+    room = page_readings(FULL_SIZE, host.mote.shape) // 2  # which a neck allows
+    report = report_for(branch_of(host.mote).wave, 2, range(1, 3_000), HERE)
+    report.sums[FRESH], report.sums[OLD] = int(fresh_pages * room), old_pages * room
+    tell(host, CHILD, changed(report, affords=room))
+    wait_for(host, lambda: told(host, Offer))
+    forecast = told(host, Offer)[0].terms.forecast
+    assert forecast.fresh > 0.9 * CERTAIN
+    assert (1 - fresh_pages) / 2 < old_pages * forecast.old / CERTAIN < 2 + old_pages / CERTAIN

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from frostline.formats.frames import Coded, Probe, RankReport
+from frostline.formats.hops import Fragment, Missing
 from frostline.formats.survey import HOUR_S
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX, NeighbourTable
 from tests.support.known import known_bug, promised
@@ -50,7 +50,7 @@ def test_with_half_of_all_frames_lost_asking_again_costs_less_than_the_codewords
     sent = KindsSent()
     simulator = play_mesh(tmp_path, tap=sent.count, name="fog", hours=1.3, motes=1_000, **FOG)
     assert sum(entry.sealed_at_s is not None for entry in simulator.ledger) > 300
-    assert sent[Probe] + sent[RankReport] < sent[Coded]
+    assert sent[Missing] < sent[Fragment]
 
 
 def test_spares_are_sent_in_a_fog_and_stop_soon_after_it() -> None:

@@ -14,7 +14,6 @@ from pathlib import Path
 import pytest
 
 from frostline.formats import page_log
-from frostline.formats.frames import Vote, open_frame
 from frostline.formats.hops import is_hop
 from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.marks import HOLDS
@@ -22,7 +21,7 @@ from frostline.formats.reading import reading_id
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.events import DamageFound
 from frostline.mote.mote import Mote
-from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.protocols import protocol_names
 from frostline.mote.sizes import room_of
 from frostline.mote.store import registers
 from frostline.mote.store.store import Store
@@ -105,13 +104,12 @@ class WatchedMote(Mote):
         promised.sealed.update(notice.reading for notice in self.notices if notice.state == "sealed")
         promised.roster_version = self.roster.version
         for frame in self.outbox:
-            opened = open_frame(self.config.mesh_key, self.radio.round_name, WATCHED, frame)
-            if (opened and isinstance(opened[0], Vote) and opened[0].backed) or self._reports_its_vote(frame):
+            if self._reports_its_vote(frame):
                 codewords = pull(self, self.config, clock_s).shares
                 promised.voted.update((held.name, held.share) for held in codewords)
 
     def _reports_its_vote(self, frame: bytes) -> bool:
-        """Under `pages`, or may."""
+        """Or may."""
         return is_hop(frame) and any(WATCHED in one.marks.listed(HOLDS) for one in self.rounds._branches)
 
 
@@ -156,7 +154,7 @@ def watch(out: Path, protocol: str, flakiness: float) -> tuple[WatchedFlash, Mot
 
 
 @pytest.mark.parametrize("flakiness", [0, 0.02, 0.1])
-@pytest.mark.parametrize("protocol", PROTOCOLS)
+@pytest.mark.parametrize("protocol", protocol_names())
 def test_no_power_cut_takes_back_a_promise(tmp_path: Path, protocol: str, flakiness: float) -> None:
     flash, config = watch(tmp_path, protocol, flakiness)
     assert flash.done["erase"] >= 2
@@ -181,7 +179,7 @@ def assert_kept(host: MoteHost, promised: Promised) -> None:
     assert not answer.current
 
 
-@pytest.mark.parametrize("protocol", PROTOCOLS)
+@pytest.mark.parametrize("protocol", protocol_names())
 def test_motes_that_lose_power_in_a_write_seal_again(tmp_path: Path, protocol: str) -> None:
     """Mote m loses power in its (m + 1)-th operation, so between them they cover the first rounds."""
     crash = {"at": 2.0, "kind": "crash", "until": 2.05}
@@ -196,7 +194,7 @@ def test_motes_that_lose_power_in_a_write_seal_again(tmp_path: Path, protocol: s
 
 
 @pytest.mark.parametrize("operation", ["program", "sync"])
-@pytest.mark.parametrize("protocol", PROTOCOLS)
+@pytest.mark.parametrize("protocol", protocol_names())
 def test_motes_whose_flash_has_failed_refuse_and_are_not_counted(
     tmp_path: Path, protocol: str, operation: str
 ) -> None:

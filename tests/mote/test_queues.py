@@ -6,16 +6,21 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from frostline.formats.frames import Coded, kind_of
+from frostline.formats.hops import Fragment
 from frostline.mote.mote import Mote
-from frostline.mote.round.states import RoundState
+from frostline.testbed.eavesdropping import kind_of
 from tests.support.small_mesh import play_mesh
+from tests.support.stages import (
+    REPORTED,
+    SERVING,
+    stage_of,
+)
 
 SEASON = {"name": "queue", "hours": 1.7, "motes": 600, "k": 400, "neighbours": 10}
 
 
 class Queued:
-    """A mote that hears late, but only while batches spread, so that the timeout scale cannot foresee it."""
+    """A mote that hears late, but only while batches spread, so that nothing can foresee it."""
 
     def __init__(self, delay_s: float, *arguments: Any) -> None:
         self._mote = Mote(*arguments)
@@ -30,8 +35,7 @@ class Queued:
         return min(self._queue[0][0] if self._queue else math.inf, self._mote.wake_at_s)
 
     def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
-        running = self._mote.rounds.election.running
-        is_spreading = running is not None and running.state is RoundState.DISSEMINATING
+        is_spreading = stage_of(self._mote) in (REPORTED, SERVING)
         self._queue.append((clock_s + self._delay_s * is_spreading, sender, frame))
 
     def handle_timer(self, clock_s: float) -> None:
@@ -45,7 +49,7 @@ def busiest_codewords(out: Path, delay_s: float) -> int:
     sent: Counter[int] = Counter()
 
     def tap(_at_s: float, sender: int, frame: bytes, _heard: list[int]) -> None:
-        sent[sender] += kind_of(frame) is Coded
+        sent[sender] += kind_of(frame) is Fragment
 
     simulator = play_mesh(out, factory=partial(Queued, delay_s), tap=tap, **SEASON)
     assert sum(entry.sealed_at_s is not None for entry in simulator.ledger) > 400

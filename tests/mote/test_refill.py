@@ -9,6 +9,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.testbed.sim.simulator import Simulator
 from tests.support.refill import refill_after_an_outage, refill_of_a_full_window
 from tests.support.small_mesh import KindsSent, small_mesh
+from tests.support.stages import SERVING, is_owner, stage_of
 from tests.support.stored import pages_on, sealed_pages
 
 MOTES = 400
@@ -41,7 +42,7 @@ def test_the_batches_of_a_round_that_lost_its_root_do_not_keep_the_basin_refilli
     simulator.run_until(1)
     while (root := spreading_root(simulator)) is None:
         assert simulator.hour < 2
-        simulator.run_until(simulator.hour + 1 / HOUR_S)
+        simulator.run_until(simulator.hour + 0.1 / HOUR_S)
     simulator.runner.faults.destroy([root])
     simulator.run()
     assert MOTES < sent[CopyRequest] < 2 * MOST_ASKS_A_PASS * MOTES
@@ -68,16 +69,16 @@ def test_a_mote_that_was_cut_off_refills_though_the_next_root_knows_of_no_round(
     cut_off, *others = simulator.mesh.cores.values()
     sealed = sealed_pages(others[0])
     assert sealed - pages_on(cut_off)
-    while not (roots := [core for core in others if core.rounds.election.running]):
+    while not (roots := [core for core in others if stage_of(core) and is_owner(core)]):
         simulator.run_until(simulator.hour + 0.1 / HOUR_S)
     for root in roots:
-        root.rounds._votes.last = 0
+        root.rounds._stakes.forget()
     simulator.run()
     assert sealed <= pages_on(cut_off)
 
 
 def spreading_root(simulator: Simulator) -> int | None:
     for mote, core in simulator.mesh.cores.items():
-        if (running := core.rounds.election.running) and running.ranges and running.tree.parent is None:
+        if stage_of(core) == SERVING and is_owner(core):
             return mote
     return None

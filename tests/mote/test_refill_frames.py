@@ -5,21 +5,22 @@ from dataclasses import replace
 import pytest
 
 from frostline.formats.frames import (
-    CODED,
     HELLO_REPAIRED,
-    REPEATED,
-    Coded,
     Copy,
     CopyRequest,
     Hello,
     NoCopy,
     RoundName,
 )
+from frostline.formats.hops import Fragment
 from frostline.formats.page_log import COPY
+from frostline.mote.link.mac import Parcel
 from frostline.mote.link_layers.csl.outbox import RELAYED_FRAMES_MAX
 from frostline.testbed.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
-from tests.support.scripted_round import wait_for
+from tests.support.scripted_round import (
+    wait_for,
+)
 from tests.support.small_mesh import SURVEY, FailingFlash, fail
 from tests.support.stored import pages_on, store_page
 
@@ -142,5 +143,5 @@ def test_copies_do_not_keep_a_rounds_relayed_codewords_from_a_sleeping_radio() -
     layer.mac.send = lambda parcel, to: layer.mac.outbox.add(to, parcel)  # as if both were its peers
     for number in range(RELAYED_FRAMES_MAX):
         layer.send(bytes([8, number]), Copy, [1])
-    layer.send(bytes([CODED | REPEATED]), Coded, [2])
-    assert [parcel.kind for parcel in layer.mac.outbox.queue_for(2).train] == [Coded]
+    layer.post(Parcel(b"relayed", Fragment, True, True), 2)
+    assert [parcel.kind for parcel in layer.mac.outbox.queue_for(2).train] == [Fragment]

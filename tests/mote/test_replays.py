@@ -12,7 +12,7 @@ from frostline.drone.dump import Drone
 from frostline.drone.visit_client import probe_for
 from frostline.formats.call import ANSWER, pack_call
 from frostline.formats.exchange import Exchange
-from frostline.formats.frames import RosterRequest, TreeBeacon
+from frostline.formats.frames import RosterRequest
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import STAMP_S, FreshnessRequest, LogRequest, OpenRequest
@@ -21,7 +21,8 @@ from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.time.clock import GAP_S
 from tests.drone.flights import kind_of_request
 from tests.mote.test_serving import stocked, traced
-from tests.support.mote_host import MoteHost, blank, call_on
+from tests.support.mote_host import MoteHost, call_on
+from tests.support.scripted_round import tell, wave
 from tests.support.small_mesh import SURVEY
 
 CALL = pack_call([])
@@ -284,12 +285,12 @@ def test_a_flight_whose_clock_was_far_ahead_costs_only_the_next_its_kept_frames(
     assert call_on(host.ask, host.config, host.clock_s, is_real=True)
 
 
-def test_more_recorded_beacons_than_it_remembers_seal_nothing_and_keep_the_budget(host: MoteHost) -> None:
+def test_more_recorded_waves_than_it_remembers_seal_nothing_and_keep_the_budget(host: MoteHost) -> None:
     reading, sent = host.offer(), []
     for _ in range(3):
         host.sent.clear()
         for nonce in [*range(1, 61)] * 6:
-            host.hear(1, blank(TreeBeacon, start_tick=1, nonce=nonce))
+            tell(host, 1, wave(nonce, tick=1))
             host.wait(10)
         sent.append(len(host.sent))
     assert max(sent) <= FRAMES_PER_HOUR and host.mote.source.is_pending(reading) and host.visit()

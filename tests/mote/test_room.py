@@ -6,10 +6,11 @@ from random import Random
 import pytest
 
 from frostline.formats import page_log
-from frostline.formats.frames import RoundName, SubtreeReport, Vote
+from frostline.formats.frames import RoundName
 from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.waves import EARNING
+from frostline.mote.pages.stakes import Stakes
 from frostline.mote.ports import Refused
-from frostline.mote.round.round import Round
 from frostline.mote.sizes import room_of
 from frostline.mote.store.readings import age_s
 from frostline.mote.store.store import Store
@@ -18,9 +19,17 @@ from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.ram_tables import assert_within_caps
-from tests.support.scripted_round import assign, joined, wait_for
+from tests.support.scripted_round import (
+    has_voted,
+    joined,
+    report_of,
+    serve,
+)
 from tests.support.seasons_on_a_desk import fates, offer_steadily, share_sealed, started
 from tests.support.small_mesh import FULL_SIZE, breaches, play_mesh
+from tests.support.stages import (
+    is_owner,
+)
 from tests.support.stored import SUM, pending_on, store_page
 
 ALL = range(6)
@@ -79,13 +88,14 @@ def test_a_backlog_does_not_take_the_place_of_the_usual_readings(tmp_path, monke
 
 def test_a_source_that_browns_out_before_each_decision_does_not_fill_the_others_flash(tmp_path, monkeypatch):
     desk, rng = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 26), Random(1)
-    decide, until, browned_out = Round._decide, desk.until, set()
+    decide, until, browned_out = Stakes.take_outcome, desk.until, set()
 
-    def decide_unless_5(self: Round, *arguments, **keys) -> None:
-        if self.participant.config.mote == 5 and self.tree.parent is not None:
+    def decide_unless_5(self: Stakes, outcome) -> bool:
+        if self._mote.config.mote != 5 or is_owner(desk.hosts[5].mote):
+            return decide(self, outcome)
+        if self.has_readings_in(outcome.name):
             browned_out.add(5)
-        else:
-            decide(self, *arguments, **keys)
+        return False
 
     def until_and_restart(hour: float) -> None:
         until(hour)
@@ -93,7 +103,7 @@ def test_a_source_that_browns_out_before_each_decision_does_not_fill_the_others_
         desk.start(*browned_out)
         browned_out.clear()
 
-    monkeypatch.setattr(Round, "_decide", decide_unless_5)
+    monkeypatch.setattr(Stakes, "take_outcome", decide_unless_5)
     monkeypatch.setattr(desk, "until", until_and_restart)
     states = [desk.hosts[mote].mote.state for mote in range(5)]
     for hour in range(1, 72):
@@ -124,11 +134,10 @@ def test_a_source_that_hears_no_decisions_holds_its_readings_back_until_it_hears
     assert len(host.mote.source.choose(can_seal=True, backlog_share=1)[0]) == 6
 
 
-def count_in_next_vote(host: MoteHost, previous: int) -> int:
-    wait_for(joined(host), lambda: host.said(SubtreeReport))
-    assign(host, previous=previous)
-    wait_for(host, lambda: host.said(Vote))
-    return host.said(Vote)[-1].accepted
+def count_in_next_vote(host: MoteHost, nonce: int) -> int:
+    serve(joined(host, nonce=nonce))
+    assert has_voted(host)
+    return report_of(host).sums[EARNING]
 
 
 @pytest.mark.parametrize("is_set_back", [False, True])
@@ -136,7 +145,7 @@ def test_a_boot_counts_the_readings_since_the_last_vote_and_no_others(
     host: MoteHost, is_set_back: bool
 ) -> None:
     host.offer()
-    assert count_in_next_vote(host, 0) == 1
+    assert count_in_next_vote(host, 6) == 1
     host.wait(60)
     if is_set_back:  # which makes the first reading look as young as a later one
         host.jump(-600)
@@ -194,7 +203,7 @@ def test_sealing_goes_on_after_full_flashes_were_off_for_over_a_window(tmp_path,
 
 
 def test_a_source_that_is_full_of_a_backlog_logs_again_though_nothing_is_to_spare(tmp_path, monkeypatch):
-    options, rng = (*SIX, "--readings-per-hour", 28, "--window-hours", 56, "--protocol", "pages"), Random(1)
+    options, rng = (*SIX, "--readings-per-hour", 28, "--window-hours", 56), Random(1)
     desk = started(tmp_path, monkeypatch, *options, motes=range(3))
     monkeypatch.setattr(Store, "spare_bytes", lambda *_: 0)
 

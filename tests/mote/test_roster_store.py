@@ -1,9 +1,10 @@
 """A roster of many parts, which is never whole in RAM."""
 
 from frostline.drone.rosters import Rosters
-from frostline.formats.frames import RosterPart, RosterRequest, TreeBeacon
+from frostline.formats.frames import RosterPart, RosterRequest
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S, Survey
+from frostline.mote.events import RoundStarted
 from frostline.mote.roster import parts_of
 from tests.support.mote_host import MoteHost
 from tests.support.ram_tables import assert_within_caps
@@ -51,4 +52,4 @@ def test_a_roster_that_leaves_a_stripe_empty_only_stops_its_rounds(monkeypatch) 
     host.hear(1, *parts_of(Roster.of(1, others, 64)))
     host.offer()
     host.wait(HOUR_S)
-    assert host.said(TreeBeacon) and not host.notices
+    assert host.mote.telemetry.count(RoundStarted) > 1 and not host.notices

@@ -8,15 +8,11 @@ import pytest
 
 from frostline.audit.check import check_run
 from frostline.drone.decode import decode
-from frostline.formats.frames import Decision, Outcome, SubtreeReport
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote import sizes
-from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.sim.simulator import Simulator
 from tests.drone.flights import fly, real
-from tests.support.mote_host import blank
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
-from tests.support.roots import decide, root_of
 from tests.support.small_mesh import CORNER, breaches, play_mesh, small_mesh
 from tests.support.stored import pages_on
 
@@ -109,16 +105,6 @@ def test_a_flight_in_frames_goes_on_until_it_has_enough_of_every_stripe(tmp_path
     assert len(flown.flight.visits) == 200 + survey.stripe_quorum
     sealed = {entry.reading for entry in simulator.ledger if entry.sealed_at_s}
     assert sealed and sealed <= {reading.reading for reading in flown.readings}
-
-
-@pytest.mark.parametrize(("batch_budget", "backs_off"), [(0, True), (14, False)])
-def test_rounds_that_a_spent_neck_starves_come_further_apart(batch_budget: int, backs_off: bool) -> None:
-    config = Survey("neck", 300, 135, DEFAULT_PROTOCOL, bytes(32)).config_of(0)
-    report = blank(
-        SubtreeReport, motes=300, relay_only=200, members=100, batches=40, batch_budget=batch_budget
-    )
-    last = Decision(Outcome.SEALED, passed=1, due_ticks=35)
-    assert (decide(root_of(config, 100, report, last), 100).due_ticks > last.due_ticks) == backs_off
 
 
 def test_a_root_that_has_forgotten_the_last_round_of_another_stripe_breaks_no_promise(tmp_path: Path) -> None:

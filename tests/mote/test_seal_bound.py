@@ -8,13 +8,13 @@ from math import comb
 import pytest
 
 from frostline.coding.basis import Basis, combine
-from frostline.coding.combinations import RowRange
-from frostline.coding.combinations import vectors as vectors_of
 from frostline.formats.survey import Survey, quorum_of
 from frostline.mote import thin_bound
 from frostline.mote.seal_bound import backed_needed, blind_at_full_rank, blind_with_rows, fewest_holders
 from frostline.mote.sizes import shape_of
 from frostline.mote.thin_bound import PART_BYTES_MAX, Plan
+from tests.support.row_ranges import RowRange
+from tests.support.row_ranges import vectors as vectors_of
 
 
 def largest_blind_set(vectors: list[bytes]) -> int:

@@ -7,7 +7,7 @@ import pytest
 from frostline.audit.check import check_run
 from frostline.drone.decode import decode
 from frostline.formats.survey import HOUR_S
-from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.protocols import protocol_names
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 from tests.support.small_mesh import CORNER, breaches, contents, play_mesh, small_mesh
 
@@ -19,7 +19,7 @@ STORM = [
     {"at": 1.3, "kind": "echo", "until": 2, "chance": 0.2, "delay": 0.1},
 ]
 
-pytestmark = pytest.mark.parametrize("protocol", PROTOCOLS)
+pytestmark = pytest.mark.parametrize("protocol", protocol_names())
 
 
 def test_a_landslide_takes_nothing_sealed_and_a_roll_call_lets_sealing_resume(tmp_path: Path, protocol: str):

@@ -31,7 +31,7 @@ from tests.support.stub_motes import write_toy
 
 BENCH = Path(__file__).parents[2] / "scenarios" / "bench.toml"
 FULL_SIZE = Survey("full", 3_000, 800, DEFAULT_PROTOCOL, bytes(32))
-CARRIED = 1_000
+CARRIED = 2_400
 FIELDS = {"quorum": "chosen_quorum"}  # where a survey's field is not named as the scenario's key
 
 
@@ -54,21 +54,20 @@ def is_accepted(survey: Survey) -> bool:
         (3_000, 800, {"quorum": 100}, {"quorum": 154, "readings_per_hour": 519}),
         (3_000, 800, {"quorum": 2_500}, {"quorum": 2_249}),
         (12_000, 3_200, {"quorum": 300}, {"quorum": 847, "readings_per_hour": 1_132}),
-        (1_000, 3_200, {"quorum": 700}, {"readings_per_hour": 1_199}),
+        (1_000, 3_200, {"quorum": 700}, {"readings_per_hour": CARRIED}),
         (
             3_000,
             800,
             {"quorum": 300, "window_hours": 720},
-            {"window_hours": 320, "readings_per_hour": 381, "flash_bytes": 786_432},
+            {"window_hours": 319, "readings_per_hour": 328, "flash_bytes": 786_432},
         ),
         (3_000, 800, {"holders": 2_000}, {"holders": 1_908}),
         (3_000, 3_599, {"quorum": 920}, {"readings_per_hour": CARRIED}),
-        (3_000, 1_199, {}, {"readings_per_hour": 1_000}),
         (30_000, 8_000, {}, {"readings_per_hour": 5_333}),
         (6, 6, {"holders": 3}, {"quorum": 4}),
         (6, 6, {"quorum": 3}, {"holders": 5}),
         (6, 90, {"quorum": 3, "holders": 3, "window_hours": 12}, {"quorum": 4, "readings_per_hour": 72}),
-        (600, 1_500, {"quorum": 300}, {"readings_per_hour": 1_199}),
+        (600, 1_800, {"quorum": 300}, {"quorum": 347, "readings_per_hour": 1_558}),
     ],
 )
 def test_a_refusal_offers_mends_that_are_each_accepted(
@@ -86,6 +85,11 @@ def test_a_refusal_offers_mends_that_are_each_accepted(
 @pytest.mark.parametrize(("motes", "k"), [(3_000, 800), (10_000, 2_667), (12_000, 3_200), (20_000, 5_333)])
 def test_the_large_runs_that_seal_in_time_are_accepted(motes: int, k: int) -> None:
     assert is_accepted(survey_of(motes, k))
+
+
+@pytest.mark.parametrize("k", [1_001, 1_199, 1_800, 2_100, CARRIED])
+def test_every_k_up_to_the_measured_one_is_accepted_with_no_stripes(k: int) -> None:
+    assert is_accepted(survey := survey_of(3_000, k, quorum=920)) and survey.stripes == 1
 
 
 def test_each_command_refuses_a_k_that_the_radio_cannot_carry(tmp_path: Path) -> None:
@@ -223,12 +227,6 @@ def test_a_window_of_a_week_outlasts_five_days_without_a_flight_and_a_landslide(
     assert not any(finding.breaches for finding in findings.values())
     assert figures_of(tmp_path).sealed > 168 * 8
     assert not [note for note in findings["2"].notes if "answered" in note], "a flight had no quorum"
-
-
-def test_a_k_that_is_too_much_for_one_stripe_is_told_of_the_next_that_is_carried() -> None:
-    with pytest.raises(UserError, match="1000 or less, or 1200, which takes one more stripe"):
-        check_settings(survey_of(3_001, 1_100, quorum=920))
-    check_settings(survey_of(3_001, 1_200, quorum=920))
 
 
 def test_a_survey_whose_batches_cannot_be_narrowed_to_grow_is_told_its_limit(tmp_path: Path) -> None:

@@ -20,15 +20,14 @@ from frostline.formats.survey_file import write_survey
 from frostline.mote import seal_bound, sizes
 from frostline.mote.events import Telemetry
 from frostline.mote.ports import Refused
-from frostline.mote.protocols import PROTOCOLS, with_shape
+from frostline.mote.protocols import protocol_names, with_shape
 from frostline.mote.seal_bound import blind_at_full_rank, blind_with_rows, log_choose, log_hyperplanes
 from frostline.mote.sizes import room_of, shape_of
 from frostline.mote.state import State
-from frostline.mote.thin_bound import Plan
+from frostline.mote.thin_bound import Plan, _number
 from frostline.testbed.flash import MemoryFlash
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
-from tests.support.roots import plan_with
 from tests.support.small_mesh import FULL_SIZE, SURVEY
 from tests.support.stored import store_page
 
@@ -63,7 +62,7 @@ def test_a_boot_holds_only_a_few_blocks_of_a_full_log() -> None:
 # The batch's shape
 
 
-@pytest.mark.parametrize("protocol", PROTOCOLS)
+@pytest.mark.parametrize("protocol", protocol_names())
 def test_a_provisioned_mote_never_searches_for_its_shape(
     protocol: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -127,7 +126,7 @@ def test_one_bound_takes_a_few_hundred_logarithms(
     monkeypatch.setattr(seal_bound, "lgamma", lambda x: calls.append(x) or lgamma(x))
     for motes_per_row in range(26):
         calls.clear()
-        plan = Plan(motes, shape, plan_with(motes_per_row))
+        plan = Plan(motes, shape, _number(motes_per_row, 1, 1, 1))
         plan.blind_max() if is_whole else plan.keeps_within(900)
         with promised():
             assert is_whole <= len(calls) < 700, motes_per_row

@@ -3,13 +3,13 @@
 import pytest
 
 from frostline.drone.rosters import Rosters
-from frostline.formats.frames import SubtreeReport, TreeBeacon
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S, WINDOW_S
+from frostline.formats.waves import Report
 from frostline.mote.roster import digest_of, parts_of
 from frostline.testbed.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
-from tests.support.scripted_round import ASSIGNMENT, assign, joined, wait_for
+from tests.support.scripted_round import answer_for, has_voted, joined, marks_of, report_of, serve, told
 from tests.support.small_mesh import MOTES, SURVEY, FailingFlash
 from tests.support.stored import horizon_among_sound_s, rot, vote_in
 
@@ -53,21 +53,19 @@ def test_lost_rounds_keep_a_mote_behind_through_reboots_until_they_leave_the_win
     assert host.visit().current
 
 
-def test_a_mote_joins_no_round_of_an_older_roster_and_none_twice(host: MoteHost) -> None:
+@pytest.mark.parametrize("named", [None, RIVAL, WITHOUT_ANOTHER], ids=["older", "another", "its own"])
+def test_a_mote_counts_only_in_a_round_of_its_own_roster(host: MoteHost, named) -> None:
     host.mote.roster.commit(WITHOUT_ANOTHER)
-    joined = []
-    for nonce, version in (1, 0), (2, 1), (3, 1), (2, 1):
-        host.hear(1, TreeBeacon(0, nonce, version, 8, roster_mark=mark_of(WITHOUT_ANOTHER) * version))
-        joined.append(host.mote.rounds.election.round and host.mote.rounds.election.round.name.nonce)
-        while host.mote.rounds.election.running:
-            host.wait(10)
-    assert joined == [None, 2, 3, 3]
+    serve(joined(host, roster_version=1, roster_mark=mark_of(named)) if named else joined(host))
+    assert bool(marks_of(host)) == has_voted(host) == (named is WITHOUT_ANOTHER)
 
 
-def test_a_mote_joins_no_round_of_another_roster_of_the_same_version(host: MoteHost) -> None:
-    host.mote.roster.commit(WITHOUT_ANOTHER)
-    host.hear(1, TreeBeacon(0, 1, 1, 8, roster_mark=mark_of(RIVAL)))
-    assert not host.mote.rounds.election.round
+def test_a_mote_joins_no_round_twice(host: MoteHost) -> None:
+    has_joined = []
+    for nonce in 2, 3, 2, 3:
+        answer_for(joined(host, nonce=nonce), 300)
+        has_joined.append(bool(told(host, Report)))
+    assert has_joined == [True, True, False, False]
 
 
 def test_visits_do_not_prolong_a_doubt() -> None:
@@ -106,21 +104,19 @@ def test_a_boot_is_behind_unless_others_show_that_it_lacks_nothing(host: MoteHos
 
 @pytest.mark.parametrize("adopted", [WITHOUT_ANOTHER, RIVAL])
 def test_a_roster_that_comes_during_a_round_counts_only_if_it_is_the_rounds(host: MoteHost, adopted) -> None:
-    beacon = TreeBeacon(0, 2, 1, 8, roster_mark=mark_of(WITHOUT_ANOTHER))
-    participant = host.mote.rounds.new_round(beacon, None, ()).participant
+    report_of(joined(host, roster_version=1, roster_mark=mark_of(WITHOUT_ANOTHER)))
     host.mote.roster.commit(adopted)
-    participant.take_role()
-    participant.take_assignment(ASSIGNMENT)
-    assert participant.vote().backed == (adopted is WITHOUT_ANOTHER)
+    serve(host)
+    assert has_voted(host) == (adopted is WITHOUT_ANOTHER)
 
 
 @pytest.mark.parametrize("has_moved", [False, True])
 def test_a_mote_that_has_moved_to_a_newer_roster_is_not_counted_under_the_old(has_moved: bool) -> None:
-    wait_for(host := joined(), lambda: host.said(SubtreeReport))
+    report_of(host := joined())
     if has_moved:
         host.mote.roster.commit(WITHOUT_ANOTHER)
-    assign(host)
-    assert host.mote.rounds.election.round.participant.vote().backed != has_moved
+    serve(host)
+    assert has_voted(host) != has_moved
 
 
 @pytest.mark.parametrize("rots_again", [False, True])

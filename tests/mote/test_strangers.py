@@ -8,35 +8,46 @@ import pytest
 
 from frostline.drone.rosters import Rosters
 from frostline.formats.exchange import Exchange
-from frostline.formats.frames import RosterPart, RoundQuery, RoundReply, pack_frame
+from frostline.formats.frames import RosterPart, RosterRequest, pack_frame
 from frostline.formats.roster import Roster
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import OpenRequest, TimeSync
+from frostline.formats.waves import Report, Wave
 from frostline.mote.link.neighbours import NeighbourTable
-from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.protocols import protocol_names
 from frostline.mote.roster import parts_of
 from tests.fuzz.hostile import recording
-from tests.support.mote_host import MoteHost, blank
+from tests.support.mote_host import MoteHost
+from tests.support.scripted_round import (
+    frames_of,
+    told,
+    wave,
+)
 from tests.support.small_mesh import MOTES, SURVEY, breaches, play_mesh
 
 WITHOUT_MOTE_0 = Roster.of(1, range(1, MOTES), MOTES)
 
 
-def test_only_a_frame_under_the_mesh_key_from_its_own_sender_is_answered() -> None:
-    host, ask = MoteHost(), blank(RoundQuery, nonce=7)
-    while not host.mote.rounds.election.due_in_s():  # or it would have nothing to answer
-        host.wait(1)
-    real = pack_frame(SURVEY.mesh_key, b"", 1, 0, ask)
-    host.call("receive_frame", 1, pack_frame(bytes(32), b"", 1, 0, ask))
+@pytest.mark.parametrize(
+    ("asking", "answers"),
+    [
+        (lambda key: pack_frame(key, 1, 0, RosterRequest(0)), lambda host: host.said(RosterPart)),
+        (lambda key: frames_of(key, [1, 0], Wave, wave().pack())[0], lambda host: told(host, Report)),
+    ],
+    ids=["between rounds", "of a round"],
+)
+def test_only_a_frame_under_the_mesh_key_from_its_own_sender_is_answered(host, asking, answers) -> None:
+    real = asking(SURVEY.mesh_key)
+    host.call("receive_frame", 1, asking(bytes(32)))
     host.call("receive_frame", 2, real)
     host.wait(10)
-    assert not host.said(RoundReply)
+    assert not answers(host)
     host.call("receive_frame", 1, real)
     host.wait(10)
-    assert [welcome.nonce for welcome in host.said(RoundReply)] == [7]
+    assert answers(host)
 
 
-@pytest.mark.parametrize("protocol", PROTOCOLS)
+@pytest.mark.parametrize("protocol", protocol_names())
 def test_all_that_was_ever_heard_played_again_seals_nothing(protocol: str) -> None:
     """The mote is rolled back to its birth, clock and all, and has only its fresh randomness."""
     recorded = recording(protocol)
@@ -47,7 +58,7 @@ def test_all_that_was_ever_heard_played_again_seals_nothing(protocol: str) -> No
         assert not host.notices
 
 
-@pytest.mark.parametrize("protocol", PROTOCOLS)
+@pytest.mark.parametrize("protocol", protocol_names())
 @pytest.mark.parametrize("delay", [0.001, 0.05, 1])
 def test_echoes_of_every_frame_break_no_promise(tmp_path: Path, protocol: str, delay: float) -> None:
     echo = {"at": 0, "kind": "echo", "until": 4, "chance": 1, "delay": delay}

@@ -1,4 +1,4 @@
-"""The bound on blind sets of thin shares, and the plans that a root chooses by it."""
+"""The bound on blind sets of thin shares, and the plans that an owner chooses by it."""
 
 from fractions import Fraction
 from itertools import combinations
@@ -10,22 +10,30 @@ from frostline.coding import outer
 from frostline.coding.basis import Basis
 from frostline.coding.gf256 import PRODUCTS
 from frostline.coding.shares import Coding, weights_of
-from frostline.formats.frames import Decision, Outcome, SubtreeReport
+from frostline.formats.marks import HERE
 from frostline.formats.survey import Survey
 from frostline.mote import thin_bound
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.events import Obstacle
-from frostline.mote.round.aggregate import VoteCount
-from frostline.mote.round.root import Root
+from frostline.mote.pages.closing import Closing
 from frostline.mote.seal_bound import most_silent, usual_slack
 from frostline.mote.sizes import shape_of, usual_bytes
 from frostline.mote.thin_bound import PART_BYTES_MAX, Plan
-from tests.support.mote_host import blank
-from tests.support.roots import root_of
+from tests.support.mote_host import MoteHost
+from tests.support.scripted_round import (
+    ANOTHERS_READING,
+    CHILD,
+    changed,
+    report_for,
+    tell,
+    wait_for,
+)
 from tests.support.small_mesh import FULL_SIZE
+from tests.support.stages import (
+    branch_of,
+)
 
 SHAPE = BatchShape(37, 108)
-SEALED = Decision(Outcome.SEALED, passed=1)
 
 
 def exact_risk(motes, group, coding, blind):
@@ -123,46 +131,46 @@ def test_a_page_that_cannot_seal_is_thin_and_decodes_from_a_quorum_or_half_its_h
     assert plan.blind_max() <= blind
 
 
-def thin_root(absent, last=SEALED, most_bytes=18, room_bytes=4_000, told=None):
-    report = blank(SubtreeReport, motes=3_000 - absent, members=3_000 - absent, batches=15, batch_budget=20)
-    plain = root_of(FULL_SIZE, 3_000, report, last)
-    pacing = plain._pacing
-    pacing.room = pacing.room._replace(batch_bytes=most_bytes, share_bytes=room_bytes)
-    return Root(7, 0, plain._rule, pacing, plain._telemetry if told is None else told)
-
-
-def plan_of(assignment):
-    return Plan(assignment.indexed, SHAPE, assignment.motes_per_row)
+def closed_without(absent, spare_bytes=6, room_bytes=4_000, batches=1):
+    """An owner whose flash has so much to spare beyond the usual, and the page that it closes."""
+    host = MoteHost(config=FULL_SIZE)
+    store = host.mote.state.store
+    store.spare_bytes, store.page_room_bytes = lambda *_: spare_bytes, lambda _: room_bytes
+    wait_for(host, lambda: branch_of(host.mote))
+    called = branch_of(host.mote).wave
+    for number in range(2, 2 + 2 * batches):
+        report = report_for(called, number, range(1, 3_000 - absent), HERE * (number == 2))
+        cargo = [
+            bytes([127, 255, number, one]) + ANOTHERS_READING[2:]
+            for one in range(host.mote.shape.readings // 2)
+        ]
+        tell(host, CHILD, changed(report, cargo=cargo))
+    branch, tally = host.mote.rounds._owner._wave
+    closing = Closing(host.mote.rounds._mote, branch, tally, has_failed=False)
+    terms, _ = closing.close([])
+    return closing, terms, Plan(3_000, host.mote.shape, terms.plan), tally
 
 
 @pytest.mark.parametrize(("absent", "batch_bytes"), [(0, 12), (153, 12), (500, 14), (613, 18)])
-def test_a_root_seals_by_the_thin_bound(absent, batch_bytes):
-    root = thin_root(absent, SEALED._replace(absent=absent))
-    assignment = root.assignment()
-    needed = 3_000 - 920 + plan_of(assignment).blind_max() + 1
-    assert (assignment.can_seal, assignment.batches, plan_of(assignment).batch_bytes) == (1, 15, batch_bytes)
-    assert needed <= 3_000 - absent - usual_slack(920)
-    assert root.decision(assignment, VoteCount([needed - 1] + [needed] * 14, 0), 60).sealed == 2**15 - 2
+def test_an_owner_seals_by_the_thin_bound(absent, batch_bytes):
+    _, terms, plan, tally = closed_without(absent)
+    needed = 3_000 - 920 + plan.blind_max() + 1
+    assert (terms.forecast.can_seal, terms.batches, plan.batch_bytes) == (1, 1, batch_bytes)
+    assert tally.needed(plan.blind_max(), 0) == needed <= 3_000 - absent - usual_slack(920)
 
 
-def test_after_a_failure_a_root_leaves_room_for_more_at_no_cost_in_flash():
-    plan = plan_of(thin_root(0, Decision(Outcome.SEALED, passed=0)).assignment())
+def test_an_owner_leaves_room_for_missing_votes_at_no_cost_in_flash():
+    _, _, plan, _ = closed_without(0)
     assert plan.batch_bytes == 12
-    assert plan.blind_max() < 920 - 184
+    assert plan.blind_max() < 920 - 150
 
 
 def test_readings_wait_in_thin_shares_if_a_seal_would_cost_the_window():
-    class Told(list):
-        report = list.append
-
-    waiting = Decision(Outcome.STORED_UNSEALED)
-    assert plan_of(thin_root(750, waiting, most_bytes=32).assignment()).batch_bytes == 32
-    root = thin_root(750, waiting, told=(told := Told()))
-    assignment = root.assignment()
-    assert (assignment.can_seal, plan_of(assignment).batch_bytes) == (0, 12)
-    assert root.decision(assignment, VoteCount([0] * 15, 2_250), 60).sealed == 0
-    assert told[0].obstacle == Obstacle.FLASH_FULL
+    assert closed_without(750, spare_bytes=20)[2].batch_bytes == 32
+    closing, terms, plan, _ = closed_without(750)
+    assert (terms.forecast.can_seal, plan.batch_bytes, closing.obstacle()) == (0, 12, Obstacle.FLASH_FULL)
 
 
-def test_a_root_takes_on_only_the_batches_that_fit():
-    assert thin_root(0, room_bytes=100).assignment().batches == 6
+def test_an_owner_takes_on_only_the_batches_that_fit():
+    assert closed_without(0, batches=5)[1].batches == 5
+    assert closed_without(0, room_bytes=60, batches=5)[1].batches == 3

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -11,27 +12,23 @@ from frostline.audit.check import check_run
 from frostline.audit.monitor.checker import Monitor
 from frostline.audit.record import read_record
 from frostline.errors import UserError
-from frostline.formats.frames import (
-    Assignment,
-    Coded,
-    Decision,
-    Join,
-    Message,
-    Outcome,
-    RoundName,
-    TreeBeacon,
-    open_frame,
-    pack_frame,
-)
+from frostline.formats.frames import pack_frame
+from frostline.formats.malformed import Malformed
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import pack_survey, read_survey
+from frostline.formats.waves import Offer, Outcome, Wave
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.roster import parts_of
-from frostline.testbed.event_queue import Priority
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 from tests.support.desk import Desk
+from tests.support.scripted_round import (
+    Listener,
+    changed,
+    frames_of,
+    hop_in,
+)
 from tests.support.small_mesh import MOTES, breaches, play_mesh, small_mesh
 from tests.support.stub_motes import scenario
 
@@ -49,11 +46,11 @@ class Thief:
         self, out: Path, attack: Callable[..., None], hours: tuple[float, float], epoch: int
     ) -> None:
         self.forged = 0
-        self.join_nonces: dict[int, int] = {}
         self._attack = attack
         self._hours = hours
         self._epoch = epoch
-        self._round = b""
+        self.page = b""
+        self._listener = Listener()
         flights: list[dict] = [{"at": 0.005, "new_key": True}] if epoch else []
         flights += [{"at": CHANGE_AT, "retire": [STOLEN], "new_key": True}, {"at": 6}]
         dug_out = [{"at": 0.01, "kind": "destroy", "motes": [STOLEN]}]
@@ -62,38 +59,31 @@ class Thief:
     def _hear(self, at_s: float, sender: int, frame: bytes, receivers: list[int]) -> None:
         """Frames are not encrypted, so it reads them all. The true keys only save the test a parser."""
         keys = map(self.simulator.survey.mesh_key_of, (self._epoch, self._epoch + 1))
-        opened = next(filter(None, (open_frame(key, self._round, sender, frame) for key in keys)), None)
-        message = opened and opened[0]
-        if isinstance(message, TreeBeacon):
-            self._round = RoundName(message.start_tick, message.nonce).pack()
-        elif isinstance(message, Join):
-            self.join_nonces[sender] = message.join_nonce
-        elif self._hours[0] < at_s / HOUR_S < self._hours[1]:
-            self._attack(self, sender, message, receivers)
+        hop = next(filter(None, (hop_in(key, sender, frame) for key in keys)), None)
+        message = None
+        with suppress(Malformed):  # two messages of one sender may have one tag
+            message = hop and self._listener.message_in(hop)
+        if isinstance(message, Wave):
+            self.page = message.name
+        elif isinstance(message, Offer) and message.data and self._hours[0] < at_s / HOUR_S < self._hours[1]:
+            self._attack(self, [hop.way[0], hop.way[-1]], message)
 
-    def send(self, sender: int, message: Message, receivers: list[int]) -> None:
+    def send(self, way: list[int], message: Offer | Outcome) -> None:
         self.forged += 1
-        frame = pack_frame(self.simulator.survey.mesh_key_of(self._epoch), self._round, sender, 0, message)
-        self.simulator.mesh._deliver(sender, frame, receivers)
+        key = self.simulator.survey.mesh_key_of(self._epoch)
+        for frame in frames_of(key, way, type(message), message.pack()):
+            self.simulator.mesh._deliver(way[0], frame, way[1:])
 
 
-def pollute(thief: Thief, sender: int, message: Message, receivers: list[int]) -> None:
-    """Get in ahead of each codeword, with one wrong bit."""
-    if isinstance(message, Coded):
-        thief.send(
-            sender, message._replace(body=message.body[:-1] + bytes([message.body[-1] ^ 1])), receivers
-        )
+def pollute(thief: Thief, way: list[int], offer: Offer) -> None:
+    """Get in ahead of each offer, with a wrong bit in its first sum or its first reading."""
+    thief.send(way, changed(offer, data=offer.data[:3] + bytes([offer.data[3] ^ 1]) + offer.data[4:]))
 
 
-def fake_seals(thief: Thief, sender: int, message: Message, receivers: list[int]) -> None:
-    """Follow each assignment with its decision, before anything has been stored."""
-    if isinstance(message, Assignment):
-        runner = thief.simulator.runner
-        for mote in filter(thief.join_nonces.__contains__, receivers):
-            decision = Decision(
-                Outcome.SEALED, message.every_batch, children=(2 * thief.join_nonces[mote] + 1,)
-            )
-            runner.queue.add(runner.queue.now_s + 0.001, Priority.MOTE, thief.send, sender, decision, [mote])
+def fake_seals(thief: Thief, way: list[int], offer: Offer) -> None:
+    """Get in ahead of each offer with terms that give nobody a share, and say that the page has sealed."""
+    thief.send(way, changed(offer, echo=0, terms=changed(offer.terms, before=[])))
+    thief.send(way, Outcome(thief.page, 1, MOTES))
 
 
 @pytest.mark.parametrize("epoch", [0, 1], ids=["the first key", "a key from the drone"])
@@ -128,7 +118,7 @@ def test_a_false_roster_given_to_a_wiped_mote_spreads_only_if_the_key_was_never_
     simulator = small_mesh(tmp_path, hours=4, fault=[wipe], flight=[{"at": 1, "new_key": new_key}, {"at": 2}])
     simulator.run_until(1.3)
     for part in parts_of(Roster.of(60_000, range(3), MOTES)):
-        simulator.mesh._deliver(6, pack_frame(simulator.survey.mesh_key, b"", 6, 0, part), [5])
+        simulator.mesh._deliver(6, pack_frame(simulator.survey.mesh_key, 6, 0, part), [5])
     assert simulator.mesh.cores[5].roster.version == 60_000
     simulator.run()
     versions = {core.roster.version for core in simulator.mesh.cores.values()}

@@ -1,45 +1,18 @@
 """Searches and calls that may go unanswered: they must reach their aim, and cost little where they cannot."""
 
-from collections import defaultdict
 from itertools import combinations
 from pathlib import Path
-from random import Random
-from typing import Any
 
 import pytest
 
 from frostline.csv_files import rows_of
-from frostline.formats.frames import Assignment, Detour, Join, Vacancy
 from frostline.formats.survey import HOUR_S
-from frostline.mote.disseminate.disseminator import LONG_BURST, Disseminator, Peers
-from frostline.mote.disseminate.rows import Branch
-from frostline.mote.link.layer import LinkLayer
-from frostline.mote.mote import Mote
-from frostline.mote.round.detour import Router
-from frostline.mote.sizes import shape_of
-from frostline.mote.time.timers import Timers
+from frostline.formats.waves import Offer, Report
 from tests.support.in_step import links_of, out_of_step, undelivered
-from tests.support.roots import plan_with
 from tests.support.small_mesh import MOTES, play_mesh, small_mesh
 
 SLEEPING = {"neighbours": 8, "loss": 0.1, "model": "cc2420"}
 STANDBY_S = 7.5
-
-
-def idle_mote(out: Path, k: int = 40) -> tuple[Mote, LinkLayer]:
-    """It is between two rounds, and knows its neighbours."""
-    simulator = small_mesh(out, radio=SLEEPING, k=k)
-    simulator.run_until(0.5)
-    mote = simulator.mesh.cores[5]
-    return mote, mote.radio.layer
-
-
-def handed_over(layer: Any, failures: dict[int, int]) -> dict[int, list[type]]:
-    """From now on the layer has given those neighbours up so often, and only lists what it is to send."""
-    kinds: dict[int, list[type]] = defaultdict(list)
-    layer.failures = lambda neighbour: failures.get(neighbour, 0)
-    layer.send = lambda _, kind, to: [kinds[mote].append(kind) for mote in to or range(MOTES)]
-    return kinds
 
 
 def test_a_mote_that_was_alone_wakes_as_seldom_as_before_once_it_is_back(tmp_path: Path) -> None:
@@ -95,37 +68,10 @@ def test_two_callers_that_cannot_hear_each_other_do_not_meet_at_every_sample(tmp
     assert not lost
 
 
-@pytest.mark.parametrize("kind", [Join, Detour])
+@pytest.mark.parametrize("kind", [Report, Offer])
 def test_a_message_outlasts_a_call_that_fails(tmp_path: Path, kind: type) -> None:
     cut = {"at": 0.5, "until": 0.5 + 1.1 * STANDBY_S / HOUR_S, "kind": "partition", "motes": [5]}
     simulator = small_mesh(tmp_path, radio=SLEEPING, fault=[cut])
     simulator.run_until(0.5)
     [neighbour] = simulator.mesh.cores[5].radio.neighbours.best(1)
     assert not undelivered(simulator, [(5, neighbour)], kind=kind)
-
-
-def test_a_flood_leaves_out_neighbours_that_have_fallen_silent(tmp_path: Path) -> None:
-    mote, layer = idle_mote(tmp_path)
-    silent, *others = mote.radio.neighbours.best(3)
-    kinds = handed_over(layer, {silent: 1})
-    Router(mote.radio, Timers(mote.clock)).call(Vacancy(), 63, 2)
-    assert not kinds[silent]
-    assert all(kinds[other] for other in others)
-
-
-def test_small_batches_wait_to_share_a_call(tmp_path: Path) -> None:
-    mote, _ = idle_mote(tmp_path, k=30)
-    shape = shape_of(mote.config)
-    enough = -(-LONG_BURST // shape.generation_size)
-    assert enough > 1
-    probed: list[int] = []
-    peers = Peers(
-        {1: Branch(1, 63, 63, 0)}, False, lambda peer, _: probed.append(peer), print, print, print, (), int
-    )
-    assignment = Assignment._make([0] * len(Assignment._fields))
-    assignment = assignment._replace(indexed=64, batches=20, motes_per_row=plan_with(8), slot_steps=5)
-    relay = Disseminator(shape, Random(1), mote.radio, Timers(mote.clock), assignment, peers)
-    for number in range(enough):
-        assert not probed
-        relay.launch(number, bytes(shape.generation_size * shape.symbol_bytes))
-    assert probed == [1]

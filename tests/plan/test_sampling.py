@@ -176,7 +176,7 @@ def test_a_rate_that_would_cost_the_window_is_refused_and_a_lower_one_changes_no
 def test_a_window_that_fills_the_flash_is_told_how_long_it_seals_with_many_dead(tmp_path: Path) -> None:
     full = "--motes", 3_000, "--readings-per-hour", 800
     assert "takes more flash" not in frostline("survey", "new", tmp_path / "a", *full).stdout
-    told = frostline("survey", "new", tmp_path / "b", *full, "--visited", "monthly").stdout
+    told = frostline("survey", "new", tmp_path / "b", *full, "--window-hours", 720).stdout
     assert (
         100
         < int(re.search(r"With 613 dead a seal takes more flash, so after about (\d+) hours", told)[1])

@@ -77,7 +77,7 @@ def ended(nonce: int, sent: int = 1, sealed: int = 0, held_back: int = 0) -> Rou
         ([(6, 0, ended(3))], "did not seal all"),  # its root's event was lost
         ([(6, 0, ended(2, sent=0, held_back=1))], "too few frames"),
         ([(6, 0, ended(3, sealed=1, held_back=1))], "held old readings back"),
-        ([(6, 0, ended(1)), (7, 0, RoundLeft(2, "JOINING", LeaveReason.NO_PARENT))], "no parent"),
+        ([(6, 0, ended(1)), (7, 0, RoundLeft(2, "GATHERING", LeaveReason.PARENT_LOST))], "lost its way"),
         ([(6, 0, FlashFailed("sync")), (7, 0, ClockGap(9))], "flash failed"),
         ([(4, 0, ended(1)), (6, 1, ended(1)), (7, 0, ended(1, sealed=1))], None),  # none is of this reading
     ],

@@ -64,7 +64,7 @@ def test_a_radio_that_sleeps_is_shown_by_purpose_with_its_duty_and_a_sleep_curre
     report = RunReport(run)
     purposes = {one.name: one.sent_mj + one.heard_mj for one in report.energy.purposes()}
     assert sum(purposes.values()) == pytest.approx(report.figures.mean_mj)
-    assert purposes["Standby"] > 13
+    assert purposes["Standby"] + purposes["Awaiting"] + purposes["Sampling"] > 13 < 1.2 * purposes["Standby"]
     rows = rows_of(run / "radio.csv")
     on_s = np.array([float(row["tx_s"]) + float(row["rx_s"]) for row in rows]).reshape(3, -1)
     assert report.energy.duty()[:2] == pytest.approx((on_s.mean() / 3_600, on_s.mean(axis=0).max() / 3_600))
@@ -91,7 +91,10 @@ def test_rank_is_full_just_when_the_decoder_has_enough(landslide: RunReport) -> 
     needed = landslide.flights[1].needed[0]
     owed = {row.reading for row in evidence.owed}
     assert owed <= evidence.decode("enough", order[:needed]).returned
-    assert not owed <= evidence.decode("one short", order[: needed - 1]).returned
+    short = evidence.decode(
+        "one short", order[: needed - 1]
+    )  # the sources of a small batch may be among them
+    assert "undecodable" in {hour.verdict for hour in short.decoded.hours}
 
 
 def test_too_few_answers_never_reach_full_rank(landslide: RunReport) -> None:
@@ -194,7 +197,7 @@ def test_what_came_home_is_what_the_public_decoder_returns(landslide: RunReport,
 
 @pytest.mark.parametrize("is_finished", [True, False])
 def test_a_healthy_mesh_in_its_first_hour_is_not_shown_in_red(tmp_path: Path, is_finished: bool) -> None:
-    run = simulate(tmp_path, hours=0.3, fault=[], flight=[])
+    run = simulate(tmp_path, hours=0.2, fault=[], flight=[])  # before the first seal
     if not is_finished:
         (run / "run.json").unlink()
     report = RunReport(run)

@@ -32,6 +32,11 @@ def own_pages(run, mote):
     return {held.name for held in answer_of(run, mote).shares if held.sealed}
 
 
+def held_pages(run, mote):
+    """A mote that is no source hears the outcome of a page only with the next wave, which it may miss."""
+    return copied_pages(run, mote) | {held.name for held in answer_of(run, mote).shares}
+
+
 def copied_pages(run, mote):
     return set(map(page_log.name_in, answer_of(run, mote).copies))
 
@@ -50,7 +55,7 @@ def copied_pages(run, mote):
 def test_a_lone_mote_refills_within_three_hours_and_does_not_count_for_that(tmp_path, fault):
     run = played(tmp_path, **KEYS, hours=11.2, fault=[fault], flight=[{"at": 11.1}])
     assert len(copied_pages(run, 3)) >= 4 and copied_pages(run, 3).isdisjoint(own_pages(run, 3))
-    assert own_pages(run, 0) <= copied_pages(run, 3) | own_pages(run, 3)
+    assert own_pages(run, 0) <= held_pages(run, 3)
     assert answer_of(run, 3).current == (fault["kind"] in ("partition", "freeze"))
     assert not any(copied_pages(run, mote) for mote in range(15) if mote != 3)
     assert not breaches(tmp_path)
@@ -59,7 +64,7 @@ def test_a_lone_mote_refills_within_three_hours_and_does_not_count_for_that(tmp_
 def test_it_does_so_on_radios_that_sleep(tmp_path):
     radio = {"model": "cc2420", "neighbours": 8, "loss": 0.1}
     run = played(tmp_path, **KEYS, hours=11.2, radio=radio, fault=[WIPE], flight=[{"at": 11.1}])
-    assert own_pages(run, 0) <= copied_pages(run, 3) | own_pages(run, 3)
+    assert own_pages(run, 0) <= held_pages(run, 3)
 
 
 def test_of_a_longer_window_it_takes_the_newest_two_days(tmp_path):
@@ -75,7 +80,7 @@ def test_a_region_refills_from_its_edge(tmp_path):
     run = played(tmp_path, **KEYS, motes=64, quorum=14, hours=11.2, fault=[wipe], flight=[{"at": 11.1}])
     wiped = run.scenario.faults[0].motes
     pages = own_pages(run, min(set(range(64)) - set(wiped)))
-    assert len(wiped) > 15 and all(pages <= copied_pages(run, one) | own_pages(run, one) for one in wiped)
+    assert len(wiped) > 15 and all(pages <= held_pages(run, one) for one in wiped)
 
 
 def test_a_mote_whose_nearest_neighbours_were_wiped_too_asks_the_others(tmp_path, monkeypatch):

@@ -7,7 +7,7 @@ from random import Random
 import pytest
 
 from frostline.formats.survey import HOUR_S
-from frostline.mote.round.commit import Disseminating
+from frostline.mote.pages.branch import Branch
 from frostline.mote.store.spreading import sample_of
 from frostline.mote.store.store import Store
 from tests.mote.test_aged_store import spread_among
@@ -16,6 +16,10 @@ from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
 from tests.support.seasons_on_a_desk import offer_steadily, started
+from tests.support.stages import (
+    branch_of,
+    is_first_heir,
+)
 
 
 @pytest.fixture
@@ -32,12 +36,14 @@ def part(desk: Desk, hours: float, *motes: int) -> None:
 
 
 def share_one_round(desk: Desk) -> None:
-    """Until mote 0 has heard the decision of a round that all were in."""
+    """Until mote 0 has heard the end of a wave that all were in, and that began after they met."""
     desk.apart = set()
+    earlier = [branch_of(host.mote).wave.name for host in desk.hosts.values()]
     for _ in range(3_000):
         desk.wait(10)
-        first, *others = [host.mote.rounds.election.round for host in desk.hosts.values()]
-        if first and first.has_ended and all(other and other.name == first.name for other in others):
+        first, *others = [branch_of(host.mote) for host in desk.hosts.values()]
+        is_shared = all(other.wave.name == first.wave.name for other in others)
+        if is_shared and first.is_over() and first.wave.name not in earlier:
             return
     raise AssertionError("they never shared a round")
 
@@ -80,20 +86,18 @@ def test_an_earlier_partition_costs_a_later_reading_no_turn(desk: Desk) -> None:
 
 
 def test_a_round_whose_codewords_reached_nobody_has_spread_nothing(desk: Desk, monkeypatch) -> None:
-    start = Disseminating.start
+    close = Branch.close
 
-    def start_and_be_cut_off(self: Disseminating, *arguments) -> float:
-        if self.assignment.batches and self._tree.parent is None and not desk.apart:
-            desk.apart = {self._participant.config.mote}
-        return start(self, *arguments)
+    def close_and_be_cut_off(self: Branch, terms) -> None:
+        if terms.batches and not desk.apart:
+            desk.apart = {self.parent}
+        close(self, terms)
 
-    while not (
-        roots := [m for m, host in desk.hosts.items() if host.mote.rounds.election.hint().is_next_root]
-    ):
+    while not (roots := [mote for mote, host in desk.hosts.items() if is_first_heir(host.mote)]):
         desk.wait(60)
     reading = desk.awake()[roots[0]].offer()
     with monkeypatch.context() as patch:
-        patch.setattr(Disseminating, "start", start_and_be_cut_off)
+        patch.setattr(Branch, "close", close_and_be_cut_off)
         while not desk.apart:
             desk.wait(10)
     assert desk.apart == {roots[0]}

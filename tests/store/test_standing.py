@@ -5,9 +5,12 @@ import pytest
 from frostline.drone.runs import MoteLog
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
 from frostline.formats.page_log import pack_item
-from frostline.mote.disseminate.share_maker import ShareMaker
+from frostline.mote.pages.page import Page
 from tests.support.bench import SIX
 from tests.support.seasons_on_a_desk import fates, offer_steadily, started
+from tests.support.stages import (
+    branch_of,
+)
 
 
 def test_an_added_mote_is_current_a_window_after_its_first_visit(tmp_path, monkeypatch) -> None:
@@ -60,19 +63,18 @@ def test_damage_that_a_visit_has_dated_is_no_new_loss_at_the_next_boot(tmp_path,
 
 @pytest.mark.parametrize("lacks_a_batch", [False, True])
 def test_a_mote_off_the_roster_is_backed_only_by_a_whole_share(tmp_path, monkeypatch, lacks_a_batch) -> None:
-    def add(maker: ShareMaker, number: int, solved: bytes) -> None:
-        if not (number and maker is desk.hosts[6].mote.rounds.election.round.participant._maker):
-            take(maker, number, solved)
+    def has_piece(page: Page, mote: int) -> bool:
+        return mote != 6 and has(page, mote)
 
-    desk, take = started(tmp_path, monkeypatch, *SIX), ShareMaker.add
+    desk, has = started(tmp_path, monkeypatch, *SIX), Page.has_piece
     desk.provision("--add", 1)
     desk.start(6)
     if lacks_a_batch:
-        monkeypatch.setattr(ShareMaker, "add", add)
+        monkeypatch.setattr(Page, "has_piece", has_piece)
     for _ in range(5):
         desk.awake()[0].offer()
     desk.seal(0)
-    assert desk.hosts[6].mote.state.pages.recent
+    assert branch_of(desk.hosts[6].mote).terms
     logs = MoteLog.of(
         b"".join(pack_item(one.record, one.marks) for one in desk.hosts[6].mote.state.pages.entries(0)), 0
     )

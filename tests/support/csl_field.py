@@ -170,7 +170,7 @@ class Field(Radios):
         del self.nodes[mote]
 
     def reboot(self, mote: int, down_s: float, has_hint: bool) -> None:
-        """As mote/round/hints.py does, it carries the link layer's hint and the estimates of the links."""
+        """It carries the link layer's hint and the estimates of the links."""
         old = self.call(mote)
         hint, links = old.layer.time_hint(), old.links.hints(())
         self.switch_off(mote)

@@ -7,8 +7,8 @@ from typing import Any
 from unittest.mock import patch
 
 from frostline.formats.cc2420 import TICKS_PER_S
-from frostline.formats.frames import Probe
 from frostline.formats.survey import HOUR_S
+from frostline.formats.waves import Report
 from frostline.mote.link.orders import Order
 from frostline.mote.link.timed_orders import TimedOrder
 from frostline.mote.mote import Mote
@@ -55,7 +55,7 @@ def out_of_step_by(simulator: Simulator, hour: float, motes: Collection[int] | N
 
 
 def undelivered(
-    simulator: Simulator, links: list[Link], apart_s: float = 0, kind: type = Probe
+    simulator: Simulator, links: list[Link], apart_s: float = 0, kind: type = Report
 ) -> list[Link]:
     """Hand over one frame for each link, and return those over which it has not come a minute later."""
     missing = set(links)

@@ -158,11 +158,11 @@ class MoteHost:
         return [reading for reading, state in self.notices[told:] if state == "expired"]
 
     def hear(self, sender: int, message: Message) -> None:
-        frame = pack_frame(self.config.mesh_key, self.round_name, sender, 0, message)
+        frame = pack_frame(self.config.mesh_key, sender, 0, message)
         self.call("receive_frame", sender, frame)
 
     def said(self, kind: type) -> list[Any]:
-        opened = map(partial(open_frame, self.config.mesh_key, self.round_name, self.config.mote), self.sent)
+        opened = map(partial(open_frame, self.config.mesh_key, self.config.mote), self.sent)
         return [message for message, _ in filter(None, opened) if isinstance(message, kind)]
 
     def ask(self, frame: bytes) -> list[bytes]:
@@ -183,10 +183,6 @@ class MoteHost:
         self.call("handle_timer")
         self.mote._view.begin_visit()
         self.mote._view.take_time_sync(blank(TimeSync, earliest_s=date_of(now_s), latest_s=date_of(now_s)))
-
-    @property
-    def round_name(self) -> bytes:
-        return self.mote.radio.round_name
 
     def _collect(self) -> None:
         for frame in self.mote.outbox:

@@ -10,15 +10,16 @@ from typing import Any
 
 from frostline.audit.check import check_run
 from frostline.csv_files import rows_of
-from frostline.formats.frames import kind_of
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.events import StartReason
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, MoteFactory, ReadingEvent
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.testbed.eavesdropping import kind_of
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.mesh import Tap
 from frostline.testbed.sim.simulator import Simulator
+from tests.support.stages import is_first_heir
 from tests.support.stub_motes import scenario
 
 MOTES = 64
@@ -48,7 +49,7 @@ def turns_forgotten(trial: Simulator) -> set[int]:
         return set()
     trial.run_until(fault.at_s / HOUR_S - 0.01)
     cores: Any = trial.mesh.cores
-    return {mote for mote in fault.motes if cores[mote].rounds.election.hint().is_next_root}
+    return {mote for mote in fault.motes if is_first_heir(cores[mote])}
 
 
 def sparing_the_next_root(trial: Simulator, fault: dict[str, Any]) -> dict[str, Any]:

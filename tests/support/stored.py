@@ -17,6 +17,7 @@ from frostline.testbed.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
 
 SUM = bytes(range(1, 100))
+MANY_BATCHES = 42  # of such sums, which take a little more than a block
 FOR_ALL_PAGES = CopyRequest(0, 0, 1, 0, 0, bytes(7) + b"\xff" * 7)
 
 

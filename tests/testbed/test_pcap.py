@@ -10,13 +10,13 @@ import pytest
 
 from frostline.errors import UserError
 from frostline.formats.csl import Ack, Beacon, Call, Train, pack_ack, pack_beacon, pack_call
-from frostline.formats.frames import Coded, Decision, TreeBeacon, Vote, pack_frame
+from frostline.formats.hops import Fragment, Hop
 from frostline.formats.survey import FRAME_BYTES, MOTES_MAX
+from frostline.formats.waves import Outcome, Report, Wave
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.testbed.eavesdropping import kinds_in
 from frostline.testbed.pcap import capture, mac_frame
 from tests.support.commands import program
-from tests.support.mote_host import blank
 from tests.support.small_mesh import play_mesh
 from tests.support.stub_motes import rows, write_toy
 
@@ -46,7 +46,7 @@ def test_a_capture_holds_every_metered_frame_and_its_dissector_names_them(
     # A process may send as the last hour closes, too late for the meter.
     assert captured == metered if runner == "sim" else captured >= metered
     kinds = {kind for _, kind in packets}
-    assert kinds >= {"Hello", "SubtreeReport", "Coded", "Decision"}
+    assert kinds >= {"Hello", "Report", "Fragment", "Outcome"}
     assert not kinds & {"", "Link"}
 
 
@@ -63,9 +63,9 @@ def test_the_dissector_names_the_link_layers_own_frames(tmp_path: Path) -> None:
         play_mesh(tmp_path / "run", tap=tap, radio={"neighbours": 8, "loss": 0.1, "model": "cc2420"})
     packets = dissect(pcap, "frostline.kind", "_ws.expert", flags=("-X", f"lua_script:{pcap}.lua"))
     assert len(packets) == len(sent)
-    assert {("Link", ""), ("Coded", "")} <= set(packets)
+    assert {("Link", ""), ("Fragment", "")} <= set(packets)
     assert all(kind and not complaint for kind, complaint in packets)
-    assert {kind for frame in sent for kind in kinds_in(frame)} >= {TreeBeacon, Vote, Coded, Decision}
+    assert {kind for frame in sent for kind in kinds_in(frame)} >= {Wave, Report, Fragment, Outcome}
 
 
 @needs_tshark
@@ -73,7 +73,7 @@ def test_the_dissector_names_the_link_layers_own_frames(tmp_path: Path) -> None:
 def test_it_reads_the_three_frames_of_the_default_link_layer_and_of_no_other(
     tmp_path: Path, layer: str
 ) -> None:
-    vote, decision = (pack_frame(KEY, b"", 3, 0, blank(kind)) for kind in (Vote, Decision))
+    vote, decision = (Hop(kind, [3, 7], 0, b"body").pack(KEY) for kind in (Report, Outcome))
     pcap = tmp_path / "air.pcap"
     with capture(pcap, layer) as sniff:
         for frame in (
@@ -88,7 +88,7 @@ def test_it_reads_the_three_frames_of_the_default_link_layer_and_of_no_other(
     fields = [f"frostline.{name}" for name in names]
     packets = dissect(pcap, *fields, "_ws.expert", flags=("-X", f"lua_script:{pcap}.lua"))
     read = [
-        "Call|3|70000|9|20||Vote,Decision|",
+        "Call|3|70000|9|20||Report,Outcome|",
         "Call|7|5|10||||",
         "Ack|4||||||",
         "Ack|7|123456|||||",

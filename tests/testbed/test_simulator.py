@@ -79,7 +79,7 @@ def test_energy_is_shared_out_among_the_kinds_of_frame() -> None:
     assert meter.kinds() == [
         (0, "Hello", 1, 0.0334, 0.036),
         (0, "Unknown", 1, 0.03006, 0.0324),
-        (0, "Coded", 2, 0.334, 0.36),
+        (0, "Fragment", 2, 0.334, 0.36),
     ]
 
 

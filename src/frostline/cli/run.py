@@ -70,7 +70,7 @@ protocol_option = click.option(
     "--protocol",
     metavar="NAME",
     callback=_pick_protocol,
-    help="The round that seals readings: guided, which is the default, or pages.",
+    help="The round that seals readings. There is only guided.",
 )
 pcap_option = click.option(
     "--pcap",

@@ -50,10 +50,6 @@ class Gf65536Basis(Basis):
         return self._gf256.solve()
 
 
-def empty_basis(generation_size: int, degree: int) -> Basis:
-    return Basis(generation_size) if degree == 1 else Gf65536Basis(generation_size)
-
-
 def full_rank(generation_size: int, content: bytes, degree: int = 2) -> Basis:
     """The basis of an encoder that has all of `content`, cut into that many symbols."""
     if degree == 1:

@@ -27,7 +27,7 @@ class HoldingTime(NamedTuple):
 
     @classmethod
     def of(cls, survey: Survey) -> "HoldingTime":
-        fitting_hours = room_of(survey.config_of(0), survey.protocol).longest_window_hours()
+        fitting_hours = room_of(survey.config_of(0)).longest_window_hours()
         return cls(survey.window_hours, max(fitting_hours, survey.window_hours))
 
     def caution(self) -> str | None:

@@ -10,7 +10,7 @@ body      of a message: 0 or `UNANSWERED` and the message, or its count of fragm
 MAC       4 bytes under the mesh key, which bind the sender too
 
 A long message is a *head* and fragments. Where the link layer has trains, a fragment is a bare *car*, which
-only its message's digest makes authentic: 64 plus its number, the tag, and its bytes.
+only its message's digest makes authentic: 128 plus its number, the tag, and its bytes.
 """
 
 from typing import Final
@@ -33,7 +33,7 @@ HELPERS_MAX: Final = 7
 FIRST_KIND: Final = 24  # after those of frames.py, and before those of csl.py
 UNANSWERED: Final = 255  # the link layer's acknowledgement will do
 DIGEST_BYTES: Final = 4
-FIRST_CAR: Final = 64
+FIRST_CAR: Final = 128  # after the frames of csl.py
 CAR_BYTES: Final = FRAME_BYTES - 2
 FRAGMENT_BYTES: Final = 102  # what a frame has room for on the longest way
 SHORT_BYTES_MAX: Final = 83  # of a message that fits a call of `csl` there

@@ -19,22 +19,12 @@ class StartReason(StrEnum):
 
     ITS_TURN = "its_turn"  # the last decision named it
     ELECTED = "elected"  # no round came when one was due, and its random back-off ran out first
-    READINGS_OVERDUE = "readings_overdue"
-
-
-class DeferReason(StrEnum):
-    """Why a mote that was about to start a round did not."""
-
-    RATE_LIMIT = "rate_limit"  # it has been in too many rounds lately
-    ROUND_IS_COMING = "round_is_coming"  # a neighbour said so
 
 
 class LeaveReason(StrEnum):
     """Why a mote left a round without its decision."""
 
-    NO_PARENT = "no_parent"  # nobody accepted it as a child
     PARENT_LOST = "parent_lost"
-    ANCESTOR_LEFT = "ancestor_left"  # its parent said that their branch has no way to the root
     TIMED_OUT = "timed_out"  # the round made no progress for an hour
     OTHER_ROUND = "other_round"  # it went over to another round
 
@@ -50,15 +40,12 @@ class Obstacle(StrEnum):
     TOO_FEW_VOTES = "too_few_votes"
     RELAY_BUDGET = "relay_budget"  # some relay had too few frames left for all the batches
     FLASH_FULL = "flash_full"
-    ROUND_FULL = "round_full"  # there were more batches than one round can number
 
 
 class DropReason(StrEnum):
     """Why a mote gave up its parent or a child."""
 
     SILENT = "silent"
-    REJECTED = "rejected"  # the peer said that it has no such link
-    INVALID_MESSAGE = "invalid_message"
 
 
 @named("round reason")
@@ -69,29 +56,12 @@ class RoundStarted(NamedTuple):
     reason: StartReason
 
 
-@named("reason wait_s")
-class RoundDeferred(NamedTuple):
-    """This mote put off starting a round."""
-
-    reason: DeferReason
-    wait_s: int
-
-
 @named("round parent")
 class RoundJoined(NamedTuple):
     """A parent accepted this mote into the round's tree."""
 
     round: int
     parent: int
-
-
-@named("orphan lost motes")
-class Grafted(NamedTuple):
-    """This mote has adopted an `orphan` of its `lost` child, with so many `motes`, or 0 if unknown."""
-
-    orphan: int
-    lost: int
-    motes: int
 
 
 @named("round state reason")
@@ -244,9 +214,7 @@ class VisitRefused(NamedTuple):
 
 MoteEvent = Union[
     RoundStarted,
-    RoundDeferred,
     RoundJoined,
-    Grafted,
     RoundLeft,
     RoundDecided,
     RoundEnded,

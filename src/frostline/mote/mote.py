@@ -1,8 +1,7 @@
 """A mote: it boots from its flash, and hands each frame, deadline, reading and request to the right part.
 
 source.py      its own readings, until they are sealed
-round/         the commit that seals them, once an hour or so
-disseminate/   how a batch reaches every mote as codewords
+pages/         the round that seals them, and gives every mote its share
 link/          frames, neighbours and the transmit budget
 link_layers/   when the radio is on
 store/         the streams on flash
@@ -33,8 +32,8 @@ from frostline.mote.link.orders import Order, Result
 from frostline.mote.link.timed_orders import Outcome
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.link_layers.table import LINK_LAYERS
+from frostline.mote.pages.rounds import PageRounds
 from frostline.mote.ports import Flash
-from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.refill.asking import Refill
 from frostline.mote.retry import succeeds
 from frostline.mote.roster import RosterStore
@@ -66,13 +65,13 @@ class Mote:
     """
 
     def __init__(
-        self, config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str = DEFAULT_PROTOCOL
+        self, config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str = ""
     ) -> None:
         self.config = config
         self.shape = shape = shape_of(config)
         self.telemetry = telemetry = Telemetry()
         self.events = telemetry.events
-        self.state = state = State(config, flash, room_of(config, protocol), clock_s, telemetry)
+        self.state = state = State(config, flash, room_of(config), clock_s, telemetry)
         self.clock = state.clock
         self.wake_at_s = 0.0
         self._timers = timers = Timers(state.clock)
@@ -111,8 +110,7 @@ class Mote:
             on_missed,
             self._discovery.say_hello,
         )
-        self.rounds = PROTOCOLS[protocol](parts)
-        # Any other kind of message is for the rounds.
+        self.rounds = PageRounds(parts)
         self._handlers: dict[type, Callable[[int, Any], None]] = {
             frames.Hello: self._on_hello,
             frames.RosterRequest: gossip.on_request,
@@ -135,7 +133,9 @@ class Mote:
         self._maintenances = rng.randrange(_MAINTENANCE_PHASES)
         if not self.state.is_first_boot:
             # Were all to refill at once after a blackout, they would hold up the round that is overdue.
-            self._catch_up(rng.uniform(0.5, 1) * _REFILL_AFTER_ROUND_S if has_resumed else _REFILL_AFTER_S)
+            self._refill.start(
+                rng.uniform(0.5, 1) * _REFILL_AFTER_ROUND_S if has_resumed else _REFILL_AFTER_S
+            )
         self._timers.after(0, self._heartbeat)
         self._timers.after(rng.uniform(0.5, 1) * _MAINTENANCE_S, self._maintain)
         self._finish_call()
@@ -186,7 +186,6 @@ class Mote:
 
     def handle_timer(self, clock_s: float) -> None:
         self._read_clock(clock_s)
-        self.radio.rtt.note_lateness(self._timers.now_s - self._timers.next_s)
         self._timers.fire()
         self._finish_call()
 
@@ -246,7 +245,7 @@ class Mote:
         self.telemetry.report(ClockGap(round(self.clock.gap_s - gap_s)))
         self._allow_for_set_back(may_be_repeated=before_s < self._unsteady_until_s)
         self.rounds.on_clock_gap()
-        self._catch_up(_REFILL_AFTER_S)
+        self._refill.start(_REFILL_AFTER_S)
         return False
 
     def _allow_for_set_back(self, may_be_repeated: bool) -> None:
@@ -274,35 +273,24 @@ class Mote:
     # Messages
 
     def _dispatch(self, sender: int, message: frames.Message) -> None:
-        try:
-            if handler := self._handlers.get(type(message)):
-                handler(sender, message)
-            else:
-                self.rounds.receive(sender, message)
-        except OSError:
-            pass  # a failing flash loses this frame, and no more; the store has reported it
+        with suppress(OSError):  # a failing flash loses this frame, and no more; the store has reported it
+            self._handlers[type(message)](sender, message)
 
     def _on_hello(self, sender: int, hello: frames.Hello) -> None:
         self._discovery.on_hello(sender, hello)
         self._roster_gossip.note_version(sender, hello.roster_version)
         self.rounds.note_hello(sender)
-        if hello.flags & frames.HELLO_NEW:
-            self.rounds.expect(sender)
         if hello.flags & frames.HELLO_REPAIRED:
             self._refill.on_neighbour_gained(sender)
 
     # Upkeep
-
-    def _catch_up(self, refill_after_s: float) -> None:
-        self.rounds.ask()
-        self._refill.start(refill_after_s)
 
     def _on_key_change(self, is_late: bool) -> None:
         self.rounds.on_key_change()
         if is_late:
             self._layer.rejoin()
             self._discovery.start()
-            self._catch_up(_REFILL_AFTER_S)
+            self._refill.start(_REFILL_AFTER_S)
         else:
             self._discovery.say_hello(2)  # which changes its neighbours over
 

@@ -1,31 +1,19 @@
-"""The protocols that `--protocol` can pick. They differ only in their rounds (rounds.py)."""
+"""The protocol that a survey names, and the frozen ones that earlier surveys may."""
 
-from collections.abc import Callable
 from dataclasses import astuple, replace
 
 from frostline.errors import UserError
 from frostline.formats.survey import MoteConfig
-from frostline.mote.pages.context import PAGES
-from frostline.mote.pages.rounds import PageRounds
-from frostline.mote.round.rounds import TreeRounds
-from frostline.mote.rounds import RoundParts, Rounds
 from frostline.mote.sizes import shape_of
 
 DEFAULT_PROTOCOL = "guided"
-PROTOCOLS: dict[str, Callable[[RoundParts], Rounds]] = {
-    DEFAULT_PROTOCOL: TreeRounds,
-    # It seals in about half the time. It is off because it costs up to twice the energy, and is later while
-    # many motes reboot. Turn it on where readings must not wait, and links fade or relays die.
-    # journal/pages-on-motes.md has the figures.
-    PAGES: PageRounds,
-}
 
 _FROZEN = "ring", "gossip", "whole", "unmixed", "unpriced", "beacons"
 _FROZEN_AT = "7a9c91f2"
 
 
 def protocol_names() -> list[str]:
-    return list(PROTOCOLS)
+    return [DEFAULT_PROTOCOL]
 
 
 def check_protocol(protocol: str) -> None:
@@ -34,8 +22,8 @@ def check_protocol(protocol: str) -> None:
             f"the protocol {protocol!r} stored whole codewords, which motes no longer do; use "
             f"{DEFAULT_PROTOCOL!r}, or run it from commit {_FROZEN_AT} of the repository (rivals/README.md)"
         )
-    if protocol not in PROTOCOLS:
-        raise UserError(f"unknown --protocol {protocol!r}; use one of {', '.join(PROTOCOLS)}")
+    if protocol != DEFAULT_PROTOCOL:
+        raise UserError(f"unknown --protocol {protocol!r}; use {DEFAULT_PROTOCOL}")
 
 
 def with_shape(config: MoteConfig) -> MoteConfig:

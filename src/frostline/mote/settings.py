@@ -17,7 +17,6 @@ from frostline.formats.stripes import STRIPE_MOTES_MIN
 from frostline.formats.survey import DEFAULT_HOLDERS, Survey
 from frostline.mote import thin_bound
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.pages.context import PAGES
 from frostline.mote.seal_bound import backed_needed, fewest_holders, most_silent
 from frostline.mote.sizes import room_of, shape_of
 
@@ -25,9 +24,8 @@ _SEARCHED_QUORUM_MAX = 2_000  # of a stripe. A million motes need 580, and highe
 
 # Readings an hour that sealed in time on rough ground. `benchmarks.weathers` measures them, and
 # journal/capacity.md has its rows. They belong to the round, so measure again when that changes.
-_CARRIED = 2_100
-_CARRIED_BY_A_STRIPE = 1_000
-_CARRIED_BY_THE_SMALL, _SMALL_MOTES = 1_199, 1_000
+_CARRIED = 2_400
+_CARRIED_BY_THE_SMALL, _SMALL_MOTES = 1_199, 1_000  # at any quorum
 # Batches an hour, which each cost frames however narrow they are, by the most motes that carried them.
 _CARRIED_BATCHES = (12, 72), (40, 48)
 _USUAL_BATCHES = 28  # which the usual shapes may come to
@@ -118,7 +116,7 @@ def is_enough(survey: Survey, roster: int, joined: int) -> bool:
 
 
 def longest_window_hours(survey: Survey) -> int:
-    return room_of(survey.config_of(0), survey.protocol).longest_window_hours()
+    return room_of(survey.config_of(0)).longest_window_hours()
 
 
 def _is_chosen(survey: Survey) -> bool:
@@ -240,9 +238,9 @@ def _too_many_holders(survey: Survey) -> str | None:
 
 
 def _too_many_ids(survey: Survey) -> str | None:
-    if survey.protocol != PAGES or ids_max(survey.deployed) <= PLACES_MAX:
+    if ids_max(survey.deployed) <= PLACES_MAX:
         return None
-    return f"--protocol {PAGES} takes {PLACES_MAX - ids_max(0):,} motes at most; use the default protocol"
+    return f"a survey takes {PLACES_MAX - ids_max(0):,} motes at most; divide the basin among several"
 
 
 def _flash_unfit(survey: Survey) -> str | None:
@@ -256,30 +254,27 @@ def _flash_unfit(survey: Survey) -> str | None:
     return None
 
 
+def _most_carried(motes: int) -> int:
+    return max(_CARRIED, -(-_CARRIED_BY_THE_LARGEST * min(motes, _LARGEST_MOTES) // _LARGEST_MOTES))
+
+
 def _is_carried(survey: Survey) -> bool:
-    k, motes = survey.readings_per_hour, survey.deployed
-    in_proportion = -(-_CARRIED_BY_THE_LARGEST * min(motes, _LARGEST_MOTES) // _LARGEST_MOTES)
-    by_its_stripes = _CARRIED_BY_THE_SMALL if motes <= _SMALL_MOTES else _CARRIED_BY_A_STRIPE * survey.stripes
-    return k <= min(max(_CARRIED, in_proportion), by_its_stripes)
+    return survey.readings_per_hour <= _most_carried(survey.deployed)
 
 
 def _is_carried_at_its_quorum(survey: Survey) -> bool:
     most = max(_CARRIED_AT_THE_LOWEST * survey.stripe_quorum // _LOWEST_QUORUM, _CARRIED_AT_ANY_QUORUM)
-    return survey.deployed <= _SMALL_MOTES or survey.readings_per_hour <= most * survey.stripes
+    by_the_small = _CARRIED_BY_THE_SMALL * (survey.deployed <= _SMALL_MOTES)
+    return survey.readings_per_hour <= max(most * survey.stripes, by_the_small)
 
 
 def _too_many_readings(survey: Survey) -> str | None:
     if _is_carried(survey):
         return None
     k = survey.readings_per_hour
-    lower = range(min(k, _CARRIED_BY_THE_LARGEST), 0, -1)  # no bisection, since more stripes carry more
-    most = next(one for one in lower if _is_carried(replace(survey, readings_per_hour=one)))
-    higher = (one for one in range(k, _CARRIED + 1) if _is_carried(replace(survey, readings_per_hour=one)))
-    striped = next(higher, None)
     return (
         f"on rough ground the radios of {survey.deployed:,} motes cannot seal {k:,} readings an hour in time;"
-        f" make `readings_per_hour` {most} or less"
-        + (f", or {striped}, which takes one more stripe" if striped else "")
+        f" make `readings_per_hour` {_most_carried(survey.deployed)} or less"
     )
 
 

@@ -9,7 +9,7 @@ from frostline.formats.limits import HOUR_S, PAYLOAD_BYTES
 from frostline.formats.share import SUMS_MAX
 from frostline.mote import thin_bound
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.pages.context import PAGES, period_s
+from frostline.mote.pages.context import period_s
 from frostline.mote.seal_bound import blind_with_rows, most_silent, row_layout, usual_slack, widest_batch
 from frostline.mote.store.room import Room
 from frostline.mote.thin_bound import PART_BYTES_MAX
@@ -30,10 +30,9 @@ def usual_bytes(config: MoteConfig, absent: int = 0) -> int:
     return thin_bound.batch_bytes(config.stripe_motes, absent, shape_of(config), config.quorum)
 
 
-def room_of(config: MoteConfig, protocol: str = "") -> Room:
-    """With no protocol, under the default."""
+def room_of(config: MoteConfig) -> Room:
     k, shape = config.stripe_readings_per_hour, shape_of(config)
-    pages = -(-10 * HOUR_S // (period_s(config, shape) * config.stripes)) if protocol == PAGES else 10
+    pages = -(-10 * HOUR_S // (period_s(config, shape) * config.stripes))
     full_bytes = filled_bytes = usual_bytes(config)
     if config.record_bytes < PAYLOAD_BYTES:  # each sum is rounded up to a byte
         symbol_bytes = -(-trimmed_bytes(shape.readings, config.record_bytes) // shape.generation_size)

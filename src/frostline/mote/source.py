@@ -3,7 +3,6 @@
 They stay on flash. RAM has positions in their stream, and never a table of them.
 """
 
-from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from itertools import islice
@@ -32,13 +31,10 @@ from frostline.mote.time.clock import HEARTBEAT_S, LAST_S
 from frostline.mote.time.stamps import Stamper
 
 CHOSEN_MAX = 960  # readings in one round, which is as many as it can take on in the best case
-_YOUNG_MAX = 64  # whose ages are watched
 _BACKLOG_MAX = 128  # that are looked at for one round
 _RETOLD_AT_ONCE = 256
 _URGENT_S_MIN = 1.6 * HOUR_S  # a reading this young goes in every round that can seal,
-_URGENT_S_MAX = 3 * HOUR_S  # and so does one this young if it came after the last stall
-_URGENT_IN_OVERLOAD_S = 40 * 60  # as a round begins; such a reading has time for two more
-_STILL_IN_TIME_S = HOUR_S / 3
+_URGENT_S_MAX = 3 * HOUR_S  # and so does one this young if it came after the boot
 _UNANSWERED_MIN = 3  # rounds in a row, over `_URGENT_S_MAX`, after which the fault is taken to be this mote's
 _RIGHT_WITHIN_S = 60  # a clock that is further before hour 0 is wrong, as at 1970
 _REFUSALS_SAVED_AT_ONCE = 1_000  # and then one a heartbeat, or a sensor that insists would wear the flash out
@@ -49,7 +45,6 @@ class Source:
 
     def __init__(self, config: MoteConfig, state: State, rng: Random, telemetry: Telemetry) -> None:
         self.notices: list[ReadingEvent] = []
-        self.age_min_s = 0.0  # younger readings stay out of the next round
         self.next_number = numbers.BASE_STEP // 2 * rng.getrandbits(27)
         self.refusals: list[tuple[int, int, int]] = []
         self.stamps = Stamper(state.clock, config.window_s)
@@ -73,12 +68,8 @@ class Source:
         self._is_settled = False
         self._has_told_expired = False
         self._unanswered = 0  # rounds in a row, since `_unanswered_s`
-        self._unanswered_s = self._asked_s = self._stalled_s = self._clock.monotonic_s
-        self._backlog_before_s = -inf
+        self._unanswered_s = self._clock.monotonic_s
         self._decided_s = -inf  # of the last round that had its readings
-        self._young: deque[tuple[int, float]] = deque((), _YOUNG_MAX)  # position, and time of acceptance
-        for one in self._readings.pending(self._sent_until):
-            self._young.append((one.position, self._clock.monotonic_s - self._age_s(one)))
         with suppress(Malformed):
             self.refusals = parse_spells(store.registers.get(registers.REFUSALS))
         self._recall_sent()
@@ -120,7 +111,7 @@ class Source:
         raw = sign_reading(self._config.own_key, self._config.mote, salt, at_s, payload)
         try:
             is_upload = self._usual.tokens(self._state.now_s) < 1
-            position = self._store.add_reading(raw, self._state.now_s, is_upload)
+            self._store.add_reading(raw, self._state.now_s, is_upload)
         except NoRoom:
             raise Refused("the flash has no room until pending readings seal") from None
         except OSError as error:
@@ -132,7 +123,6 @@ class Source:
         self._use(salt)
         self._usual.spend(self._state.now_s, float(not is_upload))
         self._has_refused = False
-        self._young.append((position, clock.monotonic_s))
         return reading_id(raw)
 
     def _use(self, salt: int) -> None:
@@ -218,15 +208,13 @@ class Source:
         chosen = [
             OwnReading(int(now_s) - self._age_s(one), one.position)
             for one in islice(wanted, CHOSEN_MAX)
-            if one.position not in self._owed and self._age_s(one) >= self.age_min_s
+            if one.position not in self._owed
         ]
         fresh = sum(self._is_fresh(one.address, self._clock.age_s(one.created)) for one in chosen)
         return chosen, max(self.pending_count - len(self._owed) - fresh, 0)
 
     def _urgent_s(self) -> float:
-        now_s = self._clock.monotonic_s
-        urgent_s = min(max(now_s - self._stalled_s, _URGENT_S_MIN), _URGENT_S_MAX)
-        return min(urgent_s, now_s - self._backlog_before_s)
+        return min(max(self._clock.monotonic_s - self._state.booted_s, _URGENT_S_MIN), _URGENT_S_MAX)
 
     def _is_fresh(self, position: int, age_s: float) -> bool:
         """One that the store has moved lies among the new, but is older than the last decision."""
@@ -321,28 +309,8 @@ class Source:
             while self._owed:
                 if record := self._readings.seal(self._owed[0]):
                     self.notices.append(ReadingEvent(_id_in(record), "sealed"))
-                position, self._is_settled = self._owed.pop(0), False
-                self._young = deque([one for one in self._young if one[0] != position], _YOUNG_MAX)
-
-    # With the election of rounds
-
-    def note_stall(self) -> None:
-        """A round was too small to seal."""
-        self._stalled_s = self._clock.monotonic_s
-
-    def note_overload(self, began_s: float) -> None:
-        """The round that began then met far more readings than can seal in time, so the older ones yield."""
-        self._backlog_before_s = began_s - _URGENT_IN_OVERLOAD_S
-
-    def note_orphaned(self) -> None:
-        """The round that overdue readings may have started is lost, so they count as newly overdue again."""
-        self._asked_s = self._clock.monotonic_s - _STILL_IN_TIME_S
-
-    def newly_overdue(self, after_s: float) -> int:
-        """How many pending readings have reached that age since last asked, and could still be in time."""
-        now_s = self._clock.monotonic_s
-        since_s, self._asked_s = min(now_s - self._asked_s, _STILL_IN_TIME_S), now_s
-        return sum(0 <= now_s - accepted_s - after_s < since_s for _, accepted_s in self._young)
+                self._owed.pop(0)
+                self._is_settled = False
 
 
 def _id_in(record: bytes) -> str:

@@ -71,7 +71,6 @@ class State:
         self.roster_version = LOST_ROSTER if is_in_doubt else version
         self.booted_s = self.remembers_since_s = self.clock.monotonic_s
         self.saved_correction_s = self.clock.correction_s
-        self.named_in: int | None = None  # the last live round that named it as a twin, unsurely
         self.is_failing = False  # when it was last put to the test
         self._failures_tested = 0
         self.hint = self._saved(registers.HINT, HintRecord)

@@ -97,7 +97,7 @@ class CalmRun:
         shows what that took.
         """
         survey = self.record.survey
-        room, hours = room_of(survey.config_of(0), survey.protocol), survey.window_hours
+        room, hours = room_of(survey.config_of(0)), survey.window_hours
         needed_kb = max(hours * room.hour_bytes, self._metered_window_bytes(room)) / 1024
         most_kb = room.longest_window_hours() * room.hour_bytes / 1024
         detail = f"{hours:,} hours take {needed_kb:,.0f} of the {most_kb:,.0f} KB that they may"

@@ -1,6 +1,6 @@
 """A model of the rounds, far quicker than the simulator, that says where load cannot be shared.
 
-Each round grows the cheapest tree from a random root, as motes do (mote/round/relay_cost.py), and a relay
+Each round grows the cheapest tree from a random root, as motes do (mote/pages/flood.py), and a relay
 sends what the motes beyond it need. No frame is followed. *Load* is a mote's energy an hour, in units of
 sending an hour's batches whole. The model only finds necks: every figure of a plan comes from the simulator.
 """

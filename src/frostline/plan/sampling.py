@@ -93,7 +93,7 @@ def _chip_for(survey: Survey, sampling: Sampling) -> int:
 def _is_ample(survey: Survey, sampling: Sampling) -> bool:
     """For the window, for the thicker shares while motes die, and for all that a mote logs while cut off."""
     config = survey.config_of(0)
-    room = room_of(config, survey.protocol)
+    room = room_of(config)
     hours = room.kept_s / HOUR_S
     dead = min(_DYING_SHARE * config.stripe_motes, most_silent(config.quorum))
     stages = (int(dead * (1 + at) / _STAGES) for at in range(_STAGES))

@@ -88,7 +88,7 @@ def _hours_of_room(survey: Survey, silent: int) -> float:
     """For which the flash can spare what shares must take while so many motes are silent."""
     config = survey.config_of(0)
     excess_bytes = hourly_excess_bytes(config, silent // survey.stripes)
-    return room_of(config, survey.protocol).spare_bytes / excess_bytes if excess_bytes > 0 else inf
+    return room_of(config).spare_bytes / excess_bytes if excess_bytes > 0 else inf
 
 
 def hourly_excess_bytes(config: MoteConfig, absent: int) -> float:

@@ -16,5 +16,5 @@ def own_bytes_an_hour(survey: Survey) -> float:
 
 def longest_visit_s(survey: Survey) -> float:
     """While the drone still lacks a whole window: a mote's share of that, and the usual mote's readings."""
-    hour_bytes = room_of(survey.config_of(0), survey.protocol).hour_bytes + own_bytes_an_hour(survey)
+    hour_bytes = room_of(survey.config_of(0)).hour_bytes + own_bytes_an_hour(survey)
     return _OPENING_S + survey.window_hours * hour_bytes / _BYTES_PER_S

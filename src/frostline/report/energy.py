@@ -25,13 +25,12 @@ from frostline.report.standing_cost import SLEEP_UA, StandingCost
 Amounts = NDArray[np.float64]
 
 _PURPOSES = {
-    "Spreading codewords": ("Coded",),
-    "Asking for missed ones": ("Probe", "RankReport", "Detour"),
-    "Growing the tree": ("TreeBeacon", "Join", "Reject", "Vacancy", "Graft"),
-    "Gathering readings": ("Fragment", "SubtreeReport", "FragmentRequest"),
-    "Planning and sealing": ("Assignment", "Vote", "Decision"),
-    "Acknowledging": ("Ack",),
-    "Neighbours and time": ("Hello", "RoundQuery", "RoundReply"),
+    "Carrying readings and shares": ("Fragment",),
+    "Growing the tree": ("Wave",),
+    "Reporting and voting": ("Report",),
+    "Offering and sealing": ("Offer", "Outcome"),
+    "Acknowledging": ("Missing",),
+    "Neighbours": ("Hello", "Links"),
     "Catching up": ("RosterRequest", "RosterPart", "NoCopy", "CopyRequest", "Copy"),
 }
 # What the default link layer and the radio label each order with (docs/design.md).
@@ -39,6 +38,7 @@ _MEANINGS = {
     "standby": "a sample of the channel every 7.5 s, by which the drone reaches a mote",
     "awaiting": "faster samples, while a round is due",
     "sampling": "faster samples, during a round",
+    "helping": "fast samples, while a message may come round a failed link",
     "unsteady": "fast samples, near a clock that keeps jumping",
     "woken": "staying on after a sample, for a call or for a frame that is another's",
     "waking": "wake-up frames before a call, which span the time at which its neighbour may sample",

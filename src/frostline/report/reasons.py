@@ -8,13 +8,11 @@ from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from frostline.mote.events import (
-    DeferReason,
     FlashFailed,
     LeaveReason,
     MoteEvent,
     Obstacle,
     RoundDecided,
-    RoundDeferred,
     RoundEnded,
     RoundLeft,
 )
@@ -25,10 +23,8 @@ _OBSTACLES = {
     Obstacle.TOO_FEW_VOTES: "too few motes voted for a batch of its round",
     Obstacle.RELAY_BUDGET: "a relay had too few frames left for all of its round",
     Obstacle.FLASH_FULL: "the motes had no room on their flash",
-    Obstacle.ROUND_FULL: "its round could take no more batches",
 }
 _LEAVINGS = {
-    LeaveReason.NO_PARENT: "it found no parent in a round's tree",
     LeaveReason.TIMED_OUT: "its round made no progress",
     LeaveReason.OTHER_ROUND: "it went over to another round",
 }
@@ -58,8 +54,6 @@ def _text(event: MoteEvent, obstacles: Mapping[int, Obstacle]) -> str | None:
             if event.sealed < event.sent:
                 return "its round did not seal all that it sent"
             return "it held old readings back until a round has room"
-        case RoundDeferred(reason=DeferReason.RATE_LIMIT):
-            return "it had been in too many rounds to start another"
         case FlashFailed():
             return "its flash failed"
     return None

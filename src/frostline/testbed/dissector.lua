@@ -1,12 +1,11 @@
 -- Names Frostline's frames in Wireshark:  tshark -X lua_script:FILE.lua -r FILE
-local kinds = { $kinds }
-local coded, repeated, tag_bytes, dispatch = $coded, $repeated, $tag_bytes, $dispatch
+local kinds = { $kinds } -- by the first byte
+local tag_bytes, dispatch = $tag_bytes, $dispatch
 local is_csl = $is_csl -- the other link layers give the same first bytes other meanings
 local csl_frames = { "Call", "Ack", "Beacon" } -- by the top three bits (docs/formats.md)
 
 local frostline = Proto("frostline", "Frostline mesh")
 local kind = ProtoField.string("frostline.kind", "Kind")
-local batch = ProtoField.uint8("frostline.batch", "Batch")
 local body = ProtoField.bytes("frostline.body", "Body")
 local tag = ProtoField.bytes("frostline.tag", "Tag")
 local link = ProtoField.string("frostline.link", "Link frame")
@@ -16,7 +15,7 @@ local sequence = ProtoField.uint8("frostline.sequence", "Sequence number")
 local train = ProtoField.uint8("frostline.train", "Frames of its train")
 local number = ProtoField.uint8("frostline.number", "Number in its series")
 local carries = ProtoField.string("frostline.carries", "Carries")
-frostline.fields = { kind, batch, body, tag, link, level, stamp, sequence, train, number, carries }
+frostline.fields = { kind, body, tag, link, level, stamp, sequence, train, number, carries }
 
 -- After its six bytes a call may have a train's four integers, and then messages, each after its length.
 local function add_call(tree, frame)
@@ -32,7 +31,7 @@ local function add_call(tree, frame)
     end
     while at + 1 < frame:len() do
         local first = frame(at + 1, 1):uint()
-        names[#names + 1] = first >= coded and "Coded" or kinds[first + 1] or "?"
+        names[#names + 1] = kinds[first] or "?"
         tree:add(carries, frame(at + 1, 1), names[#names])
         at = at + 1 + frame(at, 1):uint()
     end
@@ -60,12 +59,9 @@ frostline:register_heuristic("wpan", function(bytes, packet, root)
         return false
     end
     local first = bytes(1, 1):uint()
-    local name = first >= coded and "Coded" or kinds[first + 1] or "Link" -- the link layer's own
+    local name = kinds[first] or "Link" -- the link layer's own
     local tree = root:add(frostline, bytes())
     tree:add(kind, bytes(1, 1), name)
-    if first >= coded then
-        tree:add(batch, bytes(1, 1), first % repeated)
-    end
     local body_bytes = bytes:len() - 2 - tag_bytes
     if body_bytes >= 1 then
         tree:add(body, bytes(2, body_bytes))

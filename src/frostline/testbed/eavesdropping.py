@@ -5,10 +5,11 @@ from frostline.mote.link_layers.table import DEFAULT_SLEEPING, LINK_LAYERS
 
 
 def kind_of(message: bytes) -> type | None:
+    if hops.is_car(message):
+        return hops.Fragment
     if hops.is_hop(message):
         return hops.KINDS[message[0] - hops.FIRST_KIND]
-    is_known = message and (message[0] & frames.CODED or message[0] < len(frames.KINDS))
-    return frames.kind_of(message) if is_known else None
+    return frames.KINDS[message[0]] if message and message[0] < len(frames.KINDS) else None
 
 
 def kinds_in(frame: bytes, link_layer: str = DEFAULT_SLEEPING) -> list[type]:

@@ -18,9 +18,10 @@ from string import Template
 
 from frostline.atomic_write import require_replaceable
 from frostline.errors import UserError
-from frostline.formats import frames
+from frostline.formats.limits import FRAME_MAC_BYTES
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.testbed.channel import Tap
+from frostline.testbed.eavesdropping import kind_of
 
 Sniffer = Callable[[float, int, bytes], None]  # survey seconds, sender, frame
 
@@ -83,11 +84,10 @@ def mac_frame(sender: int, frame: bytes) -> bytes:
 
 def _dissector(link_layer: str) -> str:
     """Filled in from the formats, so that it names the kinds that this very capture holds."""
+    kinds = {first: kind_of(bytes((first,))) for first in range(256)}
     return Template(_DISSECTOR.read_text()).substitute(
-        kinds=", ".join(f'"{kind.__name__}"' for kind in frames.KINDS),
-        coded=frames.CODED,
-        repeated=frames.REPEATED,
-        tag_bytes=frames.MAC_BYTES,
+        kinds=", ".join(f'[{first}] = "{kind.__name__}"' for first, kind in kinds.items() if kind),
+        tag_bytes=FRAME_MAC_BYTES,
         is_csl=str(link_layer == DEFAULT_SLEEPING).lower(),
         dispatch=_NOT_LOWPAN,
     )

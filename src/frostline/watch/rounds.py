@@ -4,7 +4,6 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Literal
 
-from frostline.formats.frames import Outcome
 from frostline.mote.events import MoteEvent, Obstacle, RoundDecided, RoundEnded, RoundLeft, RoundStarted
 
 if TYPE_CHECKING:
@@ -18,7 +17,6 @@ _OBSTACLES = {
     Obstacle.TOO_FEW_VOTES: "too few motes voted",
     Obstacle.RELAY_BUDGET: "a relay was out of frames",
     Obstacle.FLASH_FULL: "the flash was full",
-    Obstacle.ROUND_FULL: "the round was full",
 }
 
 
@@ -39,7 +37,7 @@ class Round:
             return "abandoned" if self.is_abandoned else "under way"
         if self.decision.sealed:
             return "sealed" if self.decision.sealed == self.decision.batches else "partly sealed"
-        is_idle = self.decision.outcome == Outcome.SEALED.name and not self.decision.batches
+        is_idle = self.decision.outcome == "SEALED" and not self.decision.batches
         return "nothing to seal" if is_idle else "not sealed"
 
     @property

@@ -14,22 +14,29 @@ from frostline.audit.check import check_run
 from frostline.audit.record import read_record
 from frostline.formats.cc2420 import ON_S_PER_HOUR
 from frostline.formats.survey import HOUR_S
-from frostline.mote.events import Grafted, RoundDecided, RoundStarted, StartReason
+from frostline.mote.events import RoundDecided, RoundStarted, StartReason
 from frostline.mote.link.timed_orders import ANYONE, Transmit
-from frostline.mote.round.round import Round
-from frostline.mote.round.states import RoundState
+from frostline.mote.pages.stakes import number_of
 from frostline.record.mote_events import read_mote_events
 from frostline.testbed.faults import Crash, Destroy, Fault, Freeze, Skew, Wipe
 from frostline.testbed.scenario.resolved import FlightPlan
 from frostline.testbed.timed_radio import SAMPLING
-from tests.support.in_step import SamplingPeriods
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 from tests.support.small_mesh import MOTES, breaches, small_mesh
+from tests.support.stages import (
+    FLOODING,
+    GATHERING,
+    SERVING,
+    STAGES,
+    branch_of,
+    children_of,
+    is_owner,
+    stage_of,
+)
 
 pytestmark = pytest.mark.parametrize("model", ["cc2420", "board"])
 
 OPENED_HOURS = 0.5  # by when the opening round is over, and the next has not begun
-UNDER_WAY = RoundState.SEEKING_PARENT, RoundState.COLLECTING, RoundState.REPORTED, RoundState.DISSEMINATING
 
 
 class Watch:
@@ -55,15 +62,11 @@ class Watch:
             self.wait(step_s)
         return found
 
-    def rounds(self) -> dict[int, Round]:
-        return {
-            mote: core.rounds.election.running
-            for mote, core in self.cores.items()
-            if core.rounds.election.running
-        }
+    def rounds(self) -> dict[int, str]:
+        return {mote: stage for mote, core in self.cores.items() if (stage := stage_of(core))}
 
-    def in_state(self, state: RoundState) -> list[int]:
-        return [mote for mote, current in self.rounds().items() if current.state is state]
+    def in_state(self, state: str) -> list[int]:
+        return [mote for mote, stage in self.rounds().items() if stage == state]
 
     def until_between_rounds(self) -> None:
         self.until(self.rounds)
@@ -111,13 +114,12 @@ def test_every_mote_answers_the_drone_at_each_stage_of_a_round(
 ) -> None:
     watch = Watch(tmp_path, model)
     watch.wait(OPENED_HOURS * HOUR_S)
-    stages = *UNDER_WAY, RoundState.VOTED
-    for state in stages:
-        least = 1 if state is RoundState.SEEKING_PARENT else over  # few seek at any one time
+    for state in STAGES:
+        least = 1 if state == FLOODING else over  # few flood at any one time
         watch.until(lambda state=state, least=least: len(watch.in_state(state)) > least, step_s=0.1)
         watch.fly(roll_call=False)
     watch.finish(0.1)
-    assert [len(flight.current) for flight in read_record(tmp_path).flights] == [MOTES] * len(stages)
+    assert [len(flight.current) for flight in read_record(tmp_path).flights] == [MOTES] * len(STAGES)
 
 
 def test_no_mote_is_ever_deaf_to_the_drone_from_its_boot_until_after_its_second_round(
@@ -142,73 +144,47 @@ def test_tables_stay_within_their_caps_through_a_whole_round_in_a_crowd(tmp_path
     watch.wait(OPENED_HOURS * HOUR_S)
     watch.until(watch.rounds)
     while rounds := watch.rounds():
-        states.update(current.state for current in rounds.values())
+        states.update(rounds.values())
         for mote in rounds:
             assert_within_caps(watch.cores[mote])
         assert_small_tables_are_small(
-            watch.cores[max(rounds, key=lambda mote: len(rounds[mote].tree.children))]
+            watch.cores[max(rounds, key=lambda mote: len(children_of(watch.cores[mote])))]
         )
         watch.wait(1)
-    assert states >= {*UNDER_WAY, RoundState.VOTED}
+    assert states >= {*STAGES}
 
 
-@pytest.mark.parametrize(
-    "state", [RoundState.COLLECTING, RoundState.DISSEMINATING], ids=lambda state: state.name
-)
-def test_a_round_outlives_a_relay(tmp_path: Path, model: str, state: RoundState) -> None:
-    """Its branch is far more than the round can afford to lose, and it holds no batch that others lack."""
+@pytest.mark.parametrize("state", [GATHERING, SERVING])
+def test_a_round_outlives_a_relay(tmp_path: Path, model: str, state: str) -> None:
+    """Its branch is far more than the round can afford to lose."""
 
-    def is_ripe(current: Round) -> bool:
-        children = current.tree.children
-        if current.tree.parent is None or current.state is not state:
-            return False
-        if state is RoundState.DISSEMINATING and (
-            current.ranges.own_batches or any(map(current._broadcast.awaits, children))
-        ):
-            return False
-        return sum(child.report.motes for child in children.values() if child.report) >= 30
+    def is_ripe(core: Any) -> bool:
+        return stage_of(core) == state and not is_owner(core) and branch_of(core).motes() > 30
 
     watch = Watch(tmp_path, model, neighbours=12, motes=200, k=54, hours=4)
     watch.wait(OPENED_HOURS * HOUR_S)
-    [(relay, struck), *_] = watch.until(
-        lambda: [pair for pair in watch.rounds().items() if is_ripe(pair[1])], step_s=0.25
-    )
-    watch.strike(Destroy, [relay])
+    [relay, *_] = watch.until(lambda: list(filter(is_ripe, watch.cores.values())), step_s=0.25)
+    struck = number_of(branch_of(relay).wave.name)
+    watch.strike(Destroy, [relay.config.mote])
     watch.wait(0.4 * HOUR_S)
     watch.fly()
     watch.finish(0.01)
-    assert any(event.lost == relay for _, _, event in watch.events(Grafted))
-    decided = next(event for _, _, event in watch.events(RoundDecided) if event.round == struck.name.nonce)
+    decided = next(event for _, _, event in watch.events(RoundDecided) if event.round == struck)
     assert decided.sealed == decided.batches > 0
     assert not breaches(tmp_path)
 
 
-def test_motes_that_a_crash_took_out_of_a_round_listen_when_its_root_tries_again(
-    tmp_path: Path, model: str
-) -> None:
-    periods = SamplingPeriods()
-    watch = Watch(tmp_path, model, factory=periods.mote, motes=150, k=60, hours=4)
+def test_a_round_outlives_a_crash_of_half_its_motes(tmp_path: Path, model: str) -> None:
+    watch = Watch(tmp_path, model, motes=150, k=60, hours=4)
     watch.wait(OPENED_HOURS * HOUR_S)
     watch.until(watch.rounds, step_s=0.25)
-    [root] = [
-        mote for mote in watch.in_state(RoundState.COLLECTING) if watch.rounds()[mote].tree.parent is None
-    ]
-    due, first = watch.simulator.hour, watch.rounds()[root]
-    watch.until(lambda: len(watch.in_state(RoundState.COLLECTING)) > 50)
-    struck = [mote for mote in range(0, 150, 2) if mote != root]
-    watch.until(lambda: len(watch.rounds().keys() & struck) > 25, step_s=0.25)
-    assert watch.rounds()[root] is first and len(watch.in_state(RoundState.COLLECTING)) > 50
+    [owner] = [mote for mote in watch.rounds() if is_owner(watch.cores[mote])]
+    struck, due = [mote for mote in range(0, 150, 2) if mote != owner], watch.simulator.hour
+    watch.until(lambda: len(watch.rounds()) > 50 and len(watch.rounds().keys() & struck) > 25, step_s=0.25)
     watch.strike(Crash, struck, for_s=36)
-    watch.wait(37)
-    assert all(watch.cores[mote].rounds.election._gave_up_last for mote in struck)
-
-    watch.until(lambda: watch.rounds().get(root, first) is not first, step_s=0.25)
-    waiting = watch.cores.keys() - watch.rounds().keys()
-    assert len(waiting) > len(struck) and all(periods[mote] < 0.5 for mote in waiting)
     watch.finish(1.5)
-    retry, _, event = watch.events(RoundStarted, due)[0]
-    intervals = (retry - due) * HOUR_S / watch.cores[root].radio.layer.retry_every_s()
-    assert event.reason == StartReason.ITS_TURN and intervals == pytest.approx(round(intervals), abs=0.01)
+    assert all(row.sealed_at < due + 0.5 for row in read_record(tmp_path).ledger if row.at < due)
+    assert {event.reason for _, _, event in watch.events(RoundStarted, due)} == {StartReason.ITS_TURN}
     assert not breaches(tmp_path)
 
 
@@ -221,7 +197,7 @@ def test_a_key_that_one_mote_was_told_to_use_reaches_all_but_the_stolen_one(
 ) -> None:
     stolen, watch = 9, Watch(tmp_path, model, hours=5)
     watch.wait(OPENED_HOURS * HOUR_S)
-    watch.until(lambda: len(watch.in_state(RoundState.DISSEMINATING)) > MOTES / 2, step_s=0.25)
+    watch.until(lambda: len(watch.in_state(SERVING)) > MOTES / 8, step_s=0.25)
     if not is_in_a_round:
         watch.until_between_rounds()
     watch.fly(retire=(stolen,), new_key=True, briefs=(0,))

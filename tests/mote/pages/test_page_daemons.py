@@ -1,9 +1,9 @@
-"""`--protocol pages` on real daemons, by the commands that a person would use."""
+"""The round on real daemons, by the commands that a person would use."""
 
 import pytest
 
 from frostline.csv_files import rows_of
-from frostline.mote.pages.context import PAGES
+from frostline.mote.protocols import DEFAULT_PROTOCOL
 from tests.support.bench import PATIENCE_S, SIX, Bench
 from tests.support.commands import frostline
 from tests.support.sleeping_bench import SleepingBench
@@ -17,7 +17,7 @@ def sealed_by(bench, *motes):
 
 @pytest.mark.parametrize("sleeps", [False, True], ids=["udp", "coprocessor"])
 def test_readings_seal_across_a_restart_and_come_home_without_their_sources(tmp_path, sleeps):
-    protocol = "--protocol", PAGES
+    protocol = "--protocol", DEFAULT_PROTOCOL
     with (
         SleepingBench(tmp_path, *protocol)
         if sleeps

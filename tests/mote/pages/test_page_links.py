@@ -10,14 +10,14 @@ from frostline.formats.limits import FRAME_BYTES, HOUR_S
 from frostline.formats.malformed import Malformed
 from frostline.formats.survey import Survey
 from frostline.mote.events import RoundDecided, TwinFound
-from frostline.mote.pages.context import PAGES
 from frostline.mote.pages.courier import Transfer
 from frostline.mote.pages.rounds import PageRounds
+from frostline.mote.protocols import DEFAULT_PROTOCOL
 from tests.fuzz.hostile import mutate
 from tests.support.mote_host import MoteHost
 from tests.support.ram_tables import assert_within_caps
 
-SURVEY = Survey("seven", 7, 30, PAGES, bytes(32), chosen_quorum=3, holders=3)
+SURVEY = Survey("seven", 7, 30, DEFAULT_PROTOCOL, bytes(32), chosen_quorum=3, holders=3)
 
 
 class Seven:
@@ -25,7 +25,7 @@ class Seven:
 
     def __init__(self, ids=range(7)):
         self.hosts = [
-            MoteHost(config=SURVEY.config_of(mote), protocol=PAGES, rng=Random(at))
+            MoteHost(config=SURVEY.config_of(mote), protocol=DEFAULT_PROTOCOL, rng=Random(at))
             for at, mote in enumerate(ids)
         ]
         self.passes = lambda sender, receiver, frame: True

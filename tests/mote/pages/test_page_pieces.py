@@ -10,8 +10,8 @@ from frostline.formats.batch import BatchName, pack_batch
 from frostline.formats.reading import sign_reading
 from frostline.formats.survey import Survey
 from frostline.formats.waves import Forecast, Terms
-from frostline.mote.pages.context import PAGES
 from frostline.mote.pages.page import Page
+from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.settings import check_settings, longest_window_hours
 from frostline.mote.sizes import shape_of
 from frostline.mote.thin_bound import PART_BYTES_MAX, choose_with_slack
@@ -21,7 +21,7 @@ NAME = bytes(range(7))
 
 @pytest.mark.parametrize(("motes", "absent", "degree"), [(3_000, 0, 1), (3_000, 613, 1), (30_000, 0, 2)])
 def test_a_few_hundred_pieces_decode_and_only_sources_get_receipts(motes, absent, degree):
-    survey, rng = Survey("large", motes, 800, PAGES, bytes(32)), Random(1)
+    survey, rng = Survey("large", motes, 800, DEFAULT_PROTOCOL, bytes(32)), Random(1)
     shape, holders = shape_of(survey.config_of(0)), rng.sample(range(motes), 400)
     readings = {
         mote: sign_reading(survey.key_of(mote), mote, 1, 60, rng.randbytes(64)) for mote in holders[:40]
@@ -46,9 +46,9 @@ def test_a_few_hundred_pieces_decode_and_only_sources_get_receipts(motes, absent
 
 
 def test_three_pages_an_hour_still_leave_room_for_a_month():
-    assert longest_window_hours(Survey("month", 3_000, 800, PAGES, bytes(32))) >= 720
+    assert longest_window_hours(Survey("month", 3_000, 800, DEFAULT_PROTOCOL, bytes(32))) >= 720
 
 
 def test_a_survey_whose_ids_could_pass_two_bytes_is_refused():
     with pytest.raises(UserError, match="35,536 motes at most"):
-        check_settings(Survey("vast", 35_537, 800, PAGES, bytes(32)))
+        check_settings(Survey("vast", 35_537, 800, DEFAULT_PROTOCOL, bytes(32)))

@@ -16,7 +16,7 @@ from frostline.audit.history import History
 from frostline.audit.necks import Neck, binding_necks, lasting_split
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import LedgerRow
-from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.protocols import DEFAULT_PROTOCOL
 
 PACED_MOTES = 3_000  # beyond this the promise sets no pace
 PERCENT_IN_TIME = 99
@@ -55,7 +55,7 @@ class Liveness(Checker):
         finding.figures["newest_sealed_hour"] = max(sealed, default=0)
         if survey.deployed > PACED_MOTES:
             margins = [self._check_any_seal()]
-        elif survey.protocol in PROTOCOLS:
+        elif survey.protocol == DEFAULT_PROTOCOL:
             margins = [self._check_tier(FAST_TIER), self._check_tier(SLOW_TIER), self._check_backlogs()]
         else:
             margins = [self._check_tier(FAST_TIER)]
@@ -130,7 +130,7 @@ class Liveness(Checker):
         """Over each run of hours in which a neck binds, a third of its capacity seals, or at most k."""
         history = self.history
         record = self.record
-        tiers = (FAST_TIER, SLOW_TIER) if record.survey.protocol in PROTOCOLS else (FAST_TIER,)
+        tiers = (FAST_TIER, SLOW_TIER) if record.survey.protocol == DEFAULT_PROTOCOL else (FAST_TIER,)
 
         def due(neck: Neck) -> float | None:
             for tier in tiers:
@@ -226,7 +226,7 @@ class Liveness(Checker):
     def _check_no_stop(self, rows: list[LedgerRow]) -> None:
         """The last seal must not leave more readings waiting than even a paced survey may have late."""
         last_seal = max(row.sealed_at for row in self.record.ledger if row.sealed_at < math.inf)
-        tier = SLOW_TIER if self.record.survey.protocol in PROTOCOLS else FAST_TIER
+        tier = SLOW_TIER if self.record.survey.protocol == DEFAULT_PROTOCOL else FAST_TIER
         patient = tier._replace(hours=_BACKLOG_HOURS)
         stuck = [_fate(row) for row in rows if row.at > last_seal and self._is_in(patient, row)]
         is_excused = any(neck.hour + 1 > last_seal for neck in self._necks)

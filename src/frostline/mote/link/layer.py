@@ -147,12 +147,12 @@ class LinkLayer:
 
     def is_under(self, key: bytes, sender: int, frame: bytes) -> bool:
         """Whether a frame that has just come off the air shows that its sender uses that key."""
-        return open_frame(key, b"", sender, frame) is not None
+        return open_frame(key, sender, frame) is not None
 
     def rejoin(self) -> None:
         """The mote has been out of touch with the mesh for long, and can now be understood again."""
 
-    # Across a reboot (mote/round/hints.py)
+    # Across a reboot
 
     def time_hint(self) -> tuple[int, ...] | None:
         """What it would need of its time after a reboot. With None, the mote keeps no hint at all."""

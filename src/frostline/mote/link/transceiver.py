@@ -7,31 +7,17 @@ lost, delayed or repeated. Below is a link layer (layer.py), which decides when 
 from collections.abc import Sequence
 
 from frostline.formats.cc2420 import OVERHEAD_BYTES
-from frostline.formats.frames import (
-    ID_FRAGMENTS,
-    KINDS,
-    Coded,
-    Fragment,
-    Hello,
-    Join,
-    Message,
-    open_frame,
-    pack_frame,
-)
+from frostline.formats.frames import KINDS, Hello, Message, open_frame, pack_frame
 from frostline.mote.link.layer import EVERYONE, LinkContext, LinkLayer
 from frostline.mote.link.mac import Parcel
 from frostline.mote.link.retransmit import RetryPolicy
-from frostline.mote.link.rtt import RttEstimator
-from frostline.mote.time.timers import STEP_S
 
-_COALESCE_S = 3 * STEP_S
 # What a link costs for the extra tries that a call takes. The square keeps large branches off poor links,
 # while the error in estimating a good one counts for little.
 _CALLS_MAX = 4  # for one message, on average, over the poorest link that promise 7 counts on
 _CALL_HOPS = 10.0
 _CALL_HOPS_SQUARED = 120.0
 _NO_SEQUENCE = -1
-_SHORT_KINDS: frozenset[type] = frozenset(KINDS) - {Fragment}
 
 
 class Transceiver:
@@ -49,25 +35,20 @@ class Transceiver:
         self.is_addressed = layer.is_addressed
         self.says_hellos = layer.needs_hellos or not layer.is_addressed
         self.overhears = layer.overhears
-        # A message to a leaf waits this long, to share a frame with those to others.
-        self.coalesce_s = _COALESCE_S if layer.overhears else 0.0
-        self.rtt = RttEstimator()
-        self.round_name = b""  # which the MAC of a round's frames binds
         self.opened = 0  # authentic frames, by which a host can tell that its key is the neighbours'
         self._sequence = 0
-        self._numbered = _SHORT_KINDS
+        self._numbered: frozenset[type] = frozenset(KINDS)
         if not layer.overhears:
             self._numbered = frozenset((Hello,) if layer.needs_hellos else ())
 
     def send(self, message: Message, to: Sequence[int] = EVERYONE) -> None:
         """Past the budget a frame is dropped, which to the rest of the protocol is just loss."""
         kind = type(message)
-        is_bulk = kind is Coded or (isinstance(message, Fragment) and message.number < ID_FRAGMENTS)
-        if not self.budget.allows(is_bulk) or (kind is Join and not self.budget.take_join()):
+        if not self.budget.allows(is_bulk=False):
             return
         if kind in self._numbered:
             self._sequence += 1
-        frame = pack_frame(self.layer.mesh_key, self.round_name, self.mote, self._sequence, message)
+        frame = pack_frame(self.layer.mesh_key, self.mote, self._sequence, message)
         self.layer.note_bytes(len(frame) + OVERHEAD_BYTES)
         self.layer.send(frame, kind, to)
 
@@ -78,12 +59,6 @@ class Transceiver:
             self.layer.post(parcel, to)
         else:
             parcel.end(False)
-
-    def share(self, burst: list[tuple[Coded, Sequence[int]]]) -> None:
-        """Send codewords to several neighbours at once, over a link layer that `can_share`."""
-        key, name = self.layer.mesh_key, self.round_name
-        allowed = burst[: self.budget.bulk_left()]
-        self.layer.share([(pack_frame(key, name, self.mote, 0, coded), to) for coded, to in allowed])
 
     def link_cost(self, neighbour: int) -> float:
         """In hops. Calls and headers must cross both ways, so there a lossy link costs far more."""
@@ -100,7 +75,7 @@ class Transceiver:
     def receive(self, sender: int, frame: bytes) -> Message | None:
         """The frame's message, if it is authentic."""
         self.layer.note_bytes(len(frame) + OVERHEAD_BYTES)
-        opened = open_frame(self.layer.mesh_key, self.round_name, sender, frame)
+        opened = open_frame(self.layer.mesh_key, sender, frame)
         if opened is None:
             return None
         self.opened += 1

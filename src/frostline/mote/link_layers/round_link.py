@@ -10,18 +10,7 @@ from typing import ClassVar, Final
 
 from frostline.formats.cc2420 import BYTE_S, TICKS_PER_S
 from frostline.formats.csl import is_authentic, read_call
-from frostline.formats.frames import (
-    KINDS,
-    REPEATED,
-    Coded,
-    Copy,
-    Fragment,
-    Join,
-    Probe,
-    RankReport,
-    RoundQuery,
-    is_of_a_round,
-)
+from frostline.formats.frames import Copy
 from frostline.formats.hops import is_car, is_hop
 from frostline.mote.link.layer import Deliver, LinkContext, LinkLayer, any_room
 from frostline.mote.link.mac import Parcel
@@ -31,10 +20,6 @@ from frostline.mote.link_layers.csl import snapshot
 from frostline.mote.link_layers.csl.layer import Csl
 from frostline.mote.link_layers.csl.outbox import RELAYED_FRAMES_MAX
 from frostline.mote.link_layers.csl.timing import CYCLE, STANDBY_PERIOD
-
-_OF_A_ROUND: Final[frozenset[type]] = frozenset(kind for kind in list(KINDS) + [Coded] if is_of_a_round(kind))
-_REPLACED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport, RoundQuery))  # by a newer one
-_IN_TRAINS: Final[frozenset[type]] = frozenset((Coded, Fragment, Copy))
 
 # Seconds between samples
 _AWAITING_S: Final = 0.5  # while a round is due, and while the tree grows
@@ -137,10 +122,7 @@ class RoundLink(LinkLayer):
         return self.train_room(frames)
 
     def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
-        is_relayed = frame[0] & REPEATED != 0 if kind is Coded else kind is not Fragment
-        if is_relayed and kind is Coded:
-            self.mac.cancel(frozenset((Copy,)))  # which share its little room, and are asked for again
-        parcel = Parcel(frame, kind, kind in _IN_TRAINS, is_relayed, kind in _REPLACED)
+        parcel = Parcel(frame, kind, kind is Copy, True)
         for mote in to or self._station.links.worth_calling():
             self.mac.send(parcel, mote)
 
@@ -240,7 +222,6 @@ class RoundLink(LinkLayer):
         self.mac.expect_calls("sampling", period_s, 0, for_s)
 
     def enter_round(self) -> None:
-        self.mac.cancel(_OF_A_ROUND)
         self._is_in_round = True
         self.train_room = any_room
         self.mac.expect_calls("awaiting", _AWAITING_S, 0, 0)

@@ -10,14 +10,13 @@ LINK_LAYERS: Designs[type[LinkLayer]] = Designs(
     {DIRECT: LinkLayer, "csl": RoundLink},
     rivals={
         "csl-mesh": "mesh_time.layer:MeshTimeLink",
-        "rendezvous": "rendezvous.layer:Rendezvous",
         "csma": "csma:Csma",
         "preamble": "preamble:LongPreamble",
         "tsch": "tsch.layer:Tsch",
-        "scp": "polling.scp:ScheduledPolling",
         "lpl": "polling.lpl:LowPowerListening",
         "lpl-timed": "timed.lpl:TimedLowPowerListening",
         "tsch-timed": "timed.tsch:TimedTsch",
     },
+    frozen={"rendezvous": "f03ac1ce", "scp": "f03ac1ce"},
 )
 DEFAULT_SLEEPING = "csl"  # on the cc2420 and on the board

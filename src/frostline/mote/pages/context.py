@@ -12,7 +12,6 @@ if TYPE_CHECKING:
     from frostline.mote.batch_shape import BatchShape
     from frostline.mote.rounds import RoundParts
 
-PAGES: Final = "pages"  # the protocol
 PERIOD_MAX_S: Final = 27 * 60  # two turns may fail, and a reading still seals within 90 minutes
 _PERIOD_MIN_S: Final = 150  # since each turn costs every mote about 20 frames
 _HURRIED_MIN_S: Final = 5 * 60  # by when relays know what the last page will cost them

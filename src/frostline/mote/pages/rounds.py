@@ -25,7 +25,7 @@ from frostline.mote.pages.flood import DOZING_S
 from frostline.mote.pages.owner import Owner
 from frostline.mote.pages.stakes import Stakes, number_of
 from frostline.mote.pages.timetable import HINT_FIELDS, Timetable
-from frostline.mote.rounds import RoundParts, Rounds
+from frostline.mote.rounds import RoundParts
 from frostline.mote.state import SHORT_OUTAGE_S
 
 _WAVES_MAX: Final = 8  # at the shortest period so many overlap
@@ -42,7 +42,7 @@ _ASKING_GAP_S: Final = 20  # at most, between requests for lists, which would ot
 _ASLEEP_S: Final = 8.0  # between samples, at most
 
 
-class PageRounds(Rounds):
+class PageRounds:
     """Every 27 minutes or sooner an owner floods, gathers a page of readings, and counts the votes for it."""
 
     def __init__(self, parts: RoundParts) -> None:

@@ -10,19 +10,19 @@ from contextlib import suppress
 from pathlib import Path
 
 from frostline.audit.torture.fault_schedule import Table
-from frostline.formats import frames, hops, waves
+from frostline.formats import hops, waves
 from frostline.formats.survey import HOUR_S
 from frostline.testbed.eavesdropping import kinds_in
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 
-_STEPS = (  # the message of each, in either round
-    (frames.TreeBeacon, waves.Wave),
-    (frames.SubtreeReport, waves.Report),
-    (frames.Assignment, waves.Offer),
-    (frames.Coded, hops.Fragment),
-    (frames.Vote, waves.Offer),
-    (frames.Decision, waves.Outcome),
+_STEPS = (  # the kind of message with which each begins, and the kind that is then counted
+    (waves.Wave, waves.Wave),  # the flood
+    (waves.Wave, waves.Report),  # joining and gathering
+    (waves.Offer, waves.Offer),  # the page has closed
+    (waves.Offer, hops.Fragment),  # shares go down
+    (waves.Offer, waves.Report),  # votes go up
+    (waves.Outcome, waves.Outcome),
 )
 _PATIENCE_HOURS = 2
 
@@ -34,12 +34,15 @@ class _Reached(Exception):
 def hour_of_a_step(table: Table, folder: Path, protocol: str, after: float, rng: random.Random) -> float:
     """When some frame of a step is sent, early or late in that step; `after` itself if no round comes."""
     scenario = resolve_scenario(table, folder / "scenario.toml", protocol)
-    step = rng.choice(_STEPS)
+    opening, counted = rng.choice(_STEPS)
+    has_begun = False
     to_come = rng.choice((1, rng.randint(1, len(scenario.basin) // 2)))
 
     def tap(at_s: float, _sender: int, frame: bytes, _receivers: list[int]) -> None:
-        nonlocal to_come
-        if at_s >= after * HOUR_S and any(kind in step for kind in kinds_in(frame, scenario.link_layer)):
+        nonlocal to_come, has_begun
+        kinds = kinds_in(frame, scenario.link_layer) if at_s >= after * HOUR_S else []
+        has_begun |= opening in kinds
+        if has_begun and counted in kinds:
             to_come -= 1
             if not to_come:
                 raise _Reached

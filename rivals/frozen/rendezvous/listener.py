@@ -186,7 +186,7 @@ class Listener(Caller):
                 break
             if is_header(result.frame):
                 heard += 1
-            elif opened := open_frame(self.mesh_key, b"", peer.mote, result.frame):
+            elif opened := open_frame(self.mesh_key, peer.mote, result.frame):
                 hello, _ = opened
                 if isinstance(hello, Hello):
                     self._neighbours.take_early_report(peer.mote, hello.links, hello.flags & HELLO_ALL != 0)

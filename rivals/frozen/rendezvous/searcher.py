@@ -105,7 +105,7 @@ class Searcher(Listener):
 
     def _report(self) -> list[bytes]:
         links, is_all = self._neighbours.links_to_tell()
-        return [pack_frame(self.mesh_key, b"", self._mote, 0, Hello(HELLO_ALL if is_all else 0, 0, links))]
+        return [pack_frame(self.mesh_key, self._mote, 0, Hello(HELLO_ALL if is_all else 0, 0, links))]
 
     def _call_anyone(self, tone: int, copies: int, report: list[bytes]) -> Send:
         frames = []
