@@ -73,7 +73,7 @@ def _cost(trial: Trial) -> float:
     weather = weather_of(trial.name)
     trouble = [*WEATHERS].index(trial.name) / len(WEATHERS) if trial.name in WEATHERS else weather.loss
     load = weather.offered / trial.site.readings_per_hour / 3
-    return (trial.hours or weather.hours) * (1 + trouble + load + weather.counts_bytecodes)
+    return (trial.hours or weather.hours) * (1 + trouble + load)
 
 
 @click.group(help=__doc__)

@@ -35,15 +35,16 @@ def play(scenario: str, protocol: str, victim: str, from_hour: int, counts: bool
     """The run is left beside the scenario. It `counts` bytecodes, and `decodes` its flights, if told to."""
     season, refusal = _load(Path(scenario))
     run = Path(scenario).with_name("run")
-    simulator = Simulator(season, run, protocol)
-    if victim:
-        _kill_hourly(simulator, victim, from_hour)
-    simulator.run()
-    del simulator
     if counts:
-        from frostline.testbed.sim.processor_meter import meter_processors
+        from frostline.testbed.sim.processor_meter import ProcessorMeter, pilot_of
 
-        meter_processors(season, protocol, run, jobs=1)
+        with ProcessorMeter(pilot_of(season, protocol)) as meter:
+            meter.simulator(season, run, protocol).run()
+            meter.count(run, jobs=1)
+    elif victim:
+        _kill_hourly(Simulator(season, run, protocol), victim, from_hour)
+    else:
+        Simulator(season, run, protocol).run()
     return {"refusal": refusal, **check(run, decodes)}
 
 
@@ -86,6 +87,7 @@ def _kill_hourly(simulator: Simulator, victim: str, from_hour: int) -> None:
                 faults.inject(lone_fault(death, season.basin, season.seed, hour - from_hour, faults.dead))
                 is_due = False
         last_peak = peak
+    simulator.run()
 
 
 def check(run: Path, decodes: bool) -> dict[str, Any]:
