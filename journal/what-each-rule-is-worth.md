@@ -13,7 +13,7 @@ the run that prompted it, and nobody knew what one is worth by itself. So each w
 
 ## The method
 `python -m benchmarks.rules` patches a switch for each rule into a checkout, so the product has none. The switches are edits of the
-source, and fit commit 1a70a10e, which adds the tool to that mote. In a spare checkout of it:
+source, and fit commit 1a70a10e, which adds the tool to that mote. It has since been removed. In a spare checkout of it:
 
 ```sh
 python -m benchmarks.rules patch && make compiled
