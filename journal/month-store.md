@@ -109,7 +109,7 @@ A flash of 0.3.0 is nearly full of whole codewords, whose blocks are of the same
 ## A backlog after weeks
 The first whole months, at 300 motes, had a landslide on day 10 and a roll call on day 30. Forty hours after that, 74% of hourly readings were still refused.
 
-- **A trap.** A source counted its own pending readings against the room to spare. So the fullest sources never sent their backlog, and had no room for a fresh reading, which alone earns room. Now only the pages' excess counts.
+- **A trap.** A source counted its own pending readings against the room to spare. So the fullest sources never sent their backlog, and had no room for a fresh reading, which alone earns room. Now they count only where pages and readings together leave under an eighth of the flash. Never to count them let an upload take the room of 4% of the usual readings, and with a sixteenth it was 2%.
 - **If nothing is to spare,** that would still be a trap. But a refusal shows as well as a reading that time has passed, since at most k an hour are offered. So each earns the room of one old reading, which frees a place on its source for good.
 - **The order.** A backlog went oldest first, though the newest has the nearest deadline.
 
@@ -117,3 +117,6 @@ The first whole months, at 300 motes, had a landslide on day 10 and a roll call 
 Only to seal the old pages where they lie would mend that. It needs late votes on flash, receipts that outlast a boot, and a verdict that allows for both, and is not built (S10).
 
 Letting pending readings take whatever room is free would refuse fewer. But the flash could then fill within a window, which is when a fast clock erases sealed shares (M15), so the limit stays.
+
+With these changes and a period of 27 minutes, measured only together, the landslide's month keeps every promise. Its yield rose from 62.5% to 78.3%, where plain loggers of any size give 77.0%. With a fifth dead on day 1 it rose from 50.0% to 74.3%, against their 98.7%.
+Nearly all the rest is refused at the one source that gives a third of the readings, whose flash holds 19 hours of them. The mesh has room for them as unsealed shares. But promise 3 lets no source give up a pending reading within its window.

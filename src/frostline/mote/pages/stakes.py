@@ -159,7 +159,7 @@ class Stakes:
                 held += [
                     one.address for one in (stake.offered if stake.receipted is None else stake.receipted)
                 ]
-        has_room = not can_seal or store.spare_bytes() > store.room.batch_bytes
+        has_room = not can_seal or store.can_take_backlog(mote.state.now_s)
         try:
             chosen, _ = mote.source.choose(can_seal, float(has_room))
         except OSError:

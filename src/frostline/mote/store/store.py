@@ -27,6 +27,7 @@ _MARKS = ">QQQI"
 PAGES_STREAM = _PAGES  # for those who read a flash from outside
 _EXCESS_WRAPS = 1 << 29  # the count runs on for ever, and only differences of it matter
 _EARNING_HOURS = 4  # of the usual rate, which one page may bring
+_SLACK_SEGMENTS = SEGMENTS // 8  # that a source keeps for fresh pages, since all send their backlogs at once
 _FREE_MIN = 2  # before a stream of data may take one
 
 
@@ -177,6 +178,12 @@ class Store:
             min(pending, room.pending_max) * READING_FOOTPRINT - READING_SEGMENTS_MIN * room.segment_bytes
         )
         return max(room.spare_bytes - self._excess() - max(beyond, 0), 0)
+
+    def can_take_backlog(self, now_s: int) -> bool:
+        """Whether its own should go again. Its pending readings count against that, unless pages are few."""
+        room = self.room
+        has_slack = self._page_segments_left(now_s) > _SLACK_SEGMENTS
+        return self.spare_bytes(0 if has_slack else self.readings.pending_count) > room.batch_bytes
 
     def _excess(self) -> int:
         """What older pages have saved is no credit, since they are the first to go."""
