@@ -1,4 +1,4 @@
-# S7: a mote whose only clock stops holds its round up (open)
+# S7: a mote whose only clock stops holds its round up
 
 **Who found it.** A reading of the round, after [the daemon's case](bug-stopped-clock-stops-sealing.md) was mended.
 
@@ -7,7 +7,7 @@ A clock that ran at 0.3, 0.1, 0.03 or 0.01 of the right rate made none late on a
 
 **The cause.** A mote answers probes at once, but reports and votes by its timers. Its parent gives up only a child that is silent, and so waits until the round's limit.
 
-**Why it is open.** Three ways were weighed, and none was built.
+**Why it stayed open under the tree round.** Three ways were weighed, and none was built.
 
 | way | but |
 | --- | --- |
@@ -15,6 +15,8 @@ A clock that ran at 0.3, 0.1, 0.03 or 0.01 of the right rate made none late on a
 | a child leaves if many probes come while its clock hardly moves | repeats and echoes look the same, unless the clock has all but stopped. Nothing probes a root in that way |
 | probes carry the sender's time in the round | that changes the frames of every round, and a root would need the word of several children, any of which may be fast |
 
-**The test.** `test_a_clock_that_stops_in_a_round_delays_no_other_motes_seals` in `tests/known/test_sealing.py` is expected to fail.
+**What ended it.** The round of pages gives up a child that has sent no report for four minutes, whatever else it answers, and can spare its votes. On the same three seeds no other mote's reading is late. The stopped mote's own never seal.
+
+**The test.** `tests/mote/test_stopped_clock.py`.
 
 **What it cost.** Nothing.

@@ -14,6 +14,7 @@ from frostline.mote.link.orders import Order, Result
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
 from frostline.mote.refill.asking import Refill
+from frostline.mote.refill.serving import CopyServer
 from frostline.record.mote_events import read_mote_events
 from frostline.testbed.scenario.resolved import ResolvedScenario
 from frostline.testbed.sim.simulator import Simulator
@@ -66,15 +67,17 @@ def record(scenario: ResolvedScenario, protocol: str, hours: float) -> dict[str,
     So is a mote that listed its pages for a refill. It would list the made-up pages of a replay too, and
     its neighbour's recorded frames would no longer answer its own.
     """
-    listing = patch.object(Refill, "_recent", autospec=True, side_effect=Refill._recent)
-    with tempfile.TemporaryDirectory() as folder, listing as recent:
+    listing = patch.object(Refill, "_list", autospec=True, side_effect=Refill._list)
+    serving = patch.object(CopyServer, "_serve", autospec=True, side_effect=CopyServer._serve)
+    with tempfile.TemporaryDirectory() as folder, listing as asked, serving as served:
         simulator = Simulator(replace(scenario, faults=[], flights=[]), Path(folder), protocol, _Recorded)
         simulator.run(hours)
         events = read_mote_events(Path(folder))
         sealed = [(event.sealed, mote) for _, mote, event in events if isinstance(event, RoundDecided)]
-    listed = {call.args[0]._config.mote for call in recent.call_args_list}
+    listed = {call.args[0]._config.mote for call in asked.call_args_list + served.call_args_list}
     cores: dict[int, Any] = {mote: core for mote, core in simulator.mesh.cores.items() if mote not in listed}
     _, root = max((count, mote) for count, mote in sealed if mote in cores)
-    relay = max(cores.values(), key=lambda core: core.sent.frames)
+    never_roots = sorted(cores.keys() - {mote for _, mote in sealed})
+    relay = max((cores[mote] for mote in never_roots), key=lambda core: core.sent.frames)
     roles = {"busiest relay": relay, "root": cores[root]}
     return {role: (replace(core.trace, survey=simulator.survey), core.sent) for role, core in roles.items()}

@@ -1,16 +1,12 @@
 """Open bugs that make seals or refills late."""
 
 import json
-from math import inf
 from pathlib import Path
 
-from frostline.formats.survey import HOUR_S
-from frostline.mote.mote import Mote
 from tests.support.commands import program
 from tests.support.known import known_bug, promised
 from tests.support.refill import refill_of_a_full_window
-from tests.support.small_mesh import breaches, play_mesh, small_mesh
-from tests.support.stages import is_owner, stage_of
+from tests.support.small_mesh import breaches, play_mesh
 
 
 @known_bug("S1")
@@ -40,17 +36,6 @@ def test_a_shadowed_strip_with_a_neck_seals_in_time_while_clocks_jump(tmp_path: 
 
 
 @known_bug("S5")
-def test_a_hundred_sleeping_motes_seal_in_time_while_links_flicker(tmp_path: Path) -> None:
-    radio = {"model": "cc2420", "neighbours": 6, "loss": 0.1}
-    flicker = {"at": 1, "kind": "fade", "until": 5, "chance": 0.4, "minutes": 1}
-    play_mesh(tmp_path, motes=100, k=70, seed=1, hours=5, radio=radio, fault=[flicker])
-    found = breaches(tmp_path)
-    assert found.keys() <= {"7"}
-    with promised():
-        assert not found
-
-
-@known_bug("S5")
 def test_sleeping_motes_on_lossy_links_seal_in_time_after_a_long_partition(tmp_path: Path) -> None:
     radio = {"model": "cc2420", "neighbours": 3, "loss": 0.4}
     survey = {"motes": 24, "k": 56, "quorum": 10, "holders": 5, "window_hours": 24}
@@ -61,38 +46,6 @@ def test_sleeping_motes_on_lossy_links_seal_in_time_after_a_long_partition(tmp_p
         assert found.keys() <= {"7"}
         with promised():
             assert not found
-
-
-class Stoppable(Mote):
-    """Once `stopped_s` is set, its clock shows that for ever."""
-
-    stopped_s = 0.0
-
-    def _read_clock(self, clock_s: float, is_jump: bool = False) -> bool:
-        return super()._read_clock(self.stopped_s or clock_s, is_jump)
-
-    def _finish_call(self) -> None:
-        super()._finish_call()
-        if self.stopped_s and self.wake_at_s > self.stopped_s + 1e-3:
-            self.wake_at_s = inf
-
-
-@known_bug("S7")
-def test_a_clock_that_stops_in_a_round_delays_no_other_motes_seals(tmp_path: Path) -> None:
-    found = []
-    for seed in 1, 2, 3:
-        simulator = small_mesh(tmp_path / str(seed), factory=Stoppable, hours=6, seed=seed)
-        simulator.run_until(1.5)
-        core = simulator.mesh.cores[27]
-        while not stage_of(core) or is_owner(core):
-            assert simulator.hour < 4
-            simulator.run_until(simulator.hour + 0.1 / HOUR_S)
-        core.stopped_s = core.clock.hardware_s
-        simulator.run()
-        found += breaches(tmp_path / str(seed))
-    assert set(found) <= {"7"}
-    with promised():
-        assert not found
 
 
 @known_bug("S8")

@@ -77,7 +77,8 @@ def test_a_root_that_is_rolled_back_does_not_take_its_turn_again(tmp_path: Path)
     due, root, _ = starts[-2]
     rollback = {"at": due + 0.2, "until": due + 0.21, "to": due - 0.2, "kind": "rollback", "motes": [root]}
     mesh_with(tmp_path / "rollback", 4, rollback).run()
-    assert len(round_starts(tmp_path / "rollback")) == len(starts)
+    # It may call a wave, which its neighbours answer with theirs.
+    assert members_of_rounds(tmp_path / "rollback", 0) == [MOTES] * len(starts)
 
 
 @pytest.mark.parametrize(

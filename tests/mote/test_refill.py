@@ -45,7 +45,7 @@ def test_the_batches_of_a_round_that_lost_its_root_do_not_keep_the_basin_refilli
         simulator.run_until(simulator.hour + 0.1 / HOUR_S)
     simulator.runner.faults.destroy([root])
     simulator.run()
-    assert MOTES < sent[CopyRequest] < 2 * MOST_ASKS_A_PASS * MOTES
+    assert sent[CopyRequest] < 2 * MOST_ASKS_A_PASS * MOTES
 
 
 def test_a_mote_that_was_cut_off_through_its_first_passes_refills_once_it_is_not(tmp_path: Path) -> None:

@@ -28,3 +28,10 @@ def test_sealing_goes_on_while_links_fade(tmp_path: Path, radio: dict, chance: f
     fade = {"at": 0.3, "until": 6, "kind": "fade", "chance": chance, "minutes": minutes}
     play_mesh(tmp_path, motes=300, k=80, radio=radio, hours=6, fault=[fade], flight=[{"at": 5.9}])
     assert not breaches(tmp_path)
+
+
+def test_a_hundred_sleeping_motes_seal_in_time_while_links_flicker(tmp_path: Path) -> None:
+    radio = {"model": "cc2420", "neighbours": 6, "loss": 0.1}
+    flicker = {"at": 1, "kind": "fade", "until": 5, "chance": 0.4, "minutes": 1}
+    play_mesh(tmp_path, motes=100, k=70, seed=1, hours=5, radio=radio, fault=[flicker])
+    assert not breaches(tmp_path)

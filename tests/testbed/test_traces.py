@@ -15,7 +15,7 @@ from tests.support.stub_motes import Beacon, play_toys, scenario, simulator
 
 FAULTS = [
     {"at": 0.3, "kind": "crash", "fraction": 0.5, "until": 0.35},
-    {"at": 0.4, "kind": "unwritable", "fraction": 0.5, "until": 0.6, "chance": 0.5},
+    {"at": 0.4, "kind": "unwritable", "fraction": 0.5, "until": 0.7, "chance": 0.5},
     {"at": 0.7, "kind": "corrupt", "fraction": 0.3, "bits": 3},
     {"at": 0.8, "kind": "skew", "fraction": 0.3, "hours": 8_760},
     {"at": 0.9, "kind": "freeze", "fraction": 0.3, "until": 0.95},

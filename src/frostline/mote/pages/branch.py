@@ -470,6 +470,8 @@ class Branch:
             part = 100 * min(len(child.wants), whole) // whole
             tries = int(100 / max(self._mote.radio.neighbours[child.id].prr_min, 0.2))  # in hundredths
             tries = max(tries, _FOGGY_TRIES * self._courier.ways.is_foggy)
+            if not self._mote.radio.layer.acknowledges:  # asking what is missing takes frames too
+                tries = max(tries, self._courier.usual_tries)
             if part > self._shared_percent():
                 frames, shared = frames + tries - shared, 50 if is_fading else 100
             else:
