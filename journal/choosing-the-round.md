@@ -103,3 +103,7 @@ At k = 1,600 on harsh ground, `pages` had 85% of the first four hours' in time.
 - **A dead owner.** Its turn was not tried again until the next period, 27 minutes on. Two in a row made readings late.
 - **Links that lose half.** Relays priced most pages down to two or three batches, though none sent more than 1,029 frames in an hour.
 - **Fair weather at full size.** The busiest 1% spent a fifth more than under 0.3.0.
+
+## The choice
+The round of pages is now the only one, and has the name `guided`. No torture showed it to break promises 1 to 6. At full size it was ahead in every bad weather, on less energy, and it is half the lines.
+The old round gained nothing from any small change, so it could reach none of the targets. The new one had reached few when it was chosen, and was behind in the four cases above, each of which had a traced cause. To keep both would have kept the mote too large for a board.
