@@ -13,7 +13,7 @@ HERE = Path(__file__).parent
 LIBRARY = HERE / "lib"
 PACKAGE = HERE.parent / "src" / "frostline"
 # By their twins in the library.
-REPLACED = {"coding/primitives.py", "designs.py", "formats/ordering.py"}
+REPLACED = {"coding/primitives.py", "designs.py", "formats/ordering.py", "mote/shape_search.py"}
 _MPY_CROSS = mpy_cross.mpy_cross  # the program itself
 _BUILT_IN = {"array", "heapq", "math", "struct"}
 # Methods of built-in types, and keywords of built-in functions.

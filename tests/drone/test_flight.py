@@ -59,7 +59,7 @@ def test_a_flight_brings_all_that_is_sealed_and_stops_at_a_quorum(
 
 @pytest.mark.parametrize("shape", [BatchShape(1, 108), BatchShape(2, 108), BatchShape(5, 106, degree=2)])
 def test_it_flies_over_narrow_batches_and_the_larger_field(tmp_path: Path, monkeypatch, shape: BatchShape):
-    monkeypatch.setattr("frostline.mote.sizes._shape", lambda *_: shape)
+    monkeypatch.setattr("frostline.mote.sizes.search_shape", lambda *_: shape)
     simulator = play(tmp_path, 2.5, window_hours=24)
     assert_true_to_ledger(fly(real(simulator), tmp_path, EVERYONE), simulator)
 

@@ -10,6 +10,7 @@ from frostline.audit.check import check_run
 from frostline.drone.decode import decode
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote import sizes
+from frostline.mote.shape_search import best_shape
 from frostline.testbed.sim.simulator import Simulator
 from tests.drone.flights import fly, real
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
@@ -87,7 +88,7 @@ def test_the_checker_catches_a_stripe_that_seals_against_the_whole_quorum(
 
 
 def test_the_larger_field_keeps_every_promise_through_a_storm(tmp_path: Path, monkeypatch) -> None:
-    monkeypatch.setattr(sizes, "_shape", cache(partial(sizes.best_shape, degree=2)))
+    monkeypatch.setattr(sizes, "search_shape", cache(partial(best_shape, degree=2)))
     storm = [fault | {"fraction": 0.01} for fault in STORM]
     simulator = play_mesh(tmp_path, motes=600, k=20, hours=4.5, fault=storm, flight=[{"at": 4.5}])
     assert simulator.mesh.cores[0].shape.degree == 2

@@ -10,7 +10,8 @@ import pytest
 from frostline.coding.basis import Basis, combine
 from frostline.formats.survey import Survey, quorum_of
 from frostline.mote import thin_bound
-from frostline.mote.seal_bound import backed_needed, blind_at_full_rank, blind_with_rows, fewest_holders
+from frostline.mote.seal_bound import backed_needed, fewest_holders
+from frostline.mote.shape_search import blind_at_full_rank, blind_with_rows
 from frostline.mote.sizes import shape_of
 from frostline.mote.thin_bound import PART_BYTES_MAX, Plan
 from tests.support.row_ranges import RowRange

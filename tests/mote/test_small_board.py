@@ -21,7 +21,8 @@ from frostline.mote import seal_bound, sizes
 from frostline.mote.events import Telemetry
 from frostline.mote.ports import Refused
 from frostline.mote.protocols import protocol_names, with_shape
-from frostline.mote.seal_bound import blind_at_full_rank, blind_with_rows, log_choose, log_hyperplanes
+from frostline.mote.seal_bound import log_choose
+from frostline.mote.shape_search import blind_at_full_rank, blind_with_rows, is_dense, log_hyperplanes
 from frostline.mote.sizes import room_of, shape_of
 from frostline.mote.state import State
 from frostline.mote.thin_bound import Plan, _number
@@ -67,7 +68,7 @@ def test_a_provisioned_mote_never_searches_for_its_shape(
     protocol: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     shape, config = shape_of(FULL_SIZE), with_shape(FULL_SIZE)
-    monkeypatch.setattr(sizes, "_shape", None)
+    monkeypatch.setattr(sizes, "search_shape", None)
     host = MoteHost(config=config, protocol=protocol)
     host.offer()
     host.wait(2 * HOUR_S)
@@ -87,7 +88,7 @@ def test_provisioning_writes_the_shape(tmp_path: Path) -> None:
 
 def plain_most_by_chance(motes: int, log_planes: float, size: int, degree: int) -> int:
     """docs/seal.md's union bound, tried for one number of motes after another."""
-    log_odds = degree * log(256) + (log(1 - size / 256**degree) if seal_bound.is_dense(size, degree) else 0)
+    log_odds = degree * log(256) + (log(1 - size / 256**degree) if is_dense(size, degree) else 0)
     for caught in range((motes >> 8 * degree) + 1, motes + 1):
         if log_planes + log_choose(motes, caught) - caught * log_odds < -32 * log(2):
             return caught - 1

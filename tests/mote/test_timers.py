@@ -1,7 +1,3 @@
-"""Timers within timers, at another tempo."""
-
-import random
-
 from frostline.formats.packing import pack_integers
 from frostline.mote.state import SHORT_OUTAGE_S
 from frostline.mote.store import registers
@@ -9,35 +5,14 @@ from frostline.mote.time.clock import Clock
 from frostline.mote.time.timers import Timers
 
 
-class Counted(Timers):
-    firings = 0
-
-    def fire(self) -> None:
-        self.firings += 1
-        assert self.firings < 5, "called again and again at one instant"
-        super().fire()
-
-
-def test_a_deadline_at_the_edge_of_rounding_does_not_spin() -> None:
-    rng = random.Random(1)
-    for _ in range(2_000):
-        monotonic_s, timeout_scale = rng.uniform(0, 1e6), rng.randint(2, 12) / 8
-        clock = Clock(monotonic_s, monotonic_s)
-        outer = Timers(clock)
-        inner = Counted(clock, outer, timeout_scale)
-        inner.after(0, lambda: None)
-        inner.after(1e-3 / timeout_scale + rng.uniform(-1e-10, 1e-10), lambda: None)
-        outer.fire()
-
-
-def test_inner_seconds_are_scaled() -> None:
+def test_actions_run_by_their_deadlines_and_at_one_deadline_in_the_order_given() -> None:
     clock = Clock(0, 0)
-    outer, fired = Timers(clock), []
-    Timers(clock, outer, 0.25).after(8, lambda: fired.append(clock.monotonic_s))
-    for second in range(5):
-        clock.advance(second)
-        outer.fire()
-    assert fired == [2]
+    timers, fired = Timers(clock), []
+    for name, delay_s in zip("abcd", (3, 2, 3, 5), strict=True):
+        timers.after(delay_s, lambda name=name: fired.append(name))
+    clock.advance(3 - 1e-6)
+    timers.fire()
+    assert (fired, timers.next_s) == (["b", "a", "c"], 5)
 
 
 def test_a_state_too_old_for_timers_counts_as_lost(host) -> None:

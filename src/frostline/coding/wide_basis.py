@@ -4,7 +4,6 @@ Such a codeword is two over GF(256), of twice as many symbols half as long (gf65
 coefficients v, the data that goes with v, and the data that goes with y·v.
 """
 
-from frostline.coding import basis
 from frostline.coding.basis import Basis, combine
 from frostline.coding.gf65536 import times_y
 
@@ -50,10 +49,8 @@ class Gf65536Basis(Basis):
         return self._gf256.solve()
 
 
-def full_rank(generation_size: int, content: bytes, degree: int = 2) -> Basis:
+def full_rank(generation_size: int, content: bytes) -> Basis:
     """The basis of an encoder that has all of `content`, cut into that many symbols."""
-    if degree == 1:
-        return basis.full_rank(generation_size, content)
     wide = Gf65536Basis(generation_size)
     for place in range(generation_size):
         unit = (bytes(place) + b"\1").ljust(2 * generation_size, b"\0")

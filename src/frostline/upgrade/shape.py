@@ -8,9 +8,9 @@ from frostline.formats.limits import HOUR_S
 from frostline.formats.survey import MoteConfig, Survey
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.protocols import DEFAULT_PROTOCOL, with_shape
-from frostline.mote.seal_bound import blind_at_full_rank, most_silent, usual_slack
+from frostline.mote.seal_bound import most_silent, usual_slack
 from frostline.mote.settings import shaped_to_grow
-from frostline.mote.sizes import best_shape, most_motes_per_row
+from frostline.mote.shape_search import best_shape, blind_at_full_rank, most_motes_per_row
 
 # Of the ring log.
 _CODEWORDS_BYTES = 220_120
