@@ -42,7 +42,6 @@ HOT_MODULES = (
     "formats/frames.py",
     "formats/hops.py",
     "formats/limits.py",
-    "formats/link_hint.py",
     "formats/marks.py",
     "formats/ordering.py",
     "formats/packing.py",

@@ -19,7 +19,7 @@ from frostline.audit.sweep import sweep
 from frostline.cli.main import main
 from frostline.cli.options import jobs_option, seeds_option
 from frostline.mote.link_layers.csl.clock_model import BARE, ClockModel
-from frostline.mote.link_layers.csl.timing import CYCLE, DRIFT_MAX, GAP, STANDBY
+from frostline.mote.link_layers.csl.timing import CYCLE, DRIFT_MAX, STANDBY
 
 _PACKAGE = "frostline.mote.link_layers"
 _FAIR_HOURS = 10  # from midnight, so that every mote's sunrise is in it
@@ -40,10 +40,10 @@ PATCHES: dict[str, dict[str, object]] = {
     "fitted-guards": {"csl.clock_model.ClockModel.error_at": _error_by_tolerance},
     "compensation": {"csl.link_clock.LinkClock.note_temperature": _nothing, "csl.layer.COMPENSATED": BARE},
     "direct-calls": {"csl.aim._DIRECT_GUARD": -1},
-    "replies": {"csl.caller.Caller._reply_aim": _nothing, "csl.callee.Callee.await_reply": _nothing},
-    "second-reply": {"csl.caller.REPLY_WAITS": (GAP,), "csl.callee.REPLY_WAITS": (GAP,)},
-    "follow-up": {"csl.sampler.Sampler.would_follow_up": False, "csl.caller.SLOW": STANDBY + 1},
-    "shared-trains": {"round_link.RoundLink.shares_bursts": False},
+    "preambles": {"csl.aim.PREAMBLE_GUARD": -1, "csl.caller.PREAMBLE_GUARD": -1},
+    "back-off": {"csl.caller._BACK_OFF_SAMPLES": 2},
+    "follow-up": {"csl.sampler.Sampler.follow_up": _nothing, "csl.caller.SLOW": STANDBY + 1},
+    "shared-trains": {"csl.layer.Csl.can_share": _nothing},
     "idle-keep-alives": {"csl.keep_alive._IDLE": 10_000 * CYCLE},
     "snapshot": {"csl.snapshot.resume": _nothing},
     "partial-sweeps": {"csl.search.Search.take_partial": _nothing},

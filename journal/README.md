@@ -5,7 +5,7 @@ page names; [verification.md](verification.md) has the checks before the latest 
 
 | | |
 | --- | --- |
-| the radio that sleeps | [the link layer `csl`](csl.md), [two ways of keeping time](keeping-time.md), [the first link layer](link-layer.md) and [how it works](rendezvous.md), [TSCH](tsch.md), [a worse board](cliffs.md), [faults](sleeping-through-faults.md), [reboots](rebooting-asleep.md), [rounds that lag](lagging-asleep.md), [fading and heavy loss](weather-asleep.md), [ns-3](ns3.md), [the board](board.md) |
+| the radio that sleeps | [the link layer `csl`](csl.md), [what an exchange costs](cheap-exchanges.md), [two ways of keeping time](keeping-time.md), [the first link layer](link-layer.md) and [how it works](rendezvous.md), [TSCH](tsch.md), [a worse board](cliffs.md), [faults](sleeping-through-faults.md), [reboots](rebooting-asleep.md), [rounds that lag](lagging-asleep.md), [fading and heavy loss](weather-asleep.md), [ns-3](ns3.md), [the board](board.md) |
 | energy | [counting the processor](processor.md), [a whole mote under MicroPython](whole-mote.md), [the reference basins](reference-basins.md), [baseline](baseline.md), [spreading](spreading.md), [sharing the load](sharing-the-load.md), [dear hours](dear-hours.md), [sources' tags](tags.md), [peers](peers.md), [TSCH](tsch.md), [a worse board](cliffs.md), [link layers that poll](link-layer-peers.md), [peers on the board](peers-on-the-board.md) |
 | sealing through faults | [rounds](rounds.md), [the count of 0.3.0's round](tree-round.md), [explicit states](explicit-states.md), [twin tokens](twin-tokens.md), [poor links](poor-links.md), [rough ground](rough-ground.md), [grafting](grafting.md), [narrow necks](necks.md), [tempo](tempo.md), [what each rule is worth](what-each-rule-is-worth.md), [time and standing](time-and-standing.md), [dating by visits](dating-by-visits.md), [repair](refill.md), [the flash log](flash-log.md), [lost blocks](lost-blocks.md) |
 | a month in the mesh | [thin shares](thin-shares.md), [a store for a month](month-store.md), [time alone expires nothing](no-expiry-by-the-clock.md), [dated verdicts](dated-verdicts.md), [a flight over thin shares](thin-flight.md), [one flight and one decoder](one-flight.md), [thin shares on daemons](thin-daemons.md), [daemons on one store](daemons-on-one-store.md), [a round of pages that stay open](page-round.md), [that round on motes](pages-on-motes.md), [choosing the round](choosing-the-round.md), [when a pending reading goes again](spreading-again.md), [expiry and a fast crystal](expiry-and-a-fast-crystal.md), [refilling by digests](refill-by-digests.md) |

@@ -12,8 +12,9 @@ from collections.abc import Sequence
 from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL
-from frostline.mote.link.layer import DutyCycled, LinkContext, Steps
+from frostline.mote.link.layer import LinkContext
 from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, Listen, Send, ticks
+from frostline.rivals.duty_cycled import DutyCycled, Steps
 
 # The standard's defaults
 _BACKOFF_S: Final = 320e-6

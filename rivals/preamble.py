@@ -13,8 +13,9 @@ from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL
 from frostline.formats.survey import FRAME_BYTES
-from frostline.mote.link.layer import DutyCycled, LinkContext, Steps
+from frostline.mote.link.layer import LinkContext
 from frostline.mote.link.orders import SAMPLE_TICKS, Listen, Sampling, Send, Sleep, air_ticks, ticks
+from frostline.rivals.duty_cycled import DutyCycled, Steps
 
 PERIOD: Final = ticks(1 / 16)
 _QUIET: Final = 2 * air_ticks(FRAME_BYTES)  # so that one lost frame does not end a burst

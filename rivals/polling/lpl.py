@@ -14,9 +14,10 @@ passes the frame budget (journal/link-layer-peers.md). Use it to compare, on the
 from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
-from frostline.mote.link.layer import LinkContext, Steps
+from frostline.mote.link.layer import LinkContext
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, Listen, Order, Sampling, Send, Sleep, ticks
+from frostline.rivals.duty_cycled import Steps
 from frostline.rivals.polling.backlog import Entry
 from frostline.rivals.polling.frame import NOBODY, PollFrame
 from frostline.rivals.polling.schedule_time import CYCLE, ScheduleTime

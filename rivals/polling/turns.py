@@ -11,7 +11,7 @@ from typing import Final
 from frostline.formats.cc2420 import CHANNELS, TICKS_PER_S, TURN_S, air_s
 from frostline.formats.hops import Missing
 from frostline.formats.survey import FRAME_BYTES
-from frostline.mote.link.layer import DutyCycled, LinkContext, Steps
+from frostline.mote.link.layer import LinkContext
 from frostline.mote.link.orders import (
     FOREVER,
     SAMPLE_TICKS,
@@ -25,6 +25,7 @@ from frostline.mote.link.orders import (
     air_ticks,
     ticks,
 )
+from frostline.rivals.duty_cycled import DutyCycled, Steps
 from frostline.rivals.polling.backlog import Backlog, Entry
 from frostline.rivals.polling.frame import NOBODY, PollFrame, is_of_no_use, is_poll_frame, open_poll_frame
 from frostline.rivals.polling.schedule_time import CYCLE, ScheduleTime
@@ -81,9 +82,6 @@ class TurnTaker(DutyCycled):
         """A link frame for this mote has brought that frame."""
         self.deliver(sender, frame)
 
-    def is_sending(self, kind: type) -> bool:
-        return any(entry.kind is kind for entry in self.backlog.entries)
-
     def cancel(self, kind: type, neighbour: int) -> None:
         entries = self.backlog.entries
         self.backlog.remove([entry for entry in entries if entry.kind is kind and entry.peer == neighbour])
@@ -112,7 +110,7 @@ class TurnTaker(DutyCycled):
         return frame
 
     def copies_for(self, peer: int) -> int:
-        return COPIES + int(peer != NOBODY and self._neighbours.likely_prr_out(peer) < _POOR_PRR)
+        return COPIES + int(peer != NOBODY and self._neighbours[peer].prr_out < _POOR_PRR)
 
     def copies(self, frame: PollFrame, count: int, delay: float, later: float = 0.0) -> list[bytes]:
         """They begin `delay` ticks after the radio has turned round, and more follow for `later` ticks."""

@@ -24,7 +24,7 @@ def spread_s(layers: dict[int, MeshTimeLink], simulator: Any) -> float:
     """Between the earliest mesh time and the latest, at this instant."""
     times = []
     for mote, layer in layers.items():
-        clock = layer._mesh.clock
+        clock = layer.clock
         hardware = int(simulator.mesh.clock_s(mote) * TICKS_PER_S)
         times.append(clock.at(hardware) + clock.ahead)
     return (max(times) - min(times)) / TICKS_PER_S

@@ -12,7 +12,7 @@ from typing import Final
 
 from frostline.formats.cc2420 import BYTE_S, DRONE_CHANNEL
 from frostline.formats.survey import FRAME_BYTES
-from frostline.mote.link.layer import LinkContext, Steps
+from frostline.mote.link.layer import LinkContext
 from frostline.mote.link.orders import (
     FOREVER,
     TURN_TICKS,
@@ -24,6 +24,7 @@ from frostline.mote.link.orders import (
     ticks,
 )
 from frostline.mote.link.timed_orders import ANYONE, WAKE_UP_TICKS, Heard, Outcome, Transmit
+from frostline.rivals.duty_cycled import Steps
 from frostline.rivals.polling.backlog import TRAIN_FRAMES, Entry
 from frostline.rivals.polling.frame import NOBODY, PollFrame, is_poll_frame, open_poll_frame
 from frostline.rivals.polling.lpl import PERIOD, LowPowerListening

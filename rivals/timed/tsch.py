@@ -14,10 +14,11 @@ from collections.abc import Generator
 from typing import Final
 
 from frostline.formats.cc2420 import BYTE_S, DRONE_CHANNEL, TICKS_PER_S
-from frostline.mote.link.layer import LinkContext, Steps
+from frostline.mote.link.layer import LinkContext
 from frostline.mote.link.neighbours import percent
 from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, WAKE_TICKS, Order, Result, Sampling, ticks
 from frostline.mote.link.timed_orders import ANYONE, Action, Heard, Outcome, Receive
+from frostline.rivals.duty_cycled import Steps
 from frostline.rivals.timed.clock import ORDER, SteadyClock, only
 from frostline.rivals.tsch.frames import BROADCAST, Beacon, goes_bare, open_beacon, open_data
 from frostline.rivals.tsch.layer import Tsch

@@ -12,7 +12,7 @@ from collections.abc import Generator, Sequence
 from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
-from frostline.mote.link.layer import LinkContext, Steps
+from frostline.mote.link.layer import LinkContext
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX, percent
 from frostline.mote.link.orders import (
     FOREVER,
@@ -26,6 +26,7 @@ from frostline.mote.link.orders import (
     Sleep,
     ticks,
 )
+from frostline.rivals.duty_cycled import Steps
 from frostline.rivals.tsch.frames import BROADCAST, Beacon, goes_bare, open_beacon, open_data, short_address
 from frostline.rivals.tsch.peer import Peer
 from frostline.rivals.tsch.schedule import (
@@ -57,7 +58,6 @@ class Tsch(SlotEngine):
 
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
-        context.neighbours.has_link_acks = True
         self.peers: dict[int, Peer] = {}
         self._rng = context.rng
         self._broadcasts: list[bytes] = []
@@ -84,9 +84,6 @@ class Tsch(SlotEngine):
         peer = self.peers.get(neighbour)
         return SLOT_S * (_LATENCY_TURNS * UNICAST_SLOTS if peer and peer.is_active else STANDBY_SLOTS)
 
-    def is_sending(self, kind: type) -> bool:
-        return any(peer.holds(kind) for peer in self.peers.values())
-
     def cancel(self, kind: type, neighbour: int) -> None:
         if peer := self.peers.get(neighbour):
             peer.discard(kind)
@@ -98,7 +95,7 @@ class Tsch(SlotEngine):
     def failures(self, neighbour: int) -> int:
         return self.peers[neighbour].failures if neighbour in self.peers else 0
 
-    def expect_calls(self, reason: str, period_s: float, in_s: int, for_s: int) -> None:
+    def expect_calls(self, reason: str, period_s: float, in_s: float, for_s: float) -> None:
         """It is active while it has any reason to be."""
         self._expected[reason] = self.now + ticks(in_s), self.now + ticks(in_s + for_s) + _LINGER
         self.has_news = True

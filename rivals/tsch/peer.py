@@ -86,9 +86,6 @@ class Peer:
         self._sequence = (self._sequence + 1) % 256
         self.queue.append(Waiting(kind, frame, self._sequence))
 
-    def holds(self, kind: type) -> bool:
-        return any(waiting.kind is kind for waiting in self.queue)
-
     def discard(self, kind: type) -> None:
         self.queue = [waiting for waiting in self.queue if waiting.kind is not kind]
         if not self.queue:

@@ -14,7 +14,7 @@ from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CALL_S, SAMPLE_S, TICKS_PER_S, WAKE_S, air_s
 from frostline.formats.survey import FRAME_BYTES
-from frostline.mote.link.layer import DutyCycled, LinkContext, Steps
+from frostline.mote.link.layer import LinkContext
 from frostline.mote.link.neighbours import percent
 from frostline.mote.link.orders import (
     FOREVER,
@@ -27,6 +27,7 @@ from frostline.mote.link.orders import (
     air_ticks,
     ticks,
 )
+from frostline.rivals.duty_cycled import DutyCycled, Steps
 from frostline.rivals.tsch.frames import (
     ACK_BYTES,
     Data,
@@ -63,7 +64,6 @@ class SlotEngine(DutyCycled):
 
     is_addressed = True
     overhears = False
-    keeps_frame_budget = False  # a frame for each receiver, and an acknowledgement of each, are too many
 
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)

@@ -271,11 +271,9 @@ class _Siege:
                     layer.post(Parcel(rng.randbytes(FRAME_BYTES), Fragment, True, rng.random() < 0.5), to)
             case 4 if layer.can_share():
                 frames = [rng.randbytes(FRAME_BYTES) for _ in range(rng.choice([1, 10, 70]))]
-                layer.share(
-                    [(frame, rng.sample(known[:8], rng.randint(1, len(known[:8])))) for frame in frames]
-                )
+                layer.share(frames, rng.sample(known[:8], rng.randint(1, len(known[:8]))))
             case 5:
-                layer.mac.expect_calls(
+                layer.expect_calls(
                     "sampling", rng.choice([0, 0.25, 2, 60]), rng.choice([0, 9]), rng.random() * 99
                 )
             case 6:
@@ -308,7 +306,7 @@ class _Siege:
         with suppress(OSError, ValueError):  # a record that is too long
             host.mote.state.write(HintRecord(tuple(map(to_unsigned, time))))
         self._host, self._orders = host.reboot(rng.choice([0.1, 100, 5 * HOUR_S])), []
-        self._reached["resumed" if self._layer.mac.station.peers.table else "booted afresh"] += 1
+        self._reached["resumed" if self._layer.station.peers.table else "booted afresh"] += 1
 
 
 def _begins(order: TimedOrder) -> int:

@@ -62,16 +62,6 @@ def test_the_count_is_taken_up_again_and_little_is_held_against_the_link(resumes
     assert link.prr_in > 0.85
 
 
-def test_unanswered_tries_count_against_a_report_until_they_are_old() -> None:
-    link = LinkEstimator(0)
-    link.take_report(0.9)
-    link.note_tries(8, was_answered=False)
-    assert link.prr_out < 0.5
-    for _ in range(5):
-        link.age()
-    assert link.prr_out > 0.85
-
-
 def test_a_grey_link_is_taken_when_no_other_invites() -> None:
     """A good link can look grey after a fog, and it may be the only way."""
     host, good, grey = MoteHost(), 1, 2

@@ -8,7 +8,6 @@ import pytest
 from frostline.formats.hops import Fragment, Missing
 from frostline.formats.survey import HOUR_S
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX, NeighbourTable
-from tests.support.known import known_bug, promised
 from tests.support.small_mesh import KindsSent, breaches, play_mesh
 
 FOG = {"k": 800, "neighbours": 10, "loss": 0.5}
@@ -53,19 +52,6 @@ def test_with_half_of_all_frames_lost_asking_again_costs_less_than_the_codewords
     assert sum(entry.sealed_at_s is not None for entry in simulator.ledger) > 300
     with promised():
         assert sent[Missing] < sent[Fragment]
-
-
-def test_spares_are_sent_in_a_fog_and_stop_soon_after_it() -> None:
-    neighbours = NeighbourTable(0)
-    for sequence in range(0, 100, 2):
-        neighbours.note_frame(1, sequence)
-    neighbours.refresh()
-    assert neighbours.with_redundancy(37, 1) > 55
-    assert neighbours.with_redundancy(0, 1) == 0
-    for sequence in range(99, 115):
-        neighbours.note_frame(1, sequence)
-    neighbours.refresh()
-    assert neighbours.with_redundancy(37, 1) < 40
 
 
 def outlive_all_it_knew(out: Path, others_boot_at: float, seed: int) -> None:

@@ -1,7 +1,5 @@
 """A refill, on one mote whose peers are played by hand."""
 
-from dataclasses import replace
-
 import pytest
 
 from frostline.formats.frames import (
@@ -12,10 +10,10 @@ from frostline.formats.frames import (
     NoCopy,
     RoundName,
 )
-from frostline.formats.hops import Fragment
+from frostline.formats.hops import FRAGMENTS_MAX, Fragment
 from frostline.formats.page_log import COPY
 from frostline.mote.link.mac import Parcel
-from frostline.mote.link_layers.csl.outbox import RELAYED_FRAMES_MAX
+from frostline.mote.link_layers.csl.outbox import Outbox
 from frostline.testbed.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import (
@@ -138,10 +136,11 @@ def test_a_neighbours_gain_is_news_only_to_a_mote_that_may_have_missed_something
     assert bool(host.said(CopyRequest)) == has_rebooted
 
 
-def test_copies_do_not_keep_a_rounds_relayed_codewords_from_a_sleeping_radio() -> None:
-    layer = MoteHost(config=replace(SURVEY.config_of(0), link_layer="csl")).mote.radio.layer
-    layer.mac.send = lambda parcel, to: layer.mac.outbox.add(to, parcel)  # as if both were its peers
-    for number in range(RELAYED_FRAMES_MAX):
-        layer.send(bytes([8, number]), Copy, [1])
-    layer.post(Parcel(b"relayed", Fragment, True, True), 2)
-    assert [parcel.kind for parcel in layer.mac.outbox.queue_for(2).train] == [Fragment]
+def test_copies_do_not_keep_a_rounds_cars_from_a_sleeping_radio() -> None:
+    waiting = Outbox()
+    for number in range(200):
+        waiting.add(1, Parcel(bytes([8, number]), Copy, is_bulk=True, is_relayed=True))
+    parcel = Parcel(b"offer", Fragment)
+    parcel.cars = [b"car"] * FRAGMENTS_MAX
+    waiting.add(2, parcel)
+    assert [len(one.cars) for one in waiting.queue_for(2).parcels] == [FRAGMENTS_MAX]

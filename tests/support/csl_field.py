@@ -18,7 +18,7 @@ from frostline.mote.link.mac import Parcel
 from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.link.orders import Result
 from frostline.mote.link.timed_orders import TimedOrder
-from frostline.mote.link_layers.round_link import RoundLink
+from frostline.mote.link_layers.csl.layer import Csl
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.sizes import room_of
 from frostline.mote.state import State
@@ -67,15 +67,17 @@ class Node:
         self.budget.recall()
         self.links = NeighbourTable(mote)
         is_first = self.state.is_first_boot
-        self.layer = RoundLink(
+        self.layer = Csl(
             LinkContext(
                 config, rng, self.budget, self.links, is_first, lambda _: True, lambda: SURVEY.deployed
             )
         )
         self.layer.read_clock(clock_s)
-        self.mac = self.layer.mac
         self.got: list[tuple[int, bytes]] = []
         self.on_frame: Callable[[int, bytes], object] = lambda sender, frame: None
+
+    def is_sending(self) -> bool:
+        return any(queue.parcels for queue in self.layer.waiting.queues.values())
 
     def deliver(self, sender: int, frame: bytes) -> None:
         self.got.append((sender, frame))
@@ -159,7 +161,7 @@ class Field(Radios):
             rng = random.Random(self._rng.random())
             self.nodes[mote] = node = Node(mote, self.flashes[mote], rng, self.clock_s(mote))
             if hint:
-                node.layer.resume_time(hint, ())
+                node.layer.resume_time(hint)
             node.layer.start(node.deliver)
             self._end_call(mote)
         return self
@@ -170,12 +172,9 @@ class Field(Radios):
         del self.nodes[mote]
 
     def reboot(self, mote: int, down_s: float, has_hint: bool) -> None:
-        """It carries the link layer's hint and the estimates of the links."""
-        old = self.call(mote)
-        hint, links = old.layer.time_hint(), old.links.hints(())
+        hint = self.call(mote).layer.time_hint()
         self.switch_off(mote)
         self.wait(down_s).switch_on(mote, hint=hint if has_hint else ())
-        self.nodes[mote].links.recall(links if has_hint else [])
 
     def pause(self, mote: int, seconds: float) -> None:
         self.air.switch_off(mote)
@@ -204,7 +203,7 @@ class Field(Radios):
     def send(self, mote: int, to: int, parcels: Iterable[Parcel]) -> None:
         node = self.call(mote)
         for parcel in parcels:
-            node.mac.send(parcel, to)
+            node.layer.post(parcel, to)
 
     def reaches(self, mote: int, to: int, within_s: float = 60) -> bool:
         """Whether one message, handed over once, arrives."""

@@ -54,7 +54,7 @@ _COUNTED_ELSEWHERE = {
         "Courier._undelivered",
     ),
     *("State.roster_parts", "NeighbourTable.table", "Telemetry.events", "Telemetry.counters"),
-    *("Peers.table", "Outbox.queues", "Queue.messages", "Queue.sent", "Queue.train", "Agenda.steps"),
+    *("Peers.table", "Outbox.queues", "Queue.parcels", "Parcel.cars", "Agenda.steps"),
     # Constants
     *("Mote._handlers", "Store._streams"),
     # What follows from a page's terms and batches
@@ -132,7 +132,7 @@ def _csl_tables() -> dict[str, Table]:
         "long frames": Table(
             outbox.TRAIN_FRAMES_MAX + outbox.RELAYED_FRAMES_MAX + 2 * outbox.TRAIN_FRAMES,
             32,
-            lambda mote: len(_long(mote)) + sum(len(step._frames) for step in _steps(mote, SendTrain)),
+            lambda mote: len(_long(mote)) + sum(step.frames for step in _steps(mote, SendTrain)),
         ),
         "relayed frames": Table(
             outbox.RELAYED_FRAMES_MAX,
@@ -159,19 +159,19 @@ def _csl_tables() -> dict[str, Table]:
 
 
 def _csl(mote: Any) -> Csl:
-    return mote.radio.layer.mac
+    return mote.radio.layer
 
 
 def _queues(mote: Mote) -> list[outbox.Queue]:
-    return list(_csl(mote).outbox.queues.values())
+    return list(_csl(mote).waiting.queues.values())
 
 
 def _messages(mote: Mote) -> list[Parcel]:
-    return [parcel for queue in _queues(mote) for parcel in queue.messages + (queue.sent or [])]
+    return [parcel for queue in _queues(mote) for parcel in queue.parcels]
 
 
 def _long(mote: Mote) -> list[Parcel]:
-    return [parcel for queue in _queues(mote) for parcel in queue.train]
+    return [parcel for parcel in _messages(mote) for _ in parcel.cars]
 
 
 def _steps(mote: Mote, kind: Any) -> list[Any]:
@@ -224,9 +224,8 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
     }
     if config.link_layer == DEFAULT_SLEEPING:
         listed["Sampler._expectations"] = SmallTable(_SAMPLING_REASONS, 3 + 2 * 30)
-        listed["SharedTrain.parts"] = SmallTable(peers, 6 + 2 * 6)
-        listed["SharedTrain.untold"] = SmallTable(peers, 1)
-        listed["RoundLink._tree_peers"] = SmallTable(peers, 20)
+        listed["SendTrain.motes"] = listed["SendTrain.untold"] = SmallTable(2 * PEERS_MAX, 5)
+        listed["Csl._tree_peers"] = SmallTable(peers, 20)
         # The steps of the order that the radio has, and of those that were given to replace it.
         listed["Csl._steps"] = SmallTable(ORDERS_MAX, 6 + 30 + 13 + 2 * 6)
     return listed
@@ -254,13 +253,9 @@ def _columns(peers: int) -> dict[str, int]:
     )
     by_reading = "Source._owed", "_Stake.receipted"
     by_frame = (
-        "SharedTrain.frames",
-        "SendTrain._frames",
-        "SendCall._bulk",
-        "SendCall._frames",
+        "SendTrain._cars",
         "LinkLayer.train",
         "Transmit.frames",
-        "Station.inbox",
         "LinkLayer.train",
     )
     return (
@@ -269,7 +264,7 @@ def _columns(peers: int) -> dict[str, int]:
         | dict.fromkeys(by_reading, CHOSEN_MAX)
         | dict.fromkeys(by_frame, outbox.TRAIN_FRAMES)
         | dict.fromkeys(("Peer.reply_times", "HearCall._later"), len(REPLY_WAITS))
-        | {"SendCall._messages": outbox._MESSAGES_EACH_MAX}
+        | {"SendCall._parcels": outbox._MESSAGES_EACH_MAX}
     )
 
 

@@ -37,7 +37,7 @@ def lose_acks(field: Field, mote: int, count: int) -> None:
 def sample_often(field: Field) -> None:
     """Each mote then hears the others say so."""
     for mote in field.nodes:
-        field.call(mote).mac.expect_calls("test", 0.25, 0, 600)
+        field.call(mote).layer.expect_calls("test", 0.25, 0, 600)
     assert field.reaches(0, 1) and field.reaches(0, 2)
     field.aired.clear()
     for node in field.nodes.values():
@@ -46,10 +46,10 @@ def sample_often(field: Field) -> None:
 
 def test_a_message_takes_one_call_and_reaches_only_its_callee(field: Field) -> None:
     field.send(0, 1, [note(b"one"), note(b"two")])
-    assert field.nodes[0].mac.is_sending(Note)
-    field.wait(field.nodes[0].mac.latency_s(1) + 0.5)
+    assert field.nodes[0].is_sending()
+    field.wait(field.nodes[0].layer.latency_s(1) + 0.5)
     assert field.nodes[1].got == [(0, b"one"), (0, b"two")] and not field.nodes[2].got
-    assert not field.nodes[0].mac.is_sending(Note)
+    assert not field.nodes[0].is_sending()
     assert len(field.wait(60).aired) == 2
 
 
@@ -75,7 +75,7 @@ def test_a_new_message_is_not_taken_for_the_repeat_of_one_whose_acknowledgement_
     field.send(0, 1, [note(b"old")])
     lose_acks(field, 1, 1)
     if is_cancelled:
-        field.wait(0.5).call(0).mac.cancel(frozenset((Note,)))
+        field.wait(0.5).call(0).layer.cancel(Note, 1)
     field.send(0, 1, [note(b"new")])
     assert frames_at(field.wait(60), 1) == [b"old", b"new"]
 
@@ -98,16 +98,16 @@ def test_a_burst_too_long_for_one_train_arrives_whole_and_in_order(field: Field)
     assert frames_at(field.wait(60), 1) == [parcel.frame for parcel in parcels]
 
 
-def test_a_shared_train_goes_once_and_each_neighbour_hears_its_part(field: Field) -> None:
+def test_a_shared_train_goes_once_and_each_neighbour_hears_it(field: Field) -> None:
     sample_often(field)
     frames = [parcel.frame for parcel in bulk(12)]
-    mac = field.call(0).mac
-    mac.share(list(zip(frames, [[1]] * 4 + [[1, 2]] * 4 + [[2]] * 4, strict=True)))
+    mac = field.call(0).layer
+    mac.share(frames, [1, 2])
     field.send(0, 2, [note(b"had them?")])
     assert not mac.can_share()
     field.wait(10)
     assert [aired.frame for aired in field.aired if aired.frame in frames] == frames
-    assert (frames_at(field, 1), frames_at(field, 2)) == (frames[:8], [*frames[4:], b"had them?"])
+    assert (frames_at(field, 1), frames_at(field, 2)) == (frames, [*frames, b"had them?"])
     assert mac.can_share()
 
 
@@ -115,15 +115,15 @@ def test_a_shared_train_does_not_wait_for_a_neighbour_that_is_gone(field: Field)
     sample_often(field)
     field.switch_off(2)
     frames = [parcel.frame for parcel in bulk(5)]
-    field.call(0).mac.share([(frame, [1, 2]) for frame in frames])
-    assert frames_at(field.wait(10), 1) == frames and field.nodes[0].mac.can_share()
+    field.call(0).layer.share(frames, [1, 2])
+    assert frames_at(field.wait(10), 1) == frames and field.nodes[0].layer.can_share()
 
 
 @pytest.mark.parametrize("erases", [0, 1])
 def test_a_reply_needs_no_wait_for_a_sample_even_if_flash_is_erased_first(field: Field, erases: int) -> None:
     def answer(sender: int, _: bytes) -> None:
         field.flashes[1].erases += erases
-        field.nodes[1].mac.send(note(b"answer"), sender)
+        field.nodes[1].layer.post(note(b"answer"), sender)
 
     field.nodes[1].on_frame = answer
     field.send(0, 1, [note(b"question")])
@@ -133,7 +133,7 @@ def test_a_reply_needs_no_wait_for_a_sample_even_if_flash_is_erased_first(field:
 
 
 def test_a_reply_stands_for_an_acknowledgement_that_was_lost(field: Field) -> None:
-    field.nodes[1].on_frame = lambda sender, _: field.nodes[1].mac.send(note(b"answer"), sender)
+    field.nodes[1].on_frame = lambda sender, _: field.nodes[1].layer.post(note(b"answer"), sender)
     field.lose(lambda sender, _: sender == 1 and not acks(field, 1))
     field.send(0, 1, [note(b"question")])
     field.wait(60)
@@ -151,13 +151,13 @@ def test_two_callers_that_cannot_sense_each_other_both_get_through() -> None:
 
 def test_a_silent_neighbour_is_given_up_and_a_brief_try_is_no_verdict(field: Field) -> None:
     field.switch_off(1)
-    mac = field.nodes[0].mac
+    mac = field.nodes[0].layer
     field.send(0, 1, [note(b"hello?")])
     mac.try_briefly(1)
-    assert field.wait_for(lambda: not mac.is_sending(Note), 120)
+    assert field.wait_for(lambda: not field.nodes[0].is_sending(), 120)
     brief = len(calls(field, 0, 1))
     assert not mac.failures(1)
     field.send(0, 1, [note(b"hello?")])
-    assert field.wait_for(lambda: not mac.is_sending(Note), 120)
+    assert field.wait_for(lambda: not field.nodes[0].is_sending(), 120)
     assert mac.failures(1) == 1 and len(calls(field, 0, 1)) > 2 * brief
     assert field.reaches(0, 2)

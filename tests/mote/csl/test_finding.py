@@ -62,6 +62,13 @@ def test_a_mote_whose_clock_jumps_is_back_within_half_an_hour(board: Board | Non
     assert not unreached(field.wait(6 * HOUR_S), clique(3))
 
 
+@pytest.mark.parametrize("seed", range(2, 6))
+def test_a_jump_of_years_is_not_taken_for_drift(board: Board | None, seed: int) -> None:
+    field = settled(clique(3), board, seed).wait(3 * HOUR_S)
+    field.air.skew(0, 9 * YEAR_S + ODD_S)
+    assert not unreached(field.wait(1_800), clique(3))
+
+
 @pytest.mark.parametrize("jump_s", [3.3, -3.3])
 def test_a_jump_too_small_to_notice_is_found_out(board: Board | None, jump_s: float) -> None:
     field = settled(clique(3), board).wait(3 * HOUR_S)

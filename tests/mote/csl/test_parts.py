@@ -6,7 +6,6 @@ import pytest
 
 from frostline.formats.cc2420 import ON_S_PER_HOUR, TICKS_PER_S
 from frostline.formats.csl import MESSAGES_BYTES, Beacon, pack_beacon
-from frostline.formats.link_hint import LinkHint
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.mote.link.mac import Parcel
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX, NeighbourTable
@@ -25,12 +24,12 @@ from frostline.mote.link_layers.csl.outbox import (
     Outbox,
     Queue,
 )
-from frostline.mote.link_layers.csl.peers import Peers
+from frostline.mote.link_layers.csl.peers import PEERS_MAX, Peers
 from frostline.mote.link_layers.csl.sampler import Sampler
 from frostline.mote.link_layers.csl.search import Search
 from frostline.mote.link_layers.csl.station import Station
 from frostline.mote.link_layers.csl.timing import CYCLE, DENSE, STANDBY, period_of, signed
-from tests.support.csl_field import Bulk, Note, bulk, new_node, note
+from tests.support.csl_field import Note, bulk, new_node, note
 
 SECOND = TICKS_PER_S
 MINUTE = 60 * SECOND
@@ -73,54 +72,57 @@ def test_a_call_keeps_clear_of_firm_steps_alone() -> None:
 
 
 def queue_of(*parcels: Parcel) -> Queue:
-    queue = Queue()
+    outbox = Outbox()
     for parcel in parcels:
-        queue.add(parcel)
-    return queue
+        outbox.add(1, parcel)
+    return outbox.queue_for(1)
+
+
+def call_once(queue: Queue) -> list[bytes]:
+    """What the call and its train bring, if it is acknowledged."""
+    parcels = queue.next_parcels()
+    queue.note_sent(parcels)
+    queue.note_acknowledged()
+    return [frame for parcel in parcels for frame in (*parcel.cars, parcel.frame) if frame]
 
 
 def test_messages_keep_their_order_and_share_a_call_while_they_fit() -> None:
-    parcels = [note(bytes((number,)) * (MESSAGES_BYTES // 2 - 1)) for number in range(3)]
-    queue = queue_of(parcels[0], *parcels)
-    assert queue.next_messages(0) == parcels[:2]
-    queue.note_sent(parcels[:2])
-    queue.note_acknowledged()
-    assert queue.next_messages(0) == parcels[2:]
+    texts = [bytes((number,)) * (MESSAGES_BYTES // 2 - 1) for number in range(3)]
+    queue = queue_of(*map(note, [texts[0], *texts]))
+    assert [call_once(queue), call_once(queue)] == [texts[:2], texts[2:]]
 
 
 @pytest.mark.parametrize("size", [MESSAGES_BYTES - 1, MESSAGES_BYTES, FRAME_BYTES])
 def test_a_message_of_any_length_has_a_way_to_go(size: int) -> None:
-    queue = queue_of(note(bytes(size)))
-    assert queue.train + queue.next_messages(0) == [note(bytes(size))]
+    assert call_once(queue_of(note(bytes(size)))) == [bytes(size)]
 
 
 def test_a_retransmission_carries_just_what_may_have_arrived() -> None:
-    queue = queue_of(note(b"first"))
-    queue.note_sent(queue.next_messages(0))
-    queue.add(note(b"second"))
-    assert queue.next_messages(0) == [note(b"first")]
+    queue = queue_of(first := note(b"first"))
+    queue.note_sent(queue.next_parcels())
+    queue.parcels.append(note(b"second"))
+    assert queue.next_parcels() == [first]
 
 
 def test_a_message_never_overtakes_bulk_frames() -> None:
     queue = queue_of(*bulk(3), note(b"had them?"))
-    assert not queue.next_messages(2)
-    assert queue.next_messages(3) == [note(b"had them?")]
+    assert [call_once(queue), call_once(queue)] == [[parcel.frame for parcel in bulk(3)], [b"had them?"]]
 
 
-def test_a_newer_message_replaces_only_one_of_its_kind() -> None:
-    old, new = (Parcel(text, int, replaces=True) for text in (b"old", b"new"))
-    assert queue_of(old, note(b"other"), new).next_messages(0) == [note(b"other"), new]
+def test_no_message_shares_the_fate_of_anothers_train() -> None:
+    long = note(b"long")
+    long.cars = [b"car"]
+    queue = queue_of(note(b"before"), long, note(b"after"))
+    assert [call_once(queue) for _ in range(3)] == [[b"before"], [b"car", b"long"], [b"after"]]
 
 
-def test_what_is_discarded_goes_whether_or_not_it_has_been_tried() -> None:
-    queue = queue_of(note(b"tried"))
-    queue.note_sent(queue.next_messages(0))
-    for parcel in note(b"waiting"), *bulk(2):
-        queue.add(parcel)
-    queue.discard(frozenset((Note,)))
-    assert not queue.holds(Note) and not queue.is_empty
-    queue.discard(frozenset((Bulk,)))
-    assert queue.is_empty
+def test_what_is_withdrawn_goes_whether_or_not_it_has_been_tried() -> None:
+    queue = queue_of(tried := note(b"tried"))
+    queue.note_sent(queue.next_parcels())
+    queue.parcels += (waiting := note(b"waiting")), note(b"wanted")
+    for parcel in tried, waiting:
+        queue.withdraw(parcel)
+    assert not queue.sent and call_once(queue) == [b"wanted"] and not queue.parcels
 
 
 @pytest.mark.parametrize(
@@ -135,8 +137,8 @@ def test_what_is_discarded_goes_whether_or_not_it_has_been_tried() -> None:
 def test_the_caps_hold_for_all_neighbours_together(flags: dict[str, bool], cap: int) -> None:
     outbox = Outbox()
     for number in range(1_000):
-        outbox.add(number % NEIGHBOURS_MAX, Parcel(number.to_bytes(2), Note, **flags))
-    assert sum(len(queue.train + queue.messages) for queue in outbox.queues.values()) == cap
+        outbox.add(number % PEERS_MAX, Parcel(number.to_bytes(2), Note, **flags))
+    assert sum(len(one.cars) or 1 for queue in outbox.queues.values() for one in queue.parcels) == cap
 
 
 # The sampler, and jumps
@@ -212,13 +214,12 @@ def test_one_stamp_that_does_not_fit_may_be_a_replay_and_two_that_agree_are_a_ju
         assert peer.clock.offset_at(time) == believed
 
 
-def test_a_neighbour_that_is_lost_is_believed_at_once_and_announced() -> None:
-    peers, regained = peers_of(1), []
-    peers.on_regained = regained.append
+def test_a_neighbour_that_is_lost_is_believed_at_once() -> None:
+    peers = peers_of(1)
     peer = peers.table[1]
     peer.failures, peer.lost_at = 3, 0
     peers.meet(1, HOUR, HOUR + 900_000)
-    assert (peer.clock.offset_at(HOUR), peer.failures, regained) == (900_000, 0, [1])
+    assert (peer.clock.offset_at(HOUR), peer.failures) == (900_000, 0)
 
 
 def test_a_crowd_of_strangers_neither_overfills_the_table_nor_pushes_out_a_good_link() -> None:
@@ -302,12 +303,12 @@ def test_a_mote_that_boots_alone_sweeps_at_once_then_ever_more_seldom_but_never_
 
 
 def station_at(clock_s: float) -> Station:
-    return new_node(clock_s).mac.station
+    return new_node(clock_s).layer.station
 
 
 @pytest.fixture
 def old() -> Station:
-    """It knows three neighbours, whose clocks run 20, 40 and 60 ppm fast."""
+    """It knows three neighbours, whose clocks run 20, 40 and 60 ppm fast. The second is faint."""
     station = station_at(0)
     station.clock.note_temperature(-10)
     for clock_s in range(0, 3 * HOUR_S + 1, 1_800):
@@ -315,11 +316,13 @@ def old() -> Station:
         now = station.clock.now
         for mote in 1, 2, 3:
             station.meet(mote, now, round(now + mote * (700_000 + 20e-6 * ticks(clock_s))) % CYCLE, False)
+    for mote, heard in (1, 30), (2, 0), (3, 20):
+        station.links[mote].note_beacons(heard, 30)
     return station
 
 
 def test_a_snapshot_foresees_the_samples_of_the_mote_and_of_its_best_neighbours(old: Station) -> None:
-    fields, new = snapshot.take(old, [3, 1, 99]), station_at(4 * HOUR_S)
+    fields, new = snapshot.take(old), station_at(4 * HOUR_S)
     assert len(fields) == snapshot.FIELDS and snapshot.resume(new, fields)
     old.clock.read(4 * HOUR_S)
     assert abs(signed(new.clock.now - old.clock.now)) < 2
@@ -332,18 +335,18 @@ def test_a_snapshot_foresees_the_samples_of_the_mote_and_of_its_best_neighbours(
 @pytest.mark.parametrize("hour", [2, 100], ids=["from the future", "days old"])
 def test_a_snapshot_that_the_clock_belies_is_not_tried(old: Station, hour: int) -> None:
     new = station_at(hour * HOUR_S)
-    assert not snapshot.resume(new, snapshot.take(old, [1])) and not new.peers.table
+    assert not snapshot.resume(new, snapshot.take(old)) and not new.peers.table
 
 
 @pytest.mark.parametrize("absurd", [-(1 << 48), -1, 0, 1 << 20, 1 << 48])
 def test_no_field_of_a_snapshot_can_give_a_mote_an_impossible_clock_or_neighbour(
     old: Station, absurd: int
 ) -> None:
-    fields = snapshot.take(old, [1])
+    fields = snapshot.take(old)
     for place in range(7):
         new = station_at(4 * HOUR_S)
         snapshot.resume(new, (*fields[:place], absurd, *fields[place + 1 :]))
-        assert abs(new.clock.rate) < 1e-3 and new.peers.table.keys() <= {1}
+        assert abs(new.clock.rate) < 1e-3 and new.peers.table.keys() <= {1, 3}
         assert all(abs(peer.clock.rate_ppm) < 1e3 for peer in new.peers.table.values())
 
 
@@ -385,11 +388,11 @@ def test_a_debt_leaves_the_frames_that_are_kept_for_the_drone() -> None:
     assert budget.take_unproven(is_new=True)
 
 
-def test_a_peer_whose_link_a_hint_has_pushed_out_can_still_report() -> None:
-    station = new_node().mac.station
+def test_a_peer_whose_link_has_been_pushed_out_can_still_report() -> None:
+    station = new_node().layer.station
     for mote in range(1, 1 + station.links.capacity):
         station.meet(mote, 0, 0, False)
-    station.links.recall([LinkHint(99, 20, 90, 90, 1, 1)])
+    station.links.meet(99)
     for mote in list(station.peers.table):
         assert station.meet(mote, 1, 1, False)
         station.take_report(mote, 90)
@@ -402,7 +405,7 @@ def test_a_peer_whose_link_a_hint_has_pushed_out_can_still_report() -> None:
 def test_only_searches_take_a_good_links_place_and_unmeasured_ones_share_it(
     is_search: bool, is_forged: bool, places: int
 ) -> None:
-    station = new_node().mac.station
+    station = new_node().layer.station
     known = list(range(1, 1 + station.links.capacity))
     for mote in known:
         station.meet(mote, mote, 0, False)

@@ -53,7 +53,7 @@ def test_a_mote_with_too_much_to_send_and_one_that_is_asked_too_much_keep_their_
 ) -> None:
     field = settled(clique(4), board)
     for mote in field.nodes:
-        field.call(mote).mac.expect_calls("test", 0.25, 0, 2 * HOUR_S)
+        field.call(mote).layer.expect_calls("test", 0.25, 0, 2 * HOUR_S)
     for turn in range(2 * HOUR_S // 4):
         field.send(1, 0, bulk(50) if turn % 20 == 0 else [note(turn.to_bytes(2))])
         for mote in 2, 3:
@@ -107,7 +107,7 @@ def test_a_train_of_no_frames_cannot_make_a_link_better_than_perfect() -> None:
 def test_jamming_cannot_keep_the_radio_on(period_s: float) -> None:
     field = Field(clique(3)).switch_on(0).wait(600)
     jam(field, 1, 2)
-    field.call(0).mac.expect_calls("test", period_s, 0, 2 * HOUR_S)
+    field.call(0).layer.expect_calls("test", period_s, 0, 2 * HOUR_S)
     field.wait(2 * HOUR_S - 600)
     assert field.peak_on_s[0] > ON_S_PER_HOUR / 2
     assert_within_budgets(field)
@@ -144,7 +144,7 @@ def test_the_drone_is_heard_though_an_order_ends_just_before_a_sample(
     field = settled(clique(2), board)
     for before_s in 0, 0.0005, 0.001, 0.003, 0.02, 0.04, 0.13:
         in_s = next_sample_s(field, 0) - before_s - field.now_s
-        field.call(0).mac.expect_calls("test", 60, 0, in_s)
+        field.call(0).layer.expect_calls("test", 60, 0, in_s)
         field.wait(in_s - 0.1).flashes[0].erases = erases  # which the processor does at the order's end
         assert not is_ever_deaf(field, 20), before_s
 
@@ -156,7 +156,7 @@ def test_the_drone_is_heard_though_a_shared_train_takes_the_place_of_a_sample(bo
         field.wait(next_sample_s(field, 0) + 7.5 - tenths / 10 - field.now_s)
         if field.call(0).budget.bulk_left() < 100:
             field.wait(9 * 60 * 7.5)
-        field.call(0).mac.share([(parcel.frame, [1]) for parcel in bulk(40)])
+        field.call(0).layer.share([parcel.frame for parcel in bulk(40)], [1])
         assert not is_ever_deaf(field, 16), tenths
 
 

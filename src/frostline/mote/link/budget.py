@@ -26,9 +26,6 @@ _CALLS_RESERVE = 40  # more, where each control message takes a call too
 _RESERVED_MIN = 2  # a boot takes what was reserved as sent, so a mote that has just booted asks for little
 _RESERVED_MAX = 64
 _SLOTS_SAVED_AS_ONE = 5
-# Under heavy loss unanswered Joins alone would take the whole budget.
-_JOINS_AT_ONCE = 120
-_JOIN_EVERY_S = 15
 # A drone that flies past hears a mote at least this often, and a replay takes at most a fifth of the budget.
 _UNPROVEN_EVERY_S = 15
 _UNPROVEN_AT_ONCE = 60
@@ -58,7 +55,6 @@ class TxBudget:
         self._slots: list[list[int]] = []  # [slot, frames]
         self._spent = 0
         self._slot_ends_s = 0.0  # in monotonic time. Until then no frame ceases to count
-        self._joins_repaid_s = 0.0  # in monotonic time
         self._unproven = TokenBucket(_UNPROVEN_AT_ONCE, 1 / _UNPROVEN_EVERY_S)
         self._unproven_s = 0.0  # when the last went, in monotonic time
         self._answered_s = self._probed_s = 0.0  # likewise, of those to a call and to a new probe
@@ -114,11 +110,6 @@ class TxBudget:
         return max(self._bulk_budget - self.spent(), 0)
 
     @property
-    def is_low(self) -> bool:
-        """Whether the mote has lately sent too much to be at the middle of another round."""
-        return self.spent() > BULK_BUDGET / 4
-
-    @property
     def is_half_spent(self) -> bool:
         return 2 * self.bulk_left() < BULK_BUDGET
 
@@ -136,14 +127,6 @@ class TxBudget:
             self._reported_slot = self._slot
             self._telemetry.report(BudgetExhausted(is_bulk_only=spent < _BUDGET))
         return False
-
-    def take_join(self) -> bool:
-        """Draw on a token bucket, so that a mote can ask again as soon as the loss is over."""
-        owed_s = max(self._joins_repaid_s - self._clock.monotonic_s, 0) + _JOIN_EVERY_S
-        if owed_s > _JOINS_AT_ONCE * _JOIN_EVERY_S:
-            return False
-        self._joins_repaid_s = self._clock.monotonic_s + owed_s
-        return True
 
     def take_answer(self) -> bool:
         """Whether the answer to a call may go. If so, it is charged."""

@@ -1,8 +1,7 @@
 """How well the link with one neighbour works, in each direction: its packet reception ratio, or PRR.
 
-As in the four-bit link estimator, there are three kinds of evidence. Gaps in the neighbour's sequence numbers
-measure the link from it. Its reports say what it has measured of the link to it, since hearing a neighbour
-does not mean that it hears us. And a question that it answers, or does not, tests that report.
+Gaps in the neighbour's sequence numbers or trains measure the link from it. Its reports say what it has
+measured of the link to it, since hearing a neighbour does not mean that it hears us.
 """
 
 from math import log, sqrt
@@ -29,41 +28,15 @@ _CLOSE_FOLLOWERS = 2  # at such gaps, to believe a step back
 GONE_HOURS = 7  # of silence, after which a link is no longer reported. Routing may still hope for it
 DEAF = 0.05
 _UNREPORTED = 0.7  # of the link from it, until it says
-_REPORT_TRIES = 8  # a report weighs as much as so many tries
 
 
 class LinkEstimator:
     """`missed` is how many of the neighbour's frames went unheard before the first, numbered `sequence`."""
 
-    __slots__ = (
-        "_arrived",
-        "_followers",
-        "_heard",
-        "_reported",
-        "_sequence",
-        "_stray",
-        "_streak",
-        "_tries",
-        "best",
-        "frames",
-        "has_bursts",
-        "load",
-        "prr_in",
-        "prr_min",
-        "prr_out",
-        "prr_round_trip",
-        "sent",
-        "shared",
-        "silent_hours",
-        "told",
-    )
-
     def __init__(self, sequence: int, missed: float = 0) -> None:
         self.frames = 1  # heard lately
         self.silent_hours = 0  # that have ended since it was heard
-        self.load = 0
         self.shared = -1  # neighbours that the two have in common, if it has listed its own
-        self.has_bursts = False  # which measure it well
         self.best = 0.0  # the most that `prr_min` has surely been, by bursts
         self.told = 0.0  # how well it thinks that we hear it
         self.sent = 1.0 + min(missed, _FEW_FRAMES)
@@ -72,15 +45,13 @@ class LinkEstimator:
         self._streak = 0  # frames in a row with none lost
         self._stray: int | None = None  # the last number, if it was out of step
         self._followers = 0
-        self._reported: float | None = None
-        self._tries = self._arrived = 0.0  # since that report
+        self.reported = 0.0  # what the neighbour last said of the link to it
         self._estimate()
 
     def _estimate(self) -> None:
         """These are read far more often than they change. They are low while there is little to go by."""
         self.prr_in = prr_in = max(self._heard - _DOUBTED_FRAMES, _DOUBTED_FRAMES) / (self.sent + 1)
-        told = _UNREPORTED * prr_in if self._reported is None else self._reported
-        self.prr_out = prr_out = (_REPORT_TRIES * told + self._arrived) / (_REPORT_TRIES + self._tries)
+        self.prr_out = prr_out = self.reported or _UNREPORTED * prr_in
         self.prr_round_trip = prr_in * prr_out  # the inverse of the link's ETX
         self.prr_min = min(prr_in, prr_out)
 
@@ -101,28 +72,24 @@ class LinkEstimator:
         """Whether the last frame was a new one, as far as its number shows."""
         return self._stray is None
 
-    def note_sequence(self, sequence: int, may_fade: bool = False) -> None:
+    def note_sequence(self, sequence: int) -> None:
         gap = (sequence - self._sequence) % _SEQUENCES
         if 0 < gap <= _GAP_MAX:
-            self._count(sequence, gap, may_fade)
+            self._count(sequence, gap)
             return
         step = (sequence - self._stray) % _SEQUENCES if self._stray is not None else 0
         self._followers = self._followers + 1 if 0 < step <= _CLOSE_GAP else 0
         self._stray = sequence
         if 0 < gap < _SEQUENCES // 2 and 0 < step <= _GAP_MAX:
-            self._count(sequence, max(step, _FEW_FRAMES), may_fade)
+            self._count(sequence, max(step, _FEW_FRAMES))
         elif self._followers >= _CLOSE_FOLLOWERS:
             self._sequence = sequence
             self._stray = None
 
-    def _count(self, sequence: int, gap: int, may_fade: bool) -> None:
-        """The length of a fade says nothing of the link, so then any run of losses counts as a usual one.
-
-        That leaves the PRR while the link is alive. If losses are independent after all, it is unbiased.
-        """
+    def _count(self, sequence: int, gap: int) -> None:
         self._sequence = sequence
         self._stray = None
-        self.sent += 1 + self.sent / max(self._heard, 1) if may_fade and gap > 1 else gap
+        self.sent += gap
         self._heard += 1
         self._estimate()
         self._streak = streak = self._streak + 1 if gap == 1 else 0
@@ -143,13 +110,13 @@ class LinkEstimator:
     def note_burst(self, heard: float, sent: float) -> None:
         """A link layer that announces its frames knows how many it missed, and needs no numbers."""
         self.note_beacons(heard, sent)
-        self.best = max(self.best, self.prr_min - self.standard_error)
+        if self.prr_min > self.best:
+            self.best = max(self.best, self.prr_min - self.standard_error)
 
     def note_beacons(self, heard: float, sent: float) -> None:
         """As `note_burst`, of frames that do not show that the neighbour hears this mote."""
         self.frames += 1
         self.silent_hours = 0
-        self.has_bursts = True
         if sent:
             self._add(heard, sent)
 
@@ -169,24 +136,10 @@ class LinkEstimator:
         """Take it to be as good both ways as it has been."""
         self.recall(max(self.best, self.prr_in), _RESTORED_FRAMES, max(self.best, self.prr_out))
 
-    @property
-    def reported(self) -> float:
-        """What the neighbour last said of the link to it, or 0."""
-        return self._reported or 0.0
-
     # To the neighbour
 
     def take_report(self, prr: float) -> None:
-        """The neighbour has counted those of our tries that it heard, so they are not counted again."""
-        self._reported = min(max(prr, DEAF), 1.0)
-        self._tries = self._arrived = 0.0
-        self._estimate()
-
-    def note_tries(self, tries: int, was_answered: bool) -> None:
-        """Count the tries of a question. Some went unanswered only because the answer was lost."""
-        answer_lost = self.prr_out * (1 - self.prr_in) / (1 - self.prr_round_trip)
-        self._tries += tries
-        self._arrived += 1 + (tries - 1) * answer_lost if was_answered else 0
+        self.reported = min(max(prr, DEAF), 1.0)
         self._estimate()
 
     # Both ways
@@ -194,7 +147,7 @@ class LinkEstimator:
     @property
     def is_known(self) -> bool:
         """Whether there is more to go by than a first few frames, which may follow a long absence."""
-        return self._reported is not None or self.sent > _FEW_FRAMES + _GAP_MAX
+        return self.reported > 0 or self.sent > _FEW_FRAMES + _GAP_MAX
 
     @property
     def standard_error(self) -> float:
@@ -209,6 +162,4 @@ class LinkEstimator:
         self.best = max(self.best - _BEST_LOST_AN_HOUR, 0.0)
         self.frames //= 2
         self.silent_hours = min(self.silent_hours + 1, GONE_HOURS)
-        self._tries /= 2
-        self._arrived /= 2
         self._estimate()

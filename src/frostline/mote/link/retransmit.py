@@ -1,55 +1,18 @@
 """Sending something again and again until it is answered."""
 
-from frostline.formats.value import Value
 from frostline.mote.time.timers import STEP_S, Action, Timers
 
-_SLOW_TRIES = 45
 
+class RetryPolicy:
+    """How many times to send, and how long to wait for an answer at first."""
 
-class RetryPolicy(Value):
-    """How many times to send, and how long to wait for an answer."""
-
-    def __init__(
-        self, tries: int, first_wait_s: float = STEP_S, slow_tries: int = 0, slow_wait_s: float = 0.0
-    ) -> None:
+    def __init__(self, tries: int, first_wait_s: float = STEP_S) -> None:
         self.tries = tries
         self.first_wait_s = first_wait_s
-        self.slow_tries = slow_tries  # the last of `tries`, which are far apart
-        self.slow_wait_s = slow_wait_s
-
-    def fields(self) -> tuple[int, float, int, float]:
-        return self.tries, self.first_wait_s, self.slow_tries, self.slow_wait_s
-
-    def short(self) -> "RetryPolicy":
-        """For when there is somewhere else to turn."""
-        return RetryPolicy(self.tries * 2 // 5, self.first_wait_s, self.slow_tries, self.slow_wait_s)
 
     def no_faster_than(self, wait_s: float) -> "RetryPolicy":
         """For a neighbour that wakes only so often."""
-        return RetryPolicy(self.tries, max(self.first_wait_s, wait_s), self.slow_tries, self.slow_wait_s)
-
-    def slower_by(self, wait_s: float) -> "RetryPolicy":
-        return RetryPolicy(self.tries, self.first_wait_s + wait_s, self.slow_tries, self.slow_wait_s)
-
-    def outlasting(self, spell_s: float) -> "RetryPolicy":
-        """For when the link may be dead for so long, and then come back."""
-        return RetryPolicy(self.tries + _SLOW_TRIES, self.first_wait_s, _SLOW_TRIES, spell_s / _SLOW_TRIES)
-
-    def wait_s(self, tries: int) -> float:
-        """The wait after that many tries. It grows, in case the silence is only a slow neighbour."""
-        quick_tries = self.tries - self.slow_tries
-        if tries >= quick_tries:
-            return self.slow_wait_s
-        return self.first_wait_s + STEP_S * tries * 3 / max(quick_tries, 18)
-
-
-class _Attempt:
-    """What is being sent."""
-
-    def __init__(self, send: Action, policy: RetryPolicy, give_up: Action) -> None:
-        self.send = send
-        self.policy = policy
-        self.give_up = give_up
+        return RetryPolicy(self.tries, max(self.first_wait_s, wait_s))
 
 
 class Retransmitter:
@@ -57,11 +20,11 @@ class Retransmitter:
 
     def __init__(self, timers: Timers) -> None:
         self._timers = timers
-        self._attempt: _Attempt | None = None
+        self._attempt: tuple[Action, RetryPolicy, Action] | None = None
         self._tries = 0
 
     def start(self, send: Action, policy: RetryPolicy, give_up: Action) -> None:
-        self._attempt = _Attempt(send, policy, give_up)
+        self._attempt = send, policy, give_up
         self._tries = 0
         self._again()
 
@@ -74,11 +37,12 @@ class Retransmitter:
         self._timers.cancel(self._again)
 
     def _again(self) -> None:
-        attempt = self._attempt
-        assert attempt
-        if self._tries == attempt.policy.tries:
-            attempt.give_up()
+        """The wait grows, in case the silence is only a slow neighbour."""
+        assert self._attempt
+        send, policy, give_up = self._attempt
+        if self._tries == policy.tries:
+            give_up()
             return
-        self._timers.after(attempt.policy.wait_s(self._tries), self._again)
+        self._timers.after(policy.first_wait_s + STEP_S * self._tries / 6, self._again)
         self._tries += 1
-        attempt.send()
+        send()

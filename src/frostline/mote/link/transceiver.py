@@ -12,11 +12,7 @@ from frostline.mote.link.layer import EVERYONE, LinkContext, LinkLayer
 from frostline.mote.link.mac import Parcel
 from frostline.mote.link.retransmit import RetryPolicy
 
-# What a link costs for the extra tries that a call takes. The square keeps large branches off poor links,
-# while the error in estimating a good one counts for little.
 _CALLS_MAX = 4  # for one message, on average, over the poorest link that promise 7 counts on
-_CALL_HOPS = 10.0
-_CALL_HOPS_SQUARED = 120.0
 _NO_SEQUENCE = -1
 
 
@@ -34,11 +30,10 @@ class Transceiver:
         self.layer = layer
         self.is_addressed = layer.is_addressed
         self.says_hellos = layer.needs_hellos or not layer.is_addressed
-        self.overhears = layer.overhears
         self.opened = 0  # authentic frames, by which a host can tell that its key is the neighbours'
         self._sequence = 0
         self._numbered: frozenset[type] = frozenset(KINDS)
-        if not layer.overhears:
+        if layer.is_addressed:
             self._numbered = frozenset((Hello,) if layer.needs_hellos else ())
 
     def send(self, message: Message, to: Sequence[int] = EVERYONE) -> None:
@@ -60,17 +55,10 @@ class Transceiver:
         else:
             parcel.end(False)
 
-    def link_cost(self, neighbour: int) -> float:
-        """In hops. Calls and headers must cross both ways, so there a lossy link costs far more."""
-        neighbours = self.neighbours
-        tries = 1.0 if self.overhears else (neighbours.typical_prr / neighbours[neighbour].prr_min) ** 2
-        extra = max(tries - 1, 0)
-        return neighbours.link_cost(neighbour) + _CALL_HOPS * extra + _CALL_HOPS_SQUARED * extra**2
-
-    def paced(self, policy: RetryPolicy, neighbour: int, timeout_scale: float = 1.0) -> RetryPolicy:
+    def paced(self, policy: RetryPolicy, neighbour: int) -> RetryPolicy:
         """The policy, slowed so that each try has had time to reach the neighbour before the next."""
         calls = min(1 / self.neighbours[neighbour].prr_round_trip, _CALLS_MAX) if self.is_addressed else 1.0
-        return policy.no_faster_than(calls * self.layer.latency_s(neighbour) / timeout_scale)
+        return policy.no_faster_than(calls * self.layer.latency_s(neighbour))
 
     def receive(self, sender: int, frame: bytes) -> Message | None:
         """The frame's message, if it is authentic."""
@@ -84,6 +72,6 @@ class Transceiver:
         return message
 
     def skip(self, sender: int, frame: bytes) -> None:
-        """Count a codeword that is not worth opening."""
+        """Count a frame that the round opens itself."""
         self.layer.note_bytes(len(frame) + OVERHEAD_BYTES)
         self.neighbours.note_frame(sender, _NO_SEQUENCE)

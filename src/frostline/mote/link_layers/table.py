@@ -3,11 +3,11 @@
 from frostline.designs import Designs
 from frostline.formats.limits import DIRECT
 from frostline.mote.link.layer import LinkLayer
-from frostline.mote.link_layers.round_link import RoundLink
+from frostline.mote.link_layers.csl.layer import Csl
 
 LINK_LAYERS: Designs[type[LinkLayer]] = Designs(
     "link layer",
-    {DIRECT: LinkLayer, "csl": RoundLink},
+    {DIRECT: LinkLayer, "csl": Csl},
     rivals={
         "csl-mesh": "mesh_time.layer:MeshTimeLink",
         "csma": "csma:Csma",

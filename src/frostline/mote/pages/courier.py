@@ -99,7 +99,7 @@ class Courier:
         self._undelivered: list[tuple[int, type, bytes]] = []
 
     def parcel_of(self, hop: Hop) -> Parcel:
-        parcel = Parcel(hop.pack(self.radio.layer.mesh_key), hop.kind, hop.kind is Fragment, hop.at > 0)
+        parcel = Parcel(hop.pack(self.radio.layer.mesh_key), hop.kind, hop.kind is Fragment)
         parcel.wants_reply = False
         return parcel
 
@@ -113,7 +113,7 @@ class Courier:
         if not 0 < len(cars) <= self.radio.budget.bulk_left():
             return
         if layer.can_share():
-            layer.share([(car, motes) for car in cars])
+            layer.share(cars, motes)
             self.sharers = list(motes)
         elif layer.overhears:
             for at in range(0, len(motes), SHARERS_MAX):
@@ -169,7 +169,8 @@ class Courier:
     def take_frame(self, sender: int, frame: bytes) -> bool:
         """Return whether that may have made anything due at once."""
         radio = self.radio
-        radio.skip(sender, frame)
+        if not radio.layer.acknowledges:  # or it has counted the frame itself
+            radio.skip(sender, frame)
         if sender in self.ways.silent:
             self.ways.silent.remove(sender)
         hop = hops.open_hop(radio.layer.mesh_key, sender, radio.mote, frame)
@@ -252,15 +253,19 @@ class Courier:
         )
         if is_own and digest in self._arrived:
             return b"", 0
-        cars = self._take_cars(origin, tag, self.radio.layer.train)
-        numbers = range(FIRST_CAR, FIRST_CAR + count)
-        parts = list(filter(None, map(cars.get, numbers)))
-        if len(parts) < count:
-            return b"", sum([1 << (number - FIRST_CAR) for number in numbers if not cars.get(number)])
-        self._arriving.pop()
-        message = head + b"".join(parts)
-        if hops.digest_of(self.radio.layer.mesh_key, message) != digest:
-            return b"", (1 << count) - 1
+        layer = self.radio.layer
+        message = head + b"".join([car[2:] for car in layer.train]) if len(layer.train) == count else b""
+        if not message or hops.digest_of(layer.mesh_key, message) != digest:  # it did not all come at once
+            cars = self._take_cars(origin, tag, layer.train)
+            numbers = range(FIRST_CAR, FIRST_CAR + count)
+            parts = list(filter(None, map(cars.get, numbers)))
+            if len(parts) < count:
+                return b"", sum([1 << (number - FIRST_CAR) for number in numbers if not cars.get(number)])
+            self._arriving.pop()
+            message = head + b"".join(parts)
+            if hops.digest_of(layer.mesh_key, message) != digest:
+                return b"", (1 << count) - 1
+        self.has_grown |= count > 2
         if is_own:
             self._arrived = self._arrived[1 - _ARRIVED_MAX :] + [digest]
         return message, 0

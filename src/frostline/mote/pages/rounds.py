@@ -75,7 +75,7 @@ class PageRounds:
         if not hint or len(hint.fields) != layer.hint_fields + HINT_FIELDS:
             return False
         self._hinted = tuple([to_signed(field) for field in hint.fields])
-        return layer.resume_time(self._hinted[:-HINT_FIELDS], ())
+        return layer.resume_time(self._hinted[:-HINT_FIELDS])
 
     def start(self, has_resumed: bool) -> None:
         if not self._mote.state.is_first_boot and 0 <= self._mote.state.down_s < SHORT_OUTAGE_S:

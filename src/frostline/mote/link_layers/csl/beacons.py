@@ -59,16 +59,16 @@ class SendBeacon(Step):
         self._began = began
         self._number = number
         self._window = window
+        self._report: tuple[tuple[int, ...], bool] = (), False
+        if number >= BEACONS - _REPORTING and not wake_ups:
+            station.links.refresh()
+            self._report = station.links.links_to_tell()
 
     def action(self) -> Action | None:
         station = self._station
         if not station.budget.bulk_left():
             return None
-        links: tuple[int, ...] = ()
-        lists_all = False
-        if self._number >= BEACONS - _REPORTING and not self._aim.wake_ups:
-            station.links.refresh()
-            links, lists_all = station.links.links_to_tell()
+        links, lists_all = self._report
         aim = self._aim
         at = station.clock.tick(aim.call_at)
         beacon = Beacon(

@@ -1,19 +1,22 @@
 """Being called. The radio acknowledges a call by itself. This hears its train, and delivers both."""
 
 from collections.abc import Callable
+from math import inf
 from typing import Final
 
 from frostline.formats.csl import Call, Train, open_call
+from frostline.mote.link.layer import LinkLayer
 from frostline.mote.link.orders import SAMPLE_TICKS, ticks
 from frostline.mote.link.timed_orders import Action, Heard, Outcome, Receive
 from frostline.mote.link_layers.csl.agenda import Step
-from frostline.mote.link_layers.csl.outbox import TRAIN_FRAMES
+from frostline.mote.link_layers.csl.outbox import TRAIN_FRAMES, Outbox
 from frostline.mote.link_layers.csl.peers import Peer
 from frostline.mote.link_layers.csl.station import Station
 from frostline.mote.link_layers.csl.timing import (
     CALL_TICKS,
     CYCLE,
     FRAME_TICKS,
+    GAP,
     REPLY_WAITS,
     STANDBY_PERIOD,
     guard_after,
@@ -30,14 +33,19 @@ _ACK_WEIGHT: Final = 1 / 12  # of each, in the share that is lost
 
 
 class Callee:
-    """`on_reply` is told when a neighbour calls at a reply time, which shows that it had this mote's call."""
+    """`deliver` is given the sender, the train and the messages of each exchange."""
 
     def __init__(
-        self, station: Station, on_reply: Callable[[Peer], None], train_room: Callable[[int], int]
+        self,
+        station: Station,
+        outbox: Outbox,
+        deliver: Callable[[int, list[bytes], list[bytes]], None],
+        layer: LinkLayer,
     ) -> None:
         self.station = station
-        self.train_room = train_room
-        self.on_reply = on_reply
+        self.outbox = outbox
+        self.layer = layer
+        self._deliver = deliver
 
     def await_call(self, sender: int, at: float) -> None:
         """A wake-up frame has named that time."""
@@ -48,18 +56,21 @@ class Callee:
         if times:
             self.station.agenda.add(HearCall(self, sender, times[0], agreed_at, times[1:]))
 
-    def take_call(self, heard: Heard) -> Peer | None:
+    def take_call(self, heard: Heard, asked_at: float = -inf) -> bool:
+        """Return whether it is one. A reply shows that the call of `asked_at` has arrived."""
         station = self.station
         call = open_call(station.key, heard.sender, station.mote, heard.frame)
         if call is None:
-            return None
+            return False
         time = station.clock.during(heard.tick)
         if heard.sender not in station.links.table:
             station.peers.make_room_for(heard.sender)
         if (peer := station.meet(heard.sender, time, call.stamp, call.is_unsteady)) is None:
-            return None
+            return False
         peer.level = call.level
         station.take_report(peer.mote, call.percent_in)
+        if asked_at >= peer.called_at and (queue := self.outbox.queues.get(peer.mote)) and queue.sent:
+            queue.note_acknowledged()
         train = call.train
         if train is None:
             self.deliver(peer, call, [], time + CALL_TICKS)
@@ -70,17 +81,17 @@ class Callee:
                     station.agenda.remove(step)
             if len(awaited) < _TRAINS_MAX:
                 station.agenda.add(HearTrain(self, peer, call, train, time))
-        return peer
+        return True
 
-    def deliver(self, peer: Peer, call: Call, train: list[bytes] | None, ended: float) -> None:
+    def deliver(self, peer: Peer, call: Call, train: list[bytes], ended: float) -> None:
         """If nothing came of its train, the call may come again, and is then no repeat."""
         is_repeat = call.sequence == peer.sequence_in and ended - peer.sequence_in_at < _REPEATS_WITHIN
         if call.train is None:
             self.station.acks_lost += _ACK_WEIGHT * (is_repeat - self.station.acks_lost)
-        if train is not None:
+        if train or not call.train:
             peer.sequence_in, peer.sequence_in_at = call.sequence, ended
-        peer.reply_times = [] if call.hangs_up else [ended + wait for wait in REPLY_WAITS]
-        self.station.inbox.append((peer.mote, train, [] if is_repeat else call.messages))
+        peer.reply_times = [] if call.hangs_up else [ended + REPLY_WAITS[0], ended + REPLY_WAITS[1]]
+        self._deliver(peer.mote, train, [] if is_repeat else call.messages)
 
 
 class HearCall(Step):
@@ -105,17 +116,15 @@ class HearCall(Step):
         ack = None
         if station.budget.frames_left():
             is_named = self._later is None
-            ack = station.ack_for(self._sender, round(self._at) % CYCLE) if is_named else station.ack()
+            ack = station.ack_for(self._sender, round(self._at) % CYCLE) if is_named else station.last_ack
         give_up = max(at + self._guard + 1, start + SAMPLE_TICKS)
         purpose = "woken" if self._later is None else "replies"
         return Receive(start, give_up, give_up + FRAME_TICKS, self._sender, purpose, ack=ack)
 
     def finish(self, outcome: Outcome) -> None:
-        peer = self._callee.take_call(outcome.heard[0]) if outcome.heard else None
-        if peer is None:
+        asked_at = -inf if self._later is None else self._agreed_at
+        if not (outcome.heard and self._callee.take_call(outcome.heard[0], asked_at)):
             self.miss()
-        elif self._later is not None and self._agreed_at >= peer.called_at:
-            self._callee.on_reply(peer)
 
     def miss(self) -> None:
         self._callee.await_reply(self._sender, self._later or [], self._agreed_at)
@@ -131,27 +140,32 @@ class HearTrain(Step):
         self._callee = callee
         self._call = call
         self._frames = min(max(train.frames, 1), TRAIN_FRAMES)
+        # A shared train goes whether or not the acknowledgement came, and long after the link was last tried.
+        is_shared = train.delay > CALL_TICKS + GAP + 2 * train.reply_wait
+        self._patience = train.ticks + 2 * guard if is_shared else _FRAMES_UNHEARD_MAX * FRAME_TICKS
+        self._ticks = train.ticks
         self._ends = called_at + train.delay + train.ticks + train.reply_wait
 
     def action(self) -> Action:
-        """With room for no frame it takes one all the same, since the messages are delivered only then."""
-        self._frames = max(self._callee.train_room(self._frames), 1)
+        """With room for no frame it takes one all the same, so that the messages are answered."""
+        self._frames = max(self._callee.layer.train_room(self._frames), 1)
         clock = self._callee.station.clock
         start, until = clock.tick(self.start), clock.tick(self.end)
-        give_up = min(start + _FRAMES_UNHEARD_MAX * FRAME_TICKS, until)
+        give_up = min(start + self._patience, until)
         return Receive(start, give_up, until, self.peer.mote, "trains", self._frames)
 
     def finish(self, outcome: Outcome) -> None:
         links = self._callee.station.links
         if outcome.heard and (link := links.table.get(self.peer.mote)):
-            links.watch_for_recovery(
-                link, round(_TRAIN_WEIGHT * len(outcome.heard)), round(_TRAIN_WEIGHT * self._frames)
-            )
+            if link.has_fallen:
+                links.watch_for_recovery(
+                    link, round(_TRAIN_WEIGHT * len(outcome.heard)), round(_TRAIN_WEIGHT * self._frames)
+                )
             link.note_burst(_TRAIN_WEIGHT * len(outcome.heard), _TRAIN_WEIGHT * self._frames)
         if outcome.heard:
             self._callee.deliver(self.peer, self._call, [one.frame for one in outcome.heard], self._ends)
-        elif self._frames < _FRAMES_UNHEARD_MAX or self._call.hangs_up or len(self._call.messages) > 1:
+        elif self._patience >= self._ticks or self._call.hangs_up or len(self._call.messages) > 1:
             self.miss()
 
     def miss(self) -> None:
-        self._callee.deliver(self.peer, self._call, None, self._ends)
+        self._callee.deliver(self.peer, self._call, [], self._ends)

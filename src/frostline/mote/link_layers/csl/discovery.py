@@ -109,7 +109,9 @@ class Discovery:
         """A wake-up frame for anyone has named that time."""
         station = self._station
         may_be_sweep = at > station.clock.now + 2 * period_of(DENSE)
-        station.agenda.add(HearBeacon(self, station, sender, at, 0 if may_be_sweep else _SWEEP_BEACONS))
+        peer = station.peers.table.get(sender)
+        if may_be_sweep or not (peer and at < peer.followed_until):
+            station.agenda.add(HearBeacon(self, station, sender, at, 0 if may_be_sweep else _SWEEP_BEACONS))
 
     def on_beacon(self, heard: Heard) -> None:
         station = self._station
@@ -127,9 +129,13 @@ class Discovery:
             self._keep_alive.call_lost()
         wants_more = peer.stray is not None or station.links[peer.mote].sent < _MEASURED_FRAMES
         if wants_more and beacon.number + 1 < BEACONS:
-            for step in [step for step in station.agenda.steps if isinstance(step, MeasureLink)]:
-                if step.peer is peer or station.peers.table.get(step.peer.mote) is not step.peer:
+            for step in list(station.agenda.steps):
+                if isinstance(step, MeasureLink) and (
+                    step.peer.mote == peer.mote or step.peer.mote not in station.peers.table
+                ):
                     station.agenda.remove(step)
+            if not is_news and beacon.number < CALLING:  # two stamps give its rate
+                peer.followed_until = time + CALLING_TICKS - time_in_series(peer.mote, beacon.number)
             number = max(beacon.number + 1, CALLING)
             station.agenda.add(MeasureLink(station, peer, number, time, beacon.number, (0, 0)))
         if is_news and beacon.is_search and not self._is_sending():

@@ -82,7 +82,7 @@ class KeepAlive:
     def call_back(self, peer: Peer, wait: float) -> None:
         """However poor the link seems, since it may only be unmeasured."""
         queue = self._outbox.queue_for(peer.mote)
-        if queue.is_empty:
+        if not queue.parcels:
             queue.is_keep_alive = True
             queue.not_before = self._station.clock.now + wait
 

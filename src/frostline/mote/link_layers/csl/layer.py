@@ -4,7 +4,7 @@ timing.py       the times on which motes agree
 link_clock.py   this mote's clock;  clock_model.py  a neighbour's;  peers.py  all that is known of a neighbour
 sampler.py      how often to sample
 agenda.py       the steps that have been agreed with neighbours
-outbox.py       what waits;  aim.py  where a call is put;  caller.py, callee.py  the ends of an exchange
+outbox.py       what waits;  aim.py  where a call is put;  caller.py, trains.py, callee.py  an exchange
 keep_alive.py   calls to idle and to silent neighbours
 beacons.py      frames for anyone;  discovery.py  finding and being found;  search.py  when to sweep
 jumps.py        a clock that keeps jumping;  snapshot.py  what outlasts a reboot
@@ -16,16 +16,20 @@ from collections.abc import Callable, Sequence
 from math import inf
 from typing import ClassVar, Final
 
-from frostline.formats.cc2420 import TICKS_PER_S
+from frostline.formats.cc2420 import BYTE_S, TICKS_PER_S
+from frostline.formats.csl import is_authentic, read_call
+from frostline.formats.frames import Copy, Hello
+from frostline.formats.hops import is_car
 from frostline.formats.ordering import dict_in_order
-from frostline.mote.link.context import LinkContext
+from frostline.mote.link.layer import LinkContext, LinkLayer
 from frostline.mote.link.mac import Parcel
-from frostline.mote.link.orders import SAMPLE_TICKS, ticks
+from frostline.mote.link.orders import SAMPLE_TICKS, Result, ticks
 from frostline.mote.link.timed_orders import ANYONE, Action, Heard, Outcome, TimedOrder, Transmit
+from frostline.mote.link_layers.csl import snapshot
 from frostline.mote.link_layers.csl.agenda import NOTICE, Step
 from frostline.mote.link_layers.csl.beacons import SendBeacon
-from frostline.mote.link_layers.csl.callee import HearCall
-from frostline.mote.link_layers.csl.caller import Caller
+from frostline.mote.link_layers.csl.callee import Callee, HearCall
+from frostline.mote.link_layers.csl.caller import BRIEF_TRIES, Caller
 from frostline.mote.link_layers.csl.clock_model import COMPENSATED
 from frostline.mote.link_layers.csl.discovery import Discovery, HearBeacon
 from frostline.mote.link_layers.csl.drone_cover import ExtraSample, cover_for_drone
@@ -51,68 +55,119 @@ ORDERS_MAX: Final = 3  # that are remembered: the radio's, one on its way, and o
 _ENGAGED: Final = 3 * GAP // 2  # before a firm step, in which it takes no samples
 _AWAITED_MAX: Final = 8  # calls and beacons, since anybody can send a wake-up frame
 _CHECK_WITHIN: Final = ticks(12 * 60)  # for a call to each neighbour, when the clock is in doubt
+_HINT_EVERY: Final = ticks(2 * 3_600)
+_WITH_ALL: Final = ticks(30)  # a first boot so early in the survey is everybody's
+_LATENCY_MIN_S: Final = 1.5  # a relay that samples often is busy for about so long with a batch
 
 
-class Csl:
-    """Implements `Mac`. The mote calls `read_clock` first, and `next_order` last."""
+class Csl(LinkLayer):
+    """The mote calls `read_clock` first, and `poll` last."""
 
     station_type: ClassVar[type[Station]] = Station
+    is_addressed = True
+    acknowledges = True
+    shares_bursts = True
+    overhears = False
+    hint_fields = snapshot.FIELDS
 
-    def __init__(self, context: LinkContext, train_room: Callable[[int], int]) -> None:
-        config = context.config
-        self.station = station = self.station_type(
-            config.mote, config.mesh_key, context.rng, context.budget, context.neighbours, context.is_member
-        )
-        self.outbox = Outbox()
+    def __init__(self, context: LinkContext) -> None:
+        super().__init__(context)
+        context.budget.allow_for_calls()
+        self.station = station = self.station_type(context)
+        self.waiting = Outbox()
+        self._is_first_boot = context.is_first_boot
         self._on_time = OnTime(context.budget)
-        self._keep_alive = KeepAlive(station, self.outbox)
-        self._caller = Caller(station, self._keep_alive, self.outbox, train_room)
+        self._keep_alive = KeepAlive(station, self.waiting)
+        self._callee = Callee(station, self.waiting, self._take_exchange, self)
+        self._caller = Caller(station, self._keep_alive, self.waiting, self._callee)
         self.discovery = Discovery(station, self._keep_alive, self._on_time)
-        station.peers.on_doubt = self.doubt_clock
+        station.peers.on_doubt = self._doubt_clock
         self._steps: dict[Action, Step] = dict_in_order()  # of the orders that the radio may have
         self._frames_ordered = 0  # at most, by any of those
         self._committed_at = inf  # when the radio begins the action of the last order
         self._busy_since = inf  # the start of a step that has just ended
         self._has_news = True
+        self._hint: tuple[int, ...] = ()
+        self._hint_until = -inf
+        self._tree_peers: Sequence[int] = ()
+        self._hint_celsius: int | None = None
+
+    @staticmethod
+    def messages_in(frame: bytes) -> list[bytes]:
+        call = read_call(frame)
+        return call.messages if call else [frame]
+
+    def is_under(self, key: bytes, sender: int, frame: bytes) -> bool:
+        return is_authentic(key, sender, self.station.mote, frame)
+
+    # A boot
+
+    def time_hint(self) -> tuple[int, ...]:
+        """It changes with the clock's rate, so that a reboot leaves the samples where they were."""
+        clock = self.station.clock
+        if clock.now >= self._hint_until or clock.celsius != self._hint_celsius:
+            self._hint = snapshot.take(self.station, self._tree_peers)
+            self._hint_until, self._hint_celsius = clock.now + _HINT_EVERY, clock.celsius
+        return self._hint
+
+    def renew_hint(self, peers: Sequence[int]) -> None:
+        self._hint_until, self._tree_peers = -inf, peers
+
+    def resume_time(self, hint: tuple[int, ...]) -> bool:
+        if not snapshot.resume(self.station, hint):
+            snapshot.keep_as_lost(self.station, hint)
+            return False
+        self._hint, self._hint_until = hint, self.station.clock.now + _HINT_EVERY / 8
+        return True
+
+    def start(self, deliver: Callable[[int, bytes], None]) -> None:
+        self._deliver = deliver
+        if self._hint:
+            self.note_connected(lacks_motes=True)
+            self._note_absence(-inf)
+        else:
+            self.discovery.boot(self.boots_with_all())
+
+    def boots_with_all(self) -> bool:
+        return self._is_first_boot and self.station.clock.hardware < _WITH_ALL
 
     # The protocol's side
 
-    def send(self, parcel: Parcel, to: int) -> None:
+    def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
+        for mote in to or self.station.links.worth_calling():
+            parcel = Parcel(frame, kind, kind is Copy, is_relayed=True)
+            parcel.wants_reply = kind is not Hello
+            self.post(parcel, mote)
+
+    def post(self, parcel: Parcel, to: int) -> None:
         peer = self.station.peers.table.get(to)
         if peer and not (peer.failures and self.station.clock.now < peer.held_until):
-            self.outbox.add(to, parcel)
+            self.waiting.add(to, parcel)
             self._has_news = True
         else:
             parcel.end(False)
 
     def withdraw(self, parcel: Parcel, to: int) -> None:
-        if queue := self.outbox.queues.get(to):
+        if queue := self.waiting.queues.get(to):
             queue.withdraw(parcel)
             self._has_news = True
 
-    def acknowledge_with(self, note: int) -> None:
-        self.station.ack_note = note
-        self._has_news = True
-
-    def share(self, burst: list[tuple[bytes, Sequence[int]]]) -> None:
-        self._caller.share(burst)
-        self._has_news = True
-
-    def can_share(self) -> bool:
-        return self._caller.shared is None
+    def cancel(self, kind: type, neighbour: int) -> None:
+        if queue := self.waiting.queues.get(neighbour):
+            for parcel in [one for one in queue.parcels if one.kind is kind]:
+                self.withdraw(parcel, neighbour)
+                parcel.end(False)
 
     def try_briefly(self, neighbour: int) -> None:
-        if queue := self.outbox.queues.get(neighbour):
-            queue.is_brief = len(queue.messages) + len(queue.sent or ()) == 1 and not queue.train
+        if (queue := self.waiting.queues.get(neighbour)) and queue.parcels:
+            queue.parcels[-1].tries = BRIEF_TRIES
 
-    def cancel(self, kinds: frozenset[type], neighbour: int | None = None) -> None:
-        for mote, queue in self.outbox.queues.items():
-            if neighbour is None or mote == neighbour:
-                queue.discard(kinds)
-                self._has_news = True
+    def can_share(self) -> bool:
+        return not (self._caller.shared and self._caller.shared.motes)
 
-    def is_sending(self, kind: type) -> bool:
-        return any(queue.holds(kind) for queue in self.outbox.queues.values())
+    def share(self, cars: list[bytes], motes: list[int]) -> None:
+        self._caller.share(cars, motes)
+        self._has_news = True
 
     def expect_calls(self, reason: str, period_s: float, in_s: float, for_s: float) -> None:
         start = self.station.clock.now + in_s * TICKS_PER_S
@@ -125,12 +180,8 @@ class Csl:
 
     def latency_s(self, neighbour: int) -> float:
         peer = self.station.peers.table.get(neighbour)
-        return period_of(self.station.sampler.level_of(peer) if peer else STANDBY) / TICKS_PER_S
-
-    def measure(self, neighbour: int) -> None:
-        if peer := self.station.peers.table.get(neighbour):
-            self._keep_alive.call_back(peer, 0)
-            self._has_news = True
+        period = period_of(self.station.sampler.level_of(peer) if peer else STANDBY)
+        return max(1.5 * period / TICKS_PER_S, _LATENCY_MIN_S)
 
     def note_connected(self, lacks_motes: bool) -> None:
         """If it was cut off until now, the neighbours that it lost meanwhile are on the side it has met."""
@@ -139,12 +190,15 @@ class Csl:
             self._keep_alive.call_lost(search.connected_at)
         search.note_connected(now, lacks_motes)
 
-    def note_absence(self, since: float = -inf) -> None:
+    def rejoin(self) -> None:
+        self._doubt_clock(-inf)
+
+    def _note_absence(self, since: float) -> None:
         """It has been down or paused since then, and may need wide windows to find its neighbours again."""
         self._keep_alive.renew()
-        self.doubt_clock(since)
+        self._doubt_clock(since)
 
-    def doubt_clock(self, since: float = -inf) -> None:
+    def _doubt_clock(self, since: float) -> None:
         """It may have jumped since then, or all may be well. The neighbours' answers will tell."""
         station = self.station
         station.peers.doubted_at = station.clock.now
@@ -155,15 +209,33 @@ class Csl:
 
     # The radio's side
 
-    def take_outcome(self, outcome: Outcome) -> None:
+    def read_clock(self, clock_s: float) -> None:
+        self.station.clock.read(clock_s)
+
+    def expects_jumps(self) -> bool:
+        return self.station.jumps.is_unsteady
+
+    def allow_for_line(self, s_per_byte: float) -> None:
+        self.station.line_s_per_byte = s_per_byte
+
+    def resume(self, result: Result) -> None:
+        if isinstance(result, Outcome):
+            self._take_outcome(result)
+        else:
+            self._take_interruption()
+        self._steps.clear()
+        self._frames_ordered, self._committed_at, self._has_news = 0, inf, True
+
+    def _take_outcome(self, outcome: Outcome) -> None:
         station = self.station
+        station.key = self.mesh_key
+        self.air_bytes += outcome.on_s / BYTE_S
         self._on_time.charge(outcome.frames_sent, outcome.on_s)
         if outcome.celsius is not None:
             station.peers.wander = COMPENSATED
             station.clock.note_temperature(outcome.celsius)
         action, heard = outcome.order.action, outcome.heard
         step = self._steps.get(action) if action else None
-        self._end_orders()
         if heard:
             station.listened_at = station.clock.now
         if step and (outcome.has_acted or outcome.was_missed):
@@ -186,28 +258,27 @@ class Csl:
         if station.clock.now >= self.discovery.due_at + (_ORDER_MAX if heard else 0):
             self.discovery.poll()
 
-    def take_interruption(self) -> None:
+    def _take_interruption(self) -> None:
         """The mote was paused or its clock has jumped, so nobody can say what the radio did."""
         self._on_time.charge_unknown(self._frames_ordered)
-        self._end_orders()
         self.station.agenda.steps.clear()
         self.station.agenda.add(ExtraSample(self.station))
         self._caller.shared = None
-        for queue in self.outbox.queues.values():
+        for queue in self.waiting.queues.values():
             queue.aim = None
         self.station.jumps.note_jump()
-        self.note_absence(self.station.clock.before)
+        self._note_absence(self.station.clock.before)
 
-    def take_back_order(self) -> None:
-        """The radio has not been given the last."""
+    def hold_back(self) -> None:
         self._committed_at = inf
         self._has_news = True
 
-    def _end_orders(self) -> None:
-        self._steps.clear()
-        self._frames_ordered = 0
-        self._committed_at = inf
-        self._has_news = True
+    def _take_exchange(self, sender: int, train: list[bytes], messages: list[bytes]) -> None:
+        if train and is_car(train[0]):
+            self.train, train = train, []
+        for frame in train + messages:
+            self._deliver(sender, frame)
+        self.train = []
 
     def _take_sampled(self, heard: Heard) -> None:
         station = self.station
@@ -215,7 +286,7 @@ class Csl:
             if heard.to == ANYONE:
                 self.discovery.on_beacon(heard)
             else:
-                self._caller.callee.take_call(heard)
+                self._callee.take_call(heard)
             return
         at = station.clock.during(heard.rendezvous)
         awaited = 0
@@ -229,58 +300,51 @@ class Csl:
         if heard.to == ANYONE:
             self.discovery.await_beacon(heard.sender, at)
         else:
-            self._caller.callee.await_call(heard.sender, at)
+            self._callee.await_call(heard.sender, at)
 
-    def next_order(self) -> TimedOrder | None:
-        """A new order, if the radio has none, or if anything has changed and there is time to tell it."""
-        if not self._has_news:
-            return None
+    def poll(self) -> None:
+        """Give an order if the radio has none, or if anything has changed and there is time to tell it."""
         station = self.station
+        if not self._has_news and station.ack_note == self.ack_note:
+            return
         now, sampler = station.clock.now, station.sampler
         if now >= self._committed_at:
-            return None
+            return
+        station.key, station.next_key, station.ack_note = self.mesh_key, self.next_key, self.ack_note
+        has_time = station.listened_at < now  # so no neighbour waits
         if self._keep_alive.due_at <= now + TICKS_PER_S:
             self._keep_alive.poll()
         has_frames = station.budget.frames_left() > 0
         if not has_frames:
-            for mote in list(self.outbox.queues):
-                self.outbox.give_up(mote)
+            for mote in list(self.waiting.queues):
+                self.waiting.give_up(mote)
         sampler.update(has_frames)
         cover_for_drone(station, min(self._busy_since, now))
-        self._has_news, self._busy_since = False, inf
         longest = _UNSTEADY_ORDER_MAX if now < station.jumps.unsteady_until else _ORDER_MAX
         until = min(now + longest, sampler.changes_at, self._keep_alive.due_at)
-        order = TimedOrder(
-            sampler.sampling, station.ack() if has_frames else None, None, station.clock.tick(until) + 1, True
-        )
-        step = self._add_action(order, until) if station.agenda.steps or self.outbox.queues else None
+        ack = station.ack() if has_frames else None
+        self.order = order = TimedOrder(sampler.sampling, ack, None, station.clock.tick(until) + 1, True)
+        on_ticks, frames, self._committed_at = 0.0, 1, inf
+        if (station.agenda.steps or self.waiting.queues) and (step := self._add_action(order, until)):
+            until, on_ticks, frames = step.start, step.end - step.start, step.frames
+            self._committed_at = until - NOTICE
+            if step.is_firm and until < now + _ENGAGED:
+                order.sampling = None
         # What the order may spend is reserved on flash, so that no crash can make the budget forget it.
-        if step and step.is_firm and step.start < now + _ENGAGED:
-            order.sampling = None
-            frames = max(step.frames, frames_for(step.end - step.start))
-        else:
-            on_ticks = (
-                (step.start if step else until) - now
-            ) / sampler.period * SAMPLE_TICKS + _JAMMED_SAMPLE
-            frames = (
-                max(step.frames, frames_for(on_ticks + step.end - step.start))
-                if step
-                else frames_for(on_ticks)
-            )
-            frames += 0 if station.listened_at == now else _EXCHANGE_FRAMES
+        on_ticks += (until - now) / sampler.period * SAMPLE_TICKS + _JAMMED_SAMPLE
+        frames = max(frames, frames_for(on_ticks)) + _EXCHANGE_FRAMES * has_time
         station.budget.planned = self._frames_ordered = max(self._frames_ordered, frames)
-        self._committed_at = step.start - NOTICE if step else inf
-        return order
+        self._has_news, self._busy_since = False, inf
 
     def _add_action(self, order: TimedOrder, until: float) -> Step | None:
         """Of the first step that is possible, unless that comes well after the order's end."""
-        agenda, now = self.station.agenda, self.station.clock.now
+        agenda, now, latest = self.station.agenda, self.station.clock.now, until + 2 * GAP
         while True:
             step = agenda.first(now)
-            if step and step.start > until + 2 * GAP:
+            if step and step.start > latest:
                 step = None
-            if self.outbox.queues and not (step and step.is_firm and step.start < now + _ENGAGED):
-                step = self._caller.next_call(step.start if step else until + 2 * GAP) or step
+            if self.waiting.queues and not (step and step.is_firm and step.start < now + _ENGAGED):
+                step = self._caller.next_call(step.start if step else latest) or step
             if step is None:
                 return None
             if action := step.action():

@@ -16,6 +16,7 @@ from frostline.mote.link_layers.csl.timing import CYCLE
 # A tuning-fork crystal's rate falls with the square of its distance from its turnover temperature.
 _TURNOVER_CELSIUS: Final = 25
 _SLOWER_PER_CELSIUS_SQUARED: Final = 0.034e-6
+_STEP_MAX: Final = 360 * CYCLE  # twelve hours. Beyond that, many a jump would pass for drift
 
 
 class LinkClock:
@@ -40,13 +41,13 @@ class LinkClock:
         self.changes += 1
 
     def read(self, clock_s: float) -> None:
-        """A step back of the hardware clock counts as no time."""
+        """A step back of the hardware clock counts as no time, and so do the whole cycles of a vast one."""
         hardware = floor(clock_s * TICKS_PER_S)
         step = hardware - self.hardware
-        if step >= 0:
+        if 0 <= step < _STEP_MAX:
             self.lead += step * self.rate
         else:
-            self.lead -= step
+            self.lead -= step if step < 0 else step - step % CYCLE
             self.changes += 1
         self.hardware = hardware
         self.before = self.now

@@ -6,6 +6,7 @@ from typing import Final
 from frostline.formats.csl import MESSAGES_BYTES
 from frostline.formats.ordering import dict_in_order
 from frostline.mote.link.mac import Parcel
+from frostline.mote.link_layers.csl.agenda import Step
 from frostline.mote.link_layers.csl.aim import Aim
 
 TRAIN_FRAMES: Final = 56  # so that a train is over within a quarter of a second
@@ -18,94 +19,54 @@ _MESSAGES_EACH_MAX: Final = 6
 
 
 class Queue:
-    """For one neighbour. A message is retransmitted until it is acknowledged, and a train is sent once."""
+    """For one neighbour. A parcel is retransmitted until it is acknowledged, and its cars then go once."""
 
     def __init__(self) -> None:
-        self.train: list[Parcel] = []
-        self.messages: list[Parcel] = []
-        self.sent: list[Parcel] | None = None  # the messages of a call that has yet to be acknowledged
-        self.is_brief = False  # what waits is worth only a try or two
+        self.parcels: list[Parcel] = []
+        self.sent = 0  # the first so many were in a call that has yet to be acknowledged
         self.is_keep_alive = False  # the call is due even if nothing waits
         self.tries = 0
-        self.misses = 0  # tries that have failed, or found the channel busy
+        self.has_missed = False  # a try has failed, or found the channel busy
         self.aim: Aim | None = None  # of the next try at a sample
-        self.is_slow = False  # that is at a slow sample
+        self.call: Step | None = None  # that try, until anything changes
+        self.is_slow = False  # it is at a slow sample
         self.slow_try_at = -inf  # the last such that has failed, until its follow-up samples have been tried
         self.not_before = -inf
 
-    @property
-    def is_empty(self) -> bool:
-        return not (self.train or self.messages or self.sent)
-
-    def add(self, parcel: Parcel) -> None:
-        self.is_brief = False
-        if is_long(parcel):
-            if parcel not in self.train:
-                self.train.append(parcel)
-        elif parcel not in self.messages and parcel not in (self.sent or ()):
-            if parcel.replaces:
-                self.messages = [other for other in self.messages if other.kind is not parcel.kind]
-            self.messages.append(parcel)
-            if len(self.messages) > _MESSAGES_EACH_MAX:
-                self.messages.pop(0).end(False)
-
-    def holds(self, kind: type) -> bool:
-        return any(parcel.kind is kind for parcel in self.messages + (self.sent or []))
-
-    def discard(self, kinds: frozenset[type]) -> None:
-        self.train = [parcel for parcel in self.train if parcel.kind not in kinds]
-        self.messages = [parcel for parcel in self.messages if parcel.kind not in kinds]
-        self.sent = [parcel for parcel in self.sent or () if parcel.kind not in kinds] or None
-
     def withdraw(self, parcel: Parcel) -> None:
-        self.messages = [other for other in self.messages if other is not parcel]
-        self.sent = [other for other in self.sent or () if other is not parcel] or None
+        if parcel in self.parcels:
+            self.sent -= self.parcels.index(parcel) < self.sent
+            self.parcels.remove(parcel)
+            self.call = None
 
-    def next_messages(self, train_frames: int) -> list[Parcel]:
-        """For a call with so many bulk frames. Messages ask about those, so never overtake them.
-
-        A message with cars goes alone, since it is lost if they all are.
-        """
-        if self.sent is not None:
-            return self.sent
-        room = MESSAGES_BYTES if train_frames >= len(self.train) else 0
-        messages: list[Parcel] = []
-        for parcel in self.messages:
+    def next_parcels(self) -> list[Parcel]:
+        """For one call. A parcel with cars goes alone, since it is lost if they all are."""
+        parcels = self.parcels
+        if self.sent or len(parcels) < 2:
+            return parcels[: self.sent or 1]
+        room, count = MESSAGES_BYTES, 0
+        for parcel in parcels:
             room -= len(parcel.frame) + 1
-            if room < 0 or (parcel.cars and (train_frames or messages)):
+            if room < 0 or parcel.cars:
                 break
-            messages.append(parcel)
-            if parcel.cars:
-                break
-        return messages
+            count += 1
+        return parcels[: count or 1]
 
-    def note_sent(self, messages: list[Parcel]) -> None:
+    def note_sent(self, parcels: list[Parcel]) -> None:
         """They may have arrived, so every retransmission carries just those that are still wanted."""
-        if self.sent is None:
-            sent = []
-            for parcel in messages:
-                if parcel in self.messages:
-                    self.messages.remove(parcel)
-                    sent.append(parcel)
-            self.sent = sent or None
-
-    def first(self) -> Parcel | None:
-        waiting = self.sent or self.messages
-        return waiting[0] if waiting else None
+        self.sent = 0
+        for parcel in parcels:
+            self.sent += parcel in self.parcels
 
     def note_acknowledged(self, note: int = 0) -> None:
-        for parcel in self.sent or ():
+        for _ in range(self.sent):
+            parcel = self.parcels.pop(0)
             parcel.ack_note, parcel.misses = note, self.tries
             parcel.end(True)
-        self.sent = None
-        self.is_keep_alive = False
-        self.tries = self.misses = 0
-        self.aim = None
+        self.sent = self.tries = 0
+        self.is_keep_alive = self.has_missed = False
+        self.aim = self.call = None
         self.not_before = self.slow_try_at = -inf
-
-
-def is_long(parcel: Parcel) -> bool:
-    return parcel.is_bulk or len(parcel.frame) >= MESSAGES_BYTES
 
 
 class Outbox:
@@ -115,36 +76,47 @@ class Outbox:
         self.queues: dict[int, Queue] = dict_in_order()
 
     def queue_for(self, mote: int) -> Queue:
-        if mote not in self.queues:
-            self.queues[mote] = Queue()
-        return self.queues[mote]
+        """Which is about to change."""
+        queue = self.queues[mote] = self.queues.get(mote) or Queue()
+        queue.call = None
+        return queue
 
     def add(self, mote: int, parcel: Parcel) -> None:
-        if is_long(parcel):
-            has_room = self._frames_free(parcel.is_relayed) > 0
-        else:
-            count, size = 1, len(parcel.frame)
-            for queue in self.queues.values():
-                for other in queue.messages + (queue.sent or []):
-                    count, size = count + 1, size + len(other.frame)
-            has_room = count <= MESSAGES_MAX and size <= MESSAGES_BYTES_MAX
-            if parcel.cars:
-                parcel.cars = parcel.cars[: min(self._frames_free(parcel.is_relayed), TRAIN_FRAMES)]
-        if has_room:
-            self.queue_for(mote).add(parcel)
+        """A frame that no call is to carry becomes the car of an empty one."""
+        queue = self.queue_for(mote)
+        waiting = queue.parcels
+        if parcel.is_bulk or len(parcel.frame) >= MESSAGES_BYTES:
+            if not self._cars_free(parcel.is_relayed) or any(parcel.frame in one.cars for one in waiting):
+                return
+            last = waiting[-1] if len(waiting) > queue.sent else parcel
+            if not last.frame and last.is_relayed == parcel.is_relayed and len(last.cars) < TRAIN_FRAMES:
+                last.cars = list(last.cars) + [parcel.frame]
+                return
+            cars = [parcel.frame]
+            parcel = Parcel(b"", parcel.kind, is_relayed=parcel.is_relayed)
+            parcel.cars = cars
+        elif parcel.cars:
+            parcel.cars = parcel.cars[: min(self._cars_free(parcel.is_relayed), TRAIN_FRAMES)]
+        elif waiting and not parcel.on_end and any(parcel.frame == one.frame for one in waiting):
+            return
+        count, size = 1, len(parcel.frame)
+        for other in self.queues.values():
+            for one in other.parcels:
+                count, size = count + 1, size + len(one.frame)
+        if count <= MESSAGES_MAX and size <= MESSAGES_BYTES_MAX and len(waiting) < _MESSAGES_EACH_MAX:
+            waiting.append(parcel)
         else:
             parcel.end(False)
 
-    def _frames_free(self, are_relayed: bool) -> int:
+    def _cars_free(self, are_relayed: bool) -> int:
         free = RELAYED_FRAMES_MAX if are_relayed else TRAIN_FRAMES_MAX
         for queue in self.queues.values():
-            free -= sum([other.is_relayed for other in queue.train]) if are_relayed else len(queue.train)
-            for other in queue.messages + (queue.sent or []):
-                if other.is_relayed or not are_relayed:
-                    free -= len(other.cars)
+            for parcel in queue.parcels:
+                if parcel.is_relayed or not are_relayed:
+                    free -= len(parcel.cars)
         return max(free, 0)
 
     def give_up(self, mote: int) -> None:
         if queue := self.queues.pop(mote, None):
-            for parcel in (queue.sent or []) + queue.messages:
+            for parcel in queue.parcels:
                 parcel.end(False)

@@ -13,7 +13,6 @@ from frostline.mote.link_layers.csl.timing import REBOOT_ERROR, ROUNDING, STANDB
 PEERS_MAX: Final = 24  # which is what the RAM has room for
 _PRESUMED_ALIVE: Final = ticks(10 * 3_600)
 _HOPE_MIN: Final = 1 / 3
-_LONG_LOST: Final = ticks(10 * 60)  # for less, a neighbour was mostly just busy or unlucky
 _CONFIRMED_WITHIN: Final = ticks(10 * 60)  # a second stamp that late says too little of the first
 _NO_NEWS: Final = ticks(1)  # and one that soon says nothing of a rate
 
@@ -30,6 +29,7 @@ class Peer:
         self.level = STANDBY  # as it said then
         self.is_unsteady = False  # likewise
         self.session = -1  # of its last beacon
+        self.followed_until = -inf  # its series is being followed, so its calling beacons are no news
         self.failures = 0  # series of calls in a row that it has not answered
         self.lost_at = self.held_until = -inf  # the first of those ended; no other begins
         self.keep_alive_at = inf
@@ -47,7 +47,7 @@ class Peer:
 
 
 class Peers:
-    """A peer for each link of the neighbour table. `on_regained` is told of one that was long lost."""
+    """A peer for each link of the neighbour table."""
 
     def __init__(self, links: NeighbourTable, is_member: Callable[[int], bool]) -> None:
         self._is_member = is_member
@@ -58,7 +58,6 @@ class Peers:
         self.own_jump_until = -inf  # after a sweep, in which it may learn by how much
         self.table: dict[int, Peer] = dict_in_order()
         self.on_doubt: Callable[[float], None] = _ignore
-        self.on_regained: Callable[[int], None] = _ignore
 
     def meet(self, mote: int, time: float, stamp: float, expects_jump: bool = False) -> Peer | None:
         """Note a stamped frame that began at that time. None if the table has no room for its sender."""
@@ -73,7 +72,7 @@ class Peers:
             peer = self.table[mote] = Peer(mote, ClockModel(time, offset, self.wander))
         elif not self._take_stamp(peer, time, offset, expects_jump):
             return peer
-        self.note_heard(peer, time)
+        peer.heard_at, peer.failures = time, 0
         return peer
 
     def make_room_for(self, sender: int) -> None:
@@ -130,13 +129,6 @@ class Peers:
         for peer in self.table.values():
             if peer is not found and (peer.failures or (is_alone and peer in known)):
                 peer.clock.shift(jump)
-
-    def note_heard(self, peer: Peer, time: float) -> None:
-        was_lost = peer.failures > 0 and time > peer.lost_at + _LONG_LOST
-        peer.heard_at = time
-        peer.failures = 0
-        if was_lost:
-            self.on_regained(peer.mote)
 
     def is_kept(self, mote: int) -> bool:
         """Whether the link is worth keeping in step while nothing uses it."""

@@ -27,9 +27,14 @@ _OFFSET_ERROR: Final = ticks(0.003)
 _RATE_ERROR_PPM: Final = 2.0
 
 
-def take(station: Station, best: Sequence[int]) -> tuple[int, ...]:
-    clock = station.clock
-    peers = [_pack(station, station.peers.table[mote]) for mote in best if mote in station.peers.table]
+def take(station: Station, first: Sequence[int] = ()) -> tuple[int, ...]:
+    clock, known = station.clock, station.peers.table
+    ranked = [
+        (mote not in first, -link.prr_min, mote)
+        for mote, link in station.links.table.items()
+        if link.prr_in * _PRRS >= 1 and mote in known
+    ]
+    peers = [_pack(station, known[mote]) for _, _, mote in sorted(ranked)[:_PEERS]]
     own = [clock.hardware, round(clock.lead) % CYCLE, round(clock.rate * 1e9)]
     return tuple(own + (peers + [0] * _PEERS)[:_PEERS])
 

@@ -1,12 +1,12 @@
 """What the parts of the link layer share."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from math import inf
-from typing import TYPE_CHECKING, ClassVar, Final
+from typing import ClassVar, Final
 
-from frostline.coding.primitives import Random
 from frostline.formats.csl import Ack, pack_ack
-from frostline.mote.link.neighbours import NeighbourTable, percent
+from frostline.mote.link.context import LinkContext
+from frostline.mote.link.neighbours import percent
 from frostline.mote.link.orders import ticks
 from frostline.mote.link_layers.csl.agenda import Agenda
 from frostline.mote.link_layers.csl.jumps import Jumps
@@ -14,47 +14,35 @@ from frostline.mote.link_layers.csl.link_clock import LinkClock
 from frostline.mote.link_layers.csl.peers import Peer, Peers
 from frostline.mote.link_layers.csl.sampler import Sampler
 
-if TYPE_CHECKING:
-    from frostline.mote.link.budget import TxBudget
-
 _MEASURED_FRAMES: Final = 8  # an estimate from fewer is not worth telling
 
 _LINE_BYTES_PER_FRAME = 20  # besides its own: addresses, a tick, and framing
 
 
 class Station:
-    """One mote's tables. `inbox` has the sender, the train and the messages of each finished exchange."""
+    """One mote's tables."""
 
     clock_type: ClassVar[type[LinkClock]] = LinkClock  # a rival keeps time in another way
     peers_type: ClassVar[type[Peers]] = Peers
 
-    def __init__(
-        self,
-        mote: int,
-        key: bytes,
-        rng: Random,
-        budget: "TxBudget",
-        links: NeighbourTable,
-        is_member: Callable[[int], bool],
-    ) -> None:
-        self.mote = mote
-        self.key = key
+    def __init__(self, context: LinkContext) -> None:
+        self.mote = mote = context.config.mote
+        self.key = context.config.mesh_key
         self.next_key = b""  # which the drone has handed out, and the mesh may or may not be using
-        self.rng = rng
-        self.budget = budget
-        self.links = links
+        self.rng = context.rng
+        self.budget = context.budget
+        self.links = context.neighbours
         self.clock = self.clock_type(mote)
         self.sampler = Sampler(self.clock)
         self.jumps = Jumps(self.clock, self.sampler)
-        self.peers = self.peers_type(links, is_member)
+        self.peers = self.peers_type(self.links, context.is_member)
         self.agenda = Agenda()
         self.line_s_per_byte = 0.0  # between the processor and its radio
         self.listened_at = -inf  # as far as an outcome has shown
-        self.inbox: list[tuple[int, list[bytes] | None, list[bytes]]] = []  # None: all of it was lost
         self.ack_note = 0
         # Of its recent acknowledgements. Where loss comes in bursts few are, however poor the links.
         self.acks_lost = 0.0
-        self._ack = b""  # for any caller,
+        self.last_ack = b""  # for any caller,
         self._ack_of = b"", 0, False, 0  # with this key, level, unsteadiness and note
 
     def line_ticks(self, frames: Sequence[bytes]) -> int:
@@ -78,10 +66,14 @@ class Station:
         return percent(link.prr_in) if link.sent > _MEASURED_FRAMES else 0
 
     def take_report(self, mote: int, percent_out: int) -> None:
-        if (link := self.links.meet(mote)) is None:  # a peer may outlast its link in a full table
+        link = self.links.table.get(mote) or self.links.meet(mote)
+        if link is None:  # a peer may outlast its link in a full table
             return
-        if percent_out and percent_out / 100 != link.prr_out:
+        if percent_out and percent_out / 100 != link.reported:
             link.take_report(percent_out / 100)
+        elif link.best:
+            link.frames, link.silent_hours = link.frames + 1, 0
+            return
         if percent_out and link.sent < _MEASURED_FRAMES / 2:  # until it is measured, it is as its reverse
             link.note_burst(_MEASURED_FRAMES * link.reported, _MEASURED_FRAMES)
         link.note_burst(0, 0)  # a call that is lost leaves no trace, so one that comes shows nothing
@@ -95,8 +87,8 @@ class Station:
             self.ack_note,
         )
         if of != self._ack_of:
-            self._ack, self._ack_of = pack_ack(key, self.mote, Ack(level, is_unsteady, None, 0, note)), of
-        return self._ack
+            self.last_ack, self._ack_of = pack_ack(key, self.mote, Ack(level, is_unsteady, None, 0, note)), of
+        return self.last_ack
 
     def ack_for(self, caller: int, stamp: int) -> bytes:
         ack = Ack(self.sampler.level, self.jumps.is_unsteady, stamp, self.report_on(caller), self.ack_note)

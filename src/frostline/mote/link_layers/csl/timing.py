@@ -26,7 +26,7 @@ CALL_TICKS: Final = FRAME_TICKS + TURN_TICKS + air_ticks(ACK_BYTES_MAX)  # at mo
 REPLY_WAITS: Final = GAP, 8 * GAP
 # Callers that meet at a slow sample would wait long for the next, and meet again. So a mote that senses
 # anything there takes a few *follow-up* samples at a faster level, and each caller tries one of those.
-SLOW: Final = 6
+SLOW: Final = STANDBY
 FOLLOW_UP: Final = 2
 FOLLOW_UP_SAMPLES: Final = 8
 ROUNDING: Final = 3  # ticks, by which two motes may differ on an instant that they have just agreed
