@@ -92,7 +92,7 @@ class NoCopy(NamedTuple):
 
 @named("to tag number checksum pieces data", bytes)
 class Copy(NamedTuple):
-    """That one of so many pieces of those shares. `checksum` changes if they do."""
+    """That one of so many pieces of those shares. `checksum` is of all their bytes."""
 
     to: int
     tag: int

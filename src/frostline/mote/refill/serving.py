@@ -85,24 +85,18 @@ class CopyServer:
             self._radio.send(answer, (sender,))
 
     def _send(self, to: int, request: CopyRequest, shares: list[Held]) -> None:
-        """A request for a piece beyond the last gets that, and so learns that they have changed."""
-        size = sum([held.size for held in shares])
-        pieces = -(-size // _PIECE_BYTES)
-        places = b"".join([held.name + held.position.to_bytes(5, "big") for held in shares])
-        checksum, first = crc32(places) & _DIGEST_BITS, min(request.piece, pieces - 1)
-        number, skip, data = first, first * _PIECE_BYTES, b""
+        """A request for a piece beyond the last gets an empty one, and so learns that they have changed."""
+        start, stop = request.piece * _PIECE_BYTES, (request.piece + PIECES_AT_ONCE) * _PIECE_BYTES
+        size, checksum, data = 0, 0, b""
         for held in shares:
-            if skip >= held.size:
-                skip -= held.size
-                continue
             for item in self._state.holdings.items_of(held):
-                data, skip = data + item[skip:], max(skip - len(item), 0)
-                while data and len(data) >= min(_PIECE_BYTES, size - number * _PIECE_BYTES):
-                    copy = Copy(to, request.tag, number, checksum, pieces, data[:_PIECE_BYTES])
-                    self._radio.send(copy, (to,))
-                    number, data = number + 1, data[_PIECE_BYTES:]
-                    if number == first + PIECES_AT_ONCE:
-                        return
+                if start < size + len(item) and size < stop:
+                    data += item[max(start - size, 0) : stop - size]
+                size, checksum = size + len(item), crc32(item, checksum)
+        pieces = -(-size // _PIECE_BYTES)
+        for at in range(0, len(data) or 1, _PIECE_BYTES):
+            number, piece = min(request.piece, pieces) + at // _PIECE_BYTES, data[at : at + _PIECE_BYTES]
+            self._radio.send(Copy(to, request.tag, number, checksum, pieces, piece), (to,))
 
     def _carry(self, client: int, request: CopyRequest) -> bool:
         """Return False if there is no peer. After one that was silent it takes the next."""

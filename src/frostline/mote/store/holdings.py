@@ -13,14 +13,13 @@ from frostline.mote.store.watch import Watch
 
 
 class Held:
-    """One share of one page. It is so many records from that position on, and `size` bytes as items."""
+    """One share of one page. It is so many records from that position on."""
 
     def __init__(self, name: bytes, stream: Stream, position: int) -> None:
         self.name = name
         self.stream = stream
         self.position = position
         self.records = 0
-        self.size = 0
 
 
 class Holdings:
@@ -51,7 +50,6 @@ class Holdings:
         yield from self._in(store.copies, max(store.copies.start_by(since_s), withheld[1]), COPY)
 
     def _in(self, stream: Stream, start: int, kind: int) -> Iterator[Held]:
-        framing = 2 + (page_log.COPY_HEAD_BYTES - page_log.NAMED_BYTES) * (kind == SHARE)
         held = None
         for one in stream.entries(start, skips_unread=True):
             record = one.record
@@ -62,7 +60,6 @@ class Holdings:
                     held = Held(page_log.name_in(record), stream, one.position)
                 if held and held.name == page_log.name_in(record):
                     held.records += 1
-                    held.size += framing + len(record)
                     if record[0] & CLOSES_SHARE:
                         yield held
                         held = None
@@ -72,7 +69,8 @@ class Holdings:
         left = held.records
         for one in held.stream.entries(held.position, skips_unread=True):
             record = one.record
-            if not (left and record and one.is_sure):
+            follows = not one.before if left < held.records else one.position == held.position
+            if not (left and record and one.is_sure and follows):
                 return
             left -= 1
             copy = record if page_log.is_copy(record) else page_log.copy_record(self._mote, record)
