@@ -146,7 +146,7 @@ class _Siege:
             return [sender, own], 0
         self._reached["by a detour"] += 1
         others = rng.choices([own, *(mote for mote, _ in self._recent)], k=rng.randint(1, 2))
-        at = rng.randint(0, len(others))
+        at = rng.randint(len(others) - 1, 1)
         return [*others[:at], sender, own, *others[at:]], at
 
     def _hostile_message(self) -> tuple[int, Any]:

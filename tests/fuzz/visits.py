@@ -58,7 +58,7 @@ def _besiege_a_mote(rng: random.Random, recorded: Recording, cases: int, reached
         challenge = host.mote._visit_server._challenge
         request = invent(rng, rng.choice(get_args(visit.Request)), likely)
         if isinstance(request, visit.LogRequest) and rng.random() < 0.7:
-            request = request._replace(stream=rng.randrange(2), form=rng.randrange(4))
+            request = request._replace(stream=rng.randrange(3), form=rng.randrange(5))
         frame = Exchange(key, challenge, request).request_frame(rng.getrandbits(rng.choice([0, 0, 64])))
         frame = rng.choices([frame, mutate(rng, frame), rng.randbytes(len(frame))], [8, 1, 1])[0]
         if burst := host.call("handle_request", frame):

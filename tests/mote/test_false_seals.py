@@ -12,6 +12,7 @@ from frostline.formats import hops
 from frostline.formats.frames import Hello
 from frostline.formats.marks import HERE, HOLDS, SURE
 from frostline.formats.reading import sign_reading
+from frostline.formats.roster import Roster
 from frostline.formats.waves import CARGO_BYTES, RANK_BYTES, Offer, Report, Wave
 from frostline.mote.events import RoundDecided
 from frostline.mote.ports import ReadingEvent
@@ -23,6 +24,7 @@ from tests.support.scripted_round import (
     answer_for,
     changed,
     frames_of,
+    has_voted,
     joined,
     offer_for,
     report_for,
@@ -33,7 +35,7 @@ from tests.support.scripted_round import (
     told,
     wait_for,
 )
-from tests.support.small_mesh import SURVEY
+from tests.support.small_mesh import MOTES, SURVEY
 from tests.support.stages import branch_of
 
 COUSIN = 3  # a neighbour in another branch of the tree
@@ -71,7 +73,28 @@ def test_a_reading_does_not_seal_one_vote_short_of_a_promise(
     assert host.notices == ([] if is_one_short else [ReadingEvent(reading, "sealed")])
 
 
+@pytest.mark.parametrize("members", [45, 46])
+def test_a_closed_page_does_not_seal_under_a_new_roster_that_is_short_of_a_quorum(host, members) -> None:
+    host.offer()
+    for repeat, motes in enumerate((MOTES, members)):
+        wait_for(host, lambda repeat=repeat: (one := branch_of(host.mote)) and one.wave.repeat == repeat)
+        marks = HERE | (HOLDS | SURE) * repeat
+        tell(host, CHILD, report_for(branch_of(host.mote).wave, 2, range(1, motes), marks))
+        if not repeat:
+            wait_for(host, lambda: told(host, Offer))
+            host.mote.roster.commit(Roster.of(1, range(members), MOTES))
+    wait_for(host, lambda: host.mote.telemetry.count(RoundDecided))
+    assert bool(host.notices) == (members >= SURVEY.quorum)
+
+
 # The mote as a source and a leaf
+
+
+def test_an_offer_of_another_page_gets_no_vote_though_the_nonce_has_come_again() -> None:
+    recorded, host = offer_for(joined()), joined(nonce=8)
+    assert recorded.nonce == report_of(host).nonce
+    tell(host, PARENT, recorded)
+    assert not has_voted(host) and not host.mote.state.pages.recent
 
 
 @pytest.mark.parametrize("is_in_the_page", [False, True])

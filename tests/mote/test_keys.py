@@ -19,14 +19,16 @@ from frostline.formats.frames import (
     open_frame,
     pack_frame,
 )
+from frostline.formats.hops import Hop
 from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FLASH_BYTES, HOUR_S
 from frostline.formats.visit import parse_request_frame
+from frostline.formats.waves import Wave
 from frostline.mote.roster import parts_of
 from frostline.testbed.flash import BLOCKS, MemoryFlash, PowerCut, deployed
 from tests.support.mote_host import MoteHost
-from tests.support.scripted_round import PARENT, joined, sealing, serve, tell
+from tests.support.scripted_round import CHILD, PARENT, joined, sealing, serve, tell, told, wave
 from tests.support.small_mesh import MOTES, SURVEY
 from tests.support.stages import branch_of
 from tests.support.stored import FOR_ALL_PAGES, overwrite, store_page, write_blocks
@@ -242,3 +244,14 @@ def test_an_added_mote_is_behind_for_all_before_it_even_on_a_first_image() -> No
     for mote in range(MOTES):
         rosters.note_version(SURVEY, mote, 1, 6 * HOUR_S)
     assert host.visit(6 * HOUR_S, rosters).horizon_s >= 6 * HOUR_S
+
+
+@pytest.mark.parametrize("epoch", [0, 1])
+def test_a_helper_signs_nothing_under_the_new_key_that_came_under_the_old(host: MoteHost, epoch: int) -> None:
+    forged = Hop(Wave, [PARENT, 0, CHILD], 0, b"\0" + wave(turn=1 << 40).pack())
+    host.hear(CHILD, Hello(0, 0, ()))
+    host.call("receive_frame", PARENT, forged.pack(KEYS[0]))
+    meet(host, record(epoch, epoch))
+    host.sent.clear()
+    host.wait(200)
+    assert any(one.turn > 1 for one in told(host, Wave)) == (epoch == 0)

@@ -56,7 +56,7 @@ def hop_in(key: bytes, sender: int, frame: bytes) -> hops.Hop | None:
     """Whomever it is for."""
     if not hops.is_hop(frame) or len(frame) < 2:
         return None
-    at = 2 + 2 * (frame[1] & 3)
+    at = 2 + 2 * (frame[1] & 1)
     return hops.open_hop(key, sender, int.from_bytes(frame[at : at + 2]), frame)
 
 
@@ -144,6 +144,7 @@ def offer_for(host: MoteHost, readings: list[bytes] | None = None, **fields: Any
     )
     plan = thin_bound.choose_with_slack(config.deployed, 0, shape, config.quorum, thin_bound.PART_BYTES_MAX)
     terms = changed(Terms(FORECAST), batches=1, ids=config.deployed, plan=plan.number, **fields)
+    terms.tag = report.name[-waves.TAG_BYTES :]
     terms.symbol_bytes = terms.last_symbol_bytes = len(batch) // shape.generation_size
     return changed(Offer(report.nonce, 1, report.number, terms), batch=1, data=batch)
 

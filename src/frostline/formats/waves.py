@@ -11,6 +11,7 @@ from frostline.formats.packing import pack_integers, split_integers, unpack_inte
 from frostline.formats.page_log import CUT_READING_BYTES_MAX, PAGE_NAME_BYTES
 
 NONCE_BYTES: Final = 5  # so that a match by chance among a mote's waves is rarer than 2⁻³²
+TAG_BYTES: Final = 4  # with a nonce, so that no recorded offer of ten years fits another page
 RANK_BYTES: Final = 2  # before a reading in cargo. The lowest goes first
 CARGO_BYTES: Final = RANK_BYTES + CUT_READING_BYTES_MAX
 CERTAIN: Final = 127  # as a chance
@@ -209,6 +210,7 @@ class Terms:
 
     def __init__(self, forecast: Forecast) -> None:
         self.forecast = forecast  # whose `can_seal` is also this page's
+        self.tag = bytes(TAG_BYTES)  # the end of the page's name
         self.batches = 0
         self.ids = 0  # every lower one has a share
         self.plan = 0  # its number (mote/thin_bound.py)
@@ -232,7 +234,7 @@ class Terms:
             len(self.heirs),
             len(self.before),
         ]
-        return self.forecast.pack() + pack_integers(fields + self.heirs) + b"".join(self.before)
+        return self.forecast.pack() + pack_integers(fields + self.heirs) + self.tag + b"".join(self.before)
 
 
 def _terms_in(reader: _Reader) -> Terms:
@@ -241,6 +243,7 @@ def _terms_in(reader: _Reader) -> Terms:
     terms.sample, terms.max_age_hours, terms.earning, terms.twin = reader.integers(4)
     terms.sooner_s, heirs, before = reader.integers(3)
     terms.heirs = list(reader.integers(heirs))
+    terms.tag = reader.take(TAG_BYTES)
     terms.before = [reader.take(PAGE_NAME_BYTES) for _ in range(before)]
     return terms
 

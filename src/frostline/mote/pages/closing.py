@@ -21,6 +21,7 @@ from frostline.formats.waves import (
     NEW,
     OLD,
     RANK_BYTES,
+    TAG_BYTES,
     TRIES,
     UNHEARD,
     WEAR,
@@ -132,7 +133,7 @@ class Closing:
         cargo = affordable(branch.cargo, self._affords())[:room] if self._is_worth_storing() else []
         sooner_s = self._mote.sooner_s if self._should_hurry(len(cargo)) else 0
         terms = Terms(self._forecast(room, len(cargo), self._mote.period_s - sooner_s))
-        terms.sooner_s = sooner_s
+        terms.sooner_s, terms.tag = sooner_s, branch.wave.name[-TAG_BYTES:]
         terms.heirs = [one % PLACES_MAX for one in reversed(branch.candidates())]
         twins = branch.marks.listed(DOUBLED)
         terms.twin = twins[0] + 1 if 0 < len(twins) <= _TWINS_MAX else 0

@@ -146,6 +146,12 @@ class Courier:
             helped[-1].stop()
         return bool(helped)
 
+    def forget(self) -> None:
+        """What came under the old key may be forged, and would go on under the new."""
+        self._undelivered = []
+        for transfer in list(self.transfers):
+            transfer.stop()
+
     def rounds(self) -> int:
         """Of tries, for each hop."""
         return 3 if self.ways.is_foggy else 1

@@ -140,7 +140,7 @@ class Owner:
         branch.step()
 
     def _count(self, branch: Branch, tally: Tally, page: Page, is_still: bool) -> None:
-        if not page.terms.forecast.can_seal:
+        if not page.terms.forecast.can_seal or tally.members < self._mote.config.quorum:
             if not branch.is_busy:
                 self._decide(branch, tally, False)
         elif tally.is_sealed(self._blind_max, self._spare_holders(page)):

@@ -126,6 +126,8 @@ class PageRounds:
     def on_key_change(self) -> None:
         self._drop(list(self._branches))
         self._stakes.forget()
+        self._courier.forget()
+        self._caller = None
         self._timetable.turn = 0
         self._timetable.start()
 
@@ -218,7 +220,8 @@ class PageRounds:
 
     def _take_offer(self, sender: int, offer: Offer) -> None:
         for branch in self._branches:
-            if branch.parent == sender and branch.nonce == offer.nonce:
+            is_asked = branch.parent == sender and branch.nonce == offer.nonce
+            if is_asked and branch.wave.name.endswith(offer.terms.tag):
                 branch.take_offer(offer)
         is_parent = any(branch.parent == sender for branch in self._branches)  # so it is for a twin
         if not (is_parent or self._courier.is_sending(sender, Report)):
