@@ -110,7 +110,7 @@ class Collector:
         for tick in self._starts.tick_for(mote), 0:
             index = yield from self._sections.read_index(client, tick)
             read_s = date_of(client.now_s())
-            log = MoteLog.of(index.items, read_s, self.window_start_s)
+            log = MoteLog.of(index.items, read_s, self.window_start_s, mote in self._rosters.retired)
             pages = [page for series in log.series for page in series]
             if self._starts.is_far_enough(mote, tick, pages):
                 break
@@ -224,7 +224,9 @@ class Collector:
         self._indexes = msgspec.msgpack.decode(zlib.decompress(heard.indexes), type=dict[int, _Read])
         with self._archive.saving():
             for mote, (items, read_s, *_) in self._indexes.items():
-                self._logs[mote] = MoteLog.of(items, read_s, self.window_start_s)
+                self._logs[mote] = MoteLog.of(
+                    items, read_s, self.window_start_s, mote in self._rosters.retired
+                )
                 heads = page_log.parse_items(items)
                 unfinished = [one for one in heads if not self._haul.is_finished(page_log.name_in(one[0]))]
                 self._haul.note(mote, unfinished, read_s)

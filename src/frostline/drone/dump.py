@@ -134,7 +134,10 @@ def take_all(flight: FlightId, context: VisitContext, client: VisitClient) -> Di
 def judged(context: VisitContext, answers: Iterable[Answer]) -> Iterator[Answer]:
     """A mote that has booted is judged by what the others hold, so this takes them all first."""
     by_mote = {answer.mote: answer for answer in answers}
-    logs = {mote: MoteLog.of(answer.page_items, answer.visited_s) for mote, answer in by_mote.items()}
+    logs = {
+        mote: MoteLog.of(answer.page_items, answer.visited_s, is_retired=mote in context.rosters.retired)
+        for mote, answer in by_mote.items()
+    }
     on_rosters_s = {mote: answer.on_rosters_s for mote, answer in by_mote.items()}
     now_s = max((answer.visited_s for answer in by_mote.values()), default=0)
     for stripe in coverages(context.survey, logs, on_rosters_s, now_s):

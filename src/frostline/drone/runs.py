@@ -43,11 +43,13 @@ class MoteLog:
     unsealed: set[bytes] = field(default_factory=set)  # pages of which it knows that no batch sealed
 
     @classmethod
-    def of(cls, items: bytes, visited_s: int, window_start_s: float = inf) -> "MoteLog":
+    def of(
+        cls, items: bytes, visited_s: int, window_start_s: float = inf, is_retired: bool = False
+    ) -> "MoteLog":
         """`visited_s` is the latest true time at which the items can have been read.
 
         If a run's visits are out of order, one drone's clock was wrong. The later time then stands, until
-        the earlier has left the window.
+        the earlier has left the window. A mote that `is_retired` may be stolen, and speaks only for itself.
         """
         log, undated, opened = cls(), list[bytes](), b""
         for record, item_marks in page_log.parse_items(items):
@@ -77,7 +79,7 @@ class MoteLog:
                     log.unsealed.add(name)
             elif kind == page_log.OUTCOME and not page_log.sealed_in(record):
                 log.unsealed.add(name)
-        return log
+        return cls(log.runs, log.series) if is_retired else log
 
 
 class Frontier(NamedTuple):
