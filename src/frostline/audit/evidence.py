@@ -76,7 +76,8 @@ class FlightEvidence:
         self.symbols: dict[str, dict[int, range]] = defaultdict(dict)  # by reading, then batch
         self.attempts: list[DecodeAttempt] = []
         self._found: dict[Recovered, Recovered] = {}  # so that all attempts share one copy of each
-        self.lacking_hours: set[int] = set()  # that a sealed batch may hold, which all answers leave short
+        self.whole: set[BatchName] = set()  # by all answers together
+        self.short: set[BatchName] = set()  # though they are sealed
         self.copiers: dict[int, list[int]] = {}  # by batch: the motes with copies of its page
         self._copiers: dict[bytes, list[int]] = defaultdict(list)
         self._pages: dict[bytes, list[tuple[int, HeldShare]]] = defaultdict(list)  # until they are added
@@ -145,8 +146,10 @@ class FlightEvidence:
             coding = matrix.sums.coding
             for reading, unknowns in symbols_of(self.record.survey, name, content, coding) if content else ():
                 self.symbols[reading][len(self.batches)] = unknowns
-            if not content and matrix.state == BatchState.SEALED:
-                self.lacking_hours.update(name.hours())
+            if content:
+                self.whole.add(name)
+            elif matrix.state == BatchState.SEALED:
+                self.short.add(name)
             self.copiers[len(self.batches)] = self._copiers[page]
             self.batches.append(matrix)
 

@@ -21,6 +21,7 @@ from frostline.drone.exports.bulk import write_readings
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.exports.tables import write_hours
 from frostline.errors import UserError
+from frostline.formats.batch import BatchName
 from frostline.formats.survey import HOUR_S
 from frostline.testbed.replayed_motes import fly_again
 
@@ -60,6 +61,7 @@ class ArchiveIntegrity(Checker):
         self._scratch = tempfile.TemporaryDirectory(prefix="frostline-check-")
         self._path = Path(self._scratch.name) / "archive.sqlite"
         self._is_given = given is not None
+        self._whole: set[BatchName] = set()  # at any flight so far
         self._last = self._judge(given, str(given)) if given else _Export(-math.inf, {}, [], {}, [], set())
 
     def prepare(self, flight: FlightRow, jobs: int) -> None:
@@ -143,13 +145,16 @@ class ArchiveIntegrity(Checker):
         """This archive is not damaged, and its clock is true. So only a later seal can replace a verdict.
 
         No archive can tell which readings a batch has that does not decode, but only the span of their hours.
+        That is let pass even if they have all come home another way, which is the known issue A32.
         """
+        self._whole |= evidence.whole
+        lacking_hours = {hour for name in evidence.short - self._whole for hour in name.hours()}
         replaced = [
             f"hour {hour}"
             for hour, as_of in self._last.complete_as_of.items()
             if as_of >= hour + 1 + _SETTLED_HOURS
             and (hour in export.gaps or export.complete_as_of.get(hour, 0) < as_of)
-            and not (export.verdicts.get(hour) == "undecodable" and hour in evidence.lacking_hours)
+            and not (export.verdicts.get(hour) == "undecodable" and hour in lacking_hours)
         ]
         self.finding.breach(f"{label}: a verdict was replaced for no cause", replaced)
 
