@@ -19,6 +19,7 @@ from unittest.mock import patch
 
 from frostline.formats.batch import bodies_of
 from frostline.formats.limits import PAYLOAD_BYTES
+from frostline.formats.marks import HOLDS
 from frostline.formats.survey import DIRECT, HOUR_S
 from frostline.mote.pages import courier
 from frostline.mote.pages.branch import Branch
@@ -63,8 +64,11 @@ class Truth:
         return stack
 
     def _see_share(self, _: None, stakes: Stakes, page: Page, *__: Any) -> None:
-        if page.name in stakes._mote.state.pages.recent:
-            self._holders[page.name].add(stakes._mote.config.mote)
+        mote, closed = stakes._mote.config.mote, list(self._bodies)
+        if stakes._stake_in(page.name).positions and mote not in self._holders[page.name]:
+            self._holders[page.name].add(mote)
+            if any(mote in self._holders[later] for later in closed[closed.index(page.name) + 1 :]):
+                self.breaches.append(f"mote {mote} stored page {page.name.hex()} after a later one")
 
     def _see_page(self, closed: tuple[Any, list[bytes]], closing: Closing, *_: Any) -> None:
         name, bodies = closing._branch.wave.name, [body for batch in closed[1] for body in bodies_of(batch)]
@@ -74,6 +78,8 @@ class Truth:
     def _see_decision(self, _: None, owner: Owner, branch: Branch, tally: Tally, is_sealed: bool) -> None:
         if (counted := tally.voters()) > (true := len(self._holders[owner.name])):
             self.breaches.append(f"page {owner.name.hex()} counted {counted} votes of {true}")
+        if empty := set(branch.marks.listed(HOLDS)) - self._holders[owner.name]:
+            self.breaches.append(f"page {owner.name.hex()} counted motes {sorted(empty)}, which lack it")
         self.met["pages that took another wave"] += branch.wave.repeat > 0
         if is_sealed:
             self.sealed.update(body[-PAYLOAD_BYTES:] for body in self._bodies[owner.name])

@@ -14,7 +14,7 @@ HOURS = 18
 
 
 @pytest.mark.parametrize("model", ["ideal", "board"])
-@pytest.mark.parametrize(("seed", "after_s"), [(1, 30), (2, 5), (3, 0)])
+@pytest.mark.parametrize(("seed", "after_s"), [(1, 30), (2, 30), (3, 30), (2, 5), (3, 0)])
 def test_a_mote_that_dies_in_every_round_does_not_hold_up_the_others(
     tmp_path, seed: int, after_s: int, model: str
 ) -> None:

@@ -21,7 +21,6 @@ from tests.support.scripted_round import (
     ANOTHERS_READING,
     CHILD,
     PARENT,
-    answer_for,
     changed,
     frames_of,
     has_voted,
@@ -142,5 +141,5 @@ def test_a_replayed_fragment_does_not_stand_in_for_the_reading_of_a_later_boot()
     true = frames_of(key, way, Report, new)
     for frame in hops.Hop(hops.Fragment, way, 0, stale).pack(key), *true[1:], *true:
         host.call("receive_frame", CHILD, frame)
-    answer_for(host, 60)
+    report_of(host)
     assert {one for report in told(host, Report) for one in report.cargo} == {cargo[1]}

@@ -1,7 +1,7 @@
 """The bound on blind sets of thin shares, and the plans that an owner chooses by it."""
 
 from fractions import Fraction
-from itertools import combinations
+from itertools import combinations, pairwise
 from math import comb
 
 import pytest
@@ -131,7 +131,7 @@ def test_a_page_that_cannot_seal_is_thin_and_decodes_from_a_quorum_or_half_its_h
     assert plan.blind_max() <= blind
 
 
-def closed_without(absent, spare_bytes=6, room_bytes=4_000, batches=1):
+def closed_without(absent, spare_bytes=6, room_bytes=4_000, batches=1, has_failed=False):
     """An owner whose flash has so much to spare beyond the usual, and the page that it closes."""
     host = MoteHost(config=FULL_SIZE)
     store = host.mote.state.store
@@ -146,7 +146,7 @@ def closed_without(absent, spare_bytes=6, room_bytes=4_000, batches=1):
         ]
         tell(host, CHILD, changed(report, cargo=cargo))
     branch, tally = host.mote.rounds._owner._wave
-    closing = Closing(host.mote.rounds._mote, branch, tally, has_failed=False)
+    closing = Closing(host.mote.rounds._mote, branch, tally, has_failed)
     terms, _ = closing.close([])
     return closing, terms, Plan(3_000, host.mote.shape, terms.plan), tally
 
@@ -165,6 +165,26 @@ def test_an_owner_leaves_room_for_missing_votes_at_no_cost_in_flash():
     assert plan.blind_max() < 920 - 150
 
 
+def test_after_a_failure_it_leaves_room_for_more():
+    plan = closed_without(0, has_failed=True)[2]
+    assert plan.batch_bytes == 12
+    assert plan.blind_max() < 920 - 184
+
+
+@pytest.mark.parametrize("absent", [200, 250, 300])
+def test_a_failure_does_not_send_the_next_page_to_full_rank(absent):
+    _, terms, plan, _ = closed_without(absent, has_failed=True)
+    assert terms.forecast.can_seal and plan.coding.rows_each <= 4
+
+
+def test_the_rank_rises_by_steps_as_up_to_two_thirds_of_a_quorum_fall_silent():
+    closed = [closed_without(absent) for absent in range(0, 614, 17)]
+    rows_each = [plan.coding.rows_each for _, _, plan, _ in closed]
+    assert all(terms.forecast.can_seal for _, terms, _, _ in closed)
+    assert rows_each[0] == 1 < rows_each[-1] < SHAPE.generation_size
+    assert max(after - before for before, after in pairwise(rows_each)) <= 6
+
+
 def test_readings_wait_in_thin_shares_if_a_seal_would_cost_the_window():
     assert closed_without(750, spare_bytes=20)[2].batch_bytes == 32
     closing, terms, plan, _ = closed_without(750)
@@ -172,5 +192,6 @@ def test_readings_wait_in_thin_shares_if_a_seal_would_cost_the_window():
 
 
 def test_an_owner_takes_on_only_the_batches_that_fit():
-    assert closed_without(0, batches=5)[1].batches == 5
+    assert closed_without(0, batches=7)[1].batches == 7
+    assert closed_without(0, room_bytes=100, batches=7)[1].batches == 6
     assert closed_without(0, room_bytes=60, batches=5)[1].batches == 3

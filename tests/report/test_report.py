@@ -196,15 +196,16 @@ def test_what_came_home_is_what_the_public_decoder_returns(landslide: RunReport,
 
 
 @pytest.mark.parametrize("is_finished", [True, False])
-def test_a_healthy_mesh_in_its_first_hour_is_not_shown_in_red(tmp_path: Path, is_finished: bool) -> None:
-    run = simulate(tmp_path, hours=0.2, fault=[], flight=[])  # before the first seal
+@pytest.mark.parametrize(("hours", "states"), [(0.2, {"pending"}), (0.3, {"pending", "sealed"})])
+def test_a_healthy_mesh_in_its_first_hour_is_not_shown_in_red(tmp_path, is_finished, hours, states) -> None:
+    run = simulate(tmp_path, hours=hours, fault=[], flight=[])
     if not is_finished:
         (run / "run.json").unlink()
     report = RunReport(run)
     assert not re.search(
         r'class="[^"]*(BREACHED|breach|warning|alert"|doubt|lost)', report.write().read_text()
     )
-    assert list(report.summary()["readings"]) == ["pending"]
+    assert set(report.summary()["readings"]) == states
 
 
 def test_promises_have_the_surveys_numbers_and_the_next_flight_goes_by_the_last(landslide: RunReport) -> None:

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple, get_args
 from frostline.formats.csl import MESSAGES_BYTES
 from frostline.formats.refusals import SPELLS_MAX
 from frostline.formats.survey import FRAME_BYTES, MoteConfig
-from frostline.formats.waves import SUMS
+from frostline.formats.waves import SUMS, Offer
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.events import QUEUED_MAX, MoteEvent
 from frostline.mote.link import budget
@@ -81,8 +81,8 @@ class SmallTable(NamedTuple):
 
 def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
     return (_csl_tables() if config.link_layer == DEFAULT_SLEEPING else {}) | {
-        # Cargo, pages, marks, children and what is arriving, which the round itself counts as it runs.
-        "bytes that its waves hold": Table(HELD_BYTES_MAX, 8, lambda mote: mote.rounds.held_bytes()),
+        # Cargo, pages, marks, children and what is arriving.
+        "bytes that its waves hold": Table(HELD_BYTES_MAX, 8, held_by_waves),
         # Id; two sequence numbers; 0 to 2 followers, or no stray number; the streak; four counts; two
         # percentages; frames heard lately, which a budget and an hourly halving keep under 3,000; load; and
         # silent hours.
@@ -176,6 +176,19 @@ def _long(mote: Mote) -> list[Parcel]:
 
 def _steps(mote: Mote, kind: Any) -> list[Any]:
     return [step for step in _csl(mote).station.agenda.steps if isinstance(step, kind)]
+
+
+def held_by_waves(mote: Mote) -> int:
+    """It also weighs the bytes themselves, in case the round's own count is too low."""
+    carrier, held = mote.rounds._courier, []
+    for one in mote.rounds._branches:
+        page = one.page
+        held += one.cargo + one._lifted + [bytes(2 * len(child.wants)) for child in one._children]
+        held += [*page.batches, *page._early.values(), *page._pieces.values()] if page else []
+    held += [car for _, _, cars in carrier._arriving for car in cars.values()]
+    held += [message for _, _, message in carrier._undelivered]
+    held += [one._tail for one in carrier.transfers if one.count and (one.helpers or one.kind is not Offer)]
+    return max(mote.rounds.held_bytes(), sum(map(len, held)))
 
 
 def assert_within_caps(mote: Mote) -> None:

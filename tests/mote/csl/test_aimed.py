@@ -197,7 +197,9 @@ def test_a_key_that_one_mote_was_told_to_use_reaches_all_but_the_stolen_one(
 ) -> None:
     stolen, watch = 9, Watch(tmp_path, model, hours=5)
     watch.wait(OPENED_HOURS * HOUR_S)
-    watch.until(lambda: len(watch.in_state(SERVING)) > MOTES / 8, step_s=0.25)
+    watch.until(lambda: not any(branch_of(core).terms for core in watch.cores.values()), step_s=0.25)
+    watch.until(lambda: sum(bool(branch_of(core).page) for core in watch.cores.values()) > MOTES / 2, 0.25)
+    assert watch.in_state(SERVING)
     if not is_in_a_round:
         watch.until_between_rounds()
     watch.fly(retire=(stolen,), new_key=True, briefs=(0,))

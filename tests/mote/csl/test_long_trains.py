@@ -1,4 +1,4 @@
-"""Long trains must cross the serial line to its radio in time."""
+"""Long trains must fit the mote's RAM, and cross the serial line to its radio in time."""
 
 from collections import Counter
 from pathlib import Path
@@ -10,11 +10,13 @@ from frostline.device.coprocessor.line import DEFAULT_BAUD, pack
 from frostline.device.coprocessor.messages import Reply, Report
 from frostline.device.coprocessor.orders import pack_order, pack_outcome
 from frostline.formats.survey import HOUR_S
-from frostline.mote.link.timed_orders import Outcome, TimedOrder, Transmit
+from frostline.mote.link.timed_orders import Outcome, Receive, TimedOrder, Transmit
 from frostline.mote.mote import Mote
+from frostline.mote.pages import context, rounds
 from frostline.testbed.sim.simulator import Simulator
 from frostline.testbed.timed_air import TimedAir
-from tests.support.small_mesh import small_mesh
+from tests.support.ram_tables import held_by_waves
+from tests.support.small_mesh import play_mesh, small_mesh
 
 S_PER_BYTE = 10 / DEFAULT_BAUD
 LONG = 17  # frames, which take longer on the line than the gap between two steps
@@ -57,3 +59,20 @@ def test_no_long_train_is_missed_on_a_line_of_the_documented_speed(tmp_path: Pat
     simulator.run()
     assert max(trains)[0] >= LONG and not any(was_missed for _, was_missed in trains)
     assert all(entry.sealed_at_s for entry in simulator.ledger if entry.offer.at_s < 0.5 * HOUR_S)
+
+
+def test_a_train_fits_beside_what_the_waves_hold(tmp_path: Path, monkeypatch) -> None:
+    """With a quarter of the room, a small mesh is as crowded as a full one at its worst."""
+    room, handle_radio, held = 10_000, Mote.handle_radio, []
+
+    def checking(mote: Mote, result: Any, clock_s: float) -> None:
+        if isinstance(result, Outcome) and result.has_acted and isinstance(result.order.action, Receive):
+            held.append(held_by_waves(mote) + sum(len(heard.frame) for heard in result.heard))
+        handle_radio(mote, result, clock_s)
+
+    for module in context, rounds:
+        monkeypatch.setattr(module, "HELD_BYTES_MAX", room)
+    monkeypatch.setattr(Mote, "handle_radio", checking)
+    simulator = play_mesh(tmp_path, motes=120, k=200, quorum=74, hours=1.5, radio=RADIO)
+    assert any(entry.sealed_at_s for entry in simulator.ledger)
+    assert room / 2 < max(held) <= room

@@ -1,0 +1,141 @@
+"""Histories that the round of trees was held to, and that can happen in a wave too."""
+
+from random import Random
+
+import pytest
+
+from frostline.drone.runs import MoteLog
+from frostline.formats import hops
+from frostline.formats.frames import Hello
+from frostline.formats.limits import HOUR_S
+from frostline.formats.marks import HERE
+from frostline.formats.survey import FRAMES_PER_HOUR
+from frostline.formats.waves import CARGO_BYTES, SUMS, Offer, Outcome, Report
+from frostline.mote.events import RoundDecided
+from frostline.mote.pages import branch, child
+from frostline.mote.pages.courier import AWAKE_S, _cars_of
+from frostline.mote.pages.page import Page
+from frostline.mote.pages.stakes import number_of
+from frostline.testbed.faults import Destroy
+from tests.mote.csl.test_aimed import Watch
+from tests.support.in_step import SamplingPeriods
+from tests.support.scripted_round import (
+    CHILD,
+    PARENT,
+    changed,
+    has_voted,
+    joined,
+    offer_for,
+    report_for,
+    sealing,
+    serve,
+    tell,
+    told,
+    wait_for,
+    wave,
+)
+from tests.support.small_mesh import SURVEY, breaches, fail, small_mesh
+from tests.support.stages import GATHERING, SERVING, VOTED, branch_of, is_owner, stage_of
+
+
+def test_a_hop_with_any_bit_flipped_is_not_opened():
+    frame = hops.Hop(Outcome, [1, 2, 3, 4], 1, b"\0" + sealing().pack(), 1).pack(SURVEY.mesh_key)
+    flips = [(int.from_bytes(frame) ^ 1 << bit).to_bytes(len(frame)) for bit in range(8 * len(frame))]
+    assert hops.open_hop(SURVEY.mesh_key, 2, 3, frame)
+    assert not any(hops.is_hop(one) and hops.open_hop(SURVEY.mesh_key, 2, 3, one) for one in flips)
+
+
+def test_the_longest_report_and_the_longest_offer_fit_a_train():
+    report = changed(report_for(wave(), 1 << 14, [1], HERE), sums=[1 << 30] * SUMS, candidates=[1 << 30] * 3)
+    report.parts, report.cargo = bytes(branch._PARTS_BYTES_MAX), [bytes(CARGO_BYTES)] * branch._CARGO_MAX
+    offer = offer_for(joined(), heirs=[65_535] * 3, before=[bytes(7)] * 2, sample=1 << 48, twin=65_536)
+    for message in report, changed(offer, data=bytes(child._DATA_BYTES_MAX)):
+        assert len(message.pack()) <= hops.FRAGMENTS_MAX * hops.FRAGMENT_BYTES
+
+
+@pytest.mark.parametrize("is_cut_short", [False, True])
+def test_a_share_whose_second_record_fails_is_no_vote_and_backs_nobody(host, monkeypatch, is_cut_short):
+    pages, shares_in = host.mote.state.pages, Page.shares_in
+
+    def add_one(*arguments, add=pages._add):
+        pages._add = fail if is_cut_short else add
+        return add(*arguments)
+
+    monkeypatch.setattr(Page, "shares_in", lambda *given: 2 * shares_in(*given))
+    pages._add = add_one
+    serve(joined(host))
+    del pages._add
+    assert pages.recent and has_voted(host) != is_cut_short
+    assert any(run.pages for run in MoteLog.of(host.visit().page_items, 0).runs) != is_cut_short
+
+
+def test_a_pages_name_reaches_back_over_the_hours_for_which_a_source_was_down(host):
+    host.offer()
+    host = host.reboot(down_s=5 * HOUR_S)
+    wait_for(host, lambda: branch_of(host.mote))
+    tell(host, CHILD, report_for(branch_of(host.mote).wave, 2, range(1, 64), HERE))
+    wait_for(host, lambda: told(host, Offer))
+    assert told(host, Offer)[0].terms.max_age_hours == 6
+
+
+def test_reports_that_nobody_answers_leave_most_of_the_budget(host):
+    joined(host).wait(20 * 60)
+    assert told(host, Report) and host.mote.radio.budget.spent() < FRAMES_PER_HOUR / 4
+
+
+@pytest.mark.parametrize(("spent", "helps"), [(900, True), (1_200, False)])
+def test_a_helper_keeps_the_last_of_its_frames_for_itself(host, spent, helps):
+    raw, way, key = offer_for(joined()).pack() + bytes(500), [PARENT, 0, CHILD], SURVEY.mesh_key
+    host.hear(CHILD, Hello(0, 0, ()))
+    for _ in range(spent):
+        host.mote.radio.budget.charge()
+    cars = _cars_of(raw, hops.FRAGMENT_BYTES, -1)
+    opening = hops.Hop(Offer, way, 0, bytes([len(cars)]) + hops.digest_of(key, raw) + cars[0][1:2])
+    for hop in *(hops.Hop(hops.Fragment, way, 0, car) for car in cars), opening:
+        host.call("receive_frame", PARENT, hop.pack(key))
+    assert any(one.helpers for one in host.mote.rounds._courier.transfers) == helps
+
+
+@pytest.mark.parametrize("stage", [GATHERING, SERVING, VOTED])
+def test_a_page_outlives_a_relay_on_the_bare_link(tmp_path, stage):
+    def is_ripe(core):
+        return stage_of(core) == stage and not is_owner(core) and branch_of(core).motes() > 30
+
+    watch = Watch(tmp_path, "ideal", neighbours=12, motes=200, k=54, hours=2.5)
+    watch.wait(0.3 * HOUR_S)
+    [relay, *_] = watch.until(lambda: list(filter(is_ripe, watch.cores.values())), step_s=0.1)
+    struck = number_of(branch_of(relay).wave.name)
+    watch.strike(Destroy, [relay.config.mote])
+    watch.wait(0.4 * HOUR_S)
+    watch.fly()
+    watch.finish(0.01)
+    decided = next(event for _, _, event in watch.events(RoundDecided) if event.round == struck)
+    assert decided.sealed == decided.batches > 0
+    assert not breaches(tmp_path)
+
+
+def test_branches_beyond_detours_listen_when_the_next_turn_begins(tmp_path):
+    fade = {"at": 0.5, "until": 5, "kind": "fade", "chance": 0.2, "minutes": 10}
+    radio, periods = {"neighbours": 8, "loss": 0.1, "model": "cc2420"}, SamplingPeriods()
+    simulator = small_mesh(tmp_path, factory=periods.mote, radio=radio, hours=5, fault=[fade])
+    by_detour, listened = {}, []  # the turn whose terms each has had so
+    for seconds in range(3_600, 5 * 3_600):
+        simulator.run_until(seconds / 3_600)
+        branches = {mote: branch_of(core) for mote, core in simulator.mesh.cores.items() if branch_of(core)}
+        newest = max(one.wave.turn for one in branches.values())
+        for mote, one in branches.items():
+            if one.wave.turn == newest and one.terms and one._courier.helper_for(one.parent):
+                by_detour[mote] = newest
+            elif by_detour.get(mote, newest) < newest:
+                del by_detour[mote]
+                listened.append(periods[mote] < AWAKE_S)
+    assert listened and all(listened), (sum(listened), len(listened))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_share_of_a_page_that_cannot_seal_outlasts_a_power_cut_at_once(host, seed):
+    offer = offer_for(joined(host))
+    offer.terms.forecast = changed(offer.terms.forecast.copy(), can_seal=0)
+    tell(host, PARENT, offer)
+    host.flash.cut_power(Random(seed))
+    assert [held.name for held in host.reboot().pull().shares] == [wave().name]
