@@ -8,6 +8,7 @@ import pytest
 from frostline.formats.hops import Fragment, Missing
 from frostline.formats.survey import HOUR_S
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX, NeighbourTable
+from tests.support.known import known_bug, promised
 from tests.support.small_mesh import KindsSent, breaches, play_mesh
 
 FOG = {"k": 800, "neighbours": 10, "loss": 0.5}

@@ -61,11 +61,12 @@ def test_a_mote_counts_only_in_a_round_of_its_own_roster(host: MoteHost, named) 
 
 
 def test_a_mote_joins_no_round_twice(host: MoteHost) -> None:
-    has_joined = []
+    nonces, joins = set(), []
     for nonce in 2, 3, 2, 3:
         answer_for(joined(host, nonce=nonce), 300)
-        has_joined.append(bool(told(host, Report)))
-    assert has_joined == [True, True, False, False]
+        nonces |= {report.nonce for report in told(host, Report)}
+        joins.append(len(nonces))
+    assert joins == [1, 2, 2, 2]
 
 
 def test_visits_do_not_prolong_a_doubt() -> None:

@@ -251,6 +251,7 @@ def _columns(peers: int) -> dict[str, int]:
         "Flood._awaited",
         "Flood._failed",
         "Flood._spare",
+        "Ways.heavy",
         "Flood._unanswered",
         "PageRounds._unasked",
         "Child._echoes",
@@ -258,6 +259,7 @@ def _columns(peers: int) -> dict[str, int]:
     short = (
         "Branch._own_sums",
         "Child.sums",
+        "Child._overtaken",
         "PageRounds._strangers",
         "Transfer._hops",
         "Transfer._before",

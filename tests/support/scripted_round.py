@@ -121,6 +121,7 @@ def joined(host: MoteHost | None = None, **fields: Any) -> MoteHost:
     host.hear(CHILD, Hello(0, 0, ()))
     host.sent.clear()
     tell(host, PARENT, wave(**fields))
+    wait_for(host, lambda: branch_of(host.mote))  # just after a reboot it first hears other callers
     return host
 
 
