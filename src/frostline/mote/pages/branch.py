@@ -46,6 +46,9 @@ _LATE_GAP_S: Final = 15  # between reports that nobody waits for, so that stragg
 _HELD_UP_SHARE: Final = 40  # of a quorum. A straggler holds up no more, so a page can spare several such
 _HELD_UP_MIN: Final = 16  # motes
 _SHARED_PERCENT: Final = 40  # of a page. Children that each want more take all of it, in one train
+_HEARD_PERCENT: Final = (
+    70  # of a shared train, at worst, since a child that is passing one on misses the next
+)
 _READINGS_IN_100_FRAMES: Final = 120  # with their calls
 _FOGGY_TRIES: Final = 280  # in hundredths, of each frame, over a link that has yet to be seen to fall
 _KEPT_FRAMES: Final = 120  # for serving and for votes, which neither cargo nor a page may take
@@ -421,11 +424,11 @@ class Branch:
         report.has_source = int(self.has_source() or self._mote.radio.layer.overhears)
         report.batches = len(self.page.batches) if self.page else 0
         if not self.terms:
-            is_most = 2 * self.motes() > self.wave.forecast.reach * self._mote.config.stripes
+            reach = self.wave.forecast.reach * self._mote.config.stripes
             report.sums, report.affords = self.sums(), self.affords()
             if self._has_earned:
                 report.sums[EARNING] = 0
-            report.candidates = passed_on(self.candidates(), is_most)
+            report.candidates = passed_on(self.candidates(), self.motes(), reach)
         report.parts = self.marks.take_frame(_PARTS_BYTES_MAX)
         cargo = (
             affordable(self.cargo, self._own_affords(), self._lifted_count)[: self._spare_frames()]
@@ -473,7 +476,7 @@ class Branch:
             if not self._mote.radio.layer.acknowledges:  # asking what is missing takes frames too
                 tries = max(tries, self._courier.usual_tries)
             if part > self._shared_percent():
-                frames, shared = frames + tries - shared, 50 if is_fading else 100
+                frames, shared = frames + tries - shared, 50 if is_fading else _HEARD_PERCENT
             else:
                 frames += part * tries // 100
         frames += frames // 5 * is_fading

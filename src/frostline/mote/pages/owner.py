@@ -147,7 +147,7 @@ class Owner:
             self._decide(branch, tally, True)
         elif is_still and self._may_repeat(branch):
             self.flood()
-        elif is_still:
+        elif is_still and self._timetable.due_in_s() < self._mote.crossing_s // 2:  # till then votes may come
             self._obstacle = Obstacle.TOO_FEW_VOTES
             self._decide(branch, tally, False)
 

@@ -19,16 +19,18 @@ _DISCOVERY_S: Final = 4 * 60  # after a boot, by when `csl` has measured the lin
 _HELLOS_S: Final = 13 * 60  # or Hellos have, where the link layer does not
 _LINK_FRAMES: Final = 50  # of the last hour count against a candidate as much as a sound link counts for it
 _LINK_MJ: Final = 100  # and so does this much wear beyond the usual
+_CLEAR_SHARE: Final = 40  # of the motes. A smaller branch costs its relay little
 _SCORE_MID: Final = 64
 _LINK_HOPS: Final = 2  # and so do so many hops from the middle
 
 
-def passed_on(candidates: list[int], is_most: bool) -> list[int]:
-    """Each hop counts against them, until they reach a mote whose branch `is_most` of the tree.
+def passed_on(candidates: list[int], motes: int, reach: int) -> list[int]:
+    """By a mote with a branch of so many. Hops count against them until they reach the middle of the tree.
 
-    That mote is in the middle of the basin, from where a turn takes half as long as from an end.
+    From there a turn takes half as long as from an end. But the first few count for them, so that the next
+    owner lies clear of this trunk, whose relays will have no frames for another.
     """
-    step = PLACES_MAX * (_SCORE_MID if is_most else -1)
+    step = PLACES_MAX * (_SCORE_MID if 2 * motes > reach else 1 if _CLEAR_SHARE * motes < reach else -1)
     return [one + step for one in candidates if one + step >= 0]
 
 
