@@ -55,13 +55,14 @@ class Forecast:
         self.load = load  # the mean mote's frames of the last hour
         self.wear = wear  # and its radio's mJ of the last days
         self.is_fading = is_fading  # links come and go within a turn, so all should be ready to help
+        self.is_early = 0  # as a wave has it: the last turn is taken to have failed, and all are asleep
         self.is_sparse = 0  # many good links are out, so a flood should take more
         self.is_overloaded = 0  # more wait than can seal in time, so the newest go first
         self.is_foggy = is_foggy  # all links lose most calls, so another is no better
 
     def pack(self) -> bytes:
         flags = self.can_seal | self.is_fading << 1 | self.is_foggy << 2 | self.is_overloaded << 3
-        flags |= self.is_sparse << 4
+        flags |= self.is_sparse << 4 | self.is_early << 5
         return pack_integers((flags, self.reach, self.fresh, self.old, self.load, self.wear))
 
     def copy(self) -> "Forecast":
@@ -72,6 +73,7 @@ def _forecast_in(reader: _Reader) -> Forecast:
     flags, reach, fresh, old, load, wear = reader.integers(6)
     forecast = Forecast(flags & 1, reach, fresh, old, load, wear, flags >> 1 & 1, flags >> 2 & 1)
     forecast.is_overloaded, forecast.is_sparse = flags >> 3 & 1, flags >> 4 & 1
+    forecast.is_early = flags >> 5 & 1
     return forecast
 
 

@@ -51,7 +51,7 @@ def test_the_readings_of_an_owner_that_dies_as_it_closes_seal_in_a_later_turn(tm
     play_mesh(tmp_path / "trial", DEFAULT_PROTOCOL, tap=tap, **BENCH)
     death = {"at": (offers[0][0] + 0.001) / HOUR_S, "kind": "destroy", "motes": [offers[0][1]]}
     run = play_mesh(tmp_path / "run", DEFAULT_PROTOCOL, **BENCH, fault=[death], flight=[{"at": 3.9}])
-    assert TURN_MINUTES < max(waits_minutes(run)) < 90
+    assert TURN_MINUTES < max(waits_minutes(run)) < 50
     assert not breaches(tmp_path / "run")
 
 

@@ -69,7 +69,11 @@ class Flood:
     def start(self, wave: Wave, peers: list[int], owed_frames: int) -> None:
         """Its `peers` in the last tree are called however their links seem, since those spanned the mesh."""
         mote, ways, forecast = self._mote, self._courier.ways, wave.forecast
-        self._period_s = DOZING_S if (wave.repeat or wave.is_closed) and not ways.is_fading else AWAKE_S
+        self._period_s = (
+            DOZING_S
+            if (wave.repeat or wave.is_closed or forecast.is_early) and not ways.is_fading
+            else AWAKE_S
+        )
         mote.radio.neighbours.refresh()
         typical = int(100 * mote.radio.neighbours.typical_prr)
         load = mote.radio.budget.spent() + owed_frames

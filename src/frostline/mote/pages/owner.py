@@ -45,7 +45,7 @@ class Owner:
         self.name = tick_of(mote.state.clock.wall_s).to_bytes(3, "big") + nonce.to_bytes(4, "big")
         can_seal = int(bool(last.can_seal) and stakes.failures < 2)  # or each turn would store them all again
         self._forecast = last.copy()
-        self._forecast.can_seal = can_seal
+        self._forecast.can_seal, self._forecast.is_early = can_seal, int(timetable.is_early)
         self._began_s = self._news_s = mote.now_s()
         self._short_s = 0  # when too few had last reported
         self._counted = 0  # marks, at that news

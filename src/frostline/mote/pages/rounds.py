@@ -232,6 +232,7 @@ class PageRounds:
         if self._stakes.take_outcome(outcome):
             for branch in self._branches:
                 if branch.wave.name == outcome.name:
+                    self._timetable.note_outcome(branch.wave)
                     self._mote.timers.after(0, branch.step)  # unless the wave that told of it replaces that
 
     def _take_links(self, sender: int, links: Links) -> None:

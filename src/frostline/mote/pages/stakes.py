@@ -155,7 +155,7 @@ class Stakes:
             mote.now_s() - _HELD_BACK_S - crossings * mote.crossing_s,
         )
         for stake in self._stakes:
-            if stake.offered_s > held_since_s and not stake.outcome:
+            if stake.offered_s > held_since_s and not (stake.outcome or forecast.is_early):
                 held += [
                     one.address for one in (stake.offered if stake.receipted is None else stake.receipted)
                 ]

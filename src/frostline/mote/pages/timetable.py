@@ -12,6 +12,7 @@ from frostline.mote.pages.courier import AWAKE_S
 HEIRS: Final = 3  # each waits a crossing longer than the last, and anybody else longer than all
 HINT_FIELDS: Final = 3
 _ELECTION_CROSSINGS: Final = 2  # over which the others' waits are spread
+_TURN_CROSSINGS: Final = 3  # within which a turn is over, in calm weather
 _LEAD_S: Final = (
     5  # by which an heir's neighbours sample before it calls, since each has its own idea of when
 )
@@ -42,6 +43,8 @@ class Timetable:
         self.forecast = Forecast(1, mote.roster.size() // mote.config.stripes, CERTAIN, CERTAIN, 0, 0)
         self.precedence = 0  # that its own wave would have
         self.is_heir = False
+        self.is_early = False  # the turn that it is starting
+        self._rank = -1  # among the heirs of the last terms that it heard
         self.is_new = True  # it has heard no terms since its boot
         self._mote = mote
         self._on_due = on_due
@@ -50,6 +53,8 @@ class Timetable:
     def start(self) -> None:
         """It knows of no turn. If others do, they answer its wave with theirs."""
         self._due_s = self._mote.now_s() + (_HELLOS_S if self._mote.radio.says_hellos else _DISCOVERY_S)
+        self.is_early = False
+        self._mote.timers.cancel(self._start_early)
         self._wait(self._election_s())
 
     def hint(self) -> tuple[int, ...]:
@@ -72,6 +77,29 @@ class Timetable:
         self.turn, self.forecast, self.is_heir = wave.turn, wave.forecast, False
         self._due_s = mote.now_s() + min(wave.due_in_s, mote.period_s)
         self._wait(HEIRS * mote.crossing_s + self._election_s())
+        self._watch(wave, wave.forecast, max(self._rank - 1, 0) if self._rank >= 0 and wave.depth else -1)
+
+    def _watch(self, wave: Wave, forecast: Forecast, rank: int) -> None:
+        """An owner may die. So an heir starts the next turn early, unless this one is seen to go on.
+
+        The last heirs look for the terms, and the first of the new ones for the outcome.
+        """
+        mote = self._mote
+        in_s = self.due_in_s() - mote.sooner_s + rank * mote.crossing_s
+        has_had_time = mote.period_s - mote.sooner_s >= _TURN_CROSSINGS * mote.crossing_s
+        is_slow = wave.repeat or forecast.is_fading or forecast.is_foggy or not has_had_time
+        if rank >= 0 and not is_slow and mote.crossing_s < in_s < self.due_in_s():
+            mote.timers.after(in_s, self._start_early)
+        else:
+            mote.timers.cancel(self._start_early)
+
+    def note_outcome(self, wave: Wave) -> None:
+        if wave.turn == self.turn:
+            self._mote.timers.cancel(self._start_early)
+
+    def _start_early(self) -> None:
+        self.is_early = True
+        self._on_due()
 
     def take_terms(self, wave: Wave, terms: Terms) -> None:
         mote, forecast = self._mote, terms.forecast
@@ -83,8 +111,10 @@ class Timetable:
             if not wave.is_closed:  # or it told the new time itself
                 self._due_s -= min(terms.sooner_s, mote.sooner_s)
             self.is_heir = mote.config.mote in terms.heirs[:HEIRS]
+            self._rank = terms.heirs.index(mote.config.mote) if self.is_heir else -1
+            self._watch(wave, forecast, 0 if self._rank == 0 and terms.batches and wave.depth else -1)
             if self.is_heir:
-                self._wait(terms.heirs.index(mote.config.mote) * mote.crossing_s)
+                self._wait(self._rank * mote.crossing_s)
             elif terms.sooner_s:
                 self._wait(HEIRS * mote.crossing_s + self._election_s())
 
