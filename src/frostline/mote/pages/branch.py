@@ -218,9 +218,7 @@ class Branch:
             if self._transfer:
                 self._transfer.stop()
                 self._transfer = None
-        elif (
-            sender != self.parent or self._transfer or self._mote.now_s() < self._reported_s + REPORT_EVERY_S
-        ):
+        elif sender != self.parent or self._transfer or self._mote.now_s() < self._reported_s + _LATE_GAP_S:
             return
         self._say_again()
         self.step()

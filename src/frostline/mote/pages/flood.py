@@ -9,17 +9,17 @@ from frostline.mote.pages.context import Context
 from frostline.mote.pages.courier import AWAKE_S, Courier, Transfer
 
 DOZING_S: Final = 4.0  # between samples, at a leaf of the tree
-_HOP_MS: Final = 900  # so that fewer hops win among equals
-_SPREAD_MS: Final = 2_500  # at random, or half of all calls collide
-_RETRY_MS: Final = 3_200  # for each further try that a call and its answer take over that link
+_HOP_MS: Final = 600  # so that fewer hops win among equals
+_SPREAD_MS: Final = 2_200  # at random, or half of all calls collide
+_RETRY_MS: Final = 2_700  # for each further try that a call and its answer take over that link
 _LISTENING_PACE: Final = 4  # times as fast, where no call waits for a sample
 _LINK_MAX_MS: Final = 10_000
 _LONE_MS: Final = 4_000  # where links fade, for one that may have no helper
 # A mote that has spent more than the usual waits for a *toll*, so that the next trunk goes round it.
 _LOAD_FRAMES: Final = 260  # of the last hour, which cost a second
 _LOAD_MAX_MS: Final = 75_000
-_WEAR_MJ: Final = 300  # of the last days, which do so with a third of the usual wear added
-_WEAR_MAX_MS: Final = 20_000
+_WEAR_MJ: Final = 300  # of the last days, which do so with three eighths of the usual wear added
+_WEAR_MAX_MS: Final = 35_000
 _AWAITED_MS: Final = 4_000  # a later call seldom finds a child, if there is another way to it
 _TRYING_MS: Final = 20_000  # after which a call is not waited for. Its child would come late
 _JOIN_MS: Final = 2_000  # after the last call, for a first report, where radios do not acknowledge
@@ -28,10 +28,12 @@ _AGAIN_S: Final = 20  # until calls that failed are made again, and twice as lon
 _PASSES: Final = 3
 
 
-def _toll_ms(excess: int, unit: int, most_ms: int) -> int:
-    """It grows as the fourth power, so the few that matter are shunned, and the many slow no flood."""
-    tenths = min(10 * max(excess, 0) // unit, 100)
-    return min(tenths * tenths * tenths * tenths // 10, most_ms)
+def _toll_ms(excess: int, unit: int, power: int, most_ms: int) -> int:
+    """A second at one `unit`. A high power shuns the few that matter, while the many slow no flood."""
+    toll_ms, percent = 1_000, min(100 * max(excess, 0) // unit, 1_000)
+    for _ in range(power if percent > 50 else 0):
+        toll_ms = min(toll_ms * percent // 100, most_ms)
+    return toll_ms * (percent > 50)
 
 
 class Flood:
@@ -77,8 +79,10 @@ class Flood:
         mote.radio.neighbours.refresh()
         typical = int(100 * mote.radio.neighbours.typical_prr)
         load = mote.radio.budget.spent() + owed_frames
-        toll_ms = _toll_ms(load - forecast.load, _LOAD_FRAMES, _LOAD_MAX_MS)
-        toll_ms += _toll_ms(mote.wear_mj() - forecast.wear, _WEAR_MJ + forecast.wear // 3, _WEAR_MAX_MS)
+        toll_ms = _toll_ms(load - forecast.load, _LOAD_FRAMES, 4, _LOAD_MAX_MS)
+        toll_ms += _toll_ms(
+            mote.wear_mj() - forecast.wear, _WEAR_MJ + 3 * forecast.wear // 8, 16, _WEAR_MAX_MS
+        )
         pace = _LISTENING_PACE if mote.radio.layer.overhears else 1
         ways_round = ways.for_a_flood()
         for peer in peers or mote.radio.neighbours.worth_calling():  # any may be a child from before a reboot
@@ -137,7 +141,11 @@ class Flood:
             self._unanswered += [neighbour] * (not has_arrived)
         if not has_arrived:
             ways.note_silent(neighbour)
-        if not has_arrived and neighbour not in self._failed + self._spare and self._passes < _PASSES:
+        if (
+            not has_arrived
+            and neighbour not in self._failed + self._spare
+            and self._passes < _PASSES + self._courier.ways.slowness - 1
+        ):
             self._failed.append(neighbour)
             self._mote.timers.within(_AGAIN_S * self._passes, self._call_again)
         self._settle(neighbour)

@@ -22,16 +22,16 @@ _LINK_FRAMES: Final = 50  # of the last hour count against a candidate as much a
 _LINK_MJ: Final = 100  # and so does this much wear beyond the usual
 _CLEAR_SHARE: Final = 40  # of the motes. A smaller branch costs its relay little
 _SCORE_MID: Final = 64
-_LINK_HOPS: Final = 2  # and so do so many hops from the middle
+_LINK_POINTS: Final = 3  # for each of those. A hop from the middle costs two
 
 
 def passed_on(candidates: list[int], motes: int, reach: int) -> list[int]:
     """By a mote with a branch of so many. Hops count against them until they reach the middle of the tree.
 
-    From there a turn takes half as long as from an end. But the first few count for them, so that the next
-    owner lies clear of this trunk, whose relays will have no frames for another.
+    From there a turn takes half as long as from an end. But the first few are free, so that the next
+    owner may lie clear of this trunk, whose relays will have no frames for another.
     """
-    step = PLACES_MAX * (_SCORE_MID if 2 * motes > reach else 1 if _CLEAR_SHARE * motes < reach else -1)
+    step = PLACES_MAX * (2 * _SCORE_MID if 2 * motes > reach else 0 if _CLEAR_SHARE * motes < reach else -2)
     return [one + step for one in candidates if one + step >= 0]
 
 
@@ -141,4 +141,4 @@ class Timetable:
         score = _SCORE_MID + sum([neighbours.is_sound(one) for one in neighbours.table])
         score -= mote.radio.budget.spent() // _LINK_FRAMES
         score -= max(mote.wear_mj() - forecast.wear, 0) // _LINK_MJ
-        return [min(max(score, 0), 2 * _SCORE_MID) * _LINK_HOPS * PLACES_MAX + mote.config.mote]
+        return [min(max(score, 0), 2 * _SCORE_MID) * _LINK_POINTS * PLACES_MAX + mote.config.mote]
