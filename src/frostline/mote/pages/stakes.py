@@ -76,6 +76,7 @@ class Stakes:
         self._mote = mote
         self._on_missed = on_missed
         self._stakes: list[_Stake] = []  # the newest last
+        self._old_max = RECEIPTS_MAX  # fewer after none got through, since they may hold up the fresh
         self._was_named = False  # as a twin, by the last page
 
     def _stake_in(self, name: bytes) -> _Stake:
@@ -123,7 +124,11 @@ class Stakes:
         is_overloaded, turn_s = wave.forecast.is_overloaded, mote.period_s - mote.sooner_s + 60
         newest = [one for one in fresh if is_overloaded and one.created > mote.state.now_s - turn_s]
         rest = [one for one in fresh if one not in newest]
-        admitted = newest + self._admit(rest, wave.forecast.fresh) + self._admit(old, wave.forecast.old)
+        admitted = (
+            newest
+            + self._admit(rest, wave.forecast.fresh)
+            + self._admit(old, wave.forecast.old)[: self._old_max]
+        )
         admitted = admitted[: min(RECEIPTS_MAX, mote.page_readings)]
         self._make_room(len(admitted), stake)
         stake.offered, stake.offered_s = sorted(admitted, key=lambda one: one.address), mote.now_s()
@@ -228,6 +233,10 @@ class Stakes:
         stake.receipted = [
             one for one in stake.offered if page.receipt_of(state.readable(one) or b"") in receipts
         ]
+        if stake.offered:
+            self._old_max = (
+                min(2 * self._old_max, RECEIPTS_MAX) if stake.receipted else 2 + self._old_max // 4
+            )
         has_share = self._mote.config.mote < terms.ids and self._can_store(page.name)
         if has_share and self.order.take_turn(page.name, terms.before, early, state.pages.visits):
             can_seal = bool(terms.forecast.can_seal)
