@@ -52,9 +52,12 @@ def test_every_container_in_a_round_is_in_the_sum_and_within_its_cap(tmp_path: P
     simulator = small_mesh(tmp_path, radio=radio | {"neighbours": 12, "loss": 0.1})
     states = set()
     while simulator.hour < 2 and not any(entry.sealed_at_s for entry in simulator.ledger):
-        simulator.run_until(simulator.hour + 2 / HOUR_S)
-        for mote in list(simulator.mesh.cores.values())[::8]:
-            if stage := stage_of(mote):
+        for _ in range(20):  # on the ideal radio a stage may last less than a second
+            simulator.run_until(simulator.hour + 0.1 / HOUR_S)
+            if states and set(map(stage_of, simulator.mesh.cores.values())) - states - {""}:
+                break
+        for at, mote in enumerate(simulator.mesh.cores.values()):
+            if (stage := stage_of(mote)) and (at % 8 == 0 or stage not in states):
                 states.add(stage)
                 assert_within_caps(mote)
                 assert_small_tables_are_small(mote)

@@ -43,7 +43,15 @@ _WITHIN = "an entry of"
 # The containers that are neither small tables nor columns.
 _COUNTED_ELSEWHERE = {
     # Held to their caps by `tables`
-    *("Branch.cargo", "Branch._lifted", "Page.batches", "Page._pieces", "Branch._children", "Child.wants"),
+    *(
+        "Branch.cargo",
+        "Branch._lifted",
+        "Page.batches",
+        "Page._pieces",
+        "Page._early",
+        "Branch._children",
+        "Child.wants",
+    ),
     *(
         "Marks.known",
         "Marks.having",
@@ -248,6 +256,9 @@ def _columns(peers: int) -> dict[str, int]:
     """Containers whose bits `tables` counts in the entries of another, with the cap of each."""
     by_peer = (
         "Flood._calls",
+        "Ways.heavy",
+        "Child._overtaken",
+        "Transfer._origin",
         "Flood._awaited",
         "Flood._failed",
         "Flood._spare",

@@ -109,7 +109,7 @@ class Child:
     def take_report(self, report: Report) -> None:
         """One that it `lacks`."""
         if report.number > self.reports:
-            first = max(self.reports + 1, report.first, report.number - _OVERTAKEN_MAX)
+            first = max(self.reports + 1, 2, report.first, report.number - _OVERTAKEN_MAX)
             self._overtaken = (self._overtaken + list(range(first, report.number)))[-_OVERTAKEN_MAX:]
             if report.first > self.reports:  # so it lacks what it has been sent
                 self.batches, self.wants = min(report.batches, self.batches), []
