@@ -35,6 +35,7 @@ _SETTINGS = [
     ("faults", faults.KINDS, f"The kinds to draw from. There are also {faults.MORE_KINDS}."),
     ("fault-every", 2.0, "In hours."),
     ("aim", 0.5, "The share of faults that wait for a round."),
+    ("aim-within", 200.0, "Those strike within so many survey seconds of its start."),
     ("longest", 999.0, "The hours that a fault may last."),
     ("at-once", 3, "No fault begins while so many motes have one."),
     (

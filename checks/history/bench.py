@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import re
 import signal
 import subprocess
 import threading
@@ -18,6 +19,8 @@ from checks.history.relays import Air, Lines, emulator_hour
 from checks.program import PROGRAM, call
 
 SPARES = 3  # motes that may be added
+_PARENT = rb"RoundJoined: round \d+, parent (\d+)\n"
+_EMULATOR_SLOWER = 5  # times than the survey's speed, on a busy machine
 
 
 def wait_until(holds, what, real_s):
@@ -26,6 +29,14 @@ def wait_until(holds, what, real_s):
         if time.time() > limit:
             raise TimeoutError(f"waited in vain for {what}")
         time.sleep(0.05)
+
+
+def _waits_of(process):
+    """How often it woke, and how long it then waited for a core. That tells starvation from a fault."""
+    with suppress(OSError):
+        _, waited_ns, wakings = Path(f"/proc/{process.pid}/schedstat").read_text().split()
+        return {"waited_s": int(waited_ns) / 1e9, "wakings": int(wakings)}
+    return {}
 
 
 class Bench(ExitStack):
@@ -94,16 +105,24 @@ class Bench(ExitStack):
         while (left := hour - self.hour()) > 0 and time.time() < limit:
             time.sleep(min(self.real_s(left) + 0.001, 1))
 
-    def await_round(self, rng):
-        """Rounds take a few minutes of each hour, so a fault at a random time seldom meets one."""
-        sizes = {board.log: board.log.stat().st_size for board in self.boards if board.log.exists()}
-        limit = time.time() + self.real_s(1.2)
+    def await_round(self, rng, role="owner"):
+        """Returns the board that has this role in the next round, at some instant of that round.
+
+        Rounds take a few minutes of each hour, so a fault at a random time seldom meets one.
+        """
+        sizes = {board: board.log.stat().st_size for board in self.boards if board.log.exists()}
+        limit = time.time() + self.real_s(1.2) * (_EMULATOR_SLOWER if self.lines else 1)
         while time.time() < limit:
-            for log, size in sizes.items():
-                if log.stat().st_size > size and b"RoundStarted" in log.read_bytes()[size:]:
-                    time.sleep(rng.uniform(0, 200) / self.options.speed)
-                    return
-            time.sleep(0.01)
+            news = {
+                one: one.log.read_bytes()[at:] for one, at in sizes.items() if one.log.stat().st_size > at
+            }
+            owners = {board.mote for board, lines in news.items() if b"RoundStarted" in lines}
+            relays = set(map(int, re.findall(_PARENT, b"".join(news.values())))) - owners
+            if found := owners and (relays if role == "relay" else owners):
+                time.sleep(rng.uniform(0, self.options.aim_within) / self.options.speed)
+                return self.boards[min(found)]
+            time.sleep(0.005)
+        return None
 
     def draw(self, kinds, rng):
         """An endless series of them."""
@@ -187,6 +206,7 @@ class Bench(ExitStack):
     def kill(self, *boards, how=signal.SIGKILL):
         began = self.now()
         running = [(board, board.process) for board in boards if board.process]
+        waits = {board: _waits_of(process) for board, process in running}
         for board, process in running:
             board.process = None
             if process.poll() is not None:
@@ -195,4 +215,4 @@ class Bench(ExitStack):
             process.send_signal(signal.SIGCONT)
         for board, process in running:
             process.wait(60)
-            self.note("kill", began, mote=board.mote, how=int(how))
+            self.note("kill", began, mote=board.mote, how=int(how), **waits[board])

@@ -9,7 +9,7 @@ import struct
 WRITES, SYNCS, READS, POWER = 1, 2, 4, 8  # what can fail. The last kills the daemon at its nth write
 _BLOCK_BYTES = 4096
 _HEADER = struct.Struct(">12xBI")  # a block's stream, and its number in that (docs/formats.md)
-_STREAMS = 4
+_STREAMS = 5
 _REPLY_WITHIN_S = 10
 
 

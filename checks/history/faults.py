@@ -12,11 +12,15 @@ from checks.history.board import READS, SYNCS, WRITES
 KINDS = "kill,term,pause,cut,split,lossy,wipe,rollback,flip,blocks,clock,disk,flaky,blackout,rolling,emulator"
 _OF_ALL = "pause_all", "cut_all", "wipe_all", "rollback_all"
 _IN_TURN = "kill_turns", "pause_turns", "cut_turns", "wipe_turns", "rollback_turns"
-MORE_KINDS = ",".join((*_OF_ALL, *_IN_TURN, "copy", "move"))
+_OF_A_ROLE = [
+    f"{kind}_{role}" for role in ("owner", "relay") for kind in ("kill", "pause", "cut", "wipe", "rollback")
+]
+MORE_KINDS = ",".join((*_OF_ALL, *_IN_TURN, *_OF_A_ROLE, "slide", "copy", "move", "twin"))
 _WIDE = "blackout", "rolling", "emulator", "split", "lossy", *_OF_ALL, *_IN_TURN  # these take every board
 _WIDE_HOURS = 3  # at most
 _LOSE_NOTHING = "kill", "term", "pause", "cut", "disk"
 _TURN_HOURS = 1.3  # in which a round seals
+_SLIDE_HOURS = 9  # for which too few motes are left to seal
 _STRANGER_S = 10  # real, that a daemon on another radio is left to run
 _TWIN_SERIALS = 1_000
 _RECONNECT_S = 3  # a daemon tries its line every two real seconds
@@ -27,6 +31,7 @@ class Faults:
         self._bench, self._options = bench, bench.options
         self.lock = threading.Lock()
         self.busy, self.gone = set(), set()  # boards that a fault has, and boards that are dead for good
+        self.buried = set()  # by a slide
         self.absentees = []  # which lately missed rounds, but lost nothing. They make the weakest quorum
         self._link_faults = []  # each gives a link's delivery
         self._snapshots = defaultdict(list)
@@ -48,7 +53,7 @@ class Faults:
     def strike_until(self, end, series="faults", kinds=""):
         bench, options = self._bench, self._options
         rng = random.Random(f"{options.seed} {series}")
-        unfit = ("split", "lossy", "clock", "copy", "move") if options.coprocessor else ("emulator",)
+        unfit = ("split", "lossy", "clock", "copy", "move", "twin") if options.coprocessor else ("emulator",)
         kinds = [kind for kind in (kinds or options.faults).split(",") if kind and kind not in unfit]
         drawn = bench.draw(kinds, rng)
         while bench.hour() < end:
@@ -83,11 +88,14 @@ class Faults:
     def _begin(self, kind, rng):
         hours = rng.choice([0, 0.1, 0.5, 1, 2, 4, rng.uniform(0, 1.3 * self._options.window)])
         hours = min(hours, self._options.longest, _WIDE_HOURS if kind in _WIDE else hours)
+        target = self._bench.await_round(rng, kind.partition("_")[2]) if kind in _OF_A_ROLE else None
         with self.lock:
             free = [board for board in self.living() if board not in self.busy]
             if not free or len(self.busy) >= self._options.at_once:
                 return
-            boards = free if kind in _WIDE else [rng.choice(free)]
+            boards = free if kind in _WIDE else [target if target in free else rng.choice(free)]
+            if kind == "slide":
+                boards, hours = rng.sample(free, max(len(free) - self._options.holders, 1)), _SLIDE_HOURS
             self.busy.update(boards)
         for board in free:
             if rng.random() < 0.3 and board.flash.exists():
@@ -98,13 +106,13 @@ class Faults:
 
     def _play(self, kind, boards, hours, rng):
         """A fault of all, or in turn, goes on record as the plain faults of which it is made."""
-        if rng.random() < self._options.aim:
+        if rng.random() < self._options.aim and kind not in _OF_A_ROLE:
             self._bench.await_round(rng)
         try:
             if kind in _IN_TURN:
                 self._in_turn(kind.removesuffix("_turns"), boards, rng)
             else:
-                self._strike(kind.removesuffix("_all"), boards, hours, rng)
+                self._strike(kind.partition("_")[0], boards, hours, rng)
         finally:
             if kind in _LOSE_NOTHING:
                 self.absentees = [*boards, *self.absentees][:9]
@@ -132,6 +140,11 @@ class Faults:
         self._bench.start(*boards)
 
     blackout = kill
+
+    def slide(self, boards, hours, rng):
+        self.buried.update(boards)
+        self.kill(boards, hours, rng)
+        self.buried.difference_update(boards)
 
     def term(self, boards, hours, rng):
         self.kill(boards, hours, rng, signal.SIGTERM)
@@ -167,6 +180,14 @@ class Faults:
         twin = boards[0].copy_to(self._bench.new_path("twin"))
         twin.radio_serial += _TWIN_SERIALS
         self._try_another_radio(twin)
+
+    def twin(self, boards, hours, rng):
+        """As `copy`, but the operator says that the mote has moved, so both run side by side."""
+        twin = boards[0].copy_to(self._bench.new_path("twin"))
+        twin.radio_serial += _TWIN_SERIALS
+        process = self._bench.launch(twin, "--moved-to", twin.eui64())
+        self._bench.sleep(hours + 3)
+        process.kill()
 
     def move(self, boards, hours, rng):
         """Its flash goes into a new board, and the operator says so only at the second try."""

@@ -7,7 +7,7 @@ and a flight as having taken off when its process was started, so that doubt alw
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
-from math import inf
+from math import floor, inf
 from types import SimpleNamespace
 
 from checks.history.record import FLASH_BYTES
@@ -96,6 +96,10 @@ class History:
 
     def k_at(self, hour):
         return max([self.survey.k, *(event["k"] for event in self.of["rate"] if event["h0"] <= hour)])
+
+    def is_overloaded(self):
+        hourly = Counter(floor(event["h0"]) for event in self.of["submit"])
+        return any(count > self.k_at(hour + 1) + 2 for hour, count in hourly.items())
 
     def side_exports(self):
         """Those of copies, of other teams, and of an earlier release."""

@@ -29,6 +29,9 @@ def report(record):
         f"{len(history.sealed_before(inf))} sealed, {len(history.launched)} flights,",
         f"{len(history.of['probe'])} probes. Faults: {dict(faults)}",
     )
+    if wakings := sum(kill.get("wakings", 0) for kill in history.of["kill"]):
+        waited_s = sum(kill.get("waited_s", 0) for kill in history.of["kill"]) * history.survey.speed
+        print(f"A daemon that woke waited {waited_s / wakings:.2f} survey seconds for a core, on average.")
     for name, count in sorted(tested.items()):
         print(f"{count:>9,}  {name}")
     for name, cases in breaches.items():

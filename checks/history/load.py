@@ -52,11 +52,11 @@ def play(root, options):
 
 
 def _probe_until(end, bench, faults):
-    """Each probe is of a random quorum, or of those that were lately away."""
+    """Each probe is of a random quorum, or of those that were lately away. In a slide, it is of survivors."""
     rng, every = random.Random(f"{bench.options.seed} probes"), bench.options.probe_every
     while every and (due := bench.hour() + every * rng.uniform(0.5, 1.5)) < end:
         bench.sleep_until(due)
-        living = faults.living()
+        living = [board for board in faults.living() if board not in faults.buried]
         order = dict.fromkeys([*faults.absentees[: rng.choice([0, 9])], *rng.sample(living, len(living))])
         with suppress(FileNotFoundError):  # one was wiped just then
             probe(bench, [board for board in order if board in living][: bench.options.quorum])

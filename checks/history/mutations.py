@@ -214,6 +214,10 @@ MUTATIONS = OF_CLIENTS | {
     "C16 current again in time": lambda record: _last(record, "flight")["visits"].update({"0": "behind"}),
     "C32 a source gives all that it keeps, from before the window": _withhold(0),
     "C32 a source gives all that it keeps, of the window": _withhold(-60),
+    "C34 pending readings outlive their source": lambda record: (
+        _never_seal(record),
+        _halve_the_probes(record),
+    ),
     "D4 fly's exit status": _turn_the_exit,
     "D5 the archive loses nothing": lambda record: _last(record, "export")["readings"].pop(0),
     "D9 every hour is shown": lambda record: _last(record, "export")["hours"].pop(1),

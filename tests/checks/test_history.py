@@ -70,7 +70,7 @@ def breaches(
     facts = LANDED | {"next_flight": {"due_at": due_at, "flash_until": 99}}
     flight = {"options": [], "delivery": 1, "mishap": None, "status": 0, "errors": "", "facts": facts}
     events = [
-        event(0, "survey", k=6, quorum=2, holders=2, window=12, speed=600, coprocessor=False),
+        event(0, "survey", k=6, quorum=2, holders=2, window=12, speed=600, coprocessor=False, columns=0),
         *(event(0, kind, mote=mote, status=None) for kind in ("board", "start") for mote in MOTES),
         event(0.1, "submit", mote=0, payload=PAYLOAD, reply={"reading": "r"}),
         event(0.5, "fate", mote=0, reading="r", state="sealed"),
@@ -132,6 +132,17 @@ def test_numbers_leave_no_room_for_a_silence(tmp_path: Path) -> None:
     assert breaches(tmp_path, **consecutive) == set()
     found = breaches(tmp_path, **consecutive, sources=[(0, "silent", 0.3, 0.4, "")])
     assert found == {"D34 consecutive readings leave no silence"}
+
+
+def test_a_pending_reading_is_owed_by_a_quorum_after_three_hours(tmp_path: Path) -> None:
+    def probed_at(hour: float) -> set[str]:
+        probe = event(hour, "probe", motes=[1, 2], visited=[1, 2], taken=[hour * 6, hour], folder=".")
+        return breaches(
+            tmp_path, more=[event(1, "submit", mote=0, payload="cd", reply={"reading": "s"}), probe]
+        )
+
+    assert probed_at(3.9) == set()
+    assert probed_at(4.1) == {"C34 pending readings outlive their source"}
 
 
 def test_the_load_and_the_checker_import_nothing_of_the_vault() -> None:

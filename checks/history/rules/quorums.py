@@ -22,6 +22,27 @@ def any_quorum_decodes(history):
                     yield "C2 any quorum decodes", one.id in found, f"motes {where} lack {one.id} of {one.h0}"
 
 
+def pending_readings_outlive_their_source(history):
+    """To a probe of other motes, the source has just died."""
+    survey, owed, lost = history.survey, 0, []
+    for probe in history.of["probe"] if not history.is_overloaded() and not survey.columns else ():
+        found, motes = {row["reading"] for row in probe["readings"]}, probe["visited"]
+        for one in history.readings.values() if len(motes) >= survey.quorum else ():
+            is_due = probe["taken"][1] - survey.window < one.h0 and one.h1 + 3 < probe["h0"]
+            is_due &= one.sealed_t > probe["t1"] and one.mote not in motes
+            if is_due and not any(
+                history.at("fault", mote, one.t0, probe["t1"]) for mote in (one.mote, *motes)
+            ):
+                owed += 1
+                lost += [f"{one.id}@{one.h0:.1f} at {probe['h0']:.1f}"] * (one.id not in found)
+    if owed:
+        yield (
+            "C34 pending readings outlive their source",
+            len(lost) <= 0.01 * owed,
+            f"{len(lost)} of {owed}: {lost[:9]}",
+        )
+
+
 def a_current_quorum_gives_the_window(history):
     for flight in history.flights:
         if list(flight.visits.values()).count("current") >= history.survey.quorum:
@@ -97,4 +118,9 @@ def _doubts(history, mote, until):
     return times + [until] * is_off
 
 
-RULES = any_quorum_decodes, a_current_quorum_gives_the_window, motes_count_again
+RULES = (
+    any_quorum_decodes,
+    pending_readings_outlive_their_source,
+    a_current_quorum_gives_the_window,
+    motes_count_again,
+)

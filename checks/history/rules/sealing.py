@@ -4,8 +4,8 @@ No deadline is owed under overload, or once the key or the motes have been chang
 makes seals late. The co-processors' time waits for the daemons, so trust the deadlines there.
 """
 
-from collections import Counter, defaultdict
-from math import floor, inf
+from collections import defaultdict
+from math import inf
 
 _UPKEEP = {"--new-key", "--retire", "--recover"}
 
@@ -48,7 +48,7 @@ def a_backlog_seals(history):
 
 def sealing_goes_on_in_the_end(history):
     """A run ends with a roll call, some calm hours and a last flight."""
-    if history.of["end"] and not _is_overloaded(history):
+    if history.of["end"] and not history.is_overloaded():
         calm = history.launched[-2].h1 + 1
         for one in history.readings.values():
             if calm < one.h0 < calm + 2.5:
@@ -70,14 +70,9 @@ def _last_pending(one):
     return max((f["h0"] for f in one.fates if f["state"] == "pending" and f["t1"] < one.sealed_t), default=0)
 
 
-def _is_overloaded(history):
-    hourly = Counter(floor(event["h0"]) for event in history.of["submit"])
-    return any(count > history.k_at(hour + 1) + 2 for hour, count in hourly.items())
-
-
 def _owed_until(history):
     changes = [flight.h0 for flight in history.launched if _UPKEEP & set(flight.options)]
-    return 0 if _is_overloaded(history) else min([history.last_hour, *changes])
+    return 0 if history.is_overloaded() else min([history.last_hour, *changes])
 
 
 RULES = holders_were_alive, seals_come_in_time, a_backlog_seals, sealing_goes_on_in_the_end
