@@ -18,6 +18,11 @@ from checks.history.record import FLASH_BYTES, read_record
 _SETTINGS = [
     ("seed", 1, "Of all that is drawn."),
     ("motes", 8, "At the start."),
+    (
+        "micro",
+        0,
+        "So many of those run under MicroPython. That takes co-processors, whose lines are not cut.",
+    ),
     ("k", 24, "Readings an hour. At 28 a flash fills in about 70 hours."),
     ("quorum", 4, "Motes that must decode."),
     ("holders", 3, "Motes that a seal needs."),

@@ -6,6 +6,7 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import threading
 import time
 import tomllib
@@ -155,8 +156,10 @@ class Bench(ExitStack):
             self.threads = [*(other for other in self.threads if other.is_alive()), thread]
         return thread
 
-    def spawn(self, *words, **options):
-        process = subprocess.Popen([self.program, *map(str, words)], cwd=self.root, **options)
+    def spawn(self, *words, program=None, **options):
+        process = subprocess.Popen(
+            [program or self.program, *map(str, words)], **{"cwd": self.root} | options
+        )
         self.callback(process.wait)
         self.callback(process.kill)
         return process
@@ -193,6 +196,9 @@ class Bench(ExitStack):
         words = "mote", board.folder, "--radio", self.with_eui64(self.radio(board.mote), board), *options
         shim = {"LD_PRELOAD": str(self._shim), "KNOBS": str(board.knobs)}
         with board.log.open("a") as log:
+            if board.mote < self.options.micro:
+                words = "-m", "checks.history.micro_mote", board.folder, self.root / f"line{board.mote}.sock"
+                return self.spawn(*words, program=sys.executable, cwd=Path(__file__).parents[2], stderr=log)
             return self.spawn(*words, stderr=log, env=os.environ | shim)
 
     def start(self, *boards, options=()):
