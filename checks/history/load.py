@@ -41,6 +41,8 @@ def play(root, options):
         wait_until(lambda: not faults.busy, "the faults to end", 600)
 
         drone.fly("--roll-call", "--trust-clock")
+        if drone.keyless:  # as `fly` advises, or their readings would rightly stay pending
+            drone.fly("--roll-call", "--trust-clock")
         bench.sleep(_CALM_AFTER_HOURS)
         sensors.is_over.set()
         for thread in bench.threads:
