@@ -21,10 +21,11 @@ def _serve(path, payloads, output):
     payloads.write(b"are you up\n")  # which it refuses, once it is
     while True:
         if not is_up or output in select.select([output, server], [], [])[0]:
-            word, _, rest = output.readline().decode().strip().partition(" ")
-            if not word:
+            if not (line := output.readline().decode()):
                 return
-            if word != "refused":
+            print(line, end="", file=sys.stderr)  # a traceback too
+            word, _, rest = line.strip().partition(" ")
+            if word in ("accepted", "sealed", "expired"):
                 fates[rest] = "pending" if word == "accepted" else word
             if is_up and word in ("accepted", "refused"):
                 _reply(waiting.popleft(), {"reading" if word == "accepted" else word: rest})
