@@ -212,6 +212,7 @@ MUTATIONS = OF_CLIENTS | {
     "C11 frames": _burst,
     "C13 seals in time": _never_seal,
     "C16 current again in time": lambda record: _last(record, "flight")["visits"].update({"0": "behind"}),
+    "C30 no lone mote is called a twin": lambda record: _last(record, "flight")["facts"].update(twins=[1]),
     "C32 a source gives all that it keeps, from before the window": _withhold(0),
     "C32 a source gives all that it keeps, of the window": _withhold(-60),
     "C34 pending readings outlive their source": lambda record: (

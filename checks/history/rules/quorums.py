@@ -59,8 +59,26 @@ def motes_count_again(history):
     """A mote is current a window after the first visit that followed its last trouble, or sooner."""
     for flight in history.flights:
         for mote in map(int, flight.visits):
-            if _is_a_calm_visit(history, flight, mote):
+            if _is_a_calm_visit(history, flight, mote) and mote not in flight.facts.get("twins", ()):
                 yield from _standing(history, flight, mote)
+
+
+def twins_are_named(history):
+    """Such a mote counts no more, until its flash is erased."""
+    for flight in filter(lambda flight: flight.has_landed, history.flights):
+        for mote in map(int, flight.visits):
+            twins, text = history.faults("twin", mote, until=flight.t1), f"{flight.where}: mote {mote}"
+            yield (
+                "C30 no lone mote is called a twin",
+                twins or mote not in flight.facts.get("twins", ()),
+                text,
+            )
+    for fault in history.of["fault"]:
+        if fault["fault"] == "twin" and history.at(
+            "fault", mote := fault["motes"][0], fault["t0"], fault["t1"]
+        ) == [fault]:
+            logs = [log for log in history.record.logs.values() if f"mote {mote} of " in log]
+            yield "C30 twins are named", any("is_sure True" in log for log in logs), f"mote {mote}"
 
 
 def _standing(history, flight, mote):
@@ -123,4 +141,5 @@ RULES = (
     pending_readings_outlive_their_source,
     a_current_quorum_gives_the_window,
     motes_count_again,
+    twins_are_named,
 )
