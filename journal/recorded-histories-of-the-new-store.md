@@ -88,7 +88,7 @@ An upgrade, a merge and a change of rate were not played on co-processors or und
 
 ## After the last mends
 Ten of these runs were repeated at 77ef08a3, with 10,922 readings. No value was wrong, no `complete` false and no sealed reading lost. Eight were clean.
-Seed 6319 showed A30. Seed 6317 broke D34 twenty times, as it had at f63654b6. The four cases that were printed there lay in the two hours before a jump of two hours, which is A31.
+Seed 6319 showed A30. Seed 6317 broke D34 twenty times, as it had at f63654b6. All twenty are [one silence, around a jump of one hour](recorded-histories-of-pages.md#seed-6317), which is A31.
 
 | aimed torture, at that commit | seeds | failed | how |
 | --- | --- | --- | --- |
