@@ -28,6 +28,7 @@ from frostline.mote.link_layers.csl.timing import (
     REPLY_WAITS,
     SLOW,
     STANDBY,
+    STANDBY_PERIOD,
     level_for,
     period_of,
 )
@@ -52,6 +53,7 @@ _BACK_OFF_SAMPLES: Final = 4
 _BACK_OFF: Final = ticks(4)
 # After a blackout all motes call at once, with windows that would fill the channel. So a wide one first waits
 # for a random time, of up to so many times its guard. It then seldom collides, and is not followed up.
+# It is too dear for a guess at the level, so it goes to a standby sample.
 _WIDE_GUARD: Final = ticks(0.02)
 _WIDE_BACK_OFF: Final = 1_000
 _WIDE_BACK_OFF_MAX: Final = ticks(120)
@@ -176,10 +178,11 @@ class Caller:
         if guard > GUARD_FREE or peer.failures:
             most = self._keep_alive.widest_guard(peer)
             shift = station.rng.gauss(0, 1.5 * error) if guard > most else 0.0
-            guard = min(guard, most, period / 2)
+            is_steady = not (peer.is_unsteady or station.jumps.is_unsteady)
+            guard = min(guard, most, inf if is_steady else period / 2)
             if left <= 0 and guard > _WIDE_GUARD:
                 earliest += min(_WIDE_BACK_OFF * guard, _WIDE_BACK_OFF_MAX) * station.rng.random()
-                queue.is_slow = False
+                period, queue.is_slow = STANDBY_PERIOD if is_steady else period, False
         return aim_at(peer.clock, period, earliest, guard, shift)
 
     def _may_be_unsteady(self, peer: Peer, queue: Queue, tries: int, is_last: bool) -> bool:

@@ -12,7 +12,7 @@ from frostline.mote.link.orders import ticks
 from frostline.mote.link_layers.csl.peers import Peers
 from frostline.mote.link_layers.csl.timing import STANDBY_PERIOD
 
-_LOST_FAILURES: Final = 2  # one is often bad luck, and two are if others answer where they should
+_LOST_FAILURES: Final = 2  # one is often bad luck
 _SWEEP_AGAIN: Final = ticks(15 * 60)  # at least,
 _SWEEP_AGAIN_SHARE: Final = 0.25  # and so much of the time for which the mote has been astray
 _CONNECTED_FOR: Final = ticks(80 * 60)  # after the protocol last said so, by when it is overdue to again
@@ -70,8 +70,6 @@ class Search:
             return is_alone and self._swept_at <= since and now >= self._swept_at + _SWEEP_AGAIN
         # A jump also hides a neighbour that was lost before it, which matters if that is the way to the mesh.
         since = -inf if self.is_cut_off(now) else self._sound_at
-        is_borne_out = any(peer.placed_at < self._doubted_at < peer.clock.at for peer in kept)
-        lost = [peer for peer in lost if peer.failures >= _LOST_FAILURES + is_borne_out]
         has_lost = any(peer.heard_at <= self._doubted_at and peer.lost_at >= since for peer in lost)
         if not (self._is_new or is_alone or has_lost):
             return False
