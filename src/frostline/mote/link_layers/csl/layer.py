@@ -332,8 +332,8 @@ class Csl(LinkLayer):
                 order.sampling = None
         # What the order may spend is reserved on flash, so that no crash can make the budget forget it.
         on_ticks += (until - now) / sampler.period * SAMPLE_TICKS + _JAMMED_SAMPLE
-        frames = max(frames, frames_for(on_ticks)) + _EXCHANGE_FRAMES * has_time
-        station.budget.planned = self._frames_ordered = max(self._frames_ordered, frames)
+        self._frames_ordered = frames = max(self._frames_ordered, frames, frames_for(on_ticks))
+        station.budget.planned = frames + _EXCHANGE_FRAMES * has_time
         self._has_news, self._busy_since = False, inf
 
     def _add_action(self, order: TimedOrder, until: float) -> Step | None:

@@ -14,13 +14,15 @@ from frostline.mote.link_layers.csl.timing import STANDBY_PERIOD
 
 _LOST_FAILURES: Final = 2  # one is often bad luck
 _SWEEP_AGAIN: Final = ticks(15 * 60)  # at least,
-_SWEEP_AGAIN_SHARE: Final = 0.25  # and so much of the time for which the mote has been astray
+_SWEEP_AGAIN_SHARE: Final = 0.25  # and so much of the time for which the mote has been astray,
+_SWEEP_AGAIN_SHARE_FOR_MANY: Final = 0.1  # or so much, if it may be the only way out for its neighbours
 _CONNECTED_FOR: Final = ticks(80 * 60)  # after the protocol last said so, by when it is overdue to again
 _SILENT: Final = ticks(60 * 60)  # before a neighbour is looked for anywhere but where it should be
 _PARTIAL_EVERY: Final = ticks(20 * 60)
 # Of the time. The many who are connected can afford more than an island, and find it as well.
 _PARTIAL_SHARE: Final = 0.8 / 3_600
 _PARTIAL_SHARE_WHEN_CUT_OFF: Final = 0.15 / 3_600
+_PARTIAL_SHARE_UNAIMED: Final = 0.65 / 3_600  # more, once a lost neighbour may sample anywhere in the period
 
 
 class Search:
@@ -73,7 +75,8 @@ class Search:
         has_lost = any(peer.heard_at <= self._doubted_at and peer.lost_at >= since for peer in lost)
         if not (self._is_new or is_alone or has_lost):
             return False
-        if now < self._swept_at + max(_SWEEP_AGAIN, _SWEEP_AGAIN_SHARE * (self._swept_at - self._doubted_at)):
+        share = _SWEEP_AGAIN_SHARE_FOR_MANY if has_lost and not is_alone else _SWEEP_AGAIN_SHARE
+        if now < self._swept_at + max(_SWEEP_AGAIN, share * (self._swept_at - self._doubted_at)):
             return False
         return self._swept_at < self._doubted_at or is_alone or self.is_cut_off(now)
 
@@ -94,4 +97,6 @@ class Search:
             if is_cut_off
             else _PARTIAL_SHARE * max(peer.hope(now) for peer in silent)
         )
+        if is_cut_off and any(peer.clock.error_at(now) > STANDBY_PERIOD / 3 for peer in silent):
+            share += _PARTIAL_SHARE_UNAIMED
         return min(round(share * _PARTIAL_EVERY), STANDBY_PERIOD)
