@@ -16,7 +16,7 @@ from frostline.formats.records import OwnerRecord
 from frostline.mote.mote import Mote
 from micro.host.drivers import FileFlash, TrueRandom, line_to
 from micro.host.turns import ASK, HELLO, NO_SESSION, REPORT, Turns
-from micro.host.wire import frame_of, message_in
+from micro.host.wire import Parser, frame_of
 
 _REPEAT_MS = 100  # of a `Hello` or an `Ask`
 
@@ -33,6 +33,11 @@ def boot(rom: dict[str, Any], report: list[Any]) -> Mote:
         mote.doubt_clock()  # nothing shows that the co-processor's clock is the one that the drone corrected
     mote.radio.layer.allow_for_line(rom["s_per_byte"])
     return mote
+
+
+def send(line: Any, message: list[Any]) -> None:
+    for piece in frame_of(message):
+        line.write(piece)
 
 
 def take_payload(payloads: list[bytes]) -> bool:
@@ -53,29 +58,27 @@ def main(path: str) -> None:
     inputs: Any = select.poll()
     inputs.register(line, select.POLLIN)
     inputs.register(sys.stdin, select.POLLIN)
-    turns, serial, reply, unfinished = None, 0, b"", b""
+    turns, serial, parser = None, 0, Parser()
+    reply: list[Any] = []
     payloads: list[bytes] = []  # which wait for a report, for the time in it
     while True:
         if not turns:
             tick = int((time.time() - rom["start_unix_s"]) * rom["clock_speed"] * TICKS_PER_S)
-            line.write(frame_of([HELLO, rom["version"], session, rom["config"]["mote"], tick]))
+            send(line, [HELLO, rom["version"], session, rom["config"]["mote"], tick])
         elif payloads:
-            line.write(frame_of([ASK, session]))
+            send(line, [ASK, session])
+        more = b""
         for source, _ in inputs.poll(_REPEAT_MS if payloads or not turns else -1):
             if source is not line:
                 if not take_payload(payloads):
                     inputs.unregister(source)
-            elif more := line.recv(512):
-                unfinished += more
-            else:
+            elif not (more := line.recv(256)):
                 raise OSError("the line is cut")
-        frames = unfinished.split(b"\0")
-        unfinished = frames.pop()
-        for message in filter(None, map(message_in, frames)):
+        for message in parser.feed(more):
             if message[0] == NO_SESSION and (turns or message[1] != rom["version"]):
                 raise OSError("the co-processor has been reset, or speaks another version")
             if message[:2] == [REPORT, session]:
                 if message[2] == serial + 1:  # or else the last reply was lost
                     turns, serial = turns or Turns(boot(rom, message)), serial + 1
-                    reply = frame_of(turns.reply_to(message, payloads))
-                line.write(reply)
+                    reply = turns.reply_to(message, payloads)
+                send(line, reply)

@@ -1,11 +1,11 @@
 """The co-processor's frames, as in frostline/device/coprocessor/line.py, whose libraries a board lacks.
 
 A message is a list. Of MessagePack this has only what those use, and traces.
+One with a train of frames may be longer than any free stretch of the heap, so its bytes are never joined.
 """
 
 from binascii import crc32
-from collections.abc import Callable
-from io import BytesIO
+from collections.abc import Callable, Iterator
 from struct import calcsize, pack, unpack
 from typing import Any
 
@@ -13,25 +13,74 @@ _CONSTANTS = {0xC0: None, 0xC2: False, 0xC3: True}
 _NUMBERS, _FIRST_NUMBER = "fdBHIQbhiq", 0xCA
 _BYTES, _FLOAT, _INTEGER, _TEXT, _ARRAY, _SHORT_ARRAY, _SHORT_TEXT = 0xC4, 0xCB, 0xD3, 0xD9, 0xDC, 0x90, 0xA0
 _RUN_BYTES = 254  # the longest of COBS, which stands for no zero
+_CRC_OF_THE_SOUND = 0x2144DF1C  # any bytes that end in their own
+_CHUNK_BYTES = 128
 
 
-def frame_of(message: list[Any]) -> bytes:
-    body = _packed(message)
-    runs = []
-    for run in (body + pack("<I", crc32(body))).split(b"\0"):
-        runs += [run[at : at + _RUN_BYTES] for at in range(0, len(run) + 1, _RUN_BYTES)]
-    return b"".join([b"\0"] + [bytes((len(run) + 1,)) + run for run in runs] + [b"\0"])
+def frame_of(message: list[Any]) -> Iterator[bytes]:
+    out, run = b"\0", b""
+    for piece in _checked(message):
+        run += piece
+        while (end := run.find(b"\0", 0, _RUN_BYTES)) >= 0 or len(run) >= _RUN_BYTES:
+            size = _RUN_BYTES if end < 0 else end
+            out, run = out + bytes((size + 1,)) + run[:size], run[size + (end >= 0) :]
+            if len(out) >= _CHUNK_BYTES:
+                yield out
+                out = b""
+    yield out + bytes((len(run) + 1,)) + run + b"\0"
 
 
-def message_in(frame: bytes) -> Any:
-    """Of what came between two zeros. None if that is damaged."""
-    checked, at = b"", 0
-    while at < len(frame):
-        end = at + frame[at]
-        checked += frame[at + 1 : end] + b"\0" * (frame[at] <= _RUN_BYTES and end < len(frame))
-        at = end
-    body = checked[:-4]
-    return unpacked(BytesIO(body).read) if body and checked[-4:] == pack("<I", crc32(body)) else None
+class Parser:
+    """Takes a stream in pieces of any size, and drops what is damaged."""
+
+    def __init__(self) -> None:
+        self._begin()
+
+    def _begin(self) -> None:
+        self._chunks, self._crc, self._run, self._zero = [b""], 0, b"", b""
+
+    def feed(self, more: bytes) -> Iterator[Any]:
+        for place, part in enumerate(more.split(b"\0")):
+            if place:
+                is_sound = self._crc == _CRC_OF_THE_SOUND and len(self._chunks[0]) > 4
+                message = unpacked(self._take) if is_sound else None
+                self._begin()
+                if message:
+                    yield message
+            self._add(self._run + part)
+
+    def _add(self, runs: bytes) -> None:
+        while runs and runs[0] <= len(runs):
+            plain, self._zero = self._zero + runs[1 : runs[0]], b"\0" * (runs[0] <= _RUN_BYTES)
+            self._crc, runs = crc32(plain, self._crc), runs[runs[0] :]
+            if len(self._chunks[-1]) >= _CHUNK_BYTES:
+                self._chunks.append(b"")
+            self._chunks[-1] += plain
+        self._run = runs
+
+    def _take(self, size: int) -> bytes:
+        held = self._chunks.pop(0)
+        while len(held) < size:
+            held += self._chunks.pop(0)
+        self._chunks.insert(0, held[size:])
+        return held[:size]
+
+
+def _checked(message: list[Any]) -> Iterator[bytes]:
+    crc = 0
+    for piece in _pieces(message):
+        crc = crc32(piece, crc)
+        yield piece
+    yield pack("<I", crc)
+
+
+def _pieces(value: Any) -> Iterator[bytes]:
+    if isinstance(value, (list, tuple)):
+        yield pack(">BH", _ARRAY, len(value))
+        for item in value:
+            yield from _pieces(item)
+    else:
+        yield _packed(value)
 
 
 def _packed(value: Any) -> bytes:
@@ -43,9 +92,7 @@ def _packed(value: Any) -> bytes:
         return pack(">Bd", _FLOAT, value)
     if isinstance(value, str):
         return bytes((_TEXT, len(value))) + value.encode()
-    if isinstance(value, bytes):
-        return bytes((_BYTES, len(value))) + value
-    return b"".join([pack(">BH", _ARRAY, len(value))] + [_packed(item) for item in value])
+    return bytes((_BYTES, len(value))) + bytes(value)
 
 
 def unpacked(take: Callable[[int], bytes]) -> Any:

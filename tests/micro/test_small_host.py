@@ -6,17 +6,28 @@ import sys
 from random import Random
 
 import pytest
-from msgspec import msgpack
 
 from frostline.device.coprocessor import line
 from frostline.device.coprocessor.messages import Burst, Reply
 from micro import sources
 from micro.host import wire
+from micro.interpreter import under_micropython
 from tests.device.test_asleep import exported, seal
 from tests.support.bench import wait_until
 from tests.support.sleeping_bench import SleepingBench
 
 DAEMONS, BOARDS = range(3), range(3, 9)
+CUT_UP = """
+from micro.host import wire
+message, parser, held = [[bytes(range(at, at + 116)) for at in range(64)]], wire.Parser(), [None] * 400
+try:
+    for at in range(400):
+        held[at] = bytearray(1_000)
+except MemoryError:
+    for at in range(0, 400, 2):
+        held[at] = None
+print([one for piece in wire.frame_of(message) for one in parser.feed(piece)] == [message])
+"""
 
 
 class Board:
@@ -76,7 +87,15 @@ def test_the_small_host_frames_messages_as_the_libraries_do():
         alarm = rng.choice((-1, 1)) * rng.getrandbits(size % 50)
         message = [3, size, size**4, alarm, None, [size, frames], 0.5]
         reply = Reply(size, size**4, alarm, None, Burst(size, frames), 0.5)
-        assert line.Parser().feed(wire.frame_of(message)) == [reply]
-        assert wire.message_in(line.pack(reply)[1:-1]) == message
-        assert wire.message_in(line.pack(reply)[1:-2]) is None
-    assert wire.message_in(line.frame_of(msgpack.encode([True, False]))[1:-1]) == [True, False]
+        pieces, raw = list(wire.frame_of(message)), line.pack(reply)
+        assert line.Parser().feed(b"".join(pieces)) == [reply] and max(map(len, pieces)) <= 512
+        stream, step = raw[:-2] + raw + raw[:3] + raw[4:], 1 + size % 7 * 50
+        parser = wire.Parser()
+        assert [one for at in range(0, len(stream), step) for one in parser.feed(stream[at : at + step])] == [
+            message
+        ]
+
+
+def test_the_longest_burst_and_train_need_no_long_stretch_of_the_heap(micropython, tmp_path):
+    (script := tmp_path / "cut_up.py").write_text(CUT_UP)
+    assert under_micropython(script, heap_kb=200) == "True\n"

@@ -1,5 +1,5 @@
 """The twin of frostline/designs.py for MicroPython. A board has no rivals."""
 
 
-def Designs(kind: str, own: dict, rivals: dict) -> dict:  # noqa: N802
+def Designs(kind: str, own: dict, **_: object) -> dict:  # noqa: N802
     return own
