@@ -30,6 +30,7 @@ A full flash then no longer proves that its oldest page has left the window. So 
 To take that figure outright would pass an old excess from mote to mote for ever, so no more is added than was copied.
 
 Five of the six histories now refill in time. The sixth is a sleeping radio that loses 30%, with 1,300 batches to copy.
+The round of pages then stored a few per cent more, and two fell short again, by one hour of 41. A mote that was down for 59 hours cannot tell that from a jump of its clock, so it keeps its own 45 hours, and its flash holds 85.
 
 ## The scrub
 It keeps a CRC-32 of the bytes that it has seen, and parses only the records since. A sum of the bytes could follow each write without a read, but two flipped bits would cancel once in 16 times.

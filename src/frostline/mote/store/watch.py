@@ -34,15 +34,19 @@ class Watch:
         if not stream.segments:
             return False
         left = sum([bool(one.record) and one.is_sure for one in stream.entries(self._end)])
-        has_lost = self._has_changed or left < self._added or self._is_changed()
+        has_lost = (
+            self._has_changed or self._is_changed() or (left < self._added and self._is_kept(self._end))
+        )
         self._start, self._end = stream.start_by(since_s), stream.end
         self._added, self._has_changed = 0, False
         self._checksum = self._read()
         return has_lost
 
     def _is_changed(self) -> bool:
-        is_kept = self._stream.start_of(self._stream.segments[0]) <= self._start
-        return is_kept and self._read() != self._checksum
+        return self._is_kept(self._start) and self._read() != self._checksum
+
+    def _is_kept(self, position: int) -> bool:
+        return self._stream.start_of(self._stream.segments[0]) <= position
 
     def _read(self) -> int:
         checksum = 0
