@@ -1,4 +1,4 @@
-"""Hands a simulation over to the compiled build of this package, in which it takes about half as long.
+"""Hands a simulation over to the compiled build of this package, in which it is several times as fast.
 
 That build is a second, ordinary installation, which `make compiled` puts beside the editable one (see
 setup.py). It carries the source that it was made from, and is used only while that equals the source here.

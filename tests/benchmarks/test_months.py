@@ -8,7 +8,6 @@ from random import Random
 from benchmarks.months import Month, death_hours, table_of, uneven_traffic, write_month
 from frostline.csv_files import rows_of
 from frostline.mote.events import RoundDecided
-from frostline.mote.pages.context import PAGES
 from frostline.record.mote_events import read_mote_events
 from frostline.testbed.scenario.resolve import resolve_scenario
 from tests.support.commands import frostline
@@ -27,6 +26,7 @@ def test_the_figures_count_what_a_dead_source_had_sealed_and_what_it_had_not(tmp
     table = table_of("half-year", 12) | {
         "hours": 6,
         "readings_per_hour": 12,
+        "window_hours": 48,
         "flight": [{"at": 1}, {"at": 6}],
     }
     scenario = write_month(tmp_path, table | {"fault": [{"at": 4, "kind": "destroy", "motes": [3]}]})
@@ -45,7 +45,7 @@ def test_no_page_fails_in_the_first_hours_at_full_size(tmp_path):
     """Half of them did, when relays counted on trains that the ideal radio did not share."""
     table = table_of("evenly", 3_000, 240)
     write_month(tmp_path, table | {"hours": 2.1, "fault": table["fault"][:3], "flight": table["flight"][:1]})
-    command = [sys.executable, "-m", "frostline", "sim", "scenario.toml", "--out=run", f"--protocol={PAGES}"]
+    command = [sys.executable, "-m", "frostline", "sim", "scenario.toml", "--out=run"]
     subprocess.run(command, cwd=tmp_path, check=True)  # so that it may use the compiled build
     decided = [one for _, _, one in read_mote_events(tmp_path / "run") if isinstance(one, RoundDecided)]
     assert len(decided) >= 4
