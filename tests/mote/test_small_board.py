@@ -27,7 +27,6 @@ from frostline.mote.sizes import room_of, shape_of
 from frostline.mote.state import State
 from frostline.mote.thin_bound import Plan, _number
 from frostline.testbed.flash import MemoryFlash
-from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import FULL_SIZE, SURVEY
 from tests.support.stored import store_page
@@ -117,7 +116,7 @@ def test_the_short_search_gives_the_very_bound_of_the_plain_computation_for_any_
 
 
 @pytest.mark.parametrize("motes", [1_500, 3_000, 30_000, 1_000_000])
-@pytest.mark.parametrize("is_whole", [False, pytest.param(True, marks=known_bug("B1"))])
+@pytest.mark.parametrize("is_whole", [False, True])
 def test_one_bound_takes_a_few_hundred_logarithms(
     motes: int, is_whole: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -129,8 +128,7 @@ def test_one_bound_takes_a_few_hundred_logarithms(
         calls.clear()
         plan = Plan(motes, shape, _number(motes_per_row, 1, 1, 1))
         plan.blind_max() if is_whole else plan.keeps_within(900)
-        with promised():
-            assert is_whole <= len(calls) < 700, motes_per_row
+        assert is_whole <= len(calls) < 700, motes_per_row
 
 
 # The outer code

@@ -47,34 +47,42 @@ class Plan:
 
 def keeps_within(motes: int, group: int, coding: Coding, blind_allowed: int) -> bool:
     """Whether no more than so many can be blind, where each `group` of motes is due the same rows."""
-    if blind_allowed >= motes:
-        return True
-    size, rows = coding.generation_size, coding.rows or -(-motes // group)
-    is_certain = coding.slices * coding.rows_each == 1  # a share is then a multiple of its row's symbol
-    most = min(size - 1, rows)
-    for step in range(most + 1):
-        held = step - 1 if step else most  # the two ends first, as the likeliest to fail
-        runs = held if held == rows else max(held - coding.rows_each + 1, 0)
-        others, caught = motes - runs * group, blind_allowed + 1 - runs * group
-        if caught <= 0:
-            return False
-        hyperplanes = log_choose(rows, held) + coding.slices * (size - held) * _LOG_FIELD - _LOG_WEIGHTS
-        chance = hyperplanes + log_choose(others, caught) - caught * coding.sums * _LOG_WEIGHTS
-        if not is_certain and chance + log(size) >= LOG_RISK:
-            return False
-    return True
+    return all(
+        _keeps_within(motes, group, coding, blind_allowed, held) for held in _cases(motes, group, coding)
+    )
 
 
 def blind_max(motes: int, group: int, coding: Coding) -> int:
-    """A bound on the largest blind set. The search ends only at a number that it has proved."""
-    low, high = -1, motes
-    while high - low > 1:
-        middle = (low + high) // 2
-        if keeps_within(motes, group, coding, middle):
-            high = middle
-        else:
-            low = middle
-    return high
+    """A bound on the largest blind set. Each case's search ends only at a number that it has proved."""
+    most = 0
+    for held in _cases(motes, group, coding):
+        low, step = most, 1 if most else motes  # a later case is seldom much worse
+        while not _keeps_within(motes, group, coding, most, held):
+            low, most, step = most, most + step, 2 * step
+        while most - low > 1:
+            middle = (low + most) // 2
+            low, most = (low, middle) if _keeps_within(motes, group, coding, middle, held) else (middle, most)
+    return most
+
+
+def _cases(motes: int, group: int, coding: Coding) -> list[int]:
+    """How many rows a hyperplane may hold. The two ends come first, as the likeliest to be the worst."""
+    most = min(coding.generation_size - 1, coding.rows or -(-motes // group))
+    return [most] + list(range(most))
+
+
+def _keeps_within(motes: int, group: int, coding: Coding, blind_allowed: int, held: int) -> bool:
+    if blind_allowed >= motes:
+        return True
+    size, rows = coding.generation_size, coding.rows or -(-motes // group)
+    runs = held if held == rows else max(held - coding.rows_each + 1, 0)
+    others, caught = motes - runs * group, blind_allowed + 1 - runs * group
+    if caught <= 0:
+        return False
+    hyperplanes = log_choose(rows, held) + coding.slices * (size - held) * _LOG_FIELD - _LOG_WEIGHTS
+    chance = hyperplanes + log_choose(others, caught) - caught * coding.sums * _LOG_WEIGHTS
+    is_certain = coding.slices * coding.rows_each == 1  # a share is then a multiple of its row's symbol
+    return is_certain or chance + log(size) < LOG_RISK
 
 
 def spare_holders(holders: int, coding: Coding) -> int:
