@@ -139,7 +139,8 @@ def _of_the_archive(facts: _Facts, name: _Namer) -> Iterator[FlightWarning]:
             f" {name(facts['yet_to_meet'])}; if over half a quorum are wiped or retired first, the hours near"
             " that flight stay unconfirmed",
         )
-    if facts.get("may_lack_retirements"):
+    key = facts.get("key")
+    if facts.get("may_lack_retirements") and key and key["next"] > key["in_use"]:
         yield FlightWarning(ARCHIVE, f"the key is NOT changed, since {MAY_LACK_RETIREMENTS}", NAME_THE_MOTES)
 
 
