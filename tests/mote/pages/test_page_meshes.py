@@ -2,13 +2,14 @@
 
 import pytest
 
+from frostline.formats.frames import Hello
 from frostline.formats.limits import HOUR_S
 from frostline.formats.waves import Offer
 from frostline.mote.events import RoundDecided, RoundStarted
 from frostline.mote.pages.context import PERIOD_MAX_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.eavesdropping import kind_of
-from tests.support.small_mesh import breaches, play_mesh
+from tests.support.small_mesh import KindsSent, breaches, play_mesh
 
 TURN_MINUTES = PERIOD_MAX_S / 60 + 5
 BENCH = {"motes": 15, "k": 30, "quorum": 10, "holders": 4, "neighbours": 6, "hours": 4}
@@ -121,3 +122,9 @@ def test_a_short_reboot_of_every_mote_leaves_the_timetable_as_it_was(tmp_path):
     run = play_mesh(tmp_path, DEFAULT_PROTOCOL, **keys, fault=[{"at": 1.2, "until": 1.21, "kind": "crash"}])
     assert max(waits_minutes(run, 0, 1.5)) < TURN_MINUTES
     assert count(run, RoundStarted) == count(run, RoundDecided) == 2
+
+
+def test_a_crowd_that_overfills_every_table_soon_stops_saying_hello(tmp_path):
+    sent = KindsSent()
+    run = play_mesh(tmp_path, tap=sent.count, motes=60, k=30, neighbours=59, hours=0.4)
+    assert sent[Hello] < 50 * 60 and run.ledger.last_seal_s > 0

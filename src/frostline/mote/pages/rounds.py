@@ -32,6 +32,7 @@ _WAVES_MAX: Final = 8  # at the shortest period so many overlap
 _WAVE_LIFE_S: Final = 50 * 60  # longer than any wait for the next turn. It bounds only RAM
 _HELLOS_FOR_A_STRANGER: Final = 3  # each of which is answered in turn, until the link is known
 _STRANGERS_MAX: Final = 3
+_GREETINGS_MAX: Final = 4  # in a turn. In a crowd some links are never known, since tables are full
 # Seconds between samples, by the motes that wait on this one. A way through the tree has few small branches.
 _PERIODS_S: Final = (40, AWAKE_S), (10, 1.0), (3, 2.0), (0, DOZING_S)
 _POOR_PERCENT: Final = 70  # over a poorer link a call takes several samples, so those come twice as often
@@ -57,6 +58,7 @@ class PageRounds:
         self._asks = 1
         self._caller: tuple[int, Wave] | None = None  # the best, just after a reboot
         self._sampling = 0.0, 0  # the period that the link layer has, and until when
+        self._greetings = 0
         self._strangers: list[int] = []  # whom the next flood calls, however their links seem
         self._hinted: tuple[int, ...] = ()
         mote.radio.layer.ack_note = 1  # in no wave
@@ -106,7 +108,11 @@ class PageRounds:
     def note_hello(self, sender: int) -> None:
         """Two motes that meet long after their boots measure their link now."""
         radio = self._mote.radio
-        if radio.says_hellos and sender in radio.neighbours.table and not radio.neighbours[sender].is_known:
+        is_new = (
+            radio.says_hellos and sender in radio.neighbours.table and not radio.neighbours[sender].is_known
+        )
+        if is_new and self._greetings < _GREETINGS_MAX:
+            self._greetings += 1
             self._parts.say_hello(_HELLOS_FOR_A_STRANGER)
         # A link looks poor for hours after a partition, by all the frames that it has missed.
         if self._may_be_split() and not (radio.neighbours.is_sound(sender) or sender in self._strangers):
@@ -279,7 +285,7 @@ class PageRounds:
     def _join(self, wave: Wave, parent: int) -> Branch:
         """It replaces the last of its own name, and any rival whose page is not known to be closed."""
         peers = (self._branches[-1].peers() if self._branches else []) + self._strangers
-        self._strangers = []
+        self._strangers, self._greetings = [], 0
         rivals = [one for one in self._branches if one.wave.turn == wave.turn and not one.terms]
         for rival in rivals:
             if not (wave.is_closed and rival.wave.name == wave.name):
