@@ -4,7 +4,7 @@ import pytest
 
 from frostline.formats import waves
 from frostline.formats.limits import HOUR_S
-from frostline.mote.events import RoundStarted
+from frostline.mote.events import RoundStarted, TwinFound
 from frostline.mote.pages.context import HELD_BYTES_MAX, PERIOD_MAX_S
 from frostline.mote.pages.rounds import PageRounds
 from frostline.mote.pages.stakes import affordable
@@ -71,6 +71,21 @@ def test_a_relay_that_forgets_its_wave_is_called_back_and_told_everything_again(
     relays[0]._stakes.forget()
     relays[0]._drop(list(relays[0]._branches))
     assert_sealed_by_one_wave(mesh, readings)
+
+
+def test_a_mote_that_drops_each_wave_and_joins_it_again_is_no_twin():
+    mesh = Seven()
+    mesh.wait(HOUR_S + 60)
+    rounds, doubled = mesh.hosts[0].mote.rounds, 0
+    for turn in range(10, 13):
+        wave = waves.Wave(bytes([turn] * 7), turn, 0, 0, rounds._timetable.forecast)
+        for _ in range(2):
+            rounds._drop(list(rounds._branches))
+            rounds._take_message(1, waves.Wave, wave.pack())
+        terms = waves.Terms(wave.forecast)
+        terms.twin = doubled + 1
+        rounds._branches[-1].take_terms(terms, 0)
+    assert mesh.count(TwinFound)[0] == 0 and not mesh.hosts[0].mote.state.is_disowned
 
 
 def test_stray_fragments_are_given_up_before_a_wave_is():

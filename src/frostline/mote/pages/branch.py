@@ -211,6 +211,8 @@ class Branch:
         """Its own again. A parent that calls has missed a report, or has rebooted and joined anew."""
         self.flood.note_joined(sender)
         self._take_note(sender, self._note_for(sender))
+        if wave.is_closed == self.wave.is_closed:
+            self._timetable.compare(wave)
         if sender == self.parent and wave.life != self._parents_life:
             self._parents_life, self._offers = wave.life, 0
             self.cargo, self._lifted, self._lifted_count = sorted(self.cargo + self._lifted), [], 0

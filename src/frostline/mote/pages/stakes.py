@@ -59,6 +59,8 @@ class _Stake:
     def __init__(self, name: bytes) -> None:
         self.name = name
         self.is_closed = False
+        self.repeat = -1  # of the last of its waves that the mote has joined
+        self.has_rejoined = False  # one of them, having dropped it, and so has doubled itself
         self.offered: list[OwnReading] = []
         self.receipted: list[OwnReading] | None = None  # once its piece has come
         self.offered_s = 0
@@ -117,6 +119,8 @@ class Stakes:
     def offer_readings(self, wave: Wave, sums: list[int]) -> list[bytes]:
         """The mote's own cargo. It counts its readings in `sums`."""
         mote, stake = self._mote, self._stake_in(wave.name)
+        stake.has_rejoined |= stake.repeat == wave.repeat
+        stake.repeat = wave.repeat
         if wave.is_closed or stake.is_closed or not mote.source.pending_count or not mote.state.works():
             return []
         fresh, old = self._free_readings(wave.forecast)
@@ -207,7 +211,7 @@ class Stakes:
         stake = self._stake_in(name)
         self._mote.source.note_decision([])
         if not stake.is_closed:
-            self._note_twin(name, terms.twin == self._mote.config.mote + 1)
+            self._note_twin(name, terms.twin == self._mote.config.mote + 1 and not stake.has_rejoined)
         if terms.batches:
             stake.is_closed = True
         else:
