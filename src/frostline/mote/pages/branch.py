@@ -49,7 +49,7 @@ _SHARED_PERCENT: Final = 40  # of a page. Children that each want more take all 
 _HEARD_PERCENT: Final = (
     70  # of a shared train, at worst, since a child that is passing one on misses the next
 )
-_READINGS_IN_100_FRAMES: Final = 120  # with their calls
+_READINGS_IN_100_FRAMES: Final = 112  # with their calls
 _FOGGY_TRIES: Final = 280  # in hundredths, of each frame, over a link that has yet to be seen to fall
 _KEPT_FRAMES: Final = 120  # for serving and for votes, which neither cargo nor a page may take
 
@@ -424,11 +424,12 @@ class Branch:
         report.has_source = int(self.has_source() or self._mote.radio.layer.overhears)
         report.batches = len(self.page.batches) if self.page else 0
         if not self.terms:
+            excess = self._own_sums[LOAD] - self.wave.forecast.load
             reach = self.wave.forecast.reach * self._mote.config.stripes
             report.sums, report.affords = self.sums(), self.affords()
             if self._has_earned:
                 report.sums[EARNING] = 0
-            report.candidates = passed_on(self.candidates(), self.motes(), reach)
+            report.candidates = passed_on(self.candidates(), self.motes(), reach, excess)
         report.parts = self.marks.take_frame(_PARTS_BYTES_MAX)
         cargo = (
             affordable(self.cargo, self._own_affords(), self._lifted_count)[: self._spare_frames()]

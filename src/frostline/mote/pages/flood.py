@@ -20,6 +20,7 @@ _LOAD_FRAMES: Final = 260  # of the last hour, which cost a second
 _LOAD_MAX_MS: Final = 75_000
 _WEAR_MJ: Final = 300  # of the last days, which do so with three eighths of the usual wear added
 _WEAR_MAX_MS: Final = 35_000
+_NEAR_DEPTH: Final = 2  # within which wear costs nothing, or one relay might get the whole tree
 _AWAITED_MS: Final = 4_000  # a later call seldom finds a child, if there is another way to it
 _TRYING_MS: Final = 20_000  # after which a call is not waited for. Its child would come late
 _JOIN_MS: Final = 2_000  # after the last call, for a first report, where radios do not acknowledge
@@ -80,9 +81,8 @@ class Flood:
         typical = int(100 * mote.radio.neighbours.typical_prr)
         load = mote.radio.budget.spent() + owed_frames
         toll_ms = _toll_ms(load - forecast.load, _LOAD_FRAMES, 4, _LOAD_MAX_MS)
-        toll_ms += _toll_ms(
-            mote.wear_mj() - forecast.wear, _WEAR_MJ + 3 * forecast.wear // 8, 16, _WEAR_MAX_MS
-        )
+        wear_mj = mote.wear_mj() - forecast.wear if wave.depth > _NEAR_DEPTH else 0
+        toll_ms += _toll_ms(wear_mj, _WEAR_MJ + 3 * forecast.wear // 8, 16, _WEAR_MAX_MS)
         pace = _LISTENING_PACE if mote.radio.layer.overhears else 1
         ways_round = ways.for_a_flood()
         for peer in peers or mote.radio.neighbours.worth_calling():  # any may be a child from before a reboot

@@ -21,17 +21,22 @@ _HELLOS_S: Final = 13 * 60  # or Hellos have, where the link layer does not
 _LINK_FRAMES: Final = 50  # of the last hour count against a candidate as much as a sound link counts for it
 _LINK_MJ: Final = 100  # and so does this much wear beyond the usual
 _CLEAR_SHARE: Final = 40  # of the motes. A smaller branch costs its relay little
+_WIDE_MOTES: Final = 8_000  # beyond which the middle is twice as many hops across
 _SCORE_MID: Final = 64
 _LINK_POINTS: Final = 3  # for each of those. A hop from the middle costs two
 
 
-def passed_on(candidates: list[int], motes: int, reach: int) -> list[int]:
+def passed_on(candidates: list[int], motes: int, reach: int, excess_frames: int) -> list[int]:
     """By a mote with a branch of so many. Hops count against them until they reach the middle of the tree.
 
     From there a turn takes half as long as from an end. But the first few are free, so that the next
-    owner may lie clear of this trunk, whose relays will have no frames for another.
+    owner may lie clear of this trunk, whose relays will have no frames for another. What those first relays
+    have spent beyond the usual counts instead, since they are its neighbourhood.
     """
-    step = PLACES_MAX * (2 * _SCORE_MID if 2 * motes > reach else 0 if _CLEAR_SHARE * motes < reach else -2)
+    near, far = -(max(excess_frames, 0) // _LINK_FRAMES), -2 if reach < _WIDE_MOTES else -1
+    step = PLACES_MAX * (
+        2 * _SCORE_MID if 2 * motes > reach else near if _CLEAR_SHARE * motes < reach else far
+    )
     return [one + step for one in candidates if one + step >= 0]
 
 
