@@ -258,21 +258,23 @@ class Offer:
         self.number = number  # from 1
         self.echo = echo  # your last report that came before the page was closed, or 0
         self.terms = terms
-        self.has_more = 0  # another follows at once
+        self.has_more = 0  # another follows at once. With 2 it is shared, so stay free to hear it
+        self.due_in_s = 0  # the next turn, if this is of the newest
         self.batch = 0  # one more than the number of the batch that `data` is, or 0 if it is pieces
         self.data = b""
 
     def pack(self) -> bytes:
-        head = self.nonce + pack_integers((self.number, self.echo, self.has_more, self.batch))
+        head = self.nonce + pack_integers((self.number, self.echo, self.has_more, self.batch, self.due_in_s))
         return head + self.terms.pack() + self.data
 
 
 def parse_offer(raw: bytes) -> Offer:
     reader = _Reader(raw)
     nonce = reader.take(NONCE_BYTES)
-    number, echo, has_more, batch = reader.integers(4)
+    number, echo, has_more, batch, due_in_s = reader.integers(5)
     offer = Offer(nonce, number, echo, _terms_in(reader))
     offer.has_more, offer.batch, offer.data = has_more, batch, reader.rest
+    offer.due_in_s = due_in_s
     return offer
 
 

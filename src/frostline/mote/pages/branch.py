@@ -46,9 +46,7 @@ _LATE_GAP_S: Final = 15  # between reports that nobody waits for, so that stragg
 _HELD_UP_SHARE: Final = 40  # of a quorum. A straggler holds up no more, so a page can spare several such
 _HELD_UP_MIN: Final = 16  # motes
 _SHARED_PERCENT: Final = 40  # of a page. Children that each want more take all of it, in one train
-_HEARD_PERCENT: Final = (
-    70  # of a shared train, at worst, since a child that is passing one on misses the next
-)
+_HEARD_PERCENT: Final = 85  # of shared trains, at worst, by each child
 _READINGS_IN_100_FRAMES: Final = 112  # with their calls
 _FOGGY_TRIES: Final = 280  # in hundredths, of each frame, over a link that has yet to be seen to fall
 _KEPT_FRAMES: Final = 120  # for serving and for votes, which neither cargo nor a page may take
@@ -94,7 +92,7 @@ class Branch:
         self._lifted: list[bytes] = []  # cargo, which is kept until the close in case the parent reboots
         self._lifted_count = self._overtaken_offers = 0
         self._first_report, self._detoured = 2, courier.detoured
-        self._has_more_offers = False
+        self._has_more_offers = 0
         self._parents_life, wave.life = wave.life, self.nonce[0] >> 1
         self._reported_s = self.joined_s
         self._is_awaited = True  # by its parent
@@ -212,7 +210,7 @@ class Branch:
         self.flood.note_joined(sender)
         self._take_note(sender, self._note_for(sender))
         if wave.is_closed == self.wave.is_closed:
-            self._timetable.compare(wave)
+            self._timetable.compare(wave.turn, wave.due_in_s)
         if sender == self.parent and wave.life != self._parents_life:
             self._parents_life, self._offers = wave.life, 0
             self.cargo, self._lifted, self._lifted_count = sorted(self.cargo + self._lifted), [], 0
@@ -275,7 +273,8 @@ class Branch:
         child = known[0] if known else self._add_child(sender, report.nonce)
         child.take_report(report)
         if report.has_more and report.parts:
-            much = min(self.motes() // 4, self._mote.config.quorum // 8)
+            motes, quorum = self.motes(), self._mote.config.quorum
+            much = max(min(motes // 4, quorum // 8), (motes - quorum) // 3)  # a vast set is shortest whole
             self._has_part |= self.marks.news() > max(much, self._held_max())
         if report.cargo and not self.terms:
             cargo = sorted(set(self.cargo + report.cargo) - set(self._lifted))
@@ -288,9 +287,10 @@ class Branch:
             return
         if not self.terms:
             self.take_terms(offer.terms, offer.echo)
+        self._timetable.compare(self.wave.turn, offer.due_in_s)
         self._overtaken_offers += max(offer.number - self._offers, 0) - 1
         if offer.number > self._offers:
-            self._offers, self._has_more_offers = offer.number, bool(offer.has_more)
+            self._offers, self._has_more_offers = offer.number, offer.has_more
         self._overtaken_offers, now_s = max(self._overtaken_offers, 0), self._mote.now_s()
         self._served_until_s = (
             now_s + self._courier.ways.slowness * SILENCE_S
@@ -353,10 +353,11 @@ class Branch:
 
     def _serve(self, now_s: int) -> None:
         page, outcome = self.page, self._stakes.outcome_of(self.wave.name)
+        due_in_s = self._timetable.due_in_s() if self._timetable.turn == self.wave.turn else 0
         ahead = self._share_batches(page, now_s) if page and page.batches else []
         for child in self._children if self.terms or outcome else []:
             if child not in ahead and (child.takes_batches or now_s >= self._served_until_s):
-                child.serve(self.terms, self._echo, page, outcome)
+                child.serve(self.terms, self._echo, page, outcome, due_in_s)
 
     def _shared_percent(self) -> int:
         if not self._courier.shares():
@@ -364,7 +365,10 @@ class Branch:
         return 3 * _SHARED_PERCENT // 2 if self._courier.ways.is_fading else _SHARED_PERCENT
 
     def _share_batches(self, page: Page, now_s: int) -> list[Child]:
-        """Large children are kept in step, so that one train serves all. Return those that must wait."""
+        """Large children are kept in step, so that one train serves all. Return those that must wait.
+
+        A fork that is still being served, or a child that is passing a batch on, would miss a fifth of them.
+        """
         least = max(min(page.pieces_max, WANTS_MAX) * self._shared_percent() // 100, 1)
         large = [one for one in self._children if one.batches < page.terms.batches and one.keeps_up(now_s)]
         large = [one for one in large if one.takes_batches or len(one.wants) > least]
@@ -372,6 +376,11 @@ class Branch:
         for child in large:
             child.takes_batches |= beginning > 1 or len(child.wants) > min(page.pieces_max, WANTS_MAX - 1)
         large = [one for one in large if one.takes_batches]
+        for child in large:
+            child.shares = len(large) > 1
+        is_sharing = self._mote.radio.layer.shares_bursts and (len(large) > 1 or self._has_more_offers > 1)
+        if is_sharing and self._served_until_s and self._courier.ways.slowness == 1:
+            return large
         if len(large) < 2:
             return []
         had = min([one.batches_had() for one in large])

@@ -34,6 +34,7 @@ class Child:
         self.reports = 0  # the number of its last
         self.sums = [0] * SUMS
         self.takes_batches = False  # in place of pieces. It can then have each as soon as its parent does
+        self.shares = False  # their trains with a sibling
         self.batches = 0  # that it has been sent
         self.affords = 0
         self.has_source = False
@@ -137,7 +138,9 @@ class Child:
     def next_batches(self, page: Page) -> list[bytes]:
         return page.batches[self.batches : self.batches + _DATA_BYTES_MAX // len(page.batches[0])]
 
-    def serve(self, terms: Terms | None, echo: int, page: Page | None, outcome: Outcome | None) -> None:
+    def serve(
+        self, terms: Terms | None, echo: int, page: Page | None, outcome: Outcome | None, due_in_s: int
+    ) -> None:
         """Send what is next, if anything is. `echo` is what the parent's own offer had."""
         if self._transfer or not self.is_ready:
             return
@@ -145,6 +148,7 @@ class Child:
             echo = min(echo, _ECHOES_MAX)
             echoed = self._echoes[echo - 1] if 0 < echo <= len(self._echoes) else 0
             offer = Offer(self.nonce, self._offers + 1, echoed, terms)
+            offer.due_in_s = due_in_s
             if page and page.batches and self.takes_batches:
                 self._fill_with_batches(offer, page)
             elif page and self.wants:
@@ -185,7 +189,7 @@ class Child:
         offer.batch, offer.data = self.batches + 1, b"".join(batches)
         self.batches += len(batches)
         self.wants = []
-        offer.has_more = int(self.batches < page.terms.batches)
+        offer.has_more = (1 + self.shares) * (self.batches < page.terms.batches)
 
     def _fill_with_pieces(self, offer: Offer, page: Page) -> None:
         pieces: list[bytes] = []

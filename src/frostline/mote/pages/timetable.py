@@ -84,10 +84,10 @@ class Timetable:
         self._wait(HEIRS * mote.crossing_s + self._election_s())
         self._watch(wave, wave.forecast, max(self._rank - 1, 0) if self._rank >= 0 and wave.depth else -1)
 
-    def compare(self, wave: Wave) -> None:
-        """With a neighbour's time for the next turn. A call that was slow has told too late a one."""
-        if wave.turn == self.turn and wave.due_in_s + _LEAD_S < self.due_in_s():
-            self._due_s = self._mote.now_s() + wave.due_in_s
+    def compare(self, turn: int, due_in_s: int) -> None:
+        """With a neighbour's time for the turn after that. A call that was slow has told too late a one."""
+        if turn == self.turn and 0 < due_in_s < self.due_in_s() - _LEAD_S:
+            self._due_s = self._mote.now_s() + due_in_s
             self._wait(self._delay_s)
 
     def _watch(self, wave: Wave, forecast: Forecast, rank: int) -> None:
