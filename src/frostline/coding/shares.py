@@ -81,10 +81,5 @@ def sums_of(coding: Coding, weights: list[bytes], symbols: list[bytes]) -> bytes
     length = len(symbols[0]) // coding.degree
     padding = bytes(coding.width_of(len(symbols[0])) * coding.slices // coding.degree - length)
     starts = range(0, len(symbols[0]), length)
-    sliced = [b"".join([symbol[at : at + length] + padding for at in starts]) for symbol in symbols]
-    each, ones = coding.slices, b"\1" * len(sliced)
-    sums = []
-    for mix in weights:  # a row at a time, so that nothing long is allocated
-        by_row = [combine(mix[at * each : (at + 1) * each], one) for at, one in enumerate(sliced)]
-        sums.append(combine(ones, b"".join(by_row)))
-    return b"".join(sums)
+    slices = b"".join([symbol[at : at + length] + padding for symbol in symbols for at in starts])
+    return b"".join([combine(mix, slices) for mix in weights])
