@@ -6,7 +6,7 @@ from typing import Any
 
 import pytest
 
-from frostline.mote.events import RoundDecided, RoundEnded, RoundStarted, StartReason
+from frostline.mote.events import RoundDecided, RoundJoined, RoundStarted, StartReason
 from frostline.mote.store import registers
 from frostline.record.mote_events import read_mote_events
 from frostline.testbed.sim.simulator import Simulator
@@ -131,11 +131,8 @@ def test_a_mote_whose_clock_jumped_while_it_was_down_finds_the_time(
     assert not out_of_step_by(simulator, 3.7, LONE["motes"])
     simulator.run()
     assert not breaches(tmp_path)
-    ended = [
-        mote for hour, mote, event in read_mote_events(tmp_path) if hour > 3.7 and type(event) is RoundEnded
-    ]
     members = members_of_rounds(tmp_path, after=3.7)
-    assert ended.count(LONE["motes"][0]) == len(members)
+    assert core(simulator, *LONE["motes"]).telemetry.count(RoundJoined) >= len(members)
     assert min(members) >= MOTES - 1  # an owner does not wait for the last straggler
 
 

@@ -87,6 +87,8 @@ class PageRounds:
                 self._unasked, self._asks = sorted(self._courier.ways.own_list()), HAS_REBOOTED
                 self._mote.timers.after(1, self._ask_for_a_list)
                 self._mote.timers.after(_REJOIN_S, self._rejoin)
+        elif has_resumed:  # its time has not counted the outage, so it will be late rather than early
+            self._timetable.resume(self._hinted[-HINT_FIELDS:])
         else:
             self._timetable.start()
 
