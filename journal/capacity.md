@@ -28,6 +28,22 @@ The first guess was that one number would do. But 1,800 sealed in time where 1,1
 | simulate each survey as it is made | `plan` does, but `survey new` cannot take ten minutes |
 | **the highest k that passed, as constants in `mote/settings.py`** | chosen. All three commands already ask there, and a survey that exists does not |
 
+## Under the round of pages
+The table above is the tree round's. A page's leader and trunk change at every turn, so stripes add nothing up to 3,000 motes, and one number does after all.
+These are on the board and on rough ground, one seed each. The smaller basins ran for 4 hours with readings spread over each, and the largest for 3.6 with all sensors reading at once.
+
+| motes | k | quorum | sealed in 90 min | most frames in 60 min |
+| --: | --: | --: | --: | --: |
+| 100 | 300 | 50 | 100.0% | 342 |
+| 200 | 700 | 100 | 100.0% | 628 |
+| 300 | 1,199 | 180 | 100.0% | 609 |
+| 600 | 1,500 | 300 | 100.0% | 717 |
+| 1,000 | 2,400 | 700 | 100.0% | 1,003 |
+| 3,000 | 2,400 | 920 | 99.7% | |
+| 3,000 | 3,200 | 920 | **77% to 90%** | |
+
+The limit is 2,100, which leaves a margin and accepts every k that 0.3.0 did. A low quorum lowers it, by the tree round's rule, which was not measured again. Harsh ground carries less, and only `plan` can tell that.
+
 ## Left open
 - One seed and a few hours are a small sample. At k = 800, one seed in three missed 99% over 50 hours, so the limit has no margin.
 - A quorum below 920 costs more frames, and was not tried at 3,000 motes.

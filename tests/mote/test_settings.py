@@ -31,7 +31,7 @@ from tests.support.stub_motes import write_toy
 
 BENCH = Path(__file__).parents[2] / "scenarios" / "bench.toml"
 FULL_SIZE = Survey("full", 3_000, 800, DEFAULT_PROTOCOL, bytes(32))
-CARRIED = 2_400
+CARRIED = 2_100
 FIELDS = {"quorum": "chosen_quorum"}  # where a survey's field is not named as the scenario's key
 
 
@@ -87,7 +87,7 @@ def test_the_large_runs_that_seal_in_time_are_accepted(motes: int, k: int) -> No
     assert is_accepted(survey_of(motes, k))
 
 
-@pytest.mark.parametrize("k", [1_001, 1_199, 1_800, 2_100, CARRIED])
+@pytest.mark.parametrize("k", [1_001, 1_199, 1_800, CARRIED])
 def test_every_k_up_to_the_measured_one_is_accepted_with_no_stripes(k: int) -> None:
     assert is_accepted(survey := survey_of(3_000, k, quorum=920)) and survey.stripes == 1
 

@@ -24,7 +24,7 @@ _SEARCHED_QUORUM_MAX = 2_000  # of a stripe. A million motes need 580, and highe
 
 # Readings an hour that sealed in time on rough ground. `benchmarks.weathers` measures them, and
 # journal/capacity.md has its rows. They belong to the round, so measure again when that changes.
-_CARRIED = 2_400
+_CARRIED = 2_100  # an eighth under the most that did
 _CARRIED_BY_THE_SMALL, _SMALL_MOTES = 1_199, 1_000  # at any quorum
 # Batches an hour, which each cost frames however narrow they are, by the most motes that carried them.
 _CARRIED_BATCHES = (12, 72), (40, 48)
