@@ -23,8 +23,10 @@ _OFFSETS: Final = CYCLE // _OFFSET_UNIT
 _RATES: Final = 128  # in ppm, about zero
 _PRRS: Final = 8  # for each direction
 _PRR_FRAMES: Final = 16  # of evidence, that so coarse a figure stands for
-_OFFSET_ERROR: Final = ticks(0.003)
-_RATE_ERROR_PPM: Final = 2.0
+_OFFSET_ERROR: Final = ticks(0.001)
+_RATE_ERROR_PPM: Final = 0.8
+_UNWATCHED: Final = ticks(3_600)  # for longer, the temperature may have done anything, and so
+_UNWATCHED_ERRORS: Final = 2.5  # both errors are so many times as large
 
 
 def take(station: Station, first: Sequence[int] = ()) -> tuple[int, ...]:
@@ -81,5 +83,6 @@ def _unpack(station: Station, packed: int, at: float) -> None:
     if is_worth_a_call and (link := station.links.meet(mote)):
         link.recall((prr_in + 0.5) / _PRRS, _PRR_FRAMES, (prr_out + 0.5) / _PRRS)
         model = ClockModel(at, offset * _OFFSET_UNIT, station.peers.wander)
-        model.assume(rate - _RATES // 2, _RATE_ERROR_PPM, _OFFSET_ERROR)
+        doubt = _UNWATCHED_ERRORS if station.clock.now - at > _UNWATCHED else 1.0
+        model.assume(rate - _RATES // 2, doubt * _RATE_ERROR_PPM, doubt * _OFFSET_ERROR)
         station.peers.table[mote] = Peer(mote, model)
