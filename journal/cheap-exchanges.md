@@ -35,8 +35,10 @@ An oracle in the simulated air then gave each vain call its cause. **Two thirds 
 | | most frames in an hour | 1,171 | 1,022 |
 | a series of beacons that is being followed is not woken for again | 60 motes, thousand bytecodes of the first hour | 1,588 | 1,448 |
 | the hint is written when the temperature changes, and a last try spans 8 ms | 100 motes that reboot, mJ, with a round that then sealed nothing | 141 | 126 |
+| a hint under an hour old is trusted to 1 ms, not 3 | 200 motes, mJ: reboots, blackout | 109, 55 | 90, 52 |
+| a window of over 20 ms goes only to a standby sample | 64 motes on the cc2420, mJ in the two hours after a blackout of four, mean of 8 seeds | 357 | 267 |
 
-With the round as it was then tuned, 100 motes spent 38 mJ and 297,000 bytecodes. At 3,000 motes the mean was 69 mJ, of which calls were 14, where they had been 36.
+With the round's own tuning, the run of the account came to 36 mJ, 49 frames and 301,000 bytecodes. At 3,000 motes the mean was 69 mJ, of which calls were 14, where they had been 36.
 What is left there is trains (20) and samples (35). For the busiest 1% of three hours it was trains: 140 of 219.
 
 ### The clocks

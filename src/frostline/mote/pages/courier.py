@@ -271,7 +271,7 @@ class Courier:
             message = head + b"".join(parts)
             if hops.digest_of(layer.mesh_key, message) != digest:
                 return b"", (1 << count) - 1
-        self.has_grown |= count > 2
+        self.has_grown |= count > 2 or not is_own or bool(self._undelivered)  # one short one has room
         if is_own:
             self._arrived = self._arrived[1 - _ARRIVED_MAX :] + [digest]
         return message, 0
