@@ -368,6 +368,7 @@ class Branch:
         """Large children are kept in step, so that one train serves all. Return those that must wait.
 
         A fork that is still being served, or a child that is passing a batch on, would miss a fifth of them.
+        So they wait for the whole page, but only near the owner, since each such wait is half a minute.
         """
         least = max(min(page.pieces_max, WANTS_MAX) * self._shared_percent() // 100, 1)
         large = [one for one in self._children if one.batches < page.terms.batches and one.keeps_up(now_s)]
@@ -376,9 +377,10 @@ class Branch:
         for child in large:
             child.takes_batches |= beginning > 1 or len(child.wants) > min(page.pieces_max, WANTS_MAX - 1)
         large = [one for one in large if one.takes_batches]
+        is_fork = len(large) > 1 and 3 * self.motes() > self._mote.config.deployed
         for child in large:
-            child.shares = len(large) > 1
-        is_sharing = self._mote.radio.layer.shares_bursts and (len(large) > 1 or self._has_more_offers > 1)
+            child.shares = is_fork
+        is_sharing = self._mote.radio.layer.shares_bursts and (is_fork or self._has_more_offers > 1)
         if is_sharing and self._served_until_s and self._courier.ways.slowness == 1:
             return large
         if len(large) < 2:
