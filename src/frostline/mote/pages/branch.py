@@ -40,6 +40,7 @@ from frostline.mote.pages.timetable import HEIRS, Timetable, passed_on
 
 _CHILDREN_MAX: Final = 48  # as many as a mote has neighbours
 _PARTS_BYTES_MAX: Final = 900  # in a report. With its cargo, that fits a message
+_SHORT_PARTS_BYTES: Final = 60  # in one that fits a call, for which a spent budget still has frames
 _CARGO_MAX: Final = 46  # readings in a report
 _PART_GAP_S: Final = 35  # between reports of much news, while more is to come
 _LATE_GAP_S: Final = 15  # between reports that nobody waits for, so that stragglers share them
@@ -441,7 +442,8 @@ class Branch:
             if self._has_earned:
                 report.sums[EARNING] = 0
             report.candidates = passed_on(self.candidates(), self.motes(), reach, excess)
-        report.parts = self.marks.take_frame(_PARTS_BYTES_MAX)
+        has_trains = self._mote.radio.budget.bulk_left() > _KEPT_FRAMES // 4 or not self.terms
+        report.parts = self.marks.take_frame(_PARTS_BYTES_MAX if has_trains else _SHORT_PARTS_BYTES)
         cargo = (
             affordable(self.cargo, self._own_affords(), self._lifted_count)[: self._spare_frames()]
             if self.cargo
