@@ -44,6 +44,7 @@ _SHORT_PARTS_BYTES: Final = 60  # in one that fits a call, for which a spent bud
 _CARGO_MAX: Final = 46  # readings in a report
 _PART_GAP_S: Final = 35  # between reports of much news, while more is to come
 _LATE_GAP_S: Final = 15  # between reports that nobody waits for, so that stragglers share them
+_TWIN_S: Final = 10  # after joining. Another life of the parent's is then its twin, and no reboot
 _HELD_UP_SHARE: Final = 40  # of a quorum. A straggler holds up no more, so a page can spare several such
 _HELD_UP_MIN: Final = 16  # motes
 _SHARED_PERCENT: Final = 40  # of a page. Children that each want more take all of it, in one train
@@ -212,6 +213,8 @@ class Branch:
         self._take_note(sender, self._note_for(sender))
         if wave.is_closed == self.wave.is_closed:
             self._timetable.compare(wave.turn, wave.due_in_s)
+        if self._mote.now_s() < self.joined_s + _TWIN_S:
+            return
         if sender == self.parent and wave.life != self._parents_life:
             self._parents_life, self._offers = wave.life, 0
             self.cargo, self._lifted, self._lifted_count = sorted(self.cargo + self._lifted), [], 0
