@@ -11,8 +11,8 @@ import pytest
 
 from frostline.errors import UserError
 from frostline.formats.probe import ProbeLayout
+from frostline.record.run_folder import home_of
 from frostline.testbed.live import LiveMesh, control
-from frostline.testbed.live.folder import home_of
 from tests.support.commands import assert_one_line, frostline, program, told_in_json
 from tests.support.live_mesh import live_mesh
 from tests.support.stub_motes import rows, write_toy

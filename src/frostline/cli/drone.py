@@ -195,9 +195,9 @@ def _fly_in_the_testbed(
     from frostline.cli.flying import fly_and_file, plan_route
     from frostline.inputs.layouts import MOTES_FILE
     from frostline.inputs.tables import mote_id
+    from frostline.record.run_folder import is_live
     from frostline.testbed.drone_link import DroneLink
     from frostline.testbed.live import LiveMesh
-    from frostline.testbed.live.folder import is_live
     from frostline.testbed.random_streams import stream
     from frostline.testbed.replayed_motes import ReplayedMotes
 

@@ -42,8 +42,7 @@ def _make_way(run: Path, overwrite: bool) -> None:
     from frostline.cli.drone_folder import delete_drone_folder
     from frostline.drone.whereabouts import DRONE_FOLDER
     from frostline.formats.survey_file import read_survey
-    from frostline.record.run_folder import RUN_FILES
-    from frostline.testbed.live.folder import home_of
+    from frostline.record.run_folder import RUN_FILES, home_of
 
     if home_of(run).exists():
         raise UserError(f"{run} is a live mesh, which is never overwritten; choose another --out")

@@ -269,3 +269,12 @@ def _ids(motes: Iterable[int]) -> str:
 
 def _hours(time_s: float | None) -> float | None:
     return None if time_s is None else round(time_s / HOUR_S, _DECIMALS)
+
+
+def home_of(run: Path) -> Path:
+    """The part of a run's folder that makes it a live mesh."""
+    return run / LIVE
+
+
+def is_live(run: Path) -> bool:
+    return (home_of(run) / "checkpoint").exists()

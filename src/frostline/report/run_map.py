@@ -16,6 +16,7 @@ from frostline.drone.archive import open_archive
 from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError
 from frostline.formats.dates import Calendar
+from frostline.record.run_folder import is_live
 from frostline.report.basin_map import BasinMap, Layer, Moment, Pin, Ramp, ground_under
 from frostline.report.charts import (
     ORANGE,
@@ -28,7 +29,6 @@ from frostline.report.energy import Energy, energy_ramp
 from frostline.report.page import counted
 from frostline.report.readings import Readings
 from frostline.report.states import DEAD, STATES, VISITS
-from frostline.testbed.live.folder import is_live
 from frostline.testbed.scenario.placement import range_for
 
 _HOURS_SHOWN_MAX = 200  # a longer run is shown every so many hours

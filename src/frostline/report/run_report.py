@@ -17,6 +17,7 @@ from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
 from frostline.record.figures import figures_of
 from frostline.record.mote_events import read_mote_events
+from frostline.record.run_folder import is_live
 from frostline.report.energy import Energy
 from frostline.report.fates import count_fates, headline
 from frostline.report.flights import FlightSummary, motes_pulled, summarise_flight
@@ -27,7 +28,6 @@ from frostline.report.plain_promises import in_plain_words
 from frostline.report.readings import Readings
 from frostline.report.reasons import last_reasons
 from frostline.report.run_map import events_of, run_map, timeline
-from frostline.testbed.live.folder import is_live
 
 _NECKS_NAMED_MAX = 5
 _RANK_CHARTS_MAX = 6

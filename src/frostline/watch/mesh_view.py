@@ -14,6 +14,7 @@ from frostline.audit.necks import binding_necks, lasting_split
 from frostline.audit.promises.p7_liveness import SLOW_TIER
 from frostline.audit.record import DEATHS, FaultRow
 from frostline.formats.survey import HOUR_S
+from frostline.record.run_folder import home_of, is_live
 from frostline.report.energy import Energy
 from frostline.report.fates import fates_of
 from frostline.report.gaps import gaps_of_flights
@@ -23,7 +24,7 @@ from frostline.report.reasons import last_reasons
 from frostline.report.run_map import states_at
 from frostline.report.states import STATES, Cause, Fate, tally
 from frostline.testbed.live.control import is_attended
-from frostline.testbed.live.folder import home_of, is_live, read_checkpoint
+from frostline.testbed.live.folder import read_checkpoint
 from frostline.watch.follower import RunFollower
 from frostline.watch.rounds import rounds_of
 

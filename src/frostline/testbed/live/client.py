@@ -24,18 +24,11 @@ from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.record.events import FaultBegan, RunEvent
 from frostline.record.log import EVENTS, LOCK, LogReader, require_no_hole
-from frostline.record.run_folder import require_whole
+from frostline.record.run_folder import home_of, is_live, require_whole
 from frostline.record.state import RunState
 from frostline.testbed.backend import Receipt
 from frostline.testbed.live import control
-from frostline.testbed.live.folder import (
-    Checkpoint,
-    home_of,
-    is_live,
-    read_checkpoint,
-    require_own,
-    save_checkpoint,
-)
+from frostline.testbed.live.folder import Checkpoint, read_checkpoint, require_own, save_checkpoint
 from frostline.testbed.live.status import Injected, Reading, State, Status, injected
 
 if TYPE_CHECKING:

@@ -13,7 +13,8 @@ from msgspec import Raw, Struct
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from frostline.formats.version import FORMAT, refuse_newer
-from frostline.record.log import LIVE, replace_durably
+from frostline.record.log import replace_durably
+from frostline.record.run_folder import home_of, is_live
 
 NO_METER = Raw(msgspec.msgpack.encode(None))
 _ROUNDING_S = 1.0
@@ -47,15 +48,6 @@ class _Numbered(Struct):
     """All that a later format must keep."""
 
     format: int = 0
-
-
-def home_of(run: Path) -> Path:
-    """The part of a run's folder that makes it a live mesh."""
-    return run / LIVE
-
-
-def is_live(run: Path) -> bool:
-    return (home_of(run) / "checkpoint").exists()
 
 
 def require_own(*folders: Path) -> None:

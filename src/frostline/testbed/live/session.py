@@ -25,7 +25,7 @@ from frostline.inputs.tables import mote_id
 from frostline.mote.mote import Mote
 from frostline.record.events import FaultBegan, Flown, HourClosed, RostersKept, RunEvent, SnapshotTaken
 from frostline.record.log import EVENTS, read_events
-from frostline.record.run_folder import RunFolder
+from frostline.record.run_folder import RunFolder, home_of
 from frostline.testbed.event_queue import EventQueue
 from frostline.testbed.faults import (
     KINDS,
@@ -40,7 +40,7 @@ from frostline.testbed.faults import (
 )
 from frostline.testbed.live import control
 from frostline.testbed.live.control import Command, ControlServer, receive
-from frostline.testbed.live.folder import NO_METER, Checkpoint, home_of, save_checkpoint
+from frostline.testbed.live.folder import NO_METER, Checkpoint, save_checkpoint
 from frostline.testbed.meter import Meter, SavedMeter
 from frostline.testbed.on_time_meter import OnTimeMeter, SavedOnTimes
 from frostline.testbed.process.backend import POLL_S, ProcessBackend
