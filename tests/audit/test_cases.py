@@ -13,28 +13,22 @@ from frostline.testbed.replayed_motes import fly_all_again
 from tests.audit.cases import (
     CASES,
     Table,
-    a_flight_in_a_round_that_is_aborted,
     grounded,
     stale_archive,
     stuck_for_good,
     write_case,
 )
 from tests.support.commands import program
-from tests.support.known import known_bug, promised
-
-_LAPSES = pytest.param(a_flight_in_a_round_that_is_aborted, marks=known_bug("A14"))
 
 
-@pytest.mark.parametrize(
-    "case", [_LAPSES if case in _LAPSES.values else case for case in CASES], ids=lambda case: case.__name__
-)
+@pytest.mark.parametrize("case", CASES, ids=lambda case: case.__name__)
 def test_it_keeps_every_promise(case: Callable[[], Table], tmp_path: Path) -> None:
     run = tmp_path / "run"
     # In a process of its own, so that it may use the compiled simulator.
     done = program("sim", write_case(case, tmp_path), "--out", run, "--monitor")
     assert done.returncode == 0, done.stdout + done.stderr
     breaches = [breach for finding in check_run(run).values() for breach in finding.breaches]
-    assert [one for one in breaches if "no longer complete, after a timely flight" not in one] == []
+    assert breaches == []
     sealed = [row for row in read_record(run).ledger if row.sealed_at < math.inf]
     assert sealed
     if case is stuck_for_good:
@@ -45,5 +39,3 @@ def test_it_keeps_every_promise(case: Callable[[], Table], tmp_path: Path) -> No
             returned = {found.reading for found in archive.readings()}
         last_flight = case()["flight"][-1]["at"]
         assert {row.reading for row in sealed if row.sealed_at <= last_flight} <= returned
-    with promised():
-        assert breaches == []
