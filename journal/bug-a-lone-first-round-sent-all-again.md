@@ -8,7 +8,7 @@
 
 **The fix.** Only a shared round stands for the earlier ones. In two runs on daemons all 30 then came home, and the case of the earlier fix still lost none.
 
-**The test.** `test_a_small_first_round_after_a_boot_…` in `tests/mote/test_spreading.py`.
+**The test.** `test_a_small_first_round_after_a_boot_…` in `tests/store/test_spreading.py`.
 
 **What is left.** A first round of two motes still does it, as when a mesh near its k powers up one mote at a time ([M19](bug-m19-full-flash-drops-unsealed-rounds.md)). On a desk, three such starts cost 46 of a dead mote's readings, as they did when every boot sent all again.
 The test's second case is expected to fail. After a boot that round looks just like one in a partition, where the readings must go again.

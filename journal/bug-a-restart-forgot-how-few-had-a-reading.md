@@ -11,7 +11,7 @@ Of the 36 readings that the restarted one took while cut off, 23 never came home
 
 On daemons all 36 now came home.
 
-**The test.** `test_what_two_motes_took_while_cut_off_…` in `tests/mote/test_spreading.py`.
+**The test.** `test_what_two_motes_took_while_cut_off_…` in `tests/store/test_spreading.py`.
 
 **What is left.** If the mote restarts just as the partition heals, its first round is already large, and it holds the readings back as before ([M21](bug-m21-holders-are-replaced.md)). The test's second case shows that, and is expected to fail.
 Only the sizes of rounds on flash would tell it from a restart in a steady mesh, and that takes a new format.

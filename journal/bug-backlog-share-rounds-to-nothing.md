@@ -11,3 +11,5 @@
 **The test.** `test_a_backlog_of_hundreds_of_times_the_spare_room_gets_that_room_on_average` in `tests/mote/test_necks.py`.
 
 **What it cost.** The round that is invited one 127th is offered more than it has room for, and new readings that it turns away wait for the next.
+
+**Since 0.3.0.** An owner rounds the chance up, and relays drop what a page cannot take. The test is `test_a_backlog_of_any_size_gets_the_room_that_fresh_readings_leave`, in the same file.

@@ -11,3 +11,5 @@
 **The test.** `test_compaction_keeps_a_fate_until_the_host_has_taken_it` in `tests/mote/test_aged_store.py`.
 
 **What it cost.** A compaction in such a call copies more.
+
+**Since 0.3.0.** `test_a_full_flash_keeps_a_fate_until_the_host_has_taken_it`, in the same file, tells this history. Nothing is compacted now.

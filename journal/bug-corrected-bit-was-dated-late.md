@@ -11,3 +11,5 @@
 **The tests.** `test_a_correction_is_dated_by_its_round_however_late_it_is_read` and `test_a_reading_that_was_corrected_wrongly_is_not_given` in `tests/mote/test_noise.py`.
 
 **What it cost.** Nothing. A mote that boots after such damage still dates it by the boot ([A25](bug-a25-behind-past-the-deadline.md)).
+
+**Since 0.3.0.** The same file tells both histories, in `test_a_correction_is_dated_by_the_visit_after_its_round_however_late_it_is_read` and `test_a_reading_that_was_corrected_wrongly_does_not_come_home`.

@@ -10,7 +10,7 @@
 
 On daemons all 30 now came home, and 766 readings were sent 3,240 times.
 
-**The tests.** `test_sources_that_keep_restarting_do_not_crowd_out_a_dead_motes_readings` and the next, in `tests/mote/test_spreading.py`.
+**The tests.** `test_sources_that_keep_restarting_do_not_crowd_out_a_dead_motes_readings` and the next, in `tests/store/test_spreading.py`.
 
 **What it cost.** The four rounds are a guess. A reading that all of them turned away is held back too, and is lost if its source then dies ([M21](bug-m21-holders-are-replaced.md)). With two rounds that befell two of 750 in the first test, and with four none.
 To note each spreading on flash would be exact, but takes a new format. Restarts can still crowd a flash that has little to spare ([M19](bug-m19-full-flash-drops-unsealed-rounds.md)).

@@ -11,3 +11,5 @@
 **Test.** `test_one_motes_false_name_of_a_round_spoils_no_later_visit`, in `tests/drone/test_flights_on_time.py`.
 
 **Cost.** None.
+
+**Since 0.3.0.** It cannot happen: a `TimeSync` names no round, and no mote is asked to abstain. A false order of pages is met by `test_one_mote_with_its_pages_out_of_order_spoils_nothing` in `tests/store/test_runs.py`.

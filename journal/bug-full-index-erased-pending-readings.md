@@ -11,3 +11,5 @@
 **The test.** `test_a_full_index_gives_up_…` and `test_so_does_a_full_flash` in `tests/mote/test_aged_store.py`.
 
 **What it cost.** Rounds from before the window may go sooner. Where the window itself fills the index, or [nearly all the flash](bug-m19-full-flash-drops-unsealed-rounds.md), unsealed rounds still give way to it.
+
+**Since 0.3.0.** There is no index to fill. The same file has the full flash, in `test_a_full_flash_gives_up_rounds_that_are_past_before_unsealed_ones` and `test_a_full_flash_keeps_a_dead_motes_readings_through_two_days_without_a_seal`.

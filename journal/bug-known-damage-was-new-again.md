@@ -11,3 +11,5 @@
 **The test.** `test_known_damage_is_no_news_once_a_part_of_it_is_erased` in `tests/mote/test_aged_store.py`.
 
 **What it cost.** Two more reads of the flash for each such block. A power cut between the erase and the save, or a read that fails, still makes the next boot take it for new, which is safe.
+
+**Since 0.3.0.** It cannot happen: a mote keeps no checksum of its damage. The drone finds each loss where it lies in the stream, and the next visit there dates it. `test_damage_that_a_visit_has_dated_is_no_new_loss_at_the_next_boot` in `tests/store/test_standing.py` has the restart.

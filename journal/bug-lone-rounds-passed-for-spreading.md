@@ -8,6 +8,6 @@
 
 **The fix.** With little room, a source puts nothing into a round in which it is alone, so that round leaves no trace in the log.
 
-**The test.** `test_rounds_in_which_a_source_was_alone_…` in `tests/mote/test_spreading.py`.
+**The test.** `test_rounds_in_which_a_source_was_alone_…` in `tests/store/test_spreading.py`.
 
 **What is left.** Lone rounds from before the room ran short still count. That is part of [M21](bug-m21-holders-are-replaced.md).

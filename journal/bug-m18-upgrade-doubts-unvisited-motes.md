@@ -19,3 +19,5 @@ Damage could leave the same flash only if it was over a window ago, the log has 
 Under format 2 both began their time at the same count, and have no visit and the deployment's roster. Once the log has turned over neither has the deployment's record, and an eviction has overwritten the second's loss. Their flashes can be equal to the byte.
 The second must help no closed roster to seal, so both wait for a flight. A test that is expected to fail shows it.
 So it is with a restart within the window that no round cleared, if the log no longer reaches back to a visit: format 2 noted damage in the same way.
+
+**Since 0.3.0.** These are the histories "has evicted" and "has evicted, and was never visited" of `test_a_mote_of_format_2_is_in_doubt_only_if_its_flash_shows_a_loss`, in `tests/upgrade/test_flashes.py`. Neither brings a doubt, and M18 is no longer a known issue.

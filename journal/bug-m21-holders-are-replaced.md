@@ -25,7 +25,7 @@ A decision that named the round's motes would show a replacement, but takes up t
 
 For the same reason a boot, which forgets what was spread, [holds older readings back](bug-each-boot-spread-all-pending-readings-again.md) while the flash has little room.
 
-**The tests.** `test_a_reading_goes_again_when_others_have_taken_the_place_of_its_holders` in `tests/mote/test_aged_store.py`, and `test_a_reading_crosses_a_link_…` in `tests/mote/test_spreading.py`. The last case of each is expected to fail.
+**The tests.** `test_a_reading_goes_again_when_others_have_taken_the_place_of_its_holders` in `tests/mote/test_aged_store.py`, and `test_a_reading_crosses_a_link_…` in `tests/store/test_spreading.py`. The last case of each is expected to fail.
 The last two tests of the second file hold the copies to their bounds.
 
 **What it cost.** Up to 120 bytes of RAM, and one more copy of the readings of a source whose neighbours have all changed.

@@ -15,3 +15,5 @@
 **The second mend.** The refusal now echoes the nonce, so it is live evidence, on a radio that sleeps too. A mote that has live evidence once takes all so far as lost and is named, and the second time it is sure.
 The twin that was accepted no longer votes in the round that tells it. That costs up to five bytes in such a refusal.
 The tests are `test_a_parent_tells_the_twin_that_it_refuses` and `test_a_twin_that_is_refused_is_behind_at_once_and_sure_the_second_time`.
+
+**Since 0.3.0.** A parent refuses neither twin. It takes both as children, and their id counts for nothing. The test is `test_twins_count_for_nothing_and_give_up_their_id`, in `tests/mote/pages/test_page_links.py`.

@@ -13,3 +13,5 @@ Damage that the first boot after the upgrade finds now always brings doubt, sinc
 
 **What it cost.** Where the log cannot show it, safety wins. A mote that has restarted since its last visit is still in doubt if its log has turned over since that visit, or has dropped an old damaged block.
 With half of the motes so, readings wait for a flight, and the changelog says to fly right after the upgrade.
+
+**Since 0.3.0.** These are the histories "never visited" and "has turned over, and restarted" of `test_a_mote_of_format_2_is_in_doubt_only_if_its_flash_shows_a_loss`, in `tests/upgrade/test_flashes.py`.

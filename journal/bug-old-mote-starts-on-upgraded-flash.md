@@ -11,3 +11,5 @@
 **The test.** `test_the_first_write_after_an_upgrade_marks_the_flash_for_good` in `tests/formats/test_versions.py`.
 
 **What it cost.** The rest of one block, once.
+
+**Since 0.3.0.** An upgrade rewrites the whole flash, so no block keeps an earlier format's header. `test_a_release_that_lacks_this_store_sees_a_later_format` in `tests/store/test_streams.py` holds the new header to that.

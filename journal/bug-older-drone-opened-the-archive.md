@@ -11,3 +11,5 @@
 **Tests.** `test_a_former_archive_is_whole_and_its_next_write_bars_older_programs`.
 
 **Cost.** Programs of format 3 refuse the archive after its next flight.
+
+**Since 0.3.0.** `test_it_exports_what_its_own_release_did_before_and_after_the_takeover` in `tests/drone/test_earlier_archives.py` checks the new number, and `test_a_newer_archive_is_refused_and_left_alone` in `tests/formats/test_versions.py` the refusal.

@@ -17,3 +17,5 @@ and so put the way out at 0.25 and never called. Such a link was measured again 
 **What was tried.** A mote that is alone could sweep again, ever more seldom. One that stayed cut off for a day then spent 303 mJ an hour, where its test allows 76, so that was undone.
 
 **What stays open.** The link must be heard at 0.55 or better, and its ends must share at most one neighbour.
+
+**Since 0.3.0.** The first test is `test_a_bridge_that_was_misjudged_is_measured_again_when_a_turn_lacks_motes`, in `tests/mote/test_necks.py`.

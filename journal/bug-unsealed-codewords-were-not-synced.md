@@ -11,3 +11,5 @@
 **The test.** `test_its_codewords_are_durable_by_the_vote_and_its_outcome_by_the_end` in `tests/mote/test_spreading.py`.
 
 **What it cost.** Two syncs in such a round, as in one that seals.
+
+**Since 0.3.0.** Every write of a stream is synced. `test_a_share_of_a_page_that_cannot_seal_outlasts_a_power_cut_at_once` in `tests/mote/pages/test_page_guards.py` tells this history.

@@ -11,3 +11,5 @@
 **The test.** `test_no_one_wrong_clock_frees_a_round_of_the_window_by_the_drones_time` in `tests/mote/test_eviction_order.py`.
 
 **What it cost.** Nothing.
+
+**Since 0.3.0.** It cannot happen: neither a neighbour nor the drone tells a mote what has left the window. `test_rounds_that_cannot_seal_cost_no_page_of_the_window_whatever_the_clocks_say` in `tests/mote/test_aged_store.py` has the wrong clocks.
