@@ -139,3 +139,24 @@ def test_a_share_of_a_page_that_cannot_seal_outlasts_a_power_cut_at_once(host, s
     tell(host, PARENT, offer)
     host.flash.cut_power(Random(seed))
     assert [held.name for held in host.reboot().pull().shares] == [wave().name]
+
+
+@pytest.mark.parametrize("is_overtaken", [False, True])
+def test_a_page_that_a_later_one_has_overtaken_is_not_stored(host, is_overtaken):
+    first, second = wave(7).name, wave(8).name
+    offers = [offer_for(joined(host)), offer_for(joined(host, nonce=8), before=[first])]
+    for offer in reversed(offers) if is_overtaken else offers:
+        tell(host, PARENT, offer)
+    assert host.mote.state.pages.recent == [first, second][is_overtaken:]
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_relay_echoes_only_a_child_that_it_had_heard_before_the_close(host, is_late):
+    report = report_for(branch_of(joined(host).mote).wave, 2, [CHILD], HERE)
+    if not is_late:
+        tell(host, CHILD, report)
+    offer = offer_for(host)
+    tell(host, CHILD, report)
+    tell(host, PARENT, offer)
+    wait_for(host, lambda: told(host, Offer))
+    assert bool(told(host, Offer)[0].echo) != is_late

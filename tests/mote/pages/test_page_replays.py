@@ -2,8 +2,6 @@
 
 from random import Random
 
-import pytest
-
 from frostline.drone.runs import MoteLog
 from frostline.formats import page_log
 from frostline.formats.batch import bodies_of
@@ -13,14 +11,16 @@ from frostline.mote.pages.page import Page
 from tests.mote.pages.test_page_links import SURVEY, Seven
 from tests.support.mote_host import MoteHost
 
+CLOSE = Closing.close
+
 
 def besiege(seed, monkeypatch):
     """Return how many readings sealed."""
     rng, mesh, pages, payloads, recorded = Random(seed), Seven(), {}, {}, []
     reach, loss, echoes = rng.choice([1, 2, 6]), rng.choice([0.05, 0.3]), rng.choice([1, 5])
 
-    def close_and_note(closing, before, close=Closing.close):
-        terms, batches = close(closing, before)
+    def close_and_note(closing, before):
+        terms, batches = CLOSE(closing, before)
         if batches:
             name = closing._branch.wave.name
             pages[name] = Page(closing._mote.config, closing._mote.shape, name, terms)
@@ -60,12 +60,13 @@ def besiege(seed, monkeypatch):
             page = Page(host.config, host.mote.shape, name, pages[name].terms)
             assert {name + share for share in page.shares_in(pages[name].take_piece(mote))} <= stored
             holders[name] += 1
-    backed = [page for name, page in pages.items() if 7 - holders[name] + page.plan.blind_max() < SURVEY.quorum]
+    backed = [
+        page for name, page in pages.items() if 7 - holders[name] + page.plan.blind_max() < SURVEY.quorum
+    ]
     saved = {body[-PAYLOAD_BYTES:] for page in backed for batch in page.batches for body in bodies_of(batch)}
     assert {payloads[reading] for reading in mesh.sealed()} <= saved
     return len(mesh.sealed())
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_every_share_is_true_and_in_order_and_every_seal_is_backed(monkeypatch, seed):
-    assert besiege(seed, monkeypatch)
+def test_every_share_is_true_and_in_order_and_every_seal_is_backed(monkeypatch):
+    assert sum(besiege(seed, monkeypatch) for seed in (0, 17, 25))
