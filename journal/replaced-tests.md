@@ -762,3 +762,55 @@ Nor `tests/sites` beyond its gaps (the export's row is by its author's list), `b
 **Open:** `--protocol pages` is outside the sum of 64 KB and has only a smaller fuzzer of its own. That sum also leaves out the page that a neighbour is copying.
 
 What this review restored and mended awaits another reader.
+
+## The switch to pages
+A second reader went through the diff of every test and checker rule since 45d1ef86. Of five files that went whole with the old round (`test_detour_costs`, `test_rtt`, `test_round_states` and the scripted half of `test_graft`, and `test_page_spreading`) only the names were read, and of the frozen link layers' files and `benchmarks/test_rules.py` not those.
+
+### The checker
+| rule | verdict |
+| --- | --- |
+| A setting that no write can have held counts as a rollback | Forced: the mote's flash is the same. It also excuses the archive's uncorrected times there, which only `device/test_lost_setting.py` holds. |
+| A lasting verdict may fall for a sealed batch that does not decode | Stricter in the hours, but **eased**: no reading need be missing, which promise 4 asks. A flight over four motes shows it, so it is now A32. **Tightened:** a batch that once decoded excuses nothing. |
+| All tiers of promise 7 for the new round; the steps at which tortures aim; decodes on other cores | Sound. |
+
+### Restored or tightened
+| test | what had gone | now |
+| --- | --- | --- |
+| `test_dying_root` | two seeds at 30 s | back, beside the new times |
+| `csl/test_aimed`, the key | half of the motes in the page had become an eighth | half |
+| `test_report`, the first hour | hour 0.3 | back, beside 0.2 |
+| `test_thin_bound` | the 184 spare votes after a failure; six batches in 100 bytes; the rank as motes fall silent | back |
+| `csl/test_long_trains` | a train beside what else is held | back |
+| `support/ram_tables` | the round judged its own RAM | the bytes are weighed too |
+| `relay_storm` | it took a share that was begun for one that was stored | it names each voter, and checks the order of votes |
+| `support/scripted_round` | a wrong mask hid every helper's frame from the fuzzer and the thief | mended |
+| `fuzz/visits` | the new stream and form | drawn |
+| `test_hints` | all 64 in each turn; no election after a reboot or a rollback | all 64; no election is *won*, but one after a blackout |
+| `test_refill_frames`, copies and cars | it went round the link layer | through it |
+| `pages/test_page_guards` | a relay dies on the bare link; branches beyond detours; half a share; a flipped bit of a round's frame; the longest messages; a helper's last frames; a dead parent's cost; a page's hours | written anew |
+
+### Looser than before, and left so
+No promise rests on these.
+- A mote with a stale hint starts a wave that nobody follows. The old round started none.
+- The rows for each mote rise by up to 6 for 17 more silent motes, where 4 was the limit. After a failure each may be due four rows, and not one.
+- A backlog of 400 times the room is invited at about three times that room, and relays drop the rest. It was 0.8 to 1.2.
+- On the bare link, two dead parents in 20 minutes cost 453 frames, where joins were held to 375. The test has one.
+- The RAM's sum leaves out receipts and the bytes of a mote's own offers, as things that follow from the page.
+- The flash holds fewer hours, so two tests of the longest window have 57 for 58.
+- An owner that dies as it serves prompts next to no refill, so that test has lost its lower bound.
+- Two tests of a bare link that loses half passed under the old round, and became expected failures (S1). Their limits stand.
+
+### Trying to break the round
+| find | how | mend |
+| --- | --- | --- |
+| [A retired mote dated pages](bug-retired-mote-names-rounds.md), for a false `complete` | looking for an old bug's test | its stream dates nothing |
+| An offer was bound only to a nonce of 40 bits, so a year's recordings fitted one mote's wave with chance 2⁻²⁶ | reading | the terms have 32 bits of the page's name |
+| A helper signed under the new key what it had taken under the old | reading | a change of key stops every transfer |
+| A closed page could seal under a new roster that was short of a quorum | reading | the owner gives it up |
+| A refill spliced two peers' shares, since their names and positions were alike | reading | the checksum is of the bytes |
+| A mote that dropped a wave and joined it again doubled itself, and twice would disown it | reading | it then believes no name |
+
+Three were left. A twin that cannot vote in a closed wave says no `HERE`, which is of M4's kind. The drone checks a share's sums against its head by one byte, so damage in mid-visit pairs them wrongly once in 256 times; the decoder then has a corrupted answer. And on the bare link, duplicated answers drive a mote's patience to its 30 s.
+
+Nothing came of 164 sieges of seven motes by loss, replays and restarts, with every share and seal judged on the flashes (`pages/test_page_replays.py`), nor of 26 storms. The siege is a weak test: it caught a mote that ignores nonces in 2 seeds of 44, and one that ignores the order in none of 46. So the order has scripted tests too.
+A guess that was wrong: that refusals, which never lapse, would earn room in a later window. After 75 hours without a seal on six motes, the excess stayed within 7% of the spare, as it does without them.

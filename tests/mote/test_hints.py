@@ -51,6 +51,15 @@ def members_of_rounds(out: Path, after: float) -> list[int]:
     return [event.members for hour, _, event in events if isinstance(event, RoundDecided) and hour > after]
 
 
+def elections_won(out: Path, after: float) -> int:
+    """Turns that were begun out of turn, and came to an outcome."""
+    events = [event for hour, _, event in read_mote_events(out) if hour > after]
+    elected = {
+        one.round for one in events if isinstance(one, RoundStarted) and one.reason != StartReason.ITS_TURN
+    }
+    return sum(isinstance(one, RoundDecided) and one.round in elected for one in events)
+
+
 def hints_on_flash(simulator: Simulator, mote: int) -> set[bytes]:
     entries = core(simulator, mote).state.store.registers._stream.entries()
     return {one.record for one in entries if one.record[:1] == bytes([registers.HINT])}
@@ -78,7 +87,11 @@ def test_a_root_that_is_rolled_back_does_not_take_its_turn_again(tmp_path: Path)
     rollback = {"at": due + 0.2, "until": due + 0.21, "to": due - 0.2, "kind": "rollback", "motes": [root]}
     mesh_with(tmp_path / "rollback", 4, rollback).run()
     followed = [members for members in members_of_rounds(tmp_path / "rollback", 0) if members > 1]
-    assert len(followed) == len(starts)
+    assert followed == [MOTES] * len(starts)
+    assert round_starts(tmp_path / "rollback")[-1] == (
+        pytest.approx(starts[-1][0], abs=0.001),
+        *starts[-1][1:],
+    )
 
 
 @pytest.mark.parametrize(
@@ -112,6 +125,8 @@ def test_motes_resume_without_a_sweep(tmp_path: Path, fault: dict[str, Any]) -> 
     assert not out_of_step(simulator)
     simulator.run()
     assert not breaches(tmp_path)
+    is_blackout = len(simulator.scenario.faults[0].motes) == MOTES
+    assert elections_won(tmp_path, after=3.3) == is_blackout + len(forgotten)
     is_short = (
         fault["kind"] == "crash" and fault["until"] < 3.4
     )  # or its hint is too old to tell the next turn
@@ -133,7 +148,7 @@ def test_a_mote_whose_clock_jumped_while_it_was_down_finds_the_time(
     assert not breaches(tmp_path)
     members = members_of_rounds(tmp_path, after=3.7)
     assert core(simulator, *LONE["motes"]).telemetry.count(RoundJoined) >= len(members)
-    assert min(members) >= MOTES - 1  # an owner does not wait for the last straggler
+    assert set(members) == {MOTES}
 
 
 @pytest.mark.parametrize(

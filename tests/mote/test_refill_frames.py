@@ -1,5 +1,7 @@
 """A refill, on one mote whose peers are played by hand."""
 
+from dataclasses import replace
+
 import pytest
 
 from frostline.formats.frames import (
@@ -13,7 +15,6 @@ from frostline.formats.frames import (
 from frostline.formats.hops import FRAGMENTS_MAX, Fragment
 from frostline.formats.page_log import COPY
 from frostline.mote.link.mac import Parcel
-from frostline.mote.link_layers.csl.outbox import Outbox
 from frostline.testbed.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import (
@@ -137,9 +138,11 @@ def test_a_neighbours_gain_is_news_only_to_a_mote_that_may_have_missed_something
 
 
 def test_copies_do_not_keep_a_rounds_cars_from_a_sleeping_radio() -> None:
-    waiting = Outbox()
+    layer = MoteHost(config=replace(SURVEY.config_of(0), link_layer="csl")).mote.radio.layer
+    waiting = layer.waiting
+    layer.post = lambda parcel, to: waiting.add(to, parcel)  # as if both were its peers
     for number in range(200):
-        waiting.add(1, Parcel(bytes([8, number]), Copy, is_bulk=True, is_relayed=True))
+        layer.send(bytes([8, number]), Copy, [1])
     parcel = Parcel(b"offer", Fragment)
     parcel.cars = [b"car"] * FRAGMENTS_MAX
     waiting.add(2, parcel)
