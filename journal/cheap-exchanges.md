@@ -54,9 +54,9 @@ A clock that jumped by nine years was back within half an hour in only half of 4
 A step of over twelve hours now counts only by its phase, and all 40 are back.
 
 ## A slow processor
-With 3.5 µs a bytecode, 50 motes sealed all their readings in time, 99% in 22 minutes. Release 0.3.0 sealed 8% on 100 motes.
+With 3.5 µs a bytecode, 100 motes kept every promise, sealed 99% in 29 minutes, and spent 37 mJ. Release 0.3.0 sealed 8% on 100 motes.
 
-**The aim of 3,000 bytecodes for 99% of replies is met only in a small mesh's first hour,** which is what its test counts. Among 100 motes in later hours the median was 2,000, and 99% took 3,700.
+**The aim of 3,000 bytecodes for 99% of replies is met only in a small mesh's first hour,** which is what its test counts. In later hours the median was 2,000, and 99% took 3,700 among 100 motes and 3,400 among 300.
 Nearly all above 3,000 take in a train, or its answer. A train's reply is given the time of 1,000 bytecodes more, and 50 for each frame.
 
 ## Links that lose half
