@@ -16,6 +16,7 @@ _TURN_CROSSINGS: Final = 3  # within which a turn is over, in calm weather
 _LEAD_S: Final = (
     5  # by which an heir's neighbours sample before it calls, since each has its own idea of when
 )
+_SLOW_CALL_S: Final = 40  # by which the time that a mote was told may be late, where links are out
 _DISCOVERY_S: Final = 4 * 60  # after a boot, by when `csl` has measured the links
 _HELLOS_S: Final = 13 * 60  # or Hellos have, where the link layer does not
 _LINK_FRAMES: Final = 50  # of the last hour count against a candidate as much as a sound link counts for it
@@ -142,7 +143,8 @@ class Timetable:
         self._delay_s = delay_s
         self.precedence = delay_s + (0 if self.forecast.can_seal else longest_s)
         mote.timers.after(self.due_in_s() + _LEAD_S + delay_s, self._on_due)
-        mote.radio.layer.expect_calls("awaiting", AWAKE_S, self.due_in_s(), longest_s)
+        in_s = max(self.due_in_s() - _SLOW_CALL_S * self.forecast.is_sparse, 0)
+        mote.radio.layer.expect_calls("awaiting", AWAKE_S, in_s, longest_s)
 
     def candidacy(self, forecast: Forecast) -> list[int]:
         """As a report has it. A mote that may have lost its roster, or cannot read it, does not stand."""
