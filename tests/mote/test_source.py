@@ -140,3 +140,26 @@ def test_a_reading_whose_seal_failed_to_sync_is_told_only_one_fate() -> None:
     rebooted = MoteHost(MemoryFlash(chip.snapshot()), host.clock_s + 1)
     host.wait(HEARTBEAT_S + 1)
     assert len({fate for one, fate in host.notices + rebooted.notices if one == reading}) == 1
+
+
+def test_a_reading_that_seals_in_two_pages_hides_no_other() -> None:
+    host = MoteHost()
+    host.offer()
+    sent = pending_on(host.mote)
+    host.mote.source.seal(sent)
+    other = host.offer()
+    host.mote.source.seal(sent)
+    assert host.mote.source.is_pending(other)
+    host.wait(2 * HEARTBEAT_S)
+    assert host.reboot().mote.source.is_pending(other)
+
+
+def test_nor_does_one_that_seals_again_after_its_flag_went_back() -> None:
+    host = MoteHost()
+    host.offer()
+    sent, other = pending_on(host.mote), host.offer()
+    before = host.flash.snapshot()
+    host.mote.source.seal(sent)
+    host.flash.restore(before)
+    host.mote.source.seal(sent)
+    assert host.mote.source.is_pending(other)

@@ -40,6 +40,7 @@ class Readings:
         self.expired = min(expired, stream.start_of(stream.segments[-1]) if stream.segments else 0)
         self.fetched = min(fetched, stream.end)  # the drone has archived all before this
         self._pending: dict[int, int] = {}  # by the number of a segment
+        self._flagging = -1  # a position whose flag a try that failed may have set, unsynced
         self._all_pending: set[int] = set()  # segments that were found to have nothing sealed
         for one in stream.entries(max(self.settled, self.expired)):
             if one.record and not one.is_flagged:
@@ -64,22 +65,39 @@ class Readings:
         return position
 
     def seal(self, position: int) -> bytes | None:
-        """Of a pending reading. Return its record, unless it has gone. If this raises, call it again."""
+        """Return its record, unless it has gone or had sealed already. If this raises, call it again."""
         one = self.stream.entry_at(position) if position >= self.expired else None
-        if not one or not self.stream.set_flag(position):  # which a try that failed may have set, unsynced
+        if not one or (one.is_flagged and position != self._flagging):
             return None
-        self._count(position, -1)
-        self._all_pending.discard(position // self.stream.segment_bytes)
+        self._flagging = position
+        if not self.stream.set_flag(position):
+            return None
+        number = position // self.stream.segment_bytes
+        if self._pending.get(number, 0) > 1 or not self._may_have_pending(number):
+            self._count(position, -1)
+        self._all_pending.discard(number)
+        self._flagging = -1
         return one.record
+
+    def _may_have_pending(self, number: int) -> bool:
+        """A segment with none is skipped and erased, so only the flash may say so, and no count."""
+        try:
+            return any(True for _ in self._unflagged_in(number, 0, False))
+        except OSError:
+            return True
 
     def pending(self, start: int = 0, skips_unread: bool = True) -> Iterator[Entry]:
         """From that position on, oldest first."""
-        size = self.stream.segment_bytes
         for number in sorted(self._pending):
-            first = max(number * size, start, self.settled)
-            for one in self.stream.entries(first, (number + 1) * size, skips_unread):
-                if one.record and not one.is_flagged:
-                    yield one
+            yield from self._unflagged_in(number, start, skips_unread)
+
+    def _unflagged_in(self, number: int, start: int, skips_unread: bool) -> Iterator[Entry]:
+        size = self.stream.segment_bytes
+        for one in self.stream.entries(
+            max(number * size, start, self.settled), (number + 1) * size, skips_unread
+        ):
+            if one.record and not one.is_flagged:
+                yield one
 
     def start_of_newest(self, count: int) -> int:
         """A position after which at least so many are pending, or 0."""
