@@ -35,7 +35,7 @@ R is the roster's size, Q the quorum, and n the number of places. A turn's *reac
    | R − members with `HOLDS` + m < Q | promise 2 |
    | all with `HOLDS` are as many as `fewest_holders` asks | promise 1 |
    | members with `SURE` are over R / 2 | closing a roster |
-8. **A source seals** a reading only on a *receipt* for it in a page, and the news that this page has sealed. A receipt is the source's place and 6 bytes of MAC over the page's name and the reading, as it lies in a batch whose digest has verified.
+8. **A source seals** a reading only on a *receipt* for it in a page, and the news that this page has sealed. A receipt is the source's place and 6 bytes of MAC over the page's name and the reading, as it lies in a batch that an authentic offer has brought.
 9. **No share is ever known to be useless,** since any owner may count its page later. It is kept as a sealed one is.
 
 ## A mote in a wave
@@ -208,7 +208,7 @@ and has been on every roster that was not closed by then. **Any Q sound motes de
 
 **Twins.** Step 6 takes the mote that the drone meets to be the one that voted. Two devices at one place each say `HERE`. Follow both towards the owner: a `HERE` is never copied, and stays in the owner's set, so if both get there they have met, at a relay or at the owner.
 That mote marks the place `DOUBLED`, in the same part as the `HERE` that it passes on. So **a place does not count if the wave brought two devices to the owner before the seal.** Conversely, only a reboot or a replay doubles a single device, and no change of route does.
-A twin that the wave does not hear is [today's open case](bug-m4-twins.md), which no rule can close.
+A twin that cannot vote in a wave says no `HERE`. Like one that the wave does not hear, it is [today's open case](bug-m4-twins.md), which no rule can close.
 
 **The order of votes.** [The verdict](#the-verdict) needs each mote's votes to come in one true order. An echo shows, hop by hop, that the mote's report came before the call, and the nonce that it was this boot's.
 So the call is later than every vote that the mote cast before it joined, in any boot. Without an echo, or after a vote since, the offer must name this boot's last vote, which its owner knew to be called. By induction that was later than all the rest.
