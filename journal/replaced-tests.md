@@ -809,6 +809,8 @@ No promise rests on these.
 | A closed page could seal under a new roster that was short of a quorum | reading | the owner gives it up |
 | A refill spliced two peers' shares, since their names and positions were alike | reading | the checksum is of the bytes |
 | A mote that dropped a wave and joined it again doubled itself, and twice would disown it | reading | it then believes no name |
+| Answers to strangers had no cap, so a crowd overfilled the table of transfers | the fuzzer of frames, seed 3 | none beyond 32 |
+| A hint with a negative turn crashed the mote | the link layer's fuzzer | it counts as 0 |
 
 Three were left. A twin that cannot vote in a closed wave says no `HERE`, which is of M4's kind. The drone checks a share's sums against its head by one byte, so damage in mid-visit pairs them wrongly once in 256 times; the decoder then has a corrupted answer. And on the bare link, duplicated answers drive a mote's patience to its 30 s.
 

@@ -38,7 +38,7 @@ from frostline.mote.store.entry import RECORD_BYTES_MAX
 
 _TIMED_METHODS = 40  # that are ever handed to the mote's timers with some to spare
 _OTHER_STEPS_MAX = 32  # on the agenda of `csl`: those named by wake-up frames, and a few of the mote's own
-_SAMPLING_REASONS = 4  # discovery, awaiting, sampling and unsteady
+_SAMPLING_REASONS = 5  # discovery, awaiting, sampling, helping and unsteady
 _WITHIN = "an entry of"
 # The containers that are neither small tables nor columns.
 _COUNTED_ELSEWHERE = {

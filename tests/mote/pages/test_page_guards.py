@@ -10,7 +10,7 @@ from frostline.formats.frames import Hello
 from frostline.formats.limits import HOUR_S
 from frostline.formats.marks import HERE
 from frostline.formats.survey import FRAMES_PER_HOUR
-from frostline.formats.waves import CARGO_BYTES, SUMS, Offer, Outcome, Report
+from frostline.formats.waves import CARGO_BYTES, SUMS, Links, Offer, Outcome, Report, Wave
 from frostline.mote.events import RoundDecided
 from frostline.mote.pages import branch, child
 from frostline.mote.pages.courier import AWAKE_S, _cars_of
@@ -19,6 +19,7 @@ from frostline.mote.pages.stakes import number_of
 from frostline.testbed.faults import Destroy
 from tests.mote.csl.test_aimed import Watch
 from tests.support.in_step import SamplingPeriods
+from tests.support.ram_tables import assert_small_tables_are_small
 from tests.support.scripted_round import (
     CHILD,
     PARENT,
@@ -160,3 +161,18 @@ def test_a_relay_echoes_only_a_child_that_it_had_heard_before_the_close(host, is
     tell(host, PARENT, offer)
     wait_for(host, lambda: told(host, Offer))
     assert bool(told(host, Offer)[0].echo) != is_late
+
+
+@pytest.mark.parametrize("kind", [Links, Wave, Offer])
+def test_a_crowd_of_strangers_that_all_want_an_answer_overfills_no_table(host, kind):
+    question = {Links: Links(1, {}), Wave: wave(1), Offer: offer_for(joined(host))}[kind]
+    for stranger in range(100, 300):
+        tell(host, stranger, question)
+    assert_small_tables_are_small(host.mote)
+
+
+@pytest.mark.parametrize(("turn", "delay_s"), [(-5, 0), (5, -50)])
+def test_an_absurd_hint_does_not_stop_the_mote_as_it_starts_a_turn(host, turn, delay_s):
+    host.mote.rounds._timetable.resume((turn, host.mote.rounds._mote.now_s() + 100, delay_s))
+    wait_for(host, lambda: host.hear(CHILD, Hello(0, 0, ())) or told(host, Wave))
+    assert told(host, Wave)[0].turn == max(turn, 0) + 1

@@ -53,6 +53,7 @@ _BARE_TRIES: Final = 6  # of a link that does not, for each that an answer has l
 _USUAL_TRIES_MAX: Final = 500  # in hundredths, since a link that loses half both ways takes four
 _IN_VAIN_MAX: Final = 6  # trains in a row that bring nothing, after which the next is not sent at once
 _HASTY_TRIES: Final = 3  # of a call, after which a faded link is likelier than loss
+_BRIEF_MAX: Final = 32  # messages at once, beyond which no stranger is answered
 _HELPED_MAX: Final = 16  # messages at once,
 _HELPED_FRAGMENTS_MAX: Final = 3 * FRAGMENTS_MAX  # and their fragments
 _HELPER_FRAMES_MIN: Final = 200  # that a helper keeps for its own work
@@ -169,8 +170,13 @@ class Courier:
         until_s, helper = self._detours.get(mote, (0, 0))
         return [helper] if self.timers.now_s < until_s else []
 
-    def is_sending(self, to: int, kind: type) -> bool:
-        return any(one.to == to and one.kind is kind and not one.helpers for one in self.transfers)
+    def is_crowded(self) -> bool:
+        return len([one for one in self.transfers if one.is_brief]) >= _BRIEF_MAX
+
+    def may_answer(self, to: int, kind: type) -> bool:
+        return not self.is_crowded() and not any(
+            one.to == to and one.kind is kind and not one.helpers for one in self.transfers
+        )
 
     def take_frame(self, sender: int, frame: bytes) -> bool:
         """Return whether that may have made anything due at once."""
@@ -329,7 +335,7 @@ class Transfer:
         self.count = 0  # of fragments
         self._courier = courier
         self._on_end = on_end
-        self._is_brief = is_brief
+        self.is_brief = is_brief
         self._effort = period_s, tries
         self._has_link_acks = layer.acknowledges
         self._before = came_by.way[: came_by.at + 1] if came_by else []  # the origin, and the last helper
@@ -425,7 +431,7 @@ class Transfer:
             if self.hop == self.to:
                 parcel.period_s, parcel.tries = self._effort
             is_patient = self.hop == self.to and self._passes % _PATIENT_PASSES == _PATIENT_PASSES - 1
-            if courier.ways.is_fading and not (self._is_brief or is_patient):
+            if courier.ways.is_fading and not (self.is_brief or is_patient):
                 parcel.period_s, parcel.tries = AWAKE_S, courier.hasty_tries()
         else:
             for car in cars:
@@ -452,7 +458,7 @@ class Transfer:
         self._tries += 1
         self._unanswered += 1
         if self._has_link_acks:
-            most = (1 if self._is_brief else self._courier.rounds()) * (_TRIES if has_left else 1)
+            most = (1 if self.is_brief else self._courier.rounds()) * (_TRIES if has_left else 1)
         else:
             most = _BARE_TRIES * self._courier.usual_tries // 100
         is_done = self.hop >= 0 and not self._is_answered and (has_left or not self._has_link_acks)
@@ -465,7 +471,7 @@ class Transfer:
             self._end(False)
         elif self.hop >= 0 and self._tries < most:
             self._try(False)
-        elif self._is_brief:
+        elif self.is_brief:
             self._end(False)
         else:
             self._try_next_hop(self._has_link_acks)

@@ -200,7 +200,8 @@ class PageRounds:
                 self._caller = sender, wave
             return
         if best and wave.rank() < best.wave.rank():
-            best.flood.call(sender)
+            if not self._courier.is_crowded():
+                best.flood.call(sender)
             return
         for outcome in wave.outcomes:
             self._take_outcome(outcome)
@@ -232,7 +233,7 @@ class PageRounds:
             if is_asked and branch.wave.name.endswith(offer.terms.tag):
                 branch.take_offer(offer)
         is_parent = any(branch.parent == sender for branch in self._branches)  # so it is for a twin
-        if not (is_parent or self._courier.is_sending(sender, Report)):
+        if not is_parent and self._courier.may_answer(sender, Report):
             unknown = Report(bytes(PAGE_NAME_BYTES), 0, offer.nonce, 0)
             Transfer(self._courier, sender, Report, unknown.pack(), is_brief=True)
 
@@ -251,7 +252,7 @@ class PageRounds:
             branch.take_unknown(sender, b"")
 
     def _tell_links(self, neighbour: int, asks: int) -> None:
-        if not self._courier.is_sending(neighbour, Links):
+        if self._courier.may_answer(neighbour, Links):
             message = Links(asks, self._courier.ways.own_list()).pack()
             Transfer(
                 self._courier,

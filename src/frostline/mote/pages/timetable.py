@@ -69,7 +69,7 @@ class Timetable:
     def resume(self, hint: tuple[int, ...]) -> None:
         """After a short outage. The time that it gives is no surer than a neighbour's word."""
         mote = self._mote
-        self.turn, due_s, delay_s = hint
+        self.turn, due_s, delay_s = max(hint[0], 0), hint[1], max(hint[2], 0)
         if due_s + delay_s < mote.now_s():  # it may have died of starting that turn, and would again
             due_s, delay_s = mote.now_s() + mote.period_s, HEIRS * mote.crossing_s + self._election_s()
         self._due_s = min(max(due_s, mote.now_s()), mote.now_s() + mote.period_s)
