@@ -1,6 +1,6 @@
 """The energy of radio and processor together, on a reference basin and the board, and where the bytecodes go.
 
-    .venv/bin/python -m benchmarks.processor FOLDER [--hours H] [--motes N] [--seed S]
+    .venv/bin/python -m benchmarks.processor FOLDER [--hours H] [--motes N] [--seed S] [--twice]
 
 It plays the season of benchmarks/energy.py into FOLDER, and counts a sample of its motes.
 The last line is the fit for record/processor.py, by which a run that was not counted is estimated.
@@ -47,12 +47,12 @@ def fit_line(radio: list[RadioRow], counts: dict[int, Count]) -> str:
 @click.option("--hours", default=12)
 @click.option("--motes", default=3_000)
 @click.option("--seed", default=1)
-@click.option("--protocol", default=DEFAULT_PROTOCOL)
+@click.option("--twice", is_flag=True, help="Let the whole run be its own pilot, to count the truly busiest.")
 @jobs_option
-def processor(folder: Path, hours: int, motes: int, seed: int, protocol: str, jobs: int | None) -> None:
+def processor(folder: Path, hours: int, motes: int, seed: int, twice: bool, jobs: int | None) -> None:
     season = season_of(Case(DEFAULT_SLEEPING, "rough", seed, "board"), motes)
-    with ProcessorMeter(pilot_of(season, protocol, hours)) as meter:
-        meter.simulator(season, folder, protocol).run(hours)
+    with ProcessorMeter(pilot_of(season, DEFAULT_PROTOCOL, hours, is_whole=twice)) as meter:
+        meter.simulator(season, folder, DEFAULT_PROTOCOL).run(hours)
         counts = meter.count(folder, jobs)
     radio = read_table(folder / "radio.csv", partial(parse_as, RadioRow))
     lines = [

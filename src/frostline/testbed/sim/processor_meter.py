@@ -1,7 +1,8 @@
 """Meters the processors of a run, from a sample of its motes and hours. Other runs pay nothing for that.
 
-The sample is recorded as the run is played, and its traces are then replayed and counted. It must hold the
-busiest motes, so it is picked by a *pilot*: the same run's first hours, played beforehand.
+The sample is recorded as the run is played, and its traces are then replayed and counted. It must hold busy
+motes, so it is picked by a *pilot*: the same run's first hours, played beforehand. The load moves, so most of
+the whole run's busiest are estimated from those. journal/whole-mote.md has the error.
 """
 
 from collections.abc import Callable, Sequence
@@ -104,11 +105,14 @@ def pilot_of(
     protocol: str,
     hours: float | None = None,
     on_progress: Callable[[float], None] | None = None,
+    is_whole: bool = False,
 ) -> list[RadioRow]:
     """For a run of so many hours."""
     with TemporaryDirectory() as scratch:
         run = Path(scratch) / "run"
-        Simulator(scenario, run, protocol).run(pilot_hours(scenario, hours), on_progress)
+        Simulator(scenario, run, protocol).run(
+            hours if is_whole else pilot_hours(scenario, hours), on_progress
+        )
         return _radio_of(run)
 
 
