@@ -32,14 +32,23 @@ def fit_line(radio: list[RadioRow], counts: dict[int, Count]) -> str:
     hours: dict[int, list[tuple[int, ...]]] = {mote: [] for mote in counts}
     for row in radio:
         if row.hour and row.mote in counts and row.hour in counts[row.mote].running:
-            hours[row.mote].append((1, row.tx_bytes, row.rx_frames, counts[row.mote].running[row.hour]))
+            hours[row.mote].append(
+                (
+                    1,
+                    row.tx_frames,
+                    row.rx_frames,
+                    -row.tx_bytes,
+                    -row.rx_bytes,
+                    counts[row.mote].running[row.hour],
+                )
+            )
     means = np.array([np.mean(rows, axis=0) for rows in hours.values()])
-    shares = means[:, :3] / means[:, 3:]
+    shares = means[:, :-1] / means[:, -1:]
     fit, _ = nnls(shares, np.ones(len(shares)))
     errors = np.abs(shares @ fit - 1)
-    return "\n{:,.0f} an hour, {:,.0f} a byte sent, {:,.0f} a frame heard".format(*fit) + (
-        f"; off by {np.median(errors):.0%} at the median, and {errors.max():.0%} at most"
-    )
+    return "\n{:,.0f} an hour, {:,.0f} a frame sent and {:,.0f} heard, less {:.0f} and {:.0f} a byte".format(
+        *fit
+    ) + (f"; off by {np.median(errors):.0%} at the median, and {errors.max():.0%} at most")
 
 
 @click.command(help=__doc__)

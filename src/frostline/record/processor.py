@@ -19,10 +19,10 @@ from frostline.record.events import RadioRow
 
 PROCESSOR_FILE = "processor.csv"
 MJ_PER_BYTECODE = 35e-6  # an estimate for MicroPython on an nRF52840
-# Fitted to exact counts of `guided` on the board (journal/processor.md). `benchmarks.processor` refits them.
-HOURLY_BYTECODES = 144_000
-SENT_BYTE_BYTECODES = 62
-HEARD_FRAME_BYTECODES = 3_050
+# Fitted to exact counts on the board (journal/whole-mote.md). `benchmarks.processor` refits them.
+_HOURLY_BYTECODES = 79_000
+_SENT_FRAME_BYTECODES, _HEARD_FRAME_BYTECODES = 4_820, 3_850
+_SENT_BYTE_SAVES, _HEARD_BYTE_SAVES = 44, 30  # since long frames go in trains, of one order each
 
 _ByHourAndMote = dict[tuple[int, int], float]
 
@@ -38,7 +38,9 @@ class ProcessorRow(NamedTuple):
 
 
 def estimated_bytecodes(row: RadioRow) -> int:
-    return HOURLY_BYTECODES + SENT_BYTE_BYTECODES * row.tx_bytes + HEARD_FRAME_BYTECODES * row.rx_frames
+    sent = _SENT_FRAME_BYTECODES * row.tx_frames - _SENT_BYTE_SAVES * row.tx_bytes
+    heard = _HEARD_FRAME_BYTECODES * row.rx_frames - _HEARD_BYTE_SAVES * row.rx_bytes
+    return _HOURLY_BYTECODES + max(sent + heard, 0)
 
 
 class Processors(NamedTuple):
