@@ -44,9 +44,11 @@ These are on the board and on rough ground, one seed each. The smaller basins ra
 
 The limit is 2,100, which leaves a margin and accepts every k that 0.3.0 did. A low quorum lowers it, by the tree round's rule, which was not measured again. Harsh ground carries less, and only `plan` can tell that.
 
+Large surveys lose. On the ideal radio 20,000 motes at k = 5,333 keep up for 45 minutes, and then the relays' budgets hold them to about 3,300 an hour. The tree round carried all of it. So their limit is now 3,200, from 12,000 motes up.
+
 ## Left open
 - One seed and a few hours are a small sample. At k = 800, one seed in three missed 99% over 50 hours, so the limit has no margin.
 - A quorum below 920 costs more frames, and was not tried at 3,000 motes.
-- Over 3,000 motes nothing was run on rough ground. The limit there is that of the runs on open ground and the ideal radio: k in proportion, up to 5,333 at 20,000 motes.
+- Over 3,000 motes nothing was run on rough ground. The limit there is that of the runs on open ground and the ideal radio, with k in proportion.
   Since 3,000 motes on rough ground fail at 2,700, that is probably too kind from about 8,000 motes.
 - `scenarios/neck.toml` had a k of 3,200, which is refused at 6,400 motes. It now has 1,800, still more than its neck passed, and has not been run again.

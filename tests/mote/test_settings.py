@@ -63,7 +63,7 @@ def is_accepted(survey: Survey) -> bool:
         ),
         (3_000, 800, {"holders": 2_000}, {"holders": 1_908}),
         (3_000, 3_599, {"quorum": 920}, {"readings_per_hour": CARRIED}),
-        (30_000, 8_000, {}, {"readings_per_hour": 5_333}),
+        (30_000, 8_000, {}, {"readings_per_hour": 3_200}),
         (6, 6, {"holders": 3}, {"quorum": 4}),
         (6, 6, {"quorum": 3}, {"holders": 5}),
         (6, 90, {"quorum": 3, "holders": 3, "window_hours": 12}, {"quorum": 4, "readings_per_hour": 72}),
@@ -82,7 +82,7 @@ def test_a_refusal_offers_mends_that_are_each_accepted(
         check_settings(survey_of(motes, k, **settings | {key: value}))
 
 
-@pytest.mark.parametrize(("motes", "k"), [(3_000, 800), (10_000, 2_667), (12_000, 3_200), (20_000, 5_333)])
+@pytest.mark.parametrize(("motes", "k"), [(3_000, 800), (10_000, 2_667), (12_000, 3_200), (30_000, 800)])
 def test_the_large_runs_that_seal_in_time_are_accepted(motes: int, k: int) -> None:
     assert is_accepted(survey_of(motes, k))
 

@@ -33,7 +33,8 @@ _USUAL_BATCHES = 28  # which the usual shapes may come to
 _LOWEST_QUORUM, _CARRIED_AT_THE_LOWEST = 154, 800
 _CARRIED_AT_ANY_QUORUM = 487
 # Larger surveys have been measured only on open ground, by `make scale`, with k in proportion.
-_CARRIED_BY_THE_LARGEST, _LARGEST_MOTES = 5_333, 20_000
+# More motes carry no more, since the relays' budgets bind.
+_CARRIED_BY_THE_LARGEST, _LARGEST_MOTES = 3_200, 12_000
 
 
 def check_settings(survey: Survey, where: str = "") -> None:
