@@ -14,7 +14,7 @@ from frostline.formats.survey import HOUR_S
 from tests.drone.overflight import Killed
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
-from tests.support.stages import have_all_reported
+from tests.support.stages import stage_of
 
 THIRDS = [0, 1, 2], [3, 4, 5], [6, 7, 8]
 
@@ -286,7 +286,7 @@ def test_a_mote_that_was_behind_counts_if_a_later_sortie_finds_it_current(desk: 
 
 def test_an_earlier_sortie_settles_a_round_that_the_last_flight_left_open(desk: Desk) -> None:
     reading = desk.awake()[8].offer()
-    while not have_all_reported([host.mote for host in desk.hosts.values()]):
+    while not all(stage_of(host.mote) for host in desk.hosts.values()):
         assert desk.now_s < 9 * HOUR_S
         desk.wait(0.05)
     desk.fly(route=range(8))

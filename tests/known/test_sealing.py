@@ -1,9 +1,7 @@
 """Open bugs that make seals or refills late."""
 
-import json
 from pathlib import Path
 
-from tests.support.commands import program
 from tests.support.known import known_bug, promised
 from tests.support.refill import refill_of_a_full_window
 from tests.support.small_mesh import breaches, play_mesh
@@ -23,16 +21,6 @@ def test_a_lone_wiped_mote_refills_a_full_window_over_lossy_links_within_three_h
     found = refill_of_a_full_window(tmp_path, loss=0.3)
     with promised():
         assert not found
-
-
-@known_bug("S5")
-def test_a_shadowed_strip_with_a_neck_seals_in_time_while_clocks_jump(tmp_path: Path) -> None:
-    options = "--aimed", "--settings", "--ground", "shadowed", "--radio", "cc2420", "--no-shrink"
-    done = program("torture", *options, "--seeds", 903011, "--jobs", 1, "--json", cwd=tmp_path)
-    failures = json.loads(done.stdout.splitlines()[0])["failures"]
-    assert all(failure.startswith("promise 7") for failure in failures)
-    with promised():
-        assert not failures
 
 
 @known_bug("S5")

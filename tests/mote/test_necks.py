@@ -1,5 +1,6 @@
 """Lobes with only a poor way between them: after a partition they must meet, and pass their backlog."""
 
+import json
 from collections.abc import Container
 from itertools import permutations, product
 from pathlib import Path
@@ -11,6 +12,7 @@ from frostline.formats.limits import HOUR_S
 from frostline.formats.marks import HERE
 from frostline.formats.waves import CERTAIN, FRESH, OLD, Offer
 from frostline.mote.pages.context import page_readings
+from tests.support.commands import program
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import CHILD, changed, report_for, tell, told, wait_for
@@ -110,5 +112,12 @@ def test_a_backlog_of_any_size_gets_the_room_that_fresh_readings_leave(fresh_pag
     tell(host, CHILD, changed(report, affords=room))
     wait_for(host, lambda: told(host, Offer))
     forecast = told(host, Offer)[0].terms.forecast
-    assert forecast.fresh > 0.9 * CERTAIN
+    assert forecast.fresh >= (CERTAIN if fresh_pages < 1 else CERTAIN / 2)  # as many again will come
     assert (1 - fresh_pages) / 2 < old_pages * forecast.old / CERTAIN < 2 + old_pages / CERTAIN
+
+
+def test_a_shadowed_strip_with_a_neck_seals_in_time_while_clocks_jump(tmp_path: Path) -> None:
+    options = "--aimed", "--settings", "--ground", "shadowed", "--radio", "cc2420", "--no-shrink"
+    done = program("torture", *options, "--seeds", 903011, "--jobs", 1, "--json", cwd=tmp_path)
+    failures = json.loads(done.stdout.splitlines()[0])["failures"]
+    assert not failures

@@ -39,9 +39,3 @@ def stage_of(mote: Any) -> str:
     if branch.is_busy:
         return SERVING
     return VOTED if branch.has_source() or is_owner(mote) else ""
-
-
-def have_all_reported(motes: list[Any]) -> bool:
-    """And the page is yet to seal."""
-    stages = [stage_of(mote) for mote in motes]
-    return all(stages) and not {FLOODING, GATHERING}.intersection(stages)
