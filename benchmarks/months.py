@@ -28,11 +28,14 @@ import click
 import numpy as np
 import pandas as pd
 
+from frostline.audit.record import planned_record
 from frostline.audit.subsets import distances_m
+from frostline.audit.timeline import Timeline
 from frostline.cli.main import main
 from frostline.cli.run import protocol_option
 from frostline.csv_files import write_rows
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
+from frostline.formats.survey_file import read_survey
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.resolve import load_scenario
 from frostline.testbed.scenario.resolved import ResolvedScenario
@@ -193,8 +196,10 @@ class Month:
         yield f"yield: {_share(is_home[offered])} come home from all motes: {cost}"
         yield f"plain loggers would give {_share(survived[offered])}"
         orphaned = ~survived & ledger["outcome"].eq("accepted") & ledger["sealed_at"].isna()
-        had_time = ledger["at"] + LATE_HOURS <= ledger["dies_at"]
-        yield f"home, of those whose source died after 3 hours' wait: {_share(is_home[orphaned & had_time])}"
+        timeline = Timeline(planned_record(self._scenario, read_survey(self._run / "survey.toml")))
+        intervals = (ledger["at"] + LATE_HOURS).map(timeline.interval_at)
+        owed = orphaned & timeline.joined[intervals, ledger["mote"]]
+        yield f"home, of dead sources' that had waited 3 hours in the largest part: {_share(is_home[owed])}"
 
     def _answered(self) -> list[int]:
         return pd.read_csv(self._run / "flights" / "1" / "answers.csv")["mote"].tolist()

@@ -58,3 +58,47 @@ would have copied one build's compiled modules into the next, so each build gets
 `benchmarks/measure.py` decodes in the process that holds the simulator. A decode makes many objects, which sometimes sets off a full garbage
 collection, and that walks all 3,000 motes. Of twelve decodes in a row after 8 hours, the first took 1.32 s, 1.11 of it in that collection, and the
 others 0.21 to 0.23. The benchmark now freezes the heap first. `frostline decode` never had this cost.
+
+## Fast enough for a month
+A month at 3,000 motes is 760 hours, and was to take under two hours: 9 s a survey hour. The estimate of 22 s was the old round's. The round of
+pages took **45 s**, since it sent 440,000 frames an hour, and on the ideal radio each reaches nine motes.
+
+The machine ran 30 to 50 processes on 32 cores, and one build's time moved by half with that load. So each gain below is of builds pinned to one core at once, on
+300 motes at k = 80, and each pair's logs were the same, byte for byte. `perf` with unwound stacks charged each sample to the innermost compiled function, since two
+thirds of the time is inside the interpreter's library and says nothing by itself.
+
+| change | time saved by itself: ideal, board | how it was found |
+| --- | --- | --- |
+| compile the formats and the coding that the new round uses | 30%, not timed | 31% of samples were in the interpreter |
+| the queue's heap in C (`native_agenda.c`), with its keys in the heap | 10%, 15% | against its plain twin, which is not compiled, so this is somewhat more than against the old queue |
+| every name in capitals is `Final`, in the copies that mypyc reads | 8%, 7% | a constant was a dictionary look-up at each use. The source is untouched |
+| the host's cores are `Mote \| MoteProtocol` | 7%, 3% | through a protocol alone, five names were looked up for each reception |
+| keyed BLAKE2s in C (`native_mac.c`), which remembers each key's block | 7%, 6% | the dearest function: 903 ns a frame, and now 406 |
+| draws from two flat lists; no hint where the link layer keeps none; appending to flash without a join | 4% together, at 3,000 motes | |
+| counts in objects, not in lists of integers; no slice for a frame that is for another | not timed apart | the meter fell from 5.2% of samples to 1.9% |
+| one library, at `-O2` with link-time optimisation (`make compiled WHOLE=1`) | 13% | it is not the default, since any edit then costs five minutes of a core |
+
+| tried and dropped | saved |
+| --- | --- |
+| the compiler's profile-guided optimisation, on top of the whole build | 3.5%, for two builds |
+| Debian's interpreter, which sums a range 1.7 times as fast as ours | 2 to 3%. We had expected a quarter |
+| tcmalloc, or mimalloc, in place of Python's allocator | 3%, or none |
+
+Sharing the motes among cores was not built. A frame takes 5 ms, and even while a wave passes only about five events fall in that time, so the cores would mostly wait for each other.
+
+What is left is flat. The dearest function has 4.5%, the host has about a fifth, and the rest is the motes' own work.
+
+### The build
+`make compiled` made one file of C, which took seven minutes of one core after any edit. It now makes a library for each module, compiles them on all cores, and goes through
+ccache if that is installed. The first build took 86 s on six cores, and one after an edit 31 s, with 354 of 356 files from the cache. Most of that is mypyc writing the C anew.
+Its own incremental mode was left off, so that nothing but a file's content decides what is reused. Setuptools would compile mypyc's runtime once for each module, and pip would run mypyc
+twice, so `setup.py` prevents both.
+
+### Decoding and checking
+A day at 3,000 motes was profiled, since all but the adversary's search grows with the hours. That foretold nearly 40 minutes to check a month's two flights.
+
+| change | gain |
+| --- | --- |
+| fewer garbage collections in a decode, and the decoder compiled | a quorum's day in 1.0 s, not 1.5. They were not timed apart, and `frostline decode` has only the first |
+| decodes, the flight into the archive, the holders and the necks on other cores | 42 s on three cores, not 108 on one. Of that the search, which could use them before, took 24 and 70 |
+| one copy of each returned reading for all of a flight's decodes, and one flight in memory at a time | about 2 GB less in a month, by arithmetic |
