@@ -6,7 +6,7 @@ Its readings are then sent and stored again, which is what fills the flash.
 
 This page has the rules of its successor, [their proof](#the-proof) and [their models](#the-models). `--protocol pages` runs them (`mote/pages/`).
 **Rules 1 to 9, the proof and the models are as built.** From rule 10 to the seam, this page is the design as it was first drawn from a rough model with oracles. [What was built instead, and why](pages-on-motes.md#what-departs-from-the-design), is on the next page.
-No rule of safety depends on any of those.
+It was then [tuned](pages-tuned.md), and [mended for bad weather](pages-in-bad-weather.md). No rule of safety depends on any of those.
 
 | word | meaning |
 | --- | --- |
