@@ -242,6 +242,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [S5: a parent closed its list before a child's last call](bug-s5-late-join.md)
 - [S5: a mote asked only its dead neighbours when the next round was](bug-s5-query-only-to-the-dead.md)
 - [S6: added motes stayed in doubt while an old roster is open](bug-s6-added-motes-stay-in-doubt.md)
+- [Part of a share hid the copies of the rest](bug-part-of-a-share-hid-the-copies.md)
 - [S7: a mote whose only clock stops holds its round up](bug-s7-stopped-clock-holds-a-round.md)
 - [S8: with a high quorum, sealing stops when half of the motes are silent](bug-s8-half-are-silent.md)
 - [S9: a long window leaves a backlog no room to seal (open)](bug-s9-no-room-for-a-backlog.md)

@@ -9,7 +9,17 @@ from collections.abc import Container, Iterable, Iterator
 
 from frostline.drone.pages import PageDecoder
 from frostline.formats import page_log
+from frostline.formats.malformed import Malformed
+from frostline.formats.share import parse_share
 from frostline.formats.survey import Survey
+
+
+def batches_in(share: bytes) -> int:
+    """As a bitmap. A share may lie in several records, of which damage can leave a mote only some."""
+    try:
+        return sum(1 << number for number, width in enumerate(parse_share(share).widths) if width)
+    except Malformed:
+        return 0
 
 
 class Copies:
@@ -21,6 +31,9 @@ class Copies:
         for mote, record in map(page_log.parse_copy, filter(page_log.is_copy, records)):
             if mote < self._survey.motes:
                 self.pages[page_log.name_in(record)].add((mote, record[page_log.NAMED_BYTES :]))
+
+    def have_more_than(self, page: bytes, batches: int) -> bool:
+        return any(batches_in(share) & ~batches for _, share in self.pages[page])
 
     def readings(
         self, page: bytes, own: Iterable[tuple[int, bytes]], suspects: Container[int]

@@ -155,15 +155,16 @@ class _Decoder:
         """Recover what can be, and return what was said of each batch that cannot."""
         current = {report.mote for report in self.answered if report.current}
         self._behind = {report.mote for report in self.answered} - current
-        failures = {}
+        failures, held = {}, defaultdict[bytes, int](int)
         for batch, is_sealed, failure in self._outcomes():
             label = str(batch.name)
+            held[batch.name.pack()[:PAGE_NAME_BYTES]] |= 1 << batch.name.number
             for raw in batch.readings:
                 self._recover(raw, is_sealed, label)
             self._forged.update(batch.forgers)
             if failure:
                 failures[batch.name] = failure
-        for raw in self._readings_by_copies(failures):
+        for raw in self._readings_by_copies(failures, held):
             self._recover(raw, False, "")
         return failures
 
@@ -185,11 +186,11 @@ class _Decoder:
         for name, (suspects, outcomes) in polluted.items():
             yield from self._blame(outcomes if suspects == len(self._polluted) else self._decode(name)[0])
 
-    def _readings_by_copies(self, failed: Iterable[BatchName]) -> Iterator[bytes]:
-        """Of the pages of those batches, and of pages that only copies tell of."""
+    def _readings_by_copies(self, failed: Iterable[BatchName], held: dict[bytes, int]) -> Iterator[bytes]:
+        """Of the pages of those batches, and of batches that only copies tell of."""
         short = {name.pack()[:PAGE_NAME_BYTES] for name in failed}
         for name in sorted(self._copies.pages):
-            if name in short or name not in self._pages:
+            if name in short or name not in held or self._copies.have_more_than(name, held[name]):
                 own = [(reports[0].mote, held.share) for reports, held in self._pages.get(name, ())]
                 yield from self._copies.readings(name, own, self._polluted)
 

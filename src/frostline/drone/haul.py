@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from frostline.drone.archive import Archive
 from frostline.drone.archive.series import period_of
-from frostline.drone.copies import Copies
+from frostline.drone.copies import Copies, batches_in
 from frostline.drone.decode import Recovered
 from frostline.drone.pages import PageDecoder
 from frostline.drone.streams import Item
@@ -153,7 +153,7 @@ class Haul:
                         sealed[head.page] |= head.held * bool(marks & FLAGGED)
             elif raw and raw[0] & KIND_BITS == OUTCOME and not marks & UNSURE:
                 outcomes[page_log.name_in(raw)] = page_log.sealed_in(raw)
-            elif page_log.is_copy(raw) and not self.is_finished(page_log.name_in(raw)):
+            elif page_log.is_copy(raw) and self._may_add(raw):
                 self._copies.take([raw])
         for name, batches in held.items():
             page, told = self._pages[name], outcomes.get(name, sealed.get(name))
@@ -167,6 +167,10 @@ class Haul:
             if page.held & ~page.rebuilt:
                 self._decoder_of(page)
             self._mark(page)
+
+    def _may_add(self, copy: bytes) -> bool:
+        name, share = page_log.name_in(copy), page_log.parse_copy(copy)[1][NAMED_BYTES:]
+        return not self.is_finished(name) or bool(batches_in(share) & ~self._page(name).rebuilt)
 
     def wanted(self, mote: int, listings: Iterable[Iterable[Item]]) -> list[list[int]]:
         """In each of a mote's listings, the places of the shares that are worth fetching.
@@ -210,7 +214,8 @@ class Haul:
             for page in list(self._open.values()):
                 self._solve(page, at_any_cost=True)
         for name in list(self._copies.pages):
-            if name in self._open or not self._known(name):
+            known = self._known(name)
+            if name in self._open or not known or self._copies.have_more_than(name, known.rebuilt):
                 found = self._copies.readings(name, self._archive.codewords(_key_of(name)), self.suspects)
                 self._archive.add_readings(
                     Recovered(*describe_reading(raw), "pending", "") for raw in list(found)
