@@ -92,7 +92,7 @@ class PageRounds:
         ):  # its time has left the outage out. If that hid a turn, it is late rather than early
             turn, due_s, delay_s = self._hinted[-HINT_FIELDS:]
             if 0 < self._mote.state.down_s < due_s - self._mote.now_s():
-                due_s -= self._mote.state.down_s
+                due_s -= int(self._mote.state.down_s)
             self._timetable.resume((turn, due_s, delay_s))
         else:
             self._timetable.start()
