@@ -12,7 +12,7 @@ SURVEY = Survey("bench", 6, 2, "guided", bytes(32))
 
 
 def test_a_mote_that_has_only_the_first_batch_of_a_page_hides_none_that_copies_have() -> None:
-    page = Page(SURVEY, 3, Random(1))
+    page = Page(SURVEY, 2, Random(1))
     copies = (
         page_log.copy_record(mote, page_log.share_record(page.name, page.share(mote), 0)) for mote in range(3)
     )
@@ -22,4 +22,4 @@ def test_a_mote_that_has_only_the_first_batch_of_a_page_hides_none_that_copies_h
     )
     damaged = answer_file(SURVEY, 5, [(page.name, page.share(5, page.parts(5)[:1]))], 2)
     found = [len(decode(SURVEY, files).readings) for files in ([damaged], [refilled], [damaged, refilled])]
-    assert found == [1, 3, 3]
+    assert found == [1, 2, 2]
