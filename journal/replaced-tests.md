@@ -764,7 +764,7 @@ Nor `tests/sites` beyond its gaps (the export's row is by its author's list), `b
 What this review restored and mended awaits another reader.
 
 ## The switch to pages
-A second reader went through the diff of every test and checker rule since 45d1ef86. Of five files that went whole with the old round (`test_detour_costs`, `test_rtt`, `test_round_states` and the scripted half of `test_graft`, and `test_page_spreading`) only the names were read, and of the frozen link layers' files and `benchmarks/test_rules.py` not those.
+A second reader went through the diff of every test and checker rule from 45d1ef86 to 80c09f97. Of five files that went whole with the old round (`test_detour_costs`, `test_rtt`, `test_round_states` and the scripted half of `test_graft`, and `test_page_spreading`) only the names were read, and of the frozen link layers' files and `benchmarks/test_rules.py` not those.
 
 ### The checker
 | rule | verdict |
@@ -778,6 +778,7 @@ A second reader went through the diff of every test and checker rule since 45d1e
 | --- | --- | --- |
 | `test_dying_root` | two seeds at 30 s | back, beside the new times |
 | `csl/test_aimed`, the key | half of the motes in the page had become an eighth | half |
+| `csl/test_aimed`, a crash of half | half an hour to seal had become an hour | half an hour |
 | `test_report`, the first hour | hour 0.3 | back, beside 0.2 |
 | `test_thin_bound` | the 184 spare votes after a failure; six batches in 100 bytes; the rank as motes fall silent | back |
 | `csl/test_long_trains` | a train beside what else is held | back |
@@ -793,12 +794,14 @@ A second reader went through the diff of every test and checker rule since 45d1e
 No promise rests on these.
 - A mote with a stale hint starts a wave that nobody follows. The old round started none.
 - The rows for each mote rise by up to 6 for 17 more silent motes, where 4 was the limit. After a failure each may be due four rows, and not one.
-- A backlog of 400 times the room is invited at about three times that room, and relays drop the rest. It was 0.8 to 1.2.
+- A backlog of 400 times the room is invited at about three times that room, and relays drop the rest. It was 0.8 to 1.2. Fresh readings that fill a neck are invited at 87%; the limit fell from 90% to 50%, and is now 85%.
 - On the bare link, two dead parents in 20 minutes cost 453 frames, where joins were held to 375. The test has one.
 - The RAM's sum leaves out receipts and the bytes of a mote's own offers, as things that follow from the page.
 - The flash holds fewer hours, so two tests of the longest window have 57 for 58.
 - An owner that dies as it serves prompts next to no refill, so that test has lost its lower bound.
-- Two tests of a bare link that loses half passed under the old round, and became expected failures (S1). Their limits stand.
+- Two tests on a desk stop once all have joined a wave, and not once all have reported, since that moment has no length there.
+- 20,000 motes at k = 5,333 are now refused.
+- Four tests that passed under the old round are expected failures, with their limits as they were: two of a bare link that loses half (S1), `lpl-timed` after a reboot (S5), and an upload to every mote (S10).
 
 ### Trying to break the round
 | find | how | mend |
@@ -814,5 +817,5 @@ No promise rests on these.
 
 Three were left. A twin that cannot vote in a closed wave says no `HERE`, which is of M4's kind. The drone checks a share's sums against its head by one byte, so damage in mid-visit pairs them wrongly once in 256 times; the decoder then has a corrupted answer. And on the bare link, duplicated answers drive a mote's patience to its 30 s.
 
-Nothing came of 164 sieges of seven motes by loss, replays and restarts, with every share and seal judged on the flashes (`pages/test_page_replays.py`), nor of 26 storms. The siege is a weak test: it caught a mote that ignores nonces in 2 seeds of 44, and one that ignores the order in none of 46. So the order has scripted tests too.
+Nothing came of 164 sieges of seven motes by loss, replays and restarts, with every share and seal judged on the flashes (`pages/test_page_replays.py`), nor of 32 storms. The siege is a weak test: it caught a mote that ignores nonces in 2 seeds of 44, and one that ignores the order in none of 46. So the order has scripted tests too.
 A guess that was wrong: that refusals, which never lapse, would earn room in a later window. After 75 hours without a seal on six motes, the excess stayed within 7% of the spare, as it does without them.

@@ -112,7 +112,7 @@ def test_a_backlog_of_any_size_gets_the_room_that_fresh_readings_leave(fresh_pag
     tell(host, CHILD, changed(report, affords=room))
     wait_for(host, lambda: told(host, Offer))
     forecast = told(host, Offer)[0].terms.forecast
-    assert forecast.fresh >= (CERTAIN if fresh_pages < 1 else CERTAIN / 2)  # as many again will come
+    assert forecast.fresh >= (CERTAIN if fresh_pages < 1 else 0.85 * CERTAIN)  # as many again will come
     assert (1 - fresh_pages) / 2 < old_pages * forecast.old / CERTAIN < 2 + old_pages / CERTAIN
 
 

@@ -183,7 +183,7 @@ def test_a_round_outlives_a_crash_of_half_its_motes(tmp_path: Path, model: str) 
     watch.until(lambda: len(watch.rounds()) > 50 and len(watch.rounds().keys() & struck) > 25, step_s=0.25)
     watch.strike(Crash, struck, for_s=36)
     watch.finish(1.5)
-    assert all(row.sealed_at < due + 1 for row in read_record(tmp_path).ledger if row.at < due)
+    assert all(row.sealed_at < due + 0.5 for row in read_record(tmp_path).ledger if row.at < due)
     assert {event.reason for _, _, event in watch.events(RoundStarted, due)} == {StartReason.ITS_TURN}
     assert not breaches(tmp_path)
 
