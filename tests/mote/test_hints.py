@@ -125,8 +125,7 @@ def test_motes_resume_without_a_sweep(tmp_path: Path, fault: dict[str, Any]) -> 
     assert not out_of_step(simulator)
     simulator.run()
     assert not breaches(tmp_path)
-    is_blackout = len(simulator.scenario.faults[0].motes) == MOTES
-    assert elections_won(tmp_path, after=3.3) == is_blackout + len(forgotten)
+    assert elections_won(tmp_path, after=3.3) == len(forgotten)
     is_short = (
         fault["kind"] == "crash" and fault["until"] < 3.4
     )  # or its hint is too old to tell the next turn

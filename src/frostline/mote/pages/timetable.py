@@ -73,6 +73,7 @@ class Timetable:
         if due_s + delay_s < mote.now_s():  # it may have died of starting that turn, and would again
             due_s, delay_s = mote.now_s() + mote.period_s, HEIRS * mote.crossing_s + self._election_s()
         self._due_s = min(max(due_s, mote.now_s()), mote.now_s() + mote.period_s)
+        self.is_heir = self.turn > 0 and delay_s < HEIRS * mote.crossing_s  # others wait longer
         self._wait(min(delay_s, (HEIRS + _ELECTION_CROSSINGS) * mote.crossing_s))
 
     def due_in_s(self) -> int:
