@@ -392,4 +392,6 @@ def radio_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]
             f"key: number {facts['key']['in_use']} is in use; a mote without it is cut off until the drone"
             " meets it"
         )
+    elif facts["may_lack_retirements"] and facts["key"]["in_use"] >= facts["key"]["next"]:  # else a warning
+        of_the_link.append(f"key: {MAY_LACK_RETIREMENTS}; {NAME_THE_MOTES}")
     yield from lines_of(facts, of_the_link, geography)
