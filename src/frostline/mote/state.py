@@ -63,6 +63,7 @@ class State:
         self.is_on_another_board = False  # than its id's, as its host has been told
         self.down_s = hardware_s - to_signed(then_s)
         self.clock = self._resume_clock(monotonic_s, self.down_s, hardware_s, setting)
+        self.uncounted_s = int(monotonic_s + self.down_s) - self.now_s  # if the hardware's clock is right
         store.resume_ages(stamp_s, aged_s or self.now_s, self.now_s)
         self.saved_setting = setting if fields else None
         self.clock.visited_s = visited_s

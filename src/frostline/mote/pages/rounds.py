@@ -87,12 +87,10 @@ class PageRounds:
                 self._unasked, self._asks = sorted(self._courier.ways.own_list()), HAS_REBOOTED
                 self._mote.timers.after(1, self._ask_for_a_list)
                 self._mote.timers.after(_REJOIN_S, self._rejoin)
-        elif (
-            has_resumed
-        ):  # its time has left the outage out. If that hid a turn, it is late rather than early
+        elif has_resumed:  # if the time that it has not counted hid a turn, it is late rather than early
             turn, due_s, delay_s = self._hinted[-HINT_FIELDS:]
-            if 0 < self._mote.state.down_s < due_s - self._mote.now_s():
-                due_s -= int(self._mote.state.down_s)
+            if 0 < self._mote.state.uncounted_s < due_s - self._mote.now_s():
+                due_s -= self._mote.state.uncounted_s
             self._timetable.resume((turn, due_s, delay_s))
         else:
             self._timetable.start()
