@@ -82,8 +82,8 @@ def unsealed_only(view: MoteView, stream: int, start: int, entries: Any = MoteVi
     return (one for one in entries(view, stream, start) if stream == page_log.PAGES or not one.is_flagged)
 
 
-def as_if_unbroken(*given: Any, read: Any = MoteLog.of) -> MoteLog:
-    log = read(*given)
+def as_if_unbroken(*given: Any, read: Any = MoteLog.of, **named: Any) -> MoteLog:
+    log = read(*given, **named)
     return replace(log, runs=[Run(0, [page for run in log.runs for page in run.pages])])
 
 

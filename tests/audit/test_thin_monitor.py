@@ -30,7 +30,8 @@ def monitored(out, season, meanwhile=lambda _: None):
 
 def test_a_sound_run_passes_and_check_judges_its_archive(tmp_path):
     finding = monitored(tmp_path, CAMP | {"flight": [{"at": 2}]})
-    assert (finding.breaches, finding.figures["fewest_holders"]) == ([], 63)
+    assert not finding.breaches
+    assert 59 <= finding.figures["fewest_holders"] <= 63  # a page seals before its last votes are in
     assert finding.figures["seals"] > 10
     assert 6 <= 19 - finding.figures["margin"] <= 10  # what fourteen slices allow for certain, and the bound
     checked = frostline("check", tmp_path, "--jobs", "1", "--json")
