@@ -146,7 +146,11 @@ def test_a_full_flash_refuses_aloud_and_keeps_what_it_took(bench: Bench) -> None
                 if "upload" not in str(refusal):
                     raise
                 time.sleep(0.05)  # the last quarter of the room is for readings that come more slowly
-    assert program("sensor", "submit", bench.folder(0), "one more").returncode == 1
+    for _ in range(7):  # an upload leaves room for an hour's six readings, which come as slowly as these may
+        if (more := program("sensor", "submit", bench.folder(0), "one more")).returncode:
+            break
+        accepted.append(more.stdout.split()[0])
+    assert more.returncode == 1
     bench.wait_for_log(0, "WARNING: hour")
     bench.kill(0)
     bench.start(0)
