@@ -15,7 +15,7 @@ This check was made apart from that work, from the promises and the manual. The 
 
 ## Every run
 Unless a row says otherwise there are 15 daemons on UDP, all within reach, with a quorum of 10, 8 holders, k = 30, a window of 12 hours and a speed of 600. The nth mote takes readings as n to the power of −1.2.
-The machine's load was 27 to 67 on 32 cores. *Wait* is the mean time for which a daemon that woke waited for a core, in survey seconds. A result is by the rules of that time.
+In these runs the machine's load was 27 to 67 on 32 cores. *Wait* is the mean time for which a daemon that woke waited for a core, in survey seconds. A result is by the rules of that time.
 
 | run | seed | commit | what it has | hours | readings | sealed | wait | result |
 | --: | --: | --- | --- | --: | --: | --: | --: | --- |
@@ -52,12 +52,12 @@ On co-processors the load falls short of k, since the emulator's time comes in j
 ## Faults of the vault
 | runs | what happened | cause | now |
 | --- | --- | --- | --- |
-| 18, 19, 20, 23 | **An accepted reading turned `unknown`,** for good, on a flash that had lost nothing. It was offered to no further turn, and could have been erased untold. Over 70 did so. In the three runs that ended, a flight still brought each home | Two turns overlapped, and both sealed an earlier reading. The store counted that one off twice, so its segment seemed to have none pending, and was skipped. Four calls on a lone mote show it | mended by 26704545 |
-| 11, 15 | A visit killed motes under MicroPython, with `MemoryError` | A reply's burst of 4 KB was copied four times on its way to the line, and the heap had no such hole | mended by 73bead75 or before |
+| 18, 19, 20, 23 | **An accepted reading turned `unknown`,** for good, on a flash that had lost nothing. It was offered to no further turn, and could have been erased untold. Over 70 did so. In the three runs that ended, a flight still brought home each whose flash was not then lost | Two turns overlapped, and both sealed an earlier reading. The store counted that one off twice, so its segment seemed to have none pending, and was skipped. Four calls on a lone mote show it | mended by 26704545 |
+| 11, 15 | A visit killed motes under MicroPython, with `MemoryError` | A reply's burst of 4 KB was copied four times on its way to the line, and the heap had no such hole | mended by cfb65f5a |
 | 14 | No mote could be imported under MicroPython | The board's twin of `Designs` lacked a new argument | likewise |
 | 26 | A mote was `current` just after its boot, and `behind` at the next flight, with no fault between | It missed the first page after the visit. By the code, no log shows that this page came after its boot | open. It is within C16's window, and cost no verdict |
 | 1, 19, 23 | A source was called silent between consecutive readings | A31. A jump of 5 hours backwards at hour 20 made hours 1 to 7 silent. One case of run 19 had no jump: a reading that was taken three minutes after its source's visit came home through other motes, and proved nothing | open. It says too little |
-| 1 | After a backup was restored, every later flight warned that "the key is NOT changed", though nobody had asked for that | The warning follows `may_lack_retirements` alone, which only a change of key clears | reported |
+| 1 | After a backup was restored, every later flight warned that "the key is NOT changed", though nobody had asked for that | The warning follows `may_lack_retirements` alone, which only a change of key clears | mended |
 
 ## Late seals: starvation or not
 Runs 18, 19, 23 and 24 were late chiefly in the same five minutes, in which the load rose to 67. None was played again to settle that. The evidence is:
@@ -89,3 +89,36 @@ At 77ef08a3 it broke D34 twenty times, and four cases were read. All twenty are 
 That mote's clock jumped one hour ahead at 29.69. The silence runs from its last believed stamp, less that lead, to the next visit. So it is twice as long as the jump, and begins before it. A31 said less than that, and was reworded.
 
 The replay had three cases, again of one silence. A jump of 108 s backwards at hour 17.5 lengthened a silence of hour 11.6 by 90 s. Both say too little, and neither is false.
+
+## After the last mends
+Eleven runs were repeated together at f15aa4cd, with the same options, and each that had failed is among them or is run 28. That one began earlier, at 3e00c248. The load was 46 to 78, so every deadline on UDP was played on a starved machine.
+
+| run | as run | hours | readings | sealed | wait | result |
+| --: | --: | --: | --: | --: | --: | --- |
+| 28 | 18 | 783 | 21,266 | 17,451 | 0.84 | **C13, C14,** from hour 589, when the others began |
+| 29 | 19 | 164 | 12,478 | 11,073 | 0.63 | **C13, C14; D29** 7 times; **D34** 329 times |
+| 30 | 6 | 37 | 983 | 964 | 0.25 | clean |
+| 31 | 11 | 85 | 650 | 641 | 0.47 | clean |
+| 32 | 7 | 71 | 589 | 566 | 0.29 | **C16** twice |
+| 33 | 24 | 45 | 3,041 | 791 | 0.28 | **C13, C14** |
+| 34 | 23 | 41 | 3,152 | 2,495 | 0.33 | **C14** 6 times; **D34** 11 times |
+| 35 | 20 | 40 | 1,043 | 1,038 | 0.33 | **C13,** by 7 readings |
+| 36 | 12 | 39 | 929 | 923 | 0.32 | **D30, S14,** and a daemon's exit |
+| 37 | 1 | 47 | 1,225 | 1,216 | 0.50 | **D34** 3 times, as in run 1 |
+| 38 | 13 | 54 | 1,355 | 1,343 | 0.74 | clean |
+| 39 | 26 | 66 | 1,361 | 1,354 | 0.31 | clean |
+
+No reading turned `unknown`. In no run of this page was a value wrong, a `complete` false, or a sealed reading lacking from a quorum that owed it.
+Run 28 had no flight for 708 hours. The next brought home all 16,577 readings that had sealed, and in the end the archive lacked only 13 pending ones whose sources had lost flash. It confirmed none of those hours, after two restarts of all. Hours 465 to 467, and the starved ones from 588 on, were `undecodable`, which was not traced.
+
+| runs | what happened | cause |
+| --- | --- | --- |
+| 36 | **Two refusals lay in no stretch that the archive names** | The drone met the twin first, believed its `--moved-to`, and stopped the first board. That one then refused offers without counting them, and later exited, as it should. But the archive took the time up to its next visit as accounted for. Open |
+| 29 | **Seven readings that were not yet home lay up to 12 minutes beyond their source's named silence** | Its clock had jumped back 12 minutes, and no visit had seen that. [Such a jump moves silences as it does stamps](refill-by-digests.md), but the manual does not say so. Only the export before that source's next visit was wrong |
+| 32 | A mote that had rebooted was `current`, and then `behind` after only a pause | Not isolated. As in run 26, it was within a window of its boot |
+| 35 | Two busy sources each sealed nothing in three or four turns running | Their reports missed the close, as above, though they had only 6 to 16 readings |
+| 29, 34 | D34 | The cases that were printed are of motes whose clocks jumped by five hours, which is A31. The rest were not read |
+
+## Not tried
+No run with late seals was played on an idle machine, so starvation is inferred and not proved. An upgrade was not played on co-processors, where links cannot be split either. No bench had over 30 motes, and no run merged archives.
+No rule times a refill (C17), or holds C33, C35, C37 to C44, D41, D42 or X30. The two new mutations were not run on a real record.
