@@ -93,6 +93,7 @@ def test_a_copy_whose_visit_is_cut_short_still_gives_what_it_has(tmp_path, monke
             bench.sensor(9).submit(b"it is no mote")
         assert bench.fly()["other_boards"] and bench.home() == [bench.reading]
         assert bench.daemons[9].wait(PATIENCE_S) == 2
+        assert "refused" in (bench.motes / "exports/missing.csv").read_text()
 
 
 @pytest.mark.parametrize("was_stopped", [False, True])

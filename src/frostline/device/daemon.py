@@ -277,7 +277,7 @@ class Daemon:
             return {"error": f"a reading has {PAYLOAD_BYTES} bytes at most, and this has {len(payload)}"}
         clock_s = self._checked_s(self._fresh_s)
         if why := self._binding.trouble:
-            if not (will_retry or self._binding.is_dismissed):
+            if not will_retry:
                 self._mote.handle_timer(clock_s)
                 self._mote.source.note_refusal(why, 0.0)
             return {"refused": why}
