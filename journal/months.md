@@ -13,3 +13,43 @@ as they live. Another mote takes a dead source's place, so k are offered in ever
 
 The third did not show in a few hours at 150 or 700 motes, and so has a test at full size.
 
+## Whole months, at 300 motes and k = 80
+In each, a random quorum and a corner's gave back every sealed reading. The yield is of the readings offered by hour 720. Plain loggers are taken to have room for all, and to lose
+all that a dead mote had. One mote gives a third of the readings here, so their figure turns on when that one dies. The code changed between runs, and the machine was overloaded.
+
+| | a fifth die, evenly | the same on the board | they die on day 1 | landslide |
+| --- | --: | --: | --: | --: |
+| commit | 45d1ef86, with a window of 716 hours | f03ac1ce | f5942fda | 25524fe3 |
+| sealed within 90 minutes | 100% | 100% | 32.0% | 35.6% |
+| refused | 0 | 0 | 13,922 | 12,223 |
+| of those, by sources of a reading an hour | 0 | 0 | 685 | 68, all on an island and after hour 726 |
+| bytes stored an hour by a mote that is no source | 270 | 252 | 251 | 187 |
+| yield | 99.98% | 99.99% | 75.8% | 78.3% |
+| that of plain loggers | 61.9% | 61.9% | 98.7% | 77.0% |
+| `frostline check` | clean | clean | clean | clean |
+| minutes to play, in 0.4 GB or less | 22 | 30 | 16 | 14 |
+
+After the landslide, all 972 pending readings came home whose sources died while joined to the rest. Twelve motes with a window of a week and no flight for half a year brought home all 8,760 readings
+that were offered before the flight.
+
+**A busy source is what costs the yield.** Once nothing seals, its flash is full of pending readings within a day, and it refuses the rest of the month. So the mesh can bring home less than plain loggers with unlimited room.
+
+## At 3,000 motes and k = 800, cut short
+No whole month was played at this size. These runs keep the window of 720 hours, and bring the flight and the deaths forward (`--hours`). Both quorums of 920 gave back every sealed reading in each.
+
+| | a fifth die, evenly | landslide at hour 44 |
+| --- | --: | --: |
+| the flight's hour, and the last | 200, 240 | 150, 190 |
+| code | just after the third mend, before fragments were shared | f03ac1ce |
+| sealed within 90 minutes | 99.67% | 37.1% |
+| refused, and by sources of a reading an hour | 0, 0 | 29,570, 0 |
+| bytes stored an hour | 269 | 216 |
+| yield, and that of plain loggers | 99.98%, 88.9% | 81.6%, 86.1% |
+| `frostline check` | stopped before its end | **promise 7 is breached** |
+| minutes to play, and GB | 79, 1.2 | 46, 1.0 |
+
+The true month, on f5942fda, was stopped after 118 hours. All 270 pages had sealed, and nothing was refused.
+
+**Still open: after the landslide's roll call the survivors seal only 600 readings an hour.** Every page seals, but 148 of 150 are cut short for want of relays' frames, and have 3.5 batches.
+So the backlog does not drain in 40 hours, and 87% of the readings that promise 7 covers are in time. Three motes send over 900 frames in most hours, which suggests a narrow place, though the checker names no neck.
+On f5942fda, `landslide --hours 42` sealed 606 an hour in the 30 hours after its roll call.

@@ -88,6 +88,10 @@ Sharing the motes among cores was not built. A frame takes 5 ms, and even while 
 
 What is left is flat. The dearest function has 4.5%, the host has about a fifth, and the rest is the motes' own work.
 
+**The aim was missed.** The first 118 hours of the month took 13.7 s each and 1.1 GB, on the whole build, with 25 to 107 processes running. That is three hours for the month. An idle machine was not tried.
+Part of the gain from 45 s is the round's, which by then sent a quarter fewer frames. Side by side at 300 motes, the usual build went from 2.92 to 1.38 s an hour on the ideal radio, and from 7.13 to 2.64 on the board.
+The old round had taken 1.57 and 4.35.
+
 ### The build
 `make compiled` made one file of C, which took seven minutes of one core after any edit. It now makes a library for each module, compiles them on all cores, and goes through
 ccache if that is installed. The first build took 86 s on six cores, and one after an edit 31 s, with 354 of 356 files from the cache. Most of that is mypyc writing the C anew.
