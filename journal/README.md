@@ -261,6 +261,7 @@ One page each: who found it, how it showed, its cause, its mend and its test. Th
 - [Sorties that fell short counted as flown, or could not be flown again](bug-sorties-that-fell-short.md)
 - [A sealed reading was exported as `pending`, though the drone had met its source](bug-source-not-asked-for-its-seal.md)
 - [A reading that sealed twice hid another](bug-second-seal-hid-a-pending-reading.md)
+- [A source that never heard an outcome filled the others' flash](bug-terms-passed-for-a-decision.md)
 - [Each healing of a partition spread every pending reading again](bug-spreading-again-flooded-the-flash.md)
 - [`fly` took a stale copy as `--out`, though `archives.txt` named a newer archive](bug-stale-copy-as-out.md)
 - [A roll call took in added motes of which it had told nobody](bug-stale-file-tells-no-ids.md)

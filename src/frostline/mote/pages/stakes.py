@@ -209,7 +209,8 @@ class Stakes:
 
     def take_terms(self, name: bytes, terms: Terms) -> None:
         stake = self._stake_in(name)
-        self._mote.source.note_decision([])
+        if not terms.batches:  # or else only the outcome shows that the source can hear of a seal
+            self._mote.source.note_decision([])
         if not stake.is_closed:
             self._note_twin(name, terms.twin == self._mote.config.mote + 1 and not stake.has_rejoined)
         if terms.batches:
