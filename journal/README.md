@@ -8,7 +8,7 @@ page names; [verification.md](verification.md) has the checks before the latest 
 | the radio that sleeps | [the link layer `csl`](csl.md), [what an exchange costs](cheap-exchanges.md), [two ways of keeping time](keeping-time.md), [the first link layer](link-layer.md) and [how it works](rendezvous.md), [TSCH](tsch.md), [a worse board](cliffs.md), [faults](sleeping-through-faults.md), [reboots](rebooting-asleep.md), [rounds that lag](lagging-asleep.md), [fading and heavy loss](weather-asleep.md), [ns-3](ns3.md), [the board](board.md) |
 | energy | [counting the processor](processor.md), [a whole mote under MicroPython](whole-mote.md), [the reference basins](reference-basins.md), [baseline](baseline.md), [spreading](spreading.md), [sharing the load](sharing-the-load.md), [dear hours](dear-hours.md), [sources' tags](tags.md), [peers](peers.md), [TSCH](tsch.md), [a worse board](cliffs.md), [link layers that poll](link-layer-peers.md), [peers on the board](peers-on-the-board.md) |
 | sealing through faults | [rounds](rounds.md), [the count of 0.3.0's round](tree-round.md), [explicit states](explicit-states.md), [twin tokens](twin-tokens.md), [poor links](poor-links.md), [rough ground](rough-ground.md), [grafting](grafting.md), [narrow necks](necks.md), [tempo](tempo.md), [what each rule is worth](what-each-rule-is-worth.md), [time and standing](time-and-standing.md), [dating by visits](dating-by-visits.md), [repair](refill.md), [the flash log](flash-log.md), [lost blocks](lost-blocks.md) |
-| a month in the mesh | [thin shares](thin-shares.md), [a store for a month](month-store.md), [playing the months](months.md), [time alone expires nothing](no-expiry-by-the-clock.md), [dated verdicts](dated-verdicts.md), [a flight over thin shares](thin-flight.md), [one flight and one decoder](one-flight.md), [thin shares on daemons](thin-daemons.md), [daemons on one store](daemons-on-one-store.md), [a round of pages that stay open](page-round.md), [that round on motes](pages-on-motes.md), [what a turn costs](pages-tuned.md), [pages in bad weather](pages-in-bad-weather.md), [choosing the round](choosing-the-round.md), [when a pending reading goes again](spreading-again.md), [expiry and a fast crystal](expiry-and-a-fast-crystal.md), [refilling by digests](refill-by-digests.md) |
+| a month in the mesh | [thin shares](thin-shares.md), [a store for a month](month-store.md), [playing the months](months.md), [time alone expires nothing](no-expiry-by-the-clock.md), [dated verdicts](dated-verdicts.md), [a flight over thin shares](thin-flight.md), [one flight and one decoder](one-flight.md), [thin shares on daemons](thin-daemons.md), [daemons on one store](daemons-on-one-store.md), [a round of pages that stay open](page-round.md), [that round on motes](pages-on-motes.md), [what a turn costs](pages-tuned.md), [pages in bad weather](pages-in-bad-weather.md), [choosing the round](choosing-the-round.md), [when a pending reading goes again](spreading-again.md), [expiry and a fast crystal](expiry-and-a-fast-crystal.md), [refilling by digests](refill-by-digests.md), [the round of pages on new basins](pages-judged.md) |
 | the archive | [blocks, and checking only what is read](archive-blocks.md), [its speed](archive-speed.md), [merging](archive-merge.md) |
 | what people bring and see | [a short manual](short-manual.md), [what `fly` asks](fly-warnings.md), [loggers' files](loggers-files.md), [the site file](site-file.md), [a second reading of it](sites-second-reading.md), [false ground](false-ground.md), [missions](missions.md), [holes and large outlines](holes-and-large-outlines.md), [the mesh's capacity](capacity.md), [small sites](small-sites.md), [waits in a visit](waits-in-a-visit.md), [what is not home](what-is-not-home.md) |
 | the drone | [one protocol](one-drone-protocol.md), [replayed visits](replayed-visits.md), [the archive's verdicts](archive-verdicts.md), [flying over real motes](real-flights.md), [pulling](pulling.md), [decode speed](decode-speed.md), [two decoders](two-decoders.md), [polluted codewords](pollution-search.md), [native kernels](native-kernels.md) |

@@ -1,0 +1,24 @@
+# The round of pages, on basins that it had not seen
+
+All runs are of 0099651c, at 3,000 motes on the board. That is before the mend of [a second seal](bug-second-seal-hid-a-pending-reading.md), which can have left single readings unsealed, and before a few small changes to the timetable.
+[The results](../docs/results.md) have each weather's figures.
+
+| | target | measured | |
+| --- | --: | --: | --- |
+| rough weathers that keep promise 7 | 12 | 12 | seed 101, cut to 8 hours, so no backlog was judged |
+| harsh weathers | 12 | **2** | seed 101, 14 hours. Even fair weather was late, at 98.7% |
+| minutes for 99%, fair and rough | 45 | **41, 50, 49** | seeds 101 to 103, 50 hours |
+| the same, with the owner or a relay killed hourly | 90 | 66, 46 | 8 hours |
+| most frames in an hour: rough, harsh | 750, 1,000 | **1,405, 1,402** | |
+| in time at k = 3,200 | 99% | **72%** | 2,182 seal in an hour |
+| busiest 1%, radio and processor | 130 | **154, 157, 149** | 146 motes' bytecodes were counted, and the others estimated |
+| their radio | 90 | **132, 136, 127** | |
+| the mean mote's radio | 55 | **84, 85, 82** | |
+| their radio on harsh ground: fair, worst | 150, 300 | **192, 331** | |
+
+Release 0.3.0 played seed 101 for 50 hours too. Its busiest 1% spent 120 mJ on the radio, its mean mote 83, and 99% sealed in 63 minutes. **So all that was gained in fair weather's energy is the processor's, and the radio is a tenth worse.**
+
+**Tuning flattered harsh ground.** On the basins that it was tuned on, fading, snow and a squall were 99.7% or more in time, in runs of three or four hours. Here they are 92.5%, 93.5% and 98.4%. Some relay sent 1,366 frames or more in every run. The cause was not traced.
+Release 0.3.0 kept 5 of 12 on another harsh basin. On this one it played five weathers for 8 hours, and had fewer in time than an earlier round of pages [in each](choosing-the-round.md#3000-motes). Its runs were not checked, so the two counts cannot be compared.
+
+Not played: other seeds of the weathers, twice the capacity, k = 1,600 on harsh ground, the glaciers, and a neck or heavy loss at full size.
