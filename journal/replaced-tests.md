@@ -819,3 +819,10 @@ Three were left. A twin that cannot vote in a closed wave says no `HERE`, which 
 
 Nothing came of 164 sieges of seven motes by loss, replays and restarts, with every share and seal judged on the flashes (`pages/test_page_replays.py`), nor of 32 storms. The siege is a weak test: it caught a mote that ignores nonces in 2 seeds of 44, and one that ignores the order in none of 46. So the order has scripted tests too.
 A guess that was wrong: that refusals, which never lapse, would earn room in a later window. After 75 hours without a seal on six motes, the excess stayed within 7% of the spare, as it does without them.
+
+### After 80c09f97
+Read by someone who did not write them.
+- `test_thin_monitor` allows 59 to 63 holders at a seal, where it had 63. That is looser. The number was the old round's, which waited for every vote. The monitor still holds each seal to promises 1 and 2.
+- `test_daemon` may offer six more readings before a refusal, and holds them to the same checks. An upload leaves that room.
+- A week's upload (S10), 120 motes at half loss (S1) and TSCH after a jump (S5) keep their assertions, and are now expected to fail. Each is a step back.
+- The outside check owes no `current` for a mote that `fly` names as a twin, and now fails if a lone mote is so named. Only its description was read.
