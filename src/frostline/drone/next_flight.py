@@ -92,6 +92,8 @@ def next_flight(
     """`damaged_hours` are as `Archive` gives them."""
     holding = HoldingTime.of(survey)
     unfetched_s = unfetched_since_s(survey, flights, damaged_hours or {})
+    if flights.covers:  # motes are emptied after the take-off, from which the window is counted
+        unfetched_s = min(unfetched_s, max(cover.at_s for cover in flights.covers))
     due_s = unfetched_s + survey.window_s
     due_utc = None
     if survey.start_unix_s is not None:
