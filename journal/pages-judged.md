@@ -22,3 +22,5 @@ Release 0.3.0 played seed 101 for 50 hours too. Its busiest 1% spent 120 mJ on t
 Release 0.3.0 kept 5 of 12 on another harsh basin. On this one it played five weathers for 8 hours, and had fewer in time than an earlier round of pages [in each](choosing-the-round.md#3000-motes). Its runs were not checked, so the two counts cannot be compared.
 
 Not played: other seeds of the weathers, twice the capacity, k = 1,600 on harsh ground, the glaciers, and a neck or heavy loss at full size.
+
+Torture seed 903011, a strip with a neck, passed for a while and is late again (88.6%), so it is an expected failure as under the old round. Three of its turns were closed as `too_few_motes` with 75 or 76 present, where 71 would do. That is not traced.
