@@ -95,3 +95,17 @@ Only argued: a second roll call, at which motes rejoin; erasure, which raises `l
 In `torture --aimed --clocks --seeds 510026`, a backlog sealed after its hour's date, 46 motes then lost their flash, and the batch no longer decoded. The hour turned `undecodable`. Its sources had already given every reading of it, so the checker saw no cause.
 The archive cannot know that: a batch that does not decode shows only the span of its readings' hours. It could keep the dated `complete` until a source's numbers show a hole, which is never false. But a dead source shows none, and a sealed reading that is really lost would then leave its hour `complete`.
 So a sealed batch that does not decode stays a cause. The checker now asks for just that, and for the hour to be in that batch's span. Before, a missing reading of any hour excused every hour.
+
+## A jump that no visit has seen
+In [a recorded history](recorded-histories-of-pages.md), a source's clock jumped back 12 minutes. Its later readings came home in batches, and their numbers ended a silence at the first one's stamp. Seven earlier readings were not yet home, and by true time they lay up to 12 minutes past that end.
+
+The archive cannot tell this from a sound source that took the same readings 12 minutes earlier, and whose seals took 12 minutes longer. Stamps, numbers and pages are the same bytes in both.
+
+| option | why not |
+| --- | --- |
+| bound a stamp by the time in its page's name | A reading may wait for any time, so that shows only a clock that is ahead. And it lets another mote's clock move a source's times, which promise 4 forbids |
+| widen each silence by a margin | A jump has no bound |
+| let numbers prove nothing since the source's last visit | Never false by true time. But a source that dies on day 29 would be silent for the whole month, with all its readings home and numbered in a row. Promise 4 asks for the time after which nothing is known |
+
+So the ends stay readings' times, with the error that promise 4 gives those: the source's own drift and jumps since its last visit. On the axis of the exported series the silence is right, and the seven lie inside it. The next visit measures the jump, and widens the silence to hold by true time too.
+The manual had claimed more than that, and now says this. No code changed.

@@ -114,7 +114,7 @@ Run 28 had no flight for 708 hours. The next brought home all 16,577 readings th
 | runs | what happened | cause |
 | --- | --- | --- |
 | 36 | **Two refusals lay in no stretch that the archive names** | The drone met the twin first, believed its `--moved-to`, and stopped the first board. That one then refused offers without counting them, and later exited, as it should. But the archive took the time up to its next visit as accounted for. Open |
-| 29 | **Seven readings that were not yet home lay up to 12 minutes beyond their source's named silence** | Its clock had jumped back 12 minutes, and no visit had seen that. [Such a jump moves silences as it does stamps](refill-by-digests.md), but the manual does not say so. Only the export before that source's next visit was wrong |
+| 29 | **Seven readings that were not yet home lay up to 12 minutes beyond their source's named silence** | Its clock had jumped back 12 minutes, and no visit had seen that. [Such a jump moves silences as it does stamps](dated-verdicts.md#a-jump-that-no-visit-has-seen), but the manual did not say so. Only the export before that source's next visit was wrong |
 | 32 | A mote that had rebooted was `current`, and then `behind` after only a pause | Not isolated. As in run 26, it was within a window of its boot |
 | 35 | Two busy sources each sealed nothing in three or four turns running | Their reports missed the close, as above, though they had only 6 to 16 readings |
 | 29, 34 | D34 | The cases that were printed are of motes whose clocks jumped by five hours, which is A31. The rest were not read |
