@@ -13,7 +13,7 @@ page names; [verification.md](verification.md) has the checks before the latest 
 | what people bring and see | [a short manual](short-manual.md), [what `fly` asks](fly-warnings.md), [loggers' files](loggers-files.md), [the site file](site-file.md), [a second reading of it](sites-second-reading.md), [false ground](false-ground.md), [missions](missions.md), [holes and large outlines](holes-and-large-outlines.md), [the mesh's capacity](capacity.md), [small sites](small-sites.md), [waits in a visit](waits-in-a-visit.md), [what is not home](what-is-not-home.md) |
 | the drone | [one protocol](one-drone-protocol.md), [replayed visits](replayed-visits.md), [the archive's verdicts](archive-verdicts.md), [flying over real motes](real-flights.md), [pulling](pulling.md), [decode speed](decode-speed.md), [two decoders](two-decoders.md), [polluted codewords](pollution-search.md), [native kernels](native-kernels.md) |
 | real devices | [a mote on a real device](devices.md), [a radio co-processor](coprocessor.md), [upkeep](upkeep.md), [one id, one board](one-id-one-board.md), [an operator's mistakes](operator-mistakes.md), [the last breaches of 0.2.0](last-breaches.md), [the upgrade from whole codewords](upgrade.md) |
-| size | [a small board](small-board.md), [scale](scale.md), [a lower quorum](quorum.md), [processes](processes.md), [hosts](hosts.md), [the observer](observer.md), [a full window on many machines](full-window.md) |
+| size | [a small board](small-board.md), [scale](scale.md), [a lower quorum](quorum.md), [processes](processes.md), [hosts](hosts.md), [the observer](observer.md), [a full window on many machines](full-window.md), [the round of pages there](pages-on-many-machines.md) |
 | tools | [the simulator](simulator.md), [its speed](simulator-speed.md), [a live mesh](live.md), [one runner](one-runner.md), [planning](planning.md), [a plan to buy hardware from](hardware-plan.md), [a plan for the field](field-plan.md), [a live page](watch.md), [the data in their tools](data-in-their-tools.md), [second ways](second-ways.md) |
 | checking | [the adversary](adversary.md), [cheap trials of the weather](weathers.md), [where seals are still late](where-seals-are-late.md), [a torture that aims](aimed-torture.md), [a model of standing](model.md), [testing the mote](testing-the-mote.md), [six guards](guards.md), [the radio's meter](radio-meter.md), [ns-3](ns3.md), [an independent check](independent-check.md), [an audit from the documents](outside-audit.md), [one black-box suite](one-black-box-suite.md), [replaced tests](replaced-tests.md), [the time that tests take](test-time.md), [trying to break the mends of wrong answers](breaking-the-mends.md), [recorded histories of the new promises](recorded-histories-of-the-new-promises.md), [of the new store](recorded-histories-of-the-new-store.md) and [of pages](recorded-histories-of-pages.md), [a second hunt](second-hunt.md), [a third](third-hunt.md), [suspicions that were tried](suspects-tried.md) |
 

@@ -1,0 +1,17 @@
+# The round of pages on many machines
+
+## The question
+This was written before any machine was borrowed.
+
+**Does the round of pages seal in time on 3,000 real processes, on separate machines, through real partitions and real losses of power?** And after a full window of 48 hours at k = 800, with 40% of the
+motes then lost and a contiguous quarter among them, do any 920 give back every sealed reading?
+
+One machine of 32 cores cannot say. It was overloaded by that survey, and since a stall excuses a late seal, the checker held only 11 readings to their deadline. Nor can a machine drop its own
+unsynced writes, so a missing `fsync` would pass there. The [last run on many machines](full-window.md) had another round and another store.
+
+The answer is yes if:
+- `frostline check` keeps every promise;
+- it holds at least four fifths of the accepted readings to a deadline, so that stalls have not excused the run;
+- no machine that lost power comes back without a reading that it had accepted, or a codeword on which a seal counted.
+
+The payloads are random, and the traffic is uneven among the motes and within the hour (`benchmarks/uneven_traffic.py`). Rehearsals on one machine will give the fewest machines, and the pace.
