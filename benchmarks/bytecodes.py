@@ -22,8 +22,8 @@ from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.mote import Mote
 from frostline.record.events import RadioRow
 from frostline.record.processor import means_by_mote
-from frostline.testbed.sim.simulator import Simulator
-from frostline.testbed.sim.slow_motes import provisioned
+from frostline.sim.simulator import Simulator
+from frostline.sim.slow_motes import provisioned
 from frostline.testbed.traces.counting import EVERY_HOUR, Count, count_all
 from frostline.testbed.traces.recorder import Recorder
 

@@ -23,9 +23,9 @@ from frostline.audit.torture import play
 from frostline.audit.torture.aimed.draw import draw as draw_aimed
 from frostline.audit.torture.campaign import Method, try_seed
 from frostline.audit.torture.draw import draw
-from frostline.cli.run import radio_options
+from frostline.cli.radio_options import radio_options
 from frostline.formats.board import Board
-from frostline.testbed.scenario.resolved import choose_link_layer
+from frostline.sim.scenario.resolved import choose_link_layer
 
 _METHODS = {
     "discs": Method(partial(play.in_simulator, protocol="guided")),

@@ -11,8 +11,8 @@ from pathlib import Path
 
 import numpy as np
 
+from frostline.sim.scenario.resolve import load_scenario
 from frostline.testbed.cluster.config import cut_into_shares
-from frostline.testbed.scenario.resolve import load_scenario
 
 _MIDDLE = 0.26, 0.33  # of the basin's width and height, as in scenarios/landslide-hosts.toml
 

@@ -41,10 +41,10 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.events import RadioRow
-from frostline.testbed.on_time_meter import OnTimeMeter
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.resolved import ResolvedScenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.on_time_meter import OnTimeMeter
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.resolved import ResolvedScenario
+from frostline.sim.simulator import Simulator
 
 HOURS = 50
 FLIGHT_HOURS = 11.9, 23.9, 35.9, 47.9, 49.9

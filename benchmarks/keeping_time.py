@@ -16,7 +16,7 @@ from benchmarks.weathers.seasons import START, WEATHERS, crew_faults
 from frostline.cli.main import main
 from frostline.cli.options import jobs_option, seeds_option
 from frostline.compiled import restart_compiled
-from frostline.testbed.scenario.reference import reference_basin
+from frostline.sim.scenario.reference import reference_basin
 
 _RADIOS = "board", "cc2420"
 _LINK_LAYERS = "csl", "csl-mesh"

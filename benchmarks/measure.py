@@ -16,15 +16,16 @@ import click
 
 from frostline.cli.main import main
 from frostline.cli.progress import progress_bar
-from frostline.cli.run import hours_option, protocol_option, radio_options
+from frostline.cli.radio_options import radio_options
+from frostline.cli.run import hours_option, protocol_option
 from frostline.compiled import restart_compiled
 from frostline.drone.decode import decode
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.record.figures import figures_of
-from frostline.testbed.random_streams import stream
-from frostline.testbed.scenario.resolve import load_scenario
-from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.random_streams import stream
+from frostline.sim.scenario.resolve import load_scenario
+from frostline.sim.scenario.resolved import FlightPlan, ResolvedScenario
+from frostline.sim.simulator import Simulator
 
 
 @click.command(help=__doc__)

@@ -36,10 +36,10 @@ from frostline.cli.run import protocol_option
 from frostline.csv_files import write_rows
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.formats.survey_file import read_survey
-from frostline.testbed.random_streams import stream
-from frostline.testbed.scenario.resolve import load_scenario
-from frostline.testbed.scenario.resolved import ResolvedScenario
-from frostline.testbed.scenario.schema import write_scenario
+from frostline.sim.random_streams import stream
+from frostline.sim.scenario.resolve import load_scenario
+from frostline.sim.scenario.resolved import ResolvedScenario
+from frostline.sim.scenario.schema import write_scenario
 
 MONTHS = "evenly", "at-once", "landslide", "half-year"
 WINDOW_HOURS = 720

@@ -28,9 +28,9 @@ from frostline.audit.record import LedgerRow, read_record
 from frostline.formats.survey import HOUR_S
 from frostline.formats.waves import Outcome, Report
 from frostline.record.log import read_events
+from frostline.sim.eavesdropping import kind_of
 from frostline.testbed.cluster.events import Incarnation, Metered, ObserverEvent, incarnations_in
 from frostline.testbed.cluster.observer import LOG_NAME
-from frostline.testbed.eavesdropping import kind_of
 
 _AFTER_HOURS = 1.0
 _TOO_MANY = "too many silent to seal"

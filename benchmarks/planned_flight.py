@@ -32,7 +32,7 @@ from frostline.formats.survey import FRAME_BYTES
 from frostline.formats.visit import in_pieces
 from frostline.plan.flights import Drone, Flights
 from frostline.plan.proposal import Options, read_proposal
-from frostline.testbed.replayed_motes import ReplayedMotes
+from frostline.sim.replayed_motes import ReplayedMotes
 
 _BYTE_S = 8 / 250_000
 _AROUND_BYTES = 17  # a frame's preamble, header and checksum

@@ -25,14 +25,15 @@ from typing import NamedTuple
 import click
 
 from frostline.cli.main import main
-from frostline.cli.run import hour_seconds_option, radio_options, scenario_arguments
+from frostline.cli.radio_options import radio_options
+from frostline.cli.run import hour_seconds_option, scenario_arguments
 from frostline.csv_files import rows_of
 from frostline.formats.survey import MoteConfig
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
 from frostline.record.figures import figures_of
-from frostline.testbed.scenario.resolve import load_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolve import load_scenario
+from frostline.sim.simulator import Simulator
 
 _FROSTLINE = sys.executable, "-m", "frostline"
 _FIRST_WEIGHING_S, _WEIGH_EVERY_S = 2, 60  # weighing 3,000 processes takes seconds of a core

@@ -23,7 +23,7 @@ from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.events import RadioRow
 from frostline.record.figures import figures_of
-from frostline.testbed.sim.processor_meter import ProcessorMeter, pilot_of
+from frostline.testbed.processor_meter import ProcessorMeter, pilot_of
 from frostline.testbed.traces.counting import Count
 
 

@@ -16,8 +16,8 @@ from frostline.drone.archive import Archive, open_archive
 from frostline.drone.flight import Flight
 from frostline.drone.routes import lawnmower, met_along
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
-from frostline.testbed.drone_link import DroneLink
-from frostline.testbed.replayed_motes import ReplayedMotes
+from frostline.sim.drone_link import DroneLink
+from frostline.sim.replayed_motes import ReplayedMotes
 
 REACH_M = 100
 COLUMNS = (

@@ -28,9 +28,9 @@ from frostline.mote.batch_shape import BatchShape
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.sizes import shape_of
 from frostline.record.figures import Figures, figures_of
-from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
-from frostline.testbed.scenario.resolved import ResolvedScenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolve import load_scenario, resolve_scenario
+from frostline.sim.scenario.resolved import ResolvedScenario
+from frostline.sim.simulator import Simulator
 
 _QUORUM_PER_READING = (0.25, 0.375, 0.5, 0.75, 1.15, 1.75)  # of k: from 200 to 1,400 at k = 800
 _HEADINGS = (

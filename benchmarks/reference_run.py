@@ -17,8 +17,8 @@ from frostline.compiled import source_digest
 from frostline.csv_files import rows_of
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.figures import figures_of
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.simulator import Simulator
 
 Table = dict[str, Any]
 

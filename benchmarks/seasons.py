@@ -22,10 +22,10 @@ from frostline.audit.torture.traffic import draw_traffic
 from frostline.cli.main import main
 from frostline.csv_files import write_rows
 from frostline.inputs.layouts import DEFAULT_BATTERY_J
-from frostline.testbed.random_streams import stream
-from frostline.testbed.scenario.placement import range_for
-from frostline.testbed.scenario.resolve import load_scenario
-from frostline.testbed.scenario.schema import write_scenario
+from frostline.sim.random_streams import stream
+from frostline.sim.scenario.placement import range_for
+from frostline.sim.scenario.resolve import load_scenario
+from frostline.sim.scenario.schema import write_scenario
 
 CALM = Path(__file__).parents[1] / "scenarios" / "calm.toml"
 GREY_NEIGHBOURS = 13  # of whom about ten are good both ways

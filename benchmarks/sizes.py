@@ -19,12 +19,13 @@ import click
 from frostline.audit.sweep import sweep
 from frostline.cli.main import main
 from frostline.cli.options import jobs_option, scheduler_option, seeds_option
-from frostline.cli.run import hours_option, protocol_option, radio_options
+from frostline.cli.radio_options import radio_options
+from frostline.cli.run import hours_option, protocol_option
 from frostline.compiled import restart_compiled
 from frostline.record.figures import Figures, figures_of
-from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
-from frostline.testbed.scenario.resolved import ResolvedScenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolve import load_scenario, resolve_scenario
+from frostline.sim.scenario.resolved import ResolvedScenario
+from frostline.sim.simulator import Simulator
 
 
 @click.command(help=__doc__)

@@ -24,9 +24,9 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.plan.sampling import Sampling, name_bytes, sized, window_for
 from frostline.record.figures import figures_of
 from frostline.record.ledger import Offer
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.resolved import ResolvedScenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.resolved import ResolvedScenario
+from frostline.sim.simulator import Simulator
 
 _IN_TIME_HOURS = 1.5  # promise 7
 _HEADINGS = (

@@ -29,16 +29,16 @@ from frostline.audit.sweep import sweep
 from frostline.audit.torture.radio import IDEAL_J_PER_HOUR, as_lasting
 from frostline.cli.main import main
 from frostline.cli.options import jobs_option, seeds_option
-from frostline.cli.run import radio_options
+from frostline.cli.radio_options import radio_options
 from frostline.compiled import restart_compiled
 from frostline.csv_files import rows_of
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.figures import Figures, figures_of
 from frostline.record.ledger import Offer
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.resolved import Basin, ResolvedScenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.resolved import Basin, ResolvedScenario
+from frostline.sim.simulator import Simulator
 
 Table = dict[str, Any]
 

@@ -37,8 +37,8 @@ from frostline.formats.survey import Survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.store.stream import Entry
 from frostline.mote.visit import VisitServer
-from frostline.testbed.drone_link import BYTES_PER_S
-from frostline.testbed.replayed_motes import AnswerView
+from frostline.sim.drone_link import BYTES_PER_S
+from frostline.sim.replayed_motes import AnswerView
 
 _PAGES_AN_HOUR = 60 / 27
 _IN_REACH = 10

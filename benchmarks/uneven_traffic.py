@@ -11,8 +11,8 @@ import sys
 from pathlib import Path
 
 from frostline.formats.survey import PAYLOAD_BYTES
-from frostline.testbed.random_streams import stream
-from frostline.testbed.scenario.resolve import load_scenario
+from frostline.sim.random_streams import stream
+from frostline.sim.scenario.resolve import load_scenario
 
 _ZIPF_EXPONENT = 0.8
 

@@ -20,12 +20,12 @@ from frostline.audit.check import check_run
 from frostline.audit.record import Record, read_record
 from frostline.audit.timeline import Timeline
 from frostline.cli.main import main
-from frostline.cli.run import radio_options
+from frostline.cli.radio_options import radio_options
 from frostline.compiled import restart_compiled
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import load_scenario
-from frostline.testbed.scenario.schema import write_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolve import load_scenario
+from frostline.sim.scenario.schema import write_scenario
+from frostline.sim.simulator import Simulator
 
 MOTES = 300
 READINGS_PER_HOUR = 80

@@ -10,10 +10,10 @@ from pathlib import Path
 import click
 
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import load_scenario
-from frostline.testbed.scenario.resolved import FlightPlan
-from frostline.testbed.script import fly_planned
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolve import load_scenario
+from frostline.sim.scenario.resolved import FlightPlan
+from frostline.sim.script import fly_planned
+from frostline.sim.simulator import Simulator
 
 
 class Metered(Simulator):

@@ -11,7 +11,7 @@ from pathlib import Path
 import click
 
 from frostline.errors import UserError
-from frostline.testbed.bytecodes import Bytecodes
+from frostline.sim.bytecodes import Bytecodes
 from micro import interpreter, programmer, sources
 
 _AMPLE_KB = 1_024

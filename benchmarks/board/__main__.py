@@ -18,8 +18,9 @@ from benchmarks.board.measure import cpu_s, most_flash_read_bytes, peak_heap_byt
 from benchmarks.board.record import record
 from benchmarks.board.replay import Replay, requests_of_a_visit, without_caches
 from frostline.cli.main import main
-from frostline.cli.run import protocol_option, radio_options
-from frostline.testbed.scenario.resolve import load_scenario
+from frostline.cli.radio_options import radio_options
+from frostline.cli.run import protocol_option
+from frostline.sim.scenario.resolve import load_scenario
 
 
 @click.command(help=__doc__)

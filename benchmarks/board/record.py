@@ -16,8 +16,8 @@ from frostline.mote.ports import Flash
 from frostline.mote.refill.asking import Refill
 from frostline.mote.refill.serving import CopyServer
 from frostline.record.mote_events import read_mote_events
-from frostline.testbed.scenario.resolved import ResolvedScenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolved import ResolvedScenario
+from frostline.sim.simulator import Simulator
 
 
 class _Recorded:

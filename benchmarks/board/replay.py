@@ -21,7 +21,7 @@ from frostline.mote.link.orders import Result
 from frostline.mote.mote import Mote
 from frostline.mote.protocols import with_shape
 from frostline.mote.store.store import deploy
-from frostline.testbed.bytecodes import caches
+from frostline.sim.bytecodes import caches
 
 _LAPS_FILLED = 1.5  # of the flash, so that pages are being erased for room
 _FILLED_AFTER_S = 200

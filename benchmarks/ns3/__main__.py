@@ -26,9 +26,9 @@ from frostline.mote.events import RoundDecided, RoundStarted
 from frostline.record.figures import figures_of
 from frostline.record.mote_events import read_mote_events
 from frostline.rivals.csma import ACCESSES_MAX
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.resolved import ResolvedScenario
-from frostline.testbed.sim import simulator
+from frostline.sim import simulator
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.resolved import ResolvedScenario
 
 RADIOS = "ours", "ns3", "ns3-persistent", "ideal"
 _ACCESSES = {"ns3": 1, "ns3-persistent": ACCESSES_MAX}

@@ -10,9 +10,9 @@ from pathlib import Path
 from typing import Any
 
 from frostline.mote.ports import MoteProtocol
-from frostline.testbed.event_queue import Priority
-from frostline.testbed.scenario.resolved import ResolvedScenario
-from frostline.testbed.sim.mesh import Mesh
+from frostline.sim.event_queue import Priority
+from frostline.sim.mesh import Mesh
+from frostline.sim.scenario.resolved import ResolvedScenario
 
 
 @cache

@@ -4,7 +4,7 @@ from bisect import bisect_right
 from collections import Counter
 
 from frostline.formats.cc2420 import air_s
-from frostline.testbed.channel import OutLinks
+from frostline.sim.channel import OutLinks
 
 _ROUNDING_S = 1e-6
 

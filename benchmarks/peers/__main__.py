@@ -21,8 +21,8 @@ from frostline.audit.sweep import sweep
 from frostline.cli.main import main
 from frostline.cli.options import jobs_option, scheduler_option, seeds_option
 from frostline.compiled import restart_compiled
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.resolved import ResolvedScenario
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.resolved import ResolvedScenario
 
 _ROOT = Path(__file__).parents[2]
 _SCENARIO = _ROOT / "scenarios" / "calm.toml"

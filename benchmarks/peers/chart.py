@@ -13,7 +13,7 @@ from benchmarks.peers.entrants import ENTRANTS
 from benchmarks.peers.table import KIB, column
 from benchmarks.peers.trial import Row
 from frostline.formats.survey import FLASH_BYTES
-from frostline.testbed.scenario.resolved import ResolvedScenario
+from frostline.sim.scenario.resolved import ResolvedScenario
 
 _COLOURS = "#9ecae1", "#2171b5", "#d95f02"
 _VAULT_BAND = "#f0f0f0"

@@ -10,7 +10,7 @@ import numpy as np
 from scipy.sparse.csgraph import shortest_path
 
 from benchmarks.peers.oracle import link_matrix
-from frostline.testbed.scenario.resolved import ResolvedScenario
+from frostline.sim.scenario.resolved import ResolvedScenario
 
 
 def floor_frames(season: ResolvedScenario) -> float:

@@ -16,7 +16,7 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import shortest_path
 
 from frostline.formats.survey import HOUR_S
-from frostline.testbed.scenario.resolved import Basin
+from frostline.sim.scenario.resolved import Basin
 
 NAME = struct.Struct(">HH")  # a reading's epoch, and its place among that epoch's readings
 _REPRICE_S = HOUR_S / 2

@@ -19,7 +19,7 @@ from benchmarks.peers.codeword import Codewords, unpack
 from benchmarks.peers.oracle import Oracle
 from benchmarks.peers.peer import Courier
 from frostline.formats.survey import FRAME_BYTES, HOUR_S, PAYLOAD_BYTES, MoteConfig
-from frostline.testbed.scenario.placement import AREA_PER_MOTE_M2
+from frostline.sim.scenario.placement import AREA_PER_MOTE_M2
 
 _GOSSIP_S = 50 * 60  # all rounds of an epoch, and their retries, end within the next
 # r is 1 + distance / spacing, or close pairs would talk to none else.

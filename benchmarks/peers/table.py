@@ -12,7 +12,7 @@ from benchmarks.peers.entrants import ENTRANTS
 from benchmarks.peers.trial import Row
 from frostline.errors import UserError
 from frostline.formats.survey import FLASH_BYTES, FRAMES_PER_HOUR
-from frostline.testbed.scenario.resolved import ResolvedScenario
+from frostline.sim.scenario.resolved import ResolvedScenario
 
 START, END = "<!-- table: `make peers` rewrites from here -->", "<!-- to here -->"
 KIB = 1_024

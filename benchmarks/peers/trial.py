@@ -24,10 +24,10 @@ from frostline.audit.subsets import contiguous
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from frostline.record.figures import figures_of
-from frostline.testbed.flash import ERASED, MemoryFlash
-from frostline.testbed.random_streams import stream
-from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.flash import ERASED, MemoryFlash
+from frostline.sim.random_streams import stream
+from frostline.sim.scenario.resolved import FlightPlan, ResolvedScenario
+from frostline.sim.simulator import Simulator
 
 _QUIET_HOURS = 1
 _RANDOM_SETS = 8

@@ -16,8 +16,8 @@ from frostline.formats.survey import DEFAULT_WINDOW_HOURS, HOUR_S
 from frostline.mote.mote import Mote
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.figures import figures_of
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.simulator import Simulator
 
 _SCENARIO = Path(__file__).parents[2] / "scenarios" / "wide.toml"
 _IN_TIME_S = 1.5 * HOUR_S

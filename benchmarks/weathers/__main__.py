@@ -36,9 +36,10 @@ from benchmarks.weathers.trials import play as play_trial
 from frostline.audit.sweep import sweep
 from frostline.cli.main import main
 from frostline.cli.options import jobs_option, seeds_option
-from frostline.cli.run import protocol_option, radio_options
+from frostline.cli.radio_options import radio_options
+from frostline.cli.run import protocol_option
 from frostline.errors import UserError
-from frostline.testbed.scenario.resolved import GradeName
+from frostline.sim.scenario.resolved import GradeName
 
 _GRADES: tuple[GradeName, ...] = "harsh", "rough"
 

@@ -23,9 +23,15 @@ from frostline.compiled import restart_compiled, source_digest
 from frostline.errors import UserError
 from frostline.mote.events import RoundStarted
 from frostline.record.mote_events import read_mote_events
-from frostline.testbed.scenario.resolve import load_scenario, lone_fault, resolve_scenario
-from frostline.testbed.scenario.resolved import ResolvedScenario
-from frostline.testbed.sim.simulator import Simulator
+
+try:
+    from frostline.sim.scenario.resolve import load_scenario, lone_fault, resolve_scenario
+    from frostline.sim.scenario.resolved import ResolvedScenario
+    from frostline.sim.simulator import Simulator
+except ModuleNotFoundError:  # release 0.3.0
+    from frostline.testbed.scenario.resolve import load_scenario, lone_fault, resolve_scenario
+    from frostline.testbed.scenario.resolved import ResolvedScenario
+    from frostline.testbed.sim.simulator import Simulator
 
 _STEPS = 120  # in an hour, at each of which the killer looks
 _PEAK_SHARE = 0.7  # of the last hour's peak, since this hour's is known only when it has passed
@@ -36,7 +42,7 @@ def play(scenario: str, protocol: str, victim: str, from_hour: int, counts: bool
     season, refusal = _load(Path(scenario))
     run = Path(scenario).with_name("run")
     if counts:
-        from frostline.testbed.sim.processor_meter import ProcessorMeter, pilot_of
+        from frostline.testbed.processor_meter import ProcessorMeter, pilot_of
 
         with ProcessorMeter(pilot_of(season, protocol)) as meter:
             meter.simulator(season, run, protocol).run()

@@ -13,10 +13,10 @@ import numpy as np
 
 from frostline.csv_files import write_rows
 from frostline.formats.survey import PAYLOAD_BYTES, quorum_of
-from frostline.testbed.scenario.reference import reference_basin
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.resolved import GradeName, Links, by_pair
-from frostline.testbed.scenario.schema import write_scenario
+from frostline.sim.scenario.reference import reference_basin
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.resolved import GradeName, Links, by_pair
+from frostline.sim.scenario.schema import write_scenario
 
 Table = dict[str, Any]
 

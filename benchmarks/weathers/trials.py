@@ -20,7 +20,7 @@ from benchmarks.weathers.seasons import START, WEATHERS, Site, weather_of, write
 from frostline.csv_files import rows_of
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.figures import figures_of
-from frostline.testbed.scenario.resolved import GradeName
+from frostline.sim.scenario.resolved import GradeName
 
 _IN_TIME_HOURS = 1.5
 _WARM_HOUR = 2  # from which the rate of seals is taken

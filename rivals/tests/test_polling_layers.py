@@ -10,8 +10,8 @@ from frostline.formats.cc2420 import TICKS_PER_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.figures import rows_of
 from frostline.rivals.polling.schedule_time import ScheduleTime
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.simulator import Simulator
 
 MOTES = 70
 REBOOTED = [5, 25, 45]

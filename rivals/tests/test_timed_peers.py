@@ -9,7 +9,7 @@ from frostline.formats.cc2420 import TICKS_PER_S
 from frostline.mote.link.timed_orders import Outcome, TimedOrder
 from frostline.rivals.tests.test_tsch import unsealed_before
 from frostline.rivals.timed.clock import SteadyClock
-from frostline.testbed.air import ImpossibleOrder
+from frostline.sim.air import ImpossibleOrder
 from tests.support.known import known_bug, promised
 from tests.support.small_mesh import MOTES, breaches, play_mesh
 

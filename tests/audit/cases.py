@@ -7,8 +7,8 @@ from pathlib import Path
 from typing import Any
 
 from frostline.csv_files import write_rows
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.schema import write_scenario
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.schema import write_scenario
 from tests.support.stub_motes import Table, scenario
 
 

@@ -15,7 +15,7 @@ from frostline.audit.torture.play import as_written
 from frostline.audit.torture.shrink import fewest_faults
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.time.clock import Clock
-from frostline.testbed.scenario.resolve import load_scenario
+from frostline.sim.scenario.resolve import load_scenario
 from tests.audit.test_planted_bugs import BUGS
 from tests.support.stub_motes import scenario
 

@@ -13,7 +13,7 @@ from frostline.drone.archive import Archive, Readings, open_archive
 from frostline.drone.decode import HourSummary
 from frostline.drone.flight import Flight
 from frostline.formats.survey import HOUR_S
-from frostline.testbed.replayed_motes import fly_all_again
+from frostline.sim.replayed_motes import fly_all_again
 from tests.support.commands import frostline
 from tests.support.small_mesh import breaches_of, play_mesh
 

@@ -17,10 +17,10 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.link.orders import Order, Result, Sampling, Send
 from frostline.mote.link.timed_orders import ANYONE, Outcome, Receive, TimedOrder, Transmit
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
-from frostline.testbed import timed_air, timed_radio
-from frostline.testbed.air import Air, ImpossibleOrder
-from frostline.testbed.board_air import BoardAir
-from frostline.testbed.timed_air import TimedAir
+from frostline.sim import timed_air, timed_radio
+from frostline.sim.air import Air, ImpossibleOrder
+from frostline.sim.board_air import BoardAir
+from frostline.sim.timed_air import TimedAir
 from tests.audit.records import judge, strip
 from tests.support import timed_motes
 from tests.support.small_mesh import play_mesh

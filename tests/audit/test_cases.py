@@ -9,7 +9,7 @@ import pytest
 from frostline.audit.check import check_run
 from frostline.audit.record import read_record
 from frostline.drone.archive import open_archive
-from frostline.testbed.replayed_motes import fly_all_again
+from frostline.sim.replayed_motes import fly_all_again
 from tests.audit.cases import (
     CASES,
     Table,

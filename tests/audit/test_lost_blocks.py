@@ -60,7 +60,7 @@ def test_lost_blocks_are_laid_over_a_seed_and_change_nothing_else(
 @pytest.mark.parametrize("place", [0, 1], ids=["oldest", "newest"])
 def test_a_quorum_may_lose_an_end_of_another_stream(tmp_path: Path, monkeypatch, stream, place) -> None:
     """A fault's `place` is among the pages, so no torture aims at these."""
-    monkeypatch.setattr("frostline.testbed.flash.PAGES_STREAM", stream)
+    monkeypatch.setattr("frostline.sim.flash.PAGES_STREAM", stream)
     struck = list(range(12))
     faults = [
         {"at": 3.2, "kind": "corrupt", "blocks": 1, "place": place, "motes": struck},

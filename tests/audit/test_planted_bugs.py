@@ -22,7 +22,7 @@ from frostline.mote.source import Source
 from frostline.mote.store.pages import Pages
 from frostline.mote.store.stream import Entry
 from frostline.mote.view import MoteView
-from frostline.testbed.flash import MemoryFlash
+from frostline.sim.flash import MemoryFlash
 from tests.support.commands import frostline
 from tests.support.small_mesh import play_mesh, storing_nothing
 

@@ -21,9 +21,9 @@ from frostline.mote.link.timed_orders import TimedOrder
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.mote import Mote
 from frostline.record.events import OnTimeRow, RadioRow
-from frostline.testbed.air import Air, Radio, Signal
-from frostline.testbed.timed_air import TimedAir, _first_tick
-from frostline.testbed.timed_radio import TimedRadio
+from frostline.sim.air import Air, Radio, Signal
+from frostline.sim.timed_air import TimedAir, _first_tick
+from frostline.sim.timed_radio import TimedRadio
 from tests.audit.records import judge, roll_call, strip
 from tests.support.small_mesh import breaches, breaches_of, play_mesh, rewrite_rows
 

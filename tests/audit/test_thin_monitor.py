@@ -9,9 +9,9 @@ from frostline.audit.torture.settings import draw_settings
 from frostline.coding import shares
 from frostline.mote.refill.asking import Refill
 from frostline.mote.store.stream import Stream
-from frostline.testbed.flash import MemoryFlash
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.flash import MemoryFlash
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.simulator import Simulator
 from tests.audit.test_planted_bugs import BUGS, plant
 from tests.audit.test_thin_runs import CAMP, VALLEY, few_seeds
 from tests.support.commands import frostline

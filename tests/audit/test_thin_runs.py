@@ -28,8 +28,8 @@ from frostline.formats.survey import Survey
 from frostline.mote import thin_bound
 from frostline.mote.pages import page as mote_page
 from frostline.mote.settings import _flash_unfit, _window_too_long, check_settings
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.simulator import Simulator
 from tests.audit.test_planted_bugs import plant
 from tests.support.commands import frostline
 from tests.support.stub_motes import scenario

@@ -12,9 +12,9 @@ from frostline.audit.torture.draw import DrawnScenario, draw
 from frostline.audit.torture.play import in_simulator
 from frostline.audit.torture.terrain import grey_pair
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.faults import KINDS
-from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.faults import KINDS
+from frostline.sim.scenario.resolve import load_scenario, resolve_scenario
+from frostline.sim.simulator import Simulator
 from tests.support.small_mesh import contents
 from tests.support.stub_motes import Doomed
 

@@ -11,9 +11,9 @@ from frostline.audit.torture.draw import draw
 from frostline.audit.torture.radio import IDEAL_J_PER_HOUR, as_lasting
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
-from frostline.testbed.scenario.schema import write_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolve import load_scenario, resolve_scenario
+from frostline.sim.scenario.schema import write_scenario
+from frostline.sim.simulator import Simulator
 
 
 @pytest.mark.parametrize(("drawing", "shadowed"), [(draw, False), (draw, True), (aimed.draw, False)])

@@ -14,7 +14,7 @@ from typing import Any
 from frostline.audit.check import check_run
 from frostline.audit.monitor.checker import Monitor
 from frostline.errors import UserError
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.simulator import Simulator
 from tests.support.small_mesh import small_mesh
 
 _KINDS = "crash", "freeze", "wipe", "rollback", "partition", "corrupt", "skew", "echo", "loss"

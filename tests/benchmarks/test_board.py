@@ -10,7 +10,7 @@ from benchmarks.board.replay import Replay, requests_of_a_visit, without_caches
 from benchmarks.board.trace import Sent
 from frostline.formats.survey import FLASH_BYTES
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.resolve import resolve_scenario
 from tests.support.stub_motes import scenario
 
 

@@ -11,7 +11,7 @@ from benchmarks.csl_parts import PATCHES, without_part
 from benchmarks.keeping_time import TRIALS, run_of
 from benchmarks.reference_run import Run, measure_all
 from frostline.formats.board import Board
-from frostline.testbed.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.resolve import resolve_scenario
 
 
 def on_board(name: str) -> Run:

@@ -13,9 +13,9 @@ from frostline.formats.waves import Outcome, Report
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.events import RadioRow
 from frostline.record.figures import figures_of
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.simulator import Simulator
 from frostline.testbed.cluster.events import Booted, Incarnation, Metered
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
 from tests.support.stub_motes import scenario
 
 

@@ -9,7 +9,7 @@ from benchmarks.months import Month, death_hours, table_of, uneven_traffic, writ
 from frostline.csv_files import rows_of
 from frostline.mote.events import RoundDecided
 from frostline.record.mote_events import read_mote_events
-from frostline.testbed.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.resolve import resolve_scenario
 from tests.support.commands import frostline
 
 

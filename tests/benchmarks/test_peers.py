@@ -17,8 +17,8 @@ from benchmarks.peers.table import END, START, rewrite, tables
 from benchmarks.peers.trial import play, run_trial
 from frostline.errors import UserError
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.resolved import Basin
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.resolved import Basin
 from tests.support.stub_motes import scenario
 
 MOTES, K = 150, 60  # at this k a full codeword takes two frames

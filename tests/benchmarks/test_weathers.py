@@ -16,8 +16,8 @@ from frostline.compiled import source_digest
 from frostline.csv_files import rows_of
 from frostline.mote.events import RoundStarted
 from frostline.record.mote_events import read_mote_events
-from frostline.testbed.scenario.resolve import load_scenario
-from frostline.testbed.scenario.resolved import ResolvedScenario
+from frostline.sim.scenario.resolve import load_scenario
+from frostline.sim.scenario.resolved import ResolvedScenario
 
 SITE = Site.of(100)
 DIGESTS = {

@@ -14,8 +14,8 @@ from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey_file import pack_survey, read_survey
 from frostline.formats.version import FORMAT
 from frostline.inputs.layouts import load_layout
+from frostline.sim.scenario.resolve import load_scenario
 from frostline.testbed import live
-from frostline.testbed.scenario.resolve import load_scenario
 from tests.support.bench import SIX, Bench
 from tests.support.commands import frostline, told_in_json
 from tests.support.stub_motes import traffic, write_toy

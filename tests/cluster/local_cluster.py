@@ -11,11 +11,11 @@ from typing import Any, TypeVar
 
 from frostline.record.events import Event
 from frostline.record.log import read_events
+from frostline.sim.scenario.resolve import load_scenario
 from frostline.testbed.cluster.config import make_secret, read_secret
 from frostline.testbed.cluster.events import Incarnation, ObserverEvent, Polled, incarnations_in
 from frostline.testbed.cluster.merge import Merge
 from frostline.testbed.cluster.observer import LOG_NAME
-from frostline.testbed.scenario.resolve import load_scenario
 from tests.support.process_rig import GIVE_UP_S, wait_until
 from tests.support.stub_motes import write_toy
 

@@ -11,6 +11,9 @@ import pytest
 from frostline.errors import UserError
 from frostline.formats.board import Board
 from frostline.record.events import Drained
+from frostline.sim.faults import KINDS
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.resolved import Basin, FlightPlan, ResolvedScenario
 from frostline.testbed.cluster import gateway, rpc
 from frostline.testbed.cluster.config import Cluster, ClusterConfig, digest_of, make_secret, read_secret
 from frostline.testbed.cluster.directory import INDEX_VARIABLES, own_index, read_directory
@@ -18,12 +21,9 @@ from frostline.testbed.cluster.disk import Disk, Stamp
 from frostline.testbed.cluster.events import AnswersStored, Landed
 from frostline.testbed.cluster.flights import FlightOperator
 from frostline.testbed.cluster.outbox import Outbox
-from frostline.testbed.faults import KINDS
 from frostline.testbed.process import machine, wire
 from frostline.testbed.process.shared_state import SharedState
 from frostline.testbed.process.worker import Worker
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.resolved import Basin, FlightPlan, ResolvedScenario
 from tests.support.process_rig import GIVE_UP_S
 from tests.support.stub_motes import scenario
 

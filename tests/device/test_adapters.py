@@ -30,7 +30,7 @@ from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, FRAME_BYTES, Surv
 from frostline.mote.events import ClockGap
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent
-from frostline.testbed.flash import MemoryFlash
+from frostline.sim.flash import MemoryFlash
 from tests.support.bench import free_radio
 
 CONFIG = Survey("bench", 6, 6, "guided", b"key", chosen_quorum=3, holders=3).config_of(2)

@@ -9,7 +9,7 @@ from frostline.mote.events import Telemetry
 from frostline.mote.retry import succeeds
 from frostline.mote.sizes import room_of
 from frostline.mote.state import State
-from frostline.testbed.flash import MemoryFlash, deployed
+from frostline.sim.flash import MemoryFlash, deployed
 from tests.device.board import CONFIG
 
 

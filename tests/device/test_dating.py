@@ -36,7 +36,7 @@ from frostline.formats.version import FORMAT
 from frostline.formats.visit import OpenRequest
 from frostline.mote.mote import Mote
 from frostline.mote.time.clock import LAST_S
-from frostline.testbed.flash import MemoryFlash, deployed
+from frostline.sim.flash import MemoryFlash, deployed
 from tests.device.test_adapters import CONFIG
 from tests.support.bench import PATIENCE_S, SPEED, Bench, free_radio
 from tests.support.emulated_radios import HandHost, emulated_radios

@@ -11,7 +11,7 @@ from frostline.device.flash import FileFlash
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
 from frostline.mote.ports import Refused
 from frostline.mote.store.chip import _TRIES
-from frostline.testbed.flash import MemoryFlash, deployed
+from frostline.sim.flash import MemoryFlash, deployed
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import FailingFlash, fail
 

@@ -8,7 +8,7 @@ import pytest
 
 from frostline.device.clock import SurveyClock
 from frostline.device.host import Host
-from frostline.testbed.flash import MemoryFlash, deployed
+from frostline.sim.flash import MemoryFlash, deployed
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import PARENT, answer_for, has_voted, joined, offer_for, sealing, tell, wave
 from tests.support.small_mesh import SURVEY

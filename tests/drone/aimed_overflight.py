@@ -14,8 +14,8 @@ from tempfile import TemporaryDirectory
 from frostline.audit.torture.aimed.draw import draw
 from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.simulator import Simulator
 from tests.drone.overflight import Killed, Overflight, judge
 
 _KILL_CHANCE = 5e-5  # at each request, and likewise:

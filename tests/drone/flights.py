@@ -17,9 +17,9 @@ from frostline.formats.visit import REQUESTS, LogRequest, Request
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.sizes import shape_of
 from frostline.mote.visit import VisitServer
-from frostline.testbed.drone_link import DroneLink, Serve
-from frostline.testbed.replayed_motes import AnswerView
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.drone_link import DroneLink, Serve
+from frostline.sim.replayed_motes import AnswerView
+from frostline.sim.simulator import Simulator
 from tests.drone import synthetic
 
 SURVEY = replace(synthetic.SURVEY, protocol=DEFAULT_PROTOCOL, readings_per_hour=200)

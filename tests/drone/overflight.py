@@ -18,9 +18,9 @@ from frostline.drone.flight import Flight, FlightSetup
 from frostline.drone.rosters import Rosters
 from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.drone_link import DroneLink
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.drone_link import DroneLink
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.simulator import Simulator
 from tests.drone.flights import real
 
 LOSS = 0.2

@@ -16,8 +16,8 @@ from frostline.formats.visit import in_pieces
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.roster import parts_of
-from frostline.testbed.replayed_motes import ReplayedMotes
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.replayed_motes import ReplayedMotes
+from frostline.sim.simulator import Simulator
 from tests.drone.flights import Basin, Flown, fly, real
 from tests.support.small_mesh import MOTES, SURVEY, small_mesh
 

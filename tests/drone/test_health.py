@@ -14,7 +14,7 @@ from frostline.formats.packing import pack_integers
 from frostline.formats.survey import MOTES_MAX
 from frostline.formats.visit import HealthRequest, pack_data
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
-from frostline.testbed.flash import BLOCKS
+from frostline.sim.flash import BLOCKS
 from tests.drone.flights import fly, real
 from tests.support.commands import frostline, told_in_json
 from tests.support.small_mesh import MOTES, small_mesh

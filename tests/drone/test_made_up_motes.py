@@ -9,7 +9,7 @@ from frostline.drone.archive import open_archive
 from frostline.drone.flight import Flight
 from frostline.formats.answer import BatchState
 from frostline.formats.reading import reading_id
-from frostline.testbed.drone_link import DroneLink
+from frostline.sim.drone_link import DroneLink
 from tests.drone.flights import (
     SURVEY,
     WIDTH,

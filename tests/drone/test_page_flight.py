@@ -23,10 +23,10 @@ from frostline.formats.share import parse_share
 from frostline.formats.visit import REQUESTS, ArchivedNotice
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.view import MoteView
-from frostline.testbed.drone_link import DroneLink
-from frostline.testbed.replayed_motes import ReplayedMotes
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.drone_link import DroneLink
+from frostline.sim.replayed_motes import ReplayedMotes
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.simulator import Simulator
 from tests.drone.flights import Basin, fly, real
 from tests.drone.overflight import Killed, Overflight, assert_true_to_ledger
 from tests.support.commands import frostline

@@ -30,9 +30,9 @@ from frostline.mote.link.timed_orders import (
 )
 from frostline.mote.link_layers.csl.timing import CYCLE
 from frostline.mote.ports import Refused
-from frostline.testbed.air import Radio
-from frostline.testbed.crystal import Crystal
-from frostline.testbed.timed_radio import checked_copy
+from frostline.sim.air import Radio
+from frostline.sim.crystal import Crystal
+from frostline.sim.timed_radio import checked_copy
 from tests.fuzz.hostile import integer, invent, mutate, run_cases
 from tests.support.mote_host import MoteHost
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps

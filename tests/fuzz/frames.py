@@ -19,7 +19,7 @@ from frostline.formats.marks import PLACES_MAX
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.mote.ports import Refused
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.eavesdropping import kind_of
+from frostline.sim.eavesdropping import kind_of
 from tests.fuzz.hostile import (
     assert_no_wrong_value,
     bend,

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 from frostline.drone.decode import decode
 from frostline.formats.answer import pack_answer
 from frostline.formats.survey import Survey
-from frostline.testbed.flash import Snapshot
+from frostline.sim.flash import Snapshot
 from tests.support.mote_host import InputTrace, MoteHost, recorder
 from tests.support.small_mesh import play_mesh
 

@@ -37,8 +37,8 @@ from frostline.mote.sizes import room_of
 from frostline.mote.store.chip import Chip, Header
 from frostline.mote.store.entry import RECORD_BYTES_MAX
 from frostline.mote.store.store import Store
-from frostline.testbed.eavesdropping import kind_of
-from frostline.testbed.flash import BLANK, MemoryFlash, Snapshot
+from frostline.sim.eavesdropping import kind_of
+from frostline.sim.flash import BLANK, MemoryFlash, Snapshot
 from tests.fuzz.flash import _mutated, _random, _truncated
 from tests.fuzz.hostile import bend, integer, integers_in, invent, mutate, run_cases
 from tests.store.test_thin_mote import files_of, played

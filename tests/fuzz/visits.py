@@ -22,7 +22,7 @@ from frostline.formats.survey import FRAME_BYTES
 from frostline.formats.version import FORMAT
 from frostline.mote.protocols import protocol_names
 from frostline.mote.visit import VisitServer
-from frostline.testbed.replayed_motes import AnswerView
+from frostline.sim.replayed_motes import AnswerView
 from tests.drone.flights import fly, served_by
 from tests.fuzz import hostile
 from tests.fuzz.hostile import Recording, assert_no_wrong_value, bend, integers_in, invent, mutate, recording

@@ -13,7 +13,7 @@ from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.inputs.outlines import load_outline
 from frostline.plan.proposal import Options, read_proposal
-from frostline.testbed.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.resolve import resolve_scenario
 
 HERE = Origin.of_box(10.7, 46.8, 46.809)
 ICE, ROCK, ISLAND = (

@@ -13,7 +13,7 @@ from frostline.errors import UserError
 from frostline.geo import gdal
 from frostline.geo.places import Places, add_layout
 from frostline.inputs.layouts import Layout, load_layout, load_places, write_layout
-from frostline.testbed.scenario.resolve import load_scenario
+from frostline.sim.scenario.resolve import load_scenario
 
 MOTES = range(6)
 SORTED = [2, 0, 1, 5, 4, 3]

@@ -11,9 +11,9 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.sizes import room_of
 from frostline.mote.store.pages import Pages
 from frostline.mote.store.store import Store, deploy
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
-from frostline.testbed.sim.slow_motes import provisioned
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.simulator import Simulator
+from frostline.sim.slow_motes import provisioned
 from frostline.testbed.traces.recorder import Recorder
 from tests.support.stub_motes import scenario
 

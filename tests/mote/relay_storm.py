@@ -28,8 +28,8 @@ from frostline.mote.pages.owner import Owner
 from frostline.mote.pages.page import Page
 from frostline.mote.pages.stakes import Stakes
 from frostline.mote.pages.tally import Tally
-from frostline.testbed.faults import Crash, Freeze, Partition, Wipe
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.faults import Crash, Freeze, Partition, Wipe
+from frostline.sim.simulator import Simulator
 from tests.support.small_mesh import small_mesh
 from tests.support.stages import STAGES, branch_of, children_of, is_owner, stage_of
 

@@ -12,7 +12,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.events import DamageFound
 from frostline.mote.store.spreading import sample_of
 from frostline.mote.store.store import NoRoom
-from frostline.testbed.flash import BLOCKS
+from frostline.sim.flash import BLOCKS
 from tests.support.bench import SIX
 from tests.support.mote_host import MARGIN_S, MoteHost
 from tests.support.seasons_on_a_desk import offer_steadily, started

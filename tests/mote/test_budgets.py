@@ -14,7 +14,7 @@ from frostline.mote.refill.serving import TAGS
 from frostline.mote.sizes import room_of, shape_of
 from frostline.mote.store.store import NoRoom
 from frostline.mote.time.clock import HEARTBEAT_S
-from frostline.testbed.flash import MemoryFlash
+from frostline.sim.flash import MemoryFlash
 from tests.support.mote_host import MoteHost, blank
 from tests.support.ram_tables import (
     assert_small_tables_are_small,

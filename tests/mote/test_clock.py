@@ -9,7 +9,7 @@ from frostline.formats.frames import RoundName
 from frostline.formats.reading import describe_reading, tick_of
 from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.mote.time.clock import GAP_S, HEARTBEAT_S, Clock
-from frostline.testbed.flash import MemoryFlash
+from frostline.sim.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import joined
 from tests.support.stored import pending_on, store_page

@@ -5,7 +5,7 @@ from typing import Any
 import pytest
 
 from frostline.formats.survey import HOUR_S
-from frostline.testbed.faults import Crash
+from frostline.sim.faults import Crash
 from tests.support.small_mesh import small_mesh
 from tests.support.stages import branch_of
 

@@ -10,7 +10,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.formats.waves import EARNING
 from frostline.mote.pages.stakes import age_minutes
 from frostline.mote.store.store import NoRoom
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.simulator import Simulator
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import (
     joined,

@@ -13,8 +13,8 @@ from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent
-from frostline.testbed.flash import MemoryFlash, deployed
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.flash import MemoryFlash, deployed
+from frostline.sim.simulator import Simulator
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import PARENT, has_voted, joined, report_of, sealing, serve, tell
 from tests.support.small_mesh import MOTES, FailingFlash, fail, small_mesh

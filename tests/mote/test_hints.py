@@ -9,7 +9,7 @@ import pytest
 from frostline.mote.events import RoundDecided, RoundJoined, RoundStarted, StartReason
 from frostline.mote.store import registers
 from frostline.record.mote_events import read_mote_events
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.simulator import Simulator
 from tests.support.in_step import out_of_step, out_of_step_by
 from tests.support.small_mesh import (
     CORNER,

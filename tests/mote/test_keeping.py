@@ -14,7 +14,7 @@ from frostline.formats.limits import FLASH_BYTES
 from frostline.formats.reading import reading_id, tick_of
 from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.mote.ports import ReadingEvent, Refused
-from frostline.testbed.flash import BLOCKS
+from frostline.sim.flash import BLOCKS
 from tests.support.bench import SIX
 from tests.support.mote_host import SEGMENT_READINGS, MoteHost
 from tests.support.seasons_on_a_desk import started

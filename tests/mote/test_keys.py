@@ -26,7 +26,7 @@ from frostline.formats.survey import FLASH_BYTES, HOUR_S
 from frostline.formats.visit import parse_request_frame
 from frostline.formats.waves import Wave
 from frostline.mote.roster import parts_of
-from frostline.testbed.flash import BLOCKS, MemoryFlash, PowerCut, deployed
+from frostline.sim.flash import BLOCKS, MemoryFlash, PowerCut, deployed
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import CHILD, PARENT, joined, sealing, serve, tell, told, wave
 from tests.support.small_mesh import MOTES, SURVEY

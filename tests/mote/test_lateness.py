@@ -17,7 +17,7 @@ from frostline.audit.check import check_run
 from frostline.formats.survey import MoteConfig
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.simulator import Simulator
 from tests.mote.test_seasons import BASIN, STORM
 from tests.support.small_mesh import breaches, play_mesh
 

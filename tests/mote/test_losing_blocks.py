@@ -21,7 +21,7 @@ from frostline.mote.sizes import room_of
 from frostline.mote.state import State
 from frostline.mote.store.chip import ROOM_END
 from frostline.mote.time.clock import HEARTBEAT_S
-from frostline.testbed.flash import BLOCKS, MemoryFlash, PowerCut, Snapshot, deployed
+from frostline.sim.flash import BLOCKS, MemoryFlash, PowerCut, Snapshot, deployed
 from tests.mote.test_source import PartlyUnreadable
 from tests.mote.test_standing import WITHOUT_ANOTHER
 from tests.support.mote_host import MoteHost

@@ -11,7 +11,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.formats.visit import TimeSync
 from frostline.formats.waves import DOUBTING
 from frostline.mote.roster import parts_of
-from frostline.testbed.flash import MemoryFlash
+from frostline.sim.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import (
     PARENT,

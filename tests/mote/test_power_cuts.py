@@ -25,7 +25,7 @@ from frostline.mote.protocols import protocol_names
 from frostline.mote.sizes import room_of
 from frostline.mote.store import registers
 from frostline.mote.store.store import Store
-from frostline.testbed.flash import MemoryFlash, PowerCut, Snapshot
+from frostline.sim.flash import MemoryFlash, PowerCut, Snapshot
 from tests.support.mote_host import PAYLOAD, MoteHost, pull
 from tests.support.small_mesh import MOTES, breaches, play_mesh, small_mesh, with_dead_flash
 from tests.support.stored import lose

@@ -8,7 +8,7 @@ from typing import Any
 
 from frostline.formats.hops import Fragment
 from frostline.mote.mote import Mote
-from frostline.testbed.eavesdropping import kind_of
+from frostline.sim.eavesdropping import kind_of
 from tests.support.small_mesh import play_mesh
 from tests.support.stages import (
     REPORTED,

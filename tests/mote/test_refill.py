@@ -6,7 +6,7 @@ import pytest
 
 from frostline.formats.frames import CopyRequest
 from frostline.formats.survey import HOUR_S
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.simulator import Simulator
 from tests.support.known import known_bug, promised
 from tests.support.refill import refill_after_an_outage, refill_of_a_full_window
 from tests.support.small_mesh import KindsSent, small_mesh

@@ -15,7 +15,7 @@ from frostline.formats.frames import (
 from frostline.formats.hops import FRAGMENTS_MAX, Fragment
 from frostline.formats.page_log import COPY
 from frostline.mote.link.mac import Parcel
-from frostline.testbed.flash import MemoryFlash
+from frostline.sim.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import (
     wait_for,

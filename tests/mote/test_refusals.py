@@ -13,7 +13,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.events import ReadingRefused
 from frostline.mote.ports import Refused
 from frostline.mote.time.clock import HEARTBEAT_S, LAST_S
-from frostline.testbed.flash import BLOCKS
+from frostline.sim.flash import BLOCKS
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import MOTES, SURVEY
 from tests.support.stored import write_blocks

@@ -11,7 +11,7 @@ from frostline.drone.decode import decode
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote import sizes
 from frostline.mote.shape_search import best_shape
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.simulator import Simulator
 from tests.drone.flights import fly, real
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 from tests.support.small_mesh import CORNER, breaches, play_mesh, small_mesh

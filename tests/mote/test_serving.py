@@ -16,7 +16,7 @@ from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import FreshnessRequest, LogRequest, OpenRequest, TimeSync
-from frostline.testbed.drone_link import DroneLink
+from frostline.sim.drone_link import DroneLink
 from tests.drone.flights import kind_of_request
 from tests.support.mote_host import TESTBED_VALID_S, MoteHost, call_on
 from tests.support.small_mesh import SURVEY, FailingFlash

@@ -9,7 +9,7 @@ from frostline.audit.check import check_run
 from frostline.drone.rosters import Rosters
 from frostline.formats.frames import RosterRequest
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S, WINDOW_S
-from frostline.testbed.flash import BLOCKS, MemoryFlash
+from frostline.sim.flash import BLOCKS, MemoryFlash
 from tests.support.mote_host import MARGIN_S, MoteHost
 from tests.support.small_mesh import MOTES, breaches, play_mesh
 from tests.support.stored import blocks_of, write_blocks

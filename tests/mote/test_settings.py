@@ -22,8 +22,8 @@ from frostline.mote.seal_bound import backed_needed, spare_for_zeros
 from frostline.mote.settings import check_settings, shaped
 from frostline.mote.sizes import room_of, shape_of
 from frostline.record.figures import figures_of
-from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolve import load_scenario, resolve_scenario
+from frostline.sim.simulator import Simulator
 from tests.support.commands import frostline
 from tests.support.ram_tables import packed_bytes
 from tests.support.small_mesh import breaches, play_mesh

@@ -11,7 +11,7 @@ from frostline.audit.check import check_run
 from frostline.csv_files import rows_of, write_rows
 from frostline.formats.cc2420 import ON_S_PER_HOUR
 from frostline.formats.survey import HOUR_S
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.simulator import Simulator
 from tests.support.in_step import out_of_step
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 from tests.support.small_mesh import CORNER, MOTES, breaches, play_mesh, small_mesh

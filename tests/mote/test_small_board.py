@@ -26,7 +26,7 @@ from frostline.mote.shape_search import blind_at_full_rank, blind_with_rows, is_
 from frostline.mote.sizes import room_of, shape_of
 from frostline.mote.state import State
 from frostline.mote.thin_bound import Plan, _number
-from frostline.testbed.flash import MemoryFlash
+from frostline.sim.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import FULL_SIZE, SURVEY
 from tests.support.stored import store_page

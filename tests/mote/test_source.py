@@ -9,7 +9,7 @@ from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.mote.events import FlashFailed, ReadingRefused, ReadingsExpired
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.time.clock import HEARTBEAT_S
-from frostline.testbed.flash import MemoryFlash, deployed
+from frostline.sim.flash import MemoryFlash, deployed
 from tests.support.mote_host import MARGIN_S, MoteHost
 from tests.support.small_mesh import FailingFlash, fail
 from tests.support.stored import address_of, held, pending_on, seal_all

@@ -7,7 +7,7 @@ from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.formats.waves import Report
 from frostline.mote.roster import digest_of, parts_of
-from frostline.testbed.flash import MemoryFlash
+from frostline.sim.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import answer_for, has_voted, joined, marks_of, report_of, serve, told
 from tests.support.small_mesh import MOTES, SURVEY, FailingFlash

@@ -13,8 +13,8 @@ from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.formats.waves import Offer, Report
 from frostline.mote.mote import Mote
 from frostline.mote.time.clock import LAST_S
-from frostline.testbed.flash import MemoryFlash
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.flash import MemoryFlash
+from frostline.sim.simulator import Simulator
 from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised

@@ -20,8 +20,8 @@ from frostline.formats.survey_file import pack_survey, read_survey
 from frostline.formats.waves import Offer, Outcome, Wave
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.roster import parts_of
-from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolve import load_scenario, resolve_scenario
+from frostline.sim.simulator import Simulator
 from tests.support.desk import Desk
 from tests.support.scripted_round import (
     Listener,

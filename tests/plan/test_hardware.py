@@ -22,7 +22,7 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.plan.landslides import can_seal
 from frostline.plan.proposal import Options, read_proposal
 from frostline.plan.radio import Radio
-from frostline.testbed.scenario.resolve import load_scenario
+from frostline.sim.scenario.resolve import load_scenario
 from tests.support.commands import frostline, told_in_json
 
 OUTLINE = Path(__file__).parents[2] / "scenarios" / "long-tongue.geojson"

@@ -34,12 +34,19 @@ def test_a_real_survey_is_made_exported_and_watched_without_it(tmp_path: Path, m
     desk.start(*range(6))
     desk.seal(0)
     desk.fly("--trust-clock")
+    (tmp_path / "layout.csv").write_text(
+        "id,x,y\n" + "".join(f"{n},{n % 4 * 20},{n // 4 * 20}\n" for n in range(12))
+    )
     commands = [
         "survey new other --motes 6 --readings-per-hour 6",
         "provision other --out other-motes",
         "export survey/survey.toml --out exported",
         "health survey/survey.toml",
-        *(f"{name} --help" for name in ("plan", "report", "fly", "mote", "sensor", "decode")),
+        "status survey",
+        "report survey",
+        "archive check survey",
+        "plan layout.csv -k 2 --range-m 300 --hours 3 --jobs 1",
+        *(f"{name} --help" for name in ("site", "fly", "mote", "sensor", "decode")),
     ]
     done = subprocess.run(
         [sys.executable, "-c", WITHOUT_THE_TESTBED, *commands], cwd=tmp_path, capture_output=True, text=True

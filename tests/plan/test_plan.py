@@ -21,9 +21,9 @@ from frostline.plan.site import Site
 from frostline.plan.survey_plan import SurveyPlan
 from frostline.record.events import RadioRow
 from frostline.record.processor import estimated_bytecodes
-from frostline.testbed.scenario.placement import links_within
-from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
-from frostline.testbed.scenario.resolved import Basin
+from frostline.sim.scenario.placement import links_within
+from frostline.sim.scenario.resolve import load_scenario, resolve_scenario
+from frostline.sim.scenario.resolved import Basin
 from tests.report.browser import PHONE_PX, opened
 from tests.support.commands import frostline
 from tests.support.stub_motes import scenario, write_toy

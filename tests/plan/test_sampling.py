@@ -19,7 +19,7 @@ from frostline.mote.seal_bound import most_silent
 from frostline.mote.settings import is_enough
 from frostline.mote.sizes import shape_of
 from frostline.record.figures import figures_of
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.simulator import Simulator
 from tests.support.commands import frostline, told_in_json
 from tests.support.desk import Desk
 from tests.support.small_mesh import breaches, play_mesh

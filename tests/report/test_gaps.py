@@ -9,7 +9,7 @@ from frostline.drone.archive import open_archive
 from frostline.mote.events import RoundDecided, RoundStarted
 from frostline.record.mote_events import read_mote_events
 from frostline.report.gaps import gaps_of_flights
-from frostline.testbed.replayed_motes import fly_all_again
+from frostline.sim.replayed_motes import fly_all_again
 from tests.support.small_mesh import play_mesh
 
 BENCH = {"motes": 6, "k": 6, "quorum": 3, "holders": 3, "neighbours": 5, "loss": 0.0, "hours": 4}

@@ -8,7 +8,7 @@ from frostline.mote.store.readings import reading_in
 from frostline.mote.store.room import Room
 from frostline.mote.store.store import Store
 from frostline.mote.store.stream import NOTHING
-from frostline.testbed.flash import MemoryFlash
+from frostline.sim.flash import MemoryFlash
 
 PAGE_BYTES = 199
 

@@ -11,7 +11,7 @@ from frostline.formats.limits import FLASH_BYTES, HOUR_S
 from frostline.formats.version import FORMAT
 from frostline.mote.store import registers
 from frostline.mote.store.readings import reading_in
-from frostline.testbed.flash import MemoryFlash, PowerCut
+from frostline.sim.flash import MemoryFlash, PowerCut
 from tests.store.desk import CountingFlash, Desk, reading
 from tests.support.small_mesh import fail
 

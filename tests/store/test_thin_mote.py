@@ -16,9 +16,9 @@ from frostline.mote.mote import Mote
 from frostline.mote.ports import Refused
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.sizes import room_of
-from frostline.testbed.flash import MemoryFlash, PowerCut, deployed
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.flash import MemoryFlash, PowerCut, deployed
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.simulator import Simulator
 from tests.support.stub_motes import scenario
 
 BENCH = {"motes": 15, "neighbours": 8, "loss": 0.05, "quorum": 6, "holders": 3}

@@ -22,8 +22,8 @@ from frostline.mote.link_layers.csl.layer import Csl
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.sizes import room_of
 from frostline.mote.state import State
-from frostline.testbed.event_queue import Priority
-from frostline.testbed.flash import MemoryFlash, deployed
+from frostline.sim.event_queue import Priority
+from frostline.sim.flash import MemoryFlash, deployed
 from tests.support.scripted_radios import Radios
 
 SURVEY = Survey("field", 64, 40, DEFAULT_PROTOCOL, bytes(32), link_layer="csl")

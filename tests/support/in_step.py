@@ -12,7 +12,7 @@ from frostline.formats.waves import Report
 from frostline.mote.link.orders import Order
 from frostline.mote.link.timed_orders import TimedOrder
 from frostline.mote.mote import Mote
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.simulator import Simulator
 
 Link = tuple[int, int]  # sender and receiver
 

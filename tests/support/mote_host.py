@@ -24,7 +24,7 @@ from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, MoteFactory, ReadingEvent, Refused
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.time.clock import LAST_S
-from frostline.testbed.flash import MemoryFlash, deployed
+from frostline.sim.flash import MemoryFlash, deployed
 from tests.support.small_mesh import SURVEY
 
 PAYLOAD = bytes(range(64))

@@ -14,18 +14,18 @@ from frostline.formats.survey import MoteConfig, Survey
 from frostline.mote.events import MoteEvent
 from frostline.mote.ports import Flash, ReadingEvent
 from frostline.record.run_folder import RunFolder
-from frostline.testbed.event_queue import EventQueue
-from frostline.testbed.faults import KINDS, Fault
-from frostline.testbed.injector import FaultInjector
-from frostline.testbed.meter import Meter, Tally
+from frostline.sim.event_queue import EventQueue
+from frostline.sim.faults import KINDS, Fault
+from frostline.sim.injector import FaultInjector
+from frostline.sim.meter import Meter, Tally
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.script import new_run_folder
 from frostline.testbed.process import wire
 from frostline.testbed.process.backend import ProcessBackend
 from frostline.testbed.process.channel_shard import ChannelShard
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.rpc import RpcClient
 from frostline.testbed.process.time_scale import TimeScale
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.script import new_run_folder
 from tests.support.stub_motes import scenario
 
 RATE = 1_000.0

@@ -8,12 +8,12 @@ from frostline.formats.board import Board
 from frostline.formats.survey import HOUR_S
 from frostline.mote.link.orders import Order, Result
 from frostline.record.events import OnTimeRow, RadioRow
-from frostline.testbed.board_crystal import BoardCrystal
-from frostline.testbed.channel import Channel, Tap
-from frostline.testbed.crystal import Crystal
-from frostline.testbed.event_queue import EventQueue, Priority
-from frostline.testbed.on_time_meter import OnTimeMeter
-from frostline.testbed.timed_air import TimedAir
+from frostline.sim.board_crystal import BoardCrystal
+from frostline.sim.channel import Channel, Tap
+from frostline.sim.crystal import Crystal
+from frostline.sim.event_queue import EventQueue, Priority
+from frostline.sim.on_time_meter import OnTimeMeter
+from frostline.sim.timed_air import TimedAir
 
 
 class Told(NamedTuple):

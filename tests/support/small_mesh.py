@@ -15,10 +15,10 @@ from frostline.mote.events import StartReason
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, MoteFactory, ReadingEvent
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.eavesdropping import kind_of
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.sim.mesh import Tap
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.eavesdropping import kind_of
+from frostline.sim.mesh import Tap
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.simulator import Simulator
 from tests.support.stages import is_first_heir
 from tests.support.stub_motes import scenario
 

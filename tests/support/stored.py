@@ -13,7 +13,7 @@ from frostline.mote.mote import Mote
 from frostline.mote.state import OwnReading
 from frostline.mote.store.pages import SHARE_BYTES_MAX
 from frostline.mote.store.stream import Stream
-from frostline.testbed.flash import MemoryFlash
+from frostline.sim.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
 
 SUM = bytes(range(1, 100))

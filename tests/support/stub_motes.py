@@ -9,9 +9,9 @@ from frostline.csv_files import rows_of
 from frostline.formats.survey import MoteConfig
 from frostline.mote.events import MoteEvent
 from frostline.mote.ports import Flash, ReadingEvent, Refused
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.schema import write_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.schema import write_scenario
+from frostline.sim.simulator import Simulator
 
 BEACON_S = 60.0
 BEACON_BYTES = 20

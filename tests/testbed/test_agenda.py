@@ -10,7 +10,7 @@ import pytest
 
 @pytest.fixture(params=["agenda", "native_agenda"])
 def kind(request):
-    return pytest.importorskip(f"frostline.testbed.{request.param}", reason="it was not built").Agenda
+    return pytest.importorskip(f"frostline.sim.{request.param}", reason="it was not built").Agenda
 
 
 def test_items_come_by_time_then_priority_then_arrival(kind):

@@ -7,10 +7,10 @@ import pytest
 from pytest import approx
 
 from frostline.mote.link.orders import FOREVER, Listen, Order, Sampling, Send, Sleep
-from frostline.testbed.air import ImpossibleOrder
-from frostline.testbed.channel import Duplication, OversizedFrame
-from frostline.testbed.crystal import Crystal
-from frostline.testbed.faults import Fade, Loss, Partition
+from frostline.sim.air import ImpossibleOrder
+from frostline.sim.channel import Duplication, OversizedFrame
+from frostline.sim.crystal import Crystal
+from frostline.sim.faults import Fade, Loss, Partition
 from tests.support.scripted_radios import Radios
 
 SECOND = 32_768  # ticks

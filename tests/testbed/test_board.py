@@ -16,13 +16,13 @@ from frostline.formats.cc2420 import SAMPLE_S, TICKS_PER_S, TURN_S, WAKE_S, air_
 from frostline.formats.survey import HOUR_S
 from frostline.mote.link.orders import FOREVER, Listen, Sampling, Send, Sleep
 from frostline.mote.link.timed_orders import WOKEN_QUIET_TICKS
-from frostline.testbed.air import ImpossibleOrder
-from frostline.testbed.board_crystal import BoardCrystal, drift_max
-from frostline.testbed.event_queue import Priority
-from frostline.testbed.link_draws import LinkDraws
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.schema import radio_keys
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.air import ImpossibleOrder
+from frostline.sim.board_crystal import BoardCrystal, drift_max
+from frostline.sim.event_queue import Priority
+from frostline.sim.link_draws import LinkDraws
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.schema import radio_keys
+from frostline.sim.simulator import Simulator
 from tests.support.scripted_radios import Radios
 from tests.support.stub_motes import scenario
 from tests.support.timed_motes import ACK, Caller

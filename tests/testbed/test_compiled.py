@@ -12,7 +12,7 @@ import frostline
 from frostline import compiled
 from frostline.audit.torture.draw import draw
 from frostline.csv_files import rows_of
-from frostline.testbed.scenario.schema import write_scenario
+from frostline.sim.scenario.schema import write_scenario
 from tests.support.small_mesh import contents
 from tests.support.stub_motes import write_toy
 

@@ -6,7 +6,7 @@ from frostline.formats.csl import Ack, Beacon, Call, Train, pack_ack, pack_beaco
 from frostline.formats.hops import Hop
 from frostline.formats.survey import DIRECT
 from frostline.formats.waves import Outcome, Report
-from frostline.testbed.eavesdropping import kinds_in
+from frostline.sim.eavesdropping import kinds_in
 
 KEY = bytes(32)
 MESSAGES = [Hop(kind, [3, 7], 0, b"body").pack(KEY) for kind in (Report, Outcome)]

@@ -8,7 +8,7 @@ import pytest
 
 from frostline.audit.record import read_record
 from frostline.formats.survey import FLASH_BYTES, HOUR_S
-from frostline.testbed.faults import BROWN_OUT_S
+from frostline.sim.faults import BROWN_OUT_S
 from tests.support.stub_motes import RECORD_BYTES, Beacon, play_toys, rows, simulator, traffic
 
 ONES, TWOS, BLANK = b"\1" * RECORD_BYTES, b"\2" * RECORD_BYTES, b"\xff" * RECORD_BYTES

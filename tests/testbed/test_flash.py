@@ -5,7 +5,7 @@ import pytest
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.store.chip import Chip
 from frostline.mote.store.store import streams_on
-from frostline.testbed.flash import MemoryFlash, PowerCut, snapshot_of
+from frostline.sim.flash import MemoryFlash, PowerCut, snapshot_of
 
 
 def test_it_behaves_as_a_flat_nor_image() -> None:

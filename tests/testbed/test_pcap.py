@@ -14,7 +14,7 @@ from frostline.formats.hops import Fragment, Hop
 from frostline.formats.survey import FRAME_BYTES, MOTES_MAX
 from frostline.formats.waves import Outcome, Report, Wave
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
-from frostline.testbed.eavesdropping import kinds_in
+from frostline.sim.eavesdropping import kinds_in
 from frostline.testbed.pcap import capture, mac_frame
 from tests.support.commands import program
 from tests.support.small_mesh import play_mesh

@@ -24,10 +24,15 @@ from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.run_folder import refresh_views
+from frostline.sim.event_queue import EventQueue
+from frostline.sim.faults import KINDS
+from frostline.sim.on_time_meter import OnTimeMeter
+from frostline.sim.runner import Runner
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.schema import write_scenario
+from frostline.sim.script import new_run_folder
+from frostline.sim.simulator import Simulator
 from frostline.testbed.cluster.config import make_secret
-from frostline.testbed.event_queue import EventQueue
-from frostline.testbed.faults import KINDS
-from frostline.testbed.on_time_meter import OnTimeMeter
 from frostline.testbed.pcap import tap_for
 from frostline.testbed.process import wire
 from frostline.testbed.process.lock_step import LockStepBackend
@@ -35,11 +40,6 @@ from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.packed_orders import pack_order, pack_result, unpack_order, unpack_result
 from frostline.testbed.process.run import run_on_processes
 from frostline.testbed.process.worker import RunFailed
-from frostline.testbed.runner import Runner
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.schema import write_scenario
-from frostline.testbed.script import new_run_folder
-from frostline.testbed.sim.simulator import Simulator
 from tests.support.commands import frostline
 from tests.support.process_rig import RATE, Puppet, state_of, wait_until
 from tests.support.stub_motes import rows, scenario

@@ -8,10 +8,10 @@ from typing import Any
 import pytest
 
 from frostline.errors import UserError
+from frostline.sim.scenario.resolve import resolve_scenario
 from frostline.testbed.process.lag import Lag
 from frostline.testbed.process.run import run_on_processes
 from frostline.testbed.process.worker import RunFailed
-from frostline.testbed.scenario.resolve import resolve_scenario
 from tests.support.small_mesh import contents
 from tests.support.stub_motes import Beacon, Doomed, rows, scenario, traffic
 

@@ -13,18 +13,18 @@ from frostline.mote.mote import Mote
 from frostline.record.events import RadioRow
 from frostline.record.figures import figures_of
 from frostline.record.processor import processors_of
-from frostline.testbed.bytecodes import Bytecodes, bytecodes_of
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.script import new_run_folder
-from frostline.testbed.sim.processor_meter import (
+from frostline.sim.bytecodes import Bytecodes, bytecodes_of
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.script import new_run_folder
+from frostline.sim.simulator import Simulator
+from frostline.sim.slow_motes import provisioned
+from frostline.testbed.processor_meter import (
     ProcessorMeter,
     meter_processors,
     pilot_of,
     require_countable,
     sample_of,
 )
-from frostline.testbed.sim.simulator import Simulator
-from frostline.testbed.sim.slow_motes import provisioned
 from tests.support.stub_motes import scenario
 
 
@@ -140,7 +140,7 @@ def test_an_order_reaches_the_radio_only_when_the_bytecodes_before_it_are_done(t
 
 
 def test_a_long_run_is_metered_as_it_is_played_and_stays_the_same(tmp_path, monkeypatch):
-    monkeypatch.setattr("frostline.testbed.sim.processor_meter._HOURS_MAX", 2)
+    monkeypatch.setattr("frostline.testbed.processor_meter._HOURS_MAX", 2)
     season, plain, run = on_board(5, hours=4), tmp_path / "plain", tmp_path / "run"
     Simulator(season, plain, "guided").run()
     whole = meter_processors(season, "guided", plain, jobs=1)

@@ -6,8 +6,8 @@ from typing import Any
 from msgspec import msgpack
 
 from frostline.formats.board import Board
-from frostline.testbed.meter import SavedMeter
-from frostline.testbed.on_time_meter import OnTimeMeter, SavedOnTimes
+from frostline.sim.meter import SavedMeter
+from frostline.sim.on_time_meter import OnTimeMeter, SavedOnTimes
 
 _FROM_THE_BOARD = "_reply_s", "_write_s", "_erase_s", "_motes"
 

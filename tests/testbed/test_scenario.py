@@ -8,9 +8,9 @@ from typing import Any
 import pytest
 
 from frostline.errors import UserError
-from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
-from frostline.testbed.scenario.resolved import Links
-from frostline.testbed.scenario.schema import write_scenario
+from frostline.sim.scenario.resolve import load_scenario, resolve_scenario
+from frostline.sim.scenario.resolved import Links
+from frostline.sim.scenario.schema import write_scenario
 from tests.support.stub_motes import scenario
 
 SHIPPED = sorted((Path(__file__).parents[2] / "scenarios").glob("*.toml"))

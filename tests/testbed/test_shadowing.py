@@ -7,7 +7,7 @@ import pytest
 
 from frostline.errors import UserError
 from frostline.plan.load_model import LinkGraph
-from frostline.testbed.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.resolve import resolve_scenario
 from tests.support.stub_motes import scenario
 
 

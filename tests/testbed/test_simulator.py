@@ -20,8 +20,8 @@ from frostline.mote.ports import ReadingEvent
 from frostline.record.events import Flown, RadioRow, Started
 from frostline.record.figures import figures_of
 from frostline.record.run_folder import RunFolder
-from frostline.testbed.channel import OversizedFrame
-from frostline.testbed.meter import Meter, Tally
+from frostline.sim.channel import OversizedFrame
+from frostline.sim.meter import Meter, Tally
 from tests.support.small_mesh import contents
 from tests.support.stub_motes import Beacon, play_toys, rows, scenario, simulator, traffic
 

@@ -5,8 +5,8 @@ import pytest
 from frostline.formats.cc2420 import SAMPLE_S, TICKS_PER_S, TURN_S, WAKE_S, air_s
 from frostline.mote.link.orders import FOREVER, LATE, Sampling
 from frostline.mote.link.timed_orders import ANYONE, Action, Outcome, Receive, TimedOrder, Transmit
-from frostline.testbed.air import ImpossibleOrder
-from frostline.testbed.channel import Duplication, OversizedFrame
+from frostline.sim.air import ImpossibleOrder
+from frostline.sim.channel import Duplication, OversizedFrame
 from tests.support.scripted_radios import Radios
 
 SECOND = TICKS_PER_S

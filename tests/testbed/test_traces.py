@@ -6,8 +6,8 @@ import pytest
 
 from frostline.formats.survey import MoteConfig
 from frostline.mote.mote import Mote
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.simulator import Simulator
 from frostline.testbed.traces import records
 from frostline.testbed.traces.recorder import Recorder
 from frostline.testbed.traces.replayer import Differs, Replayer

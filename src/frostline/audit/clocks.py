@@ -10,8 +10,8 @@ from typing import NamedTuple
 from frostline.audit.record import BOOTS, FaultRow
 from frostline.audit.timeline import Timeline
 from frostline.formats.survey import BLOCK_BYTES
-from frostline.testbed.board_crystal import drift_max
-from frostline.testbed.crystal import DRIFT_MAX
+from frostline.sim.board_crystal import drift_max
+from frostline.sim.crystal import DRIFT_MAX
 
 _UNNOTICED_HOURS_MAX = 0.25  # of one step: a mote that reboots counts a short absence as time passed
 _TO_AND_FRO_HOURS = 4 / 60  # jumps that never gain more than this between them make no time pass

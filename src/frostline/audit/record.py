@@ -21,9 +21,9 @@ from frostline.inputs.layouts import layout_of_run
 from frostline.inputs.links import read_links
 from frostline.record.events import BoardRow, OnTimeRow, RadioRow
 from frostline.record.run_folder import COVERED, NEW_KEY, flights_by_recovery, refresh_views, require_whole
-from frostline.testbed.fading import Fading
-from frostline.testbed.faults import KINDS, Fault, FlashFailure
-from frostline.testbed.scenario.resolved import ResolvedScenario, by_pair
+from frostline.sim.fading import Fading
+from frostline.sim.faults import KINDS, Fault, FlashFailure
+from frostline.sim.scenario.resolved import ResolvedScenario, by_pair
 
 # Kinds of fault, by what they do. A battery that runs out is in the record as a fault of the kind "drained".
 BOOTS = tuple(name for name, kind in KINDS.items() if kind.reboots)

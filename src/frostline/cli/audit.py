@@ -1,4 +1,4 @@
-"""`frostline check`, `report` and `torture`: see whether the promises held."""
+"""`frostline check` and `torture`: see whether the promises held."""
 
 import sys
 import time
@@ -14,13 +14,12 @@ from frostline.cli.options import (
     jobs_option,
     json_option,
     print_json,
-    print_result,
     scheduler_option,
     seeds_option,
 )
 from frostline.cli.progress import status_line
-from frostline.cli.real_survey import is_real, report_on
-from frostline.cli.run import hour_seconds_option, protocol_option, radio_options
+from frostline.cli.radio_options import radio_options
+from frostline.cli.run import hour_seconds_option, protocol_option
 from frostline.errors import UserError
 
 if TYPE_CHECKING:
@@ -53,34 +52,6 @@ def check(run: Path, archive: Path | None, as_json: bool, jobs: int | None) -> N
     with status_line() as say:
         findings = list(check_run(run, jobs or cores(), say, archive).values())
     print_findings(findings, as_json)
-
-
-@click.command()
-@click.argument("run", type=Path)
-@click.option("--quick", is_flag=True, help="Leave the flights' answers unopened, and their checks undone.")
-@json_option
-@jobs_option
-def report(run: Path, quick: bool, as_json: bool, jobs: int | None) -> None:
-    """Write RUN/report.html, which works offline: what came home, the promises, a map, energy, batteries.
-
-    It exits 0 whatever the page says; `frostline check` is the command that fails on a breach. Given a
-    real survey's folder, it writes what the drone's archive knows of its hours, motes and flights.
-
-    For example: frostline report runs/small
-    """
-    if is_real(run):
-        report_on(run, as_json)
-        return
-    from frostline.audit.workers import cores
-    from frostline.report.fates import headline
-    from frostline.report.run_report import RunReport
-
-    with status_line() as say:
-        page = RunReport(run, jobs or cores(), quick, say)
-        path = page.write()
-    breaches = [f"breach of {one.promise}: {breach}" for one in page.findings for breach in one.breaches]
-    lines = [headline(page.fates), *breaches, *page.gaps, *page.obstacles, f"report: {path}"]
-    print_result({"report": str(path), **page.summary()}, lines, as_json)
 
 
 @click.command()
@@ -156,7 +127,7 @@ def torture(
     from frostline.audit.torture.aimed import draw as aimed_draw
     from frostline.audit.torture.branches import never_taken
     from frostline.formats.board import Board
-    from frostline.testbed.scenario.resolved import choose_link_layer
+    from frostline.sim.scenario.resolved import choose_link_layer
 
     playing: campaign.Play = partial(play.as_written if aimed else play.in_simulator, protocol=protocol)
     if processes:

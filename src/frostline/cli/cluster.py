@@ -83,9 +83,9 @@ def _load_cluster(
     hours: float | None,
 ) -> tuple["Cluster", "Directory"]:
     from frostline.formats.survey import HOUR_S
+    from frostline.sim.scenario.resolve import load_scenario
     from frostline.testbed.cluster.config import Cluster, ClusterConfig, digest_of, read_secret
     from frostline.testbed.cluster.directory import read_directory
-    from frostline.testbed.scenario.resolve import load_scenario
 
     directory = read_directory(hosts_file, port)
     scenario = load_scenario(scenario_file, protocol)
@@ -187,9 +187,9 @@ def merge(
     For example: frostline merge scenarios/small.toml runs/observer --key survey.key --out runs/merged
     """
     from frostline.record.figures import figures_of
+    from frostline.sim.scenario.resolve import load_scenario
     from frostline.testbed.cluster.config import read_secret
     from frostline.testbed.cluster.merge import Merge, protocol_in
-    from frostline.testbed.scenario.resolve import load_scenario
 
     resolved = load_scenario(scenario, protocol_in(folders))
     merged = Merge(resolved, read_secret(key_file), folders, stopped_early)

@@ -196,10 +196,10 @@ def _fly_in_the_testbed(
     from frostline.inputs.layouts import MOTES_FILE
     from frostline.inputs.tables import mote_id
     from frostline.record.run_folder import is_live
-    from frostline.testbed.drone_link import DroneLink
+    from frostline.sim.drone_link import DroneLink
+    from frostline.sim.random_streams import stream
+    from frostline.sim.replayed_motes import ReplayedMotes
     from frostline.testbed.live import LiveMesh
-    from frostline.testbed.random_streams import stream
-    from frostline.testbed.replayed_motes import ReplayedMotes
 
     if run.is_file():
         raise UserError(f"{run} is no run's folder; to fly over real motes, give --radio too")

@@ -21,7 +21,7 @@ from frostline.errors import UserError
 from frostline.geo.geography import Geography, Point
 from frostline.geo.places import Places, add_layout
 from frostline.inputs.layouts import load_route
-from frostline.testbed.drone_link import DroneLink
+from frostline.sim.drone_link import DroneLink
 
 
 class FlightRoute(NamedTuple):

@@ -24,12 +24,11 @@ from frostline.cli.options import (
     wait_option,
 )
 from frostline.cli.progress import status_line
-from frostline.cli.real_survey import is_real, show_status
 from frostline.cli.run import verbose_option
 from frostline.errors import UserError
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
-from frostline.testbed import faults
+from frostline.sim import faults
 from frostline.testbed.live import Injected, LiveMesh, MeshIsDown, NotAccepted, Status
 from frostline.testbed.live.client import UnknownReading
 
@@ -149,21 +148,7 @@ def up(
     print_status(mesh, status, as_json)
 
 
-@click.command()
-@click.argument("run", type=Path, metavar="RUN|SURVEY")
-@click.option("--archive", type=Path, metavar="FILE", help="The drone's, if no flight has noted where it is.")
-@json_option
-def status(run: Path, archive: Path | None, as_json: bool) -> None:
-    """Show a live mesh's time, motes, readings, faults and next flight. Exits 1 if it is down.
-
-    Of a real survey it shows what the drone's archive knows, and exits 1 if that is damaged or has a gap, if
-    the next flight is overdue, or if nothing seals.
-
-    For example: frostline status runs/live
-    """
-    if is_real(run):
-        show_status(run, archive, as_json)
-        return
+def show_mesh_status(run: Path, archive: Path | None, as_json: bool) -> None:
     mesh = LiveMesh(run)
     found = mesh.status()
     due = None

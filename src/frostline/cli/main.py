@@ -13,16 +13,15 @@ MISUSE = 2
 # By section of the help: each command, and the module that has a function of its name.
 _SECTIONS = {
     "Play a scenario": {"demo": "run", "sim": "run", "run": "run", "refresh": "run", "plan": "plan"},
-    "Keep a mesh live": dict.fromkeys(
-        ["up", "status", "submit", "reading", "fault", "snapshot", "down"], "live"
-    ),
+    "Keep a mesh live": {"up": "live", "status": "status"}
+    | dict.fromkeys(["submit", "reading", "fault", "snapshot", "down"], "live"),
     "Deploy a survey": {"survey": "survey"}
     | dict.fromkeys(["provision", "mote"], "device")
     | {"site": "site", "sensor": "sensor", "radios": "radios"},
     "Bring the readings home": {"fly": "drone", "export": "export", "health": "health", "archive": "archive"}
     | dict.fromkeys(["decode", "inspect"], "decode"),
     "Watch a survey": {"watch": "watch"},
-    "See whether the promises held": dict.fromkeys(["check", "report", "torture"], "audit"),
+    "See whether the promises held": {"check": "audit", "report": "status", "torture": "audit"},
     "Use many machines": dict.fromkeys(["key", "host", "observe", "merge"], "cluster"),
 }
 _COMMANDS = {name: module for section in _SECTIONS.values() for name, module in section.items()}

@@ -21,7 +21,7 @@ from frostline.cli.options import (
     refuse_options,
 )
 from frostline.cli.progress import status_line
-from frostline.cli.run import radio_options
+from frostline.cli.radio_options import radio_options
 from frostline.cli.sampling_options import Words, flash_option, sampling_options, visited_option
 from frostline.drone.missions import SPEED_M_S
 from frostline.errors import UserError

@@ -2,7 +2,6 @@
 
 import signal
 import sys
-from collections.abc import Callable
 from contextlib import ExitStack
 from itertools import count
 from pathlib import Path
@@ -13,12 +12,13 @@ import click
 from frostline.cli.findings import print_findings
 from frostline.cli.options import all_of, caution_about, given_or_shipped, json_option, print_result
 from frostline.cli.progress import progress_bar
+from frostline.cli.radio_options import radio_options
 from frostline.cli.run_claim import claimed, overwrite_option
 from frostline.errors import UserError
 from frostline.logs import start_logging
 
 if TYPE_CHECKING:
-    from frostline.testbed.scenario.resolved import ResolvedScenario
+    from frostline.sim.scenario.resolved import ResolvedScenario
 
 _DEMO = Path(__file__).with_name("demo.toml")
 _HOUR_WALL_S_MAX = 86_400
@@ -37,30 +37,6 @@ def _pick_protocol(_context: click.Context, _option: click.Parameter, name: str 
     if name is not None:
         protocols.check_protocol(name)
     return name or protocols.DEFAULT_PROTOCOL
-
-
-def _check_link_layer(_context: click.Context, _option: click.Parameter, name: str | None) -> str | None:
-    from frostline.mote.link_layers.table import LINK_LAYERS
-
-    if name is not None and name not in LINK_LAYERS:
-        raise UserError(f"unknown --link-layer {name!r}; use one of {', '.join(LINK_LAYERS)}")
-    return name
-
-
-def radio_options(command: Callable[..., None]) -> Callable[..., None]:
-    """Gives a command `radio` and `link_layer`."""
-    radio_option = click.option(
-        "--radio",
-        type=click.Choice(["ideal", "cc2420", "board"]),
-        help="Overrides the scenario's radio model.",
-    )
-    link_layer_option = click.option(
-        "--link-layer",
-        metavar="NAME",
-        callback=_check_link_layer,
-        help="Another link layer for the cc2420 radio than the default, such as lpl. Needs a checkout.",
-    )
-    return radio_option(link_layer_option(command))
 
 
 hours_option = click.option(
@@ -155,10 +131,10 @@ def sim(
     For example: frostline sim scenarios/small.toml --out runs/small --hours 2
     """
     from frostline.audit.monitor.checker import Monitor
+    from frostline.sim.scenario.resolve import load_scenario
+    from frostline.sim.simulator import Simulator
     from frostline.testbed.pcap import capture, tap_for
-    from frostline.testbed.scenario.resolve import load_scenario
-    from frostline.testbed.sim.processor_meter import ProcessorMeter, pilot_hours, pilot_of, require_countable
-    from frostline.testbed.sim.simulator import Simulator
+    from frostline.testbed.processor_meter import ProcessorMeter, pilot_hours, pilot_of, require_countable
 
     resolved = load_scenario(scenario, protocol).on_radio(radio, link_layer)
     if processor:
@@ -194,8 +170,8 @@ def demo(out: Path | None, overwrite: bool, hour_seconds: float | None) -> None:
     """
     from frostline.mote.protocols import DEFAULT_PROTOCOL
     from frostline.report.run_report import RunReport
+    from frostline.sim.scenario.resolve import load_scenario
     from frostline.testbed.recovery import recover
-    from frostline.testbed.scenario.resolve import load_scenario
 
     out = out or next(path for number in count(1) if not (path := Path(f"runs/demo-{number}")).exists())
     resolved = load_scenario(_DEMO)
@@ -253,7 +229,7 @@ def run(
 
     For example: frostline run scenarios/calm.toml --out runs/calm --hours 3
     """
-    from frostline.testbed.scenario.resolve import load_scenario
+    from frostline.sim.scenario.resolve import load_scenario
 
     resolved = load_scenario(scenario, protocol).on_radio(radio, link_layer)
     caution_about(resolved.survey(protocol, b""))

@@ -170,7 +170,7 @@ def _new_as_planned(
 ) -> None:
     from frostline.device.provision import new_master_key
     from frostline.inputs.layouts import Layout
-    from frostline.testbed.scenario.resolve import load_scenario
+    from frostline.sim.scenario.resolve import load_scenario
 
     context = click.get_current_context()
     refuse_options(

@@ -24,8 +24,8 @@ from frostline.record.figures import figures_of
 from frostline.report.energy import Energy
 from frostline.report.page import counted
 from frostline.report.standing_cost import SLEEP_UA
-from frostline.testbed.scenario.resolved import ResolvedScenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolved import ResolvedScenario
+from frostline.sim.simulator import Simulator
 
 _NEAR_THE_BUDGET = 0.9  # a mote stops somewhat short of it
 _NEAR_THE_TIME_BUDGET = 0.75  # and further short of this one, since it can only estimate its own time

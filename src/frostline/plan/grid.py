@@ -14,7 +14,7 @@ from frostline.formats.survey import Survey
 from frostline.plan.load_model import LinkGraph
 from frostline.plan.radio import Radio
 from frostline.plan.sizing import fewest_motes
-from frostline.testbed.scenario.placement import graph_of, largest_part
+from frostline.sim.scenario.placement import graph_of, largest_part
 
 PLANNED_MAX = 30_000  # motes. No larger survey has been simulated, and a plan of so many takes hours
 

@@ -23,10 +23,10 @@ from frostline.mote.settings import is_enough
 from frostline.plan.calm_run import Budget
 from frostline.plan.site import Site
 from frostline.plan.sizing import better_settings, fewest_motes, survivors_of
-from frostline.testbed.faults import Destroy
-from frostline.testbed.random_streams import stream
-from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.faults import Destroy
+from frostline.sim.random_streams import stream
+from frostline.sim.scenario.resolved import FlightPlan, ResolvedScenario
+from frostline.sim.simulator import Simulator
 
 BURIED_PERCENT = 25  # of the motes, as in promise 2. The rest of the loss is scattered
 TRIAL_HOURS = 6  # so that the readings of an hour and a half after the roll call each have three hours

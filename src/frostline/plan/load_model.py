@@ -16,9 +16,9 @@ from scipy.sparse.csgraph import dijkstra
 from frostline.audit.record import Mask, Motes
 from frostline.formats.survey import DIRECT
 from frostline.mote.link_layers.table import LINK_LAYERS
-from frostline.testbed.meter import RECEIVE_MJ_PER_BYTE, SEND_MJ_PER_BYTE
-from frostline.testbed.scenario.placement import largest_part
-from frostline.testbed.scenario.resolved import GOOD_DELIVERY, Links
+from frostline.sim.meter import RECEIVE_MJ_PER_BYTE, SEND_MJ_PER_BYTE
+from frostline.sim.scenario.placement import largest_part
+from frostline.sim.scenario.resolved import GOOD_DELIVERY, Links
 
 Amounts = NDArray[np.float64]  # by mote
 

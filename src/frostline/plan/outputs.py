@@ -16,7 +16,7 @@ from frostline.report.charts import BLUE, GREY, PURPLE
 from frostline.report.energy import energy_ramp
 from frostline.report.page import write_page
 from frostline.report.relief import Relief
-from frostline.testbed.scenario.schema import radio_keys, write_scenario
+from frostline.sim.scenario.schema import radio_keys, write_scenario
 
 _CUT_OFF = Style("cut off", PURPLE, "ring")
 _ROLES = Style("joined", GREY, "speck"), _CUT_OFF

@@ -29,9 +29,9 @@ from frostline.plan.radio import Radio, gain_needed_db, range_of
 from frostline.plan.sampling import Sampling, describe_size, sized
 from frostline.plan.site import Site
 from frostline.plan.sizing import describe_settings, settled, survivors_of
-from frostline.testbed.scenario.resolve import load_scenario
-from frostline.testbed.scenario.resolved import Basin, GradeName, ResolvedScenario
-from frostline.testbed.scenario.schema import read_scenario
+from frostline.sim.scenario.resolve import load_scenario
+from frostline.sim.scenario.resolved import Basin, GradeName, ResolvedScenario
+from frostline.sim.scenario.schema import read_scenario
 
 _USUAL_GRADE: GradeName = "rough"
 OF_A_LINK_BUDGET = "power_dbm", "sensitivity_dbm", "antenna_dbi"

@@ -11,10 +11,10 @@ from frostline.errors import UserError
 from frostline.formats.cc2420 import POWER_DBM, SENSITIVITY_DBM
 from frostline.geo.terrain import Floats, Terrain
 from frostline.plan.diffraction import ANTENNA_M, terrain_loss_db
-from frostline.testbed.random_streams import stream
-from frostline.testbed.scenario.placement import links_within
-from frostline.testbed.scenario.resolved import GradeName, Links
-from frostline.testbed.scenario.shadowing import DB_PER_DECADE, shadowed_links
+from frostline.sim.random_streams import stream
+from frostline.sim.scenario.placement import links_within
+from frostline.sim.scenario.resolved import GradeName, Links
+from frostline.sim.scenario.shadowing import DB_PER_DECADE, shadowed_links
 
 _FIRST_METRE_DB = 40.2  # the loss of free space at 2.44 GHz
 _SURE_SHARE = 0.8  # of the range. A signal there has 3 dB to spare, which is the spread of rough shadowing

@@ -12,8 +12,8 @@ from frostline.formats.survey import DIRECT
 from frostline.geo.geography import Point
 from frostline.plan.load_model import LinkGraph
 from frostline.report.basin_map import ground_under
-from frostline.testbed.scenario.placement import range_for
-from frostline.testbed.scenario.resolved import Basin
+from frostline.sim.scenario.placement import range_for
+from frostline.sim.scenario.resolved import Basin
 
 
 @dataclass(frozen=True)

@@ -24,7 +24,7 @@ from frostline.plan.necks import find_necks
 from frostline.plan.proposal import Proposal
 from frostline.report.page import counted
 from frostline.report.standing_cost import SLEEP_UA
-from frostline.testbed.scenario.resolved import ResolvedScenario
+from frostline.sim.scenario.resolved import ResolvedScenario
 
 CALM_RUN, _LANDSLIDE_RUN = "as-given", "landslide"  # their folders
 

@@ -13,7 +13,7 @@ from frostline.drone.coverage import Cover, CoverChain, name_spans, quorum_horiz
 from frostline.drone.whereabouts import archive_at
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
-from frostline.testbed.replayed_motes import fly_again
+from frostline.sim.replayed_motes import fly_again
 
 
 def gaps_of(record: Record) -> Iterator[str]:

@@ -29,7 +29,7 @@ from frostline.report.energy import Energy, energy_ramp
 from frostline.report.page import counted
 from frostline.report.readings import Readings
 from frostline.report.states import DEAD, STATES, VISITS
-from frostline.testbed.scenario.placement import range_for
+from frostline.sim.scenario.placement import range_for
 
 _HOURS_SHOWN_MAX = 200  # a longer run is shown every so many hours
 _FAULTS_NAMED_MAX = 8

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from frostline.audit.record import Record
 from frostline.formats.survey import HOUR_S
-from frostline.testbed.meter import IDLE_MJ_PER_S
+from frostline.sim.meter import IDLE_MJ_PER_S
 
 # A Telos mote, which has this radio, asleep with its timer running (Polastre, Szewczyk and Culler, IPSN 2005)
 SLEEP_UA = 5.1

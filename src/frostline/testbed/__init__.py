@@ -1,1 +1,1 @@
-"""The world outside the motes: scenarios, radio, faults, the simulator and real processes."""
+"""The simulator's world around real processes: on one machine, live, or on many."""

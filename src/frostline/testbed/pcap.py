@@ -20,8 +20,8 @@ from frostline.atomic_write import require_replaceable
 from frostline.errors import UserError
 from frostline.formats.limits import FRAME_MAC_BYTES
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
-from frostline.testbed.channel import Tap
-from frostline.testbed.eavesdropping import kind_of
+from frostline.sim.channel import Tap
+from frostline.sim.eavesdropping import kind_of
 
 Sniffer = Callable[[float, int, bytes], None]  # survey seconds, sender, frame
 

@@ -15,8 +15,8 @@ from frostline.record.log import EVENTS, LogReader, whole_lines
 from frostline.record.mote_events import MOTE_EVENTS, parse_mote_events
 from frostline.record.run_folder import require_whole
 from frostline.record.state import RunState
-from frostline.testbed.faults import Fault
-from frostline.testbed.scenario.resolved import by_pair
+from frostline.sim.faults import Fault
+from frostline.sim.scenario.resolved import by_pair
 
 
 class RunFollower:

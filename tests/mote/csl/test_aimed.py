@@ -18,9 +18,9 @@ from frostline.mote.events import RoundDecided, RoundStarted, StartReason
 from frostline.mote.link.timed_orders import ANYONE, Transmit
 from frostline.mote.pages.stakes import number_of
 from frostline.record.mote_events import read_mote_events
-from frostline.testbed.faults import Crash, Destroy, Fault, Freeze, Skew, Wipe
-from frostline.testbed.scenario.resolved import FlightPlan
-from frostline.testbed.timed_radio import SAMPLING
+from frostline.sim.faults import Crash, Destroy, Fault, Freeze, Skew, Wipe
+from frostline.sim.scenario.resolved import FlightPlan
+from frostline.sim.timed_radio import SAMPLING
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 from tests.support.small_mesh import MOTES, breaches, small_mesh
 from tests.support.stages import (

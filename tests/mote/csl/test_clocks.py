@@ -15,8 +15,8 @@ from frostline.mote.link_layers.csl.aim import Aim, aim_at
 from frostline.mote.link_layers.csl.clock_model import BARE, ClockModel
 from frostline.mote.link_layers.csl.link_clock import LinkClock
 from frostline.mote.link_layers.csl.timing import CYCLE, DENSE, STANDBY, level_for, period_of, signed
-from frostline.testbed.board_crystal import BoardCrystal
-from frostline.testbed.crystal import Crystal
+from frostline.sim.board_crystal import BoardCrystal
+from frostline.sim.crystal import Crystal
 
 HOUR = ticks(HOUR_S)
 

@@ -13,8 +13,8 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.link.timed_orders import Outcome, Receive, TimedOrder, Transmit
 from frostline.mote.mote import Mote
 from frostline.mote.pages import context, rounds
-from frostline.testbed.sim.simulator import Simulator
-from frostline.testbed.timed_air import TimedAir
+from frostline.sim.simulator import Simulator
+from frostline.sim.timed_air import TimedAir
 from tests.support.ram_tables import held_by_waves
 from tests.support.small_mesh import play_mesh, small_mesh
 

@@ -1,8 +1,8 @@
 """A processor as slow as an nRF52840 (journal/cheap-exchanges.md)."""
 
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.sim.processor_meter import meter_processors
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.simulator import Simulator
+from frostline.testbed.processor_meter import meter_processors
 from tests.support.small_mesh import breaches, play_mesh
 from tests.support.stub_motes import scenario
 

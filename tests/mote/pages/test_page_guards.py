@@ -16,7 +16,7 @@ from frostline.mote.pages import branch, child
 from frostline.mote.pages.courier import AWAKE_S, _cars_of
 from frostline.mote.pages.page import Page
 from frostline.mote.pages.stakes import number_of
-from frostline.testbed.faults import Destroy
+from frostline.sim.faults import Destroy
 from tests.mote.csl.test_aimed import Watch
 from tests.support.in_step import SamplingPeriods
 from tests.support.ram_tables import assert_small_tables_are_small

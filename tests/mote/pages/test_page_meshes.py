@@ -8,7 +8,7 @@ from frostline.formats.waves import Offer
 from frostline.mote.events import RoundDecided, RoundStarted
 from frostline.mote.pages.context import PERIOD_MAX_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.eavesdropping import kind_of
+from frostline.sim.eavesdropping import kind_of
 from tests.support.small_mesh import KindsSent, breaches, play_mesh
 
 TURN_MINUTES = PERIOD_MAX_S / 60 + 5

@@ -32,7 +32,7 @@ from frostline.audit.share_matrix import bits_of
 from frostline.formats.page_log import PAGE_NAME_BYTES
 from frostline.formats.survey import HOUR_S
 from frostline.record.ledger import LedgerEntry
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.simulator import Simulator
 
 _LOOKS_PER_HOUR = 50
 _JUST_AFTER_HOURS = 1e-9

@@ -11,7 +11,7 @@ from frostline.drone.streams import pack_items
 from frostline.drone.verdicts import window_start_s
 from frostline.mote.mote import Mote
 from frostline.mote.time.clock import LAST_S
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.simulator import Simulator
 
 
 class Foresight:

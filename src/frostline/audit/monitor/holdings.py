@@ -23,7 +23,7 @@ from frostline.formats.survey import Survey
 from frostline.mote.store.chip import Chip
 from frostline.mote.store.store import PAGES_STREAM
 from frostline.mote.store.stream import Stream
-from frostline.testbed.flash import MemoryFlash, Snapshot, blank
+from frostline.sim.flash import MemoryFlash, Snapshot, blank
 
 SEAL_HEARD_HOURS = 0.25  # a source may hear of a seal some minutes after the others
 _PAGES_CACHED = 4  # whose readings may be sealing at one time

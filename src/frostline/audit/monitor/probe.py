@@ -1,7 +1,7 @@
 """What the monitor asks of a simulated mote. None of it changes the mote."""
 
 from frostline.mote.mote import Mote
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.simulator import Simulator
 
 _FULL = 0.85  # a few segments are free or only partly written
 

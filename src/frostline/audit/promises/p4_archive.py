@@ -23,7 +23,7 @@ from frostline.drone.exports.tables import write_hours
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
 from frostline.formats.survey import HOUR_S
-from frostline.testbed.replayed_motes import fly_again
+from frostline.sim.replayed_motes import fly_again
 
 _SETTLED_HOURS = 3  # after an hour's end, from when a flight's `complete` outlasts later flights
 _ROUNDING = 2e-5  # of an hour in the export

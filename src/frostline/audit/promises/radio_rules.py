@@ -24,7 +24,7 @@ from frostline.formats.cc2420 import (
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.mote.link.timed_orders import ACK_BYTES_MAX, WAKE_UP_BYTES
 from frostline.record.events import BoardRow, OnTimeRow, RadioRow
-from frostline.testbed.faults import BROWN_OUT_S
+from frostline.sim.faults import BROWN_OUT_S
 
 _ROUNDING_MJ = 1e-4
 _ROUNDING_S = 1e-6

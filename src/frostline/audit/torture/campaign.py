@@ -20,7 +20,7 @@ from frostline.audit.torture.fault_schedule import Table
 from frostline.audit.torture.shrink import fewest_faults
 from frostline.errors import UserError
 from frostline.formats.survey import quorum_of
-from frostline.testbed.scenario.schema import write_scenario
+from frostline.sim.scenario.schema import write_scenario
 
 Draw = Callable[[int, Path], DrawnScenario]
 Play = Callable[[DrawnScenario, Path], Finding | None]  # what the monitor found, if there was one

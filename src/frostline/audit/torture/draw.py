@@ -22,9 +22,9 @@ from frostline.formats.board import Board
 from frostline.formats.survey import DIRECT, quorum_of
 from frostline.inputs.layouts import DEFAULT_BATTERY_J
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.random_streams import stream
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.resolved import GradeName
+from frostline.sim.random_streams import stream
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.resolved import GradeName
 
 USUAL_MOTES = 300
 _LONG_EVERY = 25

@@ -13,7 +13,7 @@ import numpy as np
 from frostline.audit.record import Points
 from frostline.audit.subsets import distances_m
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS
-from frostline.testbed.faults import KINDS
+from frostline.sim.faults import KINDS
 
 Table = dict[str, Any]
 

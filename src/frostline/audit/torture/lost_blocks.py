@@ -9,7 +9,7 @@ from pathlib import Path
 from frostline.audit.torture.aimed.assumptions import keeps_the_assumptions
 from frostline.audit.torture.aimed.faults import AimedFaults
 from frostline.audit.torture.fault_schedule import FaultSchedule, Table
-from frostline.testbed.flash import BLOCKS
+from frostline.sim.flash import BLOCKS
 
 _COUNTS = (1, 1, 1, 2, 3, BLOCKS)
 _PLACES: tuple[Table, ...] = ({"place": 0}, {"place": 0}, {"place": 1}, {})  # the oldest, the newest, or any

@@ -14,11 +14,11 @@ from frostline.audit.torture.draw import DrawnScenario
 from frostline.audit.torture.fault_schedule import Table
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import MoteFactory
-from frostline.testbed.faults import BROWN_OUT_S
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.resolved import FlightPlan
-from frostline.testbed.scenario.schema import write_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.faults import BROWN_OUT_S
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.resolved import FlightPlan
+from frostline.sim.scenario.schema import write_scenario
+from frostline.sim.simulator import Simulator
 
 _STEP_HOURS = 0.000_137  # half a second, and off the round numbers on which motes' timers fall
 

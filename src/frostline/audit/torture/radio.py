@@ -12,9 +12,9 @@ from frostline.audit.torture.fault_schedule import Table
 from frostline.formats.board import Board
 from frostline.formats.survey import DIRECT
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolved import ResolvedScenario
-from frostline.testbed.scenario.schema import radio_keys
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.scenario.resolved import ResolvedScenario
+from frostline.sim.scenario.schema import radio_keys
+from frostline.sim.simulator import Simulator
 
 IDEAL_J_PER_HOUR = 0.47  # the ideal radio's flat charge for listening, and a usual hour's frames
 _WATCHED_J = 200.0  # so little that the testbed watches it, and yet months for a radio that sleeps

@@ -10,7 +10,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import Survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.settings import check_settings
-from frostline.testbed.random_streams import stream
+from frostline.sim.random_streams import stream
 
 _QUORUM_PER_READING = (0.25, 0.375, 0.375, 0.5, 0.75, 1.5, 2)  # of k; 0.375 is 300 at 800
 _QUORUM_SHARE_MAX = 0.55  # of the motes, so that a quorum is left when 40% have died

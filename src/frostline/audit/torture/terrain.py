@@ -10,9 +10,9 @@ import shapely
 from scipy.spatial import KDTree
 
 from frostline.audit.record import Points
-from frostline.testbed.scenario import placement
-from frostline.testbed.scenario.resolved import GOOD_DELIVERY, GradeName, by_pair
-from frostline.testbed.scenario.shadowing import shadowed_basin
+from frostline.sim.scenario import placement
+from frostline.sim.scenario.resolved import GOOD_DELIVERY, GradeName, by_pair
+from frostline.sim.scenario.shadowing import shadowed_basin
 
 Deliveries = dict[tuple[int, int], float]
 

@@ -15,7 +15,7 @@ from frostline.audit.subsets import distances_m
 from frostline.audit.torture.aimed.assumptions import keeps_the_assumptions
 from frostline.audit.torture.fault_schedule import Table
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS
-from frostline.testbed.flash import BLOCKS
+from frostline.sim.flash import BLOCKS
 
 _QUIET_START_HOURS = 1.2
 _SHARES = (0, 0, 0.05, 0.1, 0.4)  # of the motes, and at least one

@@ -15,8 +15,8 @@ import msgspec
 
 from frostline.errors import UserError
 from frostline.formats.survey import FLASH_BYTES, HOUR_S, PAYLOAD_BYTES, mac
-from frostline.testbed.faults import Corrupt
-from frostline.testbed.scenario.resolved import Basin, ResolvedScenario
+from frostline.sim.faults import Corrupt
+from frostline.sim.scenario.resolved import Basin, ResolvedScenario
 
 _SECRET_BYTES = 32
 _SILENCE_S = 30.0  # motes ride out a shorter silence

@@ -11,8 +11,8 @@ from msgspec import Struct
 
 from frostline.drone.rosters import Rosters
 from frostline.record.events import Drained, Event, Finalised, OfferAnswered, OfferMade
+from frostline.sim.meter import Tally
 from frostline.testbed.cluster.config import ClusterConfig
-from frostline.testbed.meter import Tally
 
 _Kind = TypeVar("_Kind", bound=Event)
 _FramesByKind = list[tuple[tuple[bytes, int], int]]

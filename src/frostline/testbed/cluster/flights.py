@@ -27,11 +27,11 @@ from frostline.atomic_write import sync
 from frostline.drone.dump import Drone, read_dump
 from frostline.drone.rosters import Rosters
 from frostline.errors import writing
+from frostline.sim.scenario.resolved import FlightPlan
 from frostline.testbed.cluster.config import Cluster
 from frostline.testbed.cluster.disk import make_folder
 from frostline.testbed.cluster.events import AnswersStored, Landed
 from frostline.testbed.cluster.rpc import RpcChannel, Unreachable, VisitMotes
-from frostline.testbed.scenario.resolved import FlightPlan
 
 _CLOCKS_AGREE_WALL_S = 0.2
 _MOTES_A_REQUEST = 32

@@ -20,6 +20,11 @@ from frostline.record.events import Drained, Event, Finalised, Flown, HourClosed
 from frostline.record.log import read_events, read_past_holes
 from frostline.record.mote_events import MOTE_EVENTS
 from frostline.record.run_folder import RunFolder, refresh_views
+from frostline.sim.event_queue import EventQueue, Priority
+from frostline.sim.faults import Destroy, Fault
+from frostline.sim.meter import Meter
+from frostline.sim.scenario.resolved import ResolvedScenario
+from frostline.sim.script import new_run_folder
 from frostline.testbed.cluster import events
 from frostline.testbed.cluster.config import Cluster, digest_of
 from frostline.testbed.cluster.disk import outbox_name
@@ -27,12 +32,7 @@ from frostline.testbed.cluster.flights import answers_folder
 from frostline.testbed.cluster.load import HostRow, host_row
 from frostline.testbed.cluster.observer import LOG_NAME
 from frostline.testbed.cluster.outages import Outage, find_outages
-from frostline.testbed.event_queue import EventQueue, Priority
-from frostline.testbed.faults import Destroy, Fault
-from frostline.testbed.meter import Meter
 from frostline.testbed.process.lag import Lag
-from frostline.testbed.scenario.resolved import ResolvedScenario
-from frostline.testbed.script import new_run_folder
 
 _Kind = TypeVar("_Kind", bound=Event)
 

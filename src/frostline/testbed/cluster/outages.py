@@ -16,12 +16,12 @@ import numpy as np
 from scipy.sparse.csgraph import connected_components
 
 from frostline.formats.survey import HOUR_S
+from frostline.sim.faults import KINDS, Fault
+from frostline.sim.scenario.placement import graph_of
 from frostline.testbed.cluster.config import ClusterConfig
 from frostline.testbed.cluster.disk import STAMP_WALL_S
 from frostline.testbed.cluster.events import Incarnation, Polled, Stalled
-from frostline.testbed.faults import KINDS, Fault
 from frostline.testbed.process.backend import POLL_S
-from frostline.testbed.scenario.placement import graph_of
 
 _UNTOLD_S = 10 * POLL_S  # a host that runs has an event at every poll
 

@@ -13,15 +13,17 @@ from collections.abc import Callable
 from frostline.errors import writing
 from frostline.formats.survey import HOUR_S
 from frostline.record.ledger import Offer
+from frostline.sim.event_queue import EventQueue, Priority
+from frostline.sim.flash import ERASED
+from frostline.sim.meter import Meter, Tally
+from frostline.sim.runner import Runner
+from frostline.sim.script import Script
 from frostline.testbed.cluster.config import Cluster, ClusterConfig
 from frostline.testbed.cluster.disk import STAMP_WALL_S, Disk, Stamp
 from frostline.testbed.cluster.events import Booted, Metered, Polled, Stalled
 from frostline.testbed.cluster.gateway import Gateway
 from frostline.testbed.cluster.load import cpu_s_of
 from frostline.testbed.cluster.outbox import Outbox
-from frostline.testbed.event_queue import EventQueue, Priority
-from frostline.testbed.flash import ERASED
-from frostline.testbed.meter import Meter, Tally
 from frostline.testbed.process.backend import POLL_S, ProcessBackend
 from frostline.testbed.process.flash_file import deployed_image, is_image, put_image
 from frostline.testbed.process.lag import Lag
@@ -29,8 +31,6 @@ from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.shared_state import SharedState
 from frostline.testbed.process.time_scale import TimeScale
 from frostline.testbed.process.worker import Worker
-from frostline.testbed.runner import Runner
-from frostline.testbed.script import Script
 
 _SLEEP_WALL_S_MAX = 0.05  # between steps; well within the shortest stall
 

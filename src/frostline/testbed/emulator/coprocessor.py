@@ -26,10 +26,10 @@ from frostline.device.radio import DRONE, RadioDown
 from frostline.formats.cc2420 import TICKS_PER_S
 from frostline.mote.link.orders import FOREVER
 from frostline.mote.link.timed_orders import Outcome
-from frostline.testbed.air import ImpossibleOrder
+from frostline.sim.air import ImpossibleOrder
+from frostline.sim.event_queue import Priority
 from frostline.testbed.emulator.radios import Radios
 from frostline.testbed.emulator.visits import Visits
-from frostline.testbed.event_queue import Priority
 
 REPEAT_REAL_S = 0.05  # a report that has had no reply
 

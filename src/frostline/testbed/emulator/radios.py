@@ -6,13 +6,13 @@ from dataclasses import dataclass
 from frostline.formats.board import Board
 from frostline.formats.survey import HOUR_S
 from frostline.mote.link.orders import Result
-from frostline.testbed.board_crystal import BoardCrystal, drift_max
-from frostline.testbed.channel import Channel
-from frostline.testbed.crystal import Crystal
-from frostline.testbed.event_queue import EventQueue, Priority
-from frostline.testbed.on_time_meter import OnTimeMeter
-from frostline.testbed.random_streams import stream
-from frostline.testbed.timed_air import TimedAir
+from frostline.sim.board_crystal import BoardCrystal, drift_max
+from frostline.sim.channel import Channel
+from frostline.sim.crystal import Crystal
+from frostline.sim.event_queue import EventQueue, Priority
+from frostline.sim.on_time_meter import OnTimeMeter
+from frostline.sim.random_streams import stream
+from frostline.sim.timed_air import TimedAir
 
 
 @dataclass(slots=True)

@@ -14,8 +14,8 @@ from frostline.device.radio import DRONE
 from frostline.formats.cc2420 import DRONE_CALL_S, SAMPLE_S, TICKS_PER_S, TURN_S, air_s
 from frostline.formats.survey import HOUR_S
 from frostline.mote.link.timed_orders import ANYONE, WAKE_UP_TICKS
+from frostline.sim.event_queue import Priority
 from frostline.testbed.emulator.radios import Radios
-from frostline.testbed.event_queue import Priority
 
 _WOKEN_S = 2 * WAKE_UP_TICKS / TICKS_PER_S  # the longest that it takes to hear a whole wake-up frame
 _ALERT_SHARE = SAMPLE_S / ALERT_PERIOD_S

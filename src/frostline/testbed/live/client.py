@@ -26,7 +26,7 @@ from frostline.record.events import FaultBegan, RunEvent
 from frostline.record.log import EVENTS, LOCK, LogReader, require_no_hole
 from frostline.record.run_folder import home_of, is_live, require_whole
 from frostline.record.state import RunState
-from frostline.testbed.backend import Receipt
+from frostline.sim.backend import Receipt
 from frostline.testbed.live import control
 from frostline.testbed.live.folder import Checkpoint, read_checkpoint, require_own, save_checkpoint
 from frostline.testbed.live.status import Injected, Reading, State, Status, injected
@@ -270,9 +270,9 @@ class LiveMesh:
     ) -> None:
         """Make the folder of a mesh that has yet to boot."""
         from frostline.mote.protocols import DEFAULT_PROTOCOL, check_protocol
+        from frostline.sim.scenario.resolve import load_scenario
+        from frostline.sim.script import new_run_folder
         from frostline.testbed.process.machine import require_disk
-        from frostline.testbed.scenario.resolve import load_scenario
-        from frostline.testbed.script import new_run_folder
 
         run = self.run
         if protocol is not None:
@@ -327,7 +327,7 @@ class LiveMesh:
 
     def _require_flash(self) -> None:
         """A daemon would boot a mote on blank flash, though its file may be on a disk that is not mounted."""
-        from frostline.testbed.faults import KINDS
+        from frostline.sim.faults import KINDS
         from frostline.testbed.process.flash_file import is_image
 
         with self._state() as state:

@@ -17,11 +17,11 @@ from frostline.inputs.layouts import layout_of_run
 from frostline.inputs.links import read_links
 from frostline.logs import start_logging
 from frostline.record.run_folder import RunFolder
+from frostline.sim.scenario.resolved import Basin
 from frostline.testbed.live.folder import read_checkpoint, save_checkpoint
 from frostline.testbed.live.session import LiveSession
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.time_scale import TimeScale
-from frostline.testbed.scenario.resolved import Basin
 
 
 def main() -> None:

@@ -26,8 +26,8 @@ from frostline.mote.mote import Mote
 from frostline.record.events import FaultBegan, Flown, HourClosed, RostersKept, RunEvent, SnapshotTaken
 from frostline.record.log import EVENTS, read_events
 from frostline.record.run_folder import RunFolder, home_of
-from frostline.testbed.event_queue import EventQueue
-from frostline.testbed.faults import (
+from frostline.sim.event_queue import EventQueue
+from frostline.sim.faults import (
     KINDS,
     Crash,
     Destroy,
@@ -38,19 +38,19 @@ from frostline.testbed.faults import (
     refuse_vast_skew,
     vast_skews,
 )
+from frostline.sim.meter import Meter, SavedMeter
+from frostline.sim.on_time_meter import OnTimeMeter, SavedOnTimes
+from frostline.sim.runner import Runner
+from frostline.sim.scenario.resolve import lone_fault
+from frostline.sim.scenario.resolved import Basin, ResolvedScenario
 from frostline.testbed.live import control
 from frostline.testbed.live.control import Command, ControlServer, receive
 from frostline.testbed.live.folder import NO_METER, Checkpoint, save_checkpoint
-from frostline.testbed.meter import Meter, SavedMeter
-from frostline.testbed.on_time_meter import OnTimeMeter, SavedOnTimes
 from frostline.testbed.process.backend import POLL_S, ProcessBackend
 from frostline.testbed.process.flash_file import is_image
 from frostline.testbed.process.lock_step import LockStepBackend
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.time_scale import TimeScale
-from frostline.testbed.runner import Runner
-from frostline.testbed.scenario.resolve import lone_fault
-from frostline.testbed.scenario.resolved import Basin, ResolvedScenario
 
 _SEGMENT_WALL_S_MAX = 0.5  # at the quickest pace; a command waits for a segment's end
 _ROUSE_WALL_S = 10.0  # a mote that is paused from outside all but stops the clock

@@ -5,9 +5,9 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 from itertools import chain
 
 from frostline.record.state import Recorder
-from frostline.testbed.backend import Receipt, refusal_of_stopped
-from frostline.testbed.channel import Channel
-from frostline.testbed.meter import Meter, Tally
+from frostline.sim.backend import Receipt, refusal_of_stopped
+from frostline.sim.channel import Channel
+from frostline.sim.meter import Meter, Tally
 from frostline.testbed.pcap import Sniffer
 from frostline.testbed.process import wire
 from frostline.testbed.process.channel_shard import ChannelShard

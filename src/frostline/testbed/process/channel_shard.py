@@ -14,9 +14,9 @@ from collections import defaultdict
 from collections.abc import Mapping
 from multiprocessing.connection import Connection
 
-from frostline.testbed.channel import Channel, OutLinks
-from frostline.testbed.faults import ChannelChange
-from frostline.testbed.meter import SavedTally, Tally
+from frostline.sim.channel import Channel, OutLinks
+from frostline.sim.faults import ChannelChange
+from frostline.sim.meter import SavedTally, Tally
 from frostline.testbed.process import wire
 from frostline.testbed.process.shared_state import SharedState
 from frostline.testbed.process.wire import Address

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
-from frostline.testbed.flash import ERASED, Access, MemoryFlash, PowerCut, deployed, failure_to, snapshot_of
+from frostline.sim.flash import ERASED, Access, MemoryFlash, PowerCut, deployed, failure_to, snapshot_of
 from frostline.testbed.process.shared_state import SharedState
 
 _Operation = Callable[[MemoryFlash], None]

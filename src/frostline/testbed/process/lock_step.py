@@ -18,19 +18,19 @@ from frostline.mote.events import MoteEvent
 from frostline.mote.link.orders import Order, Result
 from frostline.mote.ports import Flash, ReadingEvent, Refused
 from frostline.record.run_folder import RunFolder
-from frostline.testbed.backend import Receipt
-from frostline.testbed.channel import Channel
-from frostline.testbed.event_queue import EventQueue
-from frostline.testbed.flash import MemoryFlash, PowerCut
-from frostline.testbed.on_time_meter import OnTimeMeter
+from frostline.sim.backend import Receipt
+from frostline.sim.channel import Channel
+from frostline.sim.event_queue import EventQueue
+from frostline.sim.flash import MemoryFlash, PowerCut
+from frostline.sim.on_time_meter import OnTimeMeter
+from frostline.sim.scenario.resolved import ResolvedScenario
+from frostline.sim.sleeping_mesh import SleepingMesh
 from frostline.testbed.pcap import Sniffer, tap_for
 from frostline.testbed.process import wire
 from frostline.testbed.process.lock_step_process import Answer
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.packed_orders import pack_result, unpack_order
 from frostline.testbed.process.pool_backend import PoolBackend
-from frostline.testbed.scenario.resolved import ResolvedScenario
-from frostline.testbed.sim.sleeping_mesh import SleepingMesh
 
 _STEP_S = 1.0  # the most survey time that passes between looks at the wall clock
 _STEP_WALL_S = 0.05  # and the most real time, so that a live mesh near real time takes its readings promptly

@@ -22,7 +22,8 @@ from frostline.formats.limits import FLASH_BYTES
 from frostline.formats.survey import Survey
 from frostline.mote.ports import MoteFactory
 from frostline.record.mote_events import MOTE_EVENTS
-from frostline.testbed.flash import ERASED
+from frostline.sim.flash import ERASED
+from frostline.sim.scenario.resolved import Basin
 from frostline.testbed.process import machine
 from frostline.testbed.process.channel_shard import ChannelShard
 from frostline.testbed.process.flash_file import deployed_image, is_image, put_image
@@ -31,7 +32,6 @@ from frostline.testbed.process.mote_process import MoteSlot
 from frostline.testbed.process.shared_state import OFF, SharedState
 from frostline.testbed.process.wire import Address
 from frostline.testbed.process.worker import RunFailed, Worker, ending, name_of
-from frostline.testbed.scenario.resolved import Basin
 from frostline.upgrade.shape import config_in
 
 

@@ -14,7 +14,7 @@ from frostline.formats.survey import FRAME_BYTES, MoteConfig
 from frostline.mote.events import MoteEvent
 from frostline.mote.ports import MoteFactory, ReadingEvent, Refused
 from frostline.record.mote_events import take_events
-from frostline.testbed.channel import OversizedFrame
+from frostline.sim.channel import OversizedFrame
 from frostline.testbed.process import wire
 from frostline.testbed.process.flash_file import FileFlash
 from frostline.testbed.process.shared_state import SharedState

@@ -8,7 +8,7 @@ from typing import Any
 
 from frostline.record.events import BrownedOut, Finalised
 from frostline.record.state import Recorder
-from frostline.testbed.flash import ERASED, Access, MemoryFlash, Snapshot, blank, snapshot_of
+from frostline.sim.flash import ERASED, Access, MemoryFlash, Snapshot, blank, snapshot_of
 from frostline.testbed.process import flash_file, wire
 from frostline.testbed.process.lag import Lag
 from frostline.testbed.process.mote_pool import MotePool

@@ -13,9 +13,12 @@ from frostline.drone.dump import Drone
 from frostline.errors import writing
 from frostline.formats.survey import DIRECT, HOUR_S
 from frostline.mote.ports import MoteFactory
-from frostline.testbed.event_queue import EventQueue
-from frostline.testbed.meter import Meter
-from frostline.testbed.on_time_meter import OnTimeMeter
+from frostline.sim.event_queue import EventQueue
+from frostline.sim.meter import Meter
+from frostline.sim.on_time_meter import OnTimeMeter
+from frostline.sim.runner import Runner
+from frostline.sim.scenario.resolved import ResolvedScenario
+from frostline.sim.script import Script, fly_planned, new_run_folder
 from frostline.testbed.pcap import Sniffer
 from frostline.testbed.process import machine
 from frostline.testbed.process.backend import ProcessBackend
@@ -23,9 +26,6 @@ from frostline.testbed.process.lag import Lag
 from frostline.testbed.process.lock_step import LockStepBackend
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.time_scale import TimeScale
-from frostline.testbed.runner import Runner
-from frostline.testbed.scenario.resolved import ResolvedScenario
-from frostline.testbed.script import Script, fly_planned, new_run_folder
 
 _READING_BYTES_MAX = 768  # its events, its row of ledger.csv, and its part of the other files
 

@@ -17,7 +17,7 @@ from frostline.compiled import environment_of_the_source
 from frostline.formats.survey import MoteConfig
 from frostline.mote.link.timed_orders import Outcome
 from frostline.mote.ports import MoteFactory
-from frostline.testbed.bytecodes import Bytecodes
+from frostline.sim.bytecodes import Bytecodes
 from frostline.testbed.process.worker import name_of
 from frostline.testbed.traces.replayer import Replayer
 

@@ -8,7 +8,7 @@ from frostline.audit.record import DEATHS, FlightRow, planned_record
 from frostline.audit.torture.fault_schedule import Table
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.resolve import resolve_scenario
 
 
 def keeps_the_assumptions(table: Table, folder: Path) -> bool:

@@ -23,8 +23,8 @@ from frostline.csv_files import write_rows
 from frostline.formats.board import Board
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, DIRECT, PAYLOAD_BYTES, quorum_of
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.random_streams import stream
-from frostline.testbed.scenario.resolved import GradeName
+from frostline.sim.random_streams import stream
+from frostline.sim.scenario.resolved import GradeName
 
 # Motes, and k. Under half of them are a quorum, and a batch has more than one symbol, as in a real basin.
 _SIZES = ((90, 30), (90, 32), (96, 32), (100, 32), (100, 36), (110, 36), (120, 40), (150, 45))

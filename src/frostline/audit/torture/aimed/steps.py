@@ -12,9 +12,9 @@ from pathlib import Path
 from frostline.audit.torture.fault_schedule import Table
 from frostline.formats import hops, waves
 from frostline.formats.survey import HOUR_S
-from frostline.testbed.eavesdropping import kinds_in
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.sim.eavesdropping import kinds_in
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.simulator import Simulator
 
 _STEPS = (  # the kind of message with which each begins, and the kind that is then counted
     (waves.Wave, waves.Wave),  # the flood

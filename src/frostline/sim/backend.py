@@ -1,0 +1,89 @@
+"""What the `Runner` needs of whatever hosts the motes: the simulator's `Mesh`, or a `ProcessBackend`."""
+
+import random
+from collections.abc import Callable, Collection, Iterator, Sequence
+from typing import NamedTuple, Protocol
+
+from frostline.record.events import OfferOutcome
+from frostline.sim.channel import Channel
+from frostline.sim.flash import Access, MemoryFlash, Snapshot
+
+
+class Receipt(NamedTuple):
+    """What came of an offer, and when: the reading's id, or why the mote refused it."""
+
+    at_s: float
+    outcome: OfferOutcome
+    reading: str = ""
+    refusal: str = ""
+
+
+def refusal_of_stopped(at_s: float, is_destroyed: bool) -> Receipt:
+    return Receipt(at_s, "refused", refusal="it is destroyed" if is_destroyed else "it is down or frozen")
+
+
+class Backend(Protocol):
+    """It counts frames in the meter that it was given, and adds `Finalised` events to the record.
+
+    A backend may have only some of the basin's motes, and then ignores the others.
+    """
+
+    def now_s(self) -> float: ...
+
+    def advance(self, stop_s: float, next_s: float) -> float:
+        """Let time pass, and return the time reached. The clock must halt at `stop_s`.
+
+        The runner has something to do at `next_s`, and does it as soon as this returns.
+        """
+
+    def submit(self, mote: int, payload: bytes, done: Callable[[Receipt], None]) -> None:
+        """Offer a reading. `done` is called once, now or during a later `advance`."""
+
+    def exchange(
+        self, motes: Sequence[int], request_for: Callable[[int], bytes]
+    ) -> Iterator[tuple[int, bytes]]:
+        """Hand each running mote a frame from the drone, and yield the replies."""
+
+    def read_meters(self) -> None:
+        """Bring the meter up to date."""
+
+    def flash_bytes(self, mote: int) -> int: ...
+
+    def open_hour(self, low_motes: set[int], check_battery: Callable[[int], None]) -> None:
+        """For this hour, call `check_battery` whenever one of `low_motes` may have spent energy."""
+
+    # Every kind of fault is made of the calls below.
+
+    def stop(self, motes: Collection[int]) -> None:
+        """They keep their RAM, but neither run nor hear."""
+
+    def start(self, motes: Collection[int]) -> None:
+        """They run on, or boot if they lost their RAM."""
+
+    def power_off(self, motes: Collection[int], rng: random.Random) -> None:
+        """Stopped motes lose their RAM, and any write that was not synced."""
+
+    def destroy(self, motes: Collection[int]) -> None:
+        """Stopped motes are gone for good."""
+
+    def arm_power_cut(self, mote: int, operations: int, rng: random.Random) -> None:
+        """The mote's power fails during that flash operation from now, 1 being the next."""
+
+    def save_flash(self, motes: Collection[int], label: str) -> None: ...
+
+    def saved_flash(self, mote: int, label: str) -> Snapshot:
+        """Blank if there is no such copy."""
+
+    def restore_flash(self, motes: Collection[int], label: str | None) -> None:
+        """Put back what was saved under this label. With no such copy, the flash is blank."""
+
+    def corrupt_flash(self, motes: Collection[int], damage: Callable[[MemoryFlash], None]) -> None:
+        """Do that to each mote's flash in turn, whether the mote runs or not."""
+
+    def fail_flash(self, motes: Collection[int], access: Access, chance: float) -> None:
+        """Each such call fails with this chance from now on."""
+
+    def skew(self, motes: Collection[int], jump_s: float) -> None: ...
+
+    def change_channel(self, change: Callable[[Channel], None]) -> None:
+        """`change` is a `ChannelChange`, because the channel may be shared out among processes."""

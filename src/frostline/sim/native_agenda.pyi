@@ -1,0 +1,1 @@
+from frostline.sim.agenda import Agenda as Agenda

@@ -1,0 +1,197 @@
+"""A scenario with nothing left open: its files have been read, and its random choices made.
+
+`resolve` makes one. It is plain data that pickles, and needs no heavy library.
+Times are survey seconds. Each purpose draws from a stream of its own, so a run that stops early is a prefix
+of the whole one, and adding a flight moves no mote.
+"""
+
+from bisect import bisect_right
+from collections.abc import Container
+from dataclasses import dataclass, field, replace
+from math import ceil
+from typing import Literal
+
+from frostline.errors import UserError
+from frostline.formats.board import Board
+from frostline.formats.survey import (
+    DEFAULT_HOLDERS,
+    DEFAULT_WINDOW_HOURS,
+    DIRECT,
+    FLASH_BYTES,
+    HOUR_S,
+    PAYLOAD_BYTES,
+    Survey,
+    quorum_of,
+)
+from frostline.geo.geography import UNKNOWN, Geography
+from frostline.mote.link_layers.table import DEFAULT_SLEEPING, LINK_LAYERS
+from frostline.mote.settings import shaped, shaped_to_grow
+from frostline.record.ledger import Offer
+from frostline.sim.faults import Fault
+from frostline.sim.random_streams import stream
+
+GOOD_DELIVERY = 0.5  # promise 7 counts a link that delivers so much both ways
+
+GradeName = Literal["rough", "harsh"]  # of shadowed links
+Links = list[list[tuple[int, float]]]  # by sender: (receiver, chance of delivery)
+
+
+def choose_link_layer(radio: str | None, link_layer: str | None, usual: str = DIRECT) -> str:
+    """The one named; or else `usual`, if it runs on that radio; or else that radio's default."""
+    if link_layer and link_layer not in LINK_LAYERS:
+        raise UserError(f"unknown link layer {link_layer!r}; use one of {', '.join(LINK_LAYERS)}")
+    if link_layer and radio and (radio == "ideal") != (link_layer == DIRECT):
+        raise UserError(f"the {radio} radio has no link layer {link_layer!r}; name only the link layer")
+    if radio and not link_layer and (radio == "ideal") != (usual == DIRECT):
+        return DIRECT if radio == "ideal" else DEFAULT_SLEEPING
+    return link_layer or usual
+
+
+def by_pair(links: Links) -> dict[tuple[int, int], float]:
+    """The chance of delivery, by sender and receiver."""
+    return {(sender, receiver): share for sender, out in enumerate(links) for receiver, share in out}
+
+
+@dataclass(frozen=True, slots=True)
+class Basin:
+    """Every list is indexed by mote."""
+
+    positions_m: list[tuple[float, float]]
+    batteries_j: list[float]
+    links: Links
+    geography: Geography = UNKNOWN
+
+    def __len__(self) -> int:
+        return len(self.positions_m)
+
+    def add_beside(self, old: int, battery_j: float) -> None:
+        """One more mote in the same place, which has the same links and a perfect one to the old mote."""
+        new = len(self)
+        self.positions_m.append(self.positions_m[old])
+        self.batteries_j.append(battery_j)
+        for out in self.links:
+            out += [(new, delivery) for receiver, delivery in out if receiver == old]
+        self.links.append([*self.links[old], (old, 1.0)])
+        self.links[old].append((new, 1.0))
+
+
+@dataclass(frozen=True, slots=True)
+class FlightPlan:
+    """`number` counts in order of time. `motes` are those flown over, able to answer or not."""
+
+    number: int
+    at_s: float
+    motes: tuple[int, ...]
+    roll_call: bool
+    retire: tuple[int, ...] = ()  # the operator's word before it
+    briefs: tuple[int, ...] | None = None  # the drone falls after handing the outcome to these alone
+    new_key: bool = False  # it hands out a new mesh key
+
+
+@dataclass(frozen=True, slots=True)
+class ResolvedScenario:
+    """Faults and flights are in order of time. At one instant come faults, then offers, then flights."""
+
+    name: str
+    seed: int
+    hours: float
+    readings_per_hour: int
+    basin: Basin
+    faults: list[Fault] = field(default_factory=list)
+    flights: list[FlightPlan] = field(default_factory=list)
+    traffic: dict[int, list[Offer]] | None = None  # by hour; None draws k offers an hour
+    window_hours: int = DEFAULT_WINDOW_HOURS
+    chosen_quorum: int | None = None
+    holders: int = DEFAULT_HOLDERS
+    link_layer: str = DIRECT  # any other runs on a radio that sleeps
+    added_at_s: tuple[float, ...] = ()  # of each mote that comes later. They are the last of the basin
+    depths_m: tuple[float, ...] = ()
+    start_unix_s: int | None = None  # the date of hour 0
+    board: Board | None = None  # if that radio is the board
+    may_grow: bool = False  # its batches are those of real devices, even if no mote is added
+    flash_bytes: int = FLASH_BYTES
+    record_bytes: int = PAYLOAD_BYTES  # the rest of a drawn payload is zeros
+
+    def on_radio(self, radio: str | None, link_layer: str | None = None) -> "ResolvedScenario":
+        """The same season on another radio or link layer. None leaves either as it is."""
+        link_layer = choose_link_layer(radio, link_layer, self.link_layer)
+        is_board = radio == "board" if radio else self.board is not None and link_layer != DIRECT
+        return replace(self, link_layer=link_layer, board=(self.board or Board()) if is_board else None)
+
+    def require_no_upkeep(self, setting: str) -> None:
+        """A `setting` that can be resumed keeps no record of added motes or of keys."""
+        if self.added_at_s or any(flight.new_key for flight in self.flights):
+            raise UserError(
+                f"{setting} cannot add motes or change the key, as {self.name!r} does; "
+                "play it with `frostline run` or `frostline sim`"
+            )
+
+    def require_ideal_radio(self, setting: str, mend: str = 'set model = "ideal" under [radio]') -> None:
+        """The cc2420 radio must hold the clock, so a `setting` that follows the wall clock cannot have it."""
+        if self.link_layer != DIRECT:
+            raise UserError(
+                f"{setting} cannot use the cc2420 radio that {self.name!r} asks for; "
+                f"{mend}, or play it with `frostline run` or `frostline sim`"
+            )
+
+    @property
+    def quorum(self) -> int:
+        return self.chosen_quorum or quorum_of(self.readings_per_hour)
+
+    def survey(self, protocol: str, master_key: bytes) -> Survey:
+        settings = self.window_hours, self.chosen_quorum, self.holders, self.link_layer
+        survey = Survey(
+            self.name,
+            self.deployed,
+            self.readings_per_hour,
+            protocol,
+            master_key,
+            *settings,
+            flash_bytes=self.flash_bytes,
+            record_bytes=self.record_bytes,
+        )
+        survey = replace(
+            survey, added=len(self.added_at_s), depths_m=self.depths_m, testbed_start_unix_s=self.start_unix_s
+        )
+        return shaped_to_grow(survey) if survey.added or self.may_grow else shaped(survey)
+
+    @property
+    def deployed(self) -> int:
+        return len(self.basin) - len(self.added_at_s)
+
+    def last_hour(self, stop_at: float | None) -> float:
+        """Where a run ends that was asked to stop early, or not."""
+        return self.hours if stop_at is None else min(stop_at, self.hours)
+
+    def fully_loaded(self) -> "ResolvedScenario":
+        """With k drawn offers in every hour, even if fewer motes are left to make them."""
+        destroyed = {mote for fault in self.faults if fault.is_fatal for mote in fault.motes}
+        if self.traffic is not None or self.readings_per_hour <= self.deployed - len(destroyed):
+            return self
+        hours = range(ceil(self.hours))
+        return replace(self, traffic={hour: self.offers_in(hour, is_full=True) for hour in hours})
+
+    def offers_in(self, hour: int, drained: Container[int] = (), is_full: bool = False) -> list[Offer]:
+        """One hour's offers in order of time. Drawn ones go to motes that are alive as the hour begins,
+        and unless it `is_full`, to none twice."""
+        if self.traffic is not None:
+            return self.traffic.get(hour, [])
+        start_s = hour * HOUR_S
+        destroyed = {
+            mote for fault in self.faults if fault.is_fatal and fault.at_s <= start_s for mote in fault.motes
+        }
+        placed = self.deployed + bisect_right(self.added_at_s, start_s)
+        living = [mote for mote in range(placed) if mote not in destroyed and mote not in drained]
+        rng = stream(self.seed, "offers", hour)
+        each, more = divmod(self.readings_per_hour, len(living) or 1)
+        sources = rng.sample(living, len(living) if each else more)
+        if each and is_full:
+            sources = sources * each + sources[:more]
+        return sorted(
+            Offer(
+                start_s + rng.random() * HOUR_S,
+                mote,
+                rng.randbytes(self.record_bytes).ljust(PAYLOAD_BYTES, b"\0"),
+            )
+            for mote in sources
+        )

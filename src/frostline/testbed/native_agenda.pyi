@@ -1,1 +1,0 @@
-from frostline.testbed.agenda import Agenda as Agenda
