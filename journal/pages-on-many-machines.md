@@ -15,3 +15,6 @@ The answer is yes if:
 - no machine that lost power comes back without a reading that it had accepted, or a codeword on which a seal counted.
 
 The payloads are random, and the traffic is uneven among the motes and within the hour (`benchmarks/uneven_traffic.py`). Rehearsals on one machine will give the fewest machines, and the pace.
+
+A short trial on three small machines comes first, for what no rehearsal on one can show while there is still time to mend it. Does a round whose motes wait 0.1 survey seconds for an answer, which is
+under a real millisecond, survive a real network's round trip? Do the hosts' motes, and the device's daemon, come back whole from a real loss of power? And would the check notice if they did not?
