@@ -1,0 +1,60 @@
+"""A mote whose boot one flight has cleared must stay `current` while nothing more befalls its flash."""
+
+import pytest
+
+from frostline.csv_files import rows_of
+from tests.support.desk import Desk
+from tests.support.known import known_bug, promised
+
+REBOOTED = 0
+
+
+def state_in_a_flight(desk):
+    desk.fly()
+    visits = rows_of(desk.folder / "drone/visits.csv")
+    return [row["state"] for row in visits if int(row["mote"]) == REBOOTED][-1]
+
+
+def miss_a_page(desk):
+    desk.apart = {REBOOTED}
+    desk.seal(1)
+    desk.apart = set()
+    desk.seal(REBOOTED)
+
+
+@pytest.fixture
+def desk(tmp_path, monkeypatch):
+    desk = Desk(tmp_path, monkeypatch)
+    desk.provision()
+    desk.start(*range(6))
+    for _ in range(3):
+        desk.seal(1)
+    desk.kill(REBOOTED)
+    desk.start(REBOOTED)
+    return desk
+
+
+def test_after_it_has_missed_a_later_page(desk):
+    desk.seal(REBOOTED)
+    assert state_in_a_flight(desk) == "current"
+    miss_a_page(desk)
+    assert state_in_a_flight(desk) == "current"
+
+
+@known_bug("A33")
+def test_after_it_has_missed_the_first_page_since_its_boot(desk):
+    assert state_in_a_flight(desk) == "current"
+    miss_a_page(desk)
+    with promised():
+        assert state_in_a_flight(desk) == "current"
+
+
+@known_bug("A33")
+def test_after_the_motes_that_cleared_it_have_died(desk):
+    for _ in range(3):
+        desk.seal(REBOOTED)
+    assert state_in_a_flight(desk) == "current"
+    desk.kill(3, 4, 5)
+    desk.wait(60)
+    with promised():
+        assert state_in_a_flight(desk) == "current"
