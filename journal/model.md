@@ -1,7 +1,7 @@
 # A model of standing
 
 **The problem.** A thousand seeds of the torture had missed `rejoin-complete` and `half-roll-call`, which need only four motes and about ten events in the right order.
-The rules that replaced the old ones came with a proof, but so had the old. [The model](../model/README.md) tries every order.
+The rules that replaced the old ones came with a proof, but so had the old. The model, now [frozen with the tree round](../rivals/README.md#the-tree-round), tries every order.
 
 ## What it found
 The new rules were attacked while they were written. Three holes were closed, and each is now a mutant that must be caught.

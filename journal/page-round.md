@@ -36,7 +36,7 @@ R is the roster's size, Q the quorum, and n the number of places. A turn's *reac
    | all with `HOLDS` are as many as `fewest_holders` asks | promise 1 |
    | members with `SURE` are over R / 2 | closing a roster |
 8. **A source seals** a reading only on a *receipt* for it in a page, and the news that this page has sealed. A receipt is the source's place and 6 bytes of MAC over the page's name and the reading, as it lies in a batch that an authentic offer has brought.
-9. **No share is ever known to be useless,** since any owner may count its page later. It is kept as a sealed one is.
+9. **No share is ever known to be useless,** since any owner may count its page later. It is kept as a sealed one is. As built, only its own owner counts a page, so one that it gives up never seals.
 
 ## A mote in a wave
 | state | it leaves when | for |
@@ -303,6 +303,23 @@ votes in overlapping waves, a vote with no echo, `complete` after all have resta
 
 They leave out time, progress and frames, so **no rule from 10 on is checked,** but for the echo. A blind set is too few different rows, with one unlucky mote for chance. Promise 1's holders are only in the tally's tests.
 Each model takes the others' results as given. No search has twins with rosters, or verdicts with either.
+
+### Brought up to the code
+The round was repaired many times after these searches. A reader who had written none of it then read `mote/pages/` against the proof, and found no breach of rules 1 to 9. The models had fallen behind in these ways:
+
+| the code had gained | the model that has it now | holds, in states | mutants caught |
+| --- | --- | --: | --: |
+| numbered reports that overtake each other; a relay that reboots and is called back; the parent's `life`; all said again | `reports.pml`: 3 reports a nonce with a reboot, 5 without, and 2 with twins or a second wave | 12,227,466 | 8 |
+| a reading that seals in two pages, a flag that fails or goes back | `source.pml`: 4 readings in one segment | 19,001 | 5 |
+| a page that its owner gives up, for which the drone then excuses a mote | `pages-given-up` | 243,790 | 1 |
+| a cap on the echoes, and a turn that is taken for a share which the flash refuses | `order-few-echoes-and-failed-writes` | 216,377 | 1 |
+| a helper that keeps a message across a change of key | `keys.pml` | 5,182,622 | 1 |
+
+Retirements and the fourth assumption were only in the tree round's model, which is now frozen. So `pages.pml` has gained both (3,167,496 states). It has four motes and two roll calls at most, where that one had five, or three.
+
+Two searches show what the real rules allow, and the proof's words on twins are to be read with them:
+- **Twins whose relay reboots may count in that wave.** Their two `HERE`s die with it, and only their votes are said again (`reports-limit-a-twins-here-dies-with-a-relay`). One report that is lost does the same. It is the open case of a twin that the wave does not hear. To say `HERE` again would double every sound mote of that branch (`reports-mutant-here-is-said-again`).
+- **A `life` has seven bits.** So once in 128 reboots a relay takes a report that its last life had passed on, and doubles a sound mote (`reports-limit-two-lives-are-alike`). That costs a vote. It disowns the mote only if it happens in two turns running.
 
 ## What was measured
 **Sets.** One report from each mote of a rough basin of 3,000, over five trees of least expected tries, with `Marks` itself:

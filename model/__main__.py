@@ -11,10 +11,8 @@ from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import NamedTuple
 
-from model.configurations import CONFIGURATIONS, Configuration
-from model.page_searches import PAGE_SEARCHES
+from model.searches import SEARCHES, Configuration
 
-_SEARCHES = (*CONFIGURATIONS, *PAGE_SEARCHES)
 _SOURCES = Path(__file__).parent
 _MEMORY_MB_MAX = 6000  # for one search
 _DEPTH_MAX = 2_000_000
@@ -84,11 +82,11 @@ def main() -> int:
     arguments = parser.parse_args()
     patterns = arguments.names or ["*"]
     for pattern in patterns:
-        if not any(fnmatchcase(each.name, pattern) for each in _SEARCHES):
+        if not any(fnmatchcase(each.name, pattern) for each in SEARCHES):
             parser.error(f"no search is called {pattern}")
     if not (shutil.which("spin") and shutil.which("cc")):
         sys.exit("The model needs Spin and a C compiler. On Debian or Ubuntu: apt-get install spin gcc")
-    chosen = [each for each in _SEARCHES if any(fnmatchcase(each.name, pattern) for pattern in patterns)]
+    chosen = [each for each in SEARCHES if any(fnmatchcase(each.name, pattern) for pattern in patterns)]
 
     def report(configuration: Configuration) -> bool:
         complaint, states, took_s = search(configuration, arguments.out)

@@ -2,7 +2,7 @@
  *
  * The thief has a mote, and so the first key and any that the drone gives that mote. With a key it can forge
  * any roster, and any message of a round. It can also hold back a grant, and repeat it, within its visit.
- * As in world.pml no step is ever forced, so the drone may fall anywhere and a mote may sleep through anything.
+ * No step is ever forced, so the drone may fall anywhere and a mote may sleep through anything.
  */
 
 #define MOTES 2         /* honest ones; only the first is wiped or rolled back, or has its grants held back */
@@ -21,6 +21,7 @@ typedef Mote {
     Flash flash;
     /* RAM */
     bit is_misled;          /* in its round, by the thief or by a mote that was */
+    bit is_helping;         /* it holds a message of theirs for a neighbour, and will sign it anew */
     bit is_visited;
     bit is_as_visit_found_it;   /* its roster */
     /* The grant that is on the air for it, if the epoch is not 0. */
@@ -71,6 +72,9 @@ inline use_next(m) {
 #ifndef MUTANT_STAYS_IN_ITS_ROUND
     M.is_misled = false;
 #endif
+#ifndef MUTANT_HELPER_KEEPS_A_MESSAGE
+    M.is_helping = false;
+#endif
     F.used = F.next
 }
 
@@ -99,6 +103,7 @@ inline end_visit(m) {
 
 inline boot(m) {
     M.is_misled = false;
+    M.is_helping = false;
     end_visit(m)
 }
 
@@ -129,11 +134,13 @@ active [MOTES] proctype AtMote() {
     :: d_step { OTHER.flash.used == F.used && TAKES_ROSTERS && F.version < OTHER.flash.version ->
         INSTALL(OTHER.flash.version, OTHER.flash.is_false) }
     :: d_step { OTHER.flash.used == F.used && OTHER.is_misled -> M.is_misled = true }
+    :: d_step { OTHER.flash.used == F.used && OTHER.is_helping -> M.is_misled = true }
     :: M.is_misled = false      /* its round ends */
     /* The thief */
     :: FORGE(1)
     :: FORGE(2)
     :: d_step { IS_STOLEN(F.used) -> printf("the thief misleads %d in a round\n", m); M.is_misled = true }
+    :: d_step { m > 0 && IS_STOLEN(F.used) -> printf("%d takes a message to pass on\n", m); M.is_helping = true }
     /* Faults */
     :: d_step { boot(m) }
     :: d_step { m == 0 -> printf("0 is wiped\n"); F.used = 0; F.next = 0; F.version = 0; F.is_false = 0; boot(m) }

@@ -21,6 +21,13 @@
 #define VISITS 0
 #endif
 
+#ifndef ECHOES /* reports at which the relay notes its child. A later one echoes what the last of those did */
+#define ECHOES 2
+#endif
+#ifndef FAILS /* the flash may refuse a share for which the mote has taken its turn */
+#define FAILS 0
+#endif
+
 #define BIT(n) (1 << (n))
 #define HAS(set, n) (((set) >> (n)) & 1)
 #define NONE 7
@@ -70,6 +77,8 @@ hidden byte i;
 #endif
 #ifdef MUTANT_ECHO_HAS_NO_NUMBER
 #define EARLY_CHILD(w) (IS_ECHOED(w, 1) || IS_ECHOED(w, 2) -> wave[w].child : 0)
+#elif ECHOES == 1
+#define EARLY_CHILD(w) (IS_ECHOED(w, 1) || IS_ECHOED(w, 2) -> wave[w].child_at_1 : 0)
 #else
 #define EARLY_CHILD(w) (IS_ECHOED(w, 1) -> wave[w].child_at_1 : (IS_ECHOED(w, 2) -> wave[w].child_at_2 : 0))
 #endif
@@ -110,10 +119,14 @@ inline vote(w) {
     assert(IS_EARLY(w));
 #endif
     latest = W.called;
+    has_voted_since_visit = was_visited;
+    take_turn(w)
+}
+
+inline take_turn(w) {
     last = w;
     visits_before_call = VISITS_THEN(w);
     visits_before_vote = visits;
-    has_voted_since_visit = was_visited;
     W.is_joined = 0;
     for (i : 0 .. WAVES - 1) { wave[i].has_voted_since = wave[i].is_joined }
     skip
@@ -147,8 +160,11 @@ inline join_relay(w) {
 
 inline report(w) {
     W.numbered++;
+#ifdef MUTANT_LAST_ECHO_IS_NOTED_AGAIN
+    W.child_at_1 = W.child;
+#endif
     W.child_at_1 = (W.numbered == 1 -> W.child : W.child_at_1);
-    W.child_at_2 = (W.numbered == 2 -> W.child : 0);
+    W.child_at_2 = (W.numbered == 2 && ECHOES > 1 -> W.child : 0);
     W.reports = W.reports | BIT(REPORT(W.relay_joins, W.numbered) - 1)
 }
 
@@ -164,7 +180,8 @@ inline report(w) {
     :: d_step { !wave[w].called -> call(w, 0) } \
     :: d_step { !wave[w].called -> call(w, called_waves) } \
     :: d_step { wave[w].called && EARLY_CHILD(w) -> wave[w].offers = wave[w].offers | BIT(EARLY_CHILD(w)) } \
-    :: d_step { wave[w].is_joined && IS_IN_ORDER(w) -> vote(w) }
+    :: d_step { wave[w].is_joined && IS_IN_ORDER(w) -> vote(w) } \
+    :: d_step { FAILS && wave[w].is_joined && IS_IN_ORDER(w) -> take_turn(w) }
 
 init {
     do

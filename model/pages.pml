@@ -4,11 +4,13 @@
  * mote's own row is its number. With CHANCE, one mote's seeded weights are of no use, which the bound allows
  * for.
  *
- * A tally belongs to one owner, one page and one roster, and is never given up: its owner may be paused for any
- * time, or die, and another may count the same page. A vote stays on the air for ever. The seal's test only
- * gains by more votes, so a tally is simply all that were cast for it. sets.pml has their way to the owner.
+ * A tally belongs to one owner, one page and one roster, and its owner may be paused for any time. The code
+ * begins a second tally of a page only under a new roster, and ends the first. Here both go on, under any rosters,
+ * which only allows more. A vote stays on the air for ever. The seal's test only gains by more votes, so a tally
+ * is simply all that were cast for it. sets.pml and reports.pml have their way to the owner.
  *
- * A rollback here loses shares and keeps the roster. One that loses a roster is the fourth assumption.
+ * A rollback here loses shares and keeps the roster. With RELAPSES it may lose that too, which the fourth
+ * assumption rules out.
  */
 
 #ifndef QUORUM
@@ -35,6 +37,15 @@
 #ifndef ADDED /* so many are not on the first roster */
 #define ADDED 0
 #endif
+#ifndef RELAPSES
+#define RELAPSES 0
+#endif
+#ifndef RETIREMENTS
+#define RETIREMENTS 0
+#endif
+#ifndef GIVES_UP /* an owner may say that its page will never seal. Only with one roster */
+#define GIVES_UP 0
+#endif
 #ifndef CHANCE
 #define CHANCE 0
 #endif
@@ -60,11 +71,11 @@ byte need[PAGES]; /* 0 until the page is closed */
 byte name[PAGES];
 byte with_reading;
 byte tallies, page_of[TALLIES], roster_of[TALLIES], holds[TALLIES], sure[TALLIES];
-byte sealed_names, sealed_pages;
+byte sealed_names, sealed_pages, given_up;
 
 /* The source, and the drone */
 bit is_accepted, is_sealed;
-byte newest, members[ROLL_CALLS + 1], told[MOTES];
+byte newest, members[ROLL_CALLS + 1], told[MOTES], retired;
 
 /* What the promise is about: the motes that have lost nothing since the reading was accepted, and are on every
  * roster that was not closed by then. */
@@ -73,9 +84,8 @@ byte counting;
 byte choice;
 hidden byte i, j, k, rows, votes, sure_votes, blind, decodes;
 
-#define IS_CLOSED(v) \
-    (2 * SIZE(members[v] & ((told[0] <= v) | (told[1] <= v) << 1 | (told[2] <= v) << 2 | (told[3] <= v) << 3)) \
-     <= SIZE(members[v]))
+#define STILL_ON(v) ((told[0] <= v) | (told[1] <= v) << 1 | (told[2] <= v) << 2 | (told[3] <= v) << 3)
+#define IS_CLOSED(v) (2 * SIZE(members[v] & ~retired & STILL_ON(v)) <= SIZE(members[v]))
 
 inline check() {
     if
@@ -102,7 +112,7 @@ inline check() {
 
 inline accept() {
     is_accepted = 1;
-    counting = ALL;
+    counting = ALL & ~retired;
     for (i : 0 .. newest) { counting = counting & (IS_CLOSED(i) -> ALL : members[i]) }
     printf("the reading is accepted\n")
 }
@@ -168,8 +178,10 @@ inline store(m, p) {
 
 #ifdef MUTANT_VOTES_UNDER_AN_OLD_ROSTER
 #define MAY_VOTE(m, t) true
-#else
+#elif defined(LIMIT_RETIRED_MOTES_SPEAK)
 #define MAY_VOTE(m, t) (version[m] <= roster_of[t])
+#else
+#define MAY_VOTE(m, t) (version[m] <= roster_of[t] && !HAS(retired, m))
 #endif
 
 inline vote(m, t) {
@@ -177,6 +189,12 @@ inline vote(m, t) {
     sure[t] = sure[t] | (BIT(m) & ~in_doubt);
     printf("mote %d votes in tally %d\n", m, t)
 }
+
+#ifdef MUTANT_COUNTS_AFTER_GIVING_UP
+#define IS_COUNTED(p) true
+#else
+#define IS_COUNTED(p) (!HAS(given_up, p))
+#endif
 
 inline decide(t) {
     votes = holds[t];
@@ -215,7 +233,7 @@ inline decide(t) {
     k = (k -> k - 1 : 0);
 #endif
     if
-    :: k + blind < QUORUM && 2 * SIZE(j & sure_votes) > SIZE(j) ->
+    :: k + blind < QUORUM && 2 * SIZE(j & sure_votes) > SIZE(j) && IS_COUNTED(page_of[t]) ->
         sealed_names = sealed_names | BIT(name[page_of[t]]);
         sealed_pages = sealed_pages | BIT(page_of[t]);
         printf("tally %d seals page %d under roster %d\n", t, page_of[t], roster_of[t]);
@@ -256,7 +274,8 @@ inline lose(m) {
 inline call_roll() {
     select (choice : 1 .. ALL);
     if
-    :: SIZE(choice) >= QUORUM && 2 * SIZE(choice & members[newest]) > SIZE(members[newest]) ->
+    :: SIZE(choice) >= QUORUM && !(choice & retired) &&
+       2 * SIZE(choice & members[newest]) > SIZE(members[newest] & ~retired) ->
         newest++;
         members[newest] = choice;
         counting = counting & choice;
@@ -288,6 +307,9 @@ inline adopt(m) {
 #define MAY_DROP(m, p) false
 #endif
 
+/* The drone counts a mote again that has every page which may have sealed (drone/runs.py). */
+#define IS_NOT_OWED(m, p) (!need[p] || HAS(given_up, p) || HAS(synced[p], m))
+
 #define WITH_PAGE(m, p) \
     :: atomic { p < PAGES && MAY_STORE(m, p) -> store(m, p); d_step { check() } } \
     :: d_step { p < PAGES && row[AT(m, p)] && !HAS(synced[p], m) -> synced[p] = synced[p] | BIT(m) } \
@@ -302,12 +324,19 @@ inline adopt(m) {
     :: d_step { HAS(in_doubt, m) && version[m] == newest -> in_doubt = in_doubt & ~BIT(m) } \
     :: d_step { CRASHES && m < FAULTY -> printf("mote %d crashes\n", m); crash(m); check() } \
     :: d_step { m < FAULTY -> printf("mote %d rolls back\n", m); lose(m) } \
+    :: d_step { RELAPSES && m < FAULTY && version[m] -> printf("mote %d relapses\n", m); lose(m); version[m]-- } \
+    :: d_step { SIZE(retired) < RETIREMENTS && !HAS(retired, m) -> printf("mote %d is retired\n", m); \
+                retired = retired | BIT(m); counting = counting & ~retired } \
+    :: d_step { GIVES_UP && is_accepted && !HAS(counting, m) && IS_NOT_OWED(m, 0) && IS_NOT_OWED(m, PAGES - 1) -> \
+                printf("mote %d counts again\n", m); counting = counting | BIT(m); check() } \
     :: d_step { WIPES && m < FAULTY -> printf("mote %d is wiped\n", m); lose(m); version[m] = 0; \
                 in_doubt = in_doubt | BIT(m) }
 
 #define PAGE(p) \
     :: atomic { !need[p] && (is_accepted || p > 0) -> close(p) } \
     :: atomic { need[p] && tallies < TALLIES -> open_tally(p) } \
+    :: d_step { GIVES_UP && need[p] && !HAS(sealed_pages, p) -> printf("page %d is given up\n", p); \
+                given_up = given_up | BIT(p) } \
     :: d_step { !is_sealed && HAS_RECEIPT(p) && HAS(sealed_names, name[p]) -> \
                 is_sealed = 1; printf("the source seals by page %d\n", p); check() }
 

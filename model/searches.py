@@ -1,8 +1,16 @@
-"""The searches of the round of pages, and of verdicts from runs. Each model has its bounds."""
+"""What is searched, and what each search must find. Each model explains its bounds."""
 
-from model.configurations import FALSE_COMPLETE, Configuration
+from typing import NamedTuple
 
-_BLIND = "cannot decode"
+
+class Configuration(NamedTuple):
+    """One search. If it `finds` a trail, the shortest must show the patterns of `story`, in order."""
+
+    name: str
+    macros: str
+    finds: bool
+    source: str
+    story: tuple[str, ...] = ()
 
 
 def _holds(source: str, name: str, macros: str) -> Configuration:
@@ -10,7 +18,7 @@ def _holds(source: str, name: str, macros: str) -> Configuration:
 
 
 def _finds(source: str, name: str, macros: str, *story: str) -> Configuration:
-    """The name is that of the macro which breaks a rule, or states a goal."""
+    """The name is that of the macro which breaks a rule, or states a goal or a limit."""
     macros += " " + name.upper().replace("-", "_")
     return Configuration(f"{source}-{name}", macros, finds=True, story=story, source=f"{source}.pml")
 
@@ -24,9 +32,19 @@ _WIPES = "ROLL_CALLS=1 ADDED=2 NEED_MAX=1 TALLIES=1 FAULTY=2"
 _MORE_WIPES = "ROLL_CALLS=2 ADDED=1 NEED_MAX=1 TALLIES=1 FAULTY=1"
 _TWINS = "TWIN=1 DEVICES=5 REBOOTS=1 WAVES=2"
 _CARRIED = "FAULTY=2 CARRIES=1"
-_DISORDER = "out of order"
+_RETIRED = "ROLL_CALLS=1 RETIREMENTS=2 ADDED=2 NEED_MAX=1 TALLIES=1"
+_GIVEN_UP = "GIVES_UP=1 PAGES=2 TALLIES=1 FAULTY=1"
+_RELAPSES = "RELAPSES=1 NEED_MAX=1 TALLIES=1"
+_FEW_ECHOES = "ECHOES=1 FAILS=1 VISITS=1 JOINS=1"
 
-PAGE_SEARCHES = (
+_BLIND = "cannot decode"
+_DISORDER = "out of order"
+_DOUBLED = "a sound mote is doubled"
+_VOTE_LOST = "neither had nor awaited"
+_HIDDEN = "a pending reading is hidden"
+_FALSE_COMPLETE = "`complete` is false"
+
+SEARCHES = (
     _holds("pages", "overlap-and-a-roll-call", "PAGES=2 ROLL_CALLS=1 NEED_MAX=1"),
     _holds("pages", "overlap-and-faults", "PAGES=2 FAULTY=1"),
     _holds("pages", "late-and-faults", "ROLL_CALLS=1 FAULTY=1"),
@@ -38,6 +56,26 @@ PAGE_SEARCHES = (
     _holds("pages", "chance", _CHANCE),
     _holds("pages", "rosters", _ROSTERS),
     _holds("pages", "wipes", _WIPES),
+    _holds("pages", "retirements", "ROLL_CALLS=1 RETIREMENTS=2 TALLIES=1"),
+    _holds("pages", "replacement", _RETIRED),
+    _holds("pages", "given-up", _GIVEN_UP),
+    _holds("pages", "relapses-and-a-roll-call", f"{_RELAPSES} ROLL_CALLS=1 FAULTY=4 WIPES=0"),
+    _finds(
+        "pages",
+        "limit-relapse-and-two-roll-calls",
+        f"{_RELAPSES} ROLL_CALLS=2 FAULTY=1 WIPES=0",
+        "relapses",
+        _BLIND,
+    ),
+    _finds(
+        "pages",
+        "limit-relapse-and-added-motes",
+        f"{_RELAPSES} ROLL_CALLS=1 FAULTY=2 ADDED=2",
+        "relapses",
+        _BLIND,
+    ),
+    _finds("pages", "limit-retired-motes-speak", _RETIRED, "is retired", _BLIND),
+    _finds("pages", "mutant-counts-after-giving-up", _GIVEN_UP, "is given up", "counts again", _BLIND),
     _finds("pages", "mutant-one-vote-fewer", _LATE, _BLIND),
     _finds("pages", "mutant-vote-before-sync", _FAULTS, "crashes", _BLIND),
     _finds("pages", "mutant-siblings-share", _LATE, "a copy", _BLIND),
@@ -69,9 +107,35 @@ PAGE_SEARCHES = (
     _finds("sets", "mutant-doubled-is-counted", _TWINS, "twins are counted"),
     _finds("sets", "mutant-new-wave-keeps-doubled-votes", _TWINS, "another wave", "twins are counted"),
     _finds("sets", "goal-a-rebooted-mote-counts-again", "REBOOTS=1 WAVES=2", "reboots", "another wave"),
+    _holds("reports", "a-reboot", ""),
+    _holds("reports", "five-reports", "REPORTS=5 REBOOTS=0"),
+    _holds("reports", "twins-and-a-reboot", "TWIN=1 REPORTS=2"),
+    _holds("reports", "a-repeat", "REPEATS=1 REPORTS=2"),
+    _finds("reports", "mutant-report-names-no-life", "", "reboots", _DOUBLED),
+    _finds("reports", "mutant-report-names-no-repeat", "REPEATS=1 REPORTS=2", "floods again", _DOUBLED),
+    _finds("reports", "mutant-any-report-but-the-last-is-new", "", _DOUBLED),
+    _finds("reports", "mutant-all-since-the-first-are-awaited", "", _DOUBLED),
+    _finds("reports", "mutant-overtaken-report-stays-awaited", "", _DOUBLED),
+    _finds("reports", "mutant-here-is-said-again", "", _DOUBLED),
+    _finds("reports", "mutant-overtaken-reports-are-dropped", "", _VOTE_LOST),
+    _finds("reports", "mutant-new-life-is-told-only-news", "", "another life", _VOTE_LOST),
+    _finds("reports", "goal-an-overtaken-vote-counts", "", "report 2 .* is taken", "report 1 .* is taken"),
+    _finds("reports", "goal-a-vote-outlives-its-relay", "", "reboots", "another life"),
+    _finds("reports", "limit-two-lives-are-alike", "", "reboots", _DOUBLED),
+    _finds("reports", "limit-a-twins-here-dies-with-a-relay", "TWIN=1 REPORTS=2", "reboots"),
+    _holds("source", "sound", ""),
+    _holds("source", "faults", "FAULTS=1"),
+    _finds("source", "mutant-every-seal-counts-down", "", "seals", "seals", _HIDDEN),
+    _finds("source", "mutant-second-seal-counts", "", "seals", "seals", "the count is wrong"),
+    _finds("source", "mutant-count-alone-empties", "FAULTS=1", "goes back", _HIDDEN),
+    _finds("source", "mutant-unread-is-empty", "FAULTS=1", "reads fail", _HIDDEN),
+    _finds("source", "mutant-failed-flag-passes-for-a-seal", "", "fails", "is not told"),
+    _finds("source", "goal-a-segment-empties", "", "seals"),
     _holds("order", "two-waves", ""),
     _holds("order", "three-waves", "WAVES=3 JOINS=1"),
     _holds("order", "a-visit", "VISITS=1 JOINS=1"),
+    _holds("order", "few-echoes-and-failed-writes", _FEW_ECHOES),
+    _finds("order", "mutant-last-echo-is-noted-again", _FEW_ECHOES, f"{_DISORDER}|before the visit"),
     _finds("order", "mutant-visits-are-ignored", "VISITS=1 JOINS=1", "before the visit"),
     _finds("order", "mutant-offer-has-no-nonce", "", _DISORDER),
     _finds("order", "mutant-echo-has-no-nonce", "", _DISORDER),
@@ -85,15 +149,23 @@ PAGE_SEARCHES = (
     _holds("verdicts", "two-faulty", _CARRIED),
     _holds("verdicts", "all-faulty", "FAULTY=3 CARRIES=1 EARLY=0"),
     _holds("verdicts", "four-pages", "FAULTY=1 CARRIES=1 LONG=1"),
-    _finds("verdicts", "mutant-last-runs-settle", _CARRIED, "the frontier moves", FALSE_COMPLETE),
-    _finds("verdicts", "mutant-late-votes-seal", _CARRIED, _DISORDER, FALSE_COMPLETE),
-    _finds("verdicts", "mutant-copy-is-a-vote", _CARRIED, "copies A", FALSE_COMPLETE),
-    _finds("verdicts", "mutant-boot-is-no-break", _CARRIED, "boots", FALSE_COMPLETE),
-    _finds("verdicts", "mutant-hole-is-no-break", _CARRIED, "loses", FALSE_COMPLETE),
-    _finds("verdicts", "mutant-run-needs-no-start", _CARRIED, FALSE_COMPLETE),
-    _finds("verdicts", "mutant-any-run-reaches", _CARRIED, FALSE_COMPLETE),
-    _finds("verdicts", "mutant-any-visit-ends-a-stretch", _CARRIED, FALSE_COMPLETE),
-    _finds("verdicts", "mutant-one-run-fewer", _CARRIED, FALSE_COMPLETE),
+    _finds("verdicts", "mutant-last-runs-settle", _CARRIED, "the frontier moves", _FALSE_COMPLETE),
+    _finds("verdicts", "mutant-late-votes-seal", _CARRIED, _DISORDER, _FALSE_COMPLETE),
+    _finds("verdicts", "mutant-copy-is-a-vote", _CARRIED, "copies A", _FALSE_COMPLETE),
+    _finds("verdicts", "mutant-boot-is-no-break", _CARRIED, "boots", _FALSE_COMPLETE),
+    _finds("verdicts", "mutant-hole-is-no-break", _CARRIED, "loses", _FALSE_COMPLETE),
+    _finds("verdicts", "mutant-run-needs-no-start", _CARRIED, _FALSE_COMPLETE),
+    _finds("verdicts", "mutant-any-run-reaches", _CARRIED, _FALSE_COMPLETE),
+    _finds("verdicts", "mutant-any-visit-ends-a-stretch", _CARRIED, _FALSE_COMPLETE),
+    _finds("verdicts", "mutant-one-run-fewer", _CARRIED, _FALSE_COMPLETE),
     _finds("verdicts", "goal-restarts-in-turn", "FAULTY=3", "boots", "boots", "boots"),
     _finds("verdicts", "goal-frontier-moves", _CARRIED),
+    _holds("keys", "two-changes", ""),
+    _finds("keys", "mutant-gossip-while-changing", ""),
+    _finds("keys", "mutant-key-with-any-roster", ""),
+    _finds("keys", "mutant-drops-any-roster", ""),
+    _finds("keys", "mutant-grants-to-the-retired", ""),
+    _finds("keys", "mutant-stays-in-its-round", ""),
+    _finds("keys", "mutant-helper-keeps-a-message", "", "to pass on", "uses key"),
+    _finds("keys", "goal-false-roster-is-mended", "GOAL"),
 )

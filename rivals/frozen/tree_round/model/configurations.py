@@ -28,10 +28,6 @@ def _goal(name: str, macros: str) -> Configuration:
     return Configuration(f"goal-{name}", f"{macros} GOAL={name.upper().replace('-', '_')}", finds=True)
 
 
-def _of_keys(configuration: Configuration) -> Configuration:
-    return configuration._replace(source="keys.pml")
-
-
 def _of_dating(configuration: Configuration) -> Configuration:
     return configuration._replace(source="dating.pml")
 
@@ -75,7 +71,6 @@ CONFIGURATIONS = (
     _holds("addition-and-losses", "OBSERVED=3 ADDED=1 ROLL_CALLS=2 CRASHING=3 LOSING=3"),
     _holds("an-added-mote-loses", "OBSERVED=2 MOTES=3 ADDED=1 ROLL_CALLS=2 CRASHING=3 LOSING=3"),
     _holds("addition-in-a-round", "OBSERVED=2 MOTES=3 ADDED=1 OVERLAP=1 ROLL_CALLS=2"),
-    _of_keys(_holds("keys", "")),
     _of_dating(_holds("dating", "")),
     Configuration(
         "addition-without-assumption-4",
@@ -126,12 +121,6 @@ CONFIGURATIONS = (
     _mutant("witnesses-by-report", _OVERLAP, "watched batch", "rolls back|is wiped", "proves continuity"),
     _mutant("member-by-report", _STALLED_ROSTERS),
     _mutant("added-was-deployed", _REPLACEMENT),
-    _of_keys(_mutant("gossip-while-changing", "")),
-    _of_keys(_mutant("key-with-any-roster", "")),
-    _of_keys(_mutant("drops-any-roster", "")),
-    _of_keys(_mutant("grants-to-the-retired", "")),
-    _of_keys(_mutant("stays-in-its-round", "")),
-    _of_keys(_goal("false-roster-is-mended", "")),
     _of_dating(_mutant("clock-dates-a-loss", "")),
     _of_dating(_mutant("clock-times-a-round", "")),
     _of_dating(_mutant("open-round-ignored", "")),
