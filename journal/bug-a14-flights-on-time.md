@@ -34,3 +34,5 @@ A scenario's flights, which visit all motes at once, ask for neither of these.
 A survey with little flash to spare copies more in compaction, and so wears it faster.
 
 **Test.** `tests/drone/test_flights_on_time.py`. `test_nor_if_the_flight_before_has_just_spoilt_a_round` shows the third case, and `test_and_wherever_the_first_sound_mote_is` what is left of the first.
+
+**Since 0.3.0.** No mote abstains and no round is left open, so the tests of those went with them. The spoilt round is the second case of `test_a_round_whose_root_dies_during_a_flight_leaves_no_gap`, in the same file. Both its cases are expected to fail. `test_and_wherever_the_first_sound_mote_is` now passes.

@@ -24,3 +24,5 @@ What can be said of such an hour is in `complete_until_flight` of each export: i
 **The tests.** `tests/device/test_restarts.py` plays both seasons against the last two rules, and the restart in turns. `test_hours_are_complete_again_a_window_after_all_motes_restart_between_two_flights` in `tests/known/test_motes.py` is expected to fail.
 
 **What it cost.** Nothing.
+
+**Since 0.3.0.** `test_a_restart_of_all_costs_only_the_hours_between_two_flights_and_the_three_before` in `tests/device/test_restarts.py` tells this history, and `test_the_survey_goes_on_and_only_the_hours_between_two_flights_are_unconfirmed` in `tests/upgrade/test_first_flights.py` that of an upgrade.

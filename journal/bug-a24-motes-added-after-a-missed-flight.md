@@ -23,3 +23,5 @@ Ids that `provision --first-id` skipped count too (`test_ids_that_were_skipped_�
 **Tests.** In `tests/device/test_lost_records.py`: `test_motes_that_were_not_told_of_ids_…`, `test_motes_that_are_added_after_a_missed_flight_cost_no_verdict` and `test_added_motes_that_the_missed_flight_knew_of_…`. `test_motes_that_are_wiped_after_a_missed_flight_cost_no_verdict` is expected to fail.
 
 **Cost.** Two more fields in the record of rosters. A backup that has not been flown with since the upgrade gets no excuse for added motes.
+
+**Since 0.3.0.** The two expected failures now pass, as `test_motes_that_are_wiped_after_a_missed_flight_cost_no_earlier_verdict` and `test_nor_do_ids_that_were_skipped`, in the same file.

@@ -13,3 +13,5 @@ At first only a landing recorded this. An independent test of the archive notice
 **Tests.** `test_an_hour_is_not_complete_while_a_sealed_batch_of_it_is_known_to_be_missing` and `test_a_flight_that_covers_nothing_still_tells_the_next_what_is_missing`, in `tests/drone/test_incremental.py`.
 
 **Cost.** The hours are those of the batch's name, which its root's clock gave. If that clock was fast, the remains of a batch from a real gap can make a later, whole hour `undecodable`, where promise 4 owes `complete`. A flight writes and deletes one more row for most batches, and commits once more in a visit that shows a new one sealed.
+
+**Since 0.3.0.** Both tests are in `tests/drone/test_made_up_motes.py`.

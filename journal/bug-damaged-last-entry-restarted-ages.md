@@ -11,3 +11,5 @@
 **The test.** `test_damage_to_the_last_entry_of_a_block_is_not_taken_for_another_history` in `tests/mote/test_set_back.py`.
 
 **What it cost.** Foreign blocks go unnoticed if the very entry before them is damaged too. A link that really is broken still began the ages anew at each boot that found further damage, which was [mended later](bug-m15-known-link-restarted-ages.md).
+
+**Since 0.3.0.** `test_damage_to_the_last_entry_of_a_block_begins_no_window_anew` in `tests/mote/test_ages.py` tells this history. A reading now expires only for room. A boot leaves out the time since the last sound state, which here put that off by up to three hours.

@@ -11,3 +11,5 @@
 **The test.** `test_a_first_flight_that_proves_fast_has_its_window_brought_back_too` in `tests/device/test_lost_setting.py`.
 
 **What it cost.** Nothing.
+
+**Since 0.3.0.** The record no longer has that window. `test_a_first_flight_that_proves_fast_excuses_no_later_hour`, in the same file, holds the field that is left.

@@ -11,3 +11,5 @@
 **Tests.** `test_but_one_that_it_left_without_the_key_is` and `test_so_is_one_that_is_wiped_between_two_sorties_which_meet_it`, in `tests/device/test_sorties.py`.
 
 **Cost.** After a change of key, a new or wiped mote that only a killed sortie has met waits for the next roll call, even if it got the key.
+
+**Since 0.3.0.** The second history is `test_one_that_is_wiped_between_two_sorties_which_meet_it_has_the_key_again`, in the same file.

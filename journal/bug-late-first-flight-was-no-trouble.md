@@ -16,3 +16,5 @@ An independent test of this mend found the alert on for good in any survey that 
 (`test_unless_the_survey_had_taken_no_reading_by_then`).
 
 One trial reading from before that window still kept the alert on, until [T10](bug-t10-a-trial-reading-kept-the-alert-on.md) was mended.
+
+**Since 0.3.0.** In `tests/device/test_first_images.py` these are `test_a_late_first_flight_says_that_readings_may_have_been_erased`, `test_an_undecodable_hour_before_the_first_flight_is_a_gap` and `test_a_late_first_flight_is_no_trouble_if_the_survey_had_taken_no_reading`.

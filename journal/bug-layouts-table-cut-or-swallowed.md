@@ -12,3 +12,5 @@
 That at first refused a scenario's `id,x,y` too, which 0.2.0 had run, as an independent test of this fix found. It is taken again, so a cut in its last number goes unnoticed. `survey new --layout` and `plan` still refuse such a table.
 
 **Tests.** `test_a_table_that_may_be_cut_within_its_last_place_is_refused`, `test_but_a_scenarios_table_of_metres_needs_no_last_line_break` and `test_ditto_marks_swallow_no_borehole`.
+
+**Since 0.3.0.** Such a layout is taken again, since many editors save one so. A warning gives the last number as it was read, so a cut is no longer silent, but it is not refused either. `test_a_scenarios_table_needs_no_last_line_break` in `tests/geo/test_which_mote.py` holds the warning.

@@ -18,3 +18,5 @@ The names of rounds would have given an order with no new field, but they are th
 
 **What it cost.** Format 3. Up to three bytes in each report, decision and entry of a summary, and up to nine in each outcome on flash. Serials stay on flash, so placing a copied round reads each outcome once.
 A round whose decision a mote never learnt has no serial, so a copy may be placed one round too early. A boot that finds more rounds than the index holds drops copies first, and fetches them again.
+
+**Since 0.3.0.** The first and third tests stay. Copies have a stream of their own, and the second is `test_copies_leave_room_for_a_window_of_the_rounds_that_a_mote_votes_for`, in the same file.

@@ -18,3 +18,5 @@
 Damage to one of its records counts as the loss of all up to its newest round. No format has changed.
 
 **Test.** `tests/mote/test_room.py`: `test_sealing_goes_on_…`. `tests/mote/test_overflow.py`.
+
+**Since 0.3.0.** There is no index, and so no overflow. Both histories stay, as `test_sealing_goes_on_with_a_long_window_and_every_flight_on_time` and `test_sealing_goes_on_for_sixteen_days_with_no_flight_and_all_comes_home` in `tests/mote/test_room.py`.

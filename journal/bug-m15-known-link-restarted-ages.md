@@ -12,3 +12,5 @@ It is not enough to spare the readings that lie after the link, since the clock 
 **The test.** `test_such_blocks_put_no_later_readings_expiry_off` in `tests/mote/test_set_back.py`. In 1,000 random mixtures of rollbacks, partial restores and flipped bits no reading expired early; without any such set-back, three had one that did.
 
 **What it cost.** That record is written even if nothing is pending. Its layout and effect are as before, so the format stays. Further damage still begins the window anew once if an earlier version found the link, or if the log has since dropped one of several.
+
+**Since 0.3.0.** `test_blocks_of_another_history_put_no_later_readings_expiry_off` in `tests/mote/test_ages.py` tells this history.

@@ -15,3 +15,6 @@ What is left out is less than the outage, if the system takes ten seconds to sta
 **What it cost.** A write of 51 bytes in place every ten seconds, with no sync. A power cut may lose the last half minute of those. The file has a checksum now, so the first start after the upgrade is as one without it.
 
 **What cannot be mended.** Without the file, a mote that ran for eight minutes more and one whose clock stepped by as much have the same flash and the same clocks. To count that time would expire the second one's readings early. The first test's case `lost` shows it, and is expected to fail.
+
+**Since 0.3.0.** Time alone expires nothing, so a late expiry breaks no promise, and `lead.txt` has gone. `test_twenty_restarts_make_an_expiry_neither_early_nor_long_overdue` in `tests/device/test_ages_across_restarts.py` has the same restarts.
+A daemon's life that is shorter than a 128th of the window now counts for nothing. So a full mote that keeps restarting refuses new readings, and expires no old ones.

@@ -1,6 +1,6 @@
 # M15: a power cut just before a set-back is written
 
-**It is still open.**
+**It was open in 0.3.0.**
 
 **Who found it.** A reading of `Store.note_set_back`. It was then shown on a lone mote in a test, and not on separate programs.
 
@@ -14,3 +14,5 @@ a compaction within the record's own write, the transmit budget as it notes the 
 - To write the record before any state, at a boot too, would close all three. It changes the order of writes at every set-back, with or without a cut, and so needs the torture and the black-box suite run anew.
 
 **The test.** `test_a_power_cut_just_before_a_set_back_is_written_expires_no_reading_early` in `tests/mote/test_source.py`. Three of its four cases are expected to fail.
+
+**Since 0.3.0.** There is no such record, and a reading ages only while its mote runs. `test_a_power_cut_as_the_clock_goes_back_expires_no_reading_early` in `tests/mote/test_ages.py` plays this history fifteen times in a row, and passes.

@@ -14,3 +14,5 @@
 
 **What is left.** If the file can be written again at a later restart, its old line counts once, for 12 minutes at most. The case `mended` shows that, and is expected to fail.
 The line would have to name its flash, which is a new form of the file. That was not tried.
+
+**Since 0.3.0.** It cannot happen. The daemon's notes of uptime, which took that file's place, can only put an expiry off: the mote's own time must show the reading to be old too.

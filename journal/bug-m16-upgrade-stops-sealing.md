@@ -48,3 +48,5 @@ The second row is as poor as it was, since most roots there have missed the roun
 **The tests.** `tests/mote/test_room.py`, from `test_after_an_upgrade_…` on. `tests/known/test_motes.py`: `test_sealing_goes_on_after_an_upgrade_…` shows the wait. `tests/mote/test_store.py`: `test_rounds_of_format_2_…` fails if old rounds' batches are taken for evidence of age.
 
 **What it cost.** Up to 11.6 KB of each flash take no codewords. A round that stores nothing but counts readings writes its outcome. To avoid the wait, a survey near its k needs two flights a day, for two days before the upgrade and two after.
+
+**Since 0.3.0.** The tally has gone, and the readings no longer wait. `test_sealing_goes_on_from_full_flashes_of_format_2_and_the_window_stays_whole` in `tests/upgrade/test_flashes.py` tells this history, and `test_fast_clocks_evict_nothing_of_the_window_for_a_backlog_of_motes_that_were_down` in `tests/mote/test_eviction_order.py` that of M2.

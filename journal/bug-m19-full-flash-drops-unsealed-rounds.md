@@ -35,3 +35,5 @@ The fuller case of `test_unsealed_rounds_stay_beside_old_ones_that_no_visit_has_
 
 **What it cost.** While nothing seals, compaction on a full flash copies more, and so wears it faster, and a vote and a decision have up to two more bytes. A mote that gives up a round within twelve hours of the window's end may be `behind` at the next flight.
 With partitions of 10 to 30 hours at k = 20 to 28, and two flights a day, no more were `behind` than before in five runs.
+
+**Since 0.3.0.** Pages go in the order in which they were stored, sealed or not. The first test stays, and `test_a_full_flash_gives_up_rounds_that_are_past_before_unsealed_ones` takes the place of the one that failed.

@@ -25,3 +25,5 @@ Every `except OSError` and `suppress` in `device/` was then read for the same mi
 **The tests.** `tests/mote/test_source.py::test_a_reading_that_cannot_be_read_as_it_expires_is_reported_once_it_can_be`, and the tests of fates in `tests/device/test_changed_flash.py`.
 
 **What it cost.** An expiry is reported late by as long as its reading cannot be read.
+
+**Since 0.3.0.** The first test is `test_a_reading_that_cannot_be_read_expires_only_once_it_can_be`, in the same file.

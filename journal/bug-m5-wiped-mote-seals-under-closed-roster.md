@@ -14,3 +14,5 @@ They still count as holders, and towards the quorum's inequality, so a few wipes
 
 **What it cost.** Format 3: up to three bytes in each report and each state. With half of the roster in doubt or silent, readings wait for a flight, and `frostline check` reports them as late: seeds 40 and 41 of `frostline torture --aimed` do so.
 A mote that was left off a roster that is still open is admitted only at a visit after that has closed. A rollback leaves no trace, and stays within the assumption.
+
+**Since 0.3.0.** Those searches are `pages-wipes` and `pages-wipes-and-two-roll-calls`.

@@ -11,3 +11,5 @@
 **The tests.** `test_a_codeword_that_was_corrected_wrongly_is_not_vouched_for` and `test_a_torn_write_is_never_corrected` in `tests/mote/test_noise.py`.
 
 **What it cost.** No format changes. One flipped bit in a record now makes its mote `behind` for a window from the next visit, as two did. It loses nothing. A running mote [dates it by its round](bug-corrected-bit-was-dated-late.md).
+
+**Since 0.3.0.** The first test stays. An entry has no mark of commitment now, so a torn write that lacks just one bit is corrected, and like any corrected entry vouches for nothing. `test_a_power_cut_at_every_write_loses_nothing_that_was_confirmed` in `tests/store/test_streams.py` tears the writes.

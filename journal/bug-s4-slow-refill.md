@@ -59,3 +59,5 @@ Two tests that are expected to fail show these.
 
 **On the new store it is wider.** Four histories that passed in 0.3.0 now fail. By reading, a copy may take only the room that is to spare, and a full window has little.
 Letting it take more is not enough: a copy of an old page lies late in the stream, so it would hold its room for a whole window more. Copies need the age of their page.
+
+**Since 0.3.0.** No neighbour tells a mote what has left the window, so the two tests of that word went with it. Retries and news are `test_a_retry_asks_from_the_first_piece_that_is_missing` and `test_a_neighbours_gain_is_news_only_to_a_mote_that_may_have_missed_something`, in `tests/mote/test_refill_frames.py`. The histories of `tests/mote/test_refill.py` stay.

@@ -24,3 +24,5 @@ Of those 61, 8 were refused, and so are lost, whereas a pending one is spread an
 A shorter longest window would only move it too, and would refuse surveys that run today. To protect a round for a window from its newest reading would make the room, but rests erasure on the sources' clocks, which promise 2 forbids. None of these was built.
 
 **The test.** One in `tests/known/test_sealing.py` is marked S9, and is expected to fail.
+
+**Since 0.3.0.** It passes, as `test_a_backlog_seals_in_time_with_the_longest_window_that_is_allowed` in `tests/mote/test_room.py`.

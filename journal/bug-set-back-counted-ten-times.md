@@ -11,3 +11,5 @@
 **The test.** `tests/mote/test_source.py::test_a_set_back_counts_once_however_often_its_sync_fails`.
 
 **What it cost.** Nothing.
+
+**Since 0.3.0.** A set-back is no longer a record. `test_a_set_back_whose_sync_fails_puts_no_expiry_off` in `tests/mote/test_ages.py` tells this history.

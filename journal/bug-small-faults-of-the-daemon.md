@@ -14,3 +14,5 @@
 The kernel radio's `receive` has the same bound on frames for others as the UDP radio's. `test_a_flood_of_another_pans_frames_cannot_hold_the_kernels_radio` in `tests/device/test_adapters.py` shows it, with a stand-in for the kernel.
 
 **What it cost.** A request whose parts come over ten seconds apart may be refused.
+
+**Since 0.3.0.** The second row's test is `test_a_peer_whose_link_has_been_pushed_out_can_still_report`, in `tests/mote/csl/test_parts.py`.

@@ -11,3 +11,5 @@
 **Tests.** `test_or_only_a_trial_reading_that_came_home` and `test_or_no_mote_had_erased_anything`. `test_hours_before_a_late_first_flights_window_are_trouble` now really loses a reading.
 
 **Cost.** The mark is a bit of a byte that was there, and the record of rosters has one more field. An archive whose first flight is past keeps its alert.
+
+**Since 0.3.0.** The last of these is `test_a_late_first_flight_says_that_readings_may_have_been_erased`, in `tests/device/test_first_images.py`.

@@ -12,3 +12,5 @@ One upgraded mote among older ones misread their summaries, which drove every ro
 **The tests.** In `tests/formats/test_versions.py`: `test_a_frame_of_a_former_format_is_not_authentic`, and the cases for 4 of `test_motes_whose_reports_have_a_former_layout_…` and `test_a_former_archive_…`.
 
 **What it cost.** Going on from 674ba182 is [an upgrade](../docs/formats.md#versions) like any other.
+
+**Since 0.3.0.** The archive's case is in `test_the_formats_between_the_releases_have_the_same_tables`, in `tests/drone/test_earlier_archives.py`.

@@ -11,3 +11,5 @@
 **The test.** `test_nor_on_a_board_that_has_booted_at_1970_and_was_set` and `test_visits_count_all_the_outages_between_them` in `tests/mote/test_clock.py`.
 
 **What it cost.** 54 bytes of RAM, and one more pass over the log at a boot with pending readings. An outage through which the clock stood still does not count, since the mote sees just what a wrong flight would show it. Nor does one after a visit whose state the log has dropped. The expiry is then late by the time down, as promise 3 allows.
+
+**Since 0.3.0.** The first test stays. The second demanded an expiry by the drone's time, which promise 3 now forbids: no visit ages a reading.
