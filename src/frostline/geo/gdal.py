@@ -15,6 +15,7 @@ import numpy as np
 import shapely
 
 from frostline.errors import UserError, how_to_install
+from frostline.geo.geojson import require_all_read
 
 INSTALL = how_to_install("gis")
 POINTS = "Point", "MultiPoint"
@@ -100,6 +101,8 @@ def _read_rows(
     if needs_ids and info["driver"] in _GEOJSON_DRIVERS:
         source, key = (_with_ids_set_aside(path), 0), None
     facts, ids, packed, columns = pyogrio.raw.read(*source, force_2d=True, return_fids=True)
+    if info["driver"] in _GEOJSON_DRIVERS:
+        require_all_read(path, sum(one is not None for one in packed))
     # GDAL does not count a table's key among its fields, though a GIS shows it as one.
     if key and key not in facts["fields"]:
         facts["fields"], columns = [*facts["fields"], key], [*columns, ids]
@@ -121,7 +124,8 @@ def _with_ids_set_aside(path: Path) -> bytes:
             feature.update(id=count, properties={**(feature.get("properties") or {}), **own})
     except (OSError, ValueError, TypeError, AttributeError) as error:
         raise UserError(
-            f"{path}: not plain GeoJSON; unpack it, or convert it, as in: ogr2ogr plain.gpkg {path}"
+            f"{path}: not plain GeoJSON ({error}); mend or unpack it, or convert it, as in: ogr2ogr"
+            f" plain.gpkg {path}"
         ) from error
     return json.dumps(document, ensure_ascii=False).encode("utf-8", "surrogateescape")
 

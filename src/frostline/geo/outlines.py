@@ -2,7 +2,6 @@
 
 import json
 import logging
-import math
 import re
 from collections.abc import Sequence
 from pathlib import Path
@@ -16,6 +15,7 @@ from frostline.formats.origin import Origin
 from frostline.geo import gdal
 from frostline.geo.degrees import origin_of
 from frostline.geo.gdal import Feature
+from frostline.geo.geojson import require_numbers
 
 # The values of GLIMS's field `line_type`. Its holes are polygons of their own, which lie on the glacier's.
 _GLACIER = "glac_bound"
@@ -72,7 +72,7 @@ def _plain_geojson(path: Path) -> list[Feature] | None:
         document = json.loads(path.read_bytes())
         features = document.get("features", [document])
         for number, one in enumerate(features, 1):
-            _require_numbers(
+            require_numbers(
                 (one.get("geometry") or one).get("coordinates", []), f"{path}: feature {number}: "
             )
         if "crs" in document:
@@ -86,15 +86,6 @@ def _plain_geojson(path: Path) -> list[Feature] | None:
         ]
     except (ValueError, TypeError, AttributeError, shapely.errors.ShapelyError):
         return None
-
-
-def _require_numbers(coordinates: object, where: str) -> None:
-    """GDAL would pass the feature over, and the others would be taken for the whole site."""
-    if isinstance(coordinates, list):
-        for one in coordinates:
-            _require_numbers(one, where)
-    elif not isinstance(coordinates, int | float) or not math.isfinite(coordinates):
-        raise UserError(f"{where}a coordinate is {json.dumps(coordinates):.20}; make it a number")
 
 
 def _simplified(features: Sequence[Feature], path: Path) -> Sequence[Feature]:

@@ -184,6 +184,6 @@ def _tell_once(words: str) -> None:
 
 
 def read_columns(path: Path, named_by: str, header: str, lines_max: int = _LINES_MAX) -> Iterator[Row]:
-    """Of a table that has just these, in any order."""
-    wanted = sorted(header.split(","))
-    return read_rows(path, named_by, header, lambda columns: sorted(columns) == wanted, lines_max)
+    """Of a table that has each of these once, in any order, and perhaps others."""
+    wanted = header.split(",")
+    return read_rows(path, named_by, header, lambda found: set(map(found.count, wanted)) == {1}, lines_max)

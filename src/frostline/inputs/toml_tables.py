@@ -1,7 +1,9 @@
 """A TOML file that a person wrote, as structs. Each key's type has a description, which an error offers."""
 
 import difflib
+import re
 import tomllib
+import unicodedata
 from collections.abc import Mapping
 from datetime import date
 from functools import cache
@@ -20,10 +22,16 @@ _Wider = Mapping[Any, Any]  # for a struct, a subclass with more keys that is re
 
 
 def read_toml(path: Path, megabytes_max: int = MEGABYTES_MAX) -> dict[str, Any]:
+    text = read_text(path, megabytes_max=megabytes_max)
     try:
-        return tomllib.loads(read_text(path, megabytes_max=megabytes_max))
+        return tomllib.loads(text)
     except (ValueError, RecursionError) as error:
-        raise UserError(f"{path}: not valid TOML; mend this: {error}") from error
+        found = ""
+        if place := re.search(r"at line (\d+), column (\d+)\)$", str(error)):
+            rest = text.split("\n")[int(place[1]) - 1][int(place[2]) - 1 :]
+            if not rest[:1].isascii():  # as a word processor leaves, and an editor does not show
+                found = f", where there is a {unicodedata.name(rest[0], 'strange character').lower()}"
+        raise UserError(f"{path}: not valid TOML; mend this: {error}{found}") from error
 
 
 def convert(table: object, schema: type[_Table], where: str, wider: _Wider = MappingProxyType({})) -> _Table:
