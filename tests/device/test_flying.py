@@ -165,3 +165,8 @@ def test_a_flight_says_by_which_date_the_next_must_come(sealed, tmp_path: Path) 
     assert survey.window_hours < due["due_at"] <= facts["at"] + survey.window_hours
     due_unix_s = survey.start_unix_s + due["due_at"] * HOUR_S / survey.clock_speed
     assert datetime.fromisoformat(due["due_utc"]).timestamp() == pytest.approx(due_unix_s, abs=60)
+
+
+def test_a_surveys_folder_without_a_radio_is_not_called_damaged(tmp_path: Path) -> None:
+    frostline("survey", "new", tmp_path, *SIX)
+    assert_one_line(program("fly", tmp_path), "give --radio too")

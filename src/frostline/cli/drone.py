@@ -16,6 +16,7 @@ from frostline.cli.options import (
     print_result,
     refuse_options,
 )
+from frostline.cli.real_survey import is_real
 from frostline.device.radio import RADIO_HELP
 from frostline.drone.archive import ARCHIVE, open_archive
 from frostline.drone.whereabouts import folder_to_fly_with
@@ -29,8 +30,8 @@ _MENDING_OPTIONS = {"start_over", "reinstate", "give_key", "new_key_for", "recov
 @click.command(
     cls=InSections,
     sections={
-        "Only when a message asks for it": _MENDING_OPTIONS,
-        "Only in a rehearsal, over a run or a live mesh": _TESTBED_OPTIONS,
+        "that only a message asks for": _MENDING_OPTIONS,
+        "for a rehearsal over a run or a live mesh": _TESTBED_OPTIONS,
     },
 )
 @click.argument("run", type=Path, metavar="SURVEY|RUN")
@@ -132,6 +133,8 @@ def fly(
     """
     from frostline.cli.flight_warnings import warnings_of
 
+    if not radio and (run.is_file() or is_real(run)):
+        raise UserError(f"{run} is no run's folder; to fly over real motes, give --radio too")
     refuse_options(_TESTBED_OPTIONS if radio else _RADIO_OPTIONS, f"{'with' if radio else 'without'} --radio")
     if both := set(retire or ()).intersection(reinstate or ()):
         raise UserError(f"mote {min(both)} is in --retire and in --reinstate; leave it out of one")
@@ -201,8 +204,6 @@ def _fly_in_the_testbed(
     from frostline.sim.replayed_motes import ReplayedMotes
     from frostline.testbed.live import LiveMesh
 
-    if run.is_file():
-        raise UserError(f"{run} is no run's folder; to fly over real motes, give --radio too")
     if not 0 <= loss < 1:
         raise UserError(f"--loss is {loss:g}; make it at least 0 and less than 1")
     if not 1 <= reach_m < math.inf:

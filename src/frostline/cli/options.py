@@ -69,21 +69,29 @@ class TakesNegativeNumbers(click.Command):
 
 
 class InSections(click.Command):
-    """A command whose help sets some options apart, so that the everyday ones come first."""
+    """A command whose `--help` has the everyday options. `--help-all` adds the others, by section."""
 
     def __init__(self, *args: Any, sections: Mapping[str, Container[str]], **settings: Any) -> None:
         super().__init__(*args, **settings)
         self._sections = sections
+        words = f"Also show the options {', and those '.join(sections)}."
+        click.help_option("--help-all", callback=self._show_all, help=words)(self)
+
+    def _show_all(self, ctx: click.Context, _option: click.Parameter, is_given: bool) -> None:
+        if is_given:
+            ctx.meta["frostline.help_all"] = True
+            click.echo(ctx.get_help())
+            ctx.exit()
 
     def format_options(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
-        rows: dict[str, list[tuple[str, str]]] = {title: [] for title in ("Options", *self._sections)}
+        rows: dict[str, list[tuple[str, str]]] = {title: [] for title in ("", *self._sections)}
         for option in self.get_params(ctx):
             if isinstance(option, click.Option) and (row := option.get_help_record(ctx)):
                 titles = (title for title, names in self._sections.items() if option.name in names)
-                rows[next(titles, "Options")].append(row)
-        for title, some in rows.items():
-            with formatter.section(title):
-                formatter.write_dl(some)
+                rows[next(titles, "")].append(row)
+        for title in rows if ctx.meta.get("frostline.help_all") else [""]:
+            with formatter.section(f"Options {title}".strip()):
+                formatter.write_dl(rows[title])
 
 
 def _parse_seeds(_context: click.Context, _option: click.Parameter, text: str) -> range:
