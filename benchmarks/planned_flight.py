@@ -2,8 +2,8 @@
 
     .venv/bin/python -m benchmarks.planned_flight runs/calm --range-m 105 --times 1 --times 1.5
 
-The drone's own code runs on a radio of 250 kbit/s that loses frames, and on that radio's clock. It never
-stops for a mote. The archive starts empty, so after a run as long as its window the visits are the longest.
+The drone's own code runs on a radio of 250 kbit/s that loses frames, and on that radio's clock. It stops
+only as planned. The archive starts empty, so after a run as long as its window the visits are the longest.
 """
 
 import random
@@ -58,7 +58,8 @@ class _PassingRadio(DroneTraffic):
         self.done: set[int] = set()
         self._motes, self._range_m, self._loss, self._rng = motes, range_m, loss, random.Random(seed)
         self._places_m = np.array([(*place_m, 0) for place_m in motes.setup.positions_m])
-        self._track = sortie.arrivals_s, sortie.waypoints_m.T
+        times_s = np.column_stack([sortie.arrivals_s, sortie.arrivals_s + sortie.holds_s]).ravel()
+        self._track = times_s, sortie.waypoints_m.repeat(2, axis=0).T
         self._coming: deque[tuple[int, bytes]] = deque()
 
     def now_s(self) -> float:

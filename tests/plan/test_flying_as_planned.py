@@ -2,6 +2,7 @@
 
 from pathlib import Path
 from statistics import fmean
+from unittest.mock import patch
 
 from benchmarks.planned_flight import fly_roll_call
 from frostline.plan.visits import longest_visit_s
@@ -14,3 +15,6 @@ def test_the_plan_allows_for_the_waits_of_a_visit_with_a_tenth_of_frames_lost(tm
     outcome = fly_roll_call(tmp_path, range_m=110, loss=0.1)
     assert outcome.missed == 0
     assert 0.5 < fmean(outcome.visits_s[:10]) <= longest_visit_s(simulator.survey)
+    with patch("frostline.plan.flights._SPEED_MIN_M_S", 11):
+        hovering = fly_roll_call(tmp_path, range_m=110, loss=0.1)
+    assert (hovering.speed_m_s, hovering.missed) == (10, 0)

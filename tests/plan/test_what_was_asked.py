@@ -1,6 +1,7 @@
 """A plan is of the whole load and the whole outline, in the units that they were given in."""
 
 import json
+import math
 from collections import Counter
 from itertools import groupby
 from pathlib import Path
@@ -185,9 +186,9 @@ def test_the_drone_is_slow_enough_for_the_densest_part_of_its_route(tmp_path: Pa
     site = table(tmp_path, "id,x,y", [(mote, *place_m) for mote, place_m in enumerate(places_m)])
     proposal = read_proposal(site, Options(readings_per_hour=800, range_m=140, quorum=180), "ideal")
     (sortie,) = Flights(proposal, Drone()).all[-1].sorties
-    assert (
-        2 * 140 + 30
-    ) / sortie.speed_m_s >= 200 * 4  # each holds 50 KB of its window, which is 1.6 s of bare air
+    hover_s = sum(one.hover_s for one in sortie.stops if math.dist(one.place_m, places_m[-1]) < 135)
+    in_reach_s = (2 * 140 + 30) / sortie.speed_m_s + hover_s
+    assert in_reach_s >= 200 * 4  # each holds 50 KB of its window, which is 1.6 s of bare air
 
 
 def test_a_small_surveys_window_takes_time_to_fetch_too(tmp_path: Path) -> None:

@@ -269,5 +269,7 @@ def _print_plan(made: "SurveyPlan", flights: "Flights", remedies: "Remedies", fi
     click.echo(f"map: {made.out / 'plan.html'}")
     click.echo()
     click.secho(made.verdict, fg="green" if made.holds else "red", bold=True)
+    if flights.caution:
+        click.secho(flights.caution, fg="yellow", bold=True)
     for line in remedies.describe():
         click.echo(line)

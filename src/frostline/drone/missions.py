@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from functools import cached_property
 from math import ceil
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -33,6 +33,13 @@ _GROUND_SPEED = 1  # the kind of speed that is changed
 _SAME_THROTTLE = -1
 
 
+class Stop(NamedTuple):
+    """A place of a mission's path, at which the drone hovers when it first comes there."""
+
+    place_m: Point
+    hover_s: int
+
+
 @dataclass(frozen=True)
 class Mission:
     """It takes off at the path's start, and flies straight back from its end before it returns to launch."""
@@ -44,6 +51,7 @@ class Mission:
     terrain: "Terrain | None" = None
     out_m_s: float | None = None  # on the path's first leg, if that is only the way to the motes
     home_m_s: float | None = None  # and on the way back from its end
+    stops: Sequence[Stop] = ()
 
     @property
     def round_trip_m(self) -> list[Point]:
@@ -83,22 +91,31 @@ class Mission:
         return np.select([is_out, is_home], speeds_m_s, float(self.speed_m_s))
 
     @property
+    def holds_s(self) -> NDArray[np.float64]:
+        """At each waypoint."""
+        holds_s = np.full(len(self.waypoints_m), float(self.hold_s))
+        for place_m, hover_s in self.stops:
+            holds_s[np.hypot(*(self.waypoints_m[:, :2] - place_m).T).round(3).argmin()] += hover_s
+        return holds_s
+
+    @property
     def arrivals_s(self) -> NDArray[np.float64]:
         """At each waypoint, from the take-off. A steep leg takes as long as its climb or its descent."""
         east_m, north_m, up_m = np.diff(self.waypoints_m, axis=0).T
         level_s = np.hypot(east_m, north_m) / self.speeds_m_s
-        legs_s = np.max([level_s, up_m / _CLIMB_M_S, -up_m / _DESCENT_M_S], axis=0) + self.hold_s
+        legs_s = np.max([level_s, up_m / _CLIMB_M_S, -up_m / _DESCENT_M_S], axis=0) + self.holds_s[:-1]
         return np.cumsum([(self.waypoints_m[0, 2] - self.ground_m) / _CLIMB_M_S, *legs_s])
 
     @property
     def time_s(self) -> float:
         """From the ground to the ground, in still air. Turns are taken to cost nothing."""
         landing_s = (self.waypoints_m[-1, 2] - self.ground_m) / _DESCENT_M_S
-        return float(self.arrivals_s[-1] + self.hold_s + landing_s)
+        return float(self.arrivals_s[-1] + self.holds_s[-1] + landing_s)
 
     @property
     def manner(self) -> str:
-        return f"at {self.speed_m_s:g} m/s, {self.height_m:g} m up"
+        hovering = ", with stops to hover" if self.stops else ""
+        return f"at {self.speed_m_s:g} m/s, {self.height_m:g} m up{hovering}"
 
     def figures(self) -> dict[str, float]:
         return {
@@ -130,10 +147,11 @@ def mission_text(suffix: str, mission: Mission, origin: Origin) -> str:
     )
     items, now_m_s = [take_off], None
     speeds_m_s = mission.speeds_m_s.tolist() or [mission.speed_m_s]
-    for place, speed_m_s in zip(places, [speeds_m_s[0], *speeds_m_s], strict=False):
+    holds_s = mission.holds_s.tolist()
+    for place, hold_s, speed_m_s in zip(places, holds_s, [speeds_m_s[0], *speeds_m_s], strict=False):
         if speed_m_s != now_m_s:
             now_m_s, change = speed_m_s, (_GROUND_SPEED, speed_m_s, _SAME_THROTTLE, 0)
             items.append(Item(Command.DO_CHANGE_SPEED, Frame.MISSION, change))
-        items.append(Item(Command.NAV_WAYPOINT, frame, (mission.hold_s, 0, 0, 0), *place))
+        items.append(Item(Command.NAV_WAYPOINT, frame, (hold_s, 0, 0, 0), *place))
     items.append(Item(Command.NAV_RETURN_TO_LAUNCH, Frame.MISSION))
     return as_plan(home, items, mission.speed_m_s) if suffix == PLAN else as_text(home, items)

@@ -2,7 +2,8 @@
 
 import math
 from collections.abc import Sequence
-from itertools import pairwise
+from dataclasses import replace
+from itertools import compress, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -12,7 +13,7 @@ from scipy.spatial import KDTree
 
 from frostline.audit.record import Points
 from frostline.drone.clearance import is_ground_known
-from frostline.drone.missions import HEIGHT_M, SPEED_M_S, Mission
+from frostline.drone.missions import HEIGHT_M, SPEED_M_S, Mission, Stop
 from frostline.drone.routes import length_of, longest_passes_m, met_along, stretch, sweep
 from frostline.errors import UserError
 from frostline.formats.cc2420 import DRONE_CALL_S
@@ -22,9 +23,10 @@ from frostline.geo.geography import Geography, Point
 from frostline.geo.terrain import Terrain, bounds_around, load_terrain
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.plan.diffraction import terrain_loss_db
+from frostline.plan.hovering import TooFar, in_sorties, places_over
 from frostline.plan.proposal import Proposal
 from frostline.plan.radio import shortened_by
-from frostline.plan.visits import longest_visit_s
+from frostline.plan.visits import longest_visit_s, visits_s
 from frostline.report.page import counted
 
 _ANSWERING_SHARE = 0.85  # a pull still hears a quorum after the promised loss of 15% of the motes at random
@@ -34,7 +36,8 @@ _LANE_SHARE = 0.8
 _IN_REACH_SHARE = 2 * math.sqrt(1 - _LANE_SHARE**2)
 _NARROWINGS = 6  # by that share again, while the terrain hides a mote. The last lanes are a quarter as wide
 _LOOKS_PER_RANGE = 8  # places along a route from which a mote is looked for
-_SPEED_MIN_M_S = 0.1
+_SPEED_MIN_M_S = 0.2  # many releases of ArduCopter fly no slower, whatever a mission says
+_USUAL_ENDURANCE_MIN = 45  # few multirotors last longer
 _MAP_ERROR_MIN = 0.01  # a sortie allows for at least this share more than the site's flat map says
 _CUT_WITHIN_M = 10  # a sortie ends so near to the farthest place that it could
 _PROGRESS_MIN_M = 100  # along the route. A sortie that gets less far is all transit
@@ -161,6 +164,11 @@ class Flights:
             notes.append("No endurance was given, so each flight is one sortie; --endurance-min splits them.")
         if any(len(flight.sorties) > 1 for flight in self.all):
             notes.append("Several sorties make one flight with fly's --sortie: 1/3, 2/3 and 3/3 for three.")
+        if any(flight.sorties[0].stops for flight in self.all):
+            notes.append(
+                "The motes hold too much to be visited in passing, so the drone hovers for as long as a whole"
+                " window may take. Its radio may as well be carried to each stop."
+            )
         *pulls_s, roll_call_s = (flight.wait_s for flight in self.all)
         notes.append(
             f"Give fly a --wait of {max(pulls_s)} s or more, and of {roll_call_s} s"
@@ -173,13 +181,72 @@ class Flights:
         return notes
 
     @property
+    def caution(self) -> str:
+        """Empty unless the usual flight asks more of a drone than the plan was told that it can do."""
+        minutes = math.ceil(self.all[0].time_s / 60)
+        if self._drone.endurance_s < math.inf or minutes <= _USUAL_ENDURANCE_MIN:
+            return ""
+        return (
+            f"The usual flight takes {minutes:,} min, and few drones stay up for over {_USUAL_ENDURANCE_MIN}."
+            " Give --endurance-min for sorties that yours can fly."
+        )
+
+    @property
     def _geography(self) -> Geography:
         return self._proposal.site.basin.geography
 
     def _flight(
         self, name: str, purpose: str, motes: Sequence[int], lane_m: float, survey: Survey, dead: int
     ) -> PlannedFlight:
-        """Slow enough that motes come into reach no faster than they can be visited.
+        try:
+            if sorties := self._passing(motes, lane_m, survey):
+                reached = self._reached(sorties)
+                wait_s = max(self._longest_lull_s(sortie, dead) for sortie in sorties)
+            else:
+                sorties, reached = self._hovering(motes, survey)
+                wait_s = max(one.time_s - one.stops[-1].hover_s for one in sorties)
+        except TooFar as far:
+            raise UserError(
+                "--endurance-min is too short, for the shortest sortie to"
+                f" {self._geography.place_text(*far.place_m)} takes {math.ceil(far.sortie.time_s / 60)} min;"
+                " add a --take-off near there"
+            ) from None
+        return PlannedFlight(name, purpose, sorties, reached, 60 * (int(wait_s // 60) + 1))
+
+    def _hovering(self, motes: Sequence[int], survey: Survey) -> tuple[list[Mission], int]:
+        """And how many it meets. A stop allows for every mote in reach that was not sure to be met before."""
+        stops, met = [], set[int]()
+        for place_m in places_over(motes, self._positions_m, self.take_offs_m[0], self._heard_at):
+            hover_s = _calls_s(survey) + visits_s(survey, len({*self._within(place_m, self._reach_m)} - met))
+            stops.append(Stop(place_m, math.ceil(hover_s)))
+            met |= self._heard_at(place_m)
+
+        def mission_of(some: list[Stop]) -> Mission:
+            return replace(self._mission([one.place_m for one in some], self._drone.speed_m_s), stops=some)
+
+        endurance_s = self._drone.endurance_s * self._least_scale([one.place_m for one in stops])
+        return in_sorties(stops, endurance_s, mission_of), len(met)
+
+    def _within(self, place_m: Point, reach_m: float) -> list[int]:
+        return np.flatnonzero(np.hypot(*(self._proposal.site.points - place_m).T) <= reach_m).tolist()
+
+    def _heard_at(self, place_m: Point) -> set[int]:
+        """With the margin of a lane. Nothing hides a mote that is straight below."""
+        motes = self._within(place_m, _LANE_SHARE * self._reach_m)
+        aside = [mote for mote in motes if self._positions_m[mote] != place_m]
+        if not self._terrain or not aside:
+            return set(motes)
+        points, drone = self._proposal.site.points[aside], np.tile(place_m, (len(aside), 1))
+        antenna_m, up_m = self._proposal.antenna_m, np.full(len(aside), self._height_m)
+        rises_m = self._terrain.heights_m(drone) + up_m - self._terrain.heights_m(points) - antenna_m
+        losses_db = terrain_loss_db(self._terrain, points, drone, antenna_m, up_m)
+        apart_m = np.hypot(np.hypot(*(points - drone).T), rises_m)
+        return set(motes).difference(
+            compress(aside, apart_m > shortened_by(self._proposal.range_m, losses_db))
+        )
+
+    def _passing(self, motes: Sequence[int], lane_m: float, survey: Survey) -> list[Mission]:
+        """Slow enough that motes come into reach no faster than they can be visited. Empty if none can be.
 
         Radios that sleep must be called first, and a mote may come into reach just after a call has begun.
         """
@@ -193,22 +260,26 @@ class Flights:
             (float((met_m[run - 1 :] - met_m[: len(met_m) - run + 1]).min()) + in_reach_m) / run
             for run in runs
         )
-        calls_s = 0 if survey.link_layer == DIRECT else 2 * DRONE_CALL_S
+        calls_s = _calls_s(survey)
 
         def speed_for(pass_m: float) -> float:
             metre_s = visit_s / per_mote_m + calls_s / pass_m
-            return min(self._drone.speed_m_s, max(math.floor(10 / metre_s) / 10, _SPEED_MIN_M_S))
+            return min(self._drone.speed_m_s, math.floor(10 / metre_s) / 10)
 
         speed_m_s = math.inf
         while (slower_m_s := speed_for(in_reach_m)) < speed_m_s:  # at another speed, sorties end elsewhere
             speed_m_s = slower_m_s
-            ways = self._split(path_m, speed_m_s), self._split(path_m[::-1], speed_m_s)
+            if speed_m_s < _SPEED_MIN_M_S:
+                return []
+            try:
+                ways = self._split(path_m, speed_m_s), self._split(path_m[::-1], speed_m_s)
+            except TooFar:
+                return []
             sorties = min(ways, key=lambda way: (len(way), round(sum(one.time_s for one in way))))
             if calls_s:
                 passes_m = np.max([self._passes_m(one) for one in sorties], axis=0)[motes]
                 in_reach_m = min(passes_m[passes_m > 0].tolist(), default=in_reach_m)
-        wait_s = max(self._longest_lull_s(sortie, dead) for sortie in sorties)
-        return PlannedFlight(name, purpose, sorties, self._reached(sorties), 60 * (int(wait_s // 60) + 1))
+        return sorties
 
     def _sweep(self, motes: Sequence[int], lane_m: float) -> list[Point]:
         """Lanes may stray beyond the site, as over the sea under a cliff, where the model has no height."""
@@ -268,11 +339,7 @@ class Flights:
                 from_m += _PROGRESS_MIN_M
             fits_m = min(from_m + _PROGRESS_MIN_M, whole_m)
             if (shortest := sortie(from_m, fits_m)).time_s > endurance_s:
-                place = self._geography.place_text(*stretch(path_m, from_m, fits_m)[-1])
-                raise UserError(
-                    f"--endurance-min is too short, for the shortest sortie to {place} takes"
-                    f" {math.ceil(shortest.time_s / 60)} min; add a --take-off near there"
-                )
+                raise TooFar(stretch(path_m, from_m, fits_m)[-1], shortest)
             fails_m = min(from_m + endurance_s * speed_m_s, whole_m)
             if fails_m == whole_m and (rest := sortie(from_m, whole_m)).time_s <= endurance_s:
                 return [*sorties, rest]
@@ -346,6 +413,10 @@ class Flights:
         lasts = sorted((mote, look) for mote, look in heard if (mote, look + 1) not in heard)
         spells = zip(firsts, lasts, strict=True)
         return [(mote, looks[first, 3], looks[last, 3]) for (mote, first), (_, last) in spells]
+
+
+def _calls_s(survey: Survey) -> float:
+    return 0 if survey.link_layer == DIRECT else 2 * DRONE_CALL_S
 
 
 def _most_central(points: Points) -> Point:

@@ -18,3 +18,9 @@ def longest_visit_s(survey: Survey) -> float:
     """While the drone still lacks a whole window: a mote's share of that, and the usual mote's readings."""
     hour_bytes = room_of(survey.config_of(0)).hour_bytes + own_bytes_an_hour(survey)
     return _OPENING_S + survey.window_hours * hour_bytes / _BYTES_PER_S
+
+
+def visits_s(survey: Survey, motes: int) -> float:
+    """For so many that are in reach together. Once a quorum has given its shares, none are lacking."""
+    brief_s = _OPENING_S + survey.window_hours * own_bytes_an_hour(survey) / _BYTES_PER_S
+    return motes * brief_s + min(motes, survey.quorum) * (longest_visit_s(survey) - brief_s)
