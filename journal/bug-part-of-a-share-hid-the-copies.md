@@ -8,4 +8,4 @@
 
 **The fix.** `decode` and a flight both read the copies of a page whenever they hold a batch that the motes' own shares did not give.
 
-**The test.** `tests/drone/test_copies.py`, for `decode`. The flight's half has none of its own.
+**The test.** `tests/drone/test_copies.py`, for `decode` and for a flight.

@@ -7,6 +7,9 @@ from frostline.drone.decode import decode
 from frostline.formats import page_log
 from frostline.formats.answer import Answer, FlightId, pack_answer
 from frostline.formats.survey import HOUR_S, Survey
+from tests.support.bench import SIX
+from tests.support.seasons_on_a_desk import started
+from tests.support.stored import address_of
 
 SURVEY = Survey("bench", 6, 2, "guided", bytes(32))
 
@@ -23,3 +26,30 @@ def test_a_mote_that_has_only_the_first_batch_of_a_page_hides_none_that_copies_h
     damaged = answer_file(SURVEY, 5, [(page.name, page.share(5, page.parts(5)[:1]))], 2)
     found = [len(decode(SURVEY, files).readings) for files in ([damaged], [refilled], [damaged, refilled])]
     assert found == [1, 2, 2]
+
+
+def lose_the_end_of_the_last_share(host):
+    pages = host.mote.state.store.pages
+    records = [one for one in pages.entries() if one.record]
+    *_, last = (one for one in records if one.record[0] & page_log.KIND_BITS == page_log.SHARE)
+    assert not last.record[0] & page_log.OPENS_SHARE
+    host.flash.program(address_of(pages, last.position) + 20, bytes(20))
+
+
+def test_nor_from_a_later_flight(tmp_path, monkeypatch):
+    desk = started(tmp_path, monkeypatch, *SIX)
+    desk.seal(0)
+    readings = {desk.awake()[0].offer() for _ in range(6)}
+    desk.wait(HOUR_S)
+    desk.kill(5)
+    desk.wipe(5)
+    desk.start(5)
+    desk.wait(HOUR_S)
+    desk.kill(0, 1)
+    desk.apart = {2, 3, 4}
+    for mote in desk.apart:
+        lose_the_end_of_the_last_share(desk.hosts[mote])
+    desk.fly("--trust-clock", route=[2, 3, 4])
+    assert 0 < len(desk.export()[0] & readings) < len(readings)
+    desk.fly("--trust-clock", route=[5])
+    assert desk.export()[0] >= readings
