@@ -1,10 +1,10 @@
 # A round of pages that stay open
 
 ## The problem
-Today's round is all or nothing. It can spare 13 votes, and its indices and counts die with its tree, so one lost branch wastes it. At 3,000 motes on the board it was late in 10 of 24 weathers.
+The round of release 0.3.0 is all or nothing. It can spare 13 votes, and its indices and counts die with its tree, so one lost branch wastes it. At 3,000 motes on the board it was late in 10 of 24 weathers.
 Its readings are then sent and stored again, which is what fills the flash.
 
-This page has the rules of its successor, [their proof](#the-proof) and [their models](#the-models). `--protocol pages` runs them (`mote/pages/`).
+This page has the rules of its successor, [their proof](#the-proof) and [their models](#the-models). `mote/pages/` runs them.
 **Rules 1 to 9, the proof and the models are as built.** From rule 10 to the seam, this page is the design as it was first drawn from a rough model with oracles. [What was built instead, and why](pages-on-motes.md#what-departs-from-the-design), is on the next page.
 It was then [tuned](pages-tuned.md), and [mended for bad weather](pages-in-bad-weather.md). No rule of safety depends on any of those.
 

@@ -13,7 +13,7 @@ _SETTING_IN_DOUBT = 1 << 48
 
 @named("fields", tuple)
 class HintRecord(NamedTuple):
-    """A `Hint` (hint.py), flattened, or nothing to withdraw one. Only the newest counts."""
+    """The link layer's time and the round's timetable, for after a reboot. Only the newest counts."""
 
     fields: tuple[int, ...]
 
