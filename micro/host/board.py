@@ -61,6 +61,7 @@ def main(path: str) -> None:
     turns, serial, parser = None, 0, Parser()
     reply: list[Any] = []
     payloads: list[bytes] = []  # which wait for a report, for the time in it
+    due = 0  # so many came before the last reply. The next report may be older than the others
     while True:
         if not turns:
             tick = int((time.time() - rom["start_unix_s"]) * rom["clock_speed"] * TICKS_PER_S)
@@ -80,5 +81,6 @@ def main(path: str) -> None:
             if message[:2] == [REPORT, session]:
                 if message[2] == serial + 1:  # or else the last reply was lost
                     turns, serial = turns or Turns(boot(rom, message)), serial + 1
-                    reply = turns.reply_to(message, payloads)
+                    reply, payloads = turns.reply_to(message, payloads[:due]), payloads[due:]
+                    due = len(payloads)
                 send(line, reply)

@@ -9,6 +9,8 @@ import pytest
 
 from frostline.device.coprocessor import line
 from frostline.device.coprocessor.messages import Burst, Reply
+from frostline.formats.limits import HOUR_S
+from frostline.formats.reading import tick_of
 from micro import sources
 from micro.host import wire
 from micro.interpreter import under_micropython
@@ -78,6 +80,24 @@ def test_six_boards_seal_readings_beside_daemons_and_a_flight_brings_them_home(t
         bench.fly(tmp_path / "drone")
 
     assert len(sent) == 7 and exported(tmp_path) == first | sent
+
+
+@pytest.mark.usefixtures("micropython")
+def test_a_board_that_was_paused_dates_no_reading_before_its_offer(tmp_path):
+    with SleepingBench(tmp_path) as bench:
+        board = Board(bench, 1)
+        bench.deploy(0)
+        with board.process.stdin as sensor:
+            sensor.write(b"01\n")
+            wait_until(lambda: board.said("accepted"), "the board runs")
+            for number in 1, 2, 3:  # not every pause leaves a report waiting
+                board.process.send_signal(signal.SIGSTOP)
+                bench.wait_hours(0.5)
+                offered_s = bench.hour(0) * HOUR_S
+                sensor.write(b"02\n")
+                board.process.send_signal(signal.SIGCONT)
+                wait_until(lambda at=number: board.said("accepted")[at:], "it accepts that")
+                assert int(board.said("accepted")[number].split("-")[1], 16) >= tick_of(offered_s) - 1
 
 
 def test_the_small_host_frames_messages_as_the_libraries_do():
