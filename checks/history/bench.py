@@ -21,6 +21,7 @@ from checks.program import PROGRAM, call
 
 SPARES = 3  # motes that may be added
 _PARENT = rb"RoundJoined: round \d+, parent (\d+)\n"
+_REFUSED, _DISMISSED = 2, "frostline: another board"  # an exit status, and its reason
 _EMULATOR_SLOWER = 5  # times than the survey's speed, on a busy machine
 
 
@@ -209,13 +210,15 @@ class Bench(ExitStack):
             wait_until(lambda one=board: one.process.poll() is not None or one.answers(), "a daemon", 60)
             self.note("start", began, mote=board.mote, status=board.process.poll())
 
-    def kill(self, *boards, how=signal.SIGKILL):
+    def kill(self, *boards, how=signal.SIGKILL, may_have_left=False):
+        """A board that `may_have_left` exits once the drone has told it that its id is another's."""
         began = self.now()
         running = [(board, board.process) for board in boards if board.process]
         waits = {board: _waits_of(process) for board, process in running}
         for board, process in running:
             board.process = None
-            if process.poll() is not None:
+            has_left = may_have_left and process.poll() == _REFUSED and _DISMISSED in board.log.read_text()
+            if process.poll() is not None and not has_left:
                 self.note("died", mote=board.mote, status=process.returncode)
             process.send_signal(how)
             process.send_signal(signal.SIGCONT)

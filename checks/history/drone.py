@@ -24,6 +24,7 @@ class Drone:
         self._bench = bench
         self.folder = bench.root / "drone"
         self.keyless = set()  # the motes that `fly` has asked the operator's word for
+        self.is_told_to_recover = False  # by the last flight's error
         self.last_export = None  # its folder's name
 
     def reach(self, over, delivery=1.0):
@@ -59,6 +60,7 @@ class Drone:
         facts = json.loads(output) if output.startswith("{") and output.endswith("\n") else None
         rows = rows_of(self.folder / "visits.csv") if facts and "motes" in facts else []
         self.keyless.update((facts or {}).get("owed_key", ()))
+        self.is_told_to_recover = "--recover" in errors
         bench.note(
             "flight",
             began,

@@ -182,12 +182,17 @@ class Faults:
         self._try_another_radio(twin)
 
     def twin(self, boards, hours, rng):
-        """As `copy`, but the operator says that the mote has moved, so both run side by side."""
+        """As `copy`, but the operator says that the mote has moved, so both run side by side.
+
+        The drone may believe that, and stop the first board. So in the end the mote is moved back.
+        """
         twin = boards[0].copy_to(self._bench.new_path("twin"))
         twin.radio_serial += _TWIN_SERIALS
         process = self._bench.launch(twin, "--moved-to", twin.eui64())
         self._bench.sleep(hours + 3)
         process.kill()
+        self._bench.kill(*boards, may_have_left=True)
+        self._bench.start(*boards, options=("--moved-to", boards[0].eui64()))
 
     def move(self, boards, hours, rng):
         """Its flash goes into a new board, and the operator says so only at the second try."""

@@ -135,6 +135,8 @@ class Flights:
             self._bench.note("archive", how="lose")
             options = ["--recover", _ids(self._faults.living()), *options]
         self.plain(options, rng)
+        if "--recover" in options and self._drone.is_told_to_recover:
+            self.plain(options, rng)
 
 
 def _ids(boards):

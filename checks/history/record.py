@@ -33,6 +33,7 @@ def read_record(root):
             event["readings"] = rows_of(root / event["folder"] / "readings.csv")
             event["hours"] = rows_of(root / event["folder"] / "hours.csv")
             event["sources"] = rows_of(root / event["folder"] / "missing.csv")
+            event["health"] = rows_of(root / event["folder"] / "health.csv")
     raw = (root / FRAMES_FILE).read_bytes() if (root / FRAMES_FILE).exists() else b""
     frames = defaultdict(list)
     for at, mote in FRAME.iter_unpack(raw[: len(raw) - len(raw) % FRAME.size]):

@@ -103,6 +103,12 @@ def a_flight_tells_the_truth(history):
         yield "O13 the only archive is not old", not facts["has_old_record"], where
 
 
+def one_flight_recovers(history):
+    for flight in history.launched:
+        if "--recover" in flight.options and not flight.mishap:
+            yield "D44 one flight recovers", flight.has_landed, f"{flight.where}: {flight.errors[:200]}"
+
+
 def _fresh(flight):
     """The hours that are complete as of this flight, which has landed."""
     return {hour for hour, as_of in _as_of(flight).items() if as_of >= flight.facts["at"] - ROUNDING}
@@ -128,5 +134,6 @@ RULES = (
     a_verdict_is_dated_and_lasts,
     gaps_are_said_aloud,
     a_flight_tells_the_truth,
+    one_flight_recovers,
     a_current_quorum_completes,
 )

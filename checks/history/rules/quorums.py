@@ -67,7 +67,9 @@ def twins_are_named(history):
     """Such a mote counts no more, until its flash is erased."""
     for flight in filter(lambda flight: flight.has_landed, history.flights):
         for mote in map(int, flight.visits):
-            twins, text = history.faults("twin", mote, until=flight.t1), f"{flight.where}: mote {mote}"
+            wipes = history.faults("wipe", mote, until=flight.take_off_t)
+            wiped = max((wipe["t0"] for wipe in wipes), default=-inf)
+            twins, text = history.faults("twin", mote, wiped, flight.t1), f"{flight.where}: mote {mote}"
             yield (
                 "C30 no lone mote is called a twin",
                 twins or mote not in flight.facts.get("twins", ()),
@@ -78,7 +80,13 @@ def twins_are_named(history):
             "fault", mote := fault["motes"][0], fault["t0"], fault["t1"]
         ) == [fault]:
             logs = [log for log in history.record.logs.values() if f"mote {mote} of " in log]
-            yield "C30 twins are named", any("is_sure True" in log for log in logs), f"mote {mote}"
+            is_named = any("is_sure True" in log for log in logs) or any(
+                mote == board["mote"]
+                for flight in history.flights
+                if flight.has_landed and fault["t0"] < flight.t1 and flight.t0 < fault["t1"]
+                for board in flight.facts["other_boards"]
+            )
+            yield "C30 twins are named", is_named, f"mote {mote}"
 
 
 def _standing(history, flight, mote):

@@ -8,6 +8,7 @@ from math import floor, inf
 _OWN_BYTES = 110  # of flash for one of its own readings, with a share of all that holds none
 _OFFER_S = 1  # real, within which a daemon that runs has taken an offer
 _MINUTE = 1 / 60
+_TICKS_AN_HOUR = 180  # of the time in a reading's id
 
 
 def a_source_gives_all_that_it_keeps(history):
@@ -47,11 +48,18 @@ def what_is_missing_is_named(history):
         for one in history.readings.values():
             if one.t1 < flight.t1 and one.id not in flight.rows and one.mote in heard:
                 text = f"{flight.where}: {one.id} of hour {one.h0}, and its mote has {silences[one.mote]}"
-                yield (
-                    "D29 a missing reading is named, or in a silence",
-                    _touches(silences[one.mote], one.h0, one.h1),
-                    text,
-                )
+                is_named = _touches(silences[one.mote], one.h0, one.h1)
+                if not is_named and _has_an_unseen_jump(history, flight, one):
+                    stamp = int(one.id.split("-")[1], 16) / _TICKS_AN_HOUR
+                    is_named = _touches(silences[one.mote], stamp, stamp)
+                yield "D29 a missing reading is named, or in a silence", is_named, text
+
+
+def _has_an_unseen_jump(history, flight, one):
+    """Since its last visit, a mote's silences are by its own clock."""
+    visits = [row["at"] for row in flight.export["health"] if int(row["mote"]) == one.mote]
+    visited = max(map(float, filter(None, visits)), default=-inf)
+    return any(jump["h1"] > visited for jump in history.at("jump", one.mote, until=one.t1))
 
 
 def what_was_not_taken_is_named(history):
@@ -150,7 +158,8 @@ def _was_sound(history, mote, before, flight):
     troubles = {fault["fault"] for fault in history.at("fault", mote, before.t0, flight.t1)}
     losses = [loss["how"] for loss in history.at("loss", mote, until=flight.t1)]
     stalls = re.findall(r"hour ([\d.]+): ClockGap", history.record.logs.get(f"{mote}.log", ""))
-    has_stalled = any(before.h0 <= float(hour) <= flight.h1 for hour in stalls)  # on a busy machine
+    lead = sum(jump["hours"] for jump in history.at("jump", mote, until=before.t0))  # of the log's clock
+    has_stalled = any(before.h0 <= float(hour) - lead <= flight.h1 for hour in stalls)  # on a busy machine
     return (
         troubles <= {"cut", "split", "lossy", "copy"}
         and not {"flip", "blocks"} & {*losses}
