@@ -67,3 +67,7 @@ A flight that meets a holder of a seal does not call its hour `complete` without
 One bit in place of the table, that some flight has been, would keep every unvisited mote out of seals, and stop a survey that is flown over one quorum.
 
 A board whose disk will not take its dismissal runs as the mote again after a restart, until its next visit.
+
+## The refusals of a board that is let go
+A recorded history lost three refusals. The drone asked for them with the health report, which it takes once a flight for each id. So if it met the new board first, it emptied the old one and let it exit with its refusals untold.
+It now asks at every visit, which costs a request only if the mote has refused something. Two boards' spells may also overlap, and one that began earlier and counted fewer was dropped. It now widens the stretch. Where they overlap the count is a lower bound.

@@ -113,6 +113,8 @@ def test_a_copy_is_met_even_after_its_original(tmp_path, monkeypatch, was_stoppe
             with monkeypatch.context() as short:
                 short.setattr(Collector, "pull_own", break_off)
                 bench.fly()
+            with pytest.raises(NotAccepted):
+                bench.sensor(9).submit(b"it is no mote")
             bench.radio = bench.air
             bench.start(1, 2, 3, 4, 5)
         bench.kill(9)
@@ -120,6 +122,15 @@ def test_a_copy_is_met_even_after_its_original(tmp_path, monkeypatch, was_stoppe
         bench.start(0)
         monkeypatch.setattr(Flight, "_visit_for_good", visit_and_move_on)
         assert bench.fly()["other_boards"] and bench.home() == [bench.reading]
+        assert ("refused" in (bench.motes / "exports/missing.csv").read_text()) == was_stopped
+
+
+def test_refusals_that_began_before_those_of_the_other_board_are_kept() -> None:
+    rosters = Rosters.at_deployment(6)
+    rosters.note_refusals(0, [(500, 900, 5)])
+    assert rosters.note_refusals(0, [(100, 600, 2)])
+    assert [spell[:2] for spell in rosters.refusals[0]] == [(100, 900)]
+    assert not rosters.note_refusals(0, [(100, 600, 2), (500, 900, 5)])
 
 
 def started(folder: Path, eui64: str, moved_to: str | None = None) -> Binding:

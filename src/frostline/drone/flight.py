@@ -582,9 +582,11 @@ class Flight:
         is_report_due = bool(client.report.has_health) and client.mote not in self._has_reported
         sealed_too |= is_report_due
         yield from decoder.pull_own(client, sealed_too)
-        if is_report_due:
+        if client.report.has_health:  # at every visit, since the last may have been to another board
             with suppress(Malformed):  # which says nothing of its codewords
-                yield from self._pull_health(client, opened_s)
+                self._keep_news(self.rosters.note_refusals(client.mote, (yield from client.fetch_refusals())))
+                if is_report_due:
+                    yield from self._pull_health(client, opened_s)
         if sealed_too:
             yield from client.release_board()
         decoder.end_visit(client.mote, VisitEnd(client.horizon_s, client.claimed_horizon_s))
@@ -604,7 +606,6 @@ class Flight:
         # The report is dated by the opening, and the mote's boot would seem earlier by the visit's length.
         vitals = vitals._replace(up_s=max(vitals.up_s - max(floor(self._link.now_s() - opened_s), 0), 0))
         links = yield from client.fetch_links()
-        self._keep_news(self.rosters.note_refusals(client.mote, (yield from client.fetch_refusals())))
         with self._archive.saving():
             self._archive.note_health(HealthRow(client.mote, self.number, opened_s, battery, vitals), links)
         self._has_reported.add(client.mote)

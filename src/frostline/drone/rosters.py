@@ -659,7 +659,7 @@ class Rosters:
         for first_s, last_s, count in told:
             within = [one for one in known if one[0] <= last_s and first_s <= one[1]]
             counted = sum(one[2] for one in within)
-            if count > counted or last_s > max(one[1] for one in within):
+            if count > counted or first_s < within[0][0] or last_s > max(one[1] for one in within):
                 ends_s = [first_s, last_s, *(at_s for one in within for at_s in one[:2])]
                 merged = min(ends_s), max(ends_s), max(count, counted + 1)
                 known = self.refusals[mote] = sorted({*known, merged}.difference(within))
