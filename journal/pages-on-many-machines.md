@@ -18,3 +18,6 @@ The payloads are random, and the traffic is uneven among the motes and within th
 
 A short trial on three small machines comes first, for what no rehearsal on one can show while there is still time to mend it. Does a round whose motes wait 0.1 survey seconds for an answer, which is
 under a real millisecond, survive a real network's round trip? Do the hosts' motes, and the device's daemon, come back whole from a real loss of power? And would the check notice if they did not?
+
+The rehearsals then left one more question, for a pilot of a few minutes at full size: **what are the fewest cores, and the quickest clock, at which 3,000 processes seal at all?** On three cores at 400 seconds an
+hour nothing sealed. Among 300 processes a turn takes 4 to 10 survey minutes, and under one in the simulator, so a small mesh says little of a large one.
