@@ -50,6 +50,12 @@ def test_a_flight_that_every_mote_refuses_is_not_filed(tmp_path: Path, monkeypat
     assert desk.verdicts() == {"complete"}
 
 
+def test_motes_that_refuse_are_named_in_the_order_of_their_ids(tmp_path: Path, monkeypatch) -> None:
+    desk = started(tmp_path, monkeypatch, *SIX)
+    leave_in_format_2(desk, monkeypatch, range(6))
+    assert "motes 1, 3, 4 refused this drone" in desk.fly(route=[4, 1, 3]).stdout
+
+
 def test_motes_that_refuse_before_one_is_visited_are_named(tmp_path: Path, monkeypatch) -> None:
     desk = started(tmp_path, monkeypatch, *SIX)
     reading = desk.seal(0)

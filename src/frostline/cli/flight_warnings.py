@@ -147,7 +147,7 @@ def _of_the_archive(facts: _Facts, name: _Namer) -> Iterator[FlightWarning]:
 def _of_the_devices(facts: _Facts, name: _Namer) -> Iterator[FlightWarning]:
     formats = facts.get("other_formats", {})
     for found in sorted(set(formats.values())):
-        motes = some([mote for mote, its in formats.items() if its == found])
+        motes = some(sorted(mote for mote, its in formats.items() if its == found))
         if found > FORMAT:
             what = f"refused motes {motes}: their format {found} is newer than the drone's {FORMAT}"
             yield FlightWarning(MOTES, what, "upgrade Frostline on this machine")
