@@ -40,15 +40,23 @@ class Decode:
 
 
 def largest_blind_set(record, flight):
-    """The largest set of counting motes found that cannot solve some batch, in ten searches of each."""
+    """The largest set of counting motes found that cannot solve some batch.
+
+    Each matrix gets ten searches over the ground, and two along the ids, since near ids have related shares.
+    """
     counting = sorted(record.counting(flight))
     places = np.array(record.plan.places)
-    largest = set()
-    for batch in record.batches(flight):
+    by_id = np.array([(mote, 0) for mote in record.plan.motes])
+    largest, searched = set(), []
+    for batch in sorted(record.batches(flight)):
+        if (rows := flight.rows[batch]) in searched:
+            continue
+        searched.append(rows)
         dice = random.Random(batch)
         starts = [(mote, False) for mote in dice.sample(counting, min(4, len(counting)))]
         starts += [(mote, True) for mote in dice.sample(record.plan.motes, 6)]
-        found = [blind_set(flight.rows[batch], counting, places, places[m], wanders) for m, wanders in starts]
+        found = [blind_set(rows, counting, places, places[mote], wanders) for mote, wanders in starts]
+        found += [blind_set(rows, counting, by_id, by_id[end], False) for end in (0, -1)]
         largest = max(largest, *found, key=len)
     return largest
 
@@ -85,7 +93,7 @@ class Trials:
         self.flight.rows = {}
         for codeword in map(json.loads, listing.stdout.splitlines()):
             holders = self.flight.rows.setdefault(codeword["batch"], {})
-            holders.setdefault(codeword["mote"], []).append(codeword["coefficients"])
+            holders.setdefault(codeword["mote"], []).append(bytearray(codeword["coefficients"]))
             if codeword["state"] == "sealed":
                 self.flight.sealed.add(codeword["batch"])
 

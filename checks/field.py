@@ -1,4 +1,9 @@
-"""Rank over GF(256), and a search for blind sets: motes that lack full rank for some batch."""
+"""Rank over GF(256), and a search for blind sets: motes that lack full rank for some batch.
+
+The batches of a page have the same coefficients, and several rules ask about each, so answers are remembered.
+"""
+
+from hashlib import blake2b
 
 import numpy as np
 
@@ -16,6 +21,19 @@ def _products():
 
 TIMES = _products()
 INVERSE = (TIMES == 1).argmax(axis=1)
+_ANSWERS = {}
+
+
+def _remembered(function, *arrays):
+    key = function, *((one.shape, blake2b(one.tobytes()).digest()) for one in map(np.asarray, arrays))
+    if key not in _ANSWERS:
+        _ANSWERS[key] = function(*arrays)
+    return _ANSWERS[key]
+
+
+def _matrix(rows_of, motes):
+    rows = [row for mote in motes for row in rows_of.get(mote, [])]
+    return np.frombuffer(b"".join(rows), np.uint8).reshape(len(rows), -1 if rows else 0)
 
 
 def _eliminate(rows, pivot):
@@ -26,7 +44,10 @@ def _eliminate(rows, pivot):
 
 
 def has_full_rank(rows_of, motes):
-    rows = np.array([row for mote in motes for row in rows_of.get(mote, [])], np.uint8)
+    return _remembered(_has_full_rank, _matrix(rows_of, sorted(motes)))
+
+
+def _has_full_rank(rows):
     while rows.any():
         rows = _eliminate(rows, rows[rows.any(axis=1).argmax()])
     return len(rows) > 0 and rows.size == 0
@@ -39,16 +60,19 @@ def blind_set(rows_of, motes, places, centre, wanders):
     that wanders moves its centre to the mote that it took last.
     """
     owners = np.array([mote for mote in motes for _ in rows_of.get(mote, [])], int)
-    rows = np.array([row for mote in motes for row in rows_of.get(mote, [])], np.uint8)
+    return set(motes) - _remembered(_left_outside, _matrix(rows_of, motes), owners, places, centre, wanders)
+
+
+def _left_outside(rows, owners, places, centre, wanders):
     while rows.any():
         owners = owners[rows.any(axis=1)]
         rows = rows[rows.any(axis=1)]
         if rows.shape[1] == 1:
-            return set(motes).difference(owners.tolist())
+            return set(owners.tolist())
         leads = rows[np.arange(len(rows)), (rows != 0).argmax(axis=1)]
         units = np.ascontiguousarray(TIMES[INVERSE[leads][:, None], rows])
         _, kind, counts = np.unique(units.view(f"V{rows.shape[1]}").ravel(), False, True, True)
         best = np.lexsort((np.hypot(*(places[owners] - centre).T), -counts[kind]))[0]
         centre = places[owners[best]] if wanders else centre
         rows = _eliminate(rows, rows[best])
-    return set(motes)
+    return set()

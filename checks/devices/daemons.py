@@ -9,6 +9,7 @@ from checks.program import PATIENCE_S, start
 from frostline.device.sensor import NoDaemon, NoReply, Sensor
 
 _BOOTING_AT_ONCE = 4  # more would only keep those that are up from their processor
+_EVENT = re.compile(rb"Round(Joined|Started|Decided): round (\d+),| is up, ")  # a boot is in no round
 
 
 def wait_until(holds, what):
@@ -36,6 +37,9 @@ class Daemons:
         self._folders = folders
         self._flashes = flashes
         self._logs = logs
+        self._followed = {}  # open logs, since a round is over before they could all be read again
+        self._joined = {}  # by mote, the last round of this boot
+        self._decided = set()
 
     def command(self, mote, flash_of=None):
         flash = self._flashes[mote if flash_of is None else flash_of]
@@ -53,7 +57,9 @@ class Daemons:
             booting[:] = [mote for mote in booting if not answers(self, mote)]
             while waiting and len(booting) < _BOOTING_AT_ONCE:
                 booting.append(mote := waiting.pop(0))
-                self.running[mote] = start(self._logs / f"{mote}.log", *self.command(mote))
+                self.running[mote] = start(log := self._logs / f"{mote}.log", *self.command(mote))
+                if mote not in self._followed:
+                    self._followed[mote] = log.open("rb", buffering=0)
             return not booting
 
         wait_until(are_all_up, "the daemons answer")
@@ -65,16 +71,17 @@ class Daemons:
             daemon.kill()
         for daemon in killed:
             daemon.wait()
-        return [mote for mote in motes if self.is_in_round(mote)]
+        return self.in_round(motes)
 
     def log(self, mote):
         return (self._logs / f"{mote}.log").read_text()
 
-    def is_in_round(self, mote):
-        """Only a round's owner is sure to log its end at once."""
-        joined = re.findall(
-            r"Round(?:Joined|Started)\((round=\d+,)", self.log(mote).rpartition(" is up, ")[2]
-        )
-        return bool(joined) and not any(
-            f"RoundDecided({joined[-1]}" in path.read_text() for path in self._logs.glob("*.log")
-        )
+    def in_round(self, motes):
+        """Those of them that are. Only a round's owner is sure to log its end at once."""
+        for mote, log in self._followed.items():
+            for event, number in _EVENT.findall(log.read()):
+                if event == b"Decided":
+                    self._decided.add(number)
+                else:
+                    self._joined[mote] = number
+        return [mote for mote in motes if (last := self._joined.get(mote)) and last not in self._decided]

@@ -142,7 +142,7 @@ class Trial:
 
     def _destroy_in_a_round(self):
         victims = CORNER + self._rng.sample(sorted(set(range(MOTES)) - set(CORNER)), DESTROYED - len(CORNER))
-        wait_until(lambda: not any(map(self._daemons.is_in_round, victims)), "a round is over")
+        wait_until(lambda: not self._daemons.in_round(victims), "a round is over")
         self._ask_fates()
         self._in_a_round(victims, DESTROYED // 2)
         self._destroyed_hour = self._hour()
@@ -158,7 +158,7 @@ class Trial:
         found = []
 
         def are_enough():
-            found[:] = filter(self._daemons.is_in_round, motes)
+            found[:] = self._daemons.in_round(motes)
             return len(found) >= count
 
         wait_until(are_enough, "a round is under way")

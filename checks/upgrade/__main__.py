@@ -45,9 +45,10 @@ def main():
         with Site(out / "site", size=CODED if options.coded else BENCH) as site:
             steps.survey_with(old, site)
             found = [*WAYS[way](old, new, site), *steps.there_is_no_way_back(old, new, site)]
-        print(f"{way}: {len(site.readings)} readings, {len(found)} breaches, in {out}", flush=True)
+        summary = f"{way}: {len(site.readings)} readings, {len(found)} breaches, in {out}"
+        print(summary, *found, sep="\n", flush=True)
         breaches += found
-    sys.exit("\n".join(breaches) or 0)
+    sys.exit(bool(breaches))
 
 
 main()
