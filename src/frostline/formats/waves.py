@@ -56,13 +56,14 @@ class Forecast:
         self.wear = wear  # and its radio's mJ of the last days
         self.is_fading = is_fading  # links come and go within a turn, so all should be ready to help
         self.is_early = 0  # as a wave has it: the last turn is taken to have failed, and all are asleep
+        self.is_sudden = 0  # the turn came too soon, by most motes' clocks
         self.is_sparse = 0  # many good links are out, so a flood should take more
         self.is_overloaded = 0  # more wait than can seal in time, so the newest go first
         self.is_foggy = is_foggy  # all links lose most calls, so another is no better
 
     def pack(self) -> bytes:
         flags = self.can_seal | self.is_fading << 1 | self.is_foggy << 2 | self.is_overloaded << 3
-        flags |= self.is_sparse << 4 | self.is_early << 5
+        flags |= self.is_sparse << 4 | self.is_early << 5 | self.is_sudden << 6
         return pack_integers((flags, self.reach, self.fresh, self.old, self.load, self.wear))
 
     def copy(self) -> "Forecast":
@@ -73,7 +74,7 @@ def _forecast_in(reader: _Reader) -> Forecast:
     flags, reach, fresh, old, load, wear = reader.integers(6)
     forecast = Forecast(flags & 1, reach, fresh, old, load, wear, flags >> 1 & 1, flags >> 2 & 1)
     forecast.is_overloaded, forecast.is_sparse = flags >> 3 & 1, flags >> 4 & 1
-    forecast.is_early = flags >> 5 & 1
+    forecast.is_early, forecast.is_sudden = flags >> 5 & 1, flags >> 6 & 1
     return forecast
 
 
@@ -155,7 +156,8 @@ UNHEARD: Final = 9  # of those
 NEW: Final = 10  # motes that have heard no terms since their boots
 TRIES: Final = 11  # in hundredths, that each mote's answered calls have lately taken
 DETOURED: Final = 12  # motes to which a helper has brought a message since they joined
-SUMS: Final = 13
+SUDDEN: Final = 13  # motes by whose clocks this turn came too soon. It is left out if there are none
+SUMS: Final = 14
 
 
 class Report:
@@ -184,7 +186,8 @@ class Report:
         flags = self.has_more | self.has_source << 1 | bool(self.sums) << 2 | self.repeat << 3
         fields = [flags, self.number, self.first, self.batches, self.life, len(self.parts)]
         if self.sums:
-            fields += [self.affords, len(self.candidates)] + self.sums + self.candidates
+            sums = self.sums if self.sums[SUDDEN] else self.sums[:SUDDEN]
+            fields += [self.affords, len(self.candidates) << 1 | len(sums) - SUDDEN] + sums + self.candidates
         return self.name + self.nonce + pack_integers(fields) + self.parts + b"".join(self.cargo)
 
 
@@ -196,9 +199,9 @@ def parse_report(raw: bytes) -> Report:
     report.life, report.has_more, report.has_source = life, flags & 1, flags >> 1 & 1
     report.first, report.batches = first, batches
     if flags & 4:
-        report.affords, candidates = reader.integers(2)
-        report.sums = list(reader.integers(SUMS))
-        report.candidates = list(reader.integers(candidates))
+        report.affords, counts = reader.integers(2)
+        report.sums = (list(reader.integers(SUDDEN + (counts & 1))) + [0])[:SUMS]
+        report.candidates = list(reader.integers(counts >> 1))
     report.parts = reader.take(parts_bytes)
     cargo = reader.rest
     if len(cargo) % CARGO_BYTES:

@@ -19,6 +19,7 @@ from frostline.formats.waves import (
     MOTES,
     NEW,
     NONCE_BYTES,
+    SUDDEN,
     SUMS,
     TRIES,
     UNHEARD,
@@ -115,6 +116,7 @@ class Branch:
         sums[MOTES], sums[ABLE], sums[NEW] = 1, int(can_vote), int(self._timetable.is_new)
         sums[DOUBTING] = int(can_vote and mote.roster.is_member and mote.roster.is_in_doubt)
         sums[LOAD], sums[WEAR] = mote.radio.budget.spent(), mote.wear_mj()
+        sums[SUDDEN] = int(self._timetable.is_sudden)
         layer, note = mote.radio.layer, self._note_for(self.parent)
         if layer.acknowledges and layer.ack_note // PLACES_MAX != note // PLACES_MAX:
             self._reports = 1  # its acknowledgement has said as much as the first

@@ -21,6 +21,7 @@ from frostline.formats.waves import (
     NEW,
     OLD,
     RANK_BYTES,
+    SUDDEN,
     TAG_BYTES,
     TRIES,
     UNHEARD,
@@ -212,6 +213,7 @@ class Closing:
             int(self.can_seal), reach, fresh, old, load, wear, int(self._is_fading()), is_foggy
         )
         forecast.is_sparse = int(self._is_sparse())
+        forecast.is_sudden = int(2 * sums[SUDDEN] > sums[MOTES])
         was_overloaded = self._branch.wave.forecast.is_overloaded
         most = room // 2 if was_overloaded else max(self._mote.config.readings_per_hour, room)
         forecast.is_overloaded = int(self.can_seal and sums[FRESH] - taken > most)

@@ -23,6 +23,7 @@ _LINK_FRAMES: Final = 50  # of the last hour count against a candidate as much a
 _LINK_MJ: Final = 100  # and so does this much wear beyond the usual
 _CLEAR_SHARE: Final = 40  # of the motes. A smaller branch costs its relay little
 _WIDE_MOTES: Final = 8_000  # beyond which the middle is twice as many hops across
+_FAST_PERIODS: Final = 20  # more, after which a mote with a fast clock starts a turn if nobody else has
 _SCORE_MID: Final = 64
 _LINK_POINTS: Final = 3  # for each of those. A hop from the middle costs two
 
@@ -55,6 +56,10 @@ class Timetable:
         self._mote = mote
         self._on_due = on_due
         self._due_s = self._delay_s = 0
+        self._soonest_s = 0  # before which no sound clock starts the next turn
+        self.is_sudden = False  # this turn came before then
+        self._is_timely = False  # or it came since, and is the next that the mote expected
+        self._is_fast = False  # its clock: a turn that was timely here was sudden to most
 
     def start(self) -> None:
         """It knows of no turn. If others do, they answer its wave with theirs."""
@@ -81,8 +86,13 @@ class Timetable:
 
     def follow(self, wave: Wave) -> None:
         mote = self._mote
+        if wave.turn != self.turn:
+            self._is_fast &= mote.now_s() > self._due_s + mote.period_s // 2
+            self.is_sudden = mote.now_s() < self._soonest_s
+            self._is_timely = wave.turn == self.turn + 1 and not self.is_sudden
         self.turn, self.forecast, self.is_heir = wave.turn, wave.forecast, False
         self._due_s = mote.now_s() + min(wave.due_in_s, mote.period_s)
+        self._soonest_s = self._due_s - mote.sooner_s - mote.crossing_s
         self._wait(HEIRS * mote.crossing_s + self._election_s())
         self._watch(wave, wave.forecast, max(self._rank - 1, 0) if self._rank >= 0 and wave.depth else -1)
 
@@ -101,7 +111,7 @@ class Timetable:
         in_s = self.due_in_s() - mote.sooner_s + rank * mote.crossing_s
         has_had_time = mote.period_s - mote.sooner_s >= _TURN_CROSSINGS * mote.crossing_s
         is_slow = wave.repeat or forecast.is_fading or forecast.is_foggy or not has_had_time
-        if rank >= 0 and not is_slow and mote.crossing_s < in_s < self.due_in_s():
+        if rank >= 0 and not (is_slow or self._is_fast) and mote.crossing_s < in_s < self.due_in_s():
             mote.timers.after(in_s, self._start_early)
         else:
             mote.timers.cancel(self._start_early)
@@ -121,6 +131,7 @@ class Timetable:
             mote.radio.layer.note_connected(forecast.reach < mote.roster.size() // mote.config.stripes)
         if wave.turn == self.turn:
             self.forecast = forecast
+            self._is_fast |= self._is_timely and bool(forecast.is_sudden)
             if not wave.is_closed:  # or it told the new time itself
                 self._due_s -= min(terms.sooner_s, mote.sooner_s)
             self.is_heir = mote.config.mote in terms.heirs[:HEIRS]
@@ -128,7 +139,7 @@ class Timetable:
             self._watch(wave, forecast, 0 if self._rank == 0 and terms.batches and wave.depth else -1)
             if self.is_heir:
                 self._wait(self._rank * mote.crossing_s)
-            elif terms.sooner_s:
+            elif terms.sooner_s or self._is_fast:
                 self._wait(HEIRS * mote.crossing_s + self._election_s())
 
     def _election_s(self) -> int:
@@ -143,14 +154,15 @@ class Timetable:
         longest_s = (HEIRS + _ELECTION_CROSSINGS) * mote.crossing_s
         self._delay_s = delay_s
         self.precedence = delay_s + (0 if self.forecast.can_seal else longest_s)
-        mote.timers.after(self.due_in_s() + _LEAD_S + delay_s, self._on_due)
+        held_s = _FAST_PERIODS * mote.period_s * self._is_fast  # or its turns would spend every budget
+        mote.timers.after(self.due_in_s() + _LEAD_S + delay_s + held_s, self._on_due)
         in_s = max(self.due_in_s() - _SLOW_CALL_S * self.forecast.is_sparse, 0)
         mote.radio.layer.expect_calls("awaiting", AWAKE_S, in_s, longest_s)
 
     def candidacy(self, forecast: Forecast) -> list[int]:
-        """As a report has it. A mote that may have lost its roster, or cannot read it, does not stand."""
+        """As a report has it. A mote that cannot trust its roster or its clock does not stand."""
         mote, neighbours = self._mote, self._mote.radio.neighbours
-        if mote.roster.is_in_doubt or mote.state.is_failing or mote.state.is_disowned:
+        if mote.roster.is_in_doubt or mote.state.is_failing or mote.state.is_disowned or self._is_fast:
             return []
         score = _SCORE_MID + sum([neighbours.is_sound(one) for one in neighbours.table])
         score -= mote.radio.budget.spent() // _LINK_FRAMES
