@@ -50,3 +50,16 @@ def test_no_page_fails_in_the_first_hours_at_full_size(tmp_path):
     decided = [one for _, _, one in read_mote_events(tmp_path / "run") if isinstance(one, RoundDecided)]
     assert len(decided) >= 4
     assert all(one.sealed == one.batches > 0 for one in decided)
+
+
+def test_the_survivors_of_the_landslide_clear_their_backlog_at_full_size(tmp_path):
+    """They could not, while each relay sent its children the readings that those had lifted."""
+    table = table_of("landslide", 3_000, 20)
+    flights = [{"at": 0.5}, {"at": 2}]
+    write_month(tmp_path, table | {"hours": 5, "fault": table["fault"][:2], "flight": flights})
+    command = [sys.executable, "-m", "frostline", "sim", "scenario.toml", "--out=run"]
+    subprocess.run(command, cwd=tmp_path, check=True)
+    ledger = rows_of(tmp_path / "run" / "ledger.csv")
+    joined = {row["mote"] for row in ledger if float(row["sealed_at"] or 0) > 2}
+    due = [row for row in ledger if row["mote"] in joined and float(row["at"]) < 3.5]
+    assert len(due) > 2_200 and sum(not row["sealed_at"] for row in due) <= len(due) / 100

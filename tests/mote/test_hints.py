@@ -1,12 +1,15 @@
 """A mote on the radio that sleeps resumes from its hint after a reboot, and recovers if the hint is wrong."""
 
+from collections import Counter
 from pathlib import Path
 from statistics import fmean
 from typing import Any
+from unittest.mock import patch
 
 import pytest
 
 from frostline.mote.events import RoundDecided, RoundJoined, RoundStarted, StartReason
+from frostline.mote.pages.rounds import PageRounds
 from frostline.mote.store import registers
 from frostline.record.mote_events import read_mote_events
 from frostline.sim.simulator import Simulator
@@ -85,9 +88,14 @@ def test_a_root_that_is_rolled_back_does_not_take_its_turn_again(tmp_path: Path)
     starts = round_starts(tmp_path / "calm")
     due, root, _ = starts[-2]
     rollback = {"at": due + 0.2, "until": due + 0.21, "to": due - 0.2, "kind": "rollback", "motes": [root]}
-    mesh_with(tmp_path / "rollback", 4, rollback).run()
+    with patch.object(PageRounds, "_join", autospec=True, side_effect=PageRounds._join) as join:
+        mesh_with(tmp_path / "rollback", 4, rollback).run()
     followed = [members for members in members_of_rounds(tmp_path / "rollback", 0) if members > 1]
-    assert followed == [MOTES] * len(starts)
+    assert followed == members_of_rounds(tmp_path / "calm", 0) and len(followed) == len(starts)
+    joins = {(call.args[1].name, call.args[0]._mote.config.mote) for call in join.call_args_list}
+    assert [count for count in Counter(name for name, _ in joins).values() if count > 1] == [MOTES] * len(
+        starts
+    )
     assert round_starts(tmp_path / "rollback")[-1] == (
         pytest.approx(starts[-1][0], abs=0.001),
         *starts[-1][1:],

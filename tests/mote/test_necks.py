@@ -116,11 +116,8 @@ def test_a_backlog_of_any_size_gets_the_room_that_fresh_readings_leave(fresh_pag
     assert (1 - fresh_pages) / 2 < old_pages * forecast.old / CERTAIN < 2 + old_pages / CERTAIN
 
 
-@known_bug("S5")
 def test_a_shadowed_strip_with_a_neck_seals_in_time_while_clocks_jump(tmp_path: Path) -> None:
     options = "--aimed", "--settings", "--ground", "shadowed", "--radio", "cc2420", "--no-shrink"
     done = program("torture", *options, "--seeds", 903011, "--jobs", 1, "--json", cwd=tmp_path)
     failures = json.loads(done.stdout.splitlines()[0])["failures"]
-    assert all(failure.startswith("promise 7") for failure in failures)
-    with promised():
-        assert not failures
+    assert not failures

@@ -11,9 +11,13 @@ SEED = 4
 
 
 def test_no_count_is_too_high_and_no_seal_is_false(tmp_path: Path) -> None:
-    breaches, met = play_storm(SEED, tmp_path)
-    assert not breaches
-    assert met["sealed"] and met["pages that took another wave"]
+    """Most cuts are mended within their wave, so it plays on until it has met one that is not."""
+    for seed in range(SEED, SEED + 12):
+        breaches, met = play_storm(seed, tmp_path / str(seed))
+        assert not breaches and met["sealed"]
+        if met["pages that took another wave"]:
+            break
+    assert met["pages that took another wave"]
 
 
 def test_a_vote_that_is_counted_twice_is_seen(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -27,7 +27,7 @@ from frostline.mote.link_layers.csl.peers import PEERS_MAX
 from frostline.mote.link_layers.csl.timing import REPLY_WAITS
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.mote import Mote
-from frostline.mote.pages import branch, courier, rounds, stakes, ways
+from frostline.mote.pages import branch, courier, rounds, search, stakes, ways
 from frostline.mote.pages.context import HELD_BYTES_MAX
 from frostline.mote.refill import asking
 from frostline.mote.roster import parts_max
@@ -51,6 +51,7 @@ _COUNTED_ELSEWHERE = {
         "Page._early",
         "Branch._children",
         "Child.wants",
+        "Child.kept",
     ),
     *(
         "Marks.known",
@@ -192,6 +193,7 @@ def held_by_waves(mote: Mote) -> int:
     for one in mote.rounds._branches:
         page = one.page
         held += one.cargo + one._lifted + [bytes(2 * len(child.wants)) for child in one._children]
+        held += [key for child in one._children for key in child.kept]
         held += [*page.batches, *page._early.values(), *page._pieces.values()] if page else []
     held += [car for _, _, cars in carrier._arriving for car in cars.values()]
     held += [message for _, _, message in carrier._undelivered]
@@ -234,6 +236,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Flood._waiting": SmallTable(waves * peers, 6 + 16),
         "Courier.transfers": SmallTable(transfers, 16 + 32 + 48 + 4 * 32 + 64),
         "Courier._detours": SmallTable(courier._DETOURS_MAX, 30 + 2 * 16),
+        "Search._trails": SmallTable(search._TRAILS_MAX, 30 + 3 * 16),
         "Courier._arrived": SmallTable(courier._ARRIVED_MAX, 32),
         "Ways._lists": SmallTable(ways._LISTS_MAX, 16 + ways.LINKS_MAX * (16 + 7)),
         "Ways._vias": SmallTable(ways._LISTS_MAX, 16 + ways.LINKS_MAX),

@@ -133,6 +133,12 @@ class Layout:
         for length in lengths:
             starts.append(starts[-1] + length - bisect_left(shared, length))
 
+    def own_bytes(self, body: bytes) -> bytes:
+        """What is written of one of its readings, which is cut to its length here."""
+        return b"".join(
+            [body[start:end] for is_shared, start, end in _stretches(self._shared) if not is_shared]
+        )
+
     def bodies(self) -> list[bytes]:
         content, lengths, shared_at, own_at = self._content, self.lengths, self.shared_start, 0
         columns = []  # each is one stretch of every reading, which runs on past a trimmed one's end

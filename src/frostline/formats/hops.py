@@ -17,7 +17,7 @@ from typing import Final
 
 from frostline.coding.primitives import compare_digest
 from frostline.formats.limits import FRAME_BYTES, FRAME_MAC_BYTES, mac
-from frostline.formats.waves import Links, Offer, Outcome, Report, Wave
+from frostline.formats.waves import Links, Offer, Outcome, Report, Seek, Wave
 
 
 class Fragment:
@@ -28,7 +28,7 @@ class Missing:
     """It answers a message. Its body is the digest, and a bit for each fragment that has yet to come."""
 
 
-KINDS: Final[tuple[type, ...]] = Wave, Report, Offer, Outcome, Links, Fragment, Missing
+KINDS: Final[tuple[type, ...]] = Wave, Report, Offer, Outcome, Links, Fragment, Missing, Seek
 HELPERS_MAX: Final = 7
 FIRST_KIND: Final = 24  # after those of frames.py, and before those of csl.py
 UNANSWERED: Final = 255  # the link layer's acknowledgement will do

@@ -264,21 +264,44 @@ class Offer:
         self.has_more = 0  # another follows at once. With 2 it is shared, so stay free to hear it
         self.due_in_s = 0  # the next turn, if this is of the newest
         self.batch = 0  # one more than the number of the batch that `data` is, or 0 if it is pieces
+        self.is_abridged = 0  # it leaves out readings that you have lifted (mote/pages/lifted.py)
         self.data = b""
 
     def pack(self) -> bytes:
-        head = self.nonce + pack_integers((self.number, self.echo, self.has_more, self.batch, self.due_in_s))
+        flags = self.is_abridged | self.has_more << 1
+        head = self.nonce + pack_integers((self.number, self.echo, flags, self.batch, self.due_in_s))
         return head + self.terms.pack() + self.data
 
 
 def parse_offer(raw: bytes) -> Offer:
     reader = _Reader(raw)
     nonce = reader.take(NONCE_BYTES)
-    number, echo, has_more, batch, due_in_s = reader.integers(5)
+    number, echo, flags, batch, due_in_s = reader.integers(5)
     offer = Offer(nonce, number, echo, _terms_in(reader))
-    offer.has_more, offer.batch, offer.data = has_more, batch, reader.rest
-    offer.due_in_s = due_in_s
+    offer.has_more, offer.batch, offer.data = flags >> 1, batch, reader.rest
+    offer.due_in_s, offer.is_abridged = due_in_s, flags & 1
     return offer
+
+
+class Seek:
+    """The `origin` cannot reach the `target`. In its answer, the target names itself as both."""
+
+    def __init__(self, origin: int, target: int, hops: int = 0, cost: int = 0) -> None:
+        self.origin = origin
+        self.target = target
+        self.hops = hops  # from the origin to me
+        self.cost = cost  # of those
+        self.wave = b""  # the origin's, if the target is its child there, whose children may come to it
+
+    def pack(self) -> bytes:
+        return pack_integers((self.origin, self.target, self.hops, self.cost)) + self.wave
+
+
+def parse_seek(raw: bytes) -> Seek:
+    reader = _Reader(raw)
+    seek = Seek(*reader.integers(4))
+    seek.wave = reader.rest
+    return seek
 
 
 HAS_REBOOTED: Final = 2  # as what a list `asks`

@@ -73,6 +73,7 @@ def test_a_train_fits_beside_what_the_waves_hold(tmp_path: Path, monkeypatch) ->
     for module in context, rounds:
         monkeypatch.setattr(module, "HELD_BYTES_MAX", room)
     monkeypatch.setattr(Mote, "handle_radio", checking)
-    simulator = play_mesh(tmp_path, motes=120, k=200, quorum=74, hours=1.5, radio=RADIO)
-    assert any(entry.sealed_at_s for entry in simulator.ledger)
+    for motes, hours in (120, 1.5), (200, 1):  # a mote gives one reading an hour at most
+        simulator = play_mesh(tmp_path / str(motes), motes=motes, k=200, quorum=74, hours=hours, radio=RADIO)
+        assert any(entry.sealed_at_s for entry in simulator.ledger)
     assert room / 2 < max(held) <= room

@@ -120,6 +120,9 @@ class LinkEstimator:
         if sent:
             self._add(heard, sent)
 
+    def note_calls(self, was_answered: bool, misses: int) -> None:
+        self._add(float(was_answered), 1 + misses / 2 if was_answered else 2.0)
+
     @property
     def has_fallen(self) -> bool:
         """Whether it has surely been better than it now seems."""

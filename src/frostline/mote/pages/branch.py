@@ -26,6 +26,7 @@ from frostline.formats.waves import (
     WEAR,
     Offer,
     Report,
+    Seek,
     Terms,
     Wave,
 )
@@ -34,6 +35,7 @@ from frostline.mote.pages.child import REPORT_EVERY_S, SILENCE_S, WANTS_MAX, Chi
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.courier import Courier, Transfer
 from frostline.mote.pages.flood import Flood
+from frostline.mote.pages.lifted import kept_max, restored
 from frostline.mote.pages.marks import Marks
 from frostline.mote.pages.page import Page
 from frostline.mote.pages.stakes import Stakes, affordable, number_of
@@ -49,9 +51,11 @@ _TWIN_S: Final = 10  # after joining. Another life of the parent's is then its t
 _HELD_UP_SHARE: Final = 40  # of a quorum. A straggler holds up no more, so a page can spare several such
 _HELD_UP_MIN: Final = 16  # motes
 _SHARED_PERCENT: Final = 40  # of a page. Children that each want more take all of it, in one train
-_HEARD_PERCENT: Final = 85  # of shared trains, at worst, by each child
+_HEARD_PERCENT: Final = 75  # of shared trains, at worst, by each child
 _READINGS_IN_100_FRAMES: Final = 112  # with their calls
+_HELPED_TRIES: Final = 170  # in hundredths, of each frame that goes to a helper
 _FOGGY_TRIES: Final = 280  # in hundredths, of each frame, over a link that has yet to be seen to fall
+_APART_PERCENT: Final = 145  # of a page. Children that lack no more in all are served apart
 _KEPT_FRAMES: Final = 120  # for serving and for votes, which neither cargo nor a page may take
 
 
@@ -73,7 +77,7 @@ class Branch:
         self.parent = parent
         self.nonce = mote.rng.randbytes(NONCE_BYTES)
         self.joined_s = mote.now_s()
-        self.flood = Flood(mote, courier, self._pack_wave, self.step, self._take_note)
+        self.flood = Flood(mote, courier, self.pack_wave, self.step, self._take_note)
         self.marks = Marks(PLACES_MAX)
         self.cargo: list[bytes] = []  # that has yet to be reported
         self.is_busy = True  # more of this branch is to come soon
@@ -92,7 +96,10 @@ class Branch:
         self._is_source = self._wants_piece = False
         self._reports = self._offers = self._echo = 0
         self._own_sums = [0] * SUMS
-        self._lifted: list[bytes] = []  # cargo, which is kept until the close in case the parent reboots
+        self._lifted: list[bytes] = []  # cargo, in case the parent reboots, and then to restore batches
+        self._guardian: tuple[int, Wave] | None = None  # the parent's parent, which is seeking it
+        self._has_refused = False  # an abridged batch
+        self._is_apart = False  # its large children are each sent their own
         self._lifted_count = self._overtaken_offers = 0
         self._first_report, self._detoured = 2, courier.detoured
         self._has_more_offers = 0
@@ -141,8 +148,8 @@ class Branch:
             state = "COUNTING" if self.terms else "GATHERING"
             self._mote.telemetry.report(RoundLeft(number_of(self.wave.name), state, reason))
 
-    def _pack_wave(self) -> bytes:
-        self.wave.due_in_s, self.wave.outcomes = self._timetable.due_in_s(), self._stakes.news()
+    def pack_wave(self, with_news: bool = True) -> bytes:
+        self.wave.due_in_s, self.wave.outcomes = self._timetable.due_in_s(), self._stakes.news() * with_news
         return self.wave.pack()
 
     def _note_for(self, parent: int) -> int:
@@ -174,6 +181,9 @@ class Branch:
     def has_source(self) -> bool:
         return self._is_source or any(child.has_source for child in self._children)
 
+    def awaits(self, child: int) -> bool:
+        return any(one.id == child and one.next_look_s(self._mote.now_s()) for one in self._children)
+
     def awaits_offer(self) -> bool:
         has_wants = self._wants_piece or any(child.wants and child.is_ready for child in self._children)
         return not self.is_cut_off and (not self.terms or (self.page is not None and has_wants))
@@ -194,14 +204,17 @@ class Branch:
         return held + (self.page.held_bytes if self.page else 0)
 
     def release_spare(self) -> None:
-        """What it keeps only for a reboot, or for those who come late."""
-        self._lifted = []
+        """What it keeps only for those who come late."""
         if self.page and not self.awaits_offer() and (self.is_over() or self.wave.depth):
             has_served = all(
                 not one.takes_batches or one.batches == self.page.terms.batches for one in self._children
             )
             if has_served:
                 self.page.release()
+
+    def release_lifted(self, size: int) -> None:
+        """Those that a batch is least likely to need."""
+        self._lifted = self._lifted[: max(len(self._lifted) + -size // CARGO_BYTES, 0)]
 
     def release_cargo(self, size: int) -> None:
         """The youngest, whose sources send it again."""
@@ -218,16 +231,46 @@ class Branch:
         if self._mote.now_s() < self.joined_s + _TWIN_S:
             return
         if sender == self.parent and wave.life != self._parents_life:
-            self._parents_life, self._offers = wave.life, 0
-            self.cargo, self._lifted, self._lifted_count = sorted(self.cargo + self._lifted), [], 0
-            self._has_earned = True  # the first time may have counted too
-            if self._transfer:
-                self._transfer.stop()
-                self._transfer = None
+            self._take_parent(sender, wave)
         elif sender != self.parent or self._transfer or self._mote.now_s() < self._reported_s + _LATE_GAP_S:
             return
         self._say_again()
         self.step()
+
+    def _take_parent(self, parent: int, wave: Wave) -> None:
+        """One that knows nothing of this branch."""
+        self.parent, self._parents_life, self._offers, self._guardian = parent, wave.life, 0, None
+        self.cargo = [] if self.terms or wave.is_closed else sorted(self.cargo + self._lifted)
+        self._lifted, self._lifted_count = [], 0
+        self._has_earned = True  # the first time may have counted too
+        if self._transfer:
+            self._transfer.stop()
+            self._transfer = None
+
+    def take_seek(self, seek: Seek, wave: Wave | None) -> None:
+        """With this `wave` if the target's parent seeks it. Where links fade, silence is no sign of death."""
+        if wave and seek.target == self._mote.config.mote and seek.origin == self.parent:
+            if not self._mote.radio.neighbours.is_usable(self.parent):  # so no call of the parent's comes
+                self.take_wave(seek.origin, wave)
+        elif not (self._courier.ways.is_sparse or self.is_over()):
+            if wave and seek.target == self.parent and wave.depth < self.wave.depth:
+                self._guardian = seek.origin, wave
+                self.flood.call(self.parent)
+            for child in self._children:
+                if child.id == seek.target and self.awaits(child.id):
+                    child.hasten_recall()
+                    self._mote.timers.after(0, self.step)
+
+    def _note_unanswered(self, neighbour: int) -> None:
+        if self._guardian and neighbour == self.parent:
+            guardian, wave = self._guardian
+            self._courier.answer_seek(guardian)
+            self._take_parent(guardian, wave)
+            self._say_again()
+            self.step()
+        for child in self._children:
+            if child.id == neighbour:
+                child.note_unanswered()
 
     def _say_again(self) -> None:
         self._first_report, self._overtaken_offers, self._served_until_s = self._reports + 1, 0, 0
@@ -236,6 +279,11 @@ class Branch:
 
     def _take_note(self, neighbour: int, note: int) -> None:
         """One that was not in the wave when it was called is now a child. Its nonce comes with its report."""
+        if note < 0:
+            self._note_unanswered(neighbour)
+            return
+        if neighbour == self.parent:
+            self._guardian = None
         if not note:  # a reply took the place of its acknowledgement
             return
         childs = self._note_for(self._mote.config.mote)
@@ -276,8 +324,13 @@ class Branch:
         if is_refused:
             return
         self.marks.merge(report.parts)
+        for other in [] if known else self._children:
+            if other.is_sought:  # so this is likely a child of its own
+                other.note_replaced()
         child = known[0] if known else self._add_child(sender, report.nonce)
         child.take_report(report)
+        if self._transfer:
+            self._transfer.note_waiting(self.motes())
         if report.has_more and report.parts:
             motes, quorum = self.motes(), self._mote.config.quorum
             much = max(min(motes // 4, quorum // 8), (motes - quorum) // 3)  # a vast set is shortest whole
@@ -306,15 +359,29 @@ class Branch:
         if self.page and offer.data:
             self._is_awaited, self._reported_s, self.is_cut_off = True, now_s, False
             if offer.batch:
-                self.page.add_batches(offer.batch - 1, offer.data)
+                self._take_batches(self.page, offer)
             else:
                 self.page.add_pieces(offer.data)
+            if self.page.is_whole or not offer.batch:
+                self._lifted = []
         self.step()
+
+    def _take_batches(self, page: Page, offer: Offer) -> None:
+        """If it no longer has a reading, it says all again, and is then sent whole batches."""
+        first, data = offer.batch - 1, offer.data
+        if offer.is_abridged:
+            data = restored(self._mote.config.mesh_key, data, page.sizes_from(first), self._lifted)
+        if data:
+            page.add_batches(first, data)
+        elif not self._has_refused and first >= len(page.batches):
+            self._has_refused = True
+            self._say_again()
 
     def take_terms(self, terms: Terms, echo: int) -> None:
         if terms.batches:
             self.page = Page(self._mote.config, self._mote.shape, self.wave.name, terms)
-        self.terms, self._echo, self.cargo, self._lifted = terms, echo, [], []
+        self.terms, self._echo, self.cargo = terms, echo, []
+        self._lifted = sorted(self._lifted[: kept_max(self._mote.page_readings) * bool(terms.batches)])
         self._timetable.take_terms(self.wave, terms)
         self.wave.is_closed = 1
         heavy = [child.id for child in self._children if 8 * child.motes() > self._mote.config.quorum]
@@ -383,13 +450,16 @@ class Branch:
         for child in large:
             child.takes_batches |= beginning > 1 or len(child.wants) > min(page.pieces_max, WANTS_MAX - 1)
         large = [one for one in large if one.takes_batches]
-        is_fork = len(large) > 1 and 3 * self.motes() > self._mote.config.deployed
+        if len(large) > 1 and beginning:
+            self._is_apart = sum([one.lacks_percent() for one in large]) <= _APART_PERCENT
+        is_shared = len(large) > 1 and not self._is_apart
+        is_fork = is_shared and 3 * self.motes() > self._mote.config.deployed
         for child in large:
             child.shares = is_fork
         is_sharing = self._mote.radio.layer.shares_bursts and (is_fork or self._has_more_offers > 1)
         if is_sharing and self._served_until_s and self._courier.ways.slowness == 1:
             return large
-        if len(large) < 2:
+        if not is_shared:
             return []
         had = min([one.batches_had() for one in large])
         due = [one for one in large if one.batches_had() == one.batches == had]
@@ -488,13 +558,18 @@ class Branch:
         whole = 1 + self._mote.config.quorum // 3  # about so many pieces are as long as the page
         is_fading = self._courier.ways.slowness > 1  # so fewer trains are shared, and some go twice
         frames, shared = 1, 0  # for each hundred that the page fills
+        large = [one for one in self._children if 100 * len(one.wants) // whole > self._shared_percent()]
+        is_apart = sum([one.lacks_percent() for one in large]) <= _APART_PERCENT
         for child in self._children:
             part = 100 * min(len(child.wants), whole) // whole
             tries = int(100 / max(self._mote.radio.neighbours[child.id].prr_min, 0.2))  # in hundredths
+            tries = min(tries, _HELPED_TRIES) if self._courier.search.via(child.id) else tries
             tries = max(tries, _FOGGY_TRIES * self._courier.ways.is_foggy)
             if not self._mote.radio.layer.acknowledges:  # asking what is missing takes frames too
-                tries = max(tries, self._courier.usual_tries)
-            if part > self._shared_percent():
+                tries += self._courier.usual_tries // 8
+            if is_apart:
+                frames += (child.lacks_percent() if part == 100 else part) * tries // 100
+            elif part > self._shared_percent():
                 frames, shared = frames + tries - shared, 50 if is_fading else _HEARD_PERCENT
             else:
                 frames += part * tries // 100

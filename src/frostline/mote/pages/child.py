@@ -6,8 +6,9 @@ from typing import Final
 from frostline.formats.marks import HOLDS, PLACES_MAX, ids_in, parse_parts
 from frostline.formats.waves import EARNING, MOTES, SUMS, Offer, Outcome, Report, Terms
 from frostline.mote.pages.context import Context
-from frostline.mote.pages.courier import Courier, Transfer
+from frostline.mote.pages.courier import SEEK_FOR_MOTES, Courier, Transfer
 from frostline.mote.pages.flood import DOZING_S
+from frostline.mote.pages.lifted import KEY_BYTES, abridged, body_in, kept_max, key_of
 from frostline.mote.pages.page import Page
 from frostline.mote.pages.timetable import HEIRS
 
@@ -40,6 +41,8 @@ class Child:
         self.has_source = False
         self.candidates: list[int] = []
         self.wants: list[int] = []  # the motes of its branch that have yet to be sent their pieces
+        self.kept: list[bytes] = []  # the keys of the readings that it has lifted, and still has
+        self._keeps = kept_max(mote.page_readings)  # so many more
         self._mote = mote
         self._courier = courier
         self._on_sent = on_sent
@@ -49,6 +52,7 @@ class Child:
         self._sent_s = 0
         self.is_ready = False  # it has said what it wants, and has not been given up since
         self._overtaken: list[int] = []  # the numbers of its reports that have yet to come
+        self.is_sought = False  # since its last report
         self._has_more = True
         self._offers = 0
         self._knows_outcome = False
@@ -59,7 +63,11 @@ class Child:
         return self.sums[MOTES]
 
     def held_bytes(self) -> int:
-        return _PACKED_BYTES + 2 * len(self.wants)
+        return _PACKED_BYTES + 2 * len(self.wants) + KEY_BYTES * len(self.kept)
+
+    def lacks_percent(self) -> int:
+        """Of a page, at most. A little more than a page may have been lifted, and keys take room too."""
+        return 100 - 80 * len(self.kept) // self._mote.page_readings
 
     def next_look_s(self, now_s: int) -> int:
         """When its parent should look at it again, or 0 if it is not waited for."""
@@ -81,6 +89,20 @@ class Child:
             return False
         self._recall_s = 0
         return True
+
+    def hasten_recall(self) -> None:
+        self._recall_s = min(self._recall_s, self._mote.now_s())
+
+    def note_unanswered(self) -> None:
+        """It may have died. Its children hear the search for it, and are waited for in its place."""
+        now_s = self._mote.now_s()
+        if (
+            self.motes() >= SEEK_FOR_MOTES
+            and self.next_look_s(now_s)
+            and not (self._recall_s or self.is_sought)
+        ):
+            self.is_sought, self._awaited_until_s = True, max(self._awaited_until_s, now_s + SILENCE_S)
+            self._courier.seek(self.id)
 
     def note_rebooted(self) -> None:
         """It is called back and waited for, if its branch has more to give or to get."""
@@ -109,12 +131,14 @@ class Child:
 
     def take_report(self, report: Report) -> None:
         """One that it `lacks`."""
+        self.is_sought = False
         if report.number > self.reports:
             first = max(self.reports + 1, 2, report.first, report.number - _OVERTAKEN_MAX)
             self._overtaken = (self._overtaken + list(range(first, report.number)))[-_OVERTAKEN_MAX:]
             if report.first > self.reports:  # so it lacks what it has been sent
                 self.batches, self.wants = min(report.batches, self.batches), []
                 self._overtaken = [one for one in self._overtaken if one >= report.first]
+                self.kept = [] if self._offers else self.kept
             self.nonce, self.reports, self.has_source = report.nonce, report.number, bool(report.has_source)
             self._has_more = bool(report.has_more)
             if report.sums:
@@ -122,6 +146,8 @@ class Child:
                 self.candidates = report.candidates[-HEIRS:]
         else:
             self._overtaken.remove(report.number)
+        self.kept += [key_of(body_in(one)) for one in report.cargo[: self._keeps]]
+        self._keeps = max(self._keeps - len(report.cargo), 0)
         self.is_ready, self._awaited_until_s = self.reports > 1, 0
         if self._has_more or self._overtaken:
             self._await()
@@ -187,6 +213,10 @@ class Child:
     def _fill_with_batches(self, offer: Offer, page: Page) -> None:
         batches = self.next_batches(page)
         offer.batch, offer.data = self.batches + 1, b"".join(batches)
+        if self.kept and batches and self.id not in self._courier.sharers:
+            shorter = abridged(self._mote.config.mesh_key, batches, self.kept)
+            if len(shorter) < len(offer.data):
+                offer.data, offer.is_abridged = shorter, 1
         self.batches += len(batches)
         self.wants = []
         offer.has_more = (1 + self.shares) * (self.batches < page.terms.batches)
@@ -203,7 +233,7 @@ class Child:
             else:
                 pieces.append(page.take_piece(mote))
                 room -= len(pieces[-1])
-        offer.data, self.wants = b"".join(pieces), left
+        offer.data, self.wants, self.kept = b"".join(pieces), left, [] if pieces else self.kept
 
     def _on_end(self, has_arrived: bool) -> None:
         self._transfer = None

@@ -3,6 +3,7 @@
 The receiver answers a message with the fragments that it lacks, unless the link's acknowledgement says as
 much. Until that is none, the sender tries the link, then a few helpers, then pauses and begins again. A
 helper takes the whole message and does the same. Nothing tells the origin, which would halve the pace.
+If many motes wait and no helper will do, it searches for a longer way (search.py).
 A message may arrive twice, out of order or never, and the round allows for each.
 """
 
@@ -28,8 +29,9 @@ from frostline.formats.hops import (
     Missing,
 )
 from frostline.formats.limits import FRAME_BYTES
-from frostline.formats.waves import Report
+from frostline.formats.waves import Report, Seek
 from frostline.mote.link.mac import Parcel
+from frostline.mote.pages.search import Search
 from frostline.mote.pages.ways import Ways
 
 if TYPE_CHECKING:
@@ -37,6 +39,9 @@ if TYPE_CHECKING:
     from frostline.mote.time.timers import Timers
 
 AWAKE_S: Final = 0.5  # between samples, while calls are expected at any moment
+ASLEEP_S: Final = 8.0  # at most
+_SEEK_AFTER_S: Final = 25  # without progress. A helper, which cannot tell who waits, takes twice as long
+SEEK_FOR_MOTES: Final = 12  # at least, since a search costs a hundred motes ten frames each
 _HELPS_FOR_S: Final = 30  # after a frame, by when its answer has come back
 _GIVE_UP_S: Final = 240  # without progress, which most flickers do not last
 _GIVE_UP_MAX_S: Final = 720  # if many motes wait for it
@@ -48,12 +53,14 @@ _REPLY_S: Final = 6  # where motes sleep: a reply that is lost is tried again at
 # The round may compute for seconds. So it is told of a frame only once the radio has its next order,
 _ORDER_S: Final = 0.012
 _ANSWER_S: Final = 0.045  # or has sent the answer and has the order after that
-_TRIES: Final = 2  # of a link that acknowledges and does not answer. The link layer makes six of each
+_LONG_FRAGMENTS: Final = 5  # which cost more to send another way than to ask after
+_LONG_TRIES: Final = 4  # of a link that takes those and does not answer. The link layer makes six of each
 _BARE_TRIES: Final = 6  # of a link that does not, for each that an answer has lately taken
 _USUAL_TRIES_MAX: Final = 500  # in hundredths, since a link that loses half both ways takes four
 _IN_VAIN_MAX: Final = 6  # trains in a row that bring nothing, after which the next is not sent at once
 _HASTY_TRIES: Final = 3  # of a call, after which a faded link is likelier than loss
 _BRIEF_MAX: Final = 32  # messages at once, beyond which no stranger is answered
+_BLIND_HELPERS_MAX: Final = 3  # that each pay for all of a long message, before it waits for a search
 _HELPED_MAX: Final = 16  # messages at once,
 _HELPED_FRAGMENTS_MAX: Final = 3 * FRAGMENTS_MAX  # and their fragments
 _HELPER_FRAMES_MIN: Final = 200  # that a helper keeps for its own work
@@ -87,6 +94,8 @@ class Courier:
         self.timers = timers
         self.rng = rng
         self.ways = Ways(radio, rng)
+        self.search = Search(radio, timers, self.ways)
+        self.wave_for: Callable[[int], bytes] = lambda _: b""  # that in which a mote is an awaited child
         self.sharers: list[int] = []  # of the last shared train, until their transfers have begun
         self._detours: dict[int, tuple[int, int]] = {}  # by target: until when that helper is tried first
         self.transfers: list[Transfer] = []  # at most a few for each neighbour and wave
@@ -170,6 +179,38 @@ class Courier:
         until_s, helper = self._detours.get(mote, (0, 0))
         return [helper] if self.timers.now_s < until_s else []
 
+    def seek(self, target: int) -> None:
+        if self.search.may_begin():
+            seek = Seek(self.radio.mote, target)
+            seek.wave = self.wave_for(target)
+            self._spread(seek, target)
+
+    def answer_seek(self, origin: int) -> None:
+        if self.may_answer(origin, Seek) and (via := self.search.via(origin)):
+            self.note_way(origin, via[0])
+            Transfer(self, origin, Seek, Seek(self.radio.mote, self.radio.mote).pack())
+
+    def take_seek(self, sender: int, seek: Seek) -> bool:
+        """Return whether it is a search that the mote had not heard of."""
+        if seek.origin == seek.target:
+            for transfer in list(self.transfers):
+                if transfer.to == sender:
+                    transfer.note_found()
+        elif self.search.take(sender, seek):
+            if seek.target != self.radio.mote:
+                self._spread(seek, sender)
+            else:
+                self.answer_seek(seek.origin)
+            return True
+        return False
+
+    def _spread(self, seek: Seek, but: int) -> None:
+        self.radio.layer.expect_calls("helping", AWAKE_S, 0, _HELPS_FOR_S)
+        period_s = AWAKE_S if self.ways.slowness > 1 else ASLEEP_S
+        for mote in self.search.callees(seek, but):
+            if seek.hops < HELPERS_MAX - (mote != seek.target) and len(self.transfers) < _BRIEF_MAX // 2:
+                Transfer(self, mote, Seek, seek.pack(), is_brief=True, period_s=period_s, tries=2)
+
     def is_crowded(self) -> bool:
         return len([one for one in self.transfers if one.is_brief]) >= _BRIEF_MAX
 
@@ -201,7 +242,7 @@ class Courier:
         """One that is no longer wanted shows a message that was repeated too soon."""
         digest = body[:DIGEST_BYTES]
         answered = [one for one in self.transfers if one.digest == digest and sender in (one.to, one.hop)]
-        patience_ms = self.patience_ms * 31 // 32 if answered else 2 * self.patience_ms
+        patience_ms = self.patience_ms * 7 // 8 if answered else self.patience_ms * 3 // 2
         self.patience_ms = min(max(patience_ms, _PATIENCE_MS), _PATIENCE_MAX_MS)
         for transfer in answered:
             transfer.take_answer(sender, int.from_bytes(body[DIGEST_BYTES:], "little"))
@@ -225,6 +266,8 @@ class Courier:
             radio.post(parcel, sender)
         if origin != radio.mote:
             self.note_way(origin, sender)
+            if hop.kind is Seek and len(hop.way) > 2:
+                self.search.note_answer(origin, sender)
         if target != radio.mote:
             radio.layer.expect_calls("helping", AWAKE_S, 0, _HELPS_FOR_S)
             if message:
@@ -361,6 +404,9 @@ class Transfer:
         self._hops = [to]  # the neighbours that have yet to be tried in this pass
         if not (is_brief or is_shared or self.helpers > 1):
             self._hops = [one for one in courier.helper_for(to) if one not in self._before] + self._hops
+        if came_by and (sought := self._sought()):
+            self._hops = sought
+        self._seek_after_s = 2 * _SEEK_AFTER_S if came_by and kind is not Seek else 0  # or 0, for never
         self.hop = -1  # the one that is being tried, if any is
         self._unanswered = 1  # tries since the last answer, by any hop
         self._give_up_s = min(_GIVE_UP_S + 40 * self.count, _GIVE_UP_MAX_S) if came_by else _GIVE_UP_S
@@ -373,6 +419,19 @@ class Transfer:
 
     def note_waiting(self, motes: int) -> None:
         self._give_up_s = min(_GIVE_UP_S + 4 * motes, _GIVE_UP_MAX_S)
+        self._seek_after_s = _SEEK_AFTER_S * (motes >= SEEK_FOR_MOTES)
+
+    def note_found(self) -> None:
+        """A search has shown a way, which may take all the helpers that a message can have."""
+        self.helpers, self._before = min(self.helpers, 1), self._before[:1]
+        if self.hop < 0:
+            self._hops = self._sought() + self._hops
+            self._try_next_hop(self._has_link_acks)
+
+    def _sought(self) -> list[int]:
+        """The next hop of the way that a search has shown, unless the message has just come from there."""
+        found = self._courier.search.via(self.to) if self.helpers < HELPERS_MAX else []
+        return [one for one in found if one not in self._before[1:]]
 
     def stop(self) -> None:
         if self in self._courier.transfers:
@@ -445,6 +504,8 @@ class Transfer:
     def _on_called(self) -> None:
         """The link layer is done with the parcel."""
         parcel, wait_s = self._parcel, _ORDER_S
+        if parcel and self.count >= _LONG_FRAGMENTS and self._passes < 2:
+            self._courier.ways.note_calls(self.hop, parcel.is_acknowledged, parcel.misses)
         if parcel and parcel.is_acknowledged:
             self.ack_note = parcel.ack_note
             if parcel.misses < _HASTY_TRIES:
@@ -458,7 +519,8 @@ class Transfer:
         self._tries += 1
         self._unanswered += 1
         if self._has_link_acks:
-            most = (1 if self.is_brief else self._courier.rounds()) * (_TRIES if has_left else 1)
+            most = (1 if self.is_brief else self._courier.rounds()) * (1 + has_left)
+            most = max(most, _LONG_TRIES) if has_left and self.count >= _LONG_FRAGMENTS else most
         else:
             most = _BARE_TRIES * self._courier.usual_tries // 100
         is_done = self.hop >= 0 and not self._is_answered and (has_left or not self._has_link_acks)
@@ -486,12 +548,24 @@ class Transfer:
             but = [] if self._passes else self._before  # by now their links may work again
             self._hops = courier.ways.helpers(self.to, but, self.helpers < HELPERS_MAX - 2)
             self._hops += [one for one in self._before[-1:] if is_far and one not in self._hops]
+            if (
+                self.helpers >= _BLIND_HELPERS_MAX
+                and self.count >= _LONG_FRAGMENTS
+                and not courier.ways.is_sparse
+            ):
+                self._hops = []
+            if (sought := self._sought()) and sought != [self.to]:
+                others = [one for one in self._hops if one not in sought and self._passes > 1]
+                self._hops = sought + others
             self._has_sought_helpers = True
         if self._hops:
             self.hop, self._tries, self._missing = self._hops.pop(0), 0, (1 << self.count) - 1
             self._try(with_fragments)
         else:
             self._passes += 1
+            if 0 < self._seek_after_s <= int(courier.timers.now_s) - self._progress_s:
+                self._seek_after_s *= 0 if self.helpers and self.count < _LONG_FRAGMENTS else 3
+                courier.seek(self.to)
             self.hop, self._hops, self._has_sought_helpers = -1, [self.to], False
             pause_s = min(
                 _PAUSE_MIN_S * self._passes, _HASTY_PAUSE_MAX_S if courier.ways.is_fading else _PAUSE_MAX_S

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Final
 
+from frostline.formats.limits import HOUR_S
 from frostline.formats.waves import Wave
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.courier import AWAKE_S, Courier, Transfer
@@ -13,13 +14,14 @@ _HOP_MS: Final = 600  # so that fewer hops win among equals
 _SPREAD_MS: Final = 2_200  # at random, or half of all calls collide
 _RETRY_MS: Final = 2_700  # for each further try that a call and its answer take over that link
 _LISTENING_PACE: Final = 4  # times as fast, where no call waits for a sample
-_LINK_MAX_MS: Final = 10_000
+_RETRIES_MAX: Final = 330  # in hundredths
 _LONE_MS: Final = 4_000  # where links fade, for one that may have no helper
 # A mote that has spent more than the usual waits for a *toll*, so that the next trunk goes round it.
-_LOAD_FRAMES: Final = 260  # of the last hour, which cost a second
-_LOAD_MAX_MS: Final = 75_000
+_LOAD_FRAMES: Final = 240  # of the last hour, which cost a second
+_FRAMES_IN_100_READINGS: Final = 56  # that each further try of a page would add to those
+_LOAD_MAX_MS: Final = 60_000
 _WEAR_MJ: Final = 300  # of the last days, which do so with three eighths of the usual wear added
-_WEAR_MAX_MS: Final = 35_000
+_WEAR_MAX_MS: Final = 20_000
 _NEAR_DEPTH: Final = 2  # within which wear costs nothing, or one relay might get the whole tree
 _AWAITED_MS: Final = 4_000  # a later call seldom finds a child, if there is another way to it
 _TRYING_MS: Final = 20_000  # after which a call is not waited for. Its child would come late
@@ -27,6 +29,7 @@ _JOIN_MS: Final = 2_000  # after the last call, for a first report, where radios
 _SETTLE_S: Final = 7  # for which a mote stays awake at least, by when most neighbours have called
 _AGAIN_S: Final = 20  # until calls that failed are made again, and twice as long each time
 _PASSES: Final = 3
+_GONE_HOURS: Final = 2  # of silence, where a living neighbour is overheard in every turn
 
 
 def _toll_ms(excess: int, unit: int, power: int, most_ms: int) -> int:
@@ -40,7 +43,7 @@ def _toll_ms(excess: int, unit: int, power: int, most_ms: int) -> int:
 class Flood:
     """Calls each neighbour that has not called. `on_done` is told when none is waited for.
 
-    `on_note` is told of each neighbour whose radio acknowledges, and with what.
+    `on_note` is told of each neighbour whose radio acknowledges, and with what, or with -1 if none does.
     """
 
     def __init__(
@@ -79,19 +82,24 @@ class Flood:
         )
         mote.radio.neighbours.refresh()
         typical = int(100 * mote.radio.neighbours.typical_prr)
-        load = mote.radio.budget.spent() + owed_frames
-        toll_ms = _toll_ms(load - forecast.load, _LOAD_FRAMES, 4, _LOAD_MAX_MS)
+        load = max(mote.radio.budget.spent() + owed_frames - forecast.load, 0) if wave.depth else 0
         wear_mj = mote.wear_mj() - forecast.wear if wave.depth > _NEAR_DEPTH else 0
-        toll_ms += _toll_ms(wear_mj, _WEAR_MJ + 3 * forecast.wear // 8, 16, _WEAR_MAX_MS)
+        wear_ms = _toll_ms(wear_mj, _WEAR_MJ + 3 * forecast.wear // 8, 16, _WEAR_MAX_MS)
+        usual = min(mote.config.readings_per_hour * mote.period_s // HOUR_S, mote.page_readings)
+        page_frames = usual * _FRAMES_IN_100_READINGS // 100
         pace = _LISTENING_PACE if mote.radio.layer.overhears else 1
         ways_round = ways.for_a_flood()
         for peer in peers or mote.radio.neighbours.worth_calling():  # any may be a child from before a reboot
             ways_round.setdefault(peer, 0)
         for neighbour in sorted(ways_round):
+            if mote.radio.layer.overhears and mote.radio.neighbours[neighbour].silent_hours >= _GONE_HOURS:
+                continue
             percent = min(ways.percent(neighbour), typical)
-            link_ms = min(_RETRY_MS * typical * typical // (percent * percent) - _RETRY_MS, _LINK_MAX_MS)
+            retries = min(100 * typical * typical // (percent * percent) - 100, _RETRIES_MAX)
+            frames = load + page_frames * retries // 100
+            link_ms = _RETRY_MS * retries // 100 + _toll_ms(frames, _LOAD_FRAMES, 4, _LOAD_MAX_MS)
             link_ms += _LONE_MS if ways.is_fading and ways.is_lone(neighbour) else 0
-            wait_ms = _HOP_MS + link_ms + (toll_ms if wave.depth else 0)
+            wait_ms = _HOP_MS + link_ms + wear_ms
             self._waiting.append(((wait_ms + mote.rng.randrange(_SPREAD_MS)) // pace, neighbour))
             if neighbour not in ways.silent and (wait_ms <= _AWAITED_MS or not ways_round[neighbour]):
                 self._awaited.append(neighbour)
@@ -99,6 +107,8 @@ class Flood:
         last_ms = max([0] + [at_ms for at_ms, one in self._waiting if one in self._awaited])
         mote.timers.after((last_ms + _TRYING_MS + 8 * self._courier.patience_ms) / 1_000, self._finish)
         self._spare = [one for one in sorted(ways_round) if ways_round[one] and one not in peers]
+        if mote.radio.layer.overhears:  # where each pass is a dozen calls or more
+            self._spare += [one for one in ways.silent if one not in self._spare + peers]
         self._call_next()
         self._settle(-1)
 
@@ -129,8 +139,8 @@ class Flood:
 
     def _on_end(self, neighbour: int, has_arrived: bool) -> None:
         note = self._calls.pop(neighbour).ack_note
-        if has_arrived and self._mote.radio.layer.acknowledges:
-            self._on_note(neighbour, note)
+        if self._mote.radio.layer.acknowledges or not has_arrived:
+            self._on_note(neighbour, note if has_arrived else -1)
         ways = self._courier.ways
         if neighbour in ways.silent:
             ways.silent.remove(neighbour)

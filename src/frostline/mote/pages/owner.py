@@ -122,7 +122,12 @@ class Owner:
             self._short_s = mote.now_s()
         has_waited = not branch.is_busy or mote.now_s() >= self._short_s + _STILL_S
         is_all = has_waited and short <= spared
-        if not (is_all or is_still or mote.now_s() >= self._began_s + _CLOSE_BY_S):
+        is_late = mote.now_s() >= self._began_s + _CLOSE_BY_S
+        if not (is_all or is_still or is_late):
+            return
+        if not (is_all or is_late) and branch.wave.repeat and self._hopes_for_more(tally):
+            if mote.now_s() > branch.joined_s + 2 * mote.crossing_s and self._may_repeat(branch):
+                self.flood()
             return
         closing = Closing(mote, branch, tally, self._stakes.failures > 0)
         if not (closing.can_seal or is_all or branch.wave.repeat) and self._may_repeat(branch):
@@ -138,6 +143,12 @@ class Owner:
         else:
             self._tell(Outcome(self.name, int(closing.can_seal), 0), 0, tally, 0)
         branch.step()
+
+    def _hopes_for_more(self, tally: Tally) -> bool:
+        """A page that is closed with too few can never seal, however many come a moment later."""
+        mote, timetable = self._mote, self._timetable
+        has_time = 1 < self._turn == timetable.turn and timetable.due_in_s() > 2 * mote.crossing_s
+        return has_time and bool(self._forecast.can_seal) and tally.absent() >= mote.config.quorum
 
     def _count(self, branch: Branch, tally: Tally, page: Page, is_still: bool) -> None:
         if not page.terms.forecast.can_seal or tally.members < self._mote.config.quorum:

@@ -75,6 +75,10 @@ class Page:
     def is_whole(self) -> bool:
         return len(self.batches) == self.terms.batches
 
+    def sizes_from(self, first: int) -> list[int]:
+        """Of its batches."""
+        return [self.plan.coding.generation_size * one for one in self._symbol_bytes[first:]]
+
     def add_batches(self, first: int, data: bytes) -> None:
         """In any order."""
         while data and first < self.terms.batches:

@@ -3,7 +3,8 @@
 timetable.py  when a turn is due;  owner.py, closing.py, tally.py  a turn at its owner
 branch.py     a mote in a wave;  flood.py  passing it on;  child.py  serving a branch;  marks.py  its sets
 stakes.py     the mote's own readings, shares and votes;  order.py  their order;  page.py  the coding
-courier.py    getting a message to a neighbour;  ways.py  round a link that fails
+courier.py    getting a message to a neighbour;  ways.py, search.py  round a link that fails
+lifted.py     leaving out of a batch what the child has already
 """
 
 from contextlib import suppress
@@ -15,12 +16,12 @@ from frostline.formats.limits import FRAME_BYTES
 from frostline.formats.malformed import Malformed
 from frostline.formats.page_log import PAGE_NAME_BYTES
 from frostline.formats.records import HintRecord, to_signed, to_unsigned
-from frostline.formats.waves import HAS_REBOOTED, Links, Offer, Outcome, Report, Wave
+from frostline.formats.waves import HAS_REBOOTED, Links, Offer, Outcome, Report, Seek, Wave
 from frostline.mote.events import LeaveReason, RoundJoined, RoundStarted, StartReason
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.child import RELAYED_MIN, SILENCE_S
 from frostline.mote.pages.context import ARRIVING_BYTES_MIN, HELD_BYTES_MAX, Context
-from frostline.mote.pages.courier import AWAKE_S, Courier, Transfer
+from frostline.mote.pages.courier import ASLEEP_S, AWAKE_S, Courier, Transfer
 from frostline.mote.pages.flood import DOZING_S
 from frostline.mote.pages.owner import Owner
 from frostline.mote.pages.stakes import Stakes, number_of
@@ -40,7 +41,6 @@ _SAMPLES_FOR_S: Final = 14 * 60  # after a wave's last event here, by when it ha
 _VOTED_SAMPLES_FOR_S: Final = 4 * 60  # likewise, once the branch has had its pieces
 _REJOIN_S: Final = 22  # after a reboot, by when its parent has been told, and has called it back
 _ASKING_GAP_S: Final = 20  # at most, between requests for lists, which would otherwise collide
-_ASLEEP_S: Final = 8.0  # between samples, at most
 
 
 class PageRounds:
@@ -62,6 +62,7 @@ class PageRounds:
         self._strangers: list[int] = []  # whom the next flood calls, however their links seem
         self._hinted: tuple[int, ...] = ()
         mote.radio.layer.ack_note = 1  # in no wave
+        self._courier.wave_for = self._wave_for
         mote.radio.layer.train_room = self._train_room
 
     def is_in_round(self) -> bool:
@@ -162,6 +163,8 @@ class PageRounds:
                 self._take_offer(sender, waves.parse_offer(raw))
             elif kind is Outcome:
                 self._take_outcome(waves.parse_outcome(raw))
+            elif kind is Seek:
+                self._take_seek(sender, waves.parse_seek(raw))
             else:
                 self._take_links(sender, waves.parse_links(raw))
         self._make_room()
@@ -186,6 +189,8 @@ class PageRounds:
         if self._excess_bytes():
             for branch in self._branches:
                 branch.release_spare()
+            for branch in self._branches:
+                branch.release_lifted(self._excess_bytes())
             for branch in reversed(self._branches):
                 branch.release_cargo(self._excess_bytes())
             self._drop([one for one in self._branches[:-1] if one.is_over() and self._excess_bytes()])
@@ -247,6 +252,15 @@ class PageRounds:
                     self._timetable.note_outcome(branch.wave)
                     self._mote.timers.after(0, branch.step)  # unless the wave that told of it replaces that
 
+    def _take_seek(self, sender: int, seek: Seek) -> None:
+        wave = waves.parse_wave(seek.wave) if seek.wave else None
+        for branch in self._branches if self._courier.take_seek(sender, seek) else []:
+            branch.take_seek(seek, wave if wave and wave.rank() == branch.wave.rank() else None)
+
+    def _wave_for(self, child: int) -> bytes:
+        awaiting = [one for one in self._branches if one.awaits(child) and not one.is_over()]
+        return awaiting[0].pack_wave(False) if awaiting else b""
+
     def _take_links(self, sender: int, links: Links) -> None:
         self._courier.ways.take_list(sender, links.percents)
         if links.asks:
@@ -263,7 +277,7 @@ class PageRounds:
                 Links,
                 message,
                 is_brief=True,
-                period_s=_ASLEEP_S * bool(asks),
+                period_s=ASLEEP_S * bool(asks),
                 tries=3,
             )
 

@@ -110,7 +110,7 @@ class Timetable:
         mote = self._mote
         in_s = self.due_in_s() - mote.sooner_s + rank * mote.crossing_s
         has_had_time = mote.period_s - mote.sooner_s >= _TURN_CROSSINGS * mote.crossing_s
-        is_slow = wave.repeat or forecast.is_fading or forecast.is_foggy or not has_had_time
+        is_slow = wave.repeat or forecast.is_sparse or not has_had_time
         if rank >= 0 and not (is_slow or self._is_fast) and mote.crossing_s < in_s < self.due_in_s():
             mote.timers.after(in_s, self._start_early)
         else:

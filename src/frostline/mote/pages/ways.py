@@ -45,6 +45,12 @@ class Ways:
         now = link.prr_min
         return max(int(50 * (now + (max(now, link.best) if self.is_fading else now))), 1)
 
+    def note_calls(self, neighbour: int, was_answered: bool, misses: int) -> None:
+        """Trains measure only the way in. So half of the calls that fail count against a link too."""
+        link = self._radio.neighbours.table.get(neighbour)
+        if link and not self.is_sparse:
+            link.note_calls(was_answered, misses)
+
     def own_list(self) -> dict[int, int]:
         best = sorted([(-self.percent(mote), mote) for mote in self._radio.neighbours.worth_calling()])
         return {mote: -negated for negated, mote in best[:LINKS_MAX]}
@@ -118,17 +124,17 @@ class Ways:
         for via, first in sorted(self.own_list().items()):
             if via == target or via in but:
                 continue
-            costs = [_cost_of(self._between(via, target))]
+            costs = [cost_of(self._between(via, target))]
             for then, second in self._lists.get(via, {}).items():
                 if may_be_far and then != self._radio.mote and then not in but:
-                    costs.append(_cost_of(second) + _cost_of(self._between(then, target)))
-            if min(costs) < _cost_of(0):
+                    costs.append(cost_of(second) + cost_of(self._between(then, target)))
+            if min(costs) < cost_of(0):
                 doubt = self._rng.randrange(_JITTER) + (0 if self._is_working(via) else _JITTER)
                 doubt += 2 * _JITTER * (via in self.heavy)
-                found.append((_cost_of(first) + min(costs) + doubt, via))
+                found.append((cost_of(first) + min(costs) + doubt, via))
         return [via for _, via in sorted(found)[:_HELPERS_TRIED]]
 
 
-def _cost_of(percent: int) -> int:
+def cost_of(percent: int) -> int:
     """The tries that a call and its answer take over such a link, in hundredths."""
     return 1_000_000 // max(percent * percent, 1)

@@ -1,0 +1,73 @@
+"""A child is not sent the readings that it has lifted. So a relay pays for each reading once, up or down.
+
+An *abridged* batch is its head, a bit for each reading that is left out, each reading or else its key, and
+its tail. A digest of the whole batches comes first, so that nothing but those can be made of them.
+"""
+
+from typing import Final
+
+from frostline.coding.primitives import crc32
+from frostline.formats.batch import Layout
+from frostline.formats.hops import DIGEST_BYTES, digest_of
+from frostline.formats.reading import BODY_BYTES
+from frostline.formats.waves import RANK_BYTES
+
+KEY_BYTES: Final = 4
+
+
+def kept_max(page_readings: int) -> int:
+    """A relay keeps the first so many that it lifts, which leaves it room for the batches to arrive."""
+    return page_readings * 2 // 3
+
+
+def body_in(cargo: bytes) -> bytes:
+    return cargo[RANK_BYTES : RANK_BYTES + BODY_BYTES]
+
+
+def key_of(body: bytes) -> bytes:
+    return crc32(body).to_bytes(KEY_BYTES, "big")
+
+
+def abridged(mesh_key: bytes, batches: list[bytes], keys: list[bytes]) -> bytes:
+    """For a child that has the readings of those `keys`, from which the used ones are taken."""
+    parts = [digest_of(mesh_key, b"".join(batches))]
+    for batch in batches:
+        layout = Layout(batch)
+        starts, bits, readings = layout.starts, bytearray(-(-len(layout.lengths) // 8)), []
+        for at, body in enumerate(layout.bodies()):
+            if (key := key_of(body)) in keys:
+                keys.remove(key)
+                bits[at // 8] |= 1 << at % 8
+                readings.append(key)
+            else:
+                readings.append(batch[starts[at] : starts[at + 1]])
+        parts += [batch[: starts[0]], bytes(bits)] + readings + [batch[starts[-1] :]]
+    return b"".join(parts)
+
+
+def restored(mesh_key: bytes, data: bytes, sizes: list[int], lifted: list[bytes]) -> bytes:
+    """The batches, whose lengths begin `sizes`, or nothing if that fails. It takes from `lifted`."""
+    keys = [key_of(body_in(one)) for one in lifted]
+    digest, data, parts = data[:DIGEST_BYTES], data[DIGEST_BYTES:], []
+    for size in sizes:
+        if not data:
+            break
+        layout = Layout(data)
+        starts = layout.starts
+        parts.append(data[: starts[0]])
+        end = starts[0] + -(-len(layout.lengths) // 8)
+        if end > len(data):
+            return b""
+        for at, length in enumerate(layout.lengths):
+            is_key = data[starts[0] + at // 8] >> at % 8 & 1
+            start, end = end, end + (KEY_BYTES if is_key else starts[at + 1] - starts[at])
+            part = data[start:end]
+            if is_key and part in keys:
+                part = layout.own_bytes(body_in(lifted.pop(keys.index(part)))[:length])
+                keys.remove(data[start:end])
+            parts.append(part)
+        start, end = end, end + max(size - starts[-1], 0)
+        parts.append(data[start:end])
+        data = data[end:]
+    whole = b"".join(parts)
+    return whole if digest_of(mesh_key, whole) == digest else b""
