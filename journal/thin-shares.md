@@ -92,3 +92,21 @@ A byte that is the same in all a batch's readings was already written once. That
 | 53 of 64 | 3,857 | 3,857 |
 
 A batch still closes at 53 readings and has 37 symbols, so short payloads make frames shorter and not fewer. Readings on their way up to a batch still carry their zeros.
+
+## A month's decode, with two pages an hour
+`python -m benchmarks.thin_decode speed --pages 2`, on an idle AMD EPYC, three runs of each commit in turn. All 576,000 readings came back each time.
+
+| seconds | 45d1ef86 | 2e88e5ba |
+| --- | --: | --: |
+| 370 answers | 26.4 (24.1 to 28.7) | 23.5 (21.6 to 25.1) |
+| 920 answers | 35.8 (33.9 to 36.3) | 31.4 (31.2 to 33.5) |
+| raptorq, in memory and with no checks | 1.6 | 1.7 |
+
+Two small changes followed. They were timed on five days from 920 answers, with the three versions sharing one core, four times.
+
+| change | gain by itself |
+| --- | --: |
+| an answer's items are parsed once, not once for shares and once for copies | 1 to 5% |
+| rows of 16 to 31 bytes use the shuffles too, as two halves that overlap. A share has 18 weights, and 18 of them are absorbed in 9.3 µs, not 12.9 | 0 to 2% |
+
+The compiled build would save about a quarter more. `decode` does not use it, since a survey team does not build it. The rest of the profile is flat.

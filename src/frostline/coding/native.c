@@ -32,19 +32,23 @@ static void fill_tables(void) {
 #ifdef MAY_SHUFFLE
 static int can_shuffle;
 
-#define LOAD(bytes) _mm256_loadu_si256((const __m256i *)(bytes))
+/* Sixteen bytes, and the sixteen that begin `apart` later. The two overlap in a row of under thirty-two. */
+#define LOAD(bytes, apart)                                          \
+    (apart == HALVES ? _mm256_loadu_si256((const __m256i *)(bytes)) \
+                     : _mm256_loadu2_m128i((const __m128i *)(bytes + apart), (const __m128i *)(bytes)))
 #define STORE(bytes, lanes) _mm256_storeu_si256((__m256i *)(bytes), lanes)
 #define LOOK_UP(table, halves) \
     _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(_mm_loadu_si128((const __m128i *)(table))), halves)
 
 /* A product is the sum of those of a byte's two halves, and one shuffle looks up thirty-two halves. */
 __attribute__((target("avx2"))) static inline __m256i
-sum_lanes(const uint8_t *total, const uint8_t *weights, size_t count, const uint8_t *rows, size_t length) {
+sum_lanes(const uint8_t *total, const uint8_t *weights, size_t count, const uint8_t *rows, size_t length,
+          size_t apart) {
     const __m256i half = _mm256_set1_epi8(0x0F);
-    __m256i sum = LOAD(total);
+    __m256i sum = LOAD(total, apart);
     for (size_t place = 0; place < count; place++, rows += length) {
-        __m256i low = _mm256_and_si256(LOAD(rows), half);
-        __m256i high = _mm256_and_si256(_mm256_srli_epi64(LOAD(rows), 4), half);
+        __m256i row = LOAD(rows, apart);
+        __m256i low = _mm256_and_si256(row, half), high = _mm256_and_si256(_mm256_srli_epi64(row, 4), half);
         sum = _mm256_xor_si256(sum, LOOK_UP(products[weights[place]], low));
         sum = _mm256_xor_si256(sum, LOOK_UP(high_products[weights[place]], high));
     }
@@ -55,10 +59,15 @@ sum_lanes(const uint8_t *total, const uint8_t *weights, size_t count, const uint
 __attribute__((target("avx2"))) static void
 add_by_shuffles(uint8_t *total, const uint8_t *weights, size_t count, const uint8_t *rows, size_t length,
                 size_t stride) {
+    if (length < LANES) {
+        __m256i sum = sum_lanes(total, weights, count, rows, stride, length - HALVES);
+        _mm256_storeu2_m128i((__m128i *)(total + length - HALVES), (__m128i *)total, sum);
+        return;
+    }
     size_t last = length - LANES;
-    __m256i tail = sum_lanes(total + last, weights, count, rows + last, stride);
+    __m256i tail = sum_lanes(total + last, weights, count, rows + last, stride, HALVES);
     for (size_t at = 0; at < last; at += LANES)
-        STORE(total + at, sum_lanes(total + at, weights, count, rows + at, stride));
+        STORE(total + at, sum_lanes(total + at, weights, count, rows + at, stride, HALVES));
     STORE(total + last, tail);
 }
 #endif
@@ -67,7 +76,7 @@ add_by_shuffles(uint8_t *total, const uint8_t *weights, size_t count, const uint
 static void add_parts(uint8_t *total, const uint8_t *weights, size_t count, const uint8_t *rows, size_t length,
                       size_t stride) {
 #ifdef MAY_SHUFFLE
-    if (can_shuffle && length >= LANES) {
+    if (can_shuffle && length >= HALVES) {
         add_by_shuffles(total, weights, count, rows, length, stride);
         return;
     }

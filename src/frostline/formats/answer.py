@@ -73,9 +73,14 @@ class Answer:
     on_rosters_s: float = 0  # its horizon by the rosters alone
 
     @cached_property
+    def _records(self) -> list[tuple[bytes, int]]:
+        """Those of pages, each with its marks."""
+        return list(page_log.parse_items(self.page_items))
+
+    @cached_property
     def shares(self) -> list[HeldShare]:
         """`sealed` is None where the mote has not heard the page's outcome."""
-        items = [item for item in page_log.parse_items(self.page_items) if len(item[0]) >= NAMED_BYTES]
+        items = [item for item in self._records if len(item[0]) >= NAMED_BYTES]
         outcomes = {
             page_log.name_in(record): page_log.sealed_in(record)
             for record, _ in items
@@ -95,7 +100,7 @@ class Answer:
     @cached_property
     def copies(self) -> list[bytes]:
         """The records, which are of other motes' shares."""
-        return [record for record, _ in page_log.parse_items(self.page_items) if page_log.is_copy(record)]
+        return [record for record, _ in self._records if page_log.is_copy(record)]
 
     @cached_property
     def readings(self) -> list[SourceReading]:

@@ -206,10 +206,10 @@ def pack_item(record: bytes, marks: int) -> bytes:
 
 def parse_items(raw: bytes) -> Iterator[tuple[bytes, int]]:
     """What `pack_item` was given."""
-    at = 0
-    while at < len(raw):
-        if at + 2 > len(raw) or at + 2 + raw[at + 1] > len(raw):
+    at, size = 0, len(raw)
+    while at < size:
+        start = at + 2
+        if start > size or (end := start + raw[at + 1]) > size:
             raise Malformed("an item is cut short")
-        end = at + 2 + raw[at + 1]
-        yield raw[at + 2 : end], raw[at]
+        yield raw[start:end], raw[at]
         at = end
