@@ -120,3 +120,18 @@ Letting pending readings take whatever room is free would refuse fewer. But the 
 
 With these changes and a period of 27 minutes, measured only together, the landslide's month keeps every promise. Its yield rose from 62.5% to 78.3%, where plain loggers of any size give 77.0%. With a fifth dead on day 1 it rose from 50.0% to 74.3%, against their 98.7%.
 Nearly all the rest is refused at the one source that gives a third of the readings, whose flash holds 19 hours of them. The mesh has room for them as unsealed shares. But promise 3 lets no source give up a pending reading within its window.
+
+## Batches of one reading
+Nine motes with a quorum of 3 and k = 28 were refused the 58 hours that 0.3.0 gave them. The sum allowed half a batch of padding for each page, and an hour now has over two pages.
+But a batch of b readings lacks (b − 1) / 2 on average, and there b is 1. With that, nothing changes at k = 800.
+
+Each of these was then played at its new longest window for a quarter longer, at the full k, with flights only at the ends. All readings sealed in time, and `check` was clean.
+
+| motes, k, quorum | longest window: 0.3.0, before, now | bytes an hour: allowed, stored |
+| --- | --: | --: |
+| 9, 28, 3 | 58, 57, 59 | 3,326, 3,004 |
+| 12, 12, 6 | 131, 127, 139 | 1,447, 1,278 |
+| 6, 6, 3 | 185, 231, 271 | 748, 632 |
+| 4, 4, 2 | 185, 332, 422 | 482, 428 |
+| 3, 3, 1 | 185, 403, 545 | 374, 321 |
+| 12, 2, 6 | 185, 515, 767 | 266, 215 |

@@ -232,3 +232,9 @@ def test_a_window_of_a_week_outlasts_five_days_without_a_flight_and_a_landslide(
 def test_a_survey_whose_batches_cannot_be_narrowed_to_grow_is_told_its_limit(tmp_path: Path) -> None:
     settings = "--motes", 1_000, "--readings-per-hour", 1_000, "--quorum", 52, "--flash-bytes", 2**20
     assert "up to 1,209 motes in service" in frostline("survey", "new", tmp_path, *settings).stdout
+
+
+@pytest.mark.parametrize(("motes", "k", "window", "quorum"), [(9, 28, 58, 3), (12, 12, 131, 6)])
+def test_batches_of_one_reading_leave_room_for_the_longest_window_of_0_3_0(motes, k, window, quorum):
+    survey = shaped(Survey("small", motes, k, DEFAULT_PROTOCOL, b"", window, quorum, 3))
+    assert room_of(survey.config_of(0)).longest_window_hours() >= window

@@ -47,7 +47,8 @@ class Room:
         self.readings_per_hour = readings_per_hour
         sums_bytes = -(-readings_per_hour * filled_bytes // batch_readings)
         heads = 1 + 10 * sums_bytes // (ten_hours_pages * ENTRY_BYTES_MAX)
-        page_bytes = heads * RECORD_HEAD_BYTES + filled_bytes // 2  # its last batch is rounded up
+        # Its last batch is rounded up, but has at least one reading.
+        page_bytes = heads * RECORD_HEAD_BYTES + (filled_bytes - filled_bytes // batch_readings) // 2
         self.hour_bytes = max(
             sums_bytes + page_bytes * (ten_hours_pages + 1) // 10,
             (ten_hours_pages + 10) * PAGE_BYTES_MIN // 10,
