@@ -287,9 +287,9 @@ class Daemon:
                 self._mote.handle_timer(clock_s)  # by which it reads its clock
                 self._mote.source.note_refusal(why, self._sensors.blind_real_s() * self._settings.clock.speed)
             return {"refused": f"{why}; offer it again", "held_up": True}
-        ago_s = waited_s * self._settings.clock.speed
-        if isinstance(self._clock, CoprocessorPort):  # an emulator's time may have stood still meanwhile
-            ago_s = max(ago_s - max(self._clock.reckoned_s() - clock_s, 0), 0)
+        # Since `clock_s` the daemon may have been held up, or an emulator's time may have stood still.
+        now_s = self._clock.reckoned_s() if isinstance(self._clock, CoprocessorPort) else self._clock.now_s()
+        ago_s = max(waited_s * self._settings.clock.speed - max(now_s - clock_s, 0), 0)
         try:
             return {"reading": self._mote.submit_reading(payload, clock_s, ago_s, will_retry)}
         except Refused as refusal:
