@@ -1,6 +1,6 @@
 """Builds the optional native code. Switches in the environment choose what is built.
 
-By default only the row kernels and the simulator's heap are, from C, and a failure there is no error.
+By default only the small kernels in C are, and a failure there is no error.
 
 FROSTLINE_COMPILE=1 also compiles the mote and the simulator's loop with mypyc, which must be installed:
 

@@ -107,14 +107,16 @@ class SurveyData:
     ) -> None:
         motes = site.as_motes(motes) if site and motes else motes
         with open_archive(path) as archive, archive.snapshot():
+            was_a_copy = archive.tables.is_a_copy
             self._metadata = given.or_else(archive.start(), archive.depths_m())
             self.name = archive.survey_name()
             self.motes = self._motes_of(archive)
             chosen = self.motes.index if motes is None else sorted(set(map(self._id_of, motes)))
-            archive.check(None if motes is None else chosen)
-            if archive.tables.is_a_copy:  # that may have found damage
-                self.motes = self._motes_of(archive)
             self._readings = {mote: _compact(archive.columns_of(mote)) for mote in chosen}
+            archive.check(None if motes is None else chosen)  # only what has not been read
+            if archive.tables.is_a_copy != was_a_copy:  # so damage was found
+                self.motes = self._motes_of(archive)
+                self._readings.update((mote, _compact(archive.columns_of(mote))) for mote in chosen)
             self._hours, self._judged = archive.every_hour(), archive.judged()
             self._flown_s = max((flight.at_s for flight in archive.flights()), default=0)
             gaps = archive.gaps()
@@ -184,7 +186,8 @@ class SurveyData:
             order
         ]
         table["stamp"] = self._times(_joined(stamps_s, float)[order])
-        table["reading"] = _objects((one.reading for one in every), len(order))[order]
+        # They become pandas' text while they are still in the order in which they lie in memory.
+        table["reading"] = pd.Index(_objects((one.reading for one in every), len(order))).take(order)
         return table
 
     @cached_property

@@ -101,15 +101,19 @@ verbose_option = click.option(
 @overwrite_option
 @radio_options
 @pcap_option
+# It catches a breach that heals between two flights. It is off because it reads each changed flash again and
+# again. Turn it on after a change to the store or the round (journal/aimed-torture.md).
 @click.option(
     "--monitor",
     is_flag=True,
     help="Hold the motes' flash to promises 1 and 2 meanwhile. Exits 1 on a breach.",
 )
+# It gives counts in place of an estimate. It is off because it costs a pilot run, and a replay of the sample.
+# Turn it on for a figure of energy, or to refit the estimate (journal/processor.md).
 @click.option(
     "--processor",
     is_flag=True,
-    help="Count the bytecodes of the busiest motes and of some others, by playing the run a second time.",
+    help="Count the bytecodes of the busiest motes and of some others, which is slower.",
 )
 @verbose_option
 @json_option

@@ -26,7 +26,11 @@ if TYPE_CHECKING:
 
 _POSITIVE = click.IntRange(min=1)
 _rate_option = click.option(
-    "--readings-per-hour", type=_POSITIVE, metavar="K", help="In place of --every: of all motes together."
+    "-k",
+    "--readings-per-hour",
+    type=_POSITIVE,
+    metavar="K",
+    help="In place of --every: of all motes together.",
 )
 
 
@@ -84,6 +88,7 @@ def survey() -> None:
 @click.option(
     "--protocol",
     type=click.Choice(protocol_names()),
+    hidden=len(protocol_names()) == 1,
     default=DEFAULT_PROTOCOL,
     show_default=True,
     help="The rounds by which the motes seal their readings.",

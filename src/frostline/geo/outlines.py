@@ -4,14 +4,17 @@ import json
 import logging
 import re
 from collections.abc import Sequence
+from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import shapely
 
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
+from frostline.garbage import seldom_collecting
 from frostline.geo import gdal
 from frostline.geo.degrees import origin_of
 from frostline.geo.gdal import Feature
@@ -68,8 +71,14 @@ def _plain_geojson(path: Path) -> list[Feature] | None:
     with path.open("rb") as file:
         if b"{" not in file.read(100):
             return None
+    return _features_in(path.read_bytes(), path)
+
+
+@lru_cache(maxsize=1)  # a command asks first what kind of file it is
+@seldom_collecting()
+def _features_in(text: bytes, path: Path) -> list[Feature] | None:
     try:
-        document = json.loads(path.read_bytes())
+        document = json.loads(text)
         features = document.get("features", [document])
         for number, one in enumerate(features, 1):
             require_numbers(
@@ -79,7 +88,7 @@ def _plain_geojson(path: Path) -> list[Feature] | None:
             return None
         return [
             Feature(
-                shapely.from_geojson(json.dumps(one.get("geometry", one))),
+                shapely.from_geojson(msgspec.json.encode(one.get("geometry", one))),
                 {key.lower(): value for key, value in (one.get("properties") or {}).items()},
             )
             for one in features

@@ -1,14 +1,13 @@
 """A station's series as CSV: for `tsp`, for GTN-P, and raw with its flags."""
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import Any
 
-import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
+from frostline.drone.exports import cells
+from frostline.drone.exports.cells import Cells
 from frostline.errors import writing
 from frostline.sites.history import History
 from frostline.sites.series import Flag
@@ -17,7 +16,7 @@ from frostline.sites.tables import name_correction
 
 _ROWS_AT_ONCE = 4_096
 _GTNP_MISSING = b"-999"
-_FLAG_WORDS = np.array(["" if flag <= Flag.missing else flag.name for flag in Flag], object)
+_FLAG_WORDS = np.array(["" if flag <= Flag.missing else flag.name for flag in Flag], bytes)
 
 
 def write_series(history: History, about: About, path: Path) -> None:
@@ -47,8 +46,8 @@ def write_series(history: History, about: About, path: Path) -> None:
     _write(
         path,
         [heading, *map(name_channel, series.channels)],
-        series.times_s,
-        lambda rows: [_lines(series.values[rows])],
+        len(series.times_s),
+        lambda rows: [cells.in_iso(series.times_s[rows]), *map(cells.floats, series.values[rows].T)],
     )
 
 
@@ -65,25 +64,30 @@ def write_raw(history: History, _: About, path: Path) -> None:
     raw, names = history.raw, list(map(name_channel, history.station.fields))
     order = np.argsort(raw.times_s, kind="stable")
 
-    def cells(rows: slice) -> list[list[bytes]]:
+    def columns(rows: slice) -> Iterator[Cells]:
         chosen = order[rows]
-        blocks = raw.motes[chosen, None], raw.values[chosen], _FLAG_WORDS[history.raw_flags[chosen]]
-        taken = [b"" if time == b"NaT" else time + b"Z" for time in _spelt(raw.taken_s[chosen])]
-        return [*map(_lines, blocks), taken]
+        yield cells.in_iso(raw.times_s[chosen])
+        yield cells.numbers(raw.motes[chosen].tolist())
+        yield from map(cells.floats, raw.values[chosen].T)
+        for flags in history.raw_flags[chosen].T:
+            yield [_FLAG_WORDS.take(flags)] if flags.max() > Flag.missing else []
+        taken_s = raw.taken_s[chosen]
+        yield cells.unless(np.isnan(taken_s), cells.in_iso(np.nan_to_num(taken_s)))
 
     headings = ["time", "mote", *names, *(f"flag_{name}" for name in names), "taken"]
-    _write(path, headings, raw.times_s[order], cells)
+    _write(path, headings, len(order), columns)
 
 
 def write_gtnp(history: History, _: About, path: Path) -> None:
     series = history.series
-    _write(
-        path,
-        ["Date/Depth", *map(name_channel, series.channels)],
-        series.times_s,
-        lambda rows: [_lines(series.values[rows], _GTNP_MISSING)],
-        lambda time: time.replace(b"T", b" "),
-    )
+
+    def columns(rows: slice) -> Iterator[Cells]:
+        dates, times = cells.in_iso(series.times_s[rows])
+        yield dates, b" ", np.char.strip(times, b"TZ")
+        for values in series.values[rows].T:
+            yield *cells.floats(values), np.where(np.isnan(values), _GTNP_MISSING, b"")
+
+    _write(path, ["Date/Depth", *map(name_channel, series.channels)], len(series.times_s), columns)
 
 
 def write_gtnp_metadata(history: History, about: About, path: Path) -> None:
@@ -111,26 +115,9 @@ def write_gtnp_metadata(history: History, about: About, path: Path) -> None:
 
 
 def _write(
-    path: Path,
-    headings: Sequence[str],
-    times_s: NDArray[np.int64],
-    cells: Callable[[slice], list[list[bytes]]],
-    spelt: Callable[[bytes], bytes] = lambda time: time + b"Z",
+    path: Path, headings: Sequence[str], rows: int, columns: Callable[[slice], Iterable[Cells]]
 ) -> None:
     with writing(path), path.open("wb") as file:
         file.write(f"{','.join(headings)}\n".encode())
-        for first in range(0, len(times_s), _ROWS_AT_ONCE):
-            rows = slice(first, first + _ROWS_AT_ONCE)
-            times = map(spelt, _spelt(times_s[rows]))
-            file.writelines(b",".join(parts) + b"\n" for parts in zip(times, *cells(rows), strict=True))
-
-
-def _spelt(times_s: NDArray[Any]) -> list[bytes]:
-    return list(times_s.astype("datetime64[s]").astype(bytes).tolist())
-
-
-def _lines(table: NDArray[Any], missing: bytes = b"") -> list[bytes]:
-    """Of numbers or plain words. JSON spells a float as `csv` does, and msgspec is many times as fast."""
-    return (
-        msgspec.json.encode(table.tolist())[2:-2].replace(b"null", missing).replace(b'"', b"").split(b"],[")
-    )
+        for first in range(0, rows, _ROWS_AT_ONCE):
+            file.write(cells.text_of(cells.lines_of(*columns(slice(first, first + _ROWS_AT_ONCE)))))

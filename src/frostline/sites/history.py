@@ -168,6 +168,9 @@ def _records(
 
 def _as_taken(readings: Readings, ats_s: NDArray[np.float64], places: NDArray[np.intp]) -> NDArray[np.intp]:
     """The order of these. Within a tick, a boot's ids go by their numbers."""
+    order = np.argsort(ats_s[places])
+    if np.diff(ats_s[places[order]]).all():
+        return order
     ids = np.array([readings.reading[place] for place in places.tolist()], bytes)
     return np.lexsort((ids, ats_s[places]))
 

@@ -51,8 +51,12 @@ def layout_of(name: str, channels: Iterable[str]) -> int:
 
 def layouts_in(payloads: Sequence[bytes]) -> NDArray[np.uint32]:
     """Any other kind of payload gives a number at random."""
-    raw = np.array(payloads, f"S{PAYLOAD_BYTES}").view(np.uint8).reshape(-1, PAYLOAD_BYTES)
+    raw = _as_rows(payloads)
     return np.asarray(raw[:, _CHECK].view(">u4").ravel() ^ crcs_of(raw[:, _CHECK.stop :]))
+
+
+def _as_rows(payloads: Sequence[bytes]) -> NDArray[np.uint8]:
+    return np.array(payloads, f"S{PAYLOAD_BYTES}").view(np.uint8).reshape(-1, PAYLOAD_BYTES)
 
 
 def split(layout: int, time: datetime, body: bytes) -> list[bytes]:
@@ -74,6 +78,13 @@ def _parts_of(body: bytes) -> list[bytes]:
 
 def join(payloads: Sequence[bytes]) -> Records:
     """A record's key is its time, its last part's number, and then its body or the check of that."""
+    raw = _as_rows(payloads)
+    times_s = raw[:, _TIME].view(">u4").ravel().astype(np.int64)
+    if not raw[:, _LAST].any() and np.diff(np.sort(times_s)).all():  # each is a record, and none came twice
+        places = list(range(len(raw)))
+        return Records(
+            times_s, raw[:, _NUMBER:].view(f"S{PAYLOAD_BYTES - _NUMBER}").ravel().tolist(), places, places
+        )
     keys = [
         one[_TIME.start : _NUMBER] + one[_OF_THE_WHOLE] if one[_LAST] else one[_TIME.start :]
         for one in payloads

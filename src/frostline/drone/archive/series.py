@@ -90,6 +90,10 @@ def closed_blocks(tables: Tables, table: str, mote: int, from_s: float, until_s:
 
 def columns_of(tables: Tables, table: str, mote: int, from_s: float = -inf, until_s: float = inf) -> Columns:
     """All the mote's rows of these times, and perhaps others, in no certain order."""
+    if (from_s, until_s) == (-inf, inf) and not tables.is_checked("blocks", mote):  # so one pass does both
+        loose, closed = tables.rows(table, mote), tables.rows("blocks", mote)
+        if not tables.is_a_copy:  # or else they may be from before and after the mending
+            return joined(table, (block for block in closed if block[1] == table), loose)
     tables.require_part(table, mote)
     tables.require_part("blocks", mote)
     where = f"mote = ? AND {COLUMNS[table][TIME]} BETWEEN ? AND ?"

@@ -167,15 +167,20 @@ class Tables:
             self._mending(self._check_tables, [table for table in wanted if table not in self._checked])
 
     def require_all(self) -> None:
-        for table in COLUMNS:
-            for part in self.totals(table) if table in PARTS else ():
-                self.require_part(table, part)
-            self.require(*[table] * (table not in PARTS))
-        self._mending(self._check_structure, "1")
+        self.require(*(table for table in COLUMNS if table not in PARTS))
+        with ThreadPoolExecutor(1) as helper:
+            check_structure = self._structure_check_by(helper, "1")
+            for table in PARTS:
+                for part in self.totals(table):
+                    self.require_part(table, part)
+            self._mending(lambda: self._check_structure("1") if self.is_a_copy else check_structure())
 
     def require_part(self, table: str, part: int) -> None:
-        if self._checked.isdisjoint([table, (table, part)]) and not self.is_a_copy:
+        if not self.is_checked(table, part):
             self.rows(table, part)
+
+    def is_checked(self, table: str, part: int) -> bool:
+        return self.is_a_copy or not self._checked.isdisjoint([table, (table, part)])
 
     def require_newest(self, table: str, count: int) -> None:
         """Of a table that only grows. Its rows are numbered from 1, which shows any that is lacking."""
@@ -216,13 +221,17 @@ class Tables:
 
     def _check_tables(self, tables: Sequence[str]) -> None:
         with ThreadPoolExecutor(1) as helper:
-            check_structures: Callable[[], None] = partial(self._check_structure, *tables)
-            if self.second and not self.is_a_copy:
-                check_structures = helper.submit(Tables(self.second)._check_structure, *tables).result
+            check_structures = self._structure_check_by(helper, *tables)
             for table in tables:
                 self._check_sum(table)
             check_structures()
         self._checked.update(tables)
+
+    def _structure_check_by(self, helper: ThreadPoolExecutor, *tables: str) -> Callable[[], None]:
+        """It begins at once if there is a `second` connection. What is returned brings it to its end."""
+        if self.second and not self.is_a_copy:
+            return helper.submit(Tables(self.second)._check_structure, *tables).result
+        return partial(self._check_structure, *tables)
 
     def _check_sum(self, table: str) -> None:
         if table == "totals":

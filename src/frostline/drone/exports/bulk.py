@@ -92,7 +92,7 @@ def write_readings(archive: Archive, metadata: SurveyMetadata, path: Path) -> No
         table.finish()
 
 
-def _in_order(waiting: IO[bytes]) -> Iterator[memoryview]:
+def _in_order(waiting: IO[bytes]) -> Iterator[bytes]:
     times_s, pieces = [], []
     waiting.seek(0)
     while sizes := waiting.read(_SIZES.size):

@@ -8,7 +8,7 @@ from array import array
 from binascii import hexlify
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from functools import cache
+from functools import cache, lru_cache
 from typing import Any
 
 import numpy as np
@@ -41,9 +41,18 @@ def lines_of(*columns: Cells) -> Piece:
     return np.frombuffer(text, f"S{len(common)}")
 
 
-def text_of(lines: Piece) -> memoryview:
-    padded = lines.view(np.uint8)
-    return memoryview(padded[padded != 0])
+def plain_without_zeros(padded: NDArray[np.uint8]) -> bytes:
+    return bytes(padded[padded != 0].data)
+
+
+try:
+    from frostline.drone.native_text import without_zeros
+except ImportError:
+    without_zeros = plain_without_zeros
+
+
+def text_of(lines: Piece) -> bytes:
+    return without_zeros(lines.view(np.uint8))
 
 
 def words(texts: Sequence[str]) -> Cells:
@@ -102,16 +111,31 @@ def temperatures(values_c: NDArray[np.float64]) -> list[Cells]:
     return list(zip(whole, decimals, strict=True))
 
 
-def in_iso(times_s: NDArray[np.float64]) -> Cells:
+def floats(values: NDArray[np.float64]) -> Cells:
+    """As `numbers`, and quickly if a payload could have held them all."""
+    given = values[~np.isnan(values)]
+    if (np.abs(given) <= DEGREES_MAX).all():
+        held = np.rint(given * STEPS_PER_DEGREE) / STEPS_PER_DEGREE + 0.0  # which has no negative zero
+        if held.tobytes() == given.tobytes():
+            return temperatures(values[:, None])[0]
+    return numbers(values.tolist())
+
+
+def in_iso(times_s: NDArray[Any]) -> Cells:
     """As `iso` gives one."""
     days, seconds = np.divmod(np.floor(times_s).astype(np.int64), _DAY_S)
-    first, last = (days.min(), days.max()) if len(days) else (0, 0)
-    dates = np.arange(first, last + 1).astype("datetime64[D]").astype("S10")
+    first, last = (int(days.min()), int(days.max())) if len(days) else (0, 0)
+    dates = _dates(first, last)
     return dates.take(days - first), _table(_time_of_day, _DAY_S).take(seconds)
 
 
 def unless(is_empty: NDArray[np.bool_], cells: Cells) -> Cells:
     return [np.where(is_empty, b"", piece) for piece in cells] if is_empty.any() else cells
+
+
+@lru_cache(maxsize=16)
+def _dates(first_day: int, last_day: int) -> Piece:
+    return np.arange(first_day, last_day + 1).astype("datetime64[D]").astype("S10")
 
 
 @cache
