@@ -1,4 +1,4 @@
-"""The readings of an archive in other engines: their size, and two reads (journal/archive-blocks.md).
+"""The readings of an archive in other engines: their size, reads and an export (journal/archive-blocks.md).
 
     python -m benchmarks.archive_engines ARCHIVE FOLDER
 
@@ -33,6 +33,12 @@ def measure(name, size, one, everything):
     )
 
 
+def clock(name, work):
+    began_s = time.time()
+    work()
+    print(f"{name:28} {time.time() - began_s:5.1f} s", flush=True)
+
+
 def counted(tables):
     return sum(len([one.to_numpy(zero_copy_only=False) for one in table.columns][-1]) for table in tables)
 
@@ -65,6 +71,7 @@ def main(path, folder):
         ),
         lambda: counted(parquet.read_table(file, page_checksum_verification=True) for file in files),
     )
+    clock("  as one table of pandas", lambda: parquet.read_table(files).to_pandas())
     with duckdb.connect(duck := folder / "duck", config={"threads": 1}) as connection:
         connection.from_arrow(table).create("readings")
     with duckdb.connect(duck, config={"threads": 1}) as connection:
@@ -74,6 +81,8 @@ def main(path, folder):
             lambda: counted(connection.sql(f"FROM readings WHERE mote = {MOTE}").arrow()),
             lambda: counted(connection.sql("FROM readings").arrow()),
         )
+        as_text = connection.sql("SELECT * REPLACE (hex(payload) AS payload) FROM readings")
+        clock("  as CSV", lambda: as_text.write_csv(str(folder / "readings.csv")))
     with sqlite3.connect(rows := folder / "rows") as connection:
         connection.execute(f"CREATE TABLE readings ({', '.join(COLUMNS)})")
         for batch in table.to_batches(100_000):

@@ -3,9 +3,11 @@
     .venv/bin/python -m benchmarks.processor FOLDER [--hours H] [--motes N] [--seed S] [--twice]
 
 It plays the season of benchmarks/energy.py into FOLDER, and counts a sample of its motes.
+It leaves the traces of the busiest and of two others there, for `python -m micro heap`.
 The last line is the fit for record/processor.py, by which a run that was not counted is estimated.
 """
 
+import shutil
 from functools import partial
 from pathlib import Path
 
@@ -63,6 +65,8 @@ def processor(folder: Path, hours: int, motes: int, seed: int, twice: bool, jobs
     with ProcessorMeter(pilot_of(season, DEFAULT_PROTOCOL, hours, is_whole=twice)) as meter:
         meter.simulator(season, folder, DEFAULT_PROTOCOL).run(hours)
         counts = meter.count(folder, jobs)
+        for mote in max(counts, key=lambda one: counts[one].running.total()), *meter.others[:2]:
+            shutil.copy(meter._recorder.traces[mote], folder / f"{mote}.trace")
     radio = read_table(folder / "radio.csv", partial(parse_as, RadioRow))
     lines = [
         *figures_of(folder).lines(),

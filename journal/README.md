@@ -119,6 +119,7 @@ Of designs that have been replaced:
 - [An archive that does not slow with age](archive-blocks.md)
 - [Making the archive's commands quick](archive-speed.md)
 - [Merging archives](archive-merge.md)
+- [The simulator is no part of the testbed](simulator-apart.md)
 
 Of designs that have been replaced:
 

@@ -45,6 +45,24 @@ The drone's first call is 0.33 s before that answer, at 1.7 to 1.8 s in three fu
 A mote's page with ten years misses twice the time of two days. It charts 23,000 profiles where that has 13, and to open the archive and read them takes as long as that whole page.
 After a killed flight a command still checks a whole copy, which takes 6 s with a year. `archive check` takes 132 s.
 
+## A second pass
+The machine had 60 to 70 runnable processes, so these are larger than the times above. Each is a difference between two profiles. The exports have the same bytes as before.
+
+| change | gain |
+| --- | --- |
+| A kernel in C drops the padding, eight bytes at a time | 8.5 to 1.1 s of an export's processor |
+| The table of dates is kept from mote to mote | 1.2 s of an export |
+| SQLite checks the whole structure on the second connection | about 3 s run beside the checksums, but at that load the check was no quicker |
+| `load` checks a block as it reads it, and reads again only after damage | removes a second reading that took 2.9 s |
+| Ids become pandas' text before they are sorted | not measured apart; that line had taken 2.8 s |
+| A site's records of one part are joined as arrays, and ids are sorted only where stamps are equal | `status` of ten years, 9.0 to 7.4 s |
+| With that, a site's files are spelt by the tables of the other files | its export, 20.3 to 17.5 s |
+
+No plain way to drop the padding won on all three tables. In ns a byte of readings, health and temperatures, numpy's mask took 2.0, 2.8 and 2.2, `bytes.translate` 3.1, 1.7 and 1.7, and `bytes.replace` 1.7, 7.0 and 4.5.
+A fifth of an export is now the unpacking of blocks into Python's objects. Only another layout of blocks, or several processes, would change that.
+
+An outline of a million corners took 18 s to read, since it was parsed twice and written out again each time. It is now parsed once.
+
 ## A site's commands
 `python -m benchmarks.long_site`: a dozen boreholes of twelve depths, logged hourly. Seconds, once each.
 

@@ -14,3 +14,6 @@ Three more could have gone, and each would have cost safety.
 | `--give-key` into `--reinstate` | A list copied from an earlier message would take back the retirement of a mote that was stolen since. `--give-key` refuses such a mote |
 | `--new-key-for` into `--recover`, which would choose | Only the operator can know that a newer archive was lost. To assume so costs verdicts, and to assume not may make one false |
 | `--start-over` implied by a first sortie | A command that is repeated by mistake would make the roll call write off the motes already met |
+
+## The options
+Sections in the help still left 20 options to read. `--help` now has an operator's nine, and `--help-all` the rest: six that a message names when it needs them, and five for rehearsals. To merge the four that take motes' ids would have broken commands of 0.3.0, and given one word two meanings where a mistake retires motes.

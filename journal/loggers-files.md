@@ -73,6 +73,18 @@ The second run was quadratic, because a daemon searches a file for any fate but 
 Reading alone takes 0.2 s for 8,760 rows, 2.4 s for 87,600, and 19 s and 460 MB at the limit. A file of 5 million rows is refused in 0.2 s and 200 MB, and a layout of 3 million in 0.8 s.
 `survey new --layout` takes 0.6 s for 6 motes, 0.7 s for 3,000 and 1.4 s for 30,000.
 
+## Files as people edit them
+Nineteen samples were each rewritten in 11 to about 60 ways, one change at a time: the eight loggers' layouts, lists of motes, links, GeoJSON, missions, and site, survey and scenario files.
+
+| found | now |
+| --- | --- |
+| A GeoJSON's feature with a misspelt `type` was passed over by GDAL, so each later mote took its neighbour's place | the shapes that were read are counted against the file's, and the faulty one is named |
+| Coordinates in quotes gave "no motes", and a stray comma "not plain GeoJSON" | the feature or the place is named |
+| A table of links with a column of remarks was refused | read |
+| A no-break space in TOML was an "invalid value", in a line that looks right | the character is named |
+
+Two refusals stayed. A last line with no line break waits, as above. And where a survey declares no depths, a header's must be in order, since that is what tells it from a first row of temperatures.
+
 ## Real files
 The first reader passed every written sample, and then met the 43 text files of these makes that come with `tsp` 1.12.1. They showed HOBOware's details beside the rows, two spaces before `PM` and a minus after the number;
 RBR's rows with no time; remarks with commas; and tables with a row for each depth. None of those files is in this repository.

@@ -34,6 +34,19 @@ A mote now holds a twelfth of that, and the drone no longer sits out each lost f
 
 The first mote also gives every page's head. A month at k = 800 is given 15 s, where [a flight that hovers](thin-flight.md) spends about 6 s on a mote's shares, with no back-off. That month was not flown along a plan's route.
 
+## Stops to hover
+Twelve boreholes that log every ten minutes for a month are given about 6 minutes each. The plan never went below 0.1 m/s, and said nothing if the visits needed less, so its route could be too quick. ArduCopter's source has had least speeds from 0.01 to 1 m/s, often 0.2.
+
+| 12 boreholes 100 m apart, a range of 300 m | as one sortie | on a battery of 25 min |
+| --- | --- | --- |
+| crawl at 0.1 m/s | 72 min | refused, since the shortest sortie took 34 |
+| **fly at full speed, and hover at stops** | 41 min | 25 and 17 min |
+
+Finer speeds would have mended the arithmetic, but not the autopilot or the sorties. So a flight now hovers if a pass would be slower than 0.2 m/s, or fits no battery.
+A stop allows for every mote in reach, but for only a quorum's shares, since those decode. The archive keeps shares, so a stop can span sorties. These times are estimates. The drone's code was flown along such stops only over the test's small mesh, as one sortie, and missed no mote.
+
+A plan that knows no endurance still passes, since a drone may be of any size. It now says so below its verdict if the usual flight takes over 45 minutes.
+
 ## Not done
 - **Slow down only for the first visits.** All of a flight's long visits take about 50 minutes. But they begin where the living motes do, and a landslide may have taken the route's first quarter. By estimate, a roll call that is slow over its first 40% would take half as long.
 - **Hover until the visits end.** That is the real cure, and needs the drone's program to command the autopilot.
