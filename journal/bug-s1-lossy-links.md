@@ -49,7 +49,7 @@ No run broke another promise.
 **The tortures,** on the cc2420. Of 40 seeds that nobody had looked at, two were late before (911003, 912001) and another after (911002): `--aimed --upkeep` 911001 to 911012, `--aimed --clocks` 912001 to 912012, and `--aimed --settings --ground shadowed` 913001 to 913016.
 Of 15 seeds of those kinds that were known to be late, a trial of the same two changes left four late: 901072, 902016, 903011 and 903089. Any change reshuffles a run, so some of the eleven pass by chance.
 
-**Harsh ground,** with no fault: 3,000 motes for 24 hours, seed 3, which was the worst on both radios. The figures before are [those of 055af68e](../docs/results.md#energy). No other seed has been repeated.
+**Harsh ground,** with no fault: 3,000 motes for 24 hours, seed 3, which was the worst on both radios. The figures before are [those of 055af68e](verification.md#the-energy-of-csl). No other seed has been repeated.
 
 | radio | % in 90 minutes, before | after | busiest 1%, mJ an hour, before | after |
 | --- | --: | --: | --: | --: |

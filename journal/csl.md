@@ -16,7 +16,7 @@ With about all of [the board's effects](../benchmarks/radio.md#the-board) patche
 | parts that share a `Station` | one object of 98 methods over nine levels of inheritance | each can be tested alone, in `tests/mote/csl/` |
 
 ## The figures
-3,000 motes on the rough reference basins, for 50 hours, as the median of seeds 1 to 3. [The results](../docs/results.md#energy) have each run, harsh ground and the peers.
+3,000 motes on the rough reference basins, for 50 hours, as the median of seeds 1 to 3. `git show a1ef43ab:docs/results.md` has each run, harsh ground and the peers.
 
 | | commit | the busiest | aim | rounds | a round takes | frames that the mean mote sends an hour |
 | --- | --- | --: | --: | --- | --: | --: |

@@ -34,7 +34,18 @@ TSCH pays about 8 more for keep-alives, and up to 10 more in its standby cell, w
 .venv/bin/python -m benchmarks.energy FOLDER --board --link-layer lpl-timed --link-layer tsch-timed --hours 12 --motes 300
 ```
 
-[The results](../docs/results.md#beside-other-ways-to-sleep) have both ports at 3,000 motes.
+At 3,000 motes, under the tree round of release 0.3.0, these are the first 30 hours on rough ground, as the median and range of three sites. A shorter run costs the busiest motes more, since they have had less time to take turns.
+
+| link layer | busiest 1%, mJ an hour |
+| --- | --: |
+| `csl` | 134 (131 to 140) |
+| low-power listening, as in ContikiMAC | 296 (287 to 302) |
+| TSCH, as in Orchestra | 340 (308 to 387) |
+| always on, by arithmetic | 203,000 |
+
+    python -m benchmarks.energy runs/peers --board --hours 30
+
+The two peers were not tuned for this radio, and both sent more than 1,500 frames an hour.
 
 ## Variants
 300 motes, 6 hours, seed 1, one run each, while a woken radio still slept again after 0.33 ms of quiet. Differences of this size mean little.

@@ -16,7 +16,7 @@ None of these is of the release's last commit.
 Not repeated for the release: the black-box suite, the emulated devices, `make upgrade`, and 300 seeds of each torture.
 
 ## The energy of csl
-Each is of 3,000 motes with no fault, on seeds 1 to 3. [The results](../docs/results.md#energy) have each run.
+Each is of 3,000 motes with no fault, on seeds 1 to 3. `git show a1ef43ab:docs/results.md` has each run.
 
 | run | commit | result |
 | --- | --- | --- |
