@@ -9,9 +9,11 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
+from frostline.mote.mote import Mote
 from frostline.record.events import Event
 from frostline.record.log import read_events
 from frostline.sim.scenario.resolve import load_scenario
+from frostline.testbed.cluster import patient_mote
 from frostline.testbed.cluster.config import make_secret, read_secret
 from frostline.testbed.cluster.events import Incarnation, ObserverEvent, Polled, incarnations_in
 from frostline.testbed.cluster.merge import Merge
@@ -38,9 +40,8 @@ class LocalCluster(ExitStack):
         (folder / "hosts.txt").write_text("".join(f"localhost:{port}\n" for port in self.ports))
         self._options = [folder / "toy.toml", "--hosts", folder / "hosts.txt", "--key", folder / "toy.key"]
         self._options += [f"--start={time.time() + 5}", f"--hour-seconds={hour_seconds}"]
-        self._use_mote = (
-            f"import frostline.mote.mote as m, {mote.__module__} as t; m.Mote = t.{mote.__name__}"
-        )
+        stub = f"import {patient_mote.__name__} as m, {mote.__module__} as t"
+        self._use_mote = "pass" if mote is Mote else f"{stub}; m.patient_mote = t.{mote.__name__}"
 
     def launch(self, index: int, prelude: str = "pass") -> None:
         words = ["host", f"--index={index}", "--out", self.folder / "hosts"]

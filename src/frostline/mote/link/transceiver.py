@@ -31,6 +31,7 @@ class Transceiver:
         self.is_addressed = layer.is_addressed
         self.says_hellos = layer.needs_hellos or not layer.is_addressed
         self.opened = 0  # authentic frames, by which a host can tell that its key is the neighbours'
+        self.answer_ms = 0  # which a host sets, if it knows that answers take at least so long
         self._sequence = 0
         self._numbered: frozenset[type] = frozenset(KINDS)
         if layer.is_addressed:

@@ -243,7 +243,7 @@ class Courier:
         digest = body[:DIGEST_BYTES]
         answered = [one for one in self.transfers if one.digest == digest and sender in (one.to, one.hop)]
         patience_ms = self.patience_ms * 7 // 8 if answered else self.patience_ms * 3 // 2
-        self.patience_ms = min(max(patience_ms, _PATIENCE_MS), _PATIENCE_MAX_MS)
+        self.patience_ms = min(max(patience_ms, _PATIENCE_MS, self.radio.answer_ms), _PATIENCE_MAX_MS)
         for transfer in answered:
             transfer.take_answer(sender, int.from_bytes(body[DIGEST_BYTES:], "little"))
 
@@ -497,7 +497,8 @@ class Transfer:
                 courier.radio.post(
                     courier.parcel_of(Hop(Fragment, [courier.radio.mote, self.hop], 0, car)), self.hop
                 )
-            wait_ms = courier.patience_ms * (2 + self._tries) // 2  # since repeats slow all down
+            patience_ms = max(courier.patience_ms, courier.radio.answer_ms)
+            wait_ms = patience_ms * (2 + self._tries) // 2  # since repeats slow all down
             courier.timers.after(wait_ms / 1_000, self._look)
         courier.radio.post(parcel, self.hop)
 

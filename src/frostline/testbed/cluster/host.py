@@ -9,7 +9,6 @@ from collections.abc import Callable
 from contextlib import suppress
 from threading import Lock
 
-from frostline.mote.mote import Mote
 from frostline.testbed.cluster import rpc
 from frostline.testbed.cluster.config import Cluster, ClusterConfig
 from frostline.testbed.cluster.directory import Directory
@@ -17,6 +16,7 @@ from frostline.testbed.cluster.disk import Disk
 from frostline.testbed.cluster.events import Failed
 from frostline.testbed.cluster.gateway import Gateway, Routes
 from frostline.testbed.cluster.outbox import Outbox
+from frostline.testbed.cluster.patient_mote import patient_mote
 from frostline.testbed.cluster.share import ShareRunner
 from frostline.testbed.process import machine, wire
 from frostline.testbed.process.mote_pool import MotePool
@@ -28,6 +28,7 @@ from frostline.testbed.process.worker import RunFailed, Worker
 _LINGER_PATIENCES = 4  # after the end and the observer's last request, in case it is being restarted
 _ANSWER_WALL_S = 2.0  # for a mote to answer the drone
 _CLOCK_POLL_WALL_S = 0.001
+_BYSTANDERS_WAIT_S = 10.0  # see `ChannelShard`. Without it every frame waits about as long in a flood
 
 
 class ObserverService:
@@ -124,7 +125,7 @@ def _start_gateway(
     links = [inside.fileno(), outside.fileno()]
     gateway = pool.spawn("gateway", links)
     border = {mote: inside.getsockname() for mote in (*hosts_of, *hearer_of.values())}
-    pool.prepare(cluster.survey, Mote, pool.shard_of | border, [drone])
+    pool.prepare(cluster.survey, patient_mote, pool.shard_of | border, [drone], _BYSTANDERS_WAIT_S)
     settings = index, cluster.config, cluster.hosts_key, routes
     gateway.ask(Gateway, pool.shared.descriptor, *links, *settings)
     return gateway

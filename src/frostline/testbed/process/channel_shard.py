@@ -3,6 +3,10 @@ that costs, and sends each receiver one datagram with all that is waiting for it
 
 The busier it is, the more frames share a datagram. While the clock is held nothing is delivered, so a flight
 sees one consistent instant of the mesh.
+
+Most receptions are of a hop between other motes, and waking a process costs more than such a frame does.
+So where the clock cannot slow down, those may wait for the receiver's next datagram, in their order
+(journal/pages-on-many-machines.md).
 """
 
 import heapq
@@ -15,6 +19,7 @@ from collections.abc import Mapping
 from multiprocessing.connection import Connection
 
 from frostline.sim.channel import Channel, OutLinks
+from frostline.sim.eavesdropping import motes_named_in
 from frostline.sim.faults import ChannelChange
 from frostline.sim.meter import SavedTally, Tally
 from frostline.testbed.process import wire
@@ -36,6 +41,7 @@ class ChannelShard:
         links: list[OutLinks],
         addresses: Mapping[int, Address],
         hubs: frozenset[Address],
+        bystanders_wait_s: float,
     ) -> None:
         self._shared = SharedState(shared)
         self._link = socket.socket(fileno=link)
@@ -44,7 +50,10 @@ class ChannelShard:
         self._trusted = hubs.union(addresses.values())
         self._motes = len(links)
         self._tally = Tally(self._motes)
+        self._bystanders_wait_s = bystanders_wait_s
         self._waiting: defaultdict[int, list[bytes]] = defaultdict(list)
+        self._due: dict[int, None] = {}  # the receivers whose frames go at once
+        self._bystanders: dict[int, float] = {}  # the others, and until when theirs wait, soonest first
         self._duplicates: list[tuple[float, int, bytes]] = []
         self._overheard: list[tuple[float, int, bytes]] | None = None
 
@@ -58,12 +67,7 @@ class ChannelShard:
             while self._duplicates and self._duplicates[0][0] <= self._shared.now_s():
                 self._broadcast(*heapq.heappop(self._duplicates))
             if self._waiting and not self._shared.paused:
-                now_s = self._shared.now_s()
-                due_s = self._shared.due_s
-                for receiver, packed in self._waiting.items():
-                    due_s[receiver] = min(due_s[receiver], now_s)
-                    wire.send_frames(self._link, packed, self._addresses[receiver])
-                self._waiting.clear()
+                self._deliver()
             if any(descriptor == parent.fileno() for descriptor, _ in ready):
                 answer(parent, self)
 
@@ -88,6 +92,19 @@ class ChannelShard:
         if self._duplicates:
             return math.ceil(1_000 * min(self._shared.wall_s_until(self._duplicates[0][0]), 60))
         return None
+
+    def _deliver(self) -> None:
+        now_s = self._shared.now_s()
+        due_s = self._shared.due_s
+        for receiver, until_s in self._bystanders.items():
+            if until_s > now_s:
+                break
+            self._due[receiver] = None
+        for receiver in self._due:
+            due_s[receiver] = min(due_s[receiver], now_s)
+            self._bystanders.pop(receiver, None)
+            wire.send_frames(self._link, self._waiting.pop(receiver), self._addresses[receiver])
+        self._due.clear()
 
     def _receive(self) -> None:
         for _ in range(_DATAGRAMS_A_TURN_MAX):
@@ -116,5 +133,10 @@ class ChannelShard:
         receivers = [receiver for receiver in reached if up_since_s[receiver] <= sent_s]
         self._tally.received(receivers, frame)
         packed = wire.pack_frame(sender, sent_s, frame)
+        named = motes_named_in(frame) if self._bystanders_wait_s else None
         for receiver in receivers:
             self._waiting[receiver].append(packed)
+            if named is None or receiver in named:
+                self._due[receiver] = None
+            elif receiver not in self._bystanders:
+                self._bystanders[receiver] = self._shared.now_s() + self._bystanders_wait_s

@@ -97,6 +97,7 @@ class MotePool(ExitStack):
         factory: MoteFactory,
         frames_to: Mapping[int, Address],
         clients: Collection[Address] = (),
+        bystanders_wait_s: float = 0.0,
     ) -> None:
         """Start the shards, and be ready to `wake` motes on their flash. `clients` may call them too."""
         self._survey, self.flash_bytes = survey, survey.flash_bytes
@@ -109,7 +110,7 @@ class MotePool(ExitStack):
         client = self.client_link.getsockname()
         hubs = frozenset([client, *clients, *self.shard_of.values(), *frames_to.values()])
         for shard, link in zip(self._shards, self._shard_links, strict=True):
-            shard.ask(ChannelShard, shared, link.fileno(), links, self.addresses, hubs)
+            shard.ask(ChannelShard, shared, link.fileno(), links, self.addresses, hubs, bystanders_wait_s)
         events = self._folder.with_name(MOTE_EVENTS)
         slots = {
             mote: MoteSlot(
