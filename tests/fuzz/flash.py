@@ -99,7 +99,7 @@ def _mutated(rng: random.Random, real: Snapshot) -> Snapshot:
             at = rng.randrange(BLOCK_BYTES)
             blocks[block] = (real[block][:at] + mutate(rng, real[block][at:]))[:BLOCK_BYTES]
         case _:
-            other = rng.choice([block + 1, block - 1, rng.randrange(BLOCKS)])
+            other = rng.choice([block + 1, block - 1, rng.randrange(BLOCKS)]) % BLOCKS
             blocks[other], blocks[block] = real[block], rng.choice([real[block], real[other]])
     return tuple(blocks)
 

@@ -29,6 +29,7 @@ from frostline.formats.frames import (
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, HOUR_S
 from frostline.formats.packing import pack_integers
 from frostline.formats.page_log import is_copy
+from frostline.formats.reading import TICK_S, reading_id, sign_reading
 from frostline.formats.survey import FRAME_BYTES, Survey
 from frostline.formats.version import FORMAT
 from frostline.mote.mote import Mote
@@ -36,12 +37,15 @@ from frostline.mote.ports import Refused
 from frostline.mote.sizes import room_of
 from frostline.mote.store.chip import Chip, Header
 from frostline.mote.store.entry import RECORD_BYTES_MAX
-from frostline.mote.store.store import Store
+from frostline.mote.store.holdings import Holdings
+from frostline.mote.store.readings import record_of
+from frostline.mote.store.store import NoRoom, Store
 from frostline.sim.eavesdropping import kind_of
 from frostline.sim.flash import BLANK, MemoryFlash, Snapshot
-from tests.fuzz.flash import _mutated, _random, _truncated
+from tests.fuzz.flash import _lost_blocks, _mutated, _random, _truncated
 from tests.fuzz.hostile import bend, integer, integers_in, invent, mutate, run_cases
 from tests.store.test_thin_mote import files_of, played
+from tests.support.mote_host import MoteHost
 
 _CASES_PER_SIEGE = 100
 _FLOWN_HOUR = 40
@@ -78,6 +82,11 @@ def season() -> Season:
 def run_on_images(seed: int, cases: int) -> Counter[str]:
     """Raise on a crash, a wrong value or a lost reading. Return how far the cases got."""
     return run_cases(_try_image, seed, range(cases))
+
+
+def run_on_full_images(seed: int, cases: int) -> Counter[str]:
+    """Likewise, from a flash that has copies and no room, so that the mote must erase among the damage."""
+    return run_cases(_try_full_image, seed, range(cases))
 
 
 def run_on_requests(seed: int, cases: int) -> Counter[str]:
@@ -129,12 +138,60 @@ def _try_image(rng: random.Random, reached: Counter[str]) -> None:
     clock_s = rng.choice([0.0, _FLOWN_HOUR * HOUR_S, 1e9, -1e9])
     mote, accepted = Mote(config, flash, rng, clock_s), None
     with suppress(Refused):
-        accepted = mote.submit_reading(min(one for source, one in real.offered if source == number), clock_s)
+        accepted = mote.submit_reading(_payload_of(number), clock_s)
     clock_s = _wait(mote, clock_s, rng.choice([1, 1, 300, HOUR_S]))
     _assert_no_wrong_value(mote, clock_s, rng)
     if accepted:
         reached["accepted"] += 1
         assert Mote(config, flash, rng, clock_s + 1).source.is_pending(accepted)
+
+
+@cache
+def _full_image(number: int, copied: int, sealed_share: float) -> Snapshot:
+    """That mote's, with copies of so many others' shares, and then readings until it is full."""
+    real, rng = season(), random.Random(number)
+    flash, clock_s = MemoryFlash(real.images[number]), _FLOWN_HOUR * HOUR_S
+    mote = Mote(real.survey.config_of(number), flash, rng, clock_s)
+    store, readings = mote.state.store, mote.state.store.readings.stream
+    for other in range(copied):
+        theirs = Holdings(Store(MemoryFlash(real.images[other]), store.room, print), other)
+        for item in (item for held in theirs.since(0) for item in theirs.items_of(held)):
+            with suppress(NoRoom):
+                mote.state.holdings.add_copy(item[2:], mote.state.now_s)
+    while len(store.chip.free) > 1:
+        raw = sign_reading(mote.config.own_key, number, 0, clock_s := clock_s - TICK_S, _payload_of(number))
+        position = readings.append(record_of(raw, mote.state.now_s), mote.state.now_s)
+        if rng.random() < sealed_share:
+            readings.set_flag(position)
+    return flash.snapshot()
+
+
+def _try_full_image(rng: random.Random, reached: Counter[str]) -> None:
+    number, way = rng.choice([0, 5]), rng.choice([_mutated, _nonsense, _nonsense, _headers, _lost_blocks])
+    flash = MemoryFlash(way(rng, _full_image(number, rng.choice([1, 1, 8]), rng.choice([0, 0.9]))))
+    config, clock_s = season().survey.config_of(number), (_FLOWN_HOUR + 1) * HOUR_S
+    mote, accepted = Mote(config, flash, rng, clock_s), []
+    store = mote.state.store
+    streams = {"pages": store.pages, "readings": store.readings.stream, "copies": store.copies}
+    before = {name: stream.segments[:] for name, stream in streams.items()}
+    for held in mote.state.holdings.since(0, is_for_others=True):
+        reached["served a copy"] += (
+            any(list(mote.state.holdings.items_of(held))) and held.stream is store.copies
+        )
+    clock_s = _wait(mote, clock_s, rng.choice([1, HOUR_S, 60 * HOUR_S]))
+    for _ in range(rng.choice([50, 900])):
+        with suppress(Refused):
+            accepted.append(mote.submit_reading(_payload_of(number), clock_s := _wait(mote, clock_s, 1)))
+    for name, stream in streams.items():
+        reached[f"erased {name}"] += any(one not in stream.segments for one in before[name])
+    _assert_no_wrong_value(mote, clock_s, rng)
+    given = MoteHost(flash, clock_s + 1, config).pull().readings
+    assert {reading_id(one.raw) for one in given}.issuperset(accepted)
+
+
+@cache
+def _payload_of(number: int) -> bytes:
+    return min(payload for source, payload in season().offered if source == number)
 
 
 def _wait(mote: Mote, clock_s: float, seconds: float) -> float:
@@ -173,12 +230,14 @@ def _nonsense(rng: random.Random, real: Snapshot) -> Snapshot:
     room = room_of(season().survey.config_of(0))
     store, true = (Store(one, room, print) for one in (flash, MemoryFlash(real)))
     for _ in range(rng.randint(1, 8)):
-        kind = rng.choice([0, 0, 1, 2, 3])
+        kind = rng.choice([0, 0, 1, 2, 3, 4])
         records = [one.record for one in true._streams[kind].entries() if one.record] or [b"\0"]
         latest = list({record[0]: record for record in records}.values())
         raw, likely = rng.choice(rng.choice([records, latest])), [0, store._streams[2].end]
         numbers = pack_integers([integer(rng, likely) for _ in range(rng.choice([1, 3, 6, 7, 9, 20]))])
         raw = rng.choice([mutate(rng, raw), mutate(rng, raw), bytes([rng.randrange(10)]) + numbers])
+        if not store.chip.free:
+            break
         position = store._streams[kind].append(raw[:RECORD_BYTES_MAX] or b"\0", integer(rng, [0]) % 2**32)
         if rng.random() < 0.5:
             store._streams[kind].set_flag(position)

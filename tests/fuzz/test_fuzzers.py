@@ -5,7 +5,7 @@ from typing import get_args
 from frostline.device.coprocessor.messages import Message
 from frostline.formats import hops, visit
 from frostline.formats.frames import KINDS
-from tests.fuzz import answers, coprocessor, csl, flash, frames, streams, visits
+from tests.fuzz import answers, archives, coprocessor, csl, flash, former_flash, frames, streams, visits
 from tests.support.stages import STAGES
 
 
@@ -25,6 +25,21 @@ def test_a_mote_notices_lost_blocks_and_lives_on():
 def test_a_mote_boots_from_hostile_streams():
     ways = {"random", "truncated", "mutated", "nonsense", "headers", "spliced"}
     assert streams.run_on_images(seed=1, cases=300).keys() == ways | {"accepted"}
+
+
+def test_a_full_mote_with_copies_erases_among_hostile_streams():
+    reached = +streams.run_on_full_images(seed=1, cases=20)
+    assert reached.keys() == {"served a copy", "erased copies", "erased pages", "erased readings"}
+
+
+def test_a_mote_boots_from_damaged_images_of_earlier_releases():
+    assert former_flash.run(seed=1, cases=60).keys() == {*former_flash.SEASONS, "accepted"}
+
+
+def test_spoilt_archives_give_nothing_false():
+    reached = archives.run(seed=1, cases=40)
+    assert reached.keys() >= {way.__name__[1:] for way in archives.WAYS}
+    assert reached.keys() >= {"today's", "0.2.0", "0.3.0", "damage named", "harmless", "merged"}
 
 
 def test_hostile_requests_do_no_harm_to_a_long_season():
