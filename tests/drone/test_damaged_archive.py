@@ -388,3 +388,10 @@ def test_any_damage_gives_the_right_data_or_is_named(tmp_path: Path, monkeypatch
             if len(damaged) == len(raw):  # a bit or a page costs no more than a page of readings
                 assert len(told.hours_read) >= len(true.hours_read) - 50 or read is watched
         assert path.read_bytes() == damaged and list(path.parent.iterdir()) == [path]
+
+
+def test_a_total_that_names_no_table_is_damage_that_costs_nothing(path: Path) -> None:
+    before = held(path)
+    with closing(sqlite3.connect(path, isolation_level=None)) as connection:
+        connection.execute("UPDATE totals SET name = 'other' WHERE name = 'readings'")
+    assert held(path) == before and exported(path).says_damaged

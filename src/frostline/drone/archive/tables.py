@@ -235,7 +235,9 @@ class Tables:
 
     def _check_sum(self, table: str) -> None:
         if table == "totals":
-            found = sum(total for (total,) in self.run("SELECT total FROM totals"))
+            found = sum(
+                total for name, total in self.run("SELECT name, total FROM totals") if name in COLUMNS
+            )
             recorded = self.head().total
         else:
             found = _sum_of(table, self.run(f"SELECT * FROM {table}"))
