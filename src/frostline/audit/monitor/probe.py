@@ -1,6 +1,9 @@
 """What the monitor asks of a simulated mote. None of it changes the mote."""
 
+from frostline.formats.page_log import name_in
 from frostline.mote.mote import Mote
+from frostline.mote.store import entry
+from frostline.sim.flash import MemoryFlash
 from frostline.sim.simulator import Simulator
 
 _FULL = 0.85  # a few segments are free or only partly written
@@ -13,11 +16,13 @@ def last_vote(simulator: Simulator, mote: int) -> int:
 
 
 def page_being_taken_back(simulator: Simulator, mote: int) -> bytes:
-    """The name of its last, if a write of pages has failed and whatever landed is yet to be struck out."""
+    """Its name, if a write of its share has failed, has landed even so, and is yet to be struck out."""
     core = simulator.mesh.cores.get(mote)
-    if isinstance(core, Mote) and core.state.store.pages._unsure_bytes:
-        return b"".join(core.state.pages.recent[-1:])
-    return b""
+    if not (isinstance(core, Mote) and (pages := core.state.store.pages)._unsure_bytes):
+        return b""
+    durable = MemoryFlash(simulator.mesh.flashes[mote].snapshot())
+    landed = durable.read(pages._address_of(pages._block) + pages._head, pages._unsure_bytes)
+    return name_in(entry.unpack(landed, pages._seed_of(pages.end)) or b"")
 
 
 def is_full(simulator: Simulator, mote: int) -> bool:
