@@ -3,6 +3,7 @@
 import pytest
 
 from frostline.formats import waves
+from frostline.formats.hops import is_hop
 from frostline.formats.limits import HOUR_S
 from frostline.mote.events import RoundStarted, TwinFound
 from frostline.mote.pages.context import HELD_BYTES_MAX, PERIOD_MAX_S
@@ -104,3 +105,15 @@ def test_old_readings_take_only_half_of_what_the_relays_can_afford():
     fresh, old = [b"\x7f"] * 30, [b"\xff"] * 200
     assert [len(affordable(fresh + old, affords)) for affords in (20, 50, 100, 500)] == [20, 40, 65, 230]
     assert len(affordable(fresh + old, 100, lifted=90)) == 10
+
+
+def test_an_owner_that_is_heard_and_hears_no_report_does_not_keep_the_turns():
+    """Alone in its page, it names itself its heir. So each of its waves would come before any election."""
+    mesh = Seven()
+    mesh.passes = lambda _, receiver, frame: receiver != 0 or not is_hop(frame)
+    mesh.wait(HOUR_S / 2)
+    assert mesh.count(RoundStarted) == [1, 0, 0, 0, 0, 0, 0]
+    for _ in range(4):
+        readings = {host.offer() for host in mesh.hosts[1:]}
+        mesh.wait(1.5 * HOUR_S)
+        assert readings <= mesh.sealed()

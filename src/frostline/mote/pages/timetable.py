@@ -12,6 +12,7 @@ from frostline.mote.pages.courier import AWAKE_S
 HEIRS: Final = 3  # each waits a crossing longer than the last, and anybody else longer than all
 HINT_FIELDS: Final = 3
 _ELECTION_CROSSINGS: Final = 2  # over which the others' waits are spread
+_FEW_SHARE: Final = 6  # of a quorum. Promise 7 allows no delay for so many that are silent
 _TURN_CROSSINGS: Final = 3  # within which a turn is over, in calm weather
 _LEAD_S: Final = (
     5  # by which an heir's neighbours sample before it calls, since each has its own idea of when
@@ -134,12 +135,15 @@ class Timetable:
             self._is_fast |= self._is_timely and bool(forecast.is_sudden)
             if not wave.is_closed:  # or it told the new time itself
                 self._due_s -= min(terms.sooner_s, mote.sooner_s)
+            # The others may hear the waves of a few that cannot hear them, and must have time to elect.
+            yields = not forecast.can_seal and forecast.reach <= max(mote.config.quorum // _FEW_SHARE, 1)
+            self._due_s += yields * (HEIRS + _ELECTION_CROSSINGS + 1) * mote.crossing_s
             self.is_heir = mote.config.mote in terms.heirs[:HEIRS]
             self._rank = terms.heirs.index(mote.config.mote) if self.is_heir else -1
             self._watch(wave, forecast, 0 if self._rank == 0 and terms.batches and wave.depth else -1)
             if self.is_heir:
                 self._wait(self._rank * mote.crossing_s)
-            elif terms.sooner_s or self._is_fast:
+            elif terms.sooner_s or self._is_fast or yields:
                 self._wait(HEIRS * mote.crossing_s + self._election_s())
 
     def _election_s(self) -> int:
