@@ -19,4 +19,4 @@ A mote is disowned only as the root, or by the assignment that answers its own r
 Such a child is now `behind` for a window at worst, as after any boot that nothing clears.
 
 **Since 0.3.0.** The same file has these histories for the round of pages: `test_an_owner_that_was_paused_for_long_names_nobody`, `test_recordings_of_the_turns_that_named_an_earlier_boot_do_not_disown_a_mote`,
-`test_a_flood_of_replays_does_not_make_a_mote_its_own_twin` and `test_a_mote_is_sure_only_when_two_turns_running_name_it_long_after_its_boot`. No mote changes its parent within a wave.
+`test_a_flood_of_replays_does_not_make_a_mote_its_own_twin` and `test_a_mote_is_sure_only_when_two_turns_running_name_it_long_after_its_boot`. A mote that changes its parent does not say `HERE` again, which `reports-an-adoption` checks in [the model](../model/README.md).

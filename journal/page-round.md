@@ -310,12 +310,15 @@ The round was repaired many times after these searches. A reader who had written
 | the code had gained | the model that has it now | holds, in states | mutants caught |
 | --- | --- | --: | --: |
 | numbered reports that overtake each other; a relay that reboots and is called back; the parent's `life`; all said again | `reports.pml`: 3 reports a nonce with a reboot, 5 without, and 2 with twins or a second wave | 12,227,466 | 8 |
+| a mote that goes to its dead parent's parent, under the same nonce | `reports.pml`: 4 reports, or 3 with a reboot. One mutant is of `order.pml` | 6,721,053 | 3 |
 | a reading that seals in two pages, a flag that fails or goes back | `source.pml`: 4 readings in one segment | 19,001 | 5 |
 | a page that its owner gives up, for which the drone then excuses a mote | `pages-given-up` | 243,790 | 1 |
 | a cap on the echoes, and a turn that is taken for a share which the flash refuses | `order-few-echoes-and-failed-writes` | 216,377 | 1 |
 | a helper that keeps a message across a change of key | `keys.pml` | 5,182,622 | 1 |
 
 Retirements and the fourth assumption were only in the tree round's model, which is now frozen. So `pages.pml` has gained both (3,167,496 states). It has four motes and two roll calls at most, where that one had five, or three.
+
+A batch that is sent without its child's readings is in no model. The child checks all that it restores against a keyed digest, so rule 2 holds as before.
 
 Two searches show what the real rules allow, and the proof's words on twins are to be read with them:
 - **Twins whose relay reboots may count in that wave.** Their two `HERE`s die with it, and only their votes are said again (`reports-limit-a-twins-here-dies-with-a-relay`). One report that is lost does the same. It is the open case of a twin that the wave does not hear. To say `HERE` again would double every sound mote of that branch (`reports-mutant-here-is-said-again`).

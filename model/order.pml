@@ -168,6 +168,13 @@ inline report(w) {
     W.reports = W.reports | BIT(REPORT(W.relay_joins, W.numbered) - 1)
 }
 
+/* A relay that goes to another parent keeps its nonce and its numbers, which changes nothing here. */
+#ifdef MUTANT_NEW_PARENT_RESTARTS_THE_NUMBERS
+#define RENUMBERS true
+#else
+#define RENUMBERS false
+#endif
+
 #define FROM_MOTE(w, nonce) :: d_step { nonce <= wave[w].joins && wave[w].relay_joins -> wave[w].child = nonce }
 #define FROM_RELAY(w, n) :: d_step { HAS(wave[w].reports, n - 1) && OWNER_TAKES_EARLY(w) -> wave[w].echo = n }
 
@@ -177,6 +184,7 @@ inline report(w) {
                 wave[w].joins++; wave[w].is_joined = 1; wave[w].has_voted_since = 0; wave[w].visits_at_join = visits } \
     :: d_step { wave[w].relay_joins < JOINS -> join_relay(w) } \
     :: d_step { wave[w].relay_joins && wave[w].numbered < 2 -> report(w) } \
+    :: d_step { RENUMBERS -> wave[w].numbered = 0 } \
     :: d_step { !wave[w].called -> call(w, 0) } \
     :: d_step { !wave[w].called -> call(w, called_waves) } \
     :: d_step { wave[w].called && EARLY_CHILD(w) -> wave[w].offers = wave[w].offers | BIT(EARLY_CHILD(w)) } \

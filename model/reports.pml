@@ -15,6 +15,9 @@
 #ifndef REPEATS /* of the wave, in place of a reboot: 0 or 1. All then join anew */
 #define REPEATS 0
 #endif
+#ifndef ADOPTS /* the leaf may take the relay for dead, and go to the owner. Not with a twin or a repeat */
+#define ADOPTS 0
+#endif
 #ifndef REPORTS /* under each nonce, at most 5 */
 #define REPORTS 3
 #endif
@@ -28,7 +31,7 @@
 #define HOLDS 2
 #define DOUBLED 4
 
-/* Branches: 0 is the leaf, 1 its twin or itself in the second wave, and then come the relay's two lives. */
+/* Branches: 0 is the leaf, 1 its twin or itself later on, and then come the relay's two lives. */
 #define RELAY 2
 #define OWNER 4
 #define TWINS 3
@@ -57,13 +60,17 @@ typedef Branch {
 
 Branch branch[OWNER + 1];
 bit life, repeat;
+byte reports_to_relay; /* by a leaf that has been adopted */
 bit was_overtaken; /* kept only for a goal */
+
+hidden byte i;
 
 #define B branch[b]
 #define R branch[b].sent[n - 1]
 #define O branch[OWNER]
 #define IS_COUNTED ((O.marks & (HOLDS | DOUBLED)) == HOLDS)
-#define PARENT(b) (b < RELAY -> RELAY + life : OWNER)
+#define IS_OWNERS(b) (b >= RELAY - ADOPTS)
+#define PARENT(b) (IS_OWNERS(b) -> OWNER : RELAY + life)
 
 #ifdef LIMIT_TWO_LIVES_ARE_ALIKE
 #define LIFE 0
@@ -73,12 +80,17 @@ bit was_overtaken; /* kept only for a goal */
 #ifdef MUTANT_REPORT_NAMES_NO_LIFE
 #define IS_FOR_THIS_LIFE(b, n) true
 #else
-#define IS_FOR_THIS_LIFE(b, n) (b >= RELAY || branch[b].sent[n - 1].life == LIFE)
+#define IS_FOR_THIS_LIFE(b, n) (IS_OWNERS(b) || branch[b].sent[n - 1].life == LIFE)
 #endif
 #ifdef MUTANT_REPORT_NAMES_NO_REPEAT
 #define IS_OF_THIS_WAVE(b) true
 #else
 #define IS_OF_THIS_WAVE(b) (!REPEATS || b % 2 == repeat)
+#endif
+#ifdef MUTANT_FRAME_NAMES_NO_TARGET
+#define IS_FOR_THIS_PARENT(b, n) true
+#else
+#define IS_FOR_THIS_PARENT(b, n) (b != 1 || n > reports_to_relay)
 #endif
 #if defined(MUTANT_ANY_REPORT_BUT_THE_LAST_IS_NEW)
 #define LACKS(b, n) (n != branch[b].last)
@@ -186,9 +198,26 @@ inline reboot() {
     printf("the relay reboots, and is called back\n");
     leave(RELAY);
     forget_child(0);
-    forget_child(1);
+    if
+    :: !IS_OWNERS(1) -> forget_child(1)
+    :: else
+    fi;
     life = 1;
     join(RELAY + 1)
+}
+
+inline adopt() {
+    printf("the leaf goes to the owner\n");
+    join(1);
+    branch[1].marks = branch[0].marks;
+    branch[1].reports = branch[0].reports;
+    reports_to_relay = branch[0].reports;
+    for (i : 0 .. REPORTS - 1) { branch[1].sent[i].marks = branch[0].sent[i].marks }
+    say_again(1);
+#ifdef MUTANT_NEW_PARENT_IS_TOLD_ONLY_NEWS
+    branch[1].has_news = branch[0].has_news;
+#endif
+    leave(0)
 }
 
 inline flood_again() {
@@ -203,18 +232,18 @@ inline flood_again() {
     join(RELAY + 1)
 }
 
-#define MAY_JOIN(b) (REPEATS -> b == repeat : b <= TWIN)
+#define MAY_JOIN(b) (REPEATS -> b == repeat : b <= TWIN && !(ADOPTS && branch[1].is_up))
 
 #define LEAF(b) \
     :: d_step { MAY_JOIN(b) && !branch[b].is_up -> join(b); branch[b].parents_life = LIFE; \
                 merge(b, HERE, TWIN * BIT(b)) } \
     :: d_step { branch[b].is_up && (b == 0 || REPEATS) -> printf("leaf %d votes\n", b); merge(b, HOLDS, 0) } \
-    :: d_step { branch[b].is_up && LIFE && branch[b].reports < REPORTS -> hear_another_life(b) }
+    :: d_step { branch[b].is_up && LIFE && !IS_OWNERS(b) && branch[b].reports < REPORTS -> hear_another_life(b) }
 
 #define NUMBER(b, n) \
     :: d_step { n <= REPORTS && branch[b].is_up && n == branch[b].reports + 1 -> send(b, ((n - 1) % REPORTS + 1)) } \
     :: d_step { n <= branch[b].reports && IS_OF_THIS_WAVE(b) && IS_FOR_THIS_LIFE(b, ((n - 1) % REPORTS + 1)) \
-                && LACKS(b, n) -> take(b, ((n - 1) % REPORTS + 1)) }
+                && IS_FOR_THIS_PARENT(b, n) && LACKS(b, n) -> take(b, ((n - 1) % REPORTS + 1)) }
 
 /* It says all again when its parent calls it, or an offer is lost. */
 #define BRANCH(b) \
@@ -227,5 +256,6 @@ init {
     LEAF(0) LEAF(1) BRANCH(0) BRANCH(1) BRANCH(2) BRANCH(3)
     :: d_step { REBOOTS && !REPEATS && !life -> reboot() }
     :: d_step { REPEATS && !repeat -> flood_again() }
+    :: d_step { ADOPTS && branch[0].is_up && branch[0].reports < REPORTS -> adopt() }
     od
 }

@@ -92,6 +92,7 @@ def test_a_root_that_is_rolled_back_does_not_take_its_turn_again(tmp_path: Path)
         mesh_with(tmp_path / "rollback", 4, rollback).run()
     followed = [members for members in members_of_rounds(tmp_path / "rollback", 0) if members > 1]
     assert followed == members_of_rounds(tmp_path / "calm", 0) and len(followed) == len(starts)
+    assert sum(followed) >= MOTES * len(starts) - 1, "one report may come after its seal"
     joins = {(call.args[1].name, call.args[0]._mote.config.mote) for call in join.call_args_list}
     assert [count for count in Counter(name for name, _ in joins).values() if count > 1] == [MOTES] * len(
         starts
