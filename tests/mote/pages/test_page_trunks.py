@@ -19,6 +19,7 @@ from frostline.mote.pages.lifted import abridged, key_of, restored
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from tests.fuzz.hostile import mutate
 from tests.mote.pages.test_page_links import Seven
+from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 
 KEY = bytes(32)
@@ -131,7 +132,8 @@ def test_a_link_that_was_lucky_in_discovery_is_found_out_by_the_calls_of_one_pag
     assert lucky.prr_min < 0.45 and good.prr_min > 0.7
 
 
-def test_a_busy_source_is_in_time_where_frames_take_a_second_and_a_quarter_are_lost():
+@pytest.mark.parametrize("delay_s", [1, pytest.param(5, marks=known_bug("S11"))])
+def test_a_busy_source_is_in_time_where_frames_take_a_second_and_a_quarter_are_lost(delay_s):
     """Answers that came after their calls were stopped once held every mote's patience at 30 s."""
     rng, survey = Random(0), Survey("slow", 15, 90, DEFAULT_PROTOCOL, KEY, chosen_quorum=10, holders=12)
     hosts = [MoteHost(config=survey.config_of(mote), rng=Random(mote)) for mote in range(15)]
@@ -153,10 +155,11 @@ def test_a_busy_source_is_in_time_where_frames_take_a_second_and_a_quarter_are_l
         for frame in host.sent:
             for mote, other in enumerate(hosts):
                 if other is not host and rng.random() > 0.25:
-                    free_s[mote], count = max(free_s[mote], now_s + rng.expovariate(1)), count + 1
+                    free_s[mote], count = max(free_s[mote], now_s + rng.expovariate(1 / delay_s)), count + 1
                     heapq.heappush(events, (free_s[mote], count, other, (host.config.mote, frame)))
         sealed |= {reading: now_s for reading, state in host.notices if state == "sealed"}
         host.sent.clear()
         host.notices.clear()
     waits = [sealed.get(one, 9 * HOUR_S) - at_s for one, at_s in offered.items() if at_s < 5.5 * HOUR_S]
-    assert sum(wait > 1.5 * HOUR_S for wait in waits) <= len(waits) / 100
+    with promised():
+        assert sum(wait > 1.5 * HOUR_S for wait in waits) <= len(waits) / 100
