@@ -190,5 +190,6 @@ Of designs that have been replaced:
 - [Recorded histories of the new store](recorded-histories-of-the-new-store.md)
 - [Recorded histories of the round of pages](recorded-histories-of-pages.md)
 - [Recorded histories of release 0.4.0](recorded-histories-of-the-release.md)
+- [The round of pages, checked from outside](closing-checks-from-outside.md)
 - [Tests and rules that were replaced](replaced-tests.md)
 - [The time that tests take](test-time.md)
