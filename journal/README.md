@@ -175,6 +175,7 @@ Of designs that have been replaced:
 - [What was run, on which commit](verification.md)
 - [Finding blind sets](adversary.md)
 - [A torture that aims, and a monitor](aimed-torture.md)
+- [The tortures and the fuzzers of release 0.4.0](closing-tortures.md)
 - [A model of standing](model.md)
 - [Testing the mote](testing-the-mote.md)
 - [Six guards that no test held](guards.md)
