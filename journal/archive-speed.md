@@ -79,3 +79,24 @@ These grow with the record, since a site's flags and gaps are worked out from al
 
 A logger's file of 87,600 rows of 60 thermistors took 19.9 s to read and pack. It takes 7.4 s with rows packed as arrays, and gives the same payloads.
 `--follow` paid that for each new row. It now compares the old lines, and parses only an excerpt with the new ones, in 0.4 s. Any edit, fault or new remark makes it parse all again.
+
+## On release 0.4.0
+`benchmarks/long_survey.py` at 3a03e2a1: the least and the most seconds of three runs. The machine had 46 to 137 runnable processes on its 32 cores. No run was made on a quiet one. Ten years are `--days 3650 --thin 100`.
+The peers are of `benchmarks.archive_engines` on the same year, once, with one thread, some minutes earlier at a load of 44. They hold only the readings.
+
+| | two days | a year | ten years | a year's memory | aim | peer |
+| --- | --: | --: | --: | --: | --: | --- |
+| `fly`, until a mote has answered | 1.4 to 2.2 | 2.7 to 3.7 | 3.0 to 3.3 | 90 MB | 2 | |
+| `health` | 1.2 to 2.2 | 1.2 to 1.9 | 1.3 to 1.7 | 56 MB | 3 | |
+| one borehole | 1.6 to 2.9 | 1.7 to 1.8 | 2.4 to 4.7 | 136 MB | 3 | SQLite's query alone, 0.04 |
+| a mote's page | 0.13 to 0.29 | 0.24 to 0.27 | 0.58 to 0.68 | | 3 | |
+| `watch` | 2.9 to 6.3 | 3.8 to 4.3 | 5.3 to 8.2 | | 5 | |
+| `load`, every profile unpacked | 3.1, once | 22.7 to 27.9 | | 2.3 GB | 25 | |
+| `load`, as one table | 2.5, once | 25.1 to 30.1 | | 3.2 GB | 25 | pyarrow, 9.6 |
+| `export` | 9.8, once | 49 to 56 | | 0.3 GB | 40 | DuckDB, 10.3 |
+| again, with nothing new | 2.6, once | 6.6 to 7.6 | | 80 MB | 40 | |
+| again, after a flight | 9.1, once | 15 to 19 | | 111 MB | 40 | |
+| bytes a reading | 303 | 77 | | | 100 | |
+
+**So `fly`, `load` as one table and a first `export` miss their aims at that load,** and a mote's page with ten years takes 3.7 times that of two days, by the medians. These runs do not show the second pass's gain, since the earlier ones had a third of the load.
+To merge two archives of a year took 408 s in 213 MB, once. Ten years of a site took 9.7 s for `status` and 17 s for `export`, and one year 1.5 and 2.4 s, at a load of 160.
