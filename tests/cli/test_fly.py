@@ -202,10 +202,11 @@ def test_damaged_answers_are_silent_motes_and_a_damaged_run_is_refused(run: Path
 
 
 def test_the_help_begins_with_the_everyday_options_and_sets_the_others_apart() -> None:
-    _, everyday, mending, rehearsal = re.split(r"(?m)^(?:Options|Only .*):$", frostline("fly", "-h").stdout)
+    _, everyday, mending, rehearsal = re.split(r"(?m)^Options.*:$", frostline("fly", "--help-all").stdout)
+    assert frostline("fly", "-h").stdout.rstrip().endswith(everyday.rstrip())
     named = [" ".join(re.findall(r"(?m)^  --(\S+)", text)) for text in (everyday, mending, rehearsal)]
     assert named == [
-        "radio wait sortie trust-clock roll-call retire new-key out json",
+        "radio wait sortie trust-clock roll-call retire new-key out json help-all",
         "start-over reinstate give-key new-key-for recover trust-layout",
         "flight route reach loss seed",
     ]

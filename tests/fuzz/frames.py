@@ -11,7 +11,7 @@ from contextlib import suppress
 from copy import copy
 from typing import Any
 
-from frostline.formats import frames, hops
+from frostline.formats import frames, hops, waves
 from frostline.formats.frames import KINDS, Message, open_frame, pack_frame, sign_frame
 from frostline.formats.hops import Hop
 from frostline.formats.malformed import Malformed
@@ -133,6 +133,10 @@ class _Siege:
             body = pack_frame(key, sender, rng.randrange(256), message)[: -frames.MAC_BYTES]
             return [sign_frame(key, sender, (mutate(rng, body) or b"\0") if is_garbled else body)]
         way, at = self._way_from(sender)
+        if isinstance(message, waves.Report) and 0 < len(message.sums) < waves.SUMS:
+            message.sums = [*message.sums, *[0] * waves.SUMS][
+                : waves.SUMS
+            ]  # the layout has no way to say fewer
         raw = message.body if isinstance(message, Hop) else message.pack()
         raw = mutate(rng, raw) if is_garbled else raw
         if isinstance(message, Hop) or len(way) > at + 2:

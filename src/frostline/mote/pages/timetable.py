@@ -96,6 +96,11 @@ class Timetable:
         self._soonest_s = self._due_s - mote.sooner_s - mote.crossing_s
         self._wait(HEIRS * mote.crossing_s + self._election_s())
         self._watch(wave, wave.forecast, max(self._rank - 1, 0) if self._rank >= 0 and wave.depth else -1)
+        # A few that are heard, and cannot hear, are their own heirs. Unless terms come, others elect first.
+        is_of_few = wave.forecast.reach <= max(mote.config.quorum // _FEW_SHARE, 1)
+        in_s = self.due_in_s() - (_ELECTION_CROSSINGS + 1) * mote.crossing_s
+        if wave.depth and is_of_few and not wave.forecast.can_seal and in_s > mote.crossing_s:
+            mote.timers.after(in_s + self._election_s(), self._start_early)
 
     def compare(self, turn: int, due_in_s: int) -> None:
         """With a neighbour's time for the turn after that. A call that was slow has told too late a one."""
@@ -135,15 +140,12 @@ class Timetable:
             self._is_fast |= self._is_timely and bool(forecast.is_sudden)
             if not wave.is_closed:  # or it told the new time itself
                 self._due_s -= min(terms.sooner_s, mote.sooner_s)
-            # The others may hear the waves of a few that cannot hear them, and must have time to elect.
-            yields = not forecast.can_seal and forecast.reach <= max(mote.config.quorum // _FEW_SHARE, 1)
-            self._due_s += yields * (HEIRS + _ELECTION_CROSSINGS + 1) * mote.crossing_s
             self.is_heir = mote.config.mote in terms.heirs[:HEIRS]
             self._rank = terms.heirs.index(mote.config.mote) if self.is_heir else -1
             self._watch(wave, forecast, 0 if self._rank == 0 and terms.batches and wave.depth else -1)
             if self.is_heir:
                 self._wait(self._rank * mote.crossing_s)
-            elif terms.sooner_s or self._is_fast or yields:
+            elif terms.sooner_s or self._is_fast:
                 self._wait(HEIRS * mote.crossing_s + self._election_s())
 
     def _election_s(self) -> int:
