@@ -135,3 +135,5 @@ Each of these was then played at its new longest window for a quarter longer, at
 | 4, 4, 2 | 185, 332, 422 | 482, 428 |
 | 3, 3, 1 | 185, 403, 545 | 374, 321 |
 | 12, 2, 6 | 185, 515, 767 | 266, 215 |
+
+**That padding was also slack.** Without it a mote took a longer upload, and when uploads filled all six motes, 96.6% of the later readings sealed, where the test asks for 98%. So it stays for every window that it fits, and only a longer one gives it up.

@@ -118,7 +118,7 @@ def test_the_flash_budget_does_not_depend_on_how_many_hours_are_simulated(tmp_pa
     for hours in 2, 3:
         play(proposal.scenario, proposal.site, hours, tmp_path / str(hours), lambda _: None)
         budgets = {one.name: one for one in CalmRun(proposal.site, tmp_path / str(hours)).budgets}
-        assert budgets["Flash"][1:3] == (True, "48 hours take 86 of the 195 KB that they may")
+        assert budgets["Flash"][1:3] == (True, "48 hours take 86 of the 194 KB that they may")
 
 
 def test_a_radio_that_sleeps_is_in_reach_for_two_calls(tmp_path: Path) -> None:

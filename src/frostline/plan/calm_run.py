@@ -99,7 +99,7 @@ class CalmRun:
         survey = self.record.survey
         room, hours = room_of(survey.config_of(0)), survey.window_hours
         needed_kb = max(hours * room.hour_bytes, self._metered_window_bytes(room)) / 1024
-        most_kb = room.longest_window_hours() * room.hour_bytes / 1024
+        most_kb = room.longest_window_hours() * room.least_hour_bytes / 1024
         detail = f"{hours:,} hours take {needed_kb:,.0f} of the {most_kb:,.0f} KB that they may"
         return Budget("Flash", needed_kb <= most_kb, detail, "raise --flash-bytes, or shorten the window")
 

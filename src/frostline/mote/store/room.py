@@ -47,12 +47,19 @@ class Room:
         self.readings_per_hour = readings_per_hour
         sums_bytes = -(-readings_per_hour * filled_bytes // batch_readings)
         heads = 1 + 10 * sums_bytes // (ten_hours_pages * ENTRY_BYTES_MAX)
-        # Its last batch is rounded up, but has at least one reading.
-        page_bytes = heads * RECORD_HEAD_BYTES + (filled_bytes - filled_bytes // batch_readings) // 2
-        self.hour_bytes = max(
-            sums_bytes + page_bytes * (ten_hours_pages + 1) // 10,
-            (ten_hours_pages + 10) * PAGE_BYTES_MIN // 10,
-        )
+
+        def hour_bytes(padding: int) -> int:
+            page_bytes = heads * RECORD_HEAD_BYTES + padding // 2  # its last batch is rounded up
+            return max(
+                sums_bytes + page_bytes * (ten_hours_pages + 1) // 10,
+                (ten_hours_pages + 10) * PAGE_BYTES_MIN // 10,
+            )
+
+        # That batch has a reading. To allow for an empty one is slack, which the longest windows give up.
+        self.least_hour_bytes = hour_bytes(filled_bytes - filled_bytes // batch_readings)
+        self.hour_bytes = hour_bytes(filled_bytes)
+        if self._hours_at(self.hour_bytes) < window_s // HOUR_S:
+            self.hour_bytes = self.least_hour_bytes
         hours = self.kept_s // HOUR_S
         self.window_bytes = hours * self.hour_bytes
         left = self._shared_bytes - self.window_bytes
@@ -71,6 +78,9 @@ class Room:
         return max(by_rate, PAGE_BYTES_MIN) if fresh_readings else 0
 
     def longest_window_hours(self) -> int:
+        return self._hours_at(self.least_hour_bytes)
+
+    def _hours_at(self, hour_bytes: int) -> int:
         """It leaves a twentieth of a window to spare, or no backlog could ever seal."""
         page_bytes = self._shared_bytes - READING_SEGMENTS_MIN * self.segment_bytes
-        return (page_bytes // self.hour_bytes - _MARGIN_HOURS) * 20 // 21
+        return (page_bytes // hour_bytes - _MARGIN_HOURS) * 20 // 21
