@@ -1,7 +1,7 @@
 # The round of pages, on basins that it had not seen
 
 All runs are of 0099651c, at 3,000 motes on the board. That is before the mend of [a second seal](bug-second-seal-hid-a-pending-reading.md), which can have left single readings unsealed, and before a few small changes to the timetable.
-[The results](../docs/results.md) have each weather's figures.
+[Each weather's figures](#each-weather) are below, and [the results](../docs/results.md) have the release's.
 
 | | target | measured | |
 | --- | --: | --: | --- |
@@ -24,3 +24,21 @@ Release 0.3.0 kept 5 of 12 on another harsh basin. On this one it played five we
 Not played: other seeds of the weathers, twice the capacity, k = 1,600 on harsh ground, the glaciers, and a neck or heavy loss at full size.
 
 Torture seed 903011, a strip with a neck, passed for a while and is late again (88.6%), so it is an expected failure as under the old round. Three of its turns were closed as `too_few_motes` with 75 or 76 present, where 71 would do. That is not traced.
+
+## Each weather
+These are of 0099651c and seed 101. A cell has the percentages of all offered readings that sealed within 90 minutes and that came home, and the busiest 1%'s radio in mJ an hour. Bold is a breach of promise 7.
+
+| weather | what happens | rough | harsh |
+| --- | --- | --- | --- |
+| fair | nothing | 100, 98.8, 174 | **98.7**, 99.2, 192 |
+| blackout | every mote is down for half an hour | 92.0, 92.8, 207 | 94.0, 95.8, 214 |
+| deaths | a tenth of the motes die within three hours | 99.0, 98.1, 215 | **90.7**, 98.8, 267 |
+| reboots | a tenth reboot every six minutes, for two hours | 72.1, 98.5, 270 | **81.9**, 99.1, 287 |
+| burst | one hour has four times the usual readings | 82.4, 99.1, 220 | **78.3**, 99.4, 246 |
+| fading | each link is dead 10% of the time, ten minutes at a time, for three hours | 100, 98.8, 217 | **92.5**, 99.2, 260 |
+| snow | each link is dead 15% of the time, four hours at a time | 99.9, 98.8, 214 | **93.5**, 99.2, 278 |
+| squall | a third of the site loses 30% of its frames, for four hours | 99.4, 98.8, 189 | **98.4**, 99.2, 223 |
+| landslide | 40% are destroyed, and a roll call follows after three hours | 58.4, 97.5, 246 | **77.6**, 98.2, 301 |
+| crew | the motes are switched on over two hours | 77.7, 85.4, 432 | 87.0, 91.6, 331 |
+| fog | 60% of all frames are lost, for three hours | 65.5, 98.8, 272 | **77.8**, 99.2, 262 |
+| flicker | each link is dead 30% of the time, a minute at a time, for three hours | 99.1, 98.8, 281 | **79.9**, 99.2, 278 |
