@@ -57,3 +57,19 @@ So both rounds stop when they are starved, and these runs show the new one no we
 No season, limit or seed changed. A matrix of thin shares has about 900 rows of 108 columns, and all batches of a page have the same one, so each is now searched once and its ranks are remembered.
 Motes with near ids have related shares wherever they stand, so two searches along the ids were added to the ten over the ground.
 Even so the largest blind set found in `blackout` is 43 motes, of a quorum of 92. [The product's own adversary](adversary.md), which knows the code, is the sharper test of the bound.
+
+## The repeat, on 3a03e2a1
+Each was run once, at a load of 40 to 160. Two later commits, b4b80d03 and 959168a9, changed the source. After those only `clocks` was played again, in the simulator, and it sealed in time.
+
+| check | result |
+| --- | --- |
+| `make upgrade` | No breach, with 96 readings from 0.2.0 and 240 from 0.3.0 |
+| `make blackbox` | **It failed, by 2 of 587,011 cases.** The other 25 seasons passed, the three of daemons among them. No sealed reading was lost, and no value was wrong |
+| `make devices` | **No result.** At speeds of 30 and 15 alike, qemu got 0.7 of its two cores, and was stopped after 25 minutes with the first flight not yet over. So this check has not passed with the round of pages |
+| that trial, cut down to 16 motes with a quorum of 8 and 10 holders | Every check passed. Of 121 readings 117 sealed, and all those came home, 49 of them from motes that had died |
+
+**In `silence`, one of 96 readings took 107 minutes,** and 1% allows none. It was taken just after a partition had healed. Every turn meanwhile sealed, and at least two of them without the reading, though its mote had offered it. Why was not traced.
+It is listed under S5, and has no test of its own, since the simulator had sealed that season in time.
+
+**In `falling`, the rule is at fault.** A flight exited 0 over an old gap, which it may once an earlier flight has called every mote and left the gap behind. The archive shows that the flight before had done so, and had landed when it was killed.
+`gaps_are_said_aloud` reads only the reports of flights that were not interrupted. It has not been mended, so this false alarm can come again.
