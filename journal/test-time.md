@@ -44,3 +44,13 @@ In that order 2, 3, 1 and 4 tests failed in those runs, on rules and pages that 
 The first list was made from times on 32 cores, and was too hopeful for tests of many processes. The README's walk-through took 43 s there, and 79 s on 2.
 
 From a fresh clone on 2 cores of a busy machine, `make test` took 12 minutes 32 seconds with its set-up, for 2,266 tests. `.ci/run` took 9 minutes 27 seconds on 32 cores, for all 2,609. Both were shortly before 0.2.0.
+
+## Release 0.4.0
+The tests had more than doubled in number. Both runs are from a fresh clone, on two cores that other work shared.
+
+| | commit | load | tests | minutes | of the processor |
+| --- | --- | --- | --: | --: | --: |
+| as they were | 6f9c7223 | 18 to 680 | 5,974 | 52 | 84 |
+| with about 105 functions of over ten seconds, and `device/test_lost_records`, moved | 3a03e2a1 | 30 to 160 | 5,654 | 32 | 49 |
+
+**So the 15 minutes are missed** on a busy machine, and no quiet one was tried. Most tests that share a costly fixture stayed, since `make test-long` deals neighbours to different workers, and each would build it.
