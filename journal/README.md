@@ -52,6 +52,7 @@ Of designs that have been replaced:
 - [Pages in flicker, reboots and overload](pages-in-bad-weather.md)
 - [Choosing the round](choosing-the-round.md)
 - [The round of pages, on basins that it had not seen](pages-judged.md)
+- [Sparing the trunk, and mending its cuts](sparing-the-trunk.md)
 - [How many readings an hour the radio carries](capacity.md)
 - [Cheap trials of the weather](weathers.md)
 

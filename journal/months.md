@@ -50,6 +50,6 @@ No whole month was played at this size. These runs keep the window of 720 hours,
 
 The true month, on f5942fda, was stopped after 118 hours. All 270 pages had sealed, and nothing was refused.
 
-**Still open: after the landslide's roll call the survivors seal only 600 readings an hour.** Every page seals, but 148 of 150 are cut short for want of relays' frames, and have 3.5 batches.
+**After the landslide's roll call the survivors sealed only 600 readings an hour,** until [the trunk was spared](sparing-the-trunk.md). Every page seals, but 148 of 150 are cut short for want of relays' frames, and have 3.5 batches.
 So the backlog does not drain in 40 hours, and 87% of the readings that promise 7 covers are in time. Three motes send over 900 frames in most hours, which suggests a narrow place, though the checker names no neck.
 On f5942fda, `landslide --hours 42` sealed 606 an hour in the 30 hours after its roll call.

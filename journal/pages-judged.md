@@ -18,7 +18,7 @@ All runs are of 0099651c, at 3,000 motes on the board. That is before the mend o
 
 Release 0.3.0 played seed 101 for 50 hours too. Its busiest 1% spent 120 mJ on the radio, its mean mote 83, and 99% sealed in 63 minutes. **So all that was gained in fair weather's energy is the processor's, and the radio is a tenth worse.**
 
-**Tuning flattered harsh ground.** On the basins that it was tuned on, fading, snow and a squall were 99.7% or more in time, in runs of three or four hours. Here they are 92.5%, 93.5% and 98.4%. Some relay sent 1,366 frames or more in every run. The cause was not traced.
+**Tuning flattered harsh ground.** On the basins that it was tuned on, fading, snow and a squall were 99.7% or more in time, in runs of three or four hours. Here they are 92.5%, 93.5% and 98.4%. Some relay sent 1,366 frames or more in every run. The causes were [traced later](sparing-the-trunk.md).
 Release 0.3.0 kept 5 of 12 on another harsh basin. On this one it played five weathers for 8 hours, and had fewer in time than an earlier round of pages [in each](choosing-the-round.md#3000-motes). Its runs were not checked, so the two counts cannot be compared.
 
 Not played: other seeds of the weathers, twice the capacity, k = 1,600 on harsh ground, the glaciers, and a neck or heavy loss at full size.
