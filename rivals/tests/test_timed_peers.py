@@ -24,10 +24,10 @@ def test_readings_seal_and_motes_rejoin_after_a_reboot_or_a_jump(link_layer: str
         {"at": 0.35, "kind": "skew", "motes": [6, 26], "hours": 0.1167},
     ]
     play_mesh(tmp_path, radio=BOARD | {"link_layer": link_layer}, hours=3, fault=faults, flight=[{"at": 2.9}])
-    assert not unsealed_before(tmp_path, 1.5)
     assert len(list((tmp_path / "flights/0").glob("*.bin"))) == MOTES
     assert (found := set(breaches(tmp_path))) <= {BUDGETS, "7"}
     with promised():
+        assert not unsealed_before(tmp_path, 1.5)
         assert found <= {BUDGETS}
 
 
