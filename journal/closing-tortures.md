@@ -31,7 +31,7 @@ Of the smaller tortures, at 3a03e2a1: 118 of 500 tiny surveys, 7 of 60 aimed ove
 | 3a03e2a1 | wear 9601 | 7, and `behind` too long | S8: ten of 16 were wiped. One of them took no writes until hour 29.9, so no visit could date its loss before hour 32.8. It was `behind` for a window from then. That the checker counts from an earlier visit is inferred from these times. |
 | 3a03e2a1 | clocks 8411 | 4, in the archive | The checker asks for more than the promise, and is unchanged. Seven hours from before the window stayed `complete` with an earlier flight's date, since the next met only motes that had lost those hours. |
 | 3a03e2a1 | upkeep 7225 | 7 | S8: all motes were wiped. |
-| 959168a9 | aimed 6046 | 4, in the archive | The same rule as in 8411. Not traced. |
+| 959168a9 | aimed 6046 | 4, in the archive | As 8411: six hours from before the window stayed `complete` with an earlier date. |
 
 ## A lone mote kept every turn
 In seed 5016 nothing sealed for twelve hours, from before the first fault. One mote of 90 had one link, which delivered 3% out and 6% in. Its call was tried often enough to get through, and the reports of the other 89 were not.
