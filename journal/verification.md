@@ -11,7 +11,7 @@ The closing checks are of 3a03e2a1. Two mends of the mote followed, b4b80d03 and
 | --- | --- | --- |
 | `make demo` from a fresh clone, on two busy cores | 3a03e2a1 | 269 of 269 sealed readings, in 3.2 minutes with the set-up |
 | the demo from a wheel and from a git URL; the tutorial and the bench of the guide to deploying, as printed | 3a03e2a1 | passed |
-| `make test` from that clone | 3a03e2a1 | **4 failed,** and 5,630 passed: `fly`'s help, an upload of a week, a link that blinks, and the fuzzer of frames. All had passed at 6f9c7223 |
+| `make test` from that clone | 3a03e2a1 | **4 failed,** and 5,630 passed: `fly`'s help, an upload of a week, a link that blinks, and the fuzzer of frames. All had passed at 6f9c7223. At 9112ecae their cases pass, or are expected failures |
 | the printed commands of 0.3.0's README and its guides to deploying, the co-processor, a live mesh and analysis | 59cf2094 | passed |
 | the results marked †: energy and weathers; the reply's 14 ms and a month's flight | 0099651c; 41922d06 | not repeated |
 
