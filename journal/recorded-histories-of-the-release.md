@@ -74,3 +74,31 @@ Unless a row says otherwise there are 15 daemons on UDP, with a quorum of 10, 8 
 
 Run 7 brought home every sealed reading, and confirmed no hour of the month. Too many motes had lost flash for a quorum to be unbroken up to hour 530, and only a visit can date that.
 In run 11 hardly anything sealed for 14 hours of the uploads, and 2,374 of one source's readings were still pending at the end, though home. The sensor's own questions about 2,500 fates may have kept that daemon from its turns. That was not isolated.
+
+## On the release
+Thirteen runs were planned at 3a03e2a1. The machine's load was then 130 to 147 on 32 cores, much of it of a higher priority. Six ended, three were stopped, and four never began. Three short ones followed at 959168a9, the last change of the source.
+
+| seed | commit | what it has | readings | sealed | wait | result |
+| --: | --- | --- | --: | --: | --: | --- |
+| 8201 | 3a03e2a1 | window 720, no flight for 704 hours; 32 faults | 16,588 | 6,019 | 3.96 | **late; D34** twice. The next flight brought every sealed reading, and 706 hours were `complete` |
+| 8202 | 3a03e2a1 | restarts and rollbacks of all | 3,626 | 3,008 | 1.69 | **late; D24** 12 times |
+| 8203 | 3a03e2a1 | flashes and clocks | 1,175 | 0 | 0.78 | **nothing sealed, and no flight met two motes; D29** |
+| 8207 | 3a03e2a1 | an upgrade from 0.3.0 | 2,858 | 482 | 2.28 | **late; a flight hung and none landed; O15, C6, D34** |
+| 8208 | 3a03e2a1 | slides, 25% lost | 3,063 | 1,005 | 0.65 | **late; a flight hung; D29; C34,** by 12 of 59. One rule could not be judged |
+| 8211 | 3a03e2a1 | co-processors and MicroPython; 14 faults | 644 | 635 | 1.19 | clean |
+| 8301 | 959168a9 | a grid, k = 90; restarts and rollbacks of all | 1,816 | 1,750 | 0.14 | clean |
+| 8302 | 959168a9 | an upgrade from 0.3.0 | 812 | 801 | 0.13 | clean |
+| 8303 | 959168a9 | flashes and clocks; two restored archives | 691 | 679 | 0.11 | **C16** once |
+
+In none was a value or a time wrong, a `complete` false, or a sealed reading lacking from a quorum that owed it. The starved runs show little of timeliness. The other breaches were these:
+
+| seed | what is known |
+| --: | --- |
+| 8202 | A rollback of all destroyed six readings. A later fault gave their source its newer flash back, so the rule took them to have been at stake all along |
+| 8203, 8208 | In the D29 cases that were read, the mote had no row at all, as one that no flight has yet heard. The rule counts a mote that was called as heard. Three more were offers just before the first time that the archive knows the mote to have run |
+| 8207 | Copies of the last flashes were booted later, and one flight brought home all but 32 unsealed readings, of two motes that had been rolled back. The four expiries fell before the upgrade had ended, and 0.3.0 expires by time |
+| 8201, 8207 | In the D34 cases that were read, a silence lies between consecutive readings around a very slow visit, with no jump. Not traced |
+| 8208 | Pending readings had not reached the probed quorum after three hours. The hung flights, each killed after 200 s, were not traced either |
+| 8303 | A wiped mote was still `behind` 14 hours after its first visit. An older archive had since been restored, and had met its flash as new again. The rule does not allow for that |
+
+Not repeated on the release: twins, merged archives, 30 motes, full flashes, and many short faults in mid-turn. No rule times a refill.
