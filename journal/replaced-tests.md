@@ -858,18 +858,20 @@ Read by someone who wrote none of these changes.
 | `cli/test_fly`'s help; the plan's 194 KB for 195 | They follow the product, and are as exact |
 | `fuzz/frames` pads a report's sums | The layout can no longer say fewer. No draw moved, and garbling still cuts them short |
 | `test_page_trunks`, frames that take 5 s | A new case that is expected to fail (S11). The old one is held as before |
-| `plan/test_no_testbed`, `test_flying_as_planned`, `test_other_boards`, `test_necks` | Stricter |
+| `test_hints`, two jumps of a clock; `test_poor_links` at half loss; `lpl` after reboots | Four cases that passed at 6f9c7223 are now expected to fail (S1, S5), and each is **a step back.** Their limits and seeds stay, and any other breach still fails them |
+| `lpl-timed`, a week's upload, `plan/test_no_testbed`, `test_flying_as_planned`, `test_other_boards`, `test_necks` | Stricter |
 
 ### The old bugs
 45 pages named a test that had gone or moved. 18 already named its heir, and one had its answer in its own text. The other 26 now do, or say why the history cannot happen.
 Five histories of a reading's age had no test, and are told again in `mote/test_ages.py` and `device/test_ages_across_restarts.py`. None expires a reading early.
 They do expire it later than the old tests allowed, which the new promise 3 permits. So their limits on lateness were set after the first run, and exclude little more than a window that begins anew.
 
-The scripts that first showed the bugs of c4ef9a75 on real programs were played again, before the round's last changes. Of 111 forms, 103 found the system behaving, seven of them once their set-ups followed today's commands.
-Four of those pass an option that has gone, and so prove less. The five forms on slow sealing and refills (S1 to S4) were not played. The other eight gave no true verdict:
+The scripts that first showed the bugs of c4ef9a75 on real programs were played again at 9ba50722, before the round's last changes. Of 110 forms, 101 found the system behaving, seven of them once their set-ups followed today's commands.
+Four of those pass an option that has gone, and so prove less. The five forms on slow sealing and refills (S1 to S4) were not played. The other nine gave no true verdict:
 
 | bug | why | the test that tells it |
 | --- | --- | --- |
+| A4, two rosters of one version | its scripted roll call met one mote and not five. It gave no verdict in 0.3.0 either | `test_motes_do_not_take_two_rosters_of_one_version_for_the_same` |
 | A14, two forms | one takes the hours before the first flight for a gap, and one needs that flight's motes to be `current` | `drone/test_flights_on_time.py`. The dying root is an expected failure |
 | A15, a sortie left out | it takes motes that are `behind` after a first flight for written off | `test_sorties_without_numbers_write_nobody_off` |
 | M1, two forms | one found its port busy. The other lost none of 2,406 sealed readings, but its second archive gave no export, for a cause that was not traced | `mote/test_eviction_order.py` |
