@@ -53,3 +53,21 @@ The true month, on f5942fda, was stopped after 118 hours. All 270 pages had seal
 **After the landslide's roll call the survivors sealed only 600 readings an hour,** until [the trunk was spared](sparing-the-trunk.md). Every page seals, but 148 of 150 are cut short for want of relays' frames, and have 3.5 batches.
 So the backlog does not drain in 40 hours, and 87% of the readings that promise 7 covers are in time. Three motes send over 900 frames in most hours, which suggests a narrow place, though the checker names no neck.
 On f5942fda, `landslide --hours 42` sealed 606 an hour in the 30 hours after its roll call.
+
+## Before the release
+The true month was begun on 6f9c7223. It took 18 s an hour beside the other checks, which is nearly four hours, so it was begun again with the flight at hour 336.
+Huge pages for its whole heap gained nothing (18 s an hour before, and 18 after), and the dearest function had 7% of the samples.
+
+| | 3,000 motes, a fifth die | 300, a fifth die | 300, landslide on day 10 | 12 motes, half a year |
+| --- | --: | --: | --: | --: |
+| commit | 6f9c7223 | 3a03e2a1 | 3a03e2a1 | 3a03e2a1 |
+| the flight's hour, and the last | 336, 376 | 720, 760 | 720, 760 | 4,380, 4,381 |
+| sealed within 90 minutes | 99.70% | 100% | 35.6% | 100% |
+| sealed readings, all of which both quorums gave back | 267,826 | 57,570 | 18,721 | 334 |
+| refused, and by sources of a reading an hour | 0 | 0 | 12,171, **34** | 0 |
+| bytes stored an hour | 268 | 252 | 187 | |
+| yield, and that of plain loggers | 99.98%, 87.2% | 99.99%, 61.9% | 78.4%, 77.0% | 100%, 100% |
+| `frostline check` | clean | clean | clean | clean |
+| minutes to play | 123 | 17 | 14 | 3 |
+
+At 3,000 motes, the 886 readings that missed 90 minutes never sealed. Nearly all are of seven sources that sealed nothing from some hour on, most likely because deaths had cut them off.

@@ -110,3 +110,5 @@ Each is an expected failure now, and none was traced.
 - In two runs of 64 motes, a turn after one mote's clock jumped counts only 61 or 63. In one of them the mote that is not counted is that one.
 - The rival `lpl` is late, and spends 424 mJ where its test allows 400. `lpl-timed` was in time on 71a9b43d, and after b4b80d03 leaves even its first readings unsealed for three hours.
 - With a quarter of frames lost and a delay of 2.5 s, 76, 18 and 86 of 553 are late. The change of patience alone had 6, 2 and 0, and the former code 221, 131 and 223.
+
+The early elections of b4b80d03 were suspected of that stall on `lpl-timed`. In its first 1.85 hours the first two turns fail before any such election, and the next gather only 30 and 40 of the 51 that they need. So the rule draws the run anew, and the stall's cause is not traced.
