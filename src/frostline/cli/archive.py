@@ -12,9 +12,16 @@ from frostline.cli.progress import counting_bar
 from frostline.drone.archive import ARCHIVE, Archive, open_archive
 from frostline.drone.archive.checking import check_archive
 from frostline.drone.archive.file import awaits_upgrade, mend, sole_flight
+from frostline.drone.archive.images import LOG, beside, is_blank
 from frostline.drone.archive.merge import Merged, merge_archives
 from frostline.drone.coverage import id_ranges, name_spans
-from frostline.drone.whereabouts import archive_at, folder_to_merge_into, note_merge, survey_file_at
+from frostline.drone.whereabouts import (
+    archive_at,
+    folder_to_merge_into,
+    note_merge,
+    survey_at,
+    survey_file_at,
+)
 from frostline.errors import UserError, writing
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import Survey
@@ -45,13 +52,12 @@ def check(given: Path, is_mended: bool, as_json: bool) -> None:
     Example:
       frostline archive check glacier
     """
-    path, survey_file = archive_at(given), survey_file_at(given)
-    survey = read_survey(survey_file) if survey_file else None
+    path, survey = archive_at(given), survey_at(given)
     with counting_bar("checking", "motes") as progress:
-        if is_mended and path.is_file():
+        if is_mended and path.is_file() and not is_blank(path, beside(path.resolve(), LOG)):
             with sole_flight(path):
                 mend(path.resolve(), survey, progress)
-        with open_archive(path, progress=progress) as opened, opened.snapshot():
+        with open_archive(path, survey=survey, progress=progress) as opened, opened.snapshot():
             if survey:
                 opened.require_of(survey)
             found, damage = check_archive(opened, survey, progress), opened.damage()
@@ -68,7 +74,9 @@ def check(given: Path, is_mended: bool, as_json: bool) -> None:
     counts = f"{found.flights:,} flights, {found.readings:,} readings and {found.reports:,} health reports"
     lines = [f"{path}: {counts}", *(faults or [f"it is whole, {how}"]), *gaps]
     if awaits_upgrade(path):
-        lines.append("it is of an earlier release, and slow to read until a flight or --mend takes it over")
+        lines.append(
+            "it is of an earlier release, and may read slowly until a flight or --mend takes it over"
+        )
     print_result({**found._asdict(), "damage": damage, "is_whole": not faults}, lines, as_json)
     if faults:
         sys.exit(INCOMPLETE)

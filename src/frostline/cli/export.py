@@ -25,7 +25,7 @@ from frostline.drone.exports.boreholes import name_left_out, name_times_in_doubt
 from frostline.drone.exports.folder import Exported, write_exports
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.exports.selection import Selection
-from frostline.drone.whereabouts import archive_at
+from frostline.drone.whereabouts import archive_at, survey_at
 from frostline.errors import UserError
 from frostline.formats.dates import Calendar, checked_start
 from frostline.formats.origin import Origin
@@ -107,7 +107,7 @@ def export(
     site = site_at(site_file, source, path := archive_at(source))
     if gtnp and not site:
         raise UserError("--gtnp writes a site file's boreholes; give --site too")
-    with open_archive(path) as archive, status_line() as say:
+    with open_archive(path, survey=survey_at(source)) as archive, status_line() as say:
         positions_m, known = _places(archive.places(), places, trust_layout)
         places_m = list(filter(None, positions_m))
         placed = _origin_of(outline, known.origin, places_m) if outline else _origin(origin, known.origin)

@@ -39,6 +39,11 @@ def survey_file_at(path: Path) -> Path | None:
     return file if file.suffix == ".toml" and file.exists() else None
 
 
+def survey_at(path: Path) -> Survey | None:
+    """Likewise. Its key can check the readings of an archive from before checksums."""
+    return _survey_in(file) if (file := survey_file_at(path)) else None
+
+
 def find_archive(home: Path, survey: Survey | None) -> Path:
     """`home` is the survey's folder. The file need not exist, but only if there is no sign of any flight."""
     noted = _noted_folders(home, survey)

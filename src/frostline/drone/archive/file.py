@@ -4,8 +4,8 @@ Mostly the file is read in place, and only what is read is checked. A reader hol
 a flight an exclusive one. So a reader that gets its lock has a file which stands still, and writes nothing.
 One that does not has met a flight, and reads through that flight's log as any client of SQLite would.
 
-Anything else is first examined as copies (images.py): a log that no flight is using, damage, or an earlier
-format. A reader goes on with its copy. A flight puts that in the file's place, and keeps beside it whatever
+Anything else is first examined as copies (images.py): a log that no flight is using, damage, or other
+tables. A reader goes on with its copy. A flight puts that in the file's place, and keeps beside it whatever
 it had to set aside.
 """
 
@@ -28,7 +28,9 @@ from frostline.drone.archive.images import (
     Images,
     beside,
     examining,
+    give_todays_number,
     has_todays_header,
+    has_todays_number,
     is_blank,
     require_sound_start,
     size_of,
@@ -70,10 +72,11 @@ def open_archive(
     if not create and not path.is_file():
         raise UserError(f"{path}: there is no such archive; `frostline fly` makes one")
     file = path.resolve()  # SQLite keeps its log beside the file, and not beside a link to it
+    opening = _updating(file, survey, not scratch, progress) if create else _reading(file, survey, progress)
     try:
         with (
             _collecting_seldom(),
-            _updating(file, survey, not scratch, progress) if create else _reading(file, progress) as tables,
+            opening as tables,
         ):
             archive, head = Archive(path, tables), tables.head()
             yield archive
@@ -149,7 +152,7 @@ def kept_before_upgrade(path: Path, flights_s: Collection[float]) -> Path | None
 
 
 @contextmanager
-def _reading(path: Path, progress: Progress) -> Iterator[Tables]:
+def _reading(path: Path, survey: Survey | None, progress: Progress) -> Iterator[Tables]:
     """The archive as it was at one instant."""
     with ExitStack() as stack:
         file = stack.enter_context(path.open("rb", buffering=0))
@@ -161,7 +164,7 @@ def _reading(path: Path, progress: Progress) -> Iterator[Tables]:
 
         def sound_copy() -> sqlite3.Connection:
             require_unchanged()
-            _, sound = stack.enter_context(examining(path, None, progress))
+            _, sound = stack.enter_context(examining(path, survey, progress))
             return stack.enter_context(closing(open_as_it_is(sound)))
 
         try:
@@ -212,7 +215,7 @@ def _is_fit_to_fly(path: Path) -> bool:
             tables.require(*_CHECKED_FOR_A_FLIGHT)
             tables.require_room()
             Archive(path, tables).check_recent()
-        return _has_todays_header(file)
+        return _has_todays_header(file) and has_todays_number(path)
     return False
 
 
@@ -311,19 +314,22 @@ def mend(path: Path, survey: Survey | None, progress: Progress) -> None:
                 pass
         else:
             with examining(path, survey, progress) as (images, sound):
-                if sound == images.own[0] and not images.stray:
+                is_ready = sound in images.own and has_todays_number(sound)
+                if is_ready and sound == images.own[0] and not images.stray:
                     _set_aside(path, "-journal")
                     return
                 if survey:
                     _refuse_another_surveys(path, sound, survey)
                 _require_closed(path)
-                if sound not in images.own:
+                if not is_ready:
                     _replace(path, images, sound)
         _set_aside(path, LOG, "-journal")  # if a kill leaves it, the next flight judges it again
         sync(path.parent)
 
 
 def _replace(path: Path, images: Images, mended: Path) -> None:
+    if not has_todays_number(mended):  # it is an image, which may have to be kept as it is
+        give_todays_number(mended := shutil.copyfile(mended, mended.with_name("numbered")))
     with _drafting(path) as draft:
         shutil.copyfile(mended, draft)
         is_earlier = any(map(awaits_upgrade, [*images.own, *images.stray]))

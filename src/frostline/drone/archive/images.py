@@ -32,6 +32,7 @@ from frostline.drone.archive.tables import (
     PAGE_BYTES,
     SCHEMA,
     UNREADABLE,
+    WITH_THESE_TABLES,
     Damaged,
     Tables,
 )
@@ -165,7 +166,7 @@ def _sound_image(path: Path, found: Images, folder: Path, survey: Survey | None,
     for image in found.own:
         if _is_whole(image):
             return image
-        if (head := head_of(image)) and FIRST_WITH_CHECKSUMS <= head.format < ARCHIVE_FORMAT:
+        if (head := head_of(image)) and FIRST_WITH_CHECKSUMS <= head.format < min(WITH_THESE_TABLES):
             with suppress(Damaged):
                 with new_archive(mended) as new:
                     take_over_whole(image, new, progress)
@@ -192,10 +193,24 @@ def _refuse_newer(path: Path, image: Path) -> None:
 
 
 def has_todays_header(header: bytes) -> bool:
-    fields = _HEADER | {60: ARCHIVE_FORMAT.to_bytes(4)}
     return (
-        all(header.startswith(field, at) for at, field in fields.items()) and header[18:20] in _JOURNAL_MODES
+        all(header.startswith(field, at) for at, field in _HEADER.items())
+        and header[18:20] in _JOURNAL_MODES
+        and int.from_bytes(header[60:64]) in WITH_THESE_TABLES
     )
+
+
+def has_todays_number(image: Path) -> bool:
+    head = head_of(image)
+    return head is not None and head.format == int.from_bytes(_header_of(image)[60:64]) == ARCHIVE_FORMAT
+
+
+def give_todays_number(image: Path) -> None:
+    """By which an earlier release refuses it, since that would drop what it does not know of a record."""
+    with closing(sqlite3.connect(image, isolation_level=None)) as connection:
+        connection.executescript(
+            f"PRAGMA user_version = {ARCHIVE_FORMAT}; UPDATE head SET format = {ARCHIVE_FORMAT}"
+        )
 
 
 def require_sound_start(tables: Tables) -> None:
@@ -204,7 +219,7 @@ def require_sound_start(tables: Tables) -> None:
         tables.run("PRAGMA writable_schema = OFF")
         heads = [tuple(map(type, row)) for row in tables.run("SELECT * FROM head")]
         schema = [sql for (sql,) in tables.run("SELECT sql FROM sqlite_master") if sql]
-        if schema == SCHEMA and heads == [HEAD_TYPES] and tables.head().format == ARCHIVE_FORMAT:
+        if schema == SCHEMA and heads == [HEAD_TYPES] and tables.head().format in WITH_THESE_TABLES:
             tables.require(*ALWAYS_READ)
             return
     raise Damaged

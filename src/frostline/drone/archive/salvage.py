@@ -198,6 +198,6 @@ def record_damage(new: Archive, lost: set[str], hours: Mapping[int, int | None])
         tables.run("DELETE FROM depths")
     if "branches" in lost:  # likewise
         tables.run("DELETE FROM branches")
-    if hours or lost & {*OF_VERDICTS, "batches", "awaiting_seal", "codewords", "paused"}:
+    if hours or lost & {*OF_VERDICTS, "frontiers", "batches", "awaiting_seal", "codewords", "paused"}:
         tables.run("UPDATE batches SET is_in_doubt = 1")
         tables.run("DELETE FROM paused")

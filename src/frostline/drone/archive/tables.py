@@ -20,7 +20,8 @@ from msgspec.msgpack import encode
 from frostline.formats.health import Battery, Vitals
 
 APPLICATION_ID = 0x46524F32  # "FRO2"
-ARCHIVE_FORMAT = 8  # SQLite's `user_version`. Raise it also when a record gains a field that must not be lost
+ARCHIVE_FORMAT = 9  # SQLite's `user_version`. Raise it also when a record gains a field that must not be lost
+WITH_THESE_TABLES = 8, ARCHIVE_FORMAT  # the formats that are read as they are. Only the last is written
 PAGE_BYTES = 4096
 LAST_HOUR = 1 << 32  # later than any
 STRUCTURE = "structure"  # damage that cost no fact
@@ -66,7 +67,7 @@ COLUMNS = {table: [column.split()[0] for column in text.split(", ")] for table, 
 TYPES = {table: [column.split()[1] for column in text.split(", ")] for table, text in _TABLES.items()}
 PARTS = {"readings": "mote", "health": "mote", "blocks": "mote", "batches": "period"}
 DERIVED = "parities", "hours", "landings", "summaries"  # they can be made again from the others
-OF_VERDICTS = "flights", "frontiers", "missing", "damage"  # any hour may rest on any of their rows
+OF_VERDICTS = "flights", "missing", "damage"  # any hour may rest on any of their rows
 DECLARED = "survey", "start", "depths", "geography"
 ALWAYS_READ = *DECLARED, "rosters", "flights", "landings", "missing", "damage", "motes"
 SCHEMA = [
