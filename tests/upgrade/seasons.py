@@ -1,4 +1,4 @@
-"""The files that releases 0.2.0 and 0.3.0 left (make_earlier.py), and a desk that goes on from them."""
+"""The files that earlier releases left (make_earlier.py), and a desk that goes on from them."""
 
 import json
 import random
@@ -12,7 +12,8 @@ from tests.support import desk
 from tests.support.desk import Desk
 
 EARLIER = Path(__file__).with_name("earlier")
-each_release = pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+each_release = pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])  # whose flash is rewritten
+every_release = pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0"])
 
 
 def unpack(name: str, folder: Path) -> Path:

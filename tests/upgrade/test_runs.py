@@ -10,7 +10,7 @@ from frostline.formats.survey_file import read_survey
 from frostline.testbed.live import LiveMesh
 from tests.support.commands import frostline, program
 from tests.support.live_mesh import kill
-from tests.upgrade.seasons import each_release, payload_of, unpack
+from tests.upgrade.seasons import every_release, payload_of, unpack
 
 each_field = pytest.mark.parametrize(("name", "quorum"), [("gf65536", 10), ("gf256", 28)])
 
@@ -19,7 +19,7 @@ def lines_of(path: Path) -> list[str]:
     return sorted(path.read_text().splitlines())
 
 
-@each_release
+@every_release
 @each_field
 def test_a_dump_gives_the_same_lines_as_under_its_own_release(tmp_path: Path, release, name, quorum) -> None:
     run = unpack(f"{release}-runs", tmp_path) / name
@@ -42,7 +42,7 @@ def test_a_damaged_answer_is_left_out(tmp_path: Path) -> None:
     assert len(decoded.ignored) == 3 and not decoded.readings
 
 
-@each_release
+@every_release
 @each_field
 def test_a_run_is_flown_again(tmp_path: Path, release, name, quorum) -> None:
     run = unpack(f"{release}-runs", tmp_path) / name
@@ -58,7 +58,7 @@ def test_a_run_is_flown_again(tmp_path: Path, release, name, quorum) -> None:
     assert [row["verdict"] for row in rows_of(tmp_path / "now" / "hours.csv")] == ["complete"] * 3
 
 
-@pytest.mark.parametrize(("release", "name"), [("0.2.0", "gf65536"), ("0.3.0", "gf256")])
+@pytest.mark.parametrize(("release", "name"), [("0.2.0", "gf65536"), ("0.3.0", "gf256"), ("0.4.0", "gf256")])
 def test_a_run_is_checked_and_lost_answers_show(tmp_path: Path, release, name) -> None:
     run = unpack(f"{release}-runs", tmp_path) / name
     assert frostline("check", run).exit_code == 0
@@ -67,7 +67,7 @@ def test_a_run_is_checked_and_lost_answers_show(tmp_path: Path, release, name) -
     assert frostline("check", run).exit_code == 1
 
 
-@each_release
+@every_release
 def test_a_live_mesh_comes_up_with_every_reading(tmp_path_factory, release) -> None:
     folder = unpack(f"{release}-live", tmp_path_factory.mktemp("up"))  # a socket's path must be short
     mesh = LiveMesh(folder / "run")
