@@ -2,10 +2,14 @@
 
 No protocol can tell a perfect copy from its original, and a seal that counted one would be missing from the
 other. The binding is in the settings and not on the flash, so it outlasts a wipe and a rollback.
+It outlasts new settings too: a second file has it, which is written first and so is never the older.
 
 A folder that was copied before it was bound binds itself anew. So the drone keeps the radio too, and tells it
 to each board that it meets. One with another radio is *dismissed*, unless it is said to have moved.
 It then takes no reading and casts no vote, but runs on, through any restart, until a drone has emptied it.
+
+A board with no radio cannot tell whose it is. It can neither vote nor seal, and so it takes readings. If its
+radio then proves to be another, it is dismissed, so that those readings still reach the drone.
 """
 
 import logging
@@ -16,7 +20,8 @@ from typing import NoReturn
 
 from frostline.device.clock import uptime_s
 from frostline.device.eui64 import EUI64_BYTES, is_from_a_maker, name_eui64, pack_eui64
-from frostline.device.settings_file import MoteSettings, write_settings
+from frostline.device.folder import MoteFolder
+from frostline.device.settings_file import MoteSettings, read_settings, write_settings
 from frostline.errors import UserError
 from frostline.formats.visit import EMPTIED
 from frostline.mote.state import State
@@ -30,8 +35,10 @@ class Binding:
     """`moved_to` is the operator's word that the mote now has the radio with that EUI-64, and no other."""
 
     def __init__(self, path: Path, settings: MoteSettings, moved_to: str | None = None) -> None:
-        self._path = path
-        self._settings = settings
+        copy = MoteFolder(path.parent).bound_settings
+        earlier = _read_earlier(copy, settings)
+        self._written = {copy: earlier, path: settings}  # in the order of writing
+        self._settings = settings = _bound_as(earlier, settings)
         self._moved_to = moved_to
         self._unbound_on = ""  # the EUI-64 for which that was last logged
         self._found: str | None = None  # the radio's, once this process has seen one
@@ -61,11 +68,12 @@ class Binding:
     @property
     def trouble(self) -> str:
         """Why the mote may take no reading, if so."""
-        if self.is_dismissed:
-            return self._refusal()
-        if self._found is None and self._settings.eui64:
-            return f"the radio {self._settings.eui64} is missing, so this may be a copy on another board"
-        return ""
+        return self._refusal() if self.is_dismissed else ""
+
+    def note_reading(self) -> None:
+        """Call it before a reading is taken."""
+        if self._found is None and self._settings.eui64 and not self._settings.has_logged_blind:
+            self._keep(replace(self._settings, has_logged_blind=True))
 
     def check(self, eui64: str) -> None:
         """Call it before the radio is used. Raises `UserError` if the id is another's. It may have none."""
@@ -81,7 +89,10 @@ class Binding:
         elif eui64 == bound:
             if settings.owes_drone:
                 self._bind(settings)
-        elif settings.owes_drone:
+            elif bound:
+                self._keep(replace(settings, has_logged_blind=False))
+        elif settings.owes_drone or settings.has_logged_blind:
+            self._dismiss(settings)
             _log.error("this runs only until the drone has fetched what it holds: %s", self._refusal())
         elif bound:
             self.leave()
@@ -96,17 +107,17 @@ class Binding:
     def answer_drone(self, raw: bytes) -> bytes:
         """The reply to a `BoardRequest`. To ask again changes nothing."""
         settings, found = self._settings, self._found or ""
-        own = found if found == settings.eui64 or is_from_a_maker(found) else ""
         known = name_eui64(raw) if len(raw) == EUI64_BYTES else ""
+        if known and known == found and not settings.eui64:  # so the address is a lasting one
+            self._keep(settings := replace(settings, eui64=found))
+        own = found if found == settings.eui64 or is_from_a_maker(found) else ""
         self._visited_s = uptime_s()
         if raw == EMPTIED:
             self._keep(replace(settings, owes_drone=False))
         elif settings.word == "given":
             self._keep(replace(self._having_had(known), word="none"))
         elif known not in ("", own, *settings.moved_between) and not self.is_dismissed:
-            self._set_dismissed(True)
-            settings = replace(settings, eui64=known, owes_drone=True)
-            self._keep(replace(settings, word="stale" if self._moved_to == found else "none"))
+            self._dismiss(replace(settings, eui64=known, word="stale" if self._moved_to == found else "none"))
             _log.error("the drone has met this mote on the radio %s, so this board is not it", known)
         return bytes([self.is_dismissed]) + pack_eui64(own)
 
@@ -119,15 +130,26 @@ class Binding:
         return replace(self._settings, moved_between=tuple(sorted(had)))
 
     def _bind(self, settings: MoteSettings) -> None:
-        write_settings(self._path, settings := replace(settings, owes_drone=False))
+        self._write(settings := replace(settings, owes_drone=False, has_logged_blind=False))
         self._settings = settings
         self._set_dismissed(False)
         _log.info("mote %d is now bound to the radio %s", settings.config.mote, settings.eui64)
 
+    def _dismiss(self, settings: MoteSettings) -> None:
+        self._set_dismissed(True)
+        self._keep(replace(settings, owes_drone=True, has_logged_blind=False))
+
+    def _write(self, settings: MoteSettings) -> None:
+        for path, written in self._written.items():
+            if written != settings:
+                self._written[path] = None  # a write that fails may have landed
+                write_settings(path, settings)
+                self._written[path] = settings
+
     def _keep(self, settings: MoteSettings) -> None:
         self._settings = settings
         try:
-            write_settings(self._path, settings)
+            self._write(settings)
         except (OSError, UserError) as error:
             _log.error("a restart would undo what is known of this mote's radio: %s", error)
 
@@ -147,3 +169,29 @@ class Binding:
             f" and {found}. Two devices under one id make false seals. If the mote has moved here, and will"
             f" never run on its old board again, give {word}; if not, provision this board with --add"
         )
+
+
+def _read_earlier(path: Path, settings: MoteSettings) -> MoteSettings | None:
+    """This mote's settings as they were last bound, if the folder has them."""
+    if not path.exists():
+        return None
+    try:
+        earlier = read_settings(path)
+    except UserError:
+        _log.warning("%s cannot be used, so only the settings say which radio is this mote's", path)
+        return None
+    return earlier if earlier.config.own_key == settings.config.own_key else None
+
+
+def _bound_as(earlier: MoteSettings | None, settings: MoteSettings) -> MoteSettings:
+    """New settings replace a binding only by naming a radio that the mote has never had."""
+    if not earlier or settings.eui64 not in ("", earlier.eui64, *earlier.moved_between):
+        return settings
+    return replace(
+        settings,
+        eui64=earlier.eui64,
+        moved_between=earlier.moved_between,
+        word=earlier.word,
+        owes_drone=earlier.owes_drone,
+        has_logged_blind=earlier.has_logged_blind,
+    )

@@ -9,11 +9,13 @@ class MoteFolder:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.settings = path / "mote.toml"
+        self.bound_settings = path / "bound.toml"  # as they were last bound to a radio
         self.first_image = path / "first-flash.img"  # the first start moves it onto the flash
         self.flash = path / "flash"  # unless the daemon is given another
         self.upgrade = path / "upgrade.img"  # only while a former release's flash is being rewritten
         self.fates = path / "fates.txt"
         self.clock_setting = path / "clock.txt"  # only while the flash will not take it
         self.ages = path / "ages.txt"  # of its timestamps, by the system's uptime
+        self.system_clock = path / "system-clock.txt"  # how it last stood to the system's uptime
         self.radio_lead = path / "radio-lead.txt"  # of a co-processor's clock on the system's
         self.socket = path / "sensor.sock"  # unless the daemon is given another

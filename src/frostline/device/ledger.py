@@ -4,10 +4,13 @@ A backup cannot know what was provisioned after it was made. So the ledger's fir
 change time of a *stamp*: an empty file beside it, which is made anew when the ledger changes. No program can
 give a copy of that file the same two, even by restoring it to the same place. Only a snapshot of the whole
 file system can. Its second line is a mark of the survey, whose file may be swapped for another's.
+
+It also has the radio that each id was last provisioned for, so that new settings are bound like the first.
 """
 
 import itertools
 import os
+import re
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -21,6 +24,7 @@ _LOCK_FILE = "provisioned.lock"
 _STAMP_FILES = "provisioned.stamp0", "provisioned.stamp1"  # in turn, so a write that fails spoils nothing
 _OF_SURVEY = "# of survey "
 _MARK_BYTES = 8
+_RADIO = re.compile(r"# mote (\d+) has the radio ((?:[0-9a-f]{2}:){7}[0-9a-f]{2})")
 
 
 class Ledger:
@@ -39,6 +43,8 @@ class Ledger:
         is_its_own = self._mark in lines or (is_unmarked and bool(motes))
         self.is_original = is_its_own and _line_of(self._stamps[0]) in lines[:1]
         self.motes = motes if is_its_own else set()
+        radios = filter(None, map(_RADIO.fullmatch, lines))
+        self.eui64s = {int(one[1]): one[2] for one in radios if int(one[1]) in self.motes}
         self._has_other_ids = bool(motes) and not is_its_own
 
     def set_aside(self) -> None:
@@ -54,7 +60,9 @@ class Ledger:
             self.set_aside()
         old, new = self._stamps
         _renew(new)
-        lines = [str(_line_of(new)), self._mark, *map(str, sorted(motes)), ""]
+        ids = sorted(motes)
+        radios = [f"# mote {mote} has the radio {self.eui64s[mote]}" for mote in ids if mote in self.eui64s]
+        lines = [str(_line_of(new)), self._mark, *map(str, ids), *radios, ""]
         write_private(self.path, "\n".join(lines).encode())
         self._stamps.reverse()
         try:

@@ -90,7 +90,8 @@ def provision_motes(
     """Make a folder in `out` for each of these motes, or for all that are deployed.
 
     `again` is the operator's word that no other device will ever run under one of these ids.
-    `eui64s` are those of the motes' radios, to which their ids are then bound.
+    `eui64s` are those of the motes' radios, to which their ids are then bound. Without them an id is bound as
+    it was last provisioned.
     """
     with sole_provisioner(home := path.resolve().parent):
         survey = read_survey(path)
@@ -110,10 +111,12 @@ def provision_motes(
                 f"{doubt}mote {given[0]} {why} provisioned before. Two devices under one id make false seals;"
                 " give a new board a new id with --add, or give --again if no other will ever run under it"
             )
+        radios = {mote: eui64s[mote] for mote in motes if eui64s and eui64s[mote] != ledger.eui64s.get(mote)}
+        ledger.eui64s |= radios
         try:
             with writing(out), atomic_writes() as draft:
-                _draft_folders(survey, motes, new, out, draft, eui64s or {})
-                if new:
+                _draft_folders(survey, motes, new, out, draft, ledger.eui64s)
+                if new or (radios and ledger.is_original):
                     ledger.write(ledger.motes | new)
         except (UserError, KeyboardInterrupt):
             with suppress(UserError, OSError):
@@ -144,9 +147,10 @@ def add_motes(
         motes = _new_ids(survey, ledger, count, first)
         survey = replace(survey, added=motes.stop - survey.deployed)
         _check_folders(survey, motes, out, eui64s)
+        ledger.eui64s |= {mote: eui64s[mote] for mote in motes if eui64s}
         with writing(out), atomic_writes() as draft:
             write_private(draft(path), pack_survey(survey))
-            _draft_folders(survey, motes, motes, out, draft, eui64s or {})
+            _draft_folders(survey, motes, motes, out, draft, ledger.eui64s)
             ledger.write(ledger.motes.union(motes) if ledger.is_original else range(motes.stop))
         sync_folder(path.parent)
         _sync_folders(motes, out)

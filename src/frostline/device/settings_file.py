@@ -34,6 +34,7 @@ class MoteSettings:
     # That word is given until a drone has heard it, and stale if a drone has dismissed the board despite it.
     word: Literal["none", "given", "stale"] = "none"
     owes_drone: bool = False  # it was dismissed, and no drone has yet fetched all that its flash holds
+    has_logged_blind: bool = False  # it took readings with no radio, and has seen none since
 
     @property
     def clock(self) -> SurveyClock:
