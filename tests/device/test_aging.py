@@ -95,6 +95,7 @@ def test_no_clock_and_no_restart_expires_a_reading(board: Board, rate: float, st
         "fates.txt",
         "ages.txt",
         "sensor.sock",
+        "system-clock.txt",
     }
 
 

@@ -16,6 +16,7 @@ from frostline.device.eui64 import parse_eui64
 from frostline.device.radio import RadioDown
 from frostline.device.settings_file import read_settings
 from frostline.errors import UserError
+from frostline.formats.visit import EMPTIED
 from tests.support.bench import PATIENCE_S, SIX, Bench, free_radio, wait_until
 from tests.support.commands import PROGRAM, frostline
 from tests.support.sleeping_bench import SleepingBench
@@ -173,8 +174,7 @@ def test_one_that_is_missing_at_the_start_is_checked_when_it_comes(
     tmp_path: Path, start, monkeypatch
 ) -> None:
     def run(made: daemon.Daemon) -> None:
-        assert f"{FIRST} is missing" in made._answer_sensor({"do": "submit", "payload": "00"})["refused"]
-        assert f"{FIRST} is missing" in made._status()["troubles"][-1] and not made._status()["pending"]
+        assert "no interface wpan0" in made._status()["troubles"][0]
         kernel.eui64 = SECOND
         made._radio._check()
 
@@ -183,6 +183,38 @@ def test_one_that_is_missing_at_the_start_is_checked_when_it_comes(
     kernel.eui64 = ""
     monkeypatch.setattr(daemon.Daemon, "run", run)
     assert "another board" in start(folder, "wpan:wpan0")
+
+
+@pytest.mark.parametrize("found", [FIRST, SECOND])
+@pytest.mark.parametrize("comes", ["while it runs", "before a restart"])
+def test_a_mote_logs_with_no_radio_and_no_radio_strands_what_it_took(
+    tmp_path: Path, start, monkeypatch, found: str, comes: str
+) -> None:
+    def submit(made: daemon.Daemon) -> dict[str, str]:
+        return made._answer_sensor({"do": "submit", "payload": "00", "uptime_s": uptime_s()})
+
+    def log(made: daemon.Daemon) -> None:
+        taken.append(submit(made)["reading"])
+        raise Booted
+
+    def find_radio(made: daemon.Daemon) -> None:
+        kernel.eui64 = found
+        made._radio._check()
+        assert [made._fate(one)["state"] for one in taken] == ["pending"] * 2
+        assert made._mote.state.is_disowned == ("refused" in submit(made)) == (found == SECOND)
+        assert not made._binding.may_leave
+        made._answer_for_board(EMPTIED)
+        assert made._binding.may_leave == (found == SECOND)
+        raise Booted
+
+    folder, kernel, taken = Bench(tmp_path).folder(0), Kernel(monkeypatch, FIRST), []
+    start(folder, "wpan:wpan0")
+    kernel.eui64 = ""
+    monkeypatch.setattr(daemon.Daemon, "run", log)
+    assert not start(folder, "wpan:wpan0") and not start(folder, "wpan:wpan0")
+    kernel.eui64 = "" if comes == "while it runs" else found
+    monkeypatch.setattr(daemon.Daemon, "run", find_radio)
+    assert not start(folder, "wpan:wpan0")
 
 
 def test_a_radio_that_fails_once_it_has_been_seen_stops_no_reading(tmp_path, start, monkeypatch) -> None:

@@ -25,9 +25,10 @@ from frostline.device.flash import DeviceFlash, open_flash
 from frostline.device.folder import MoteFolder
 from frostline.device.host import HardwareClock, Host
 from frostline.device.key_watch import KeyWatch
+from frostline.device.outage import OutageWatch
 from frostline.device.radio import DRONE, Radio, RadioDown, eui64_of, radio_opener
 from frostline.device.radio_port import RadioPort
-from frostline.device.sensor_server import SensorServer, listen_at
+from frostline.device.sensor_server import SensorServer, Undatable, listen_at
 from frostline.device.settings_file import MoteSettings, read_settings
 from frostline.errors import UserError
 from frostline.formats.call import is_call, pack_call
@@ -161,7 +162,9 @@ class Daemon:
         self._aging = Aging(folder.ages, self._mote.clock, config.window_s / settings.clock.speed)
         self.note_timer()
         self._setting = ClockSetting(folder.clock_setting, self._mote.state)
-        if self._has_lost_time():
+        self._outages = OutageWatch(folder.system_clock, settings.clock, self._mote.clock)
+        has_system_time = not coprocessor or coprocessor.has_system_time
+        if self._has_lost_time() or (has_system_time and self._outages.may_have_slipped()):
             self._mote.doubt_clock()
             self._setting.note()
         binding.attach(self._mote.state)
@@ -226,6 +229,7 @@ class Daemon:
         self._is_clock_stopped()  # for the status
         self.notify([])
         self._setting.tend()
+        self._outages.note()
         with suppress(OSError):  # the flash has logged it, and the next tending tries again
             begin_life(mote.state, mote.config)
 
@@ -243,6 +247,7 @@ class Daemon:
                 frame = pack_call(excused=())
             reply = list(mote.handle_request(frame, self._checked_s(self._clock.now_s)))
             self._setting.note()
+            self._outages.note()
             self._keys.note_request(frame, mote.config.own_key)
             self._radio.send(reply, DRONE)
             if self._binding.may_leave:
@@ -275,18 +280,22 @@ class Daemon:
             return {"error": "the payload is not hex"}
         if len(payload) > PAYLOAD_BYTES:
             return {"error": f"a reading has {PAYLOAD_BYTES} bytes at most, and this has {len(payload)}"}
+        if isinstance(told_uptime_s, bool) or not isinstance(told_uptime_s, int | float | None):
+            return {"error": "uptime_s is not a number"}
+        self._binding.note_reading()
         clock_s = self._checked_s(self._fresh_s)
         if why := self._binding.trouble:
             if not will_retry:
                 self._mote.handle_timer(clock_s)
                 self._mote.source.note_refusal(why, 0.0)
             return {"refused": why}
-        if (waited_s := self._sensors.waited_real_s(told_uptime_s)) is None:
-            why = "the daemon was held up, and cannot tell when this was offered"
+        try:
+            waited_s = self._sensors.waited_real_s(told_uptime_s)
+        except Undatable as late:
             if not will_retry:
                 self._mote.handle_timer(clock_s)  # by which it reads its clock
-                self._mote.source.note_refusal(why, self._sensors.blind_real_s() * self._settings.clock.speed)
-            return {"refused": f"{why}; offer it again", "held_up": True}
+                self._mote.source.note_refusal(str(late), late.real_s * self._settings.clock.speed)
+            return {"refused": f"{late}; offer it again", "held_up": True}
         # Since `clock_s` the daemon may have been held up, or an emulator's time may have stood still.
         now_s = self._clock.reckoned_s() if isinstance(self._clock, CoprocessorPort) else self._clock.now_s()
         ago_s = max(waited_s * self._settings.clock.speed - max(now_s - clock_s, 0), 0)

@@ -7,7 +7,6 @@ import socket
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -23,8 +22,17 @@ _NO_LINE = {"error": f"a request is one line of up to {_REQUEST_BYTES_MAX} bytes
 _OWNER_AND_GROUP = 0o660
 _LOOK_EVERY_REAL_S = 10.0
 _WAIT_S_MAX = 50.0  # a reading's time must be right to a minute
+_ROUNDING_S = 1.0  # by which a sensor's uptime may be ahead
 _LOOKS_PER_WAIT = 5
 _LOOK_EVERY_REAL_S_MIN = 0.005  # however fast a bench is
+
+
+class Undatable(Exception):
+    """Nothing tells when the request in hand was made, but it was up to `real_s` ago."""
+
+    def __init__(self, why: str, real_s: float) -> None:
+        super().__init__(why)
+        self.real_s = real_s
 
 
 def listen_at(path: Path) -> socket.socket:
@@ -70,16 +78,22 @@ class SensorServer:
         host.watch(listener.fileno(), self._accept)
         host.later(0, self._look)
 
-    def waited_real_s(self, told_uptime_s: object) -> float | None:
-        """Of the request in hand, which may say when it was made. None if it cannot be dated."""
-        waited_s = uptime_s() - told_uptime_s if isinstance(told_uptime_s, float) else inf
-        if 0 <= waited_s <= _WAIT_S_MAX:
-            return waited_s
-        return 0.0 if self.blind_real_s() <= self._wait_real_s_max else None
+    def waited_real_s(self, told_uptime_s: float | None) -> float:
+        """Of the request in hand. One that says when it was made is dated by that, or is `Undatable`.
 
-    def blind_real_s(self) -> float:
-        """The longest that the request in hand can have waited."""
-        return uptime_s() - self._request_s
+        An old uptime dates nothing, since it may be from before the system last started.
+        """
+        now_s = uptime_s()
+        blind_s = now_s - self._request_s  # the longest that it can have lain at the socket
+        if told_uptime_s is None:
+            if blind_s <= self._wait_real_s_max:
+                return 0.0
+        elif now_s - _WAIT_S_MAX <= told_uptime_s <= now_s + _ROUNDING_S:
+            return max(now_s - told_uptime_s, 0.0)
+        elif not self._request_s - _ROUNDING_S <= told_uptime_s <= now_s:
+            why = f"its uptime_s is not of the last {_WAIT_S_MAX:.0f} seconds, so it dates nothing"
+            raise Undatable(why, now_s - told_uptime_s if 0 <= told_uptime_s <= now_s else now_s)
+        raise Undatable("the daemon was held up, and cannot tell when this was offered", blind_s)
 
     def _look(self) -> None:
         every_s = max(self._wait_real_s_max / _LOOKS_PER_WAIT, _LOOK_EVERY_REAL_S_MIN)

@@ -78,14 +78,14 @@ class CoprocessorPort:
             self._begin_turn(self._session.wait(self._clock_s))
         except RadioDown as error:
             self._note_down(error)
-        is_the_systems = (
+        self.has_system_time = (  # at the boot
             offered_s - _LEAD_KEPT_WITHIN_S <= self._clock_s <= system_clock.now_s() + _LEAD_KEPT_WITHIN_S
         )
         # An emulator may lag by real seconds, and then its lead means nothing.
         lag_s, lead_s = _LEAD_S_MAX * self._speed, self._clock_s - system_clock.now_s()
         has_changed = abs(self._lead_s) > lag_s and abs(lead_s - self._lead_s) > lag_s
         # It is a clock other than the one that the drone corrected.
-        self._may_be_another = has_changed or (is_the_systems and abs(self._lead_s) > _LEAD_S_MAX)
+        self._may_be_another = has_changed or (self.has_system_time and abs(self._lead_s) > _LEAD_S_MAX)
 
     def attach(
         self,
