@@ -1,9 +1,12 @@
-"""The drone's link to motes that sleep. Its co-processor always listens, and keeps its time."""
+"""The drone's link to motes that sleep. Its co-processor always listens, and keeps its time.
+
+Every wait is by that time. So a co-processor whose time stands still counts as down, or no wait would end.
+"""
 
 from collections import deque
 from collections.abc import Callable
 
-from frostline.device.clock import SurveyClock
+from frostline.device.clock import SurveyClock, uptime_s
 from frostline.device.coprocessor.line import Line
 from frostline.device.coprocessor.messages import ALERT_PERIOD_S, Burst, Report
 from frostline.device.coprocessor.session import Session
@@ -15,6 +18,8 @@ from frostline.mote.link.timed_orders import ANYONE
 
 _OVERDUE_REAL_S = 0.1  # after its alarm, a report is asked for
 _HELLOS_MAX = 3  # each sets the clock of the drone's co-processor anew
+_STILL_REAL_S_MAX = 20.0  # longer than an emulator waits for another host
+_STILL_SLEEPS_MIN = 5  # counted too, since this process may be paused
 
 
 class CoprocessorDrone(DroneTraffic):
@@ -29,6 +34,8 @@ class CoprocessorDrone(DroneTraffic):
         self._line: Line | None = open_line()
         self._heard: deque[tuple[int, bytes]] = deque()
         self._tick = 0
+        self._still_sleeps = 0  # since the tick last moved
+        self._still_since_s = 0.0  # the uptime at the first of them
 
     def take_off(self, must_land: Callable[[], bool], patience_real_s: float) -> None:
         super().take_off(must_land, patience_real_s)
@@ -79,10 +86,16 @@ class CoprocessorDrone(DroneTraffic):
 
     def _sleep(self, seconds: float, burst: Burst | None = None) -> None:
         """Until the next report, which comes after so long at the latest."""
+        if seconds:
+            self._still_since_s = self._still_since_s if self._still_sleeps else uptime_s()
+            self._still_sleeps += 1
         self._session.reply(self._tick + ticks(seconds), None, burst)
         self._note(self._session.wait(self._link_s(), seconds + _OVERDUE_REAL_S, self._must_land))
 
     def _note(self, report: Report) -> None:
         if heard := report.visit_frame:
             self._heard.append((heard.sender, heard.frame))
-        self._tick = max(self._tick, report.tick)
+        if report.tick > self._tick:
+            self._tick, self._still_sleeps = report.tick, 0
+        elif self._still_sleeps >= _STILL_SLEEPS_MIN and uptime_s() > self._still_since_s + _STILL_REAL_S_MAX:
+            raise RadioDown("the co-processor's clock stands still; check its crystal")
