@@ -26,10 +26,14 @@ from frostline.formats.survey import (
 from frostline.formats.version import FORMAT, FORMER_FORMATS, refuse_newer
 
 _KEY_BYTES_MAX = 32  # BLAKE2s takes no more
+_OWNER_ONLY = 0o600
 _MAC_BYTES = 8
 
 
 def write_survey(path: Path, survey: Survey) -> None:
+    """Only its owner may read it, since it has the master key."""
+    path.touch(_OWNER_ONLY)
+    path.chmod(_OWNER_ONLY)
     path.write_bytes(pack_survey(survey))
 
 
