@@ -1,7 +1,7 @@
 # Bugs
 
 Each has a page: how it showed, its cause, its mend and its test. A page tells of the code as it then was, and may call a bug open that has since been mended.
-Only those in [the known issues](../docs/known-issues.md) are open now.
+Only those in [the known issues](../README.md#known-issues) are open now.
 
 - [A1: a killed flight's log was laid over a restored backup](bug-a1-stale-log.md)
 - [A2: a flipped bit in the archive was exported as a sealed value](bug-a2-damaged-archive.md)

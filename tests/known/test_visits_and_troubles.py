@@ -1,0 +1,92 @@
+"""Open bugs of a visit, and of how a daemon or a live mesh tells its troubles."""
+
+import socket
+from contextlib import ExitStack
+from itertools import count
+
+import pytest
+
+from frostline.device.key_watch import KeyWatch
+from frostline.device.sensor import NoDaemon, NoReply, NotAccepted, Sensor
+from frostline.formats.call import pack_call
+from frostline.formats.frames import Hello, pack_frame
+from frostline.formats.reading import salt_of, sign_reading, stamp_s_of
+from frostline.testbed.live import control
+from tests.support.desk import Desk
+from tests.support.known import known_bug, promised
+from tests.support.mote_host import blank, call_on
+
+
+@known_bug("M37")
+def test_two_pending_readings_with_one_time_and_one_mac_both_come_home(tmp_path, monkeypatch):
+    monkeypatch.setattr("frostline.device.provision.new_master_key", lambda: bytes(32))
+    desk = Desk(tmp_path, monkeypatch)
+    desk.provision()
+    desk.start(0)
+    desk.until(1)
+    host = desk.awake()[0]
+    first = host.offer()
+
+    def mac(later, number):
+        salt = salt_of(first) + 2 * later
+        return sign_reading(host.config.own_key, 0, salt, stamp_s_of(first), number.to_bytes(64))[-4:]
+
+    seconds = {mac(1, number): number for number in range(1 << 16)}
+    third = next(number for number in count() if mac(2, number) in seconds)
+    pair = [host.offer(number.to_bytes(64)) for number in (seconds[mac(2, third)], third)]
+    assert pair[0][-8:] == pair[1][-8:]
+    desk.fly("--trust-clock")
+    with promised():
+        assert desk.export()[0] == {first, *pair}
+
+
+@known_bug("M40")
+def test_calls_with_no_key_take_a_fifth_of_the_budget_at_most_even_during_a_visit(host):
+    answers = []
+
+    def ask(frame):
+        answers.extend(one for _ in range(20) for one in host.ask(pack_call([])))
+        return host.ask(frame)
+
+    for _ in range(2_000):
+        host.offer()
+    assert call_on(ask, host.config, host.clock_s)
+    with promised():
+        assert len(answers) <= 300
+
+
+@known_bug("M42")
+def test_one_neighbour_without_the_key_is_no_trouble_of_a_sound_mote():
+    watch, hello = KeyWatch(), pack_frame(bytes(16), 1, 0, blank(Hello))
+    for is_authentic in True, False, False, False, False, False:
+        watch.note_frame(hello, is_authentic)
+    with promised():
+        assert not watch.troubles()
+
+
+@known_bug("M42")
+def test_a_daemon_with_a_full_backlog_is_not_called_absent(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with socket.socket(socket.AF_UNIX) as listener, socket.socket(socket.AF_UNIX) as earlier:
+        listener.bind("socket")
+        listener.listen(0)
+        earlier.connect("socket")
+        with pytest.raises((NotAccepted, NoReply)) as failure:
+            Sensor("socket", reply_within_s=0.01).submit(b"")
+    with promised():
+        assert failure.type is not NoDaemon
+
+
+@known_bug("T41")
+def test_a_live_mesh_keeps_few_sockets_of_clients_that_have_gone(tmp_path):
+    """It has only 64 descriptors to spare."""
+    with ExitStack() as stack:
+        server = control.ControlServer(tmp_path)
+        stack.callback(server.close)
+        for _ in range(100):
+            link, client = socket.socketpair()
+            with client:
+                client.sendall(control.pack(control.Submit(0, bytes(64))))
+            server._admit(stack.enter_context(link))
+        with promised():
+            assert len(server.submissions) < 64
