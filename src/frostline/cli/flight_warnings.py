@@ -67,6 +67,12 @@ def _of_the_radio(facts: _Facts, name: _Namer) -> Iterator[FlightWarning]:
             "fly the rest under the same --sortie, or if its route was done, give that within reach of any"
             " mote and let it end by itself",
         )
+    if facts.get("has_given_up_a_flight"):
+        yield FlightWarning(
+            AGAIN,
+            "the flight that waited for a sortie could not go on, so this is a new one",
+            "fly every sortie of it whole, or a roll call will write off the motes that only that one met",
+        )
     if motes := name(facts.get("heard_but_not_visited", ())):
         yield FlightWarning(
             AGAIN,
@@ -120,7 +126,7 @@ def _of_the_clock(facts: _Facts, name: _Namer) -> Iterator[FlightWarning]:
         if misdated := clock["misdated_flights"]:
             yield FlightWarning(
                 CLOCK,
-                f"flights {some(misdated)} were dated after this one, and no longer confirm any hour",
+                f"flights {some(misdated)} had another clock than this, and no longer confirm any hour",
                 "if it is this machine's clock that is wrong, set it right and fly again with --trust-clock",
             )
 

@@ -25,6 +25,7 @@ from frostline.cli.sorties import (
     Paused,
     Sortie,
     flight_to_repeat,
+    last_sortie_due,
     paused_lines,
     place_in,
     read_paused,
@@ -38,7 +39,7 @@ from frostline.drone.archive import ARCHIVE, Archive, open_for_flight
 from frostline.drone.archive.file import awaits_upgrade, kept_before_upgrade, mend, sole_flight
 from frostline.drone.clock_check import ClockCheck
 from frostline.drone.encounters import Encounters
-from frostline.drone.flight import WAY_ON, Flight, FlightSetup, find_a_mote
+from frostline.drone.flight import WAY_ON, Flight, FlightSetup, PausedFlight, find_a_mote
 from frostline.drone.rosters import Rosters
 from frostline.drone.visit_client import probe_for
 from frostline.drone.whereabouts import folder_to_fly_with
@@ -183,11 +184,22 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             link.traffic.update(paused.traffic)
             encounters.answered |= paused.answered
             encounters.verified |= paused.flight.answered
-        flight = Flight(setup, link, archive, paused and paused.flight)
-        flight.other_formats.update(other_formats)
+        flown, changes = paused.flown if paused else frozenset[int](), (paused or orders).changes
+        has_given_up = not (paused or orders.start_over or is_last) and archive.paused() is not None
+
+        def keep_for_the_next_sortie(state: PausedFlight) -> Paused:
+            kept = orders.roll_call, False, link.traffic, encounters.answered, flown, orders.sortie.of
+            (waiting := Paused(state, link.now_s(), *kept, changes)).keep_in(archive)
+            return waiting
+
+        with archive.saving():
+            flight = Flight(setup, link, archive, paused and paused.flight)
+            flight.other_formats.update(other_formats)
+            flight.retire(orders.retire)
+            if not (paused or is_last):  # so that a kill loses neither its orders nor the motes that it met
+                keep_for_the_next_sortie(flight.so_far())
         keep_note(survey_path.parent, survey, out)
         take_off_s = flight.at_s  # which it loses if it lands undated
-        flight.retire(orders.retire)
 
         spared = set[int]()
 
@@ -212,11 +224,9 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         # With its clock in doubt or its archive old the flight can cover nothing, so it lands and says that.
         is_in_doubt = not check.is_trusted or flight.has_two_clocks
         if not ends_the_flight() and not is_in_doubt and not flight.has_met_a_newer_roster:
-            flown = paused.flown if paused else frozenset()
             flown |= set() if link.may_have_missed_motes or is_cut_short() else {orders.sortie.number}
-            kept = orders.roll_call, False, link.traffic, encounters.answered, flown, orders.sortie.of
-            paused = Paused(flight.pause(), link.now_s(), *kept, (paused or orders).changes)
-            paused.keep_in(archive)
+            with archive.saving():
+                paused = keep_for_the_next_sortie(flight.pause())
             met = flight.answered - rosters.retired
             return {
                 "flight": flight.number,
@@ -224,6 +234,8 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
                 "is_last": is_last,
                 "sorties": paused.of or None,
                 "way_on": paused.way_on,
+                "last_sortie": last_sortie_due(archive, survey, paused)._asdict(),
+                "has_given_up_a_flight": has_given_up,
                 "lacks_numbers": orders.roll_call and not orders.sortie.of,
                 **outage,
                 "complete": False,

@@ -10,6 +10,7 @@ from frostline.cli.flight_report import some
 from frostline.device.drone_radio import Traffic
 from frostline.drone.archive import Archive
 from frostline.drone.flight import PausedFlight
+from frostline.drone.next_flight import NextFlight, next_flight
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
 
@@ -88,12 +89,22 @@ def read_paused(archive: Archive, survey: Survey, now_s: float) -> Paused:
         raise UserError(f"{archive.path}: its last sortie is unreadable ({error}); {_BEGIN_AGAIN}") from error
     if now_s < paused.landed_s:  # the verdicts need the visits' times to be in order
         raise UserError(f"this machine's clock is before the last sortie; set it right, or {_BEGIN_AGAIN}")
-    longest_hours = min(_LONGEST_HOURS, survey.window_hours)
+    longest_hours = _longest_hours(survey)
     if now_s - paused.flight.at_s > longest_hours * HOUR_S:
         raise UserError(
             f"by this machine's clock the flight is over {longest_hours} hours old; {_BEGIN_AGAIN}"
         )
     return paused
+
+
+def last_sortie_due(archive: Archive, survey: Survey, paused: Paused) -> NextFlight:
+    """The motes that are yet to be met go on erasing, so the flight's deadline holds for every sortie."""
+    latest_s = paused.flight.at_s + _longest_hours(survey) * HOUR_S
+    return next_flight(survey, archive.chain(), paused.landed_s, archive.damaged_hours(), latest_s)
+
+
+def _longest_hours(survey: Survey) -> int:
+    return min(_LONGEST_HOURS, survey.window_hours)
 
 
 def place_in(paused: Paused, sortie: Sortie, roll_call: bool) -> Sortie:
@@ -126,8 +137,11 @@ def flight_to_repeat(
         return None
     if not sortie.is_last and 1 not in paused.flown and changes in (Changes(), paused.changes):
         return paused
+    met = paused.flight.answered.union(archive.reported_to(len(archive.flights()) - 1))
+    if not paused.flight.visits and (sortie.is_last or not met):  # its only sortie was killed
+        return None
     raise UserError(
-        f"the last flight has met {len(paused.flight.answered):,} motes, and waits for another sortie; give"
+        f"the last flight has met {len(met):,} motes, and waits for another sortie; give"
         f" {paused.way_on} with no new orders, or --start-over to fly past them all again"
     )
 
@@ -139,5 +153,6 @@ def paused_lines(facts: Mapping[str, Any]) -> Iterator[str]:
         f" (a quorum is {facts['quorum']:,})"
     )
     yield f"it has no verdicts, and calls no roll, until its last sortie; fly on with {facts['way_on']}"
+    yield f"the last sortie is due: {NextFlight(**facts['last_sortie']).describe()}"
     if facts["lacks_numbers"]:
         yield "its roll call will write nobody off unless the sorties have numbers, as in --sortie 2/3"

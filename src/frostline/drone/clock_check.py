@@ -10,7 +10,7 @@ from statistics import median_low
 
 from frostline.mote.time.clock import LAST_S
 
-_AGREES_WITHIN_S = 60  # as a reading's time is promised to
+AGREES_WITHIN_S = 60  # as a reading's time is promised to
 DRIFT_MAX = 100e-6  # of a cheap crystal in the cold
 
 
@@ -23,12 +23,15 @@ class ClockCheck:
     set_s: Mapping[int, int] = field(default_factory=dict)  # by mote: when its clock was set, if after hour 0
     leads_s: dict[int, float] = field(default_factory=dict)  # by mote: of the drone's clock on that mote's
     agreeing: set[int] = field(default_factory=set)
-    lags_s: dict[int, float] = field(default_factory=dict)  # by mote: at most, if that is beyond its drift
+    timeless: set[int] = field(default_factory=set)  # their clocks showed no time of the survey
+    # By mote that has a time: when it says that it was last set, and by which sortie if the record has that.
+    last_set: dict[int, tuple[int, int | None]] = field(default_factory=dict)
+    steady: set[int] = field(default_factory=set)  # they have had no restart and no step since
 
     def agrees_only_by_drift(self, mote: int, wall_s: float, earliest_s: float, latest_s: float) -> bool:
         """Whether its vote, which is yet to be heard, turns on when it was last set."""
         off_s = abs(_lead_s(wall_s, earliest_s, latest_s))
-        return mote not in self.leads_s and _AGREES_WITHIN_S < off_s <= self._allowed_s(mote, earliest_s, 0)
+        return mote not in self.leads_s and AGREES_WITHIN_S < off_s <= self._allowed_s(mote, earliest_s, 0)
 
     def hear(self, mote: int, wall_s: float, earliest_s: float, latest_s: float, set_s: int = 0) -> None:
         """The mote's clock showed `wall_s` while the drone's was between the next two. It may know of a later
@@ -36,11 +39,15 @@ class ClockCheck:
         if mote in self.leads_s:  # the drone may have set it since
             return
         self.leads_s[mote] = lead_s = _lead_s(wall_s, earliest_s, latest_s)
-        allowed_s = self._allowed_s(mote, earliest_s, set_s)
-        if wall_s and latest_s < LAST_S:  # 0 stands for any time before the survey, and none is after it
-            self.lags_s[mote] = lead_s + allowed_s if lead_s > allowed_s else 0
-            self.agreeing.update([mote] if abs(lead_s) <= allowed_s else [])
+        if not wall_s or latest_s >= LAST_S:  # 0 stands for any time before the survey, and none is after it
+            self.timeless.add(mote)
+        elif abs(lead_s) <= self._allowed_s(mote, earliest_s, set_s):
+            self.agreeing.add(mote)
         self.is_trusted |= 2 * len(self.agreeing) > self.motes
+
+    def note_last_setting(self, mote: int, set_s: int, sortie: int | None) -> None:
+        if set_s and mote in self.leads_s and mote not in self.timeless:
+            self.last_set.setdefault(mote, (set_s, sortie))
 
     def conclude(self) -> None:
         """The flight will meet no more motes."""
@@ -56,7 +63,12 @@ class ClockCheck:
 
     def differs_from_earlier(self, set_earlier: Collection[int], was_overruled: bool) -> bool:
         """Whether it is another clock than an earlier sortie's. Most of the motes which that one set then
-        disagree with it. Or they do not show it, that one overruled the motes, and most others agree."""
+        disagree with it. Or they do not show it, that one overruled the motes, and most others agree.
+
+        Two clocks that the motes uphold are the same, and no one mote's dissent tells them apart.
+        """
+        if not was_overruled and (self.do_most_agree or len(self.leads_s) - len(self.agreeing) < 2):
+            return False
         set_by_it = self.leads_s.keys() & set_earlier
         others = self.leads_s.keys() - set_by_it
         is_upheld = 2 * len(others & self.agreeing) > len(others)
@@ -68,7 +80,12 @@ class ClockCheck:
         return median_low(self.leads_s.values() or [0.0])
 
     def _allowed_s(self, mote: int, now_s: float, set_s: int) -> float:
-        return _AGREES_WITHIN_S + DRIFT_MAX * max(now_s - max(self.set_s.get(mote, 0), set_s), 0)
+        return allowed_s(now_s - max(self.set_s.get(mote, 0), set_s))
+
+
+def allowed_s(since_s: float) -> float:
+    """How far out a sound clock may be, so long after it was set."""
+    return AGREES_WITHIN_S + DRIFT_MAX * max(since_s, 0)
 
 
 def _lead_s(wall_s: float, earliest_s: float, latest_s: float) -> float:

@@ -43,6 +43,7 @@ _JUDGED_AGAIN_AFTER = 1 / 16  # of the motes heard: so many more, since a judgem
 _ROUND_ENDS_WITHIN_S = 3 * HOUR_S  # a round that began longer before the take-off had sealed by then
 _COPIED_WITHIN_S = 50 * HOUR_S  # of its name, so the last visit had the copies of any older page
 _OPENING_S_MAX = 20
+_SWITCHED_ON_WITHIN_S = HOUR_S // 2  # of hour 0, which leaves no time to seal and then be set up again
 _SINCE_THE_NOTICE = 1  # any tick will do
 
 
@@ -77,7 +78,6 @@ class Collector:
         self.heard: dict[int, VisitEnd | None] = {}  # by mote that was asked for its index, as it ended
         self.reaching: set[int] = set()  # the motes that the rosters let count for all that is needed
         self.window_start_s = window_start_s(survey, at_s)
-        self.needed_s = needed_s(archive, flight)
         self.certain_frontier: list[bytes] = []  # as of `certain_since_s`
         self._survey = survey
         self._rosters = rosters
@@ -87,9 +87,6 @@ class Collector:
         self._haul = Haul(survey, archive)
         self.suspects = self._haul.suspects
         self._sections = Sections(survey.flash_bytes, self._haul.is_finished)
-        self._starts = Starts(survey, archive, flight)
-        earlier = earlier_frontiers(archive, flight)
-        self._joining = {page for one in earlier if one.horizon_s <= self.needed_s for page in one.pages}
         self._indexes: dict[int, _Read] = {}
         self._logs: dict[int, MoteLog] = {}
         self._left: dict[int, set[bytes]] = {}  # by mote: short ids of sealed readings that were not fetched
@@ -98,6 +95,15 @@ class Collector:
         self._judged_at = 0  # so many motes that reach
         self._stripes: list[Coverage] = []  # as of `cover`
         self._frontier: list[bytes] = []
+        self.plan()
+
+    def plan(self) -> None:
+        """How far back to read. That changes if an earlier flight loses its date."""
+        archive, flight = self._archive, self._flight
+        self.needed_s = needed_s(archive, flight)
+        self._starts = Starts(self._survey, archive, flight)
+        earlier = earlier_frontiers(archive, flight)
+        self._joining = {page for one in earlier if one.horizon_s <= self.needed_s for page in one.pages}
 
     # A visit
 
@@ -329,9 +335,9 @@ class Collector:
         return replace(log, runs=[replace(first, since_s=since_s), *later])
 
     def claimed_since_s(self) -> float:
-        """How far back it has fetched all, if a mote's first boot was the survey's.
+        """How far back it has fetched all, by the motes' word of when they first booted.
 
-        It may be that of a copy of a first image, so this bears only on the deadline.
+        No mote's clock may date a loss for a verdict, so this bears only on the deadline.
         """
         archive, survey = self._archive, self._survey
         fetched_s = unfetched_since_s(survey, archive.chain(), archive.damaged_hours())
@@ -341,18 +347,20 @@ class Collector:
             for page in one.pages
         ]
         claimed_s = {mote: end.claimed_horizon_s for mote, end in self.heard.items() if end}
-        logs = {mote: self._log_as_claimed(mote) for mote in claimed_s}
+        booted_s = {mote: one.booted_s for mote, one in archive.last_health().items() if one.is_dated}
+        logs = {mote: self._log_as_claimed(mote, booted_s.get(mote, 0)) for mote in claimed_s}
         return self._judge(logs, claimed_s, frontiers)[1]
 
-    def _log_as_claimed(self, mote: int) -> MoteLog:
-        """Boards that were set up again, and are too few to seal, must not pass for the survey."""
+    def _log_as_claimed(self, mote: int, booted_s: float) -> MoteLog:
+        """A board may have been set up again, so it vouches for no earlier time in which one could seal."""
         log = self._logs[mote]
         if not self._indexes[mote].is_from_birth or len(log.runs) < 2:
             return log
         _, first, *later = log.runs  # the boot's first record opens the second
         if not any(map(self._haul.has_sealed, first.pages)):
             return log
-        return replace(log, runs=[replace(first, since_s=0), *later])
+        since_s = 0 if booted_s < _SWITCHED_ON_WITHIN_S else min(first.since_s, date_of(booted_s))
+        return replace(log, runs=[replace(first, since_s=since_s), *later])
 
     def frontier(self) -> list[RoundName]:
         """As of `cover`."""

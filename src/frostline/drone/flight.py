@@ -14,7 +14,7 @@ from math import floor, inf
 from typing import NamedTuple, Protocol, TypeVar
 
 from frostline.drone.archive import Archive, Health, HealthRow, MoteState
-from frostline.drone.clock_check import ClockCheck
+from frostline.drone.clock_check import AGREES_WITHIN_S, ClockCheck
 from frostline.drone.collector import Collector, HeardSoFar, VisitEnd
 from frostline.drone.coverage import Cover, date_of, whole_hour_s
 from frostline.drone.encounters import Encounters, Meet, in_turn
@@ -127,7 +127,8 @@ class Flight:
         survey = setup.survey
         if survey.protocol not in protocol_names():
             raise UserError(f"the survey's protocol {survey.protocol!r} is unknown to this drone")
-        self.at_s = paused.at_s if paused else float(link.now_s())
+        take_off_s = _take_off_s(paused, archive) if paused else None
+        self.at_s = float(link.now_s()) if take_off_s is None else take_off_s
         self.hours = hours_in_window(survey, self.at_s)
         self.rosters = setup.rosters
         self.rosters.window_s = survey.window_s
@@ -136,15 +137,18 @@ class Flight:
         self.visits: dict[int, VisitSummary] = {}  # in the order of meeting
         self.answered: set[int] = set()  # the motes that opened a visit. A roll call takes in these
         self.clock = setup.clock or ClockCheck(is_trusted=True)
-        self.misdated: list[int] = []  # the earlier flights that were dated after this one
+        self.misdated: list[int] = []  # the earlier flights whose clocks it has shown to be wrong
         self.without_time: set[int] = set()  # the motes that were met only while the clock was in doubt
         self.with_declined_key: set[int] = set()  # the motes for whose sake it called no roll
         self._without_key: set[int] = set()  # of `answered`: those that may lack the newest
         self._paused, self._set_before_s = paused, dict(self.rosters.set_s)
         self._is_dated = setup.clock is None
         self._is_real = setup.clock is not None
-        self._began_s = date_of(link.now_s() if paused else self.at_s)  # this sortie
-        self._slow_before = self.rosters.slow_clocks
+        self._began_s = date_of(self.at_s if take_off_s is None else link.now_s())  # this sortie
+        self._take_off_s = date_of(self.at_s)  # which stays if it lands undated
+        self._clocks_before, self._votes = self.rosters.clocks, 0
+        self._dated_after: list[int] = []  # the earlier flights that were
+        self._undated_before = set(archive.undated_flights())
         self._survey = survey
         self._told_ids = paused.told_ids if paused else survey.motes  # to every mote that it has met
         self._link = link
@@ -164,8 +168,8 @@ class Flight:
         if self._is_real and not self.rosters.in_the_air_s:  # an earlier release did not note them
             for at_s, heard_s in archive.times_in_the_air():
                 self.rosters.note_in_the_air(date_of(at_s), date_of(heard_s))
-        self._date_once_trusted()
         self._note_numbering()
+        self._date_once_trusted()
         self.decoder = Collector(survey, self.rosters, archive, self.number, self.at_s)
         check = BackupCheck(survey, self.rosters, self._keep, setup.is_recovery, setup.vouched_for)
         self._context = VisitContext(
@@ -206,8 +210,10 @@ class Flight:
         """Whether its sorties' clocks differ. Then nobody knows when it took off."""
         if not (paused := self._paused):
             return False
+        if self._take_off_s in self.rosters.clocks.misdated_flights_s(self.rosters.in_the_air_s):
+            return True
         set_s = self._set_before_s
-        set_earlier = {mote for mote in paused.answered if set_s.get(mote, 0) >= date_of(paused.at_s)}
+        set_earlier = {mote for mote in paused.answered if set_s.get(mote, 0) >= self._take_off_s}
         return self.clock.differs_from_earlier(set_earlier, paused.was_overruled)
 
     @property
@@ -320,6 +326,9 @@ class Flight:
         self.decoder.finish_decoding()
         self._uphold()
         self._keep(self.rosters)
+        return self.so_far()
+
+    def so_far(self) -> PausedFlight:
         return PausedFlight(
             self.at_s,
             self.decoder.heard_so_far(),
@@ -337,10 +346,19 @@ class Flight:
         )
 
     def land(self) -> FlightResult:
+        """All of it is one commit. Its cover is true only with what it has learnt of the rosters."""
         self.decoder.finish_decoding()  # however the flight ended, since its cover counts on that
+        with self._archive.saving():
+            result = self._conclude()
+        self._keep_copy(self.rosters)
+        return result
+
+    def _conclude(self) -> FlightResult:
         archive = self._archive
         self._is_dated &= not self.has_two_clocks
         is_upheld = self._is_dated and self._uphold()
+        if self.rosters.reopened_s is not None:  # so that it builds on no cover that is void
+            self._save(self.rosters)
         self._revise_horizons()
         decoder = self.decoder
         certain_s = decoder.certain_since_s(self._survey)
@@ -368,7 +386,7 @@ class Flight:
             self.rosters.certain_frontiers = [(page, certain_s) for page in decoder.certain_frontier]
         awaited = self._note_fetched(cover)
         self.rosters.newly_retired = set()
-        self._keep(self.rosters)
+        self._save(self.rosters)
         judged = archive.judged()
         ranks = {hour: one.missing_rank for hour, one in enumerate(judged) if one.missing_rank}
         short = (
@@ -383,9 +401,7 @@ class Flight:
 
     def _note_numbering(self) -> None:
         """The readings that a former release accepted have salts that only look like numbers."""
-        kept = self._archive.rosters()
-        since_s = kept.numbered_s if kept else None
-        if since_s is None:
+        if (since_s := self._archive.numbered_s()) is None:
             since_s = date_of(self.at_s) if self._survey.is_former else 0
         self.rosters.numbered_s = since_s
 
@@ -445,25 +461,33 @@ class Flight:
 
     def _date_once_trusted(self) -> None:
         if self.clock.is_trusted and not self._is_dated:
+            self._is_dated = True
             with self._archive.saving():
-                self.misdated = self._archive.date_flight(self.at_s)
-            self.rosters.bring_back_to(self._link.now_s())
-            self.rosters.missed_s = min(self.rosters.missed_s, date_of(self.at_s))
-            self._slow_before, self._is_dated = self.rosters.slow_clocks, True
-            self._keep_news(True)
+                self.misdated = self._dated_after = self._archive.date_flight(self.at_s)
+                self.rosters.bring_back_to(self._link.now_s())
+                self.rosters.missed_s = min(self.rosters.missed_s, date_of(self.at_s))
+                self._keep_news(True)
 
     def _keep_news(self, has_news: bool) -> None:
         """Make what the visits have shown outlast a kill."""
         self._date_once_trusted()
-        if self._is_real and self.clock.is_trusted:
-            replaced = self.replaced if self.clock.leads_s else ()  # none before the first visit
-            slow_clocks = self._slow_before.after(self.clock, self._began_s, replaced)
-            has_news |= slow_clocks != self.rosters.slow_clocks
-            self.rosters.slow_clocks = slow_clocks
+        rosters, clock, clocks = self.rosters, self.clock, self.rosters.clocks
+        if self._is_real and clock.is_trusted:
             now_s = date_of(self._link.now_s())
-            has_news |= self.rosters.note_in_the_air(min(self._began_s, now_s), now_s)
+            has_news |= rosters.note_in_the_air(min(self._began_s, now_s), now_s)
+            if self._votes != (votes := len(clock.leads_s) + len(clock.last_set) + len(clock.steady)):
+                self._votes, flight_s = votes, self._take_off_s
+                clocks = self._clocks_before.after(clock, self._began_s, flight_s, rosters.in_the_air_s)
+        is_disputing = clocks.disputes != rosters.clocks.disputes
+        if clocks != rosters.clocks:
+            rosters.note_clocks(clocks)
+            has_news = True
         if has_news:
-            self._keep(self.rosters)
+            self._keep(rosters)
+        if is_disputing:
+            shown = self._archive.dates().misdated - self._undated_before - {self.number}
+            self.misdated = sorted(shown.union(self._dated_after))
+            self.decoder.plan()
 
     def _revise_horizons(self) -> None:
         """Since a mote's visit a roster may have opened again, or an earlier clock have proved slow."""
@@ -483,13 +507,16 @@ class Flight:
                     self._archive.note_mote(mote, visit.state, None)
 
     def _keep(self, rosters: Rosters) -> None:
-        rosters.note_ids(self._survey)
-        if rosters.reopened_s is not None:
-            with self._archive.saving():
-                self._archive.void_covers(rosters.reopened_s, rosters)
-            rosters.reopened_s = None
-        self._archive.keep_rosters(rosters)
+        self._save(rosters)
         self._keep_copy(rosters)
+
+    def _save(self, rosters: Rosters) -> None:
+        rosters.note_ids(self._survey)
+        with self._archive.saving():
+            if rosters.reopened_s is not None:
+                self._archive.void_covers(rosters.reopened_s, rosters)
+                rosters.reopened_s = None
+            self._archive.keep_rosters(rosters)
 
     def _brief(self, briefed: set[int], mote: int) -> bool:
         """If this fails, the mote's neighbours will give it the roster."""
@@ -606,9 +633,19 @@ class Flight:
         # The report is dated by the opening, and the mote's boot would seem earlier by the visit's length.
         vitals = vitals._replace(up_s=max(vitals.up_s - max(floor(self._link.now_s() - opened_s), 0), 0))
         links = yield from client.fetch_links()
+        report = HealthRow(client.mote, self.number, opened_s, battery, vitals)
+        if client.mote in self.clock.last_set.keys() - self.clock.agreeing and self._is_steady(report):
+            self.clock.steady.add(client.mote)
+            self._keep_news(False)
         with self._archive.saving():
-            self._archive.note_health(HealthRow(client.mote, self.number, opened_s, battery, vitals), links)
+            self._archive.note_health(report, links)
         self._has_reported.add(client.mote)
+
+    def _is_steady(self, report: HealthRow) -> bool:
+        """Whether the mote has had no restart and no step of its clock since it was last set."""
+        set_s = self.clock.last_set[report.mote][0] + self.clock.leads_s[report.mote]
+        gaps = [one.vitals.clock_gaps for one in self._archive.health_of(report.mote)[-1:]]
+        return report.booted_s <= set_s + AGREES_WITHIN_S and report.vitals.clock_gaps in (0, *gaps)
 
 
 def find_a_mote(
@@ -637,6 +674,14 @@ def find_a_mote(
     met = encounters.meet(motes, replies, partial(_is_an_id, survey))
     is_found = any(opened or rosters.retired & other_formats.keys() for _ in met)
     return is_found or bool(encounters.verified & rosters.retired)
+
+
+def _take_off_s(paused: PausedFlight, archive: Archive) -> float | None:
+    """None if all its sorties so far were killed before their clocks were trusted."""
+    if paused.visits:
+        return paused.at_s
+    last = archive.flights()[-1]
+    return None if last.flight in archive.undated_flights() else last.at_s
 
 
 def why_old(motes: Collection[int]) -> str:

@@ -6,7 +6,7 @@ erases only to make room, but a backlog or a spell of short rounds uses that roo
 
 from collections.abc import Iterator, Mapping
 from datetime import UTC, datetime
-from math import floor
+from math import floor, inf
 from typing import NamedTuple
 
 from frostline.drone.coverage import CoverChain, date_of
@@ -54,7 +54,7 @@ class HoldingTime(NamedTuple):
 
 
 class NextFlight(NamedTuple):
-    """The latest take-off that leaves the archive no new gap. Times are survey hours."""
+    """The latest take-off of a last sortie that leaves the archive no new gap. Times are survey hours."""
 
     due_at: float  # by the promise
     due_utc: str | None  # the same on real devices, in ISO 8601
@@ -87,14 +87,18 @@ class NextFlight(NamedTuple):
 
 
 def next_flight(
-    survey: Survey, flights: CoverChain, now_s: float, damaged_hours: Mapping[int, int] | None = None
+    survey: Survey,
+    flights: CoverChain,
+    now_s: float,
+    damaged_hours: Mapping[int, int] | None = None,
+    latest_s: float = inf,
 ) -> NextFlight:
-    """`damaged_hours` are as `Archive` gives them."""
+    """`damaged_hours` are as `Archive` gives them. It is due by `latest_s` in any case."""
     holding = HoldingTime.of(survey)
     unfetched_s = unfetched_since_s(survey, flights, damaged_hours or {})
     if flights.covers:  # motes are emptied after the take-off, from which the window is counted
         unfetched_s = min(unfetched_s, max(cover.at_s for cover in flights.covers))
-    due_s = unfetched_s + survey.window_s
+    due_s = min(unfetched_s + survey.window_s, latest_s)
     due_utc = None
     if survey.start_unix_s is not None:
         due = datetime.fromtimestamp(survey.start_unix_s + due_s / survey.clock_speed, UTC)

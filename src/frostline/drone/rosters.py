@@ -21,6 +21,7 @@ from typing import NamedTuple
 
 from msgspec import UNSET, UnsetType
 
+from frostline.drone.clock_history import ClockHistory, Jump
 from frostline.drone.corrections import Correction, Doubt
 from frostline.drone.coverage import date_of, whole_hour_s
 from frostline.drone.slow_clocks import SlowClocks
@@ -118,10 +119,10 @@ class Rosters:
     twins: set[int] = field(default_factory=set)  # at their last visit they only relayed
     boards: dict[int, Boards] | UnsetType = UNSET  # a testbed has none, and its record leaves this out
     steps: dict[int, tuple[int, int]] = field(default_factory=dict)  # its last large setting: when, and lead
-    # When its clock was found wrong by more than it can drift: the visit before, that one, and its lead.
-    jumps: dict[int, list[tuple[int, int, int]]] = field(default_factory=dict)
+    jumps: dict[int, list[Jump]] = field(default_factory=dict)  # beyond what its clock can drift
     digests: dict[int, bytes] = field(default_factory=dict)  # by version, of the rosters that were replaced
-    slow_clocks: SlowClocks = field(default_factory=SlowClocks)
+    clocks: ClockHistory = field(default_factory=ClockHistory)  # change it through `note_clocks`
+    slow_clocks: SlowClocks = field(default_factory=SlowClocks)  # which follows from that
     # What the retired have shown:
     speaking: set[int] = field(default_factory=set)  # they were heard since the operator last named them
     presumed_closed: list[OpenRoster] = field(default_factory=list)  # only while the others stay silent
@@ -158,6 +159,10 @@ class Rosters:
     holders: set[int] | None = None  # they may hold what no flight has fetched. None for all in service
     emptied_s: float = 0  # by when each of those had last given all that it held
     claimed_s: float = 0  # the last take-off that left nothing, by the word of motes that were newly met
+
+    def __post_init__(self) -> None:
+        if self.clocks == ClockHistory() and self.slow_clocks != SlowClocks():
+            self.note_clocks(ClockHistory.of_earlier_release(self.slow_clocks, self.jumps, self.in_the_air_s))
 
     @classmethod
     def at_deployment(cls, deployed: int) -> "Rosters":
@@ -245,6 +250,9 @@ class Rosters:
         if is_news := self.in_the_air_s.get(since_s, -1) < now_s:
             self.in_the_air_s[since_s] = now_s + _AHEAD_S
         return is_news
+
+    def note_clocks(self, clocks: ClockHistory) -> None:
+        self.clocks, self.slow_clocks = clocks, clocks.doubts(self.in_the_air_s)
 
     def allowed_for_s(self, mote: int) -> float:
         """Until when the mote may have had visits that the record lacks, and no harm done."""
@@ -634,7 +642,6 @@ class Rosters:
             self.unwatched_s = min(self.unwatched_s, whole_hour_s(now_s))
         for known in self.corrections.values():
             known[:] = [one for one in known if one.made_s <= date_of(now_s)]
-        self.slow_clocks = self.slow_clocks.brought_back_to(date_of(now_s))
         for one in self.presumed_closed:
             if one.closed_s is not None and one.closed_s > now_s:  # so it is not known when
                 one.closed_s = 0

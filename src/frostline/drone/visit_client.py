@@ -10,6 +10,7 @@ from math import inf
 from typing import TypeVar
 
 from frostline.drone.clock_check import ClockCheck
+from frostline.drone.clock_history import sortie_at
 from frostline.drone.corrections import correction_of, doubt_of, is_out
 from frostline.drone.coverage import date_of
 from frostline.drone.rosters import Rosters, Spell
@@ -219,6 +220,8 @@ class VisitClient:
             check.sound.discard(self.mote)
         if check:
             yield from self._ask_ahead(self._first_requests(check))
+            set_s = yield from self._last_visit_s()
+            context.clock.note_last_setting(self.mote, set_s, sortie_at(rosters.in_the_air_s, set_s))
         # Before anything is handed over, and durably before a `TimeSync` wipes out the mote's word of it.
         if check and self._is_of_another_flight(visited_s := (yield from self._last_visit_s())):
             context.keep_news(rosters.note_missed_flight(visited_s, context.took_off_by_s))
@@ -347,9 +350,8 @@ class VisitClient:
     def _is_of_another_flight(self, visited_s: int) -> bool:
         """Whether that visit was none of the record's. A recovery allows for those before it."""
         rosters = self._context.rosters
-        is_own = abs(visited_s - rosters.set_s.get(self.mote, 0)) <= _PROMPT_S or any(
-            first_s - 1 <= visited_s <= last_s for first_s, last_s in rosters.in_the_air_s.items()
-        )
+        is_own = abs(visited_s - rosters.set_s.get(self.mote, 0)) <= _PROMPT_S
+        is_own |= sortie_at(rosters.in_the_air_s, visited_s) is not None
         # The first releases did not note when they were in the air. The mote was rolled back to such a visit.
         is_own |= visited_s < min(rosters.set_s.get(self.mote, 0), rosters.tells_ids_s)
         return not is_own and visited_s > rosters.allowed_for_s(self.mote) + _PROMPT_S

@@ -18,9 +18,9 @@ from msgspec import UNSET
 from msgspec.msgpack import encode
 
 from frostline.drone.archive.tables import Row
+from frostline.drone.clock_history import ClockHistory
 from frostline.drone.coverage import date_of
 from frostline.drone.rosters import UNKNOWN_VISIT_S, Rosters
-from frostline.drone.slow_clocks import SlowClocks
 from frostline.formats.survey import Survey
 from frostline.geo.geography import Geography, Point
 from frostline.mote.roster import digest_of, parts_of
@@ -248,12 +248,7 @@ def _pool(merged: Rosters, records: Sequence[Rosters]) -> None:
     merged.numbered_s = max((one.numbered_s for one in records if one.numbered_s is not None), default=None)
     certain = (one.certain_since_s for one in records if one.certain_ids == merged.certain_ids)
     merged.certain_since_s = {flight: since_s for some in certain for flight, since_s in some.items()}
-    clocks = [one.slow_clocks for one in records]
-    merged.slow_clocks = SlowClocks(
-        {mote: at_s for one in clocks for mote, at_s in one.overruled_s.items()},
-        tuple(sorted({spell for one in clocks for spell in one.spells}, key=lambda one: (one.until_s, one))),
-        tuple(sorted({span for one in clocks for span in one.fast_s})),
-    )
+    merged.note_clocks(ClockHistory.pooled([one.clocks for one in records]))
 
 
 def _pool_by_last_visit(merged: Rosters, kept: Sequence[tuple[Branch, Rosters]]) -> None:

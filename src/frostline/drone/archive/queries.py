@@ -174,7 +174,7 @@ class Queries(Record):
     def health_columns_of(self, mote: int, from_s: float = -inf) -> list[list[Any]]:
         """Those of the table, in the order of flights, with None as the time of a report that has no date."""
         columns = series.columns_of(self.tables, "health", mote, from_s)
-        if self.undated_flights().keys().isdisjoint(columns[1]) and columns[1] == sorted(columns[1]):
+        if all(map(self.dates().is_report_dated, *columns[1:3])) and columns[1] == sorted(columns[1]):
             return columns
         rows = (
             (mote, one.flight, one.heard_s if one.is_dated else None, *one.battery, *one.vitals)
@@ -190,17 +190,14 @@ class Queries(Record):
         return [mote for (mote,) in self._ask("health", "mote", "WHERE flight = ?", flight)]
 
     def _reports(self, rows: Iterable[Row]) -> list[HealthRow]:
-        undated, filed_s = self.undated_flights(), self._filed_s()
+        """One that has no date came after the time at which its flight is filed."""
+        dates = self.dates()
         return [
-            HealthRow(mote, flight, at_s, Battery(mv, percent), Vitals(*vitals), at_s != undated.get(flight))
+            HealthRow(mote, flight, at_s, Battery(mv, percent), Vitals(*vitals), is_dated)
             for mote, flight, heard_s, mv, percent, *vitals in sorted(rows, key=lambda row: row[1])
-            for at_s in [filed_s.get(flight, float(heard_s))]
+            for is_dated in [dates.is_report_dated(flight, heard_s)]
+            for at_s in [float(heard_s) if is_dated else dates.covers[flight].at_s]
         ]
-
-    @remembered("flights")
-    def _filed_s(self) -> dict[int, float]:
-        """By flight that has lost its date. Its reports keep theirs only because blocks never change."""
-        return dict(self._run("SELECT flight, at_s FROM flights WHERE is_undated"))
 
     # Summaries
 
@@ -214,7 +211,7 @@ class Queries(Record):
         """By source."""
         kept, flights = self._kept_summaries(), self.flights()
         finished = {one.flight for one in flights if one.finished}
-        basis = Basis(self.window_s(), self._rosters().numbered_s, self.landings_s(), finished)
+        basis = Basis(self.window_s(), self.numbered_s(), self.landings_s(), finished)
         totals, summaries = [self.tables.totals(table) for table in SERIES], {}
         for mote in self.sources():
             one, its_totals = kept.get(mote, KeptSummary()), tuple(some.get(mote, 0) for some in totals)
@@ -233,7 +230,7 @@ class Queries(Record):
         return self._kept[1]
 
     def _basis_of(self, mote: int, kept: KeptSummary) -> int:
-        numbered_s = self._rosters().numbered_s
+        numbered_s = self.numbered_s()
         has_numbers = numbered_s is not None and numbered_s <= kept.summary.last_s
         undated = [pair for pair in self.undated_flights().items() if pair[0] < kept.flights]
         return checksum("summaries", [has_numbers and [numbered_s], undated, self._corrections().get(mote)])
@@ -342,4 +339,4 @@ class Queries(Record):
         """An undated flight has only the motes' clocks to go by."""
         heard = [(row.health, row.is_dated) for row in self._listed_motes() if row.health]
         clocks_s = [one.heard_s + (one.clock_error_s or 0) for one, is_dated in heard if not is_dated]
-        return max([median_low(clocks_s or [0]), *(one.heard_s for one, _ in heard)])
+        return max([median_low(clocks_s or [0]), *(one.heard_s for one, is_dated in heard if is_dated)])

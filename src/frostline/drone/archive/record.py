@@ -5,12 +5,13 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from datetime import UTC, datetime
 from functools import cache, wraps
-from math import inf, nextafter
+from math import inf
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
 
+from frostline.drone.archive.dates import Dates, StoredFlight
 from frostline.drone.archive.rows import ArchivedFlight, Health, HourVerdict, MissingBatch, MoteRow
 from frostline.drone.archive.series import period_of
 from frostline.drone.archive.tables import LAST_HOUR, STRUCTURE, Row, Tables, checksum, select
@@ -23,6 +24,8 @@ from frostline.formats.frames import RoundName
 from frostline.formats.health import Link
 from frostline.formats.survey import HOUR_S, Survey, mac
 from frostline.geo.geography import UNKNOWN, Geography
+
+_SURELY_LATER_S = 2  # than a time that is rounded to seconds
 
 _Self = TypeVar("_Self", bound="Record")
 _Answer = TypeVar("_Answer")
@@ -138,13 +141,23 @@ class Record:
         self.tables.require("paused")
         return next((record for (record,) in self._run(query).fetchall()), None)
 
-    @remembered("flights")
+    @remembered("flights", "rosters")
+    def dates(self) -> Dates:
+        rows = self._run(f"SELECT {', '.join(StoredFlight._fields)} FROM flights ORDER BY flight")
+        return Dates(list(map(StoredFlight._make, rows)), self._rosters())
+
     def undated_flights(self) -> dict[int, float]:
         """When each is filed, which is just after the flight before. Damage may have taken the date."""
-        ats_s = [0.0, *(cover.at_s for cover in self.chain().covers)]
-        return {
-            flight: at_s for flight, at_s in enumerate(ats_s[1:]) if at_s == nextafter(ats_s[flight], inf)
-        }
+        return self.dates().undated
+
+    @remembered("flights", "landings", "rosters")
+    def numbered_s(self) -> int | None:
+        """As in `Rosters`. If the flight that noted it has no date, it is just after those before."""
+        since_s = self._rosters().numbered_s
+        if not since_s or (first := self.dates().undated_at(since_s)) is None:
+            return since_s
+        earlier = range(first) - self.undated_flights().keys()
+        return date_of(max((self.landings_s()[flight] for flight in earlier), default=0)) + _SURELY_LATER_S
 
     def links(self) -> Iterator[tuple[int, Link]]:
         """Each mote's, as it last told them."""
@@ -226,19 +239,14 @@ class Record:
 
     @remembered("flights", "rosters")
     def chain(self) -> CoverChain:
-        rosters = self._rosters()
-        query = "SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"
-        covers = [
-            Cover(at_s, rosters.slow_clocks.latest_s(since_s, date_of(at_s)), in_round_s)
-            for at_s, since_s, in_round_s in self._run(query)
-        ]
+        rosters, covers = self._rosters(), self.dates().covers
         if rosters.reopened_s is not None:  # as a merge leaves it, for the next flight to write
             covers = doubted(covers, rosters.reopened_s, rosters)
-        return CoverChain(covers, rosters.unwatched_s or 0, max(rosters.claimed_s, rosters.emptied_s))
+        return CoverChain(covers, rosters.unwatched_s or 0, self.dates().fetched_s())
 
     def given_up_s(self) -> float:
         """A flight that called every mote has failed to close any gap before this."""
-        return float(self._run("SELECT coalesce(max(given_up_s), 0) FROM flights").fetchone()[0])
+        return self.dates().given_up_s
 
     def needed_s(self) -> float:
         """How far back the next flight must cover to leave no gap, but for those that were given up."""
@@ -253,8 +261,7 @@ class Record:
 
     @remembered()
     def _listed_motes(self) -> list[MoteRow]:
-        retired = self._rosters().retired
-        filed_s = set(self.undated_flights().values())
+        retired, dates = self._rosters().retired, self.dates()
         return [
             MoteRow(
                 mote,
@@ -262,17 +269,18 @@ class Record:
                 y,
                 "retired" if mote in retired else state,
                 None if health[0] is None else Health(*health),
-                health[0] not in filed_s,
+                health[0] is None or dates.is_visit_dated(health[0]),
             )
             for mote, x, y, state, *health in self._run(f"{select('motes')} ORDER BY mote")
         ]
 
-    @remembered("flights", "landings")
+    @remembered("flights", "landings", "rosters")
     def flights(self) -> list[ArchivedFlight]:
         new = dict(self._run("SELECT flight, readings FROM landings"))
+        covers = self.dates().covers
         return [
-            ArchivedFlight(flight, at_s, bool(finished), new.get(flight, 0))
-            for flight, at_s, finished in self._run("SELECT flight, at_s, finished FROM flights ORDER BY 1")
+            ArchivedFlight(flight, covers[flight].at_s, bool(finished), new.get(flight, 0))
+            for flight, finished in self._run("SELECT flight, finished FROM flights ORDER BY 1")
         ]
 
     def lineage(self, flights: int) -> int:
@@ -282,9 +290,10 @@ class Record:
         return checksum("flights", [self._run(query, (flights,)).fetchall(), *others])
 
     def times_in_the_air(self) -> list[tuple[float, float]]:
-        """By flight that had a health report: its take-off, and the last of them."""
-        query = "SELECT at_s, heard_s FROM flights JOIN landings USING (flight) WHERE heard_s NOTNULL"
-        return self._run(query).fetchall()
+        """By flight that had a dated health report: its take-off, and the last of them."""
+        query = "SELECT flight, at_s, heard_s FROM flights JOIN landings USING (flight) WHERE heard_s NOTNULL"
+        timeless = self.dates().without_times
+        return [(at_s, heard_s) for flight, at_s, heard_s in self._run(query) if flight not in timeless]
 
     @remembered()
     def landings_s(self) -> dict[int, float]:

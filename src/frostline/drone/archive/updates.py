@@ -51,10 +51,15 @@ class Archive(Queries):
         super().__init__(path, tables)
         self._flight = -1
         self._has_saved = False
+        self._has_new_rosters = False
 
     @contextmanager
     def saving(self) -> Iterator[None]:
-        """What is written inside is on disk when it ends, or none of it is."""
+        """What is written inside is on disk when it ends, or none of it is. An inner one joins the outer."""
+        if self.tables.connection.in_transaction:
+            yield
+            return
+        self._has_new_rosters = False
         self._run("BEGIN IMMEDIATE")
         try:
             with self.tables.connection:
@@ -66,21 +71,22 @@ class Archive(Queries):
             self._kept = None, {}
             raise
         self._has_saved = True
+        if self._has_new_rosters:  # so that a copy of this one file, without SQLite's log, has them too
+            self._run("PRAGMA wal_checkpoint(PASSIVE)")
 
     def keep_rosters(self, rosters: Rosters) -> None:
-        """The record is on disk when this returns. Do not call it inside `saving`."""
+        """The record is on disk when this returns, or when the `saving` around it ends."""
         with self.saving():
             for table in "rosters", "rosters_copy":
                 self.tables.replace(table, [(msgspec.json.encode(rosters).decode(),)])
             # By which a merge tells the later of two copies that were made during one flight.
             self._run("UPDATE flights SET saves = saves + 1 WHERE flight = (SELECT max(flight) FROM flights)")
-        # So that a copy of this one file, without SQLite's log beside it, has the record too.
-        self._run("PRAGMA wal_checkpoint(PASSIVE)")
+            self._has_new_rosters = True
 
     def begin_flight(
         self, survey: Survey, places_m: Sequence[Point | None], at_s: float, is_provisional: bool = False
     ) -> int:
-        """A provisional time stands until `date_flight` or `undate_flight`, so a killed flight keeps it."""
+        """A provisional time is no date until its clock is trusted (dates.py)."""
         self.require_of(survey)
         if self._flight >= 0:  # a testbed makes many flights before it closes the archive
             self.settle()
@@ -100,7 +106,6 @@ class Archive(Queries):
         return int(self._flight)
 
     def keep_paused(self, record: bytes) -> None:
-        """Do not call this inside `saving`."""
         with self.saving():
             self.tables.replace("paused", [(self._flight, record)])
 
@@ -116,7 +121,7 @@ class Archive(Queries):
         misdated = [flight for (flight,) in self._run(query, (at_s, self._flight))]
         for flight in misdated:
             self.undate_flight(flight)
-        self._run("UPDATE flights SET at_s = ? WHERE flight = ?", (at_s, self._flight))
+        self._run("UPDATE flights SET at_s = ?, began_s = ? WHERE flight = ?", (at_s, at_s, self._flight))
         return misdated
 
     def undate_flight(self, flight: int) -> float:

@@ -1,0 +1,120 @@
+"""Which of an archive's times are true. Verdicts, silences and the deadline take their dates only from here.
+
+The tables keep what the drone's clock showed. Such a time is a date if its sortie's clock was trusted, which
+the record notes before any mote is told the time, and has not since proved wrong (clock_history.py). A flight
+with no date is filed just after the one before, and covers nothing.
+"""
+
+from bisect import bisect_left
+from collections.abc import Sequence
+from math import inf, nextafter
+from typing import NamedTuple
+
+from frostline.drone.clock_history import sortie_at
+from frostline.drone.coverage import Cover, date_of
+from frostline.drone.rosters import Rosters
+
+
+class StoredFlight(NamedTuple):
+    """Columns of `flights`."""
+
+    at_s: float
+    since_s: float
+    in_round_s: int
+    finished: int
+    given_up_s: float
+    began_s: float | None
+    is_undated: int
+
+
+class Dates:
+    """Lists and keys are by flight."""
+
+    def __init__(self, stored: Sequence[StoredFlight], rosters: Rosters) -> None:
+        self.covers: list[Cover] = []
+        self.undated: dict[int, float] = {}  # when it is filed
+        self.misdated: set[int] = set()  # of those: its clock has proved wrong
+        self.without_times: set[int] = set()  # of those: all but the ones whose row damage has taken
+        self.given_up_s = 0.0
+        self._rosters = rosters
+        self._stored = stored
+        self._sorties: dict[int, dict[int, int]] = {}  # that were trusted, as in `Rosters.in_the_air_s`
+        in_the_air = rosters.in_the_air_s
+        self._wrong = rosters.clocks.misdated(in_the_air)
+        self._void: dict[int, int] = {}  # the sorties of `misdated`
+        self._noted_since_s: float = min(in_the_air, default=inf)  # the first releases noted no sorties
+        wrong_s = rosters.clocks.misdated_flights_s(in_the_air)
+        starts_s, take_offs_s = sorted(in_the_air), {date_of(one.began_s or 0) for one in stored}
+        stored_s = at_s = 0.0
+        for flight, one in enumerate(stored):
+            take_off_s = date_of(one.at_s)
+            is_filed = one.is_undated or one.at_s == nextafter(stored_s, inf)
+            if take_off_s in in_the_air and not is_filed:
+                sorties = self._sorties[flight] = {take_off_s: in_the_air[take_off_s]}
+                for place in range(bisect_left(starts_s, take_off_s) + 1, len(starts_s)):
+                    if starts_s[place] in take_offs_s:
+                        break
+                    sorties[starts_s[place]] = in_the_air[starts_s[place]]
+            if date_of(one.at_s if one.began_s is None else one.began_s) in wrong_s:
+                self.misdated.add(flight)
+                self._void |= self._sorties.get(flight, {})
+            if was_never_trusted := self._was_never_trusted(one):
+                self._noted_since_s = min(self._noted_since_s, one.began_s or 0)
+            if one.is_undated or was_never_trusted or flight in self.misdated:
+                self.without_times.add(flight)
+            if is_filed or flight in self.without_times:
+                at_s = self.undated[flight] = nextafter(at_s, inf)
+                self.covers.append(Cover(at_s))
+            else:
+                at_s, self.given_up_s = one.at_s, max(self.given_up_s, one.given_up_s)
+                since_s = rosters.slow_clocks.latest_s(one.since_s, take_off_s)
+                self.covers.append(Cover(at_s, since_s, one.in_round_s))
+            stored_s = one.at_s
+
+    def _was_never_trusted(self, flight: StoredFlight) -> bool:
+        """A real flight that was killed, or is still waiting for the motes to agree with its clock."""
+        rosters = self._rosters
+        if flight.finished or flight.began_s is None or not rosters.lives:
+            return False
+        if not rosters.in_the_air_s:
+            return not rosters.set_s
+        return date_of(flight.began_s) not in rosters.in_the_air_s
+
+    def is_report_dated(self, flight: int, heard_s: float) -> bool:
+        """A dated flight may have had a sortie that was killed before its clock was trusted."""
+        if flight in self.undated:
+            return flight not in self.without_times and heard_s != self._stored[flight].at_s
+        if flight not in self._sorties or sortie_at(self._sorties[flight], heard_s) is not None:
+            return True
+        sortie = sortie_at(self._rosters.in_the_air_s, heard_s)  # another team may have taken off in between
+        is_a_first = any(sortie == next(iter(some)) for some in self._sorties.values())
+        return sortie is not None and not is_a_first
+
+    def is_visit_dated(self, heard_s: float) -> bool:
+        """Of a mote's last, for which no flight is named."""
+        if any(heard_s == self._stored[flight].at_s for flight in self.undated):
+            return False
+        is_trusted = (
+            heard_s < self._noted_since_s or sortie_at(self._rosters.in_the_air_s, heard_s) is not None
+        )
+        return is_trusted and sortie_at(self._void, heard_s) is None
+
+    def fetched_s(self) -> float:
+        """A time by which the record says that nothing was left behind, unless a wrong clock had a part."""
+        rosters = self._rosters
+        return max(
+            at_s
+            for at_s in (0, rosters.claimed_s, rosters.emptied_s)
+            if not at_s
+            or (
+                sortie_at(self._void, at_s) is None
+                and not any(sortie - 1 <= at_s < one.shown_s - 1 for sortie, one in self._wrong.items())
+            )
+        )
+
+    def undated_at(self, take_off_s: float) -> int | None:
+        """The flight without a date whose clock showed this."""
+        began_s = {flight: self._stored[flight].began_s for flight in self.undated}
+        return next(
+            (flight for flight, at_s in began_s.items() if at_s and date_of(at_s) == take_off_s), None
+        )

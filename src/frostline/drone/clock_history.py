@@ -1,0 +1,214 @@
+"""What the drones' clocks have shown of each other, and which of them were wrong (docs/drone.md).
+
+A sortie's clock is *proved* if most motes agree with it of their own accord, and nothing takes that back. One
+that overruled the motes has only its operator's word. So has one that is upheld by the motes which that one
+set, and the two count as one clock. Motes keep the time that they were given. So a later sortie that finds
+them out, all by the same amount, *disputes* the clock that set them.
+
+Only these observations are kept, so two teams' histories are simply pooled. `findings` is the one place that
+concludes from them. The later word stands, until it proves wrong in its turn. One mote alone shows nothing,
+unless it is out by just what the clock had overruled, for then all those motes bear it out.
+
+A sortie is named by the time at which it began, by its own clock, and a clock by its earliest sortie.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from math import ceil
+from statistics import median_low
+from typing import NamedTuple
+
+from frostline.drone.clock_check import AGREES_WITHIN_S, ClockCheck, allowed_s
+from frostline.drone.slow_clocks import SlowClocks, Spell
+from frostline.formats.survey import HOUR_S
+
+_WITNESSES = 2
+_SORTIE_S = HOUR_S  # about the length of one that the record lacks
+
+InTheAir = Mapping[int, int]  # by sortie whose clock was trusted: until when it may have set the motes'
+Jump = tuple[int, int, int]  # a mote's clock was found wrong: the visit before, that one, and its lead
+
+
+class Unproved(NamedTuple):
+    """A sortie whose clock rests on an operator's word."""
+
+    flight_s: int  # the take-off of its flight
+    clock: int
+    lead_s: float | None  # on the motes that it overruled
+
+
+class Dispute(NamedTuple):
+    """A sortie has found that most of the motes which one clock had set are out."""
+
+    set_s: int  # when that clock set one of them
+    sortie: int
+    lead_s: float  # of the sortie's clock on theirs
+    within_s: float  # which drift would explain
+    motes: tuple[int, ...]  # as many of them as it takes
+    is_steady: bool  # that many have had no restart and no step since
+
+
+class Finding(NamedTuple):
+    """A clock was wrong."""
+
+    lead_s: float  # on true time
+    shown_s: int
+    is_sure: bool  # or else it seems slow, but the motes may have fallen back together, as at a power cut
+
+
+@dataclass(frozen=True, slots=True)
+class ClockHistory:
+    """All that the drone remembers of clocks that the motes did not prove."""
+
+    unproved: dict[int, Unproved] = field(default_factory=dict)  # by sortie
+    disputes: tuple[Dispute, ...] = ()
+
+    @classmethod
+    def pooled(cls, histories: Sequence["ClockHistory"]) -> "ClockHistory":
+        unproved = {sortie: one for history in histories for sortie, one in history.unproved.items()}
+        disputes = dict.fromkeys(one for history in histories for one in history.disputes)
+        return cls(dict(sorted(unproved.items())), tuple(disputes))
+
+    @classmethod
+    def of_earlier_release(
+        cls, kept: SlowClocks, jumps: Mapping[int, Sequence[Jump]], in_the_air: InTheAir
+    ) -> "ClockHistory":
+        """It kept its conclusions. The motes' jumps tell on what they rested."""
+
+        def leads_s(sortie: int, since_s: int = 0) -> dict[int, int]:
+            return {
+                mote: -lead_s
+                for mote, some in sorted(jumps.items())
+                for before_s, at_s, lead_s in some
+                if before_s >= min(since_s, sortie) and sortie - 1 <= at_s <= in_the_air.get(sortie, sortie)
+            }
+
+        def note(clock: int, until_s: float) -> None:
+            overruled_s = median_low(leads_s(clock).values()) if leads_s(clock) else None
+            for sortie in clock, *(one for one in in_the_air if clock < one < until_s):
+                unproved[sortie] = Unproved(sortie, clock, overruled_s)
+
+        unproved, disputes = dict[int, Unproved](), []
+        concluded = [*kept.spells, *((*span, -2.0 * AGREES_WITHIN_S) for span in kept.fast_s)]
+        for from_s, until_s, lead_s in sorted(one for one in concluded if one[0] < one[1] and one[2]):
+            note(from_s, until_s)
+            shown_s = leads_s(until_s, from_s) or dict.fromkeys(range(_WITNESSES), round(lead_s))
+            lead_s, motes = median_low(shown_s.values()), tuple(shown_s)[:_WITNESSES]
+            disputes.append(Dispute(from_s, until_s, lead_s, AGREES_WITHIN_S, motes, False))
+        for clock in sorted(set(kept.overruled_s.values()) - unproved.keys()):
+            note(clock, max(in_the_air, default=0) + 1)
+        return cls(dict(sorted(unproved.items())), tuple(disputes))
+
+    def after(self, check: ClockCheck, sortie: int, flight_s: int, in_the_air: InTheAir) -> "ClockHistory":
+        """With the votes that a trusted clock has had so far."""
+        if not self.unproved and len(check.agreeing) == len(check.leads_s):
+            return self
+        keeping = defaultdict[int, list[int]](list)  # by clock that is unproved or unknown
+        for mote, (set_s, by) in check.last_set.items():
+            if by is None:
+                keeping[-1 - set_s // _SORTIE_S].append(mote)
+            elif by in self.unproved:
+                keeping[self.unproved[by].clock].append(mote)
+        found = (_dispute(check, sortie, keeping[clock]) for clock in sorted(keeping))
+        disputes = (*self.disputes, *filter(None, found))
+        upheld = {clock: len(check.agreeing.intersection(keeping[clock])) for clock in keeping if clock >= 0}
+        if not check.has_overruled and 2 * sum(upheld.values()) <= len(check.agreeing):
+            return ClockHistory(self.unproved, disputes)
+        same = {clock for clock, count in upheld.items() if 2 * count > len(keeping[clock])}
+        same -= self.findings(in_the_air).keys()  # which stay wrong
+        clock = min([sortie, *same])
+        unproved = {
+            at_s: one._replace(clock=clock) if one.clock in same else one
+            for at_s, one in self.unproved.items()
+        }
+        unproved[sortie] = Unproved(flight_s, clock, check.median_lead_s if check.has_overruled else None)
+        return ClockHistory(unproved, disputes)
+
+    def findings(self, in_the_air: InTheAir) -> dict[int, Finding]:
+        """By clock that was wrong."""
+        against = defaultdict[int, list[Dispute]](list)
+        for one in self.disputes:
+            if (sortie := sortie_at(in_the_air, one.set_s)) is None:
+                against[one.set_s if one.set_s in self.unproved else one.set_s - _SORTIE_S].append(one)
+            elif sortie in self.unproved:
+                against[self.unproved[sortie].clock].append(one)
+        judged: dict[int, Finding | None] = {}
+
+        def judge(clock: int, waiting: frozenset[int]) -> Finding | None:
+            """The clocks that are `waiting` for this one's verdict cannot speak against it."""
+            if clock not in judged:
+                heard = []
+                for one in against.get(clock, ()):
+                    witness = self.unproved[one.sortie].clock if one.sortie in self.unproved else None
+                    if witness not in waiting and witness != clock:
+                        own = None if witness is None else judge(witness, waiting | {clock})
+                        heard.append((one, own.lead_s if own else 0.0))
+                leads_s = [one.lead_s for one in self.unproved.values() if one.clock == clock and one.lead_s]
+                judged[clock] = _finding(heard, leads_s)
+            return judged[clock]
+
+        return {clock: found for clock in reversed(against) if (found := judge(clock, frozenset()))}
+
+    def misdated(self, in_the_air: InTheAir) -> dict[int, Finding]:
+        """By sortie that has lost its dates."""
+        sure = {clock: one for clock, one in self.findings(in_the_air).items() if one.is_sure}
+        return {sortie: sure[one.clock] for sortie, one in self.unproved.items() if one.clock in sure}
+
+    def misdated_flights_s(self, in_the_air: InTheAir) -> set[int]:
+        """The take-offs of their flights."""
+        return {self.unproved[sortie].flight_s for sortie in self.misdated(in_the_air)}
+
+    def doubts(self, in_the_air: InTheAir) -> SlowClocks:
+        """Of the dates that wrong clocks have left on the motes and in the record, with no flight's name."""
+        spells, fast_s = [], []
+        for clock, (lead_s, shown_s, _) in self.findings(in_the_air).items():
+            if lead_s < 0:
+                spells.append(Spell(clock, shown_s, allowed_s(shown_s - clock) - lead_s))
+            else:
+                fast_s.append((clock, shown_s))
+                own = (sortie for sortie, one in self.unproved.items() if one.clock == clock)
+                fast_s += ((sortie - 1, in_the_air.get(sortie, sortie) + 1) for sortie in own)
+        return SlowClocks(
+            {}, tuple(sorted(spells, key=lambda one: (one.until_s, one))), tuple(sorted(fast_s))
+        )
+
+
+def sortie_at(in_the_air: InTheAir, at_s: float) -> int | None:
+    """The one whose clock showed that time, if the record has it."""
+    return max(
+        (first_s for first_s, last_s in in_the_air.items() if first_s - 1 <= at_s <= last_s), default=None
+    )
+
+
+def _dispute(check: ClockCheck, sortie: int, motes: Sequence[int]) -> Dispute | None:
+    """One clock had set them all."""
+    if not (out := [mote for mote in motes if mote not in check.agreeing]):
+        return None
+    lead_s = median_low(check.leads_s[mote] for mote in out)
+    within_s = allowed_s(sortie - lead_s - min(check.last_set[mote][0] for mote in out))
+    alike = sorted(mote for mote in out if abs(check.leads_s[mote] - lead_s) <= 2 * within_s)
+    if 2 * len(alike) < len(motes) or len(alike) < min(len(motes), _WITNESSES):
+        return None
+    set_s = min(check.last_set[mote][0] for mote in alike)
+    is_steady = len(check.steady.intersection(alike)) >= _WITNESSES
+    return Dispute(set_s, sortie, lead_s, within_s, tuple(alike[:_WITNESSES]), is_steady)
+
+
+def _finding(heard: Iterable[tuple[Dispute, float]], overruled_s: Sequence[float]) -> Finding | None:
+    """Each dispute comes with the lead of its own clock. The disputed one had these leads on the motes."""
+    shown: list[tuple[float, Dispute]] = []
+    found = None
+    for one, own_s in heard:
+        if abs(lead_s := own_s - one.lead_s) <= one.within_s * (2 if own_s else 1):
+            continue
+        shown.append((lead_s, one))
+        near_s = 2 * one.within_s
+        motes = {mote for other_s, other in shown if abs(other_s - lead_s) <= near_s for mote in other.motes}
+        is_borne_out = any(abs(lead_s - other_s) <= near_s for other_s in overruled_s)
+        if is_borne_out or len(motes) >= _WITNESSES:
+            new = Finding(lead_s, ceil(one.sortie - own_s), is_borne_out or one.is_steady or lead_s > 0)
+            if new.is_sure:
+                return new
+            found = new if not found or lead_s < found.lead_s - near_s else found
+    return found
