@@ -132,7 +132,9 @@ def export(
             )
         of_site = SiteExport(site, out, netcdf, gtnp, only, chosen, parquet)
         also = partial(of_site.write, partial(Holdings.of, archive, metadata), say=say)
-        exported = write_exports(archive, metadata, out, netcdf, say, also, chosen, parquet)
+        exported = write_exports(
+            archive, metadata, out, netcdf, say, also, chosen, parquet, of_site.remove_stale
+        )
     if site:  # it names the payloads that neither has read
         exported = exported._replace(other_payloads=0)
     lines = [*_summary(exported, out, metadata.calendar), *of_site.lines]

@@ -23,7 +23,7 @@ _DraftOf = Callable[[Path], Path]  # as `atomic_writes` gives it
 
 
 class SiteExport:
-    """`write` is the last step of an export."""
+    """`write` and `remove_stale` are the last steps of an export."""
 
     def __init__(
         self,
@@ -68,7 +68,6 @@ class SiteExport:
                 f"{self._folder} was made with a site file, and without that it is the only copy that can be"
                 " read; give --site, or choose another --out"
             )
-        self._remove(self._earlier.difference(self._written))
 
     def _write_site(
         self, site: Site, holdings: Holdings, draft_of: _DraftOf, say: Callable[[str], None]
@@ -132,8 +131,9 @@ class SiteExport:
             if history.station.kind == "borehole":
                 yield from self._for_data_centres.items()
 
-    def _remove(self, names: set[str]) -> None:
+    def remove_stale(self) -> None:
         """Beside newer tables they would pass for current."""
+        names = self._earlier.difference(self._written)
         found = [*self._folder.glob("*"), *self._folder.glob("*/*")] if names else []
         stale = sorted(
             path for path in found if path.is_file() and str(path.relative_to(self._folder)) in names

@@ -10,7 +10,17 @@ import msgspec
 
 from frostline.atomic_write import begins_as, in_the_way
 from frostline.drone.archive import Archive
-from frostline.drone.exports.earlier import NOTE, Head, Kept, Made, Note, digest_of, require_no_loss, stamp_of
+from frostline.drone.exports.earlier import (
+    NOTE,
+    Head,
+    Kept,
+    Made,
+    Note,
+    digest_of,
+    require_no_loss,
+    stamp_of,
+    values_in,
+)
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.exports.selection import EVERYTHING, Selection
 from frostline.errors import UserError, writing
@@ -28,6 +38,12 @@ _OPENINGS = {
     "missing.csv": rb"mote,kind,from,until,",
     ".csv": rb"# indexing_variable=depth\n# site_id=",
     ".nc": rb"CDF.*frostline export",
+}
+# Every value of an export's other series is in one of these too.
+_SERIES = {
+    "boreholes/mote-*.csv": _OPENINGS[".csv"],
+    "flags.csv": _OPENINGS["flags.csv"],
+    "site/raw/*.csv": rb"time,mote,",
 }
 TEMPERATURES = "temperatures.parquet"
 _PARQUET = "readings.parquet", "hours.parquet", "health.parquet", TEMPERATURES
@@ -53,7 +69,7 @@ class Drafts:
         self._made: dict[str, Made] = {}
         self._draft_of, self._archive, self._motes = draft_of, archive, chosen.among(archive.sources())
         self._options = digest_of(version("frostline"), metadata, chosen)
-        self._is_of_all_times = chosen[:2] == EVERYTHING[:2]
+        self._is_of_all_times, self._is_of_everything = chosen[:2] == EVERYTHING[:2], chosen == EVERYTHING
         self._has_only_grown = self.earlier.lineage == archive.lineage(self.earlier.flights)
         self._require_no_loss()
         self._do_heads_hold = (
@@ -112,11 +128,12 @@ class Drafts:
             name: made._replace(stamp=stamp_of(self.places[self.folder / name]))
             for name, made in self._made.items()
         }
-        take_offs_s = () if self._is_of_all_times else tuple(one.at_s for one in flights)
         lineage, past = self._archive.lineage(len(flights)), self._past(self.head_s)
         with writing(note := self.folder / NOTE):
             self.draft_unchecked(note).write_bytes(
-                msgspec.json.encode(Note(len(flights), lineage, files, take_offs_s, self.head_s, past))
+                msgspec.json.encode(
+                    Note(len(flights), lineage, files, (), self.head_s, past, self._is_of_everything)
+                )
             )
         self._drop_if_alike(note)
         return unchanged
@@ -126,12 +143,19 @@ class Drafts:
         for path in self.folder / "readings.csv", self.folder / "health.csv":
             if _is_an_exports(path) and not (self._has_only_grown and path.name in earlier.files):
                 require_no_loss(archive, path)
-        lacking = set(earlier.take_offs_s).difference(one.at_s for one in archive.flights())
-        if earlier.take_offs_s and not self._has_only_grown and (lacking or archive.damage()):
-            raise UserError(
-                f"{archive.path} is damaged, or lacks flights that {self.folder} was made from;"
-                " keep that export, and choose another --out"
-            )
+
+    def require_no_lost_values(self) -> None:
+        """Once all is drafted. The series of a selection may have readings that its readings.csv lacks."""
+        if self._has_only_grown or (self.earlier.is_of_everything and "readings.csv" in self.earlier.files):
+            return
+        for pattern, opening in _SERIES.items():
+            for path in sorted(self.folder.glob(pattern)):
+                if begins_as(path, opening) and (lost := values_in(path) - values_in(self.places.get(path))):
+                    raise UserError(
+                        f"{self._archive.path} may be damaged, or lacks flights that {self.folder} was made"
+                        f" from: this export would drop values of {min(lost)[0]} from {path};"
+                        " keep that export, and choose another --out"
+                    )
 
     def _drop_if_alike(self, path: Path) -> None:
         filecmp.clear_cache()
@@ -142,6 +166,10 @@ class Drafts:
         ):
             self.places[path].unlink()
             self.places[path] = path
+
+
+def has_an_export(folder: Path) -> bool:
+    return any(any(folder.glob(pattern)) for pattern in ("readings.csv", "health.csv", *_SERIES))
 
 
 def _is_an_exports(path: Path) -> bool:

@@ -57,10 +57,10 @@ class Note(NamedTuple):
     flights: int = 0
     lineage: int = 0  # of the archive, up to those
     files: dict[str, Made] = {}  # noqa: RUF012
-    # If it is of a range of time. Its series may then have readings that its readings.csv does not list.
-    take_offs_s: tuple[float, ...] = ()
+    take_offs_s: tuple[float, ...] = ()  # unused. It keeps its place, for an earlier release's note
     head_s: float = 0  # no head goes further
     past: str = ""  # a digest of all that heads rest on
+    is_of_everything: bool = False  # then its readings.csv lists all that its series rest on
 
     @classmethod
     def of(cls, folder: Path) -> "Note":
@@ -99,6 +99,19 @@ def require_no_loss(archive: Archive, path: Path) -> None:
             f"{archive.path} lacks {lost:,} {what} that {path} has,"
             " as if it was damaged, restored or of another survey; keep that export, and choose another --out"
         )
+
+
+def values_in(path: Path | None) -> set[tuple[str, float]]:
+    """Each number of a series, with the time of its row."""
+    values = set()
+    lines = path.read_text("utf-8", "replace").split("\n")[:-1] if path else []  # a cut row has no end
+    rows = (line.split(",") for line in lines if not line.startswith("#"))
+    at = next((at for at, name in enumerate(next(rows, ())) if name in ("time", "timestamp")), 0)
+    for row in rows:
+        for cell in filter(None, row[at + 1 :]):
+            with suppress(ValueError):
+                values.add((row[at], float(cell)))
+    return values
 
 
 def _readings_lost(archive: Archive, rows: Iterator[list[str]]) -> int:

@@ -10,7 +10,7 @@ from frostline.atomic_write import atomic_writes, sole_writer
 from frostline.drone.archive import Archive
 from frostline.drone.exports.boreholes import name_flags, write_flags
 from frostline.drone.exports.by_mote import ByMote
-from frostline.drone.exports.drafts import Drafts, remove_stale
+from frostline.drone.exports.drafts import Drafts, has_an_export, remove_stale
 from frostline.drone.exports.earlier import digest_of
 from frostline.drone.exports.geojson import write_motes
 from frostline.drone.exports.metadata import SurveyMetadata
@@ -55,13 +55,18 @@ def write_exports(
     also: Callable[[Callable[[Path], Path]], None] = lambda _: None,
     chosen: Selection = EVERYTHING,
     parquet: bool = False,
+    remove_also: Callable[[], None] = lambda: None,
 ) -> Exported:
-    """`also` adds files of the same instant. It is given the function that says where to draft each."""
+    """`also` adds files of the same instant. It is given the function that says where to draft each.
+
+    Nothing is removed or replaced until all is drafted, and the earlier export is known to hold no only copy.
+    """
     if parquet:
         from frostline.drone.exports.parquet import convert
     with sole_writer(folder), atomic_writes(may_drop=True) as draft_of, archive.snapshot():
         say("checking the archive")
-        archive.check(chosen.motes)
+        # The files that this export replaces may be of any motes.
+        archive.check(None if has_an_export(folder) else chosen.motes)
         files = Drafts(folder, draft_of, archive, metadata, chosen)
         motes = archive.motes()
         for mote, place_m in zip(range(len(motes)), metadata.places_m or (), strict=False):
@@ -87,6 +92,8 @@ def write_exports(
                 say(f"writing {name}.parquet")
                 files.renew(f"{name}.parquet", made_of, partial(convert, table))
         also(files.draft_unchecked)
+        files.require_no_lost_values()
+        remove_also()
         hours = [one for one in archive.every_hour() if chosen.has_hour(one.hour)]
         return Exported(
             readings=counts["readings"],

@@ -1,0 +1,53 @@
+"""No export deletes a value of which an earlier one has the only copy, whatever either of them selects."""
+
+import shutil
+
+import pytest
+
+from frostline.drone.archive import open_for_flight
+from frostline.drone.archive.merge import merge_archives
+from frostline.drone.exports.earlier import NOTE
+from frostline.errors import UserError
+from tests.drone.archives import PROBE, SURVEY, add_flight, reading, season, spoil
+from tests.exports.test_selections import at, export, files_in
+
+DAY = "--from", "2026-01-01", "--until", "2026-01-02"
+SELECTIONS = {"all": (), "a day": DAY, "its borehole": ("--borehole", 1), "another": ("--borehole", 0)}
+LATE = reading(1, 49, payload=PROBE.pack([7.25, None, None], at(5.5)))  # a logger's row of that day
+
+
+def restored_from_between_sorties(path, backup):
+    shutil.copyfile(backup, path)
+
+
+def damaged(path, _):
+    spoil(path, LATE.payload)
+
+
+def damaged_and_flown_on(path, _):
+    spoil(path, LATE.payload)
+    for hour in 60, 72:
+        add_flight(path, hour, [])
+
+
+@pytest.mark.parametrize("has_its_note", [True, False])
+@pytest.mark.parametrize("first", ["all", "a day", "its borehole"])
+@pytest.mark.parametrize("lose", [restored_from_between_sorties, damaged, damaged_and_flown_on])
+def test_it_is_refused_until_the_archive_has_that_value_again(tmp_path, lose, first, has_its_note):
+    path = season(tmp_path / "drone" / "archive.sqlite")
+    backup = shutil.copyfile(path, tmp_path / "backup")
+    with open_for_flight(path) as archive, archive.saving():
+        archive.resume_flight(())
+        archive.add_readings([LATE])
+    whole, out = shutil.copyfile(path, tmp_path / "whole"), export(path, "out", *SELECTIONS[first])
+    if not has_its_note:
+        (out / NOTE).unlink()
+    before = files_in(out)
+    assert b"7.25" in before["boreholes/mote-1.csv"]
+    lose(path, backup)
+    for options in SELECTIONS.values():
+        with pytest.raises(UserError, match="choose another --out"):
+            export(path, "out", *options)
+        assert files_in(out) == before
+    merge_archives(path, [whole], SURVEY)
+    assert b"7.25" in files_in(export(path, "out", *SELECTIONS[first]))["boreholes/mote-1.csv"]
