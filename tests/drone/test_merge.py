@@ -17,7 +17,6 @@ from frostline.formats.survey_file import read_survey
 from tests.drone.archives import SURVEY, add_flight, close_early, reading, season, spoil, stored, told
 from tests.support.commands import frostline
 from tests.support.desk import Desk
-from tests.support.known import known_bug, promised
 
 FILE = "archive.sqlite"
 WINDOW_HOURS = 3
@@ -183,7 +182,6 @@ def test_teams_that_took_turns_have_missed_no_flight_once_they_merge(desk):
     assert_flies_on(desk, 6, "--new-key")
 
 
-@known_bug("A30")
 def test_a_team_that_began_with_no_archive_leaves_no_mote_behind(tmp_path, monkeypatch):
     desk = deploy(tmp_path, monkeypatch, is_met_at_once=False)
     desk.until(WINDOW_HOURS + 2)
@@ -195,8 +193,7 @@ def test_a_team_that_began_with_no_archive_leaves_no_mote_behind(tmp_path, monke
     current = desk.facts("--trust-clock")["motes"]["current"]
     desk.wait((WINDOW_HOURS + 1) * HOUR_S)
     assert_flies_on(desk, 6)
-    with promised():
-        assert current == 6
+    assert current == 6
 
 
 def test_the_flight_of_a_third_team_is_still_missed(desk, tmp_path):

@@ -109,12 +109,14 @@ def merge(given: Path, others: tuple[Path, ...], out: Path | None, as_json: bool
         folder.mkdir(parents=True, exist_ok=True)
     with counting_bar("merging", "motes") as progress:
         merged = merge_archives(folder / ARCHIVE, others, survey, progress)
-    note_merge(survey_file.parent, survey, folder, [other.parent for other in others])
+    own = note_merge(survey_file.parent, survey, folder, others)
     with open_archive(folder / ARCHIVE) as opened:
         lines = [*_merge_lines(merged, opened, survey), *opened.damage(), *_gap_lines(opened)]
         facts = (
             merged._asdict() | merged.orders._asdict() | {"gaps": opened.gaps(), "damage": opened.damage()}
         )
+    if own:
+        lines.append(f"the survey's archive stays the one in {own}; if that is lost, fly with --out {folder}")
     rosters = merged.orders.rosters
     facts["needs_recovery"] = rosters is not None and rosters.is_old
     del facts["orders"], facts["rosters"]

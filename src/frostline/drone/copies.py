@@ -36,12 +36,16 @@ class Copies:
         return any(batches_in(share) & ~batches for _, share in self.pages[page])
 
     def readings(
-        self, page: bytes, own: Iterable[tuple[int, bytes]], suspects: Container[int]
+        self,
+        page: bytes,
+        own: Iterable[tuple[int, bytes]],
+        suspects: Container[int],
+        at_any_cost: bool = True,
     ) -> Iterator[bytes]:
         """`own` are the shares that motes gave of themselves."""
         decoder = PageDecoder(self._survey, page, suspects)
         for mote, share in (*own, *sorted(self.pages[page])):
             decoder.add(mote, share)
-        decoder.solve(at_any_cost=True)
+        decoder.solve(at_any_cost)
         for batch in decoder.batches().values():
             yield from batch.readings

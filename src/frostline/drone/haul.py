@@ -1,6 +1,7 @@
 """The pages of one flight: which shares are worth asking for, and what goes into the archive.
 
 A page's shares stay in the archive until all its batches are rebuilt, so a later flight goes on from them.
+So do copies of its shares, which by themselves rebuild nothing (copies.py).
 Whatever writes to the archive is to be called inside `Archive.saving`.
 """
 
@@ -27,6 +28,8 @@ from frostline.formats.survey import Survey
 from frostline.upgrade.codewords import shares_of_fetched
 
 _ALL_BATCHES = bytes((255, 0))  # after a page's name, under which the archive has its shares
+_COPIES = bytes((255, 1))  # likewise, the copies of those that other motes gave, each under its owner
+_TRIED_AGAIN_AT = 1.125  # times the sums of the last try, since each try at copies solves their page anew
 
 
 class Head(NamedTuple):
@@ -104,13 +107,16 @@ class Haul:
         self.suspects: set[int] = set()
         self._survey = survey
         self._archive = archive
-        self._copies = Copies(survey)
+        self._copied: dict[bytes, set[int]] = {}  # by page: the owners of the copies that the archive has
+        self._next_try: dict[bytes, float] = {}  # by page: at so many sums its copies are decoded again
         self._pages: dict[bytes, _Page] = {}
         self._open: dict[bytes, _Page] = {}  # those that have a decoder
         self._periods: set[int] = set()  # of which it has the archive's batches
         self._half_decoded = defaultdict(list)  # by page: the batches that a former release left so
-        for name in sorted(archive.names_of_codewords()) if survey.is_former else ():
-            if name != _key_of(page_name := name.pack()[: page_log.PAGE_NAME_BYTES]):
+        for name in sorted(archive.names_of_codewords()):
+            if name == _key_of(page_name := _page_of(name), _COPIES):
+                self._copied[page_name] = {mote for mote, _ in archive.codewords(name)}
+            elif name != _key_of(page_name) and survey.is_former:
                 self._half_decoded[page_name].append(name)
 
     def _known(self, name: bytes) -> _Page | None:
@@ -118,7 +124,7 @@ class Haul:
         if (period := period_of(name)) not in self._periods:
             self._periods.add(period)
             for batch, is_sealed in self._archive.batches(period).items():
-                page = self._page(batch.pack()[: page_log.PAGE_NAME_BYTES])
+                page = self._page(_page_of(batch))
                 page.rebuilt = page.decoded = page.rebuilt | 1 << batch.number
                 page.marked_sealed |= is_sealed << batch.number
                 page.ages[batch.number] = batch.max_age_hours
@@ -141,6 +147,7 @@ class Haul:
     def note(self, mote: int, heads: Iterable[Item], now_s: float) -> None:
         """What a mote holds, and what it has heard of the outcomes."""
         held, sealed, outcomes = defaultdict[bytes, int](int), defaultdict[bytes, int](int), {}
+        may_decode = set()
         for raw, marks in heads:
             if head := head_in(raw):
                 page = self._page(head.page)
@@ -153,8 +160,10 @@ class Haul:
                         sealed[head.page] |= head.held * bool(marks & FLAGGED)
             elif raw and raw[0] & KIND_BITS == OUTCOME and not marks & UNSURE:
                 outcomes[page_log.name_in(raw)] = page_log.sealed_in(raw)
-            elif page_log.is_copy(raw) and self._may_add(raw):
-                self._copies.take([raw])
+            elif page_log.is_copy(raw) and self._keep_copy(raw):
+                may_decode.add(page_log.name_in(raw))
+        for name in sorted(may_decode):
+            self._decode_copies(name, at_any_cost=False)
         for name, batches in held.items():
             page, told = self._pages[name], outcomes.get(name, sealed.get(name))
             is_news = batches & ~(page.said_sealed.twice | page.said_unsealed.twice)
@@ -168,9 +177,29 @@ class Haul:
                 self._decoder_of(page)
             self._mark(page)
 
-    def _may_add(self, copy: bytes) -> bool:
-        name, share = page_log.name_in(copy), page_log.parse_copy(copy)[1][NAMED_BYTES:]
-        return not self.is_finished(name) or bool(batches_in(share) & ~self._page(name).rebuilt)
+    def _keep_copy(self, copy: bytes) -> bool:
+        """If it may add a reading. Return whether its page now has shares enough for another try."""
+        name, (owner, record) = page_log.name_in(copy), page_log.parse_copy(copy)
+        page, share = self._known(name) or _Page(name), record[NAMED_BYTES:]
+        if owner >= self._survey.motes or not batches_in(share) & ~page.rebuilt:
+            return False
+        self._archive.add_codeword(_key_of(name, _COPIES), owner, share)
+        self._copied.setdefault(name, set()).add(owner)
+        coding = parse_share(share).coding
+        sums = len(self._copied[name].union(mote for mote, _ in page.given)) * coding.sums
+        if is_due := sums >= self._next_try.get(name, coding.unknowns):
+            self._next_try[name] = sums * _TRIED_AGAIN_AT
+        return is_due
+
+    def _decode_copies(self, name: bytes, at_any_cost: bool) -> None:
+        archive, copies = self._archive, Copies(self._survey)
+        copies.pages[name].update(archive.codewords(_key_of(name, _COPIES)))
+        if copies.have_more_than(name, (self._known(name) or _Page(name)).rebuilt):
+            found = copies.readings(name, archive.codewords(_key_of(name)), self.suspects, at_any_cost)
+            archive.add_readings(Recovered(*describe_reading(raw), "pending", "") for raw in list(found))
+        else:
+            archive.drop_codewords(_key_of(name, _COPIES))
+            del self._copied[name]
 
     def wanted(self, mote: int, listings: Iterable[Iterable[Item]]) -> list[list[int]]:
         """In each of a mote's listings, the places of the shares that are worth fetching.
@@ -213,13 +242,21 @@ class Haul:
             suspects = len(self.suspects)
             for page in list(self._open.values()):
                 self._solve(page, at_any_cost=True)
-        for name in list(self._copies.pages):
-            known = self._known(name)
-            if name in self._open or not known or self._copies.have_more_than(name, known.rebuilt):
-                found = self._copies.readings(name, self._archive.codewords(_key_of(name)), self.suspects)
-                self._archive.add_readings(
-                    Recovered(*describe_reading(raw), "pending", "") for raw in list(found)
-                )
+        for name in sorted(self._copied):
+            self._decode_copies(name, at_any_cost=True)
+
+    def decode_what_is_kept(self, sealed: Iterable[BatchName]) -> None:
+        """In place of visits, as after a merge. Those batches are known to have sealed."""
+        for batch in sealed:
+            page = self._page(_page_of(batch))
+            page.ages.setdefault(batch.number, batch.max_age_hours)
+            page.said_sealed.twice = page.awaited = page.awaited | 1 << batch.number
+        own = (one for one in self._archive.names_of_codewords() if one != _key_of(_page_of(one), _COPIES))
+        for page in map(self._page, sorted(set(map(_page_of, own)))):
+            self._decoder_of(page)
+            if page.decoder and page.held:  # which another archive may have rebuilt
+                self._close_if_rebuilt(page)
+        self.finish()
 
     def lacks_a_sealed_batch(self) -> bool:
         return any(page.short & page.said_sealed.twice for page in self._open.values())
@@ -236,7 +273,7 @@ class Haul:
                     yield ShortBatch(page.name_of(number), max(rank, 1), sealed_by_s, is_polluted)
 
     def has_heard_of(self, name: BatchName) -> bool:
-        page = self._known(name.pack()[: page_log.PAGE_NAME_BYTES])
+        page = self._known(_page_of(name))
         return page is not None and bool(page.held >> name.number & 1)
 
     def count_short(self) -> int:
@@ -297,8 +334,12 @@ class Haul:
                     page.kept[number] = kept
                     archive.add_readings(_recovered(batch.readings, batch.name, is_sealed))
         self._mark(page)
+        self._close_if_rebuilt(page)
+
+    def _close_if_rebuilt(self, page: _Page) -> None:
         if not page.held & ~page.rebuilt:
-            archive.drop_codewords(_key_of(page.name))
+            for name in _key_of(page.name), *self._half_decoded.get(page.name, ()):
+                self._archive.drop_codewords(name)
             page.decoder, page.given, page.forms = None, set(), set()
             del self._open[page.name]
 
@@ -318,8 +359,12 @@ def _numbers_in(batches: int) -> list[int]:
     return [number for number in range(batches.bit_length()) if batches >> number & 1]
 
 
-def _key_of(page: bytes) -> BatchName:
-    return BatchName.unpack(page + _ALL_BATCHES)
+def _key_of(page: bytes, kind: bytes = _ALL_BATCHES) -> BatchName:
+    return BatchName.unpack(page + kind)
+
+
+def _page_of(name: BatchName) -> bytes:
+    return name.pack()[: page_log.PAGE_NAME_BYTES]
 
 
 def _form_of(head: bytes) -> bytes:

@@ -125,6 +125,7 @@ class Rosters:
     slow_clocks: SlowClocks = field(default_factory=SlowClocks)  # which follows from that
     # What the retired have shown:
     speaking: set[int] = field(default_factory=set)  # they were heard since the operator last named them
+    reinstated: set[int] = field(default_factory=set)  # another team's record may still presume them silent
     presumed_closed: list[OpenRoster] = field(default_factory=list)  # only while the others stay silent
     reopened_s: int | None = None  # covers since then are void. Whoever has them voids them, and clears this
     doubted_s: dict[int, int] = field(default_factory=dict)  # by mote: it vouches for nothing before this
@@ -144,6 +145,7 @@ class Rosters:
     given_next_key: set[int] = field(default_factory=set)  # until it is used, they take no neighbour's roster
     strange_version: int = 0  # the highest that a mote has shown, of rosters that it never made
     strange_epoch: int = 0  # likewise, of keys
+    strange_digests: set[bytes] = field(default_factory=set)  # of such rosters, for a merge to account for
     too_high: set[bytes] = field(default_factory=set)  # the digests of such rosters that it cannot go above
     known_ids: int = 0  # the most that such a roster has shown the survey to have, or a recovery has known
     recovered_epoch: int = 0  # of the key that its last recovery made
@@ -346,6 +348,8 @@ class Rosters:
         has_made_roster = self.has_made_roster(told)
         if is_strange_key:
             self.strange_epoch = max(self.strange_epoch, min(told.epoch, _EPOCH_MAX))
+        if not has_made_roster and told.roster_digest:
+            self.strange_digests.add(told.roster_digest)
         if not has_made_roster and told.roster_version < _VERSION_MAX:
             self.strange_version = max(self.strange_version, told.roster_version)
         is_excused = has_made_roster or self._predates_recovery(told, is_recovery_flight)
@@ -491,6 +495,7 @@ class Rosters:
         self._lose_witnesses(named - self.retired)
         self.retired |= named
         self.newly_retired |= named
+        self.reinstated -= named
         self.speaking -= named
         self.unnamed -= named
         self.holders = self.holders and self.holders - named
@@ -550,6 +555,7 @@ class Rosters:
         _require_ids(survey, named, "reinstate")
         for mote in named & self.retired:
             self.note_speaking(survey, mote)
+            self.reinstated.add(mote)
         self.retired -= named
         self.speaking -= named
         if self.named is not None:

@@ -109,12 +109,19 @@ def folder_to_merge_into(home: Path, survey: Survey) -> Path:
     return noted[-1]
 
 
-def note_merge(home: Path, survey: Survey, folder: Path, merged: Collection[Path]) -> None:
-    """Unless it lacks the survey's own archive, that folder takes the place of those."""
-    gone = {one.resolve() for one in (folder, *merged)}
-    if (noted := _noted_folders(home, survey)) and (noted[-1] in gone or not noted[-1].is_dir()):
+def note_merge(home: Path, survey: Survey, folder: Path, merged: Collection[Path]) -> Path | None:
+    """That folder takes the place of those whose archives are among these files, if the survey's own is.
+
+    If not, this returns the folder that stays the survey's. It may be on a card that is out.
+    """
+    noted, files = _noted_folders(home, survey), {one.resolve() for one in (folder / ARCHIVE, *merged)}
+    gone = [one for one in noted if (one / ARCHIVE).resolve() in files]
+    if noted and noted[-1] not in gone:
+        return noted[-1]
+    if noted:
         with suppress(OSError):
             note_folder(home, survey, folder, gone)
+    return None
 
 
 def note_folder(home: Path, survey: Survey, folder: Path, instead_of: Collection[Path] = ()) -> None:

@@ -1,63 +1,85 @@
 """One record of rosters from those of teams that flew apart (docs/drone.md).
 
-A *branch* is what one line of flights has ordered and seen. One that another continues is dropped, as a
-backup's is. The rest are combined by a function of their set alone, and the merged archive keeps them until
+A *branch* is what one line of flights has ordered and seen. It is dropped only if another has all its
+flights and every save of its record (saves.py), as with a backup.
+The rest are combined by a function of their set alone, and the merged archive keeps them until
 its next flight. That is why the order of merges does not matter.
 
 One branch must have made every roster and key that any has, and then it *leads*. Otherwise motes hold two
 meanings of one version, and only a recovery goes above both. No doubt is dropped unless a branch explains it.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from copy import deepcopy
 from dataclasses import fields, replace
-from math import inf
+from math import inf, nextafter
 from typing import Any, NamedTuple
 
 from msgspec import UNSET
 from msgspec.msgpack import encode
 
+from frostline.drone.archive.same_flights import LOST, FlightKey, FlightRow
+from frostline.drone.archive.saves import Saves, lacking_in
 from frostline.drone.archive.tables import Row
 from frostline.drone.clock_history import ClockHistory
 from frostline.drone.coverage import date_of
-from frostline.drone.rosters import UNKNOWN_VISIT_S, Rosters
+from frostline.drone.rosters import UNKNOWN_VISIT_S, Boards, Rosters
 from frostline.formats.survey import Survey
 from frostline.geo.geography import Geography, Point
 from frostline.mote.roster import digest_of, parts_of
 
-FlightKey = tuple[float, int]  # the drone's clock at the take-off, and how many flights had that before
+_Copies = Mapping[FlightKey, list[FlightRow]]
 
 # By each key:
 _LATEST = "set_s", "replaced_s", "doubted_s", "behind_s", "off_until_s", "given_epochs", "in_the_air_s"
 _HIGHEST = "known_ids", "certain_ids", "strange_version", "strange_epoch", "tells_ids_s", "window_s"
-_OF_ANY = "retired", "added", "speaking", "newly_retired", "reflashed", "too_high"
+_OF_ANY = "retired", "added", "speaking", "newly_retired", "reflashed", "too_high", "strange_digests"
 
 
 class Branch(NamedTuple):
     """What an archive holds that two cannot simply pool. Its flights are numbered as it had them."""
 
     flights: list[FlightKey]
-    steps: list[int]  # by flight: how far it had got, or -1 if its key is unknown
+    steps: list[int]  # by flight, as in its row
     rosters: Rosters | None
     heard_s: dict[int, float]  # by mote
     missing: list[Row]
-    short: list[bytes]  # the names of its codewords
+    short: list[bytes]  # unused. It keeps its place, so that an earlier release's branch can be read
     paused: list[Row]
     positions_m: list[Point | None]
     geography: Geography
+    rows: list[FlightRow] = []  # noqa: RUF012
+    saves: Saves = {}  # noqa: RUF012
+    since_a_loss: Rosters | None = None  # what its flights have noted since damage took `rosters`
 
     def pack(self) -> bytes:
-        return encode(self._replace(rosters=self.rosters and in_order(self.rosters)))
+        rosters, since_a_loss = (one and in_order(one) for one in (self.rosters, self.since_a_loss))
+        return encode(self._replace(rosters=rosters, since_a_loss=since_a_loss))
 
     def beyond(self, other: "Branch") -> list[FlightKey]:
-        """Its flights that the other lacks, in whole or in part."""
-        known = dict(zip(other.flights, other.steps, strict=True))
+        """Its flights that the other lacks, in whole or in part. Two teams may each have ended one flight."""
+        known = dict(zip(other.flights, zip(other.steps, other.rows, strict=True), strict=True))
+        unsaved = {
+            max((key for key in self.flights if date_of(key[0]) <= date_of(at_s)), default=first)
+            for at_s in (lacking_in(other.saves, self.saves) if other.rosters else ())
+            for first in self.flights[:1]
+        }
+
+        def is_further(steps: int, their_steps: int, theirs: FlightRow) -> bool:
+            if their_steps == LOST:  # then only the saves can tell
+                return steps != LOST and not other.rosters
+            return steps > their_steps or (steps == LOST and not self.rosters and not theirs.finished)
+
         return [
-            key for key, steps in zip(self.flights, self.steps, strict=True) if steps > known.get(key, -1)
+            key
+            for key, steps in zip(self.flights, self.steps, strict=True)
+            if key not in known or key in unsaved or is_further(steps, *known[key])
         ]
 
     def continues(self, other: "Branch") -> bool:
-        return not other.beyond(self) and (self.rosters is not None or other.rosters is None)
+        has_its_record = (self.rosters or not other.rosters) and not lacking_in(self.saves, other.saves)
+        return bool(has_its_record) and not other.beyond(self)
 
 
 class Orders(NamedTuple):
@@ -76,39 +98,121 @@ def in_order(record: Rosters) -> Rosters:
     return replace(record, **lists)
 
 
-def tips_of(branches: Iterable[Branch]) -> list[Branch]:
+def tips_of(branches: Iterable[Branch], unchecked: Sequence[Branch] = ()) -> list[Branch]:
     """Those that no other continues, the one that flew last at the end."""
+
+    def order(one: Branch) -> tuple[object, ...]:
+        """Of two copies of one branch, the longer has lost less to damage."""
+        is_checked, packed = not any(one is other for other in unchecked), one.pack()
+        return one.flights[-1:], is_checked, -one.steps.count(LOST), len(one.missing), len(packed), packed
+
     tips: list[Branch] = []
-    for one in sorted(branches, key=lambda one: (one.flights[-1:], len(one.missing), *_sized(one.pack()))):
-        if one.flights and not any(tip.continues(one) and not one.continues(tip) for tip in tips):
+    for one in sorted(branches, key=order):
+        if one.flights and not _is_outdone(one, tips):
             tips = [*(tip for tip in tips if not one.continues(tip)), one]
     return tips
 
 
-def _sized(packed: bytes) -> tuple[int, bytes]:
-    """Of two copies of one branch, the longer has lost less to damage."""
-    return len(packed), packed
+def _is_outdone(one: Branch, others: Iterable[Branch]) -> bool:
+    return any(other.continues(one) and not one.continues(other) for other in others)
 
 
-def overtaken(tips: Sequence[Branch]) -> Iterable[tuple[FlightKey, float, float]]:
-    """The flights that may have counted motes which another branch's roster left out.
+def in_order_flown(tips: Sequence[Branch], rows: Mapping[FlightKey, FlightRow]) -> list[FlightKey]:
+    """By their dates. One with none follows the one before it in its branch, or goes by its first report."""
+    places: dict[FlightKey, tuple[float, bool, int]] = {}
+    for one in tips:
+        at_s = 0.0
+        for place, key in enumerate(one.flights):
+            if (row := rows[key]).has_its_date:
+                at_s = row.at_s
+            elif row.is_lost and not row.is_undated:
+                later_s = (rows[other].at_s for other in one.flights[place:] if rows[other].has_its_date)
+                at_s = max(at_s, min(key[0], nextafter(next(later_s, inf), 0)))
+            found = at_s, not row.has_its_date, place
+            places[key] = max(found, places.get(key, found))
+    return sorted(places, key=lambda key: (places[key], key))
+
+
+def copies_that_count(
+    branches: Iterable[Branch], tips: Sequence[Branch], survey: Survey
+) -> tuple[_Copies, _Copies]:
+    """Of each flight's row: as they are, and with what other branches' rosters leave of their covers.
+
+    A backup's does not count, since the archive that went on from it knows all that it knew. Nor does that of
+    a team which voided its covers only because it met a roster or a key that the other team has made.
+    """
+    plain, doubted = defaultdict(list), defaultdict(list)
+    others = [_without_explained_doubts(one, tips) for one in tips]
+    for one in (one for one in branches if not _is_outdone(one, tips)):
+        outdone = {
+            key for other in others if _was_outdated_only_by(one, other, tips) for key in other.flights
+        }
+        rows = dict(zip(one.flights, one.rows, strict=True))
+        left = dict(rows)
+        for other in others:
+            for key, from_s, certain_s in _overtaken(_without_explained_doubts(one, tips), other, survey):
+                left[key] = left[key].doubted_from(from_s, certain_s)
+        for key in rows:
+            if key not in outdone or rows[key].is_undated:
+                plain[key].append(rows[key])
+                doubted[key].append(left[key])
+            else:  # it still shows how far the flight had got
+                doubted[key].append(rows[key]._replace(finished=0))
+                plain[key].append(doubted[key][-1])
+    return plain, doubted
+
+
+def _overtaken(one: Branch, other: Branch, survey: Survey) -> Iterable[tuple[FlightKey, float, float]]:
+    """Its flights that may have counted motes which the other's roster left out.
 
     Each comes with the arguments of `Cover.doubted_from`.
     """
-    for one in tips:
-        for other in tips:
-            own, theirs = one.rosters, other.rosters
-            if not own or not (unknown := other.beyond(one)):
-                continue
-            has_doubts = theirs is not None and _has_further_doubts(theirs, own)
-            if has_doubts or not (theirs and _allows_for_rosters(own, other)):
-                certain_s = own.certain_since_s if own.certain_ids >= (theirs or own).certain_ids else {}
-                for key in one.beyond(other):
-                    yield (
-                        key,
-                        0 if has_doubts else min(unknown)[0],
-                        certain_s.get(one.flights.index(key), inf),
-                    )
+    own, theirs = one.rosters or Rosters.at_deployment(survey.deployed), other.rosters
+    has_doubts = theirs is not None and _has_further_doubts(theirs, own)
+    if (unknown := other.beyond(one)) and (has_doubts or not (theirs and _allows_for_rosters(own, other))):
+        certain_s = own.certain_since_s if own.certain_ids >= (theirs or own).certain_ids else {}
+        for key in one.beyond(other):
+            yield key, 0 if has_doubts else min(unknown)[0], certain_s.get(one.flights.index(key), inf)
+
+
+def _was_outdated_only_by(one: Branch, other: Branch, tips: Sequence[Branch]) -> bool:
+    record, maker = _without_explained_doubts(one, tips).rosters, other.rosters
+    if not record or not maker or not record.outdated_by or record.is_forked or maker.is_old:
+        return False
+    leads = _allows_for_rosters(maker, one) and _allows_for_keys(maker, one)
+    return leads and _has_made_all_that_was_strange(maker, record) and not _has_further_doubts(record, maker)
+
+
+def _has_made_all_that_was_strange(maker: Rosters, record: Rosters) -> bool:
+    """Or has recovered from it. A third team's roster may have the version of one of the maker's."""
+    is_recovered = record.strange_version < maker.recovered_version
+    return (
+        (record.news, record.next_key_epoch) != (maker.news, maker.next_key_epoch)
+        and record.strange_version <= maker.standing.version
+        and (is_recovered or record.strange_digests <= {*_digests_of(maker).values(), *maker.too_high})
+        and (record.strange_epoch in maker.key_epochs or record.strange_epoch < maker.recovered_epoch)
+        and record.known_ids <= max(maker.known_ids, maker.certain_ids)
+    )
+
+
+def _missed_by_all(record: Rosters, others: Iterable[Rosters]) -> set[int]:
+    """The visits that it has missed, and that none of the others was in the air for."""
+    flown = {sortie for one in others for sortie in one.in_the_air_s.items()} - record.in_the_air_s.items()
+    return {at_s for at_s in record.missed_visits_s if not any(a - 1 <= at_s <= b for a, b in flown)}
+
+
+def _without_explained_doubts(one: Branch, tips: Sequence[Branch]) -> Branch:
+    """`Rosters.uphold` doubts every mote if a missed flight may have made a roster, and this may know it."""
+    record, records = one.rosters, [other.rosters for other in tips if other.rosters]
+    if not record or not record.missed_visits_s or record.recovered_epoch or _missed_by_all(record, records):
+        return one
+    doubted_s = {  # that doubt may have taken the place of one for another board, or for a roster of its own
+        mote: at_s
+        for mote, at_s in record.doubted_s.items()
+        for boards in [record.boards_of(mote)]
+        if at_s != record.upheld_s or mote in record.off_until_s or boards != Boards(boards.own)
+    }
+    return one._replace(rosters=replace(record, doubted_s=doubted_s))
 
 
 def _has_further_doubts(record: Rosters, other: Rosters) -> bool:
@@ -119,26 +223,31 @@ def _has_further_doubts(record: Rosters, other: Rosters) -> bool:
 
 def combined(tips: Sequence[Branch], numbers: Mapping[FlightKey, int], survey: Survey) -> Orders:
     """`numbers` are those of the flights in the merged archive."""
+    tips = [_without_explained_doubts(one, tips) for one in tips]
     kept = [(one, _renumbered(one, one.rosters, numbers)) for one in tips if one.rosters]
+    partial = [(one, _renumbered(one, one.since_a_loss, numbers)) for one in tips if one.since_a_loss]
+    if not kept:
+        kept, partial = [(one._replace(rosters=record), record) for one, record in partial], []
     if not kept:
         return Orders(None)
-    records = [record for _, record in kept]
-    disputed = set.union(*(one.retired for one in records)) - set.intersection(
+    records, every = [record for _, record in kept], [record for _, record in (*kept, *partial)]
+    disputed = set.union(*(one.retired for one in every)) - set.intersection(
         *(one.retired for one in records)
     )
-    for one, record in kept:
+    for one, record in *kept, *partial:
         for mote in sorted(record.retired - record.speaking):
             if any(_doubts_silence(other, one, mote) for other in tips):
                 record.note_speaking(survey, mote)
     by_rosters = [own for own in records if all(_allows_for_rosters(own, other) for other, _ in kept)]
     leaders = [own for own in by_rosters if all(_allows_for_keys(own, other) for other, _ in kept)]
     merged = deepcopy((leaders or records)[-1])
-    if len(kept) > 1:
-        _pool(merged, records)
-        _pool_by_last_visit(merged, kept)
+    if len(every) > 1:
+        _pool(merged, every)
+        _pool_by_last_visit(merged, [*kept, *partial])
         _pool_doubts(merged, records)
         merged.unwatched_s = min(kept, key=lambda pair: pair[0].flights[0])[1].unwatched_s
     merged.newly_retired |= disputed
+    merged.reinstated = {mote for one in every for mote in one.reinstated} - merged.retired
     merged.may_lack_retirements |= bool(disputed) and merged.next_key_epoch > merged.key_epoch
     for one in tips:  # damage took its record, and with it the orders of these flights
         if unknown := set.intersection(*(set(one.beyond(other)) for other, _ in kept)):
@@ -191,10 +300,10 @@ def _doubts_silence(other: Branch, own: Branch, mote: int) -> bool:
     """Whether it has heard a mote that `own` has retired, or may have taken that retirement back."""
     if other.heard_s.get(mote, -inf) > own.heard_s.get(mote, -inf):
         return True
-    if not (record := other.rosters):
+    if not (record := other.rosters or other.since_a_loss):
         return False
-    has_reopened = any(one.closed_s is not None for one in record.open)
-    return mote in record.speaking or (has_reopened and mote not in record.retired)
+    has_reopened = any(one.closed_s is not None for one in record.open)  # 0.4.0 noted no reinstatement
+    return mote in record.speaking | record.reinstated or (has_reopened and mote not in record.retired)
 
 
 def _renumbered(branch: Branch, record: Rosters, numbers: Mapping[FlightKey, int]) -> Rosters:
@@ -258,6 +367,8 @@ def _pool_by_last_visit(merged: Rosters, kept: Sequence[tuple[Branch, Rosters]])
             merged.reflashed.add(mote)
         if mote in last.lives:
             merged.lives[mote] = last.lives[mote]
+        if mote in merged.replaced_s and mote not in merged.reflashed:  # so all have met the same flash
+            merged.replaced_s[mote] = min(one.replaced_s[mote] for _, one in kept if mote in one.replaced_s)
         merged.note_twin(mote, mote in last.twins)
         if last.boards is not UNSET and mote in last.boards:
             merged.boards = {} if merged.boards is UNSET else merged.boards
@@ -274,16 +385,11 @@ def _pool_doubts(merged: Rosters, records: Sequence[Rosters]) -> None:
     merged.upholders, merged.may_lack_retirements = None, False
     voided_s = [one.reopened_s for one in records if one.reopened_s is not None]
     for record in records:
-        is_outdone = (record.news, record.next_key_epoch) != (merged.news, merged.next_key_epoch)
-        is_explained = record.strange_version <= merged.standing.version and (
-            record.strange_epoch in merged.key_epochs or record.strange_epoch < merged.recovered_epoch
-        )
-        if record.outdated_by and not (is_outdone and is_explained):
+        if record.outdated_by and not _has_made_all_that_was_strange(merged, record):
             merged.outdated_by |= record.outdated_by
             voided_s.append(0)
         merged.is_forked |= record.is_forked and record.next_key_epoch >= merged.recovered_epoch
-        flown = merged.in_the_air_s.items() - record.in_the_air_s.items()
-        visits_s = {at_s for at_s in record.missed_visits_s if not any(a - 1 <= at_s <= b for a, b in flown)}
+        visits_s = _missed_by_all(record, [merged])
         if visits_s or not record.missed_visits_s:
             merged.may_lack_retirements |= record.may_lack_retirements
             if record.may_lack_retirements or record.upholders is not None:

@@ -34,14 +34,14 @@ def check_archive(archive: Archive, survey: Survey | None, progress: Progress) -
         hours.add(readings)
         counts[mote] = len({row[0] for row in readings})
         reports += len(series.columns_of(archive.tables, "health", mote)[0])
-        forged += [row[0] for row in readings if survey and not _is_signed(survey, row)]
+        forged += [row[0] for row in readings if survey and not is_signed(survey, row)]
         progress(done, len(archive.sources()))
     indexed = {hour: sums for hour, *sums in archive.tables.run(select("hours"))}
     is_true = indexed == hours and +counts == archive.reading_counts()
     return Checked(len(archive.flights()), counts.total(), reports, forged if survey else None, is_true)
 
 
-def _is_signed(survey: Survey, row: Row) -> bool:
+def is_signed(survey: Survey, row: Row) -> bool:
     with suppress(ValueError, OverflowError):
         raw = raw_of(row[0], row[3])
         return describe_reading(raw) == row[:4] and is_authentic(survey, raw)

@@ -285,7 +285,7 @@ def replacing(given: Path, is_kept: bool) -> Iterator[Path]:
             yield draft
             if path.exists():
                 _require_closed(path)
-                if is_kept:
+                if is_kept or awaits_upgrade(path):
                     _keep_aside(path, "before-merge")
         _set_aside(path, LOG, "-journal")
 

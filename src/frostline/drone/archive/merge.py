@@ -1,11 +1,12 @@
 """Making one archive of several: those of teams that flew apart, or an archive and its backups.
 
-Readings, reports and flights are pooled. A flight's cover says what its own archive held, and stays true of
-one that holds more. Where two copies of a flight differ, the one that claims less has learnt something, and
-counts. What cannot be pooled is in branches.py.
+It keeps every reading, report, flight and share that is sound in any of them, in any order and however often,
+and decodes what the pooled shares allow. A value that no checksum covers never replaces one that has one.
+A flight's cover says what its own archive held, and stays true of one that holds more.
+Which flights are the same is in same_flights.py, and what cannot be pooled in branches.py.
 """
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack
 from math import inf, nextafter
@@ -14,33 +15,32 @@ from typing import NamedTuple
 
 import msgspec
 
-from frostline.drone.archive import series
-from frostline.drone.archive.branches import Branch, FlightKey, Orders, combined, in_order, overtaken, tips_of
+from frostline.drone.archive import saves, series
+from frostline.drone.archive.branches import (
+    Branch,
+    Orders,
+    combined,
+    copies_that_count,
+    in_order,
+    in_order_flown,
+    tips_of,
+)
 from frostline.drone.archive.building import SMALL, Contents, Progress, fill, new_archive
+from frostline.drone.archive.checking import is_signed
+from frostline.drone.archive.earlier import lacks_checksums
 from frostline.drone.archive.file import open_archive, replacing, sole_flight
+from frostline.drone.archive.same_flights import LOST, FlightKey, FlightRow, flight_rows, keys_of, one_flight
 from frostline.drone.archive.series import FLIGHT, STATE
 from frostline.drone.archive.tables import STRUCTURE, SUM_MASK, Row, select
 from frostline.drone.archive.updates import Archive
-from frostline.drone.coverage import Cover
+from frostline.drone.haul import Haul
 from frostline.formats.batch import BatchName
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.geo.geography import UNKNOWN
 from frostline.geo.places import Places, add_layout
 
 _STATES = "unvisited", "current", "behind", "silent"  # of one visit, in the order in which they can follow
-
-
-class _Flight(NamedTuple):
-    """A row of `flights`, without its number."""
-
-    at_s: float
-    since_s: float
-    in_round_s: int
-    finished: int
-    given_up_s: float
-    began_s: float | None
-    is_undated: int
-    saves: int
+_OF_DECODING = "batches", "awaiting_seal", "missing", "codewords"
 
 
 class Merged(NamedTuple):
@@ -60,111 +60,162 @@ def merge_archives(
     with sole_flight(path), ExitStack() as stack:
         archives = []
         for one in [path] * path.exists() + list(others):
-            archives.append(archive := stack.enter_context(open_archive(one, progress=progress)))
+            archives.append(archive := stack.enter_context(open_archive(one, False, False, survey, progress)))
             archive.require_of(survey)
             archive.check()
         own = archives[: path.exists()]
         is_kept = any(one.tables.is_a_copy or one.damaged_hours() for one in archives)
         with replacing(path, is_kept) as draft:
             with new_archive(draft) as new:
-                merge = _Merge(archives)
-                orders = combined(merge.tips, merge.numbers, survey)
-                fill(new, merge.contents(orders), progress)
+                merge = _Merge(archives, survey)
+                fill(new, merge.contents(), progress)
                 flights, before = new.flights(), [flight for one in own for flight in one.flights()]
                 readings = sum(one.new_readings for one in flights) - sum(one.new_readings for one in before)
                 is_ended = any(tip.paused for tip in merge.tips) and not new.paused()
             for archive in archives:
                 archive.tables.require_unchanged()
             stack.close()
-    return Merged(len(flights) - len(before), readings, orders, merge.voided, is_ended)
+    return Merged(len(flights) - len(before), readings, merge.orders, merge.voided, is_ended)
+
+
+class _Input:
+    """One of the archives. `keys` is as `keys_of` gives it."""
+
+    def __init__(self, archive: Archive, is_checked: bool, keys: dict[FlightKey, FlightKey]) -> None:
+        self.archive, self.is_checked, self.keys = archive, is_checked, list(keys.values())
+        self.tables = tables = {table: archive.tables.run(select(table)).fetchall() for table in SMALL}
+        rosters, places, paused = archive.rosters(), archive.places(), archive.paused()
+        rows, is_lost = flight_rows(archive), rosters is not None and rosters.is_lost
+        self.branch = Branch(
+            self.keys,
+            [one.steps for one in rows],
+            None if is_lost else rosters,
+            {row.mote: row.health.heard_s for row in archive.motes() if row.health},
+            sorted(tables["missing"], key=repr),
+            [],
+            [(paused,)] if paused else [],
+            list(places.positions_m),
+            places.geography,
+            rows,
+            saves.pooled([saves.saves_in(archive.tables)]),
+            rosters if is_lost else None,
+        )
+        kept = [msgspec.msgpack.decode(raw, type=Branch) for (raw,) in tables["branches"]]
+        are_of_it = {key for one in kept for key in one.flights} == keys.keys()  # or damage has taken a row
+        self.branches = [self._as_named_now(one, keys) for one in kept if are_of_it] or [self.branch]
+
+    def _as_named_now(self, kept: Branch, keys: dict[FlightKey, FlightKey]) -> Branch:
+        kept = kept._replace(flights=[keys[key] for key in kept.flights])
+        if kept.rows:
+            return kept
+        rows = dict(zip(self.keys, self.branch.rows, strict=True))  # since 0.4.0 kept none in a branch
+        noted = saves.of_earlier_release(kept.rosters.in_the_air_s if kept.rosters else {})
+        return kept._replace(rows=[rows[key] for key in kept.flights], saves=saves.pooled([noted]))
+
+    @property
+    def is_whole(self) -> bool:
+        return all(row[1] == STRUCTURE for row in self.tables["damage"])
 
 
 class _Merge:
     """All that it gives depends only on the set of the archives."""
 
-    def __init__(self, archives: Sequence[Archive]) -> None:
-        self._archives = archives
-        self._tables = [
-            {table: one.tables.run(select(table)).fetchall() for table in SMALL} for one in archives
+    def __init__(self, archives: Sequence[Archive], survey: Survey) -> None:
+        are_checked = [not lacks_checksums(one.path) for one in archives]
+        self._survey = survey
+        self._all = list(map(_Input, archives, are_checked, keys_of(archives, are_checked)))
+        sound = [one.branch for one in self._all if one.is_checked and one.is_whole]
+        # The others can add only readings, which their MACs have checked, or else flipped bits.
+        self._inputs = [
+            one for one in self._all if one.is_checked or not any(its.continues(one.branch) for its in sound)
         ]
-        flights = [[_Flight(*row[1:]) for row in sorted(one["flights"])] for one in self._tables]
-        self._keys = [_keys_of(own, flights) for own in flights]
-        self._branches = list(map(_branch_of, archives, self._tables, flights, self._keys))
-        kept = [
-            [msgspec.msgpack.decode(raw, type=Branch) for (raw,) in one["branches"]] for one in self._tables
-        ]
-        self.tips = tips_of(
-            one for own, some in zip(self._branches, kept, strict=True) for one in some or [own]
-        )
-        copies = defaultdict[FlightKey, list[_Flight]](list)
-        for keys, own in zip(self._keys, flights, strict=True):
-            for key, flight in zip(keys, own, strict=True):
-                copies[key].append(flight)
-        pooled = {key: _one_flight(some) for key, some in copies.items()}
-        self._flights = dict(pooled)
-        for key, from_s, certain_s in overtaken(self.tips):
-            flight = self._flights[key]
-            if (left := Cover(*flight[:3]).doubted_from(from_s, certain_s)) != flight[:3]:
-                self._flights[key] = flight._replace(**left._asdict(), given_up_s=0.0)
-        self.voided = sum(pooled[key] != flight for key, flight in self._flights.items())
-        self.numbers = {key: number for number, key in enumerate(sorted(copies, key=self._place_of))}
+        branches = [branch for one in self._inputs for branch in one.branches]
+        unchecked = [one.branch for one in self._inputs if not one.is_checked]
+        self.tips = tips_of(branches, unchecked)
+        plain, doubted = copies_that_count(branches, self.tips, survey)
+        self._flights = {key: self._one_flight(key, copies) for key, copies in doubted.items()}
+        self.voided = sum(self._one_flight(key, plain[key]) != row for key, row in self._flights.items())
+        self.numbers = {key: number for number, key in enumerate(in_order_flown(self.tips, self._flights))}
+        self.orders = combined(self.tips, self.numbers, survey)
 
-    def _place_of(self, key: FlightKey) -> tuple[float, int, FlightKey]:
-        """An undated flight is a few of a float's steps after the one before, whichever that is."""
-        flight = self._flights[key]
-        return round(flight.at_s, 4), flight.is_undated or flight.at_s != flight.began_s, key
+    def _one_flight(self, key: FlightKey, copies: list[FlightRow]) -> FlightRow:
+        """A backup's copy stands in for one that is lost. `damage` says how far its cover still counts."""
+        if all(one.is_lost for one in copies):
+            copies = [one.branch.rows[one.keys.index(key)] for one in self._inputs if key in one.keys]
+        return one_flight(copies)
 
-    def contents(self, orders: Orders) -> Contents:
-        tables: dict[str, list[Row]] = {
-            table: max((one[table] for one in self._tables), key=lambda rows: (len(rows), rows))
-            for table in ("survey", "start", "depths")
-        }
+    def contents(self) -> Contents:
+        tables = {table: self._declared(table) for table in ("survey", "start", "depths")}
         tables["flights"] = list(self._numbered_flights())
         tables["frontiers"] = sorted(set(self._pooled("frontiers", has_flight=True)))
         tables["damage"], healers = self._damage()
-        tables["batches"] = batches = self._batches()
-        rebuilt = {name: sealed for name, sealed, is_in_doubt, _ in batches if not is_in_doubt}
-        awaiting = sorted(set(self._pooled("awaiting_seal")))
-        tables["awaiting_seal"] = [row for row in awaiting if not rebuilt.get(row[0])]
-        sealed = {reading: str(BatchName.unpack(name)) for name, reading in awaiting if rebuilt.get(name)}
-        missing = {self._due(one, row) for one in (*self.tips, *healers) for row in one.missing}
-        tables["missing"] = sorted((row for row in missing if row[0] not in rebuilt), key=repr)
-        short = {name for one in self.tips for name in one.short}
-        tables["codewords"] = sorted({row for row in self._pooled("codewords") if row[0] in short})
         if len(self.tips) > 1:
             tables["branches"] = [(one.pack(),) for one in self.tips]
         elif self.tips:
             last = self.numbers[self.tips[0].flights[-1]]
             tables["paused"] = [(last, record) for (record,) in self.tips[0].paused]
-        if orders.rosters:
-            tables["rosters"] = [(msgspec.json.encode(in_order(orders.rosters)).decode(),)]
+        if rosters := self.orders.rosters:
+            saved = saves.pooled(one.saves for one in self.tips)
+            tables["rosters"] = [(saves.text_of(in_order(rosters), saved),)]
+        missing = {self._due(one, row) for one in (*self.tips, *healers) for row in one.missing}
+        sealed = self._pool_batches(tables, missing)
+        decoded = self._decode(tables)
 
         def rows_of(table: str, mote: int) -> Iterator[Row]:
-            at = FLIGHT[table]
-            for archive, keys in zip(self._archives, self._keys, strict=True):
-                for row in series.rows_of(archive.tables, table, mote):
-                    if table == "readings" and row[0] in sealed:
-                        yield *row[:STATE], "sealed", sealed[row[0]], self.numbers[keys[row[at]]]
-                    yield *row[:at], self.numbers[keys[row[at]]], *row[at + 1 :]
+            if table == "health":
+                yield from self._reports_of(mote)
+                return
+            for row in self._readings_of(mote, decoded.get(mote, [])):
+                yield row
+                if row[0] in sealed:
+                    yield *row[:STATE], "sealed", sealed[row[0]], row[-1]
 
-        sources = sorted({mote for one in self._archives for mote in one.sources()})
+        sources = sorted({mote for one in self._all for mote in one.archive.sources()}.union(decoded))
         return Contents(tables | self._motes(), sources, rows_of)
 
+    def _declared(self, table: str) -> list[Row]:
+        told = ((one.is_checked, one.tables[table]) for one in self._inputs if one.tables[table])
+        return max(told, key=lambda pair: (pair[0], len(pair[1]), pair[1]), default=(False, []))[1]
+
+    def _series_of(self, one: _Input, table: str, mote: int) -> Iterator[Row]:
+        at = FLIGHT[table]
+        for row in series.rows_of(one.archive.tables, table, mote):
+            yield *row[:at], self.numbers[one.keys[row[at]]], *row[at + 1 :]
+
+    def _readings_of(self, mote: int, decoded: list[Row]) -> list[Row]:
+        """A flipped bit may have got a checksum at an upgrade. Its MAC then tells which copy is true."""
+        rows, values, disputed = list(decoded), dict[str, Row](), set[str]()
+        for is_checked in True, False:
+            sure = {row[0] for row in rows if row[STATE] == "sealed"} if not is_checked else set()
+            for one in (one for one in self._all if one.is_checked == is_checked):
+                known = sure if is_checked or one in self._inputs else {row[0] for row in rows}
+                rows += (row for row in self._series_of(one, "readings", mote) if row[0] not in known)
+        for row in rows:
+            if values.setdefault(row[0], row[:STATE]) != row[:STATE]:
+                disputed.add(row[0])
+        return [row for row in rows if row[0] not in disputed or is_signed(self._survey, row)]
+
+    def _reports_of(self, mote: int) -> Iterator[Row]:
+        told = [(one.is_checked, row) for one in self._inputs for row in self._series_of(one, "health", mote)]
+        checked = {row[1] for is_checked, row in told if is_checked}
+        return (row for is_checked, row in told if is_checked or row[1] not in checked)
+
     def _pooled(self, table: str, has_flight: bool = False) -> Iterator[Row]:
-        for tables, keys in zip(self._tables, self._keys, strict=True):
-            for row in tables[table]:
+        for one in self._inputs:
+            for row in one.tables[table]:
                 if not has_flight:
                     yield row
-                elif row[0] < len(keys):
-                    yield self.numbers[keys[row[0]]], *row[1:]
+                elif row[0] < len(one.keys):
+                    yield self.numbers[one.keys[row[0]]], *row[1:]
 
     def _numbered_flights(self) -> Iterator[Row]:
         before_s = 0.0
         for key, number in self.numbers.items():
             flight = self._flights[key]
-            before_s = nextafter(before_s, inf) if self._place_of(key)[1] else max(flight.at_s, before_s)
-            began_s = key[0] if len(self.tips) > 1 else flight.began_s  # by which the kept branches name it
-            yield number, *flight._replace(at_s=before_s, began_s=began_s)
+            before_s = max(flight.at_s, before_s) if flight.has_its_date else nextafter(before_s, inf)
+            if flight.is_lost and len(self.tips) > 1:  # the kept branches name it by this
+                flight = flight._replace(began_s=key[0], saves=LOST)
+            yield number, *flight._replace(at_s=before_s)
 
     def _since(self, keys: Sequence[FlightKey], flight: int) -> int:
         """The number of the first flight after all of these that were before that one."""
@@ -174,30 +225,51 @@ class _Merge:
         *row, flight = missing
         return *row, None if flight is None else self._since(branch.flights, flight)
 
-    def _batches(self) -> list[Row]:
+    def _pool_batches(self, tables: dict[str, list[Row]], missing: set[Row]) -> dict[str, str]:
+        """Return the readings that one archive had and another knew to have sealed, with their batches."""
+        due = {row[0] for row in missing if row[-1] is not None}
         surest = sorted(self._pooled("batches"), key=lambda row: (row[0], not row[2], row[1]))
-        return list({row[0]: row for row in surest}.values())
+        batches = {name: (name, sealed or int(name in due), *rest) for name, sealed, *rest in surest}
+        tables["batches"] = list(batches.values())
+        rebuilt = {name: sealed for name, sealed, is_in_doubt, _ in batches.values() if not is_in_doubt}
+        awaiting = sorted(set(self._pooled("awaiting_seal")))
+        tables["awaiting_seal"] = [row for row in awaiting if not rebuilt.get(row[0])]
+        tables["missing"] = [row for row in missing if row[0] not in rebuilt]
+        tables["codewords"] = sorted(set(self._pooled("codewords")))
+        return {reading: str(BatchName.unpack(name)) for name, reading in awaiting if rebuilt.get(name)}
+
+    def _decode(self, tables: dict[str, list[Row]]) -> dict[int, list[Row]]:
+        """As the last flight would have. Return the readings by source."""
+        decoded = defaultdict(list)
+        with new_archive(Path(":memory:")) as scratch:
+            for table in _OF_DECODING:
+                scratch.tables.insert(table, tables[table])
+            due = {BatchName.unpack(row[0]) for row in tables["missing"] if row[-1] is not None}
+            Haul(self._survey, scratch).decode_what_is_kept(sorted(due))
+            for table in _OF_DECODING:
+                tables[table] = sorted(scratch.tables.run(select(table)), key=repr)
+            for row in scratch.tables.run(select("readings")):
+                decoded[row[1]].append((*row[:-1], len(self.numbers) - 1))
+            scratch.tables.run("DELETE FROM readings")  # which are of no flight
+        return decoded
 
     def _damage(self) -> tuple[list[Row], list[Branch]]:
         """What no other archive makes good, and the branches that give back lost rows of `missing`."""
         left, healers = set(), []
-        for own, tables in zip(self._branches, self._tables, strict=True):
-            for flight, what, first, last, ids in tables["damage"]:
-                until = (
-                    None if what == "flights" else flight
-                )  # a later one may have voided a lost row's cover
-                then = own._replace(flights=own.flights[:until], steps=own.steps[:until])
+        for one in self._inputs:
+            for flight, what, first, last, ids in one.tables["damage"]:
+                # A later flight may have voided a lost row's cover.
+                then = set(one.keys if what == "flights" else one.keys[:flight])
                 whole = [
-                    other
-                    for other, its in zip(self._branches, self._tables, strict=True)
-                    if set(then.flights) <= set(other.flights)
-                    and not then.beyond(other)
-                    and all(row[1] == STRUCTURE for row in its["damage"])
-                    and all(row[4] for row in sorted(its["flights"])[flight - 1 :][-1:])
+                    other.branch
+                    for other in self._inputs
+                    if other.is_whole
+                    and then.isdisjoint(one.branch.beyond(other.branch))
+                    and all(row.finished for row in other.branch.rows[flight - 1 :][-1:])
                 ]
-                is_healed = bool(whole) if ids is None else ids == self._ids_of(then.flights, first, last)
+                is_healed = whole or (ids is not None and ids == self._ids_of(then, first, last))
                 if what != STRUCTURE and not is_healed:
-                    left.add((self._since(own.flights, flight), what, first, last, ids))
+                    left.add((self._since(one.keys, flight), what, first, last, ids))
                 healers += whole * (what == "missing")
         return sorted(left, key=repr), healers
 
@@ -205,79 +277,38 @@ class _Merge:
         """The sum of those that any archive has from these flights, as `hours` has it."""
         wanted, found = set(flights), set()
         from_s, until_s = first_hour * HOUR_S, (last_hour + 1) * HOUR_S
-        for archive, keys in zip(self._archives, self._keys, strict=True):
-            for mote in archive.sources():
-                for row in zip(
-                    *series.columns_of(archive.tables, "readings", mote, from_s, until_s), strict=True
-                ):
-                    if from_s <= row[2] < until_s and keys[row[-1]] in wanted:
+        for one in self._all:
+            for mote in one.archive.sources():
+                columns = series.columns_of(one.archive.tables, "readings", mote, from_s, until_s)
+                for row in zip(*columns, strict=True):
+                    if from_s <= row[2] < until_s and one.keys[row[-1]] in wanted:
                         found.add(row[0])
         return sum(map(series.digest_of_id, found)) & SUM_MASK
 
     def _motes(self) -> dict[str, list[Row]]:
         """Each as it was last heard, at its place by the branch that flew last."""
-        places = Places()
+        places, path = Places(), self._all[-1].archive.path
         for tip in self.tips:
-            places = add_layout(places, Places(tip.positions_m, tip.geography), self._archives[-1].path, True)
+            places = add_layout(places, Places(tip.positions_m, tip.geography), path, True)
         links: dict[int, tuple[int, list[Row]]] = {}
         heard = []
-        for archive, tables, keys in zip(self._archives, self._tables, self._keys, strict=True):
+        for one in self._inputs:
             told, misdated_s = defaultdict(list), {}
-            for row in sorted(tables["links"]):
+            for row in sorted(one.tables["links"]):
                 told[row[0]].append(row)
-            for mote, report in archive.last_health().items():
-                links[mote] = max(links.get(mote, (-1, [])), (self.numbers[keys[report.flight]], told[mote]))
-                if report.is_dated and self._flights[keys[report.flight]].is_undated:  # by another archive
+            for mote, report in one.archive.last_health().items():
+                key = one.keys[report.flight]
+                links[mote] = max(
+                    links.get(mote, (-1, [])),
+                    (self.numbers[key], told[mote]),
+                    key=lambda pair: (pair[0], len(pair[1]), pair[1]),  # since damage may have taken some
+                )
+                if report.is_dated and self._flights[key].is_undated:  # by another archive
                     misdated_s[mote] = report.heard_s
-            heard += [row for row in tables["motes"] if (row[4] or 0) < misdated_s.get(row[0], inf)]
+            heard += [row for row in one.tables["motes"] if (row[4] or 0) < misdated_s.get(row[0], inf)]
         heard.sort(key=lambda row: (row[0], row[4] or 0, _STATES.index(row[3]), repr(row[5:])))
         positions_m = dict(enumerate(places.positions_m))
         motes = {row[0]: (row[0], *(positions_m.get(row[0]) or (None, None)), *row[3:]) for row in heard}
         geography = [(msgspec.json.encode(places.geography).decode(),)] * (places.geography != UNKNOWN)
         told_links = sorted(row for _, rows in links.values() for row in rows)
         return {"motes": list(motes.values()), "links": told_links, "geography": [*geography]}
-
-
-def _keys_of(own: Sequence[_Flight], every: Iterable[Sequence[_Flight]]) -> list[FlightKey]:
-    """Damage, or an earlier release, may have left a flight no take-off. Another copy may have it."""
-    began_s = [one.began_s for one in own]
-    for other in sorted(every, key=repr) if None in began_s else ():
-        pairs = list(zip(began_s, (one.began_s for one in other), strict=False))
-        if all(mine == theirs or None in (mine, theirs) for mine, theirs in pairs):
-            began_s[: len(pairs)] = [theirs if mine is None else mine for mine, theirs in pairs]
-    keys, seen = [], Counter[float]()
-    for known_s, flight in zip(began_s, own, strict=True):
-        at_s = flight.at_s if known_s is None else known_s
-        keys.append((at_s, seen[at_s]))
-        seen[at_s] += 1
-    return keys
-
-
-def _one_flight(copies: Sequence[_Flight]) -> _Flight:
-    known = [one for one in copies if one.began_s is not None] or copies
-    furthest = max(known, key=lambda one: (one.finished, one.saves, one.at_s))
-    if undated := [one.at_s for one in copies if one.is_undated]:
-        return furthest._replace(**Cover(min(undated))._asdict(), given_up_s=0.0, is_undated=1)
-    landed = [one for one in known if one.finished] or [furthest]
-    return furthest._replace(
-        since_s=max(one.since_s for one in landed),
-        in_round_s=max(one.in_round_s for one in landed),
-        given_up_s=min(one.given_up_s for one in landed),
-    )
-
-
-def _branch_of(
-    archive: Archive, tables: dict[str, list[Row]], flights: list[_Flight], keys: list[FlightKey]
-) -> Branch:
-    rosters, places, paused = archive.rosters(), archive.places(), archive.paused()
-    return Branch(
-        keys,
-        [-1 if one.began_s is None else one.saves + one.finished for one in flights],
-        None if rosters and rosters.is_lost else rosters,
-        {row.mote: row.health.heard_s for row in archive.motes() if row.health},
-        sorted(tables["missing"], key=repr),
-        sorted({row[0] for row in tables["codewords"]}),
-        [(paused,)] if paused else [],
-        list(places.positions_m),
-        places.geography,
-    )

@@ -19,6 +19,7 @@ from frostline.drone.archive.blocks import TIME
 from frostline.drone.archive.queries import KeptSummary, Queries
 from frostline.drone.archive.record import doubted, fingerprint_of
 from frostline.drone.archive.rows import Health, HealthRow, MissingBatch, MoteState
+from frostline.drone.archive.saves import Saver
 from frostline.drone.archive.series import BATCH, SERIES, STATE, Closer, HourCounts, period_of
 from frostline.drone.archive.tables import Row, Tables, into, select
 from frostline.drone.coverage import Cover
@@ -49,6 +50,7 @@ class Archive(Queries):
 
     def __init__(self, path: Path, tables: Tables) -> None:
         super().__init__(path, tables)
+        self._saver = Saver(tables)
         self._flight = -1
         self._has_saved = False
         self._has_new_rosters = False
@@ -77,8 +79,9 @@ class Archive(Queries):
     def keep_rosters(self, rosters: Rosters) -> None:
         """The record is on disk when this returns, or when the `saving` around it ends."""
         with self.saving():
+            text = self._saver.next_text(rosters)
             for table in "rosters", "rosters_copy":
-                self.tables.replace(table, [(msgspec.json.encode(rosters).decode(),)])
+                self.tables.replace(table, [(text,)])
             # By which a merge tells the later of two copies that were made during one flight.
             self._run("UPDATE flights SET saves = saves + 1 WHERE flight = (SELECT max(flight) FROM flights)")
             self._has_new_rosters = True

@@ -1,0 +1,139 @@
+"""Which flights of several archives are the same, and what their copies come to.
+
+A flight is known by its take-off. Where damage has taken that, or no checksum covers it, it is known by its
+health reports, of which no two flights have one in common. A number alone never joins a flight that has
+reports to another, since two teams give the same numbers to different flights.
+"""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from math import inf
+from typing import NamedTuple
+
+from frostline.drone.archive import series
+from frostline.drone.archive.saves import saves_in
+from frostline.drone.archive.tables import checksum, select
+from frostline.drone.archive.updates import Archive
+from frostline.drone.coverage import Cover, date_of
+
+FlightKey = tuple[float, int]  # the drone's clock at the take-off, and how many flights had that before
+LOST = -1  # in place of the saves of a flight whose row damage has taken
+
+
+class FlightRow(NamedTuple):
+    """A row of `flights`, without its number."""
+
+    at_s: float
+    since_s: float
+    in_round_s: int
+    finished: int
+    given_up_s: float
+    began_s: float | None
+    is_undated: int
+    saves: int
+
+    @property
+    def is_lost(self) -> bool:
+        """An earlier release kept no take-off of an undated flight, which comes to the same."""
+        return self.began_s is None or self.saves == LOST
+
+    @property
+    def steps(self) -> int:
+        """How far it had got."""
+        return LOST if self.is_lost else self.saves + self.finished
+
+    @property
+    def has_its_date(self) -> bool:
+        """Or else it is filed just after the flight before, whichever that is."""
+        return not (self.is_lost or self.is_undated) and self.at_s == self.began_s
+
+    def doubted_from(self, from_s: float, certain_since_s: float) -> "FlightRow":
+        left = Cover(*self[:3]).doubted_from(from_s, certain_since_s)
+        return self if left == self[:3] else self._replace(**left._asdict(), given_up_s=0.0)
+
+
+def flight_rows(archive: Archive) -> list[FlightRow]:
+    return [FlightRow(*row[1:]) for row in archive.tables.run(f"{select('flights')} ORDER BY flight")]
+
+
+def one_flight(copies: Sequence[FlightRow]) -> FlightRow:
+    """Of copies that are equally new, the one that claims less has learnt something."""
+    known = [one for one in copies if not one.is_lost] or copies
+    furthest = max(known, key=lambda one: (one.finished, one.saves, one.at_s))
+    furthest = furthest._replace(saves=max(one.saves for one in known))
+    if undated := [one.at_s for one in copies if one.is_undated]:
+        return furthest._replace(**Cover(min(undated))._asdict(), given_up_s=0.0, is_undated=1)
+    landed = [one for one in known if one.finished] or [furthest]
+    return furthest._replace(
+        since_s=max(one.since_s for one in landed),
+        in_round_s=max(one.in_round_s for one in landed),
+        given_up_s=min(one.given_up_s for one in landed),
+    )
+
+
+def keys_of(archives: Sequence[Archive], are_checked: Sequence[bool]) -> list[dict[FlightKey, FlightKey]]:
+    """By archive, in the order of its flights: the key that each has there, and the one it has in all."""
+    rows = list(map(flight_rows, archives))
+    if all(are_checked) and not any(one.is_lost for own in rows for one in own):
+        return [{key: key for key in _own_keys(own, {})} for own in rows]
+    lines = sorted(map(_Line, range(len(rows)), archives, are_checked), key=_Line.order)
+    for place, line in enumerate(lines):
+        line.match([*lines[:place], *lines[place + 1 :]])
+    return [dict(zip(one.own, one.keys, strict=True)) for one in sorted(lines, key=lambda one: one.place)]
+
+
+class _Line:
+    """One archive's flights, as they are matched with others'."""
+
+    def __init__(self, place: int, archive: Archive, is_checked: bool) -> None:
+        self.place = place
+        self._rows, self._is_checked = flight_rows(archive), is_checked
+        self._take_offs_s = {date_of(one.take_off_s) for one in saves_in(archive.tables).values()}
+        self._reports: list[list[int]] = [[] for _ in self._rows]  # their digests
+        first_s: dict[int, float] = {}
+        for mote in archive.sources():
+            for _, flight, heard_s, *told in series.rows_of(archive.tables, "health", mote):
+                self._reports[flight].append(checksum("health", [mote, float(heard_s), told]))
+                first_s[flight] = min(heard_s, first_s.get(flight, inf))
+        self._flight_of = {one: flight for flight, some in enumerate(self._reports) for one in some}
+        self.own = _own_keys(self._rows, first_s)
+        self.keys = list(self.own)
+        self._settled = {flight for flight, one in enumerate(self._rows) if is_checked and not one.is_lost}
+
+    def order(self) -> tuple[bool, int, list[FlightKey]]:
+        return not self._is_checked, sum(one.is_lost for one in self._rows), self.own
+
+    def match(self, others: Sequence["_Line"]) -> None:
+        for find in self._by_reports, self._by_place:
+            for flight in sorted(set(range(len(self.keys))) - self._settled):
+                taken = {*self.keys[:flight], *self.keys[flight + 1 :]}
+                if found := [key for other in others for key in find(flight, other) if key not in taken]:
+                    self.keys[flight] = found[0]
+                    self._settled.add(flight)
+        self._settled.update(range(len(self.keys)))
+
+    def _by_reports(self, flight: int, other: "_Line") -> Iterator[FlightKey]:
+        shared = Counter(other._flight_of[one] for one in self._reports[flight] if one in other._flight_of)
+        return (other.keys[theirs] for theirs, _ in shared.most_common() if other._is_named(theirs))
+
+    def _by_place(self, flight: int, other: "_Line") -> Iterator[FlightKey]:
+        """One with neither a row nor a report is the other's next, unless their records tell them apart."""
+        before = self.keys[:flight][-1:]
+        if self._reports[flight] or not self._rows[flight].is_lost or not set(before) <= set(other.keys):
+            return
+        theirs = other.keys.index(before[0]) + 1 if before else 0
+        strange_s = other._take_offs_s - self._take_offs_s if self._take_offs_s else set()
+        if other._is_named(theirs) and date_of(other.keys[theirs][0]) not in strange_s:
+            yield other.keys[theirs]
+
+    def _is_named(self, flight: int) -> bool:
+        return flight in self._settled or (flight < len(self._rows) and not self._rows[flight].is_lost)
+
+
+def _own_keys(rows: Sequence[FlightRow], first_reports_s: dict[int, float]) -> list[FlightKey]:
+    keys, seen = [], Counter[float]()
+    for flight, row in enumerate(rows):
+        at_s = float(first_reports_s.get(flight, row.at_s) if row.began_s is None else row.began_s)
+        keys.append((at_s, seen[at_s]))
+        seen[at_s] += 1
+    return keys
