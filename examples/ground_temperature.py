@@ -1,6 +1,6 @@
 """Ground temperatures through a live mesh and a landslide, and out as files for the `tsp` package.
 
-    python examples/ground_temperature.py temperatures.csv runs/ground --hours 72
+    python examples/ground_temperature.py temperatures.csv runs/ground --hours 72 --zone UTC-9
 
 The CSV has an ISO 8601 `timestamp`, then a column of °C for each depth, headed by that depth in metres. Every
 sixth mote stands on a borehole, and replays a stretch of it, one row each survey hour.
@@ -11,7 +11,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-from frostline.inputs.loggers.profiles import read_profiles
+from frostline.inputs.loggers.profiles import Told, read_profiles
+from frostline.inputs.loggers.zones import zone_named
 from frostline.testbed.live import LiveMesh
 
 MOTES_A_BOREHOLE = 6
@@ -22,8 +23,8 @@ def frostline(*arguments: str | Path) -> None:
     subprocess.run([sys.executable, "-m", "frostline", *arguments], check=True)
 
 
-def survey(temperatures: Path, run: Path, hours: int) -> None:
-    probe, payloads = read_profiles(temperatures)
+def survey(temperatures: Path, run: Path, hours: int, zone: str = "") -> None:
+    probe, payloads = read_profiles(temperatures, told=Told(zone_named(zone)))
     stretches = [payloads[start : start + hours] for start in range(0, len(payloads) - hours + 1, hours)]
     mesh = LiveMesh(run)
     motes = mesh.up(hour_seconds=2, depths_m=probe.depths_m).motes
@@ -51,4 +52,5 @@ if __name__ == "__main__":
     parser.add_argument("temperatures", type=Path)
     parser.add_argument("run", type=Path, help="a new folder")
     parser.add_argument("--hours", type=int, default=72)
+    parser.add_argument("--zone", default="", help="of the times, if they name none")
     survey(**vars(parser.parse_args()))

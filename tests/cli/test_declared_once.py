@@ -126,10 +126,10 @@ def test_a_real_mote_takes_a_loggers_file_at_the_surveys_depths(tmp_path: Path) 
     with Bench(tmp_path, [*SIX, *DEPTHS]) as bench:
         submit = "sensor", "submit", bench.folder(0), "--csv", path
         bench.start(0)  # alone, so nothing seals
-        path.write_text("time,0,1\n2026-08-01T06:00,1,2\n")
+        path.write_text("time,0,1\n2026-08-01T06:00Z,1,2\n")
         with pytest.raises(UserError, match=r"a column for 1 m, and the survey's depths are 0,0\.5,2"):
             frostline(*submit)
-        path.write_text("time,0,2\n2026-08-01T06:00,1.5,-2\n2026-08-01T09:00+02:00,,-2.25\n")
+        path.write_text("time,0,2\n2026-08-01T06:00Z,1.5,-2\n2026-08-01T09:00+02:00,,-2.25\n")
         done = frostline(*submit, "--timeout", 0)
         assert (done.exit_code, done.stdout) == (1, "mote 0 took every row of logger.csv: 2 pending\n")
         assert re.search(r"at 20\S+ \S+ UTC \(hour", frostline("sensor", "status", bench.folder(0)).stdout)
@@ -144,7 +144,7 @@ def test_a_real_mote_takes_a_loggers_file_at_the_surveys_depths(tmp_path: Path) 
 
 @pytest.mark.parametrize(("failure", "status"), [(NotAccepted, 1), (NoReply, 3), (KeyboardInterrupt, 3)])
 def test_a_file_that_is_broken_off_says_where_to_go_on(tmp_path: Path, monkeypatch, failure, status) -> None:
-    (tmp_path / "logger.csv").write_text("time,0\n2026-08-01T06:00,1\n2026-08-01T07:00,2\n")
+    (tmp_path / "logger.csv").write_text("time,0\n2026-08-01T06:00Z,1\n2026-08-01T07:00Z,2\n")
 
     def take_only_the_first(_: Sensor, payload: bytes, _timeout_s: float, **_options: object) -> str:
         if ProbeLayout([0]).unpack(payload).time != START:
@@ -160,7 +160,7 @@ def test_a_file_that_is_broken_off_says_where_to_go_on(tmp_path: Path, monkeypat
 
 @pytest.mark.parametrize("failure", [live.NotAccepted(0, "no"), KeyboardInterrupt()], ids=["no", "Ctrl-C"])
 def test_so_does_one_for_a_live_mesh(tmp_path: Path, monkeypatch, failure) -> None:
-    (tmp_path / "logger.csv").write_text("time,0\n2026-08-01T06:00,1\n2026-08-01T07:00,2\n")
+    (tmp_path / "logger.csv").write_text("time,0\n2026-08-01T06:00Z,1\n2026-08-01T07:00Z,2\n")
 
     def take_only_the_first(
         _: live.LiveMesh, _mote: int, payload: bytes, _limit_s: float, **_options: object

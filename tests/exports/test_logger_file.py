@@ -12,6 +12,7 @@ from frostline.csv_files import write_rows
 from frostline.errors import UserError
 from frostline.formats.dates import checked_start
 from frostline.formats.probe import ProbeLayout
+from frostline.inputs.loggers.profiles import Told
 
 PROBE = ProbeLayout([0])
 TIMES = [datetime(2026, 1, 1, tzinfo=UTC) + timedelta(hours=hour) for hour in range(20)]
@@ -72,14 +73,16 @@ def test_a_time_that_would_be_misread_is_refused(tmp_path: Path, rest: str) -> N
 )
 def test_the_usual_forms_of_a_time_are_read(tmp_path: Path, time: str) -> None:
     write_rows(tmp_path / "logger.csv", "time,0", [(time, 1)])
-    ids = LoggerFile(tmp_path / "logger.csv", [0]).submit(lambda payload: str(PROBE.unpack(payload).time))
+    ids = LoggerFile(tmp_path / "logger.csv", [0], Told(UTC)).submit(
+        lambda payload: str(PROBE.unpack(payload).time)
+    )
     assert ids == ["2026-08-01 06:30:00+00:00"]
 
 
 @pytest.mark.parametrize("heading", ["TIMESTAMP", "time_utc", "Date Time GMT+00:00", "Zeit (UTC)", "t", ""])
-def test_other_headings_leave_them_in_utc(tmp_path: Path, heading: str) -> None:
+def test_other_headings_agree_with_utc(tmp_path: Path, heading: str) -> None:
     write_rows(path := tmp_path / "logger.csv", f"{heading},0", [("2026-08-01T06:30", 1)])
-    assert LoggerFile(path, [0]).submit(lambda one: f"{PROBE.unpack(one).time:%H}") == ["06"]
+    assert LoggerFile(path, [0], Told(UTC)).submit(lambda one: f"{PROBE.unpack(one).time:%H}") == ["06"]
 
 
 @pytest.mark.parametrize("day", ["Sat Aug 1", "Sa 1.8.", "day 1"])

@@ -152,16 +152,18 @@ def test_nor_are_sorted_waypoints_that_have_all_lost_theirs(tmp_path: Path) -> N
         load_layout(path)
 
 
-def test_a_scenarios_table_needs_no_last_line_break(tmp_path: Path, caplog) -> None:
+def test_a_scenarios_table_needs_a_last_line_break_only_if_it_may_be_cut(tmp_path: Path) -> None:
     (path := tmp_path / "s.toml").write_text(
         'name = "a"\nseed = 1\nhours = 3\nreadings_per_hour = 1\nquorum = 2\nholders = 2\n'
         '[basin]\nlayout = "site.csv"\n[radio]\nneighbours = 2\nloss = 0.1\n'
     )
-    (tmp_path / "site.csv").write_text("id,x,y\n0,0,0\n1,0,20\n2,20,0\n3,20,20")
-    assert load_scenario(path).basin.positions_m[3] == (20, 20)
-    (tmp_path / "site.csv").write_text("lon,lat\n10,46\n10,46.001\n10.001,46\n10.001,46.0")
+    text = "lon,lat\n10,46.000\n10,46.001\n10.001,46.000\n10.001,46.001"
+    (tmp_path / "site.csv").write_text(text)
     assert len(load_scenario(path).basin.positions_m) == 4
-    assert "may be cut. Its last `lat` is taken as '46.0'" in caplog.text
+    for cut in text[:-2], "id,x,y\n0,0,0\n1,0,20\n2,20,0\n3,20,2":
+        (tmp_path / "site.csv").write_text(cut)
+        with pytest.raises(UserError, match="line 5: it has no line break"):
+            load_scenario(path)
 
 
 @pytest.mark.parametrize("third", ['"', "dry"])

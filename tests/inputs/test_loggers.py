@@ -15,6 +15,7 @@ from frostline.inputs.loggers.profiles import UNTOLD, Told, read_logged
 from frostline.inputs.loggers.zones import zone_named
 
 PROBE = ProbeLayout([0, 0.25, 1.5])
+IN_UTC = Told(zone_named("UTC"))
 ALASKA = Told(zone_named("UTC-9"), depths=PROBE.depths_m)
 TRUE = [("2025-11-23 21:00", 2.5, -0.125, -4.0), ("2025-11-23 22:00", 1.75, None, -4.25)]
 CLEAN = "time,0,0.25,1.5\n2025-11-23T21:00,2.5,-0.125,-4\n2025-11-23T22:00,1.75,,-4.25\n"
@@ -85,15 +86,15 @@ MAKES = {
         ",,,,,,Version Number: 1\n",
         ALASKA,
     ),
-    "GTN-P, a row for each depth": (LONG, Told()),
+    "GTN-P, a row for each depth": (LONG, IN_UTC),
     "tsp, a row for each depth": (
         "#tsp_version=1.0\ntimestamp,Depth (cm),temperature (°F)\n2025-11-23T12:00-09:00,0,36.5\n"
         "2025-11-23T12:00-09:00,25,31.775\n2025-11-23T12:00-09:00,150,24.8\n"
         "2025-11-23T13:00-09:00,150,24.35\n2025-11-23T13:00-09:00,0,35.15\n",
         Told(),
     ),
-    "GTN-P": (CLEAN.replace("time", "Date/Depth").replace("T2", " 2").replace(",,", ",-999,"), Told()),
-    "PERMOS": (CLEAN.replace("T2", " 2").replace(",,", ",NA,"), Told()),
+    "GTN-P": (CLEAN.replace("time", "Date/Depth").replace("T2", " 2").replace(",,", ",-999,"), IN_UTC),
+    "PERMOS": (CLEAN.replace("T2", " 2").replace(",,", ",NA,"), IN_UTC),
     "tsp, and an export": (
         "# indexing_variable=depth\n# site_id=a-CST\n# times_in_doubt=2025-11-23T21:00:00Z\n#\n"
         + CLEAN.replace("time", "timestamp").replace(":00,", ":00:00Z,"),
@@ -159,22 +160,22 @@ def test_one_message_names_all_that_a_file_leaves_open(tmp_path: Path, make: str
 )
 def test_a_typed_file_gives_the_same_as_a_clean_one(tmp_path: Path, old: str, new: str) -> None:
     text = CLEAN.replace(old, new)
-    assert read(tmp_path, re.sub(r"(23/11/2025, \d+:00)", r'"\1"', text)) == TRUE
+    assert read(tmp_path, re.sub(r"(23/11/2025, \d+:00)", r'"\1"', text), IN_UTC) == TRUE
 
 
 @pytest.mark.parametrize(
     ("header", "value", "told", "true_c"),
     [
         ("time,0 m (°F)", 23, None, -5),
-        ("time,T_0m_F", 23, None, -5),
+        ("time,T_0m_F", 23, "F", -5),
         ("time,0\n,degF", 23, None, -5),
-        ("Temperatures in Fahrenheit\ntime,0", 23, None, -5),
-        ("Unit: F\ntime,0", 23, None, -5),
+        ("Temperatures in Fahrenheit\ntime,0", 23, "F", -5),
+        ("Unit: F\ntime,0", 23, "F", -5),
         ("time,0", 23, "F", -5),
         ("time,0 [K]", 268.15, None, -5),
         ("time,0\n,K", 268.15, None, -5),
         ("time,0", 268.15, "K", -5),
-        ("time,0\n# values in F", 23, None, -5),
+        ("time,0\n# values in F", 23, "F", -5),
         *(
             (f"{site}\ntime,0", 23, None, 23)
             for site in ("Site F", "BH_F_2", "Hole (F)", "Drilled in F block")
@@ -204,11 +205,11 @@ def at_two(folder: Path, above: str, zone: str | None = None) -> str:
         ("local time (UTC \N{MINUS SIGN}9)", "23:00"),
         ("time (-0030)", "14:30"),
         ("time UTC+5:45", "08:15"),
-        ("time (yyyy-mm-dd hh:mm)", "14:00"),
+        ("time (yyyy-mm-dd hh:mm UTC)", "14:00"),
         ("# All times are in UTC+3\ntime", "11:00"),
         ("Time zone,Asia/Yakutsk\ntime", "05:00"),
         ("Borehole 7, times in GMT-9\ntime", "23:00"),
-        ("Time series of borehole 7\ntime", "14:00"),
+        ("Time series of borehole 7\ntime UTC", "14:00"),
     ],
 )
 def test_a_zone_that_is_named_is_heeded(tmp_path: Path, above: str, utc: str) -> None:
@@ -289,12 +290,14 @@ def test_an_hour_that_it_does_not_tell_or_that_never_was_is_refused(tmp_path, ti
 def test_any_row_may_show_the_order_of_a_date(tmp_path: Path) -> None:
     text = "time,0\n08/01/2026 12:30 AM,1\n"
     with pytest.raises(UserError, match="give --dates dmy for 8 January 2026 or mdy for 1 August 2026"):
-        read(tmp_path, text, Told(), [0])
-    assert read(tmp_path, text, Told(dates="dmy"), [0]) == [("2026-01-08 00:30", 1)]
-    assert read(tmp_path, "time,0\n8 Jan 2026,1\n", Told(dates="mdy"), [0]) == [("2026-01-08 00:00", 1)]
+        read(tmp_path, text, IN_UTC, [0])
+    assert read(tmp_path, text, IN_UTC._replace(dates="dmy"), [0]) == [("2026-01-08 00:30", 1)]
+    assert read(tmp_path, "time,0\n8 Jan 2026,1\n", IN_UTC._replace(dates="mdy"), [0]) == [
+        ("2026-01-08 00:00", 1)
+    ]
     with pytest.raises(UserError, match="08/13/2026 is no date in the order dmy"):
-        read(tmp_path, text + "08/13/2026,2\n", Told(dates="dmy"), [0])
-    assert read(tmp_path, text + "08/13/2026 24:00,2\n", Told(), [0]) == [
+        read(tmp_path, text + "08/13/2026,2\n", IN_UTC._replace(dates="dmy"), [0])
+    assert read(tmp_path, text + "08/13/2026 24:00,2\n", IN_UTC, [0]) == [
         ("2026-08-01 00:30", 1),
         ("2026-08-14 00:00", 2),
     ]
@@ -330,7 +333,7 @@ def test_any_row_may_show_the_order_of_a_date(tmp_path: Path) -> None:
 )
 def test_what_could_be_misread_is_refused_with_its_cause(tmp_path: Path, text, cause: str) -> None:
     with pytest.raises(UserError, match=cause):
-        read(tmp_path, text)
+        read(tmp_path, text, IN_UTC)
 
 
 @pytest.mark.filterwarnings("ignore")

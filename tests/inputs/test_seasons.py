@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from frostline.cli import logger_file
+from frostline.cli import logger_file, logger_follow
 from frostline.device.sensor import NotAccepted, Sensor
 from frostline.errors import UserError
 from frostline.formats.probe import ProbeLayout
@@ -193,8 +193,9 @@ def follow(mote: Mote, patch, first: str, *later: str):
 
     patch.setattr(Sensor, "submit", lambda _, *given, **__: mote.fates.clear() or mote._submit(*given))
     patch.setattr(columns, "values_in", count)
-    patch.setattr(logger_file, "time", SimpleNamespace(sleep=change, monotonic=monotonic))
-    return mote.give(first, "--follow").stderr, counts
+    patch.setattr(Sensor, "wait", lambda *_: "sealed")
+    patch.setattr(logger_follow, "time", SimpleNamespace(sleep=change, monotonic=monotonic))
+    return mote.give(first, "--follow", "--zone", "UTC").stderr, counts
 
 
 def test_of_a_long_file_that_grows_little_but_the_new_rows_is_read(mote: Mote, monkeypatch) -> None:

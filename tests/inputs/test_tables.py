@@ -83,18 +83,25 @@ def test_a_file_without_an_end_is_refused() -> None:
 @pytest.mark.parametrize(
     ("read", "text", "told"),
     [
-        (load_layout, "id,x,y\n0,0,0\n1,0,12", "Its last `y` is taken as '12'"),
-        (load_outline, "lon,lat\n10,46\n10.01,46\n10,46.1", "Its last `lat` is taken as '46.1'"),
-        (lambda path: load_route(path, None), "x,y\n0,0\n500,3", "Its last `y` is taken as '3'"),
-        (lambda path: read_links(path, "", 2), "src,dst,delivery\n0,1,0.9", "`delivery` is taken as '0.9'"),
+        (load_layout, "id,x,y\n0,0,0\n1,0,12", "last `y`, '12'"),
+        (load_outline, "lon,lat\n10,46\n10.01,46\n10,46.1", "last `lat`, '46.1'"),
+        (lambda path: load_route(path, None), "x,y\n0,0\n500,3", "last `y`, '3'"),
+        (lambda path: read_links(path, "", 2), "src,dst,delivery\n0,1,0.9", "`delivery`, '0.9'"),
     ],
 )
-def test_a_last_number_that_may_be_cut_is_never_taken_silently(tmp_path, caplog, read, text, told) -> None:
+def test_a_last_number_that_may_be_cut_is_refused(tmp_path, caplog, read, text, told) -> None:
     read(saved(tmp_path, text + "\n"))
     assert not caplog.messages
-    read(saved(tmp_path, text))
-    (message,) = caplog.messages
-    assert "the file may be cut" in message and told in message
+    with pytest.raises(UserError, match=f"the file may be cut.*{told}"):
+        read(saved(tmp_path, text))
+
+
+def test_a_layout_that_is_cut_anywhere_in_its_last_row_moves_no_mote(tmp_path: Path) -> None:
+    text = "name,lon,lat\nA,10.7610,46.8010\nB,10.7625,46.8025\nC,10.7600,46.8031"
+    assert load_layout(saved(tmp_path, text)) == load_layout(saved(tmp_path, text + "\n"))
+    for end in range(text.rindex("\n") + 2, len(text)):
+        with pytest.raises(UserError, match="line 4"):
+            load_layout(saved(tmp_path, text[:end]))
 
 
 def test_the_lines_of_one_cell_do_not_run_together(tmp_path):

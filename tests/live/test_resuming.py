@@ -253,7 +253,7 @@ def test_a_mote_that_is_paused_from_outside_does_not_fail_the_mesh(tmp_path: Pat
 
 
 def test_a_mesh_that_is_down_accepts_no_reading(tmp_path: Path) -> None:
-    (tmp_path / "log.csv").write_text("time,0\n2026-08-01T00:00,1\n")
+    (tmp_path / "log.csv").write_text("time,0\n2026-08-01T00:00Z,1\n")
     with live_mesh(tmp_path) as mesh:
         mesh.down()
         one, file = (

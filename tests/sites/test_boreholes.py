@@ -245,7 +245,7 @@ def test_rival_values_are_all_kept_and_none_is_chosen_until_the_site_file_says_w
 
 def test_rows_that_went_in_with_a_wrong_zone_are_discarded_by_when_they_were_taken(camp):
     file = table("0", {0: 1, 6: 2}).replace("Z", "")
-    camp.submit(0, file, hour=20)
+    camp.submit(0, file, "--zone", "UTC", hour=20)
     camp.site.write_text(
         ONE
         + f'zone = "UTC-9"\n[[borehole.correction]]\nname = "zone"\ndiscard = true\ntaken_until = {iso(21)}'

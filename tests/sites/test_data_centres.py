@@ -51,7 +51,7 @@ def test_tsp_reads_back_the_series(exported, name, reader):
 @pytest.mark.parametrize("name", ["boreholes/Ridge.csv", "gtnp/Ridge.csv"])
 def test_an_export_goes_in_again_as_a_loggers_file(camp, exported, name):
     camp.site.write_text(ONE.replace("mote = 0", "mote = 1"))
-    camp.submit(1, (exported / name).read_text(), hour=26)
+    camp.submit(1, (exported / name).read_text(), *["--zone", "UTC"] * ("gtnp" in name), hour=26)
     camp.fly(27)
     np.testing.assert_array_equal(camp.load().borehole("Ridge"), CORRECTED)
 

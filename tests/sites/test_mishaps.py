@@ -70,7 +70,16 @@ def test_a_declared_error_code_in_fahrenheit_is_no_temperature(camp):
 
 
 @pytest.mark.parametrize(
-    ("declared", "written"), [("mm", "inches"), ("cm", "m"), ("°C", "Deg F"), ("m/s", "km/h"), ("hPa", "kPa")]
+    ("declared", "written"),
+    [
+        ("mm", "inches"),
+        ("cm", "m"),
+        ("°C", "Deg F"),
+        ("m/s", "km/h"),
+        ("hPa", "kPa"),
+        ("mm", "arb"),
+        ("kPa", "ftH2O"),
+    ],
 )
 def test_a_sensors_file_in_another_unit_is_refused(camp, declared, written):
     for heading, text in ("W", toa5(written)), (f"W ({written})", table(f"W ({written})", {0: 0.5})):
@@ -82,7 +91,7 @@ def test_a_sensors_file_in_another_unit_is_refused(camp, declared, written):
 
 @pytest.mark.parametrize(
     ("declared", "written"),
-    [("mm", "millimeters"), ("°C", "Deg C"), ("hPa", "mbar"), ("mm", ""), ("mm", "arb")],
+    [("mm", "millimeters"), ("°C", "Deg C"), ("hPa", "mbar"), ("mm", "")],
 )
 def test_a_sensors_unit_may_be_spelt_otherwise(camp, declared, written):
     camp.site.write_text(CRACK.replace("UNIT", declared).replace("HEADING", "W"))

@@ -231,6 +231,13 @@ def _submit_profiles(
     mesh: LiveMesh, mote: int, path: str, timeout_s: float | None, as_json: bool, of_csv: dict[str, Any]
 ) -> None:
     from frostline.cli.logger_file import Source
+    from frostline.cli.logger_follow import Follower
+    from frostline.formats.reading import TICK_S, tick_of
+    from frostline.formats.survey import HOUR_S
+
+    def stamp_s() -> float | None:
+        start_s = mesh.survey().start_unix_s
+        return start_s + TICK_S * tick_of(mesh.status().hour * HOUR_S) if start_s else None
 
     def wait(reading_id: str, left_s: float) -> str:
         try:
@@ -241,15 +248,19 @@ def _submit_profiles(
 
     file = logger_file(path, mesh.survey().depths_m, (str(mesh.run.resolve()), mote), of_csv)
     failures = NotAccepted, MeshIsDown
-    source = Source(mote, lambda payload, left_s: mesh.submit(mote, payload, left_s).id, wait, failures)
+    source = Source(
+        mote, lambda payload, left_s: mesh.submit(mote, payload, left_s).id, wait, failures, stamp_s=stamp_s
+    )
+    follower = Follower(file, source, as_json) if of_csv["follow"] else None
+    describe = follower.describe if follower else file.describe_taken
     try:
-        if of_csv["follow"]:
-            file.follow(source, as_json)
+        if follower:
+            follower.run()
         states = file.upload(source, timeout_s)
     except failures as error:
-        raise click.ClickException(f"{error}; {file.describe_taken()}") from error
+        raise click.ClickException(f"{error}; {describe()}") from error
     except KeyboardInterrupt as error:
-        raise click.ClickException(f"interrupted; {file.describe_taken()}") from error
+        raise click.ClickException(f"interrupted; {describe()}") from error
     readings = list(map(mesh.reading, file.ids)) if as_json else []
     print_result({"readings": readings}, [file.describe(mote, states)], as_json)
     if file.is_cut or (timeout_s is not None and set(states) != {"sealed"}):

@@ -1,27 +1,31 @@
 """`--csv`: a logger's file as a reading for each new row, for a live mesh's mote or a real one."""
 
+import signal
+import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
-from contextlib import suppress
-from datetime import UTC
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from datetime import UTC, datetime
 from pathlib import Path
-from typing import NamedTuple, NoReturn
+from typing import NamedTuple
 
 import click
 
-from frostline.cli.options import limit_s, print_result
+from frostline.cli.options import limit_s
 from frostline.cli.progress import status_line
 from frostline.errors import UserError
+from frostline.inputs.loggers.cuts import name_lines
 from frostline.inputs.loggers.profiles import UNTOLD, Logged, LoggedRow, Told, read_logged
-from frostline.inputs.loggers.table import excerpts, lines_in
+from frostline.inputs.loggers.table import lines_in
 from frostline.inputs.loggers.taken import Taken
 
-_LOOK_EVERY_S = 0.5  # at a file that is followed, or a mote that is down
+_LOOK_EVERY_S = 0.5  # at a mote that is waited for
 _OFFER_EVERY_S = 30.0  # at least, while a mote has no room
 _TELL_EVERY_S = 60.0  # of a wait, where no terminal shows the progress
 _DRAW_EVERY_ROWS = 50
-_FAULTS_NAMED = 5
+_FAULTS_NAMED = 5  # with their causes
+_LAG_S_MAX = 600  # of a mote's clock, that is waited out
 _KEEP_FLYING = "keep flying meanwhile: a row is kept for the survey's window after its mote took it"
 
 
@@ -32,11 +36,81 @@ class Source(NamedTuple):
     submit: Callable[[bytes, float], str]
     wait: Callable[[str, float], str]  # for a reading's fate
     failures: tuple[type[Exception], ...]  # of those two, which may pass
+    submit_last: Callable[[bytes, float], str] | None = None  # if a refusal of `submit` is not counted
+    stamp_s: Callable[[], float | None] = lambda: None  # that a reading would get now, since 1970
+    require_the_same: Callable[[], None] = lambda: None  # mote as at first
+
+
+def tell(words: str) -> None:
+    if words:
+        click.echo(f"frostline: {words}", err=True)
+
+
+class Offers:
+    """A mote counts no refusal of a row that will be offered again. So one who gives up must tell it."""
+
+    def __init__(self, source: Source, taken: Taken) -> None:
+        self._source, self._taken = source, taken
+        self.failure: Exception | None = None  # of the last offer
+        self._told_s: float | None = None
+        self._was_full = False
+
+    @property
+    def is_full(self) -> bool:
+        return "no room" in str(self.failure)
+
+    def offer(self, payload: bytes, timeout_s: float) -> None:
+        try:
+            self._taken.add(payload, self._source.submit(payload, timeout_s))
+        except self._source.failures as error:
+            self.failure = error
+            raise
+        self.failure = None
+
+    @contextmanager
+    def counting_a_last_refusal(self, due: Callable[[], Iterable[bytes]]) -> Iterator[None]:
+        """However this is left while the mote refuses, what is `due` is offered until it refuses for good."""
+        is_main = threading.current_thread() is threading.main_thread()
+        stops = [one for one in (signal.SIGTERM, signal.SIGHUP) if signal.getsignal(one) == signal.SIG_DFL]
+        for one in stops * is_main:
+            signal.signal(one, _stop)
+        try:
+            yield
+        except BaseException as error:
+            if (submit := self._source.submit_last) and (self.is_full or "refused" in str(self.failure)):
+                with suppress(UserError, *self._source.failures):
+                    for payload in due():
+                        if not self._taken.get(payload):
+                            self._taken.add(payload, submit(payload, 0))
+            if isinstance(error, _Stopped):
+                signal.raise_signal(error.args[0])
+            raise
+        finally:
+            for one in stops * is_main:
+                signal.signal(one, signal.SIG_DFL)
+
+    def tell_of_a_wait(self, progress: str) -> None:
+        if self._told_s is None or time.monotonic() > self._told_s + _TELL_EVERY_S:
+            self._told_s = time.monotonic()
+            tell(f"{progress}, and waits: {self.failure}")
+        if self.is_full and not self._was_full:
+            self._was_full = True
+            tell(_KEEP_FLYING)
+
+
+class _Stopped(BaseException):
+    """By the signal that is its argument, which ends the process when it comes again."""
+
+
+def _stop(number: int, _frame: object) -> None:
+    signal.signal(number, signal.SIG_DFL)
+    raise _Stopped(number)
 
 
 class LoggerFile:
     """The whole file is checked before any row is offered. `depths_m` are the survey's, if it has any.
-    A site file has its own way to `read` it.
+    A site file has its own way to `read` it, and may have corrections for what was `taken_until` some times,
+    with whether each discards. `note` is for a file that is followed.
 
     Rows are offered from the earliest on, whatever their order, so that one time tells which are left.
     """
@@ -50,15 +124,14 @@ class LoggerFile:
         skip_bad_rows: bool = False,
         follow: bool = False,
         read: Callable[[Path, list[str]], Logged] | None = None,
+        again: bool = False,
+        taken_until: Iterable[tuple[float, bool]] = (),
+        note: Path | None = None,
     ) -> None:
-        self._path, self._follows = path, follow
+        self.path, self.note, self._taken_until = path, note, sorted(taken_until)
         self._read = read or (lambda path, lines: read_logged(path, depths_m, told, lines))
-        self._taken = taken or Taken()
-        self._said: set[str] = set()
+        self.taken = taken or Taken()
         self._new = 0
-        self._has_waited = False
-        self._told_s = -_TELL_EVERY_S
-        self._version = self._version_now()
         self._lines = lines_in(path)
         self._logged = self._read(path, self._lines)
         if (faults := self._logged.faults) and not skip_bad_rows:
@@ -67,7 +140,13 @@ class LoggerFile:
             raise UserError(f"{faults[0]}{others}{rest}")
         if not follow:
             self._logged.require_rows(path)
-        self._tell_of_the_file()
+            self._tell_of_the_file()
+        if again:
+            self.taken.withdraw(self._payloads())
+        self._is_again = again
+
+    def read(self, path: Path, lines: list[str]) -> Logged:
+        return self._logged if lines == self._lines else self._read(path, lines)
 
     @property
     def is_cut(self) -> bool:
@@ -80,17 +159,21 @@ class LoggerFile:
 
     def submit(self, submit_one: Callable[[bytes], str]) -> list[str]:
         """Returns each reading's id. If a row is not accepted, `describe_taken` says how far it got."""
+        self._give(lambda payload: self.taken.add(payload, submit_one(payload)))
+        return self.ids
+
+    def _give(self, offer: Callable[[bytes], None]) -> None:
         for row in self._due():
             if lacking := self._lacking(row):  # a file may have a row twice
                 for payload in lacking:
-                    self._taken.add(payload, submit_one(payload))
+                    offer(payload)
                 self._new += 1
-        return self.ids
 
     def upload(self, source: Source, timeout_s: float | None) -> list[str]:
         """Waits for room, and with a `timeout_s` for the seals too. Returns each reading's state."""
         give_up_s = time.monotonic() + limit_s(timeout_s)
-        self._taken.check(self._payloads(), lambda one: source.wait(one, 0))
+        self.taken.check(self._payloads(), lambda one: source.wait(one, 0))
+        self.await_corrections(source, give_up_s)
         self._offer(source, give_up_s)
         if timeout_s is None:  # the rows are on flash, so a daemon that stops now must not make this fail
             return [state for _, state in self._known()]
@@ -101,37 +184,28 @@ class LoggerFile:
                 for reading, state in self._known()
             ]
 
-    def follow(self, source: Source, as_json: bool) -> NoReturn:
-        self.upload(source, None)
-        while True:
-            if self._new:
-                line = f"mote {source.mote} took {self._new:,} more of the rows of {self._path.name}"
-                print_result({"new": self._new}, [line], as_json)
-                self._new = 0
-            time.sleep(_LOOK_EVERY_S)
-            if self._version != (version := self._version_now()):
-                self._version = version
-                try:
-                    lines = lines_in(self._path)
-                    self._logged, self._lines = self._added_in(lines) or self._read(self._path, lines), lines
-                except UserError as error:
-                    self._tell(f"{error}. It is still followed")
-                    continue
-                self._tell_of_the_file()
-                self._offer(source, limit_s(None))
-
-    def _added_in(self, lines: list[str]) -> Logged | None:
-        """Just the new rows. None if it takes the whole file: that was rewritten, or they need a word."""
-        with suppress(UserError):
-            if both := excerpts(self._lines, lines):
-                old, new = (self._read(self._path, one) for one in both)
-                said = [(one.faults, one.elsewhere, len(one.notes)) for one in (old, new)]
-                if said[0] == said[1] and old.rows and not self._lacking(old.rows[-1]):
-                    known = {row.payload for row in old.rows}
-                    return new._replace(
-                        rows=[row for row in new.rows if row.payload not in known], faults=[], notes=[]
+    def await_corrections(self, source: Source, give_up_s: float, may_refuse: bool = True) -> None:
+        """Until the mote's stamps pass each `taken_until`. It rounds down, and its clock may be slow."""
+        for until_s, discards in self._taken_until:
+            has_told = False
+            while (stamp_s := source.stamp_s()) is not None and stamp_s < until_s:
+                now, until = (f"{datetime.fromtimestamp(one, UTC):%FT%TZ}" for one in (stamp_s, until_s))
+                early = (
+                    f"mote {source.mote} dates readings {now}, and a correction is for all taken until"
+                    f" {until}"
+                )
+                if until_s - stamp_s > _LAG_S_MAX or time.monotonic() >= give_up_s:
+                    words = (
+                        f"{early}, so it withdraws these rows too; mend `taken_until`, or submit them after"
+                        " that"
                     )
-        return None
+                    if discards and may_refuse:
+                        raise UserError(words)
+                    tell(words if discards else f"{early}, so it applies to these rows too")
+                    break
+                tell("" if has_told else f"{early}, so this waits")
+                has_told = True
+                time.sleep(_LOOK_EVERY_S)
 
     def describe_taken(self) -> str:
         if not (due := self._due()):
@@ -143,7 +217,7 @@ class LoggerFile:
         return (
             f"it took {'the first ' if is_in_order else ''}{taken:,} of {len(rows):,} rows, so offer it the"
             f" rest later, from {first.astimezone(UTC):%Y-%m-%d %H:%M:%S} UTC on{as_written}, by running this"
-            " again"
+            f" again{' without --again' * self._is_again}"
         )
 
     def describe(self, mote: int, states: Sequence[str]) -> str:
@@ -152,76 +226,69 @@ class LoggerFile:
         rows, its_own = len(self._logged.rows), " in its deployment" if self._logged.elsewhere else ""
         new = f" ({self._new:,} new)" if self._new < rows else ""
         split = f", {rows:,} rows as {len(states):,} readings" if len(states) > rows else ""
-        return f"mote {mote} took {which} of {self._path.name}{its_own}{new}{split}: {counts}"
+        return f"mote {mote} took {which} of {self.path.name}{its_own}{new}{split}: {counts}"
 
     def _known(self) -> list[tuple[str, str]]:
-        return list(filter(None, map(self._taken.get, self._payloads())))
+        return list(filter(None, map(self.taken.get, self._payloads())))
 
     def _payloads(self) -> list[bytes]:
         return [payload for row in self._logged.rows for payload in row.payloads]
 
     def _lacking(self, row: LoggedRow) -> list[bytes]:
-        return [payload for payload in row.payloads if not self._taken.get(payload)]
+        return [payload for payload in row.payloads if not self.taken.get(payload)]
 
     def _due(self) -> list[LoggedRow]:
         due = (row for row in self._logged.rows if self._lacking(row))
         return sorted(due, key=lambda row: row.time.timestamp())
 
     def _offer(self, source: Source, give_up_s: float) -> None:
-        before, due = self._new, len(self._due())
+        due, offers = len(self._due()), Offers(source, self.taken)
 
-        def submit_one(payload: bytes) -> str:
-            progress = f"mote {source.mote} has taken {self._new - before:,} of {due:,} new rows"
-            if (self._new - before) % _DRAW_EVERY_ROWS == 0:
+        def offer(payload: bytes) -> None:
+            progress = f"mote {source.mote} has taken {self._new:,} of {due:,} new rows"
+            if self._new % _DRAW_EVERY_ROWS == 0:
                 say(progress)
-                if self._new > before:
+                if self._new:
                     self._settle(source)
             while True:
                 try:
-                    return source.submit(payload, give_up_s - time.monotonic())
-                except source.failures as error:
-                    is_full = "no room" in str(error)
-                    if time.monotonic() >= give_up_s or not (is_full or self._follows):
+                    return offers.offer(payload, give_up_s - time.monotonic())
+                except source.failures:
+                    if time.monotonic() >= give_up_s or not offers.is_full:
                         raise
-                    say(f"{progress}, and waits")
-                    self._tell_of_a_wait(f"{progress}, and waits: {error}")
-                    time.sleep(_LOOK_EVERY_S)
-                    if is_full:  # a seal makes room, and to ask for one costs no refusal
-                        self._tell(_KEEP_FLYING)
-                        self._settle(source, min(_OFFER_EVERY_S, give_up_s - time.monotonic()))
+                say(f"{progress}, and waits")
+                offers.tell_of_a_wait(progress)
+                time.sleep(_LOOK_EVERY_S)
+                # A seal makes room, and to ask for one costs no refusal.
+                self._settle(source, min(_OFFER_EVERY_S, give_up_s - time.monotonic()))
 
-        with status_line() as say:
-            self.submit(submit_one)
-        if self._has_waited or self._follows:
-            self._settle(source)
-        self._tell(self._taken.trouble)
+        def rest() -> list[bytes]:
+            return [payload for row in self._due() for payload in row.payloads]
+
+        with status_line() as say, offers.counting_a_last_refusal(rest):
+            for _ in range(2):  # the second time, any that the mote lost meanwhile
+                if lacking := len(self._due()):
+                    self._new = max(due - lacking, 0)
+                    self._give(offer)
+                    self._settle(source)
+        tell(self.taken.trouble)
+        if self._due():
+            raise click.ClickException(
+                f"readings expire or are lost before they seal; {self.describe_taken()}"
+            )
 
     def _settle(self, source: Source, within_s: float = 0) -> None:
-        with suppress(*source.failures):
-            self._taken.settle(source.wait, within_s)
-
-    def _version_now(self) -> object:
-        try:
-            status = self._path.stat()
-        except OSError:
-            return None
-        return status.st_ino, status.st_size, status.st_mtime_ns
+        with suppress(UserError, *source.failures):
+            for _ in self.taken.settled(source.wait, within_s):
+                pass
 
     def _tell_of_the_file(self) -> None:
         faults = [f"{fault}. That row is left out" for fault in self._logged.faults]
-        unsaid = [fault for fault in faults if fault not in self._said]
-        for words in *self._logged.notes, *unsaid[:_FAULTS_NAMED], "" if self._follows else self._logged.cut:
-            self._tell(words)
-        if len(unsaid) > _FAULTS_NAMED:
-            self._tell(f"{self._path}: {len(faults):,} rows are left out in all")
-        self._said.update(faults)
-
-    def _tell(self, words: str) -> None:
-        if words and words not in self._said:
-            self._said.add(words)
-            click.echo(f"frostline: {words}", err=True)
-
-    def _tell_of_a_wait(self, words: str) -> None:
-        if not self._has_waited or time.monotonic() > self._told_s + _TELL_EVERY_S:
-            self._has_waited, self._told_s = True, time.monotonic()
-            click.echo(f"frostline: {words}", err=True)
+        for words in dict.fromkeys([*self._logged.notes, *faults[:_FAULTS_NAMED], self._logged.cut]):
+            tell(words)
+        if others := faults[_FAULTS_NAMED:]:
+            lines = {int(one.removeprefix(f"{self.path}: line ").partition(":")[0]) for one in others}
+            tell(
+                f"{self.path}: {len(faults):,} rows are left out in all; the others are in"
+                f" {name_lines(lines)}"
+            )

@@ -26,7 +26,11 @@ csv_options = all_of(
         "--site", type=Path, metavar="FILE", help="The site file, which says what this mote's logger has."
     ),
     click.option(
-        "--for", "station", metavar="NAME", help="Its borehole, sensor or logger, if the mote has several."
+        "--for",
+        "station",
+        metavar="NAME",
+        multiple=True,
+        help="Its borehole, sensor or logger, if the mote has several.",
     ),
     click.option("--zone", metavar="ZONE", help="Of the file's times, as UTC-9 or America/Anchorage."),
     click.option(
@@ -74,15 +78,23 @@ def logger_file(
     if depths and set(depths) == {None}:
         raise UserError("--depths leaves every column out; give a depth for one at least")
     told = Told(zone, of_csv["dates"], depths, of_csv["unit"])
-    taken = Taken(record_for(*mote), afresh=of_csv["again"])
-    read = None
+    logger = None
     if of_csv["site"]:
         from frostline.sites.logger_rows import SiteLogger
         from frostline.sites.site_file import read_site
 
-        read = SiteLogger(read_site(of_csv["site"]), mote[-1], of_csv["station"], told).read
+        logger = SiteLogger(read_site(of_csv["site"]), mote[-1], of_csv["station"], told)
     return LoggerFile(
-        given_or_shipped(path), depths_m, told, taken, of_csv["skip_bad_rows"], of_csv["follow"], read
+        given_or_shipped(path),
+        depths_m,
+        told,
+        Taken(record_for(*mote)),
+        of_csv["skip_bad_rows"],
+        of_csv["follow"],
+        logger.read if logger else None,
+        of_csv["again"],
+        logger.taken_until() if logger else (),
+        record_for(mote[0], str(Path(path).absolute()), of_csv["station"], kind="followed"),
     )
 
 

@@ -100,17 +100,36 @@ def _submit_profiles(
     client: Sensor, path: str, timeout_s: float | None, as_json: bool, of_csv: dict[str, Any]
 ) -> None:
     from frostline.cli.logger_file import Source
+    from frostline.cli.logger_follow import Follower
+    from frostline.formats.reading import TICK_S, tick_of
+    from frostline.formats.survey import HOUR_S
+
+    def identity(found: dict[str, Any]) -> tuple[Any, ...]:
+        return str(client.socket.resolve()), found.get("survey"), found.get("start_unix_s"), found["mote"]
+
+    def require_the_same() -> None:
+        if identity(client.status(limit_s(timeout_s))) != mote:
+            raise UserError(
+                f"another mote now listens at {client.socket}; if it is to have these rows, run this again"
+            )
+
+    def stamp_s() -> float | None:
+        now = client.status(limit_s(timeout_s))
+        return (
+            now["start_unix_s"] + TICK_S * tick_of(now["hour"] * HOUR_S) if now.get("start_unix_s") else None
+        )
 
     with _asking():
         found = client.status(limit_s(timeout_s))
-    mote = str(client.socket.resolve()), found.get("survey"), found.get("start_unix_s"), found["mote"]
+    mote = identity(found)
     file = logger_file(path, found.get("depths_m", ()), mote, of_csv)  # a daemon of 0.2.0 tells no depths
-    source = Source(
-        found["mote"], partial(client.submit, will_retry=True), client.wait, (NotAccepted, NoReply)
-    )
+    submit, failures = partial(client.submit, will_retry=True), (NotAccepted, NoReply)
+    source = Source(found["mote"], submit, client.wait, failures, client.submit, stamp_s, require_the_same)
+    if of_csv["follow"]:
+        follower = Follower(file, source, as_json)
+        with _asking(lambda: f"; {follower.describe()}"):
+            follower.run()
     with _asking(lambda: f"; {file.describe_taken()}"):
-        if of_csv["follow"]:
-            file.follow(source, as_json)
         states = file.upload(source, timeout_s)
     readings = [{"reading": one, "state": state} for one, state in zip(file.ids, states, strict=True)]
     print_result({"readings": readings}, [file.describe(found["mote"], states)], as_json)

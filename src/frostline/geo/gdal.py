@@ -4,11 +4,14 @@ The two libraries take 140 MB, which a mote's device has no use for, so they are
 """
 
 import json
+import re
+import shutil
 import warnings
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from importlib.util import find_spec
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -26,6 +29,8 @@ _WGS_84 = "OGC:CRS84"  # longitude first
 _GEOJSON_DRIVERS = "GeoJSON", "GeoJSONSeq", "JSONFG"
 _DECIMALS = 9  # of a degree, so 0.1 mm. It removes the noise of a projection there and back
 _GEOPACKAGE_VERSION = "1.2"  # older releases of GDAL, and so of QGIS, warn of a newer one
+# pyogrio takes any path for a URI, in which these begin a file within an archive, or are dropped.
+_OF_A_URI = re.compile(r"[!;?\t\r\n]")
 
 
 class Feature(NamedTuple):
@@ -52,6 +57,36 @@ def is_installed() -> bool:
 
 
 @contextmanager
+def _plainly_named(path: Path) -> Iterator[Path]:
+    """The file, or if need be a link to it. A shapefile's other files get links beside that."""
+    path = path.resolve()
+    if not _OF_A_URI.search(str(path)):
+        yield path
+        return
+    with TemporaryDirectory() as folder:
+        for one in path.parent.iterdir():
+            if one == path or one.name.startswith(f"{path.stem}."):
+                with suppress(FileExistsError):
+                    Path(folder, _OF_A_URI.sub("_", one.name)).symlink_to(one)
+        yield Path(folder, _OF_A_URI.sub("_", path.name))
+
+
+@contextmanager
+def _writing(path: Path) -> Iterator[Path]:
+    """The file, or if need be a copy that then takes its place."""
+    if not _OF_A_URI.search(str(path.resolve())):
+        yield path.resolve()
+        return
+    with TemporaryDirectory() as folder:
+        copy = Path(folder, _OF_A_URI.sub("_", path.name))
+        if path.exists():
+            shutil.copyfile(path, copy)
+        yield copy
+        for one in copy.parent.iterdir():
+            shutil.copyfile(one, path.with_suffix(one.suffix))
+
+
+@contextmanager
 def _reading(path: Path, what: str) -> Iterator[list[str]]:
     """Yields the names of the file's layers that have shapes. `what` is what the file should be."""
     if not is_installed():
@@ -60,9 +95,10 @@ def _reading(path: Path, what: str) -> Iterator[list[str]]:
 
     try:
         with warnings.catch_warnings(action="ignore"):  # such as that heights or measures are dropped
-            names = [name for name, kind in pyogrio.list_layers(path.resolve()) if kind]
+            with _plainly_named(path) as plain:
+                names = [name for name, kind in pyogrio.list_layers(plain) if kind]
             yield ["waypoints"] if path.suffix.lower() == ".gpx" else names  # a track's points are no motes
-    except (RuntimeError, ValueError, shapely.errors.ShapelyError) as error:  # those of both libraries
+    except (OSError, RuntimeError, ValueError, shapely.errors.ShapelyError) as error:
         reason = " ".join(str(error).split(";")[0].split())
         raise UserError(
             f"{path}: not {what}; give a GeoJSON, a GeoPackage or a shapefile with its other files ({reason})"
@@ -95,12 +131,13 @@ def _read_rows(
     """What the layer says of itself, and each shape with its attributes. A shape may be None or empty."""
     import pyogrio
 
-    info = pyogrio.read_info(path.resolve(), layer)
-    source: tuple[Path | bytes, str | int] = path.resolve(), layer
-    key = info["fid_column"]
-    if needs_ids and info["driver"] in _GEOJSON_DRIVERS:
-        source, key = (_with_ids_set_aside(path), 0), None
-    facts, ids, packed, columns = pyogrio.raw.read(*source, force_2d=True, return_fids=True)
+    with _plainly_named(path) as plain:
+        info = pyogrio.read_info(plain, layer)
+        source: tuple[Path | bytes, str | int] = plain, layer
+        key = info["fid_column"]
+        if needs_ids and info["driver"] in _GEOJSON_DRIVERS:
+            source, key = (_with_ids_set_aside(path), 0), None
+        facts, ids, packed, columns = pyogrio.raw.read(*source, force_2d=True, return_fids=True)
     if info["driver"] in _GEOJSON_DRIVERS:
         require_all_read(path, sum(one is not None for one in packed))
     # GDAL does not count a table's key among its fields, though a GIS shows it as one.
@@ -180,15 +217,16 @@ def write_layer(path: Path, layer: str, features: Sequence[Feature]) -> None:
     keys = list(features[0].attributes)
     columns = [np.array([feature.attributes[key] for feature in features]) for key in keys]
     try:
-        pyogrio.raw.write(
-            path,
-            shapely.to_wkb([feature.shape for feature in features]),
-            [column.astype(object) if column.dtype.kind == "U" else column for column in columns],
-            keys,
-            layer=layer,
-            geometry_type=features[0].shape.geom_type,
-            crs="EPSG:4326",
-            dataset_options={"VERSION": _GEOPACKAGE_VERSION} if path.suffix == ".gpkg" else None,
-        )
-    except RuntimeError as error:
+        with _writing(path) as plain:
+            pyogrio.raw.write(
+                plain,
+                shapely.to_wkb([feature.shape for feature in features]),
+                [column.astype(object) if column.dtype.kind == "U" else column for column in columns],
+                keys,
+                layer=layer,
+                geometry_type=features[0].shape.geom_type,
+                crs="EPSG:4326",
+                dataset_options={"VERSION": _GEOPACKAGE_VERSION} if path.suffix == ".gpkg" else None,
+            )
+    except (OSError, RuntimeError) as error:
         raise UserError(f"cannot write {path}: {error}; make room, or use another folder") from error

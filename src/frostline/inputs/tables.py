@@ -87,12 +87,15 @@ def mote_id(value: str | int, motes: int, where: str) -> int:
 class Row:
     """One line of a file, whose cells are checked as they are taken.
 
-    `grouping` is the mark that may set off thousands in this table.
+    `grouping` is the mark that may set off thousands in this table. `cut` is a column whose cell may be cut.
     """
 
-    __slots__ = "_grouping", "cells", "where"
+    __slots__ = "_cut", "_grouping", "cells", "where"
 
-    def __init__(self, cells: dict[str, str], where: str, grouping: str = ",") -> None:
+    def __init__(
+        self, cells: dict[str, str], where: str, grouping: str = ",", cut: str | None = None
+    ) -> None:
+        self._cut = cut
         self.cells = cells
         self.where = where
         self._grouping = grouping
@@ -102,9 +105,11 @@ class Row:
         return from_text(self.cells.get(column, "").strip())
 
     def mote(self, column: str, motes: int) -> int:
+        self._require_whole(column)
         return mote_id(self.cells[column], motes, f"{self.where}`{column}`: ")
 
     def number(self, column: str, mend: str, fits: Callable[[float], bool] = math.isfinite) -> float:
+        self._require_whole(column)
         number = number_in(cell := self.cells[column])
         if number is None or not fits(number):
             grouped = ", with no separator of thousands" if _IN_GROUPS.fullmatch(cell) else ""
@@ -112,6 +117,14 @@ class Row:
         if (doubt := doubt_of_thousands(cell, number, self._grouping)) and fits(1_000 * number):
             raise UserError(f"{self.where}`{column}` {doubt}")
         return number
+
+    def _require_whole(self, column: str) -> None:
+        if column == self._cut:
+            raise UserError(
+                f"{self.where}it has no line break, so the file may be cut within its last `{column}`,"
+                f" {self.cells[column]!r:.40}; if that is whole, end the line, and if not, copy the file"
+                " again"
+            )
 
 
 def doubt_of_thousands(cell: str, number: float, grouping: str) -> str:
@@ -136,18 +149,34 @@ def read_rows(
     records = records_of(lines, separator, path)
     columns = _columns_in(records, path, header, fits)
     grouping = grouping_mark(records_of(lines, separator, path), separator)
+    earlier: list[str] = []  # the cells of the last column
     for line, cells in records:
         where = f"{path}: line {line}: "
         if len(cells) < len(columns) or any(cells[len(columns) :]):
             raise UserError(f"{where}{len(cells)} values; give one for each of {','.join(columns)}")
         if cells[0].lower().rstrip(":") in _TOTALS:
             raise UserError(f"{where}{cells[0]!r} looks like a row of totals; take it out, or rename it")
-        if line == len(lines) and cells[-1]:
+        is_open = line == len(lines) and len(cells) == len(columns)
+        is_cut = is_open and not _has_all_decimals(cells[-1], earlier)
+        earlier.append(cells[len(columns) - 1])
+        if (
+            is_open
+            and (not is_cut or number_in(cells[-1]) is None or columns[-1] in ("name", "id"))
+            and any(earlier)
+        ):
             _tell_once(
                 f"{where}it has no line break, so the file may be cut. Its last `{columns[-1]}` is taken as"
                 f" {cells[-1][-40:]!r}; if that is whole, end the line, and if not, copy the file again"
             )
-        yield Row(dict(zip(columns, cells, strict=False)), where, grouping)
+        yield Row(dict(zip(columns, cells, strict=False)), where, grouping, columns[-1] if is_cut else None)
+
+
+def _has_all_decimals(cell: str, earlier: Sequence[str]) -> bool:
+    """Then a cut has taken no digit that any earlier row has. Of a whole number, nothing tells."""
+    *others, own = (
+        len(found[1]) if (found := re.search(r"[.,](\d+)$", one)) else 0 for one in (*earlier, cell)
+    )
+    return len(others) > 1 and min(others) > 0 and own >= max(others)
 
 
 def _columns_in(

@@ -136,7 +136,11 @@ def between_deployments(station: Station, due_s: float) -> Iterator[Gap]:
 
 
 def whole_periods(station: Station, series: Series, edges_s: NDArray[np.int64]) -> NDArray[np.bool_]:
-    """By period and channel: whether each slot of the declared interval has a good value (promise 4)."""
+    """By period and channel: whether each slot of the declared interval has a good value (promise 4).
+
+    Times jitter, so a record that lacks may be due on either side of an edge. A period therefore also needs
+    as many values as it has slots, and no gap may begin in it.
+    """
     starts_s, ends_s = edges_s[:-1], edges_s[1:]
     whole = np.zeros((len(starts_s), len(series.channels)), bool)
     moved_to = {
@@ -153,11 +157,14 @@ def whole_periods(station: Station, series: Series, edges_s: NDArray[np.int64]) 
                 )
         firsts, ends = np.searchsorted(times_s, starts_s), np.searchsorted(times_s, ends_s)
         whole[:, column] = (
-            (firsts < ends)
+            (ends - firsts >= np.maximum((ends_s - starts_s) // every_s, 1))
             & (times_s.take(firsts, mode="clip") - starts_s < every_s)
             & (ends_s - times_s[ends - 1] <= every_s)
         )
         periods = np.searchsorted(edges_s, times_s, "right") - 1
         skips = (periods[1:] == periods[:-1]) & (np.diff(times_s) >= _LATE * every_s[periods[1:]])
         whole[periods[1:][skips], column] = False
+        step_s = np.maximum(every_s[periods[1:]], every_s[periods[:-1]])
+        skipped_s = (times_s[:-1] + step_s)[np.diff(times_s) >= _LATE * step_s]
+        whole[np.searchsorted(edges_s, skipped_s, "right") - 1, column] = False
     return whole

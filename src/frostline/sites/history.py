@@ -112,6 +112,8 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
     found = np.concatenate(list(map(holdings.layouts_of, station.motes, each)))
     layouts = {layout: one for one in station.deployments for layout in station.layouts(one)}
     others = np.flatnonzero(~np.isin(found, list(layouts)))
+    disowned = [mote for mote in station.motes if _is_anothers(site, mote, holdings)]
+    others = others[~np.isin(np.array(readings.mote, int)[others], disowned)] if disowned else others
     blocks = [_survey_profiles(site, station, readings, others, holdings.metadata)]
     for layout, one in layouts.items():
         places = np.flatnonzero(found == layout)
@@ -209,6 +211,16 @@ def _survey_profiles(
     return np.array(found, ARRIVAL), np.array(rows, float).reshape(-1, len(station.fields))
 
 
+def _is_anothers(site: Site, mote: int, holdings: Holdings) -> bool:
+    """Whether its records or its name in the survey are of a borehole that the site file denies it.
+
+    Then the file may have the wrong mote, and cannot say whose its profiles at the survey's depths are.
+    """
+    owners = [site.by_layout.get(layout) for layout in np.unique(holdings.layouts_of(mote)).tolist()]
+    owners.append(site.stations.get(holdings.metadata.geography.name_of(mote) or ""))
+    return any(one and one.kind == "borehole" and mote not in one.motes for one in owners)
+
+
 def _as_a_survey_profile(site: Site, reading: Recovered, metadata: SurveyMetadata) -> _Placed | None:
     """It names no borehole, so it counts only where just one deployment has its mote, time and depths."""
     if not (metadata.probe and (profile := _profile_in(reading, metadata))):
@@ -237,7 +249,8 @@ def unread_in(site: Site, holdings: Holdings) -> Iterator[Unread]:
     for mote in holdings.motes:
         owners = list(map(site.by_layout.get, holdings.layouts_of(mote).tolist()))
         counts = Counter(owners)
-        if counts[None] and holdings.metadata.probe:
+        is_open = mote in site.by_mote and _is_anothers(site, mote, holdings)
+        if counts[None] and holdings.metadata.probe and not is_open:
             as_a_profile = partial(_as_a_survey_profile, site) if mote in site.by_mote else _profile_in
             others = compress(holdings.columns_of(mote).rows(), (owner is None for owner in owners))
             counts[None] -= sum(as_a_profile(one, holdings.metadata) is not None for one in others)

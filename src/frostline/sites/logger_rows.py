@@ -11,7 +11,7 @@ import numpy as np
 
 from frostline.errors import UserError
 from frostline.formats.dates import minute_of
-from frostline.inputs.loggers.profiles import Logged, LoggedRow, Told, Values, read_values
+from frostline.inputs.loggers.profiles import Logged, LoggedRow, Told, Values, note_of_rounding, read_values
 from frostline.inputs.loggers.table import lines_in
 from frostline.sites import records
 from frostline.sites.stations import Channel, Deployment, Site, name_channel
@@ -21,26 +21,41 @@ _Option = TypeVar("_Option")
 
 
 class SiteLogger:
-    """Reads the files of one logger. `name` is its own or its station's, where the mote has several."""
+    """Reads the files of one logger. `names` are its own or its station's, where the mote has several."""
 
-    def __init__(self, site: Site, mote: int, name: str | None, told: Told) -> None:
+    def __init__(self, site: Site, mote: int, names: Sequence[str], told: Told) -> None:
         deployed = site.by_mote.get(mote, [])
-        chosen = [(station, one) for station, one in deployed if name in (None, station.name, one.logger)]
+        chosen = [(station, one) for station, one in deployed if {station.name, one.logger} >= set(names)]
         if not chosen:
-            of = f" of {name!r:.70}" if name else ""
+            of = "".join(f" of {name!r:.70}" for name in names)
             raise UserError(
                 f"the site file has no deployment{of} on mote {mote}; add one with `mote = {mote}`"
             )
         stations = list(dict.fromkeys(station for station, _ in chosen))
         self._station, self._deployments, self._told = stations[0], [one for _, one in chosen], told
         if len(stations) > 1:
-            names = " and ".join(one.name for one in stations)
-            raise UserError(f"mote {mote} serves {names:.200}; say with --for which one this file is of")
-        if any(one.meets(other) for one, other in combinations(self._deployments, 2)):
+            served = " and ".join(one.name for one in stations)
+            raise UserError(f"mote {mote} serves {served:.200}; say with --for which one this file is of")
+        loggers = list(dict.fromkeys(one.logger for one in self._deployments))
+        if len(loggers) > 1 and all(loggers):  # each may have run before it went in, or after it came out
             raise UserError(
-                f"mote {mote} has several loggers in {self._station.name} at once; give each deployment a"
+                f"mote {mote} has several loggers in {self._station.name},"
+                f" {' and '.join(map(repr, loggers)):.200};"
+                " name this file's with --for"
+            )
+        if len(loggers) > 1 or any(one.meets(other) for one, other in combinations(self._deployments, 2)):
+            raise UserError(
+                f"mote {mote} has several loggers in {self._station.name}; give each deployment a"
                 " `logger` of its own, and name this file's with --for"
             )
+
+    def taken_until(self) -> list[tuple[float, bool]]:
+        """Of each correction that goes by when a row was taken, with whether it discards."""
+        return [
+            (one.taken_until_s, one.discard)
+            for one in self._station.corrections
+            if one.taken_until_s < np.inf
+        ]
 
     def read(self, path: Path, text: list[str] | None = None) -> Logged:
         """Each row goes by the deployment of its time. One that has no row need not fit the file."""
@@ -53,7 +68,7 @@ class SiteLogger:
             """Once for all the deployments that read it alike."""
             if not (found := next((values for way, values in ways if way == told), None)):
                 ways.append((told, found := read_values(path, told, text)))
-            return found._replace(faults=list(found.faults))
+            return found._replace(faults=list(found.faults), notes=list(found.notes))
 
         for one in self._deployments:
             try:
@@ -107,6 +122,7 @@ class SiteLogger:
             one.columns if isinstance(one.columns, dict) else None,
             "`columns` in the site file",
             {name: field.unit for name, field in self._station.fields.items()},
+            one.trust_units,
         )
         values = read_as(told)
         has_codes = any(field.error_codes for field in self._station.fields.values())
@@ -126,6 +142,9 @@ class SiteLogger:
         """By line. A row that cannot be packed joins the faults."""
         layout, rows = self._station.layouts(one)[0], {}
         its_own = [row for row in values.rows if one.covers(row[0].timestamp())]
+        its_own = [
+            (time, line, self._without_vast_codes(values.channels, cells)) for time, line, cells in its_own
+        ]
         for first in range(0, len(its_own), _ROWS_AT_ONCE):
             some = its_own[first : first + _ROWS_AT_ONCE]
             bodies = self._bodies_at_once(one, values.channels, [cells for _, _, cells in some])
@@ -136,7 +155,22 @@ class SiteLogger:
                     rows[line] = LoggedRow(time, payload, further)
                 except ValueError as error:
                     values.faults.append(f"{path}: line {line}: {error}; mend it")
+        decimals = records.PROFILE_DECIMALS_MAX if self._station.kind == "borehole" else records.DIGITS_MAX
+        values.notes.extend(note_of_rounding((row for row in its_own if row[1] in rows), decimals))
         return rows
+
+    def _without_vast_codes(self, channels: list[Channel], cells: list[float | None]) -> list[float | None]:
+        """An error code that no record can hold is missing, and costs no other value."""
+        is_a_borehole = self._station.kind == "borehole"
+        limit = records.PROFILE_VALUE_MAX if is_a_borehole else 10**records.DIGITS_MAX
+        return [
+            None
+            if cell
+            and abs(cell) >= limit
+            and (is_a_borehole or cell in self._station.fields[channel].error_codes)
+            else cell
+            for channel, cell in zip(channels, cells, strict=True)
+        ]
 
     def _bodies_at_once(
         self, one: Deployment, channels: list[Channel], rows: list[list[float | None]]

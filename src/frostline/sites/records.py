@@ -22,8 +22,9 @@ from frostline.formats.survey import PAYLOAD_BYTES
 
 PROFILE_DECIMALS_MAX = 6
 PROFILE_VALUE_MAX = 1e9  # with those decimals, a float still holds it exactly
-_DIGITS_MAX = 15  # of a field's value, likewise
-_SCALES = _DIGITS_MAX + 1
+DIGITS_MAX = 15  # of a field's value, likewise
+_ERROR_MAX = 1e-9  # as a part of a field's value. Less is the noise of a program's arithmetic
+_SCALES = DIGITS_MAX + 1
 _CHECK = slice(0, 4)
 _TIME = slice(4, 8)
 _LAST = 8  # the number of the record's last part. If that is 0, the values follow at once
@@ -149,7 +150,12 @@ def pack_fields(values: Sequence[float | None]) -> bytes:
 
 
 def _with_decimals(value: float) -> int:
-    exact = Decimal(f"{round(_within(value, 10**_DIGITS_MAX), _DIGITS_MAX):.{_DIGITS_MAX}g}")
+    exact = Decimal(f"{round(_within(value, 10**DIGITS_MAX), DIGITS_MAX):.{DIGITS_MAX}g}")
+    if abs(float(exact) - value) > _ERROR_MAX * abs(value):
+        raise ValueError(
+            f"{value!r} has more than the {DIGITS_MAX} decimals that a record holds, so it needs a smaller"
+            " unit"
+        )
     decimals = max(-int(exact.as_tuple().exponent), 0)
     return _unsigned(int(exact.scaleb(decimals))) * _SCALES + decimals
 

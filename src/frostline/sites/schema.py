@@ -83,6 +83,7 @@ class InstrumentTable(DeploymentTable, kw_only=True):
     """A [[sensor.deployment]]."""
 
     columns: FieldColumns | None = None
+    trust_units: Switch = False
 
 
 class CorrectionTable(Struct, kw_only=True):

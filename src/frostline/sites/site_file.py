@@ -11,7 +11,6 @@ from pathlib import Path
 
 from frostline.errors import UserError
 from frostline.inputs.loggers.zones import ZONE_EXAMPLES, zone_named
-from frostline.inputs.text import read_text
 from frostline.inputs.toml_tables import convert, read_toml
 from frostline.sites import schema
 from frostline.sites.stations import (
@@ -41,10 +40,7 @@ def find_site(source: Path, archive: Path) -> Path | None:
     folders = [source if source.is_dir() else source.parent, archive.parent]
     for folder in folders + [archive.parent.parent] * (archive.parent.name == DRONE_FOLDER):
         found = folder / SITE_FILE
-        # A scenario may have that name too.
-        if found.is_file() and not re.search(
-            r"^[ \t\[]*basin *[]=.]", read_text(found, errors="replace"), re.M
-        ):
+        if found.is_file() and "basin" not in read_toml(found):  # a scenario may have that name too
             return found
     return None
 
@@ -149,7 +145,16 @@ def _deployment(
     every_s = int(count) * INTERVAL_UNITS_S[interval_unit]
     span = _span(table.start, table.until, where)
     return Deployment(
-        table.mote, *span, every_s, tuple(sorted(channels)), table.logger, columns, zone, table.dates, unit
+        table.mote,
+        *span,
+        every_s,
+        tuple(sorted(channels)),
+        table.logger,
+        columns,
+        zone,
+        table.dates,
+        unit,
+        isinstance(table, schema.InstrumentTable) and table.trust_units,
     )
 
 

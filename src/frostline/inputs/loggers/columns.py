@@ -1,11 +1,12 @@
 """A column: whether its heading says that it holds temperatures, at which depth and in which unit."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from math import isfinite
 from typing import Any, NamedTuple
 
+from frostline.inputs.loggers.units import is_of_a_depth, without_units
 from frostline.inputs.tables import number_in
 
 CONVERTED_DECIMALS = 4
@@ -15,16 +16,10 @@ _COLDEST_F = -88  # so HOBO's -88.88 is a code, as are -99 and -100
 _METRES = {"m": 1, "cm": 0.01, "mm": 0.001, "ft": 0.3048, "feet": 0.3048, "in": 0.0254, "inch": 0.0254}
 _LENGTH = r"(cm|mm|m|ft|feet|inch|in)(?:es)?(?![a-z])"
 _DEPTH = re.compile(rf"(?P<number>(?:(?<![a-z_])-)?\d*[.,]?\d+(?:e[-+]\d+)?)[ _(\[]*(?:{_LENGTH})?")
-_LENGTH_ALONE = re.compile(r"(?<![a-z\d])(?<!\d )(cm|centimet|mm|millimet|ft|feet|inch)(?:res?|ers?|es)?\b")
+_LENGTH_ALONE = re.compile(
+    r"(?<![a-z\d])(?<!\d )(cm|centimet|mm|millimet|ft|feet|inch|(?<=[(\[_])in)(?:res?|ers?|es)?\b"
+)
 _DEPTH_WORDS = re.compile(r"(soil|ground|temp(eratures?)?|t[sg]?|[sg]t|depth|[sgdz]$|at|avg|mean|smp)*")
-_DEGREES = (
-    r"(?:[°º˚\ufffd] ?|(?<![a-z])(?:deg(?:rees?)?[ _.]?|o(?-i:(?=[CF]))))([cfk])(?![a-z])"
-    r"|(?:deg(?:rees?)?[ _]?)?(cel[sc]ius|fahrenheit|kelvin)|([℃℉])"
-)
-_UNIT = re.compile(rf"{_DEGREES}|[(\[*]([cfk])\b[)\]]?|(?<=[_ ])(?-i:([CFK]))(?=$|_| [(\[])", re.IGNORECASE)
-_UNIT_IN_A_TITLE = re.compile(  # where a lone letter may be a site's
-    rf"{_DEGREES}|(?<![a-z])(?:units?|temp(?:erature)?s?|values)\W+(?:(?:are|in)\W+)*([cfk])\b", re.IGNORECASE
-)
 _MISSING = re.compile(
     r"|[-–—?*.]+|[-+]?(nan|inf(inity)?)|n\.?/?a\.?|null|none|nil|missing|no ?data|#[a-z/0]+[!?]?|\(?err.*",
     re.IGNORECASE,
@@ -38,10 +33,14 @@ _NO_TEMPERATURE = re.compile(
     r"|\brh\b|%|^dew|lux\b|^intensity|^(pres|cond)\b"
     r"|(?<![a-z])(std?(ev|dev)|std|sd)(?![a-z])"
 )
+# Loggers and people end a row before these if they are empty.
+_OPTIONAL = re.compile(
+    r"^$|^#?hk|note|comment|remark|flag|event|coupler|host conn|^st(opp|art)ed|end of file|^button|batt\b"
+)
 
 
 class Column(NamedTuple):
-    """One that may hold temperatures. Its depth and unit are None if its heading does not say."""
+    """One that may hold temperatures. Its depth and unit are None until they are known."""
 
     place: int
     heading: str
@@ -50,15 +49,18 @@ class Column(NamedTuple):
     field: str = ""  # of another kind of sensor, if it holds that instead
 
 
-def column_headed(place: int, heading: str, below: str, metres: float) -> Column | None:
+def column_headed(place: int, heading: str, below: Sequence[str], metres: float) -> Column | None:
     """None for a counter, a battery or the like. `below` is from any rows of units, and a bare number is so
     many `metres`."""
     if _NO_TEMPERATURE.search(heading.lower()):
         return None
-    words = f"{heading} {below}".strip()
+    words = " ".join([without_units(heading), *filter(is_of_a_depth, below)])
     label = re.search(r"LBL: ([^,)]*(?:,\d+[^,)]*)?)", heading)  # HOBO's
-    depth_m = depth_in(label[1] if label else _UNIT.sub(" ", words), metres)
-    return Column(place, heading, depth_m, next(iter(units_in(words)), None))
+    return Column(place, heading, depth_in(label[1] if label else words, metres), None)
+
+
+def is_optional(heading: str) -> bool:
+    return bool(_OPTIONAL.search(heading.lower()))
 
 
 def depth_in(heading: str, metres: float = 1) -> float | None:
@@ -78,15 +80,6 @@ def metres_of_a_bare_depth(texts: Iterable[str]) -> float:
         if re.search("depth|tiefe|profondeur", text) and (found := _LENGTH_ALONE.search(text)):
             return _METRES[{"centimet": "cm", "millimet": "mm"}.get(found[1], found[1])]
     return 1
-
-
-def units_in(text: str, is_a_title: bool = False) -> list[str]:
-    named = ("".join(groups) for groups in (_UNIT_IN_A_TITLE if is_a_title else _UNIT).findall(text))
-    return [{"℃": "C", "℉": "F"}.get(name, name[0].upper()) for name in named]
-
-
-def without_units(text: str) -> str:
-    return _UNIT.sub(" ", text)
 
 
 def value_in(cell: str) -> float | None:

@@ -4,64 +4,69 @@ import re
 from pathlib import Path
 
 from frostline.errors import UserError
-from frostline.inputs.loggers.columns import is_missing, units_in, value_in
+from frostline.inputs.loggers.columns import depth_in, is_missing, value_in
 from frostline.inputs.loggers.table import Table
+from frostline.inputs.loggers.units import said_of, without_units
 from frostline.inputs.tables import Record, number_in
 
 _DEPTHS_MAX = 200
-_DEPTH = re.compile(r"(depth|tiefe)[ _(\[]*(m|cm|mm|ft)?[)\]]?", re.IGNORECASE)
+_DEPTH = re.compile(r"(depth|tiefe)[ _(\[]*(m|cm|mm|ft|in|inches)?[)\]]?", re.IGNORECASE)
 _TEMPERATURE = re.compile(r"((ground|soil)[ _])?temp|value$", re.IGNORECASE)
 
 
-def widened(table: Table, path: Path) -> Table:
-    """Any other table is given back as it is."""
+def widened(table: Table, path: Path, has_depths: bool) -> Table:
+    """Any other is given back as it is, though it may log the depth of snow. The user `has_depths` for it."""
     depth, value = (
         [place for place, heading in enumerate(table.headings) if is_one(heading)]
         for is_one in (_DEPTH.fullmatch, _TEMPERATURE.match)
     )
-    if not depth:
+    has_own = any(depth_in(without_units(heading)) is not None for heading in table.headings)
+    if not depth or table.is_toa5 or has_own or (has_depths and len(value) != 1):
         return table
     if len(depth) != 1 or len(value) != 1:
         raise UserError(
             f"{path}: beside its column of depths it needs just one `temperature`; mend the header"
         )
     times = table.time_columns
-    rows, unended = _by_time(table, depth[0], value[0], path)
+    rows, unended = _by_time(table, depth[0], value[0])
     depths = sorted({one for _, _, by_depth in rows for one in by_depth})
     if len(depths) > _DEPTHS_MAX:
         raise UserError(f"{path}: over {_DEPTHS_MAX} depths, which is the limit; give one borehole's")
-    units = [" ".join(row[place] for row in (table.headings, *table.below)) for place in (*depth, *value)]
-    table.titles.append(units[0])
-    below = [""] * len(times) + ["".join(f"({unit})" for unit in units_in(units[1]))] * len(depths)
+    table.titles.append(" ".join(row[depth[0]] for row in (table.headings, *table.below)))
+    [said] = said_of([(table.headings[value[0]], table.units[value[0]])])
+    table.titles.extend(f"{heading}, perhaps in {unit}" for unit, heading in said.hints_against("C").items())
     return Table(
         table.titles,
         [
             *(" ".join(row[place] for row in (table.headings, *table.below)) for place in times),
             *map(str, depths),
         ],
-        [below],
-        range(len(times)),
+        [],
+        tuple(range(len(times))),
         (Record(line, [*time, *(by_depth.get(one, "") for one in depths)]) for line, time, by_depth in rows),
         unended,
         [],
+        [[]] * len(times) + [list(said.stated.values())] * len(depths),
+        table.broken,
     )
 
 
 _Profile = tuple[int, tuple[str, ...], dict[float, str]]  # its first line, its time, and a cell by depth
 
 
-def _by_time(table: Table, depth: int, value: int, path: Path) -> tuple[list[_Profile], int]:
+def _by_time(table: Table, depth: int, value: int) -> tuple[list[_Profile], int]:
     """A cell that may be wrong gets a row of its own, with its own line. So does a depth's second value."""
     rows: list[_Profile] = []
     latest: dict[tuple[str, ...], dict[float, str]] = {}
     named, unended = table.of_the_whole, 0
     for line, cells in table.rows:
-        if line == table.unended and len(cells) <= max(depth, value, table.time_columns[-1], *named) + 1:
+        if line == table.unended and len(cells) <= max(depth, value, *table.time_columns, *named) + 1:
             rows.append((unended := line, (), {}))
             continue
         width = len(table.headings)
         if len(cells) < width or any(cells[width:]) or (depth_m := number_in(cells[depth])) is None:
-            raise UserError(f"{path}: line {line}: give a value for each column, and a number for the depth")
+            table.broken[line] = "give a value for each column, and a number for the depth"
+            continue
         time = tuple(cells[place] for place in table.time_columns)
         if value_in(cells[value]) is None and not is_missing(cells[value]):
             rows.append((line, time, {depth_m: cells[value]}))

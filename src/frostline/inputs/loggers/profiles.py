@@ -1,26 +1,48 @@
-"""A logger's rows as values by depth or field, and as profiles at the survey's depths."""
+"""A logger's rows as values by depth or field, and as profiles at the survey's depths.
+
+Each row is given back, or is named as left out. A time, unit or depth that is open is asked for.
+"""
 
 import re
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime, tzinfo
-from functools import cache
+from math import log10
 from pathlib import Path
+from sys import float_info
 from typing import NamedTuple
 
 from frostline.errors import UserError
-from frostline.formats.probe import DEGREES_MAX, DEPTHS_MAX, ProbeLayout, is_error_code, name_depths, probe_at
+from frostline.formats.probe import (
+    DEGREES_MAX,
+    DEPTHS_MAX,
+    STEPS_PER_DEGREE,
+    ProbeLayout,
+    is_error_code,
+    name_depths,
+    probe_at,
+)
 from frostline.inputs.loggers import columns as headed
 from frostline.inputs.loggers.columns import Column
+from frostline.inputs.loggers.cuts import Decimals, name_lines
 from frostline.inputs.loggers.long_form import widened
 from frostline.inputs.loggers.table import HEADER, Table, read_table
-from frostline.inputs.loggers.times import UnclearDates, Written, in_zone, read_times
-from frostline.inputs.loggers.units import other_unit
-from frostline.inputs.loggers.zones import ZONE_EXAMPLES, stated_in
-from frostline.inputs.tables import doubt_of_thousands, number_in
+from frostline.inputs.loggers.time_columns import CLOCK, is_past_midnight, passed_over
+from frostline.inputs.loggers.times import UnclearDates, Written, begins_as_a_date, in_zone, read_times
+from frostline.inputs.loggers.units import (
+    TEMPERATURES,
+    doubt_of_a_field,
+    said_of,
+    temperature_units,
+    unit_spelt,
+    without_units,
+)
+from frostline.inputs.loggers.zones import ZONE_EXAMPLES, abbreviation_against, stated_in
+from frostline.inputs.tables import Record, doubt_of_thousands, number_in
 
 _UNIT_NAMES: dict[str | None, str] = {"C": "°C", "F": "°F", "K": "kelvin"}
 _KELVIN = 200, 340  # of any ground
+_DELTA_TIME = re.compile(r"Delta Time\W*(?![0-5]?\d sec)\d.*")  # GeoPrecision's, of a minute or more
 
 
 class Told(NamedTuple):
@@ -33,6 +55,7 @@ class Told(NamedTuple):
     by_heading: Mapping[str, float | str] | None = None  # or the depth or field of just these columns
     depths_option: str = "--depths"  # what a message calls those
     field_units: Mapping[str, str] | None = None  # that a site file declares
+    trust_units: bool = False  # that the columns are in those, where the file leaves a doubt
 
 
 UNTOLD = Told()
@@ -77,9 +100,11 @@ class Logged(NamedTuple):
             raise UserError(next(iter(self.faults), self.cut or self.elsewhere or nothing))
 
 
-def read_profiles(path: Path, depths_m: Sequence[float] = ()) -> tuple[ProbeLayout, list[bytes]]:
+def read_profiles(
+    path: Path, depths_m: Sequence[float] = (), told: Told = UNTOLD
+) -> tuple[ProbeLayout, list[bytes]]:
     """The survey's probe, or without its `depths_m` the header's, and a payload for each row."""
-    logged = read_logged(path, depths_m)
+    logged = read_logged(path, depths_m, told)
     if fault := next(iter(logged.faults), logged.cut):
         raise UserError(fault)
     logged.require_rows(path)
@@ -117,18 +142,21 @@ class _Reader:
         self._notes: list[str] = []
         self._faults: dict[int, str] = {}
         self._cut = ""
+        table = read_table(path, text)
         if told.by_heading is None:
-            table = widened(read_table(path, text), path)
-            found = self._columns_of(table)
-            columns, is_plain = self._with_depths(found, depths_m), _is_plain(table, found)
+            table = widened(table._replace(rows=self._with_whole_times(table)), path, told.depths is not None)
+            columns = self._with_depths(self._columns_of(table), depths_m)
         else:
-            table = read_table(path, text)
-            columns, is_plain = self._columns_headed(table, told.by_heading), False
+            table = table._replace(rows=self._with_whole_times(table))
+            columns = self._columns_headed(table, told.by_heading)
         lines = list(self._lines_of(table, columns))
+        self._faults |= table.broken
+        columns = self._with_units(columns, table)
         if not columns[0].field:
-            columns = self._with_units(columns, table)
             self._refuse_kelvin(lines, columns)
-        self._columns, self._lines = columns, self._timed(lines, table, is_plain)
+        self._columns, self._lines = columns, self._timed(lines, table)
+        for title in dict.fromkeys(filter(_DELTA_TIME.fullmatch, table.titles)):
+            self._notes.append(f"it says {title!r:.50}, so check its clock; its times are taken as written")
         if self._needs:
             raise UserError(f"{path}: {'. Also, '.join(self._needs)}")
         if columns[0].field:
@@ -165,32 +193,24 @@ class _Reader:
                 )
             place = headings.index(_bare(heading))
             if isinstance(channel, str):
-                declared = (self._told.field_units or {}).get(channel, "")
-                if other := other_unit(declared, table.headings[place], [row[place] for row in table.below]):
-                    self._needs.append(
-                        f"`{heading:.60}` is in {other:.30}, and the site file has `{channel}` in {declared},"
-                        " so give this column a field in its own unit"
-                    )
                 columns.append(Column(place, heading, None, None, channel))
             else:
-                units = headed.units_in(
-                    " ".join(row[place] for row in (table.headings, *table.below)).strip()
-                )
-                columns.append(Column(place, heading, channel, next(iter(units), None)))
+                columns.append(Column(place, heading, channel, None))
         return columns
 
     def _columns_of(self, table: Table) -> list[Column]:
         metres = headed.metres_of_a_bare_depth([_heading_of_times(table), *table.titles])
-        units = table.below[0] if table.below else [""] * len(table.headings)
-        has_units = any(headed.units_in(f" {unit}") for unit in units)
+        has_units = any(unit_spelt(cell) in TEMPERATURES for row in table.below[:1] for cell in row)
         columns, others = [], []
         for place, heading in enumerate(table.headings):
             if place in table.time_columns or not heading:
                 continue
-            column = headed.column_headed(place, heading, " ".join(row[place] for row in table.below), metres)
+            column = headed.column_headed(place, heading, [row[place] for row in table.below], metres)
             if place in table.of_the_whole:
                 column = None
-            if column and (column.unit or column.depth_m is not None or not (has_units and units[place])):
+            [said] = said_of([(heading, table.units[place])])
+            is_another_quantity = has_units and table.below[0][place] and TEMPERATURES.isdisjoint(said.stated)
+            if column and (column.depth_m is not None or not is_another_quantity):
                 columns.append(column)
             else:
                 others.append(heading)
@@ -225,40 +245,91 @@ class _Reader:
         return columns
 
     def _with_units(self, columns: list[Column], table: Table) -> list[Column]:
-        told = self._told.unit
-        titled = {unit for title in table.titles for unit in headed.units_in(title, is_a_title=True)}
-        titled.update(headed.units_in(_heading_of_times(table)))
-        if told and (other := next((one for one in columns if one.unit not in (None, told)), None)):
-            self._needs.append(f"{other.heading!r:.50} is in {other.unit}, so leave out --unit {told}")
-        # A column without a unit may be in that of the others.
-        stated = (titled | {one.unit for one in columns if one.unit}) or {"C"}
-        if len(stated) > 1 and not told and not all(one.unit for one in columns):
-            self._needs.append(f"it names the units {' and '.join(sorted(stated))}, so give --unit")
-        return [one._replace(unit=one.unit or told or min(stated)) for one in columns]
+        told, headings = self._told, [table.headings[one.place] for one in columns]
+        cells = [table.units[one.place] for one in columns]
+        said = said_of(list(zip(headings, cells, strict=True)), [*table.titles, _heading_of_times(table)])
+        if not columns[0].field:
+            units, needs = temperature_units(headings, said, told.unit)
+            self._needs += needs
+            return [one._replace(unit=unit) for one, unit in zip(columns, units, strict=True)]
+        for one, its_own in zip(columns, said, strict=True):
+            unit = unit_spelt(declared := (told.field_units or {})[one.field])
+            is_trusted = told.trust_units or told.unit == unit
+            if told.unit and unit in TEMPERATURES - {told.unit}:
+                self._needs.append(
+                    f"`{one.field}` is in {declared} and is never converted, so leave out --unit"
+                )
+            elif doubt := doubt_of_a_field(one.heading, its_own, one.field, declared, is_trusted):
+                self._needs.append(doubt)
+        return columns
+
+    def _with_whole_times(self, table: Table) -> Iterator[Record]:
+        """Its rows. If none has a time of day, no other column may look like one. TOA5's times are whole."""
+        wanted = set(map(_bare, self._told.by_heading or ()))
+        read = {*table.time_columns, *table.of_the_whole}
+        read |= {place for place, heading in enumerate(table.headings) if _bare(heading) in wanted}
+        are_whole, need = table.is_toa5, ""
+        for row in table.rows:
+            if not are_whole and len(row.cells) > max(table.time_columns):
+                time = " ".join(row.cells[place] for place in table.time_columns)
+                are_whole = is_past_midnight(time)
+                if not need and (place := passed_over(table.headings, row.cells, time, read)) is not None:
+                    need = (
+                        f"`{table.headings[place]:.50}` may hold the time of day, as"
+                        f" {row.cells[place]!r:.30} in"
+                        f" line {row.line}, so write each time as 2026-08-01T14:00, or take that column out"
+                    )
+            yield row
+        if need and not are_whole:
+            self._needs.append(need)
 
     def _lines_of(self, table: Table, columns: list[Column]) -> Iterator[_Line]:
         times, width = table.time_columns, len(table.headings)
-        needed = max(times[-1], *(one.place for one in columns)) + 1
-        unheaded = [place for place in range(times.stop, width) if not table.headings[place]]
-        decimals, places = _Decimals(), [one.place for one in columns]
+        decimals, places, events = Decimals(), [one.place for one in columns], []
+        needed = max(*times, *places) + 1
+        last = places.index(needed - 1) if needed - 1 in places else None
+        may_end = all(map(headed.is_optional, table.headings[needed:])) and not (
+            table.is_toa5 and needed < width
+        )
+        unheaded = [at for at in range(times[0], width) if not table.headings[at] and at not in times]
         grouping = table.grouping() if columns[0].field else ""  # no temperature has thousands
         for line, cells in table.rows:
             own = [cells[place] for place in places] if len(cells) >= needed else []
-            if line == table.unended and len(cells) <= needed and not (own and decimals.fit(cells[-1])):
+            is_open = len(cells) <= needed and not (own and last is not None and decimals.fit(cells[-1]))
+            if is_open and line == table.unended:
                 self._cut = (
                     f"{self._path}: line {line}: the file may be cut within this line, so it is left out; if"
                     " the line is whole, end it with a line break"
                 )
-            elif not own or any(cells[width:]) or any(cells[at] for at in unheaded if at < len(cells)):
+            elif (
+                not own
+                or (is_open and not may_end)
+                or any(cells[width:])
+                or any(cells[at] for at in unheaded if at < len(cells))
+                or (len(cells) > width and any(map(begins_as_a_date, cells[needed:])) and times[0] > 0)
+            ):
                 self._faults[line] = f"{len(cells)} values; give one for each of {_named(table.headings)}"
-            elif any(own) or not any(cells[needed:]):  # or it notes an event, as HOBO's do
+            elif not any(own) and any(cells[needed:]):  # as HOBO notes an event
+                events.append(line)
+            elif times[1:] and not all(cells[at] for at in times[1:]):
+                self._faults[line] = "its time of day is lacking; write it as 14:00"
+            elif times[1:] and cells[times[1]][0].isdecimal() and not CLOCK.match(cells[times[1]]):
+                self._faults[line] = (
+                    f"`{table.headings[times[1]]:.50}` is {cells[times[1]]!r:.20}; write it as 14:00"
+                )
+            else:
                 values = headed.values_in(own)
-                if table.unended:
-                    decimals.note(own, values)
-                if grouping and self._may_have_thousands(line, own, values, columns, grouping):
+                if decimals.ends_short(own, values, last if len(cells) == needed else None):
+                    self._faults[line] = (
+                        f"{cells[-1]!r:.20} has fewer decimals than all before it, so it may be cut; if it is"
+                        " whole, add zeros"
+                    )
+                elif grouping and self._may_have_thousands(line, own, values, columns, grouping):
                     continue
-                if None not in values or self._are_marks(line, own, values, columns):
-                    yield _Line(line, " ".join(cells[times.start : times.stop]), values)
+                elif None not in values or self._are_marks(line, own, values, columns):
+                    yield _Line(line, " ".join([cells[at] for at in times]), values)
+        if events:
+            self._notes.append(f"{name_lines(events)}: no value is in the columns that are read, so left out")
 
     def _may_have_thousands(
         self, line: int, cells: list[str], values: list[float | None], columns: list[Column], grouping: str
@@ -286,12 +357,13 @@ class _Reader:
         if are_kelvin and not self._told.unit and all(one.unit == "C" for one in columns):
             self._needs.append("its values look like kelvin, so give --unit K, or else --unit C")
 
-    def _timed(self, lines: list[_Line], table: Table, is_plain: bool) -> list[tuple[datetime, _Line]]:
+    def _timed(self, lines: list[_Line], table: Table) -> list[tuple[datetime, _Line]]:
         try:
             times = read_times([line.time for line in lines], self._told.dates)
         except UnclearDates as error:
             self._needs.append(str(error))
-            self._zone_of(table, is_plain)
+            if not all(_names_a_zone(line.time) for line in lines):
+                self._zone_of(table)
             return []
         read: list[tuple[Written, _Line]] = []
         which = (
@@ -305,8 +377,14 @@ class _Reader:
                 self._faults[line.number] = (
                     f"{which} is no time, but {line.time!r:.40}{cause}; write it as 2026-08-01T14:00"
                 )
-        has_none = any(not time.time.tzinfo and not time.zone_word for time, _ in read)
-        zone = self._zone_of(table, is_plain) if has_none else self._told.zone or UTC
+        bare = [
+            (time.time, line.number) for time, line in read if not time.time.tzinfo and not time.zone_word
+        ]
+        zone = self._told.zone or UTC
+        if bare:
+            zone = self._zone_of(
+                table, [time for time, _ in bare], bare[0][1] if len(bare) < len(read) else 0
+            )
         timed = []
         for placed, (_, line) in zip(in_zone([time for time, _ in read], zone), read, strict=True):
             if isinstance(placed, str):
@@ -315,20 +393,26 @@ class _Reader:
                 timed.append((placed, line))
         return timed
 
-    def _zone_of(self, table: Table, is_plain: bool) -> tzinfo:
-        """A plain table that says nothing is in UTC. A maker's has whatever its clock was set to."""
+    def _zone_of(self, table: Table, times: Sequence[datetime] = (), line: int = 0) -> tzinfo:
+        """Of the `times` that have none of their own. `line` is the first such, if others have one."""
         told = self._told.zone
-        stated, unclear = stated_in(headed.without_units(_heading_of_times(table)), table.titles)
+        stated, unclear = stated_in(without_units(_heading_of_times(table)), table.titles)
         give = f"give --zone, such as {ZONE_EXAMPLES}"
         if told and stated and told != stated:
             self._needs.append(f"it says that its times are in {stated}, so leave out --zone, or mend that")
+        elif told and (word := abbreviation_against(unclear, (one.replace(tzinfo=told) for one in times))):
+            self._needs.append(
+                f"it says {word}, which {told} does not keep at all of its times, so give --zone with the"
+                f" clock's offset, such as UTC-9, or take {word} out if the clock follows summer time"
+            )
         elif not told and unclear:
             self._needs.append(f"{unclear!r:.80} may name a time zone, which is not understood, so {give}")
         elif not told and not stated:
-            if is_plain:
-                self._notes.append("its times name no zone, so they count as UTC; --zone gives another")
-            else:
-                self._needs.append(f"its times name no zone, so {give}")
+            self._needs.append(
+                f"{f'the time in line {line} names' if line else 'its times name'} no zone, so give --zone"
+                " UTC,"
+                " or whichever the logger's clock keeps, such as UTC-9 or America/Anchorage"
+            )
         return told or stated or UTC
 
     def _probe_for(self, columns: list[Column], depths_m: Sequence[float]) -> ProbeLayout:
@@ -348,7 +432,9 @@ class _Reader:
     def _packed(self, probe: ProbeLayout) -> Iterator[LoggedRow]:
         """An error code is kept where a payload can hold it, so that an export can flag it."""
         places = [probe.depths_m.index(_depth_of(one)) for one in self._columns]
-        for time, line, values_c in self._rows():
+        rows = list(self._rows())
+        self._notes += note_of_rounding(rows, round(log10(STEPS_PER_DEGREE)))
+        for time, line, values_c in rows:
             temperatures_c: list[float | None] = [None] * len(probe.depths_m)
             for place, value_c in zip(places, values_c, strict=True):
                 if value_c is not None and abs(value_c) <= DEGREES_MAX:
@@ -382,41 +468,21 @@ class _Reader:
             )
 
 
-class _Decimals:
-    """Whether a logger is seen to write each value with the same decimals. A cut one would have fewer."""
-
-    def __init__(self) -> None:
-        self._counts: set[int] = set()
-        self._pads = False
-
-    def note(self, cells: list[str], values: list[float | None]) -> None:
-        if len(self._counts) > 1 or (self._pads and _alike(*self._counts).fullmatch(" ".join([*cells, ""]))):
-            return
-        for cell, value in zip(cells, values, strict=True):
-            if value is not None:
-                self._counts.add(_decimals_of(cell))
-                self._pads |= cell.endswith("0") and _decimals_of(cell) > 1
-
-    def fit(self, cell: str) -> bool:
-        return self._pads and self._counts == {_decimals_of(cell)}
+def note_of_rounding(rows: Iterable[tuple[datetime, int, list[float | None]]], decimals: int) -> list[str]:
+    """Names the first value that has more decimals than are kept, if any has."""
+    for _, line, values in rows:
+        for value in filter(None, values):
+            if round(value, decimals) != value or (
+                decimals >= float_info.dig and float(f"{value:.{decimals}g}") != value
+            ):
+                return [
+                    f"values are rounded to {decimals} decimals at most, such as {value!r} in line {line}"
+                ]
+    return []
 
 
-@cache
-def _alike(decimals: int) -> re.Pattern[str]:
-    return re.compile(rf"(?:-?\d+[.,]\d{{{decimals}}} )*")
-
-
-def _decimals_of(cell: str) -> int:
-    found = re.search(r"[.,](\d+)$", cell)
-    return len(found[1]) if found else 0
-
-
-def _is_plain(table: Table, columns: list[Column]) -> bool:
-    """Times and depths, as people and data centres write them. A logger adds a counter or rows of units."""
-    if all(number_in(one.heading) is not None for one in columns):
-        return True
-    has_no_more = len(table.time_columns) + len(columns) == len(table.headings) and len(table.below) < 2
-    return has_no_more and all(one.depth_m is not None for one in columns)
+def _names_a_zone(time: str) -> bool:
+    return bool(re.search(r":\d\d.*([-+−]\d|[A-Z]{3}|Z)", time))
 
 
 def _heading_of_times(table: Table) -> str:

@@ -1,4 +1,7 @@
-"""A logger's file as a table: its titles, its header with any rows of units, and its rows."""
+"""A logger's file as a table: its titles, its header with any rows of units, and its rows.
+
+Each line is empty, a title, a heading, a row, or `broken`. One with a value or a date is never a remark.
+"""
 
 import re
 from collections.abc import Callable, Iterator
@@ -8,8 +11,11 @@ from typing import NamedTuple
 
 from frostline.errors import UserError
 from frostline.inputs.loggers import rbr
-from frostline.inputs.loggers.columns import depth_in
+from frostline.inputs.loggers.columns import depth_in, is_missing
+from frostline.inputs.loggers.cuts import without_open_quotes, without_zeros
+from frostline.inputs.loggers.time_columns import OF_TIME, time_columns
 from frostline.inputs.loggers.times import begins_as_a_date
+from frostline.inputs.loggers.units import is_a_unit
 from frostline.inputs.tables import TITLE_ROWS_MAX, Record, grouping_mark, number_in, records_of, separator_of
 from frostline.inputs.text import read_lines, read_text
 
@@ -18,12 +24,11 @@ HEADER = "`time` and then depths in metres, each deeper than the last, such as t
 _LINES_MAX = 600_000  # a survey's ten years, at a row every ten minutes
 _EXCERPT_LINES = 2 * TITLE_ROWS_MAX
 _SAMPLED_LINES = 100
-_OF_TIME = re.compile("time|date|zeit|datum|heure|fecha|дата|время", re.IGNORECASE)
 _REMARK = re.compile(r"<.*>|\(.*\)|Delta Time.*|#(?![\d,]).*")  # as GeoPrecision's put between their rows
 _OF_A_BOREHOLE = re.compile(r"(borehole|site|station|dataset)([ _]?(id|name))?", re.IGNORECASE)
 _OF_UNITS_OR_ZONE = re.compile(r"(\w+[ _])?units?|zone", re.IGNORECASE)
 _OF_AN_OFFSET = re.compile(r"(utc|gmt|tz)[ _]?offset|time[ _]?zone|tz", re.IGNORECASE)
-_CLOCK = re.compile(r"\d\d?:\d\d")
+_OF_THE_VALUES_UNIT = re.compile(r"((temp(erature)?|value)[ _]?)?units?", re.IGNORECASE)
 
 
 class Table(NamedTuple):
@@ -32,16 +37,19 @@ class Table(NamedTuple):
     titles: list[str]  # and the remarks among the rows, once those are read
     headings: list[str]
     below: list[list[str]]  # the rows of units, each as wide as the header
-    time_columns: range  # the date and the time of day may be apart
+    time_columns: tuple[int, ...]  # the date and the time of day may be apart
     rows: Iterator[Record]
     unended: int
     of_the_whole: list[int]  # the columns that name the borehole, a unit or the zone
+    units: list[list[str]]  # by column: what a row or a column of units has for it
+    broken: dict[int, str]  # why each line that is no row is none, once the rows are read
+    is_toa5: bool = False
     grouping: Callable[[], str] = lambda: ","  # finds the mark that may set off thousands
 
 
-def lines_in(path: Path) -> list[str]:
+def lines_in(path: Path, opened: int | None = None) -> list[str]:
     """Bytes that are not UTF-8 can only be in a title or a degree sign, or else spoil a number aloud."""
-    return read_lines(path, "", _LINES_MAX, errors="replace")
+    return read_lines(path, "", _LINES_MAX, "replace", opened)
 
 
 def excerpts(before: list[str], now: list[str]) -> tuple[list[str], list[str]] | None:
@@ -67,27 +75,34 @@ def read_table(path: Path, lines: list[str] | None = None) -> Table:
     lines = lines or lines_in(path)
     if lines[0].count("\0") > 1:
         raise UserError(f"{path}: not UTF-8 text; save or export it as such")
-    lines = [line.strip("\0") for line in lines]  # as a power cut leaves them on a card
+    broken: dict[int, str] = {}
+    lines = without_zeros(lines, broken)
     if lines[0].startswith("RBR"):
         lines = rbr.as_csv(lines, path)
-    records = records_of(lines, separator := separator_of(lines), path)
+    lines = without_open_quotes(lines, separator := separator_of(lines), broken)
+    records = records_of(lines, separator, path)
     head = list(islice(records, TITLE_ROWS_MAX))
     at, time = _header_in(head, path)
-    headings = head[at].cells[: max(place for place, cell in enumerate(head[at].cells) if cell) + 1]
+    headings = _trimmed(head[at].cells)
     for line, cells in head[:at]:
-        if len(cells) >= len(headings) and begins_as_a_date(cells[time]) and number_in(cells[-1]) is not None:
+        if len(cells) >= len(headings) and begins_as_a_date(cells[time]) and _numbers_in(cells):
             raise UserError(f"{path}: line {line} is a row above the header; put the header first")
+    is_toa5 = at > 0 and head[at - 1].cells[0] == "TOA5"
     after = [one for one in head[at + 1 :] if not _is_remark(one.cells)]
-    below = [one.cells for one in takewhile(lambda one: _is_words(one.cells), after)]
-    first = after[len(below)].cells if len(after) > len(below) else []
-    is_apart = bool(_CLOCK.match("".join(first[time + 1 : time + 2])))
+    below = [one.cells for one in takewhile(lambda one: _is_of_units(one.cells, time), after)]
+    below = below[:2] if is_toa5 else below  # its units, and how each value was processed
+    firsts = [one.cells for one in after[len(below) :]]
+    first = next((cells for cells in firsts if len(cells) >= len(headings)), firsts[0] if firsts else [])
     titles = [_text_of(one.cells) for one in head[:at]]
     titles += [_text_of(one.cells) for one in head[at + 1 :] if _is_remark(one.cells)]
     titles += _zone_beside(path)
     above = [*(one.cells for one in head[: at + 1]), *below]
-    rows = _rows(chain(after[len(below) :], records), above, titles, path)
-    if headings[-1].startswith("End Of File"):  # HOBOware may list the logger's details to the right of that
-        rows = (Record(line, cells[: len(headings)]) for line, cells in rows if any(cells[: len(headings)]))
+    rows = _rows(chain(after[len(below) :], records), above, at, time, titles, path)
+    times = time_columns(
+        headings, [cells for cells in firsts if not any(cells[len(headings) :])] or firsts, time
+    )
+    if headings[-1].startswith("End Of File"):
+        rows = _without_details(rows, len(headings))
     unended = len(lines) if lines[-1] else 0
     of_the_whole = [
         place
@@ -97,16 +112,37 @@ def read_table(path: Path, lines: list[str] | None = None) -> Table:
     for place in of_the_whole:
         if not _OF_A_BOREHOLE.fullmatch(headings[place]) and any(first[place : place + 1]):
             titles.append(f"{headings[place]}: {first[place]}")
+    below = [(cells + [""] * len(headings))[: len(headings)] for cells in below]
+    of_all = [
+        cell for name, cell in zip(headings, first, strict=False) if _OF_THE_VALUES_UNIT.fullmatch(name)
+    ]
+    units = [
+        [*(row[place] for row in below[: 1 if is_toa5 else None]), *of_all] for place in range(len(headings))
+    ]
     return Table(
         titles,
         headings,
-        [(cells + [""] * len(headings))[: len(headings)] for cells in below],
-        range(time, time + 1 + is_apart),
-        _alike(rows, {place: headings[place] for place in of_the_whole}, unended, path),
+        below,
+        times,
+        _alike(
+            rows, {place: headings[place] for place in of_the_whole}, len(headings), unended, broken, path
+        ),
         unended,
         of_the_whole,
+        units,
+        broken,
+        is_toa5,
         lambda: grouping_mark(records_of(lines, separator, path), separator),
     )
+
+
+def _without_details(rows: Iterator[Record], width: int) -> Iterator[Record]:
+    """HOBOware may list the logger's to the right. But a second date shows that two rows ran together."""
+    for line, cells in rows:
+        if len(cells) > width and sum(map(begins_as_a_date, cells[:width])) > 1:
+            yield Record(line, cells)
+        elif any(cells[:width]):
+            yield Record(line, cells[:width])
 
 
 def _is_of_the_whole(heading: str, cell: str) -> bool:
@@ -114,16 +150,27 @@ def _is_of_the_whole(heading: str, cell: str) -> bool:
     return bool(is_a_name or _OF_AN_OFFSET.fullmatch(heading) or _OF_A_BOREHOLE.fullmatch(heading))
 
 
-def _alike(rows: Iterator[Record], headings: dict[int, str], unended: int, path: Path) -> Iterator[Record]:
+def _alike(
+    rows: Iterator[Record],
+    headings: dict[int, str],
+    width: int,
+    unended: int,
+    broken: dict[int, str],
+    path: Path,
+) -> Iterator[Record]:
     """A file has one borehole, one zone and one unit of each kind, also if every row names them."""
     firsts: dict[int, str] = {}
     for line, cells in rows:
         whole = cells[: -1 if line == unended else None]
         for place, heading in headings.items():
-            if (cell := "".join(whole[place : place + 1])) and firsts.setdefault(place, cell) != cell:
+            if not (cell := "".join(whole[place : place + 1])) or firsts.setdefault(place, cell) == cell:
+                continue
+            if not (any(cells[width:]) or (place == len(cells) - 1 and firsts[place].startswith(cell))):
                 what = "borehole" if _OF_A_BOREHOLE.fullmatch(heading) else f"`{heading:.50}`"
                 raise UserError(f"{path}: line {line} is of another {what}; give each a file of its own")
-        yield Record(line, cells)
+            broken[line] = f"`{heading:.50}` is {cell!r:.30}, and not {firsts[place]!r:.30}; mend it"
+        if line not in broken:
+            yield Record(line, cells)
 
 
 def _zone_beside(path: Path) -> list[str]:
@@ -141,11 +188,15 @@ def _header_in(head: list[Record], path: Path) -> tuple[int, int]:
     for at, (_, cells) in enumerate(head):
         if (found := named or unnamed) and begins_as_a_date("".join(cells[found[1] : found[1] + 1])):
             break
+        if named and named[0] and head[named[0] - 1].cells[0] == "TOA5":  # whatever words its units have
+            break
         if (time := _time_heading_in(cells)) is not None:
+            if named and _is_a_row_of(head[named[0]].cells, cells, time):
+                break
             named = at, time
-        elif not re.search(r"\d", cells[0]) and {depth_in(one) is None for one in cells[1:] if one} == {
-            False
-        }:
+        elif not re.search(r"\d|^#.*[#!?A]$", cells[0]) and {
+            depth_in(one) is None for one in cells[1:] if one
+        } == {False}:
             unnamed = at, 0
     if not (found := named or unnamed):
         widest = max((one.cells for one in head), key=len, default=[])
@@ -153,34 +204,61 @@ def _header_in(head: list[Record], path: Path) -> tuple[int, int]:
     return found
 
 
+def _is_a_row_of(header: list[str], cells: list[str], time: int) -> bool:
+    """One with `no time` for its time looks like a header of depths. But titles are seldom just as wide."""
+    is_a_heading = re.match(rf"({OF_TIME.pattern}|stamp)+(?![a-z])", cells[time], re.IGNORECASE)
+    return len(_trimmed(header)) == len(_trimmed(cells)) and _numbers_in(cells) > 0 and not is_a_heading
+
+
 def _time_heading_in(cells: list[str]) -> int | None:
     if sum(map(bool, cells)) < 2 or any(map(begins_as_a_date, cells)) or cells[0].startswith("<"):
         return None
-    return next((place for place, cell in enumerate(cells) if _OF_TIME.search(cell)), None)
+    return next((place for place, cell in enumerate(cells) if OF_TIME.search(cell)), None)
 
 
 def _rows(
-    records: Iterator[Record], above: list[list[str]], remarks: list[str], path: Path
+    records: Iterator[Record], above: list[list[str]], header: int, time: int, remarks: list[str], path: Path
 ) -> Iterator[Record]:
     """Downloads that were joined repeat their header. Under another one, columns may mean something else."""
+    last: list[str] = []
     for record in records:
         if (cells := record.cells)[0][:1].isdecimal():
             yield record
         elif _is_remark(cells):
             remarks.append(_text_of(cells))
         elif cells not in above:
-            if _time_heading_in(cells) is not None:
+            is_cut = any(_text_of(one).startswith(_text_of(cells)) for one in above)
+            has_units = any(cells[1:]) and (last == above[header] or any(map(is_a_unit, cells[1:])))
+            has_units &= _is_of_units(cells, time) and (last == above[header] or not _numbers_in(cells))
+            if (not is_cut and has_units) or _time_heading_in(cells) is not None:
                 raise UserError(f"{path}: line {record.line} is another header; give each part as a file")
             yield record
+        last = cells
 
 
 def _is_remark(cells: list[str]) -> bool:
-    return bool(_REMARK.fullmatch(_text_of(cells)))
+    if not _REMARK.fullmatch(text := _text_of(cells)):
+        return False
+    later = list(filter(None, cells))[1:]
+    is_a_row = _numbers_in(later) or any(is_missing(one) or begins_as_a_date(one) for one in later)
+    return text.startswith("<") or not (is_a_row or (later and all(map(is_a_unit, later))))
 
 
 def _text_of(cells: list[str]) -> str:
     return ", ".join(filter(None, cells))
 
 
-def _is_words(cells: list[str]) -> bool:
-    return not any(number_in(cell) is not None or re.search(r"\d\d", cell) for cell in cells)
+def _trimmed(cells: list[str]) -> list[str]:
+    return cells[: max(place for place, cell in enumerate(cells) if cell) + 1]
+
+
+def _numbers_in(cells: list[str]) -> int:
+    return sum(number_in(cell) is not None for cell in cells)
+
+
+def _is_of_units(cells: list[str], time: int) -> bool:
+    """A unit may have digits, or be 1. `TS` is that of TOA5's times."""
+    when = "".join(cells[time : time + 1])
+    if re.match(r"\d|#.*[#!?A]$", when) or any(map(begins_as_a_date, cells)):
+        return False
+    return when == "TS" or _numbers_in(cells) <= sum(map(is_a_unit, cells))

@@ -7,66 +7,73 @@ not trusted: the mote is asked whether it still knows of each reading that had n
 import hashlib
 import os
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
 _SAFE = "pending", "sealed"
+_VOID = "expired", "unknown", "withdrawn"  # the last by `--again`
 
 
-def record_for(*mote: object) -> Path:
+def record_for(*mote: object, kind: str = "taken") -> Path:
     """With the user's state, since a sensor's user may not write in the daemon's folder."""
     state = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")  # noqa: PTH111 (no error)
-    return Path(state, "frostline", f"taken-{_digest(repr(mote).encode())}.txt")
+    return Path(state, "frostline", f"{kind}-{_digest(repr(mote).encode())}.txt")
 
 
 class Taken:
     """Each line has a payload's digest, its reading's id and a state. The last of a digest counts."""
 
-    def __init__(self, path: Path | None = None, afresh: bool = False) -> None:
+    def __init__(self, path: Path | None = None) -> None:
         self.trouble = ""  # why the file may lack some
         self._path = path
         self._known: dict[str, tuple[str, str]] = {}
-        self._pending: deque[str] = deque()  # their digests, oldest first
+        self._pending: deque[bytes] = deque()  # oldest first
+        self._is_of_this_life = False
         with suppress(OSError):
-            for line in path.read_text("ascii", "replace").splitlines() if path and not afresh else ():
-                if len(words := line.split()) == 3 and words[2] in _SAFE:  # or it is torn
+            for line in path.read_text("ascii", "replace").splitlines() if path else ():
+                if len(words := line.split()) == 3 and words[2] in _SAFE + _VOID:  # or it is torn
+                    self._known.pop(words[0], None)
                     self._known[words[0]] = words[1], words[2]
 
     def get(self, payload: bytes) -> tuple[str, str] | None:
-        """Its reading's id, and its state when that was last asked."""
-        return self._known.get(_digest(payload))
+        """Its reading's id, and its state when that was last asked. None if it is known to be lost."""
+        known = self._known.get(_digest(payload))
+        return known if known and known[1] in _SAFE else None
 
     def add(self, payload: bytes, reading: str) -> None:
-        self._pending.append(_digest(payload))
-        self._note({self._pending[-1]: (reading, "pending")})
+        self._pending.append(payload)
+        self._note({_digest(payload): (reading, "pending")})
 
-    def settle(self, wait: Callable[[str, float], str], within_s: float = 0) -> None:
+    def withdraw(self, payloads: Iterable[bytes]) -> None:
+        """For good, so that a later run goes on where this one stops."""
+        self._note({_digest(one): (known[0], "withdrawn") for one in payloads if (known := self.get(one))})
+
+    def settled(self, wait: Callable[[str, float], str], within_s: float = 0) -> Iterator[tuple[bytes, str]]:
         """Notes the fates of the oldest, and waits so long for the first. A mote is slow to find old ones."""
-        settled = {}
-        try:
-            while self._pending:
-                reading, _ = self._known[self._pending[0]]
-                if (state := wait(reading, within_s)) == "pending":
-                    break
-                settled[self._pending.popleft()] = reading, state
-                within_s = 0
-        finally:
-            self._note(settled)
+        while self._pending:
+            reading, _ = self._known[digest := _digest(self._pending[0])]
+            if (state := wait(reading, within_s)) == "pending":
+                return
+            self._note({digest: (reading, state)})
+            within_s = 0
+            yield self._pending.popleft(), state
 
     def check(self, payloads: Iterable[bytes], fate: Callable[[str], str]) -> None:
         """Forgets those that expired, or that went with a wiped flash."""
-        asked = {one: self._known[one] for one in map(_digest, payloads) if one in self._known}
-        sealed = [reading for reading, state in asked.values() if state == "sealed"]
-        if sealed and fate(sealed[-1]) == "sealed":  # or the record is not of this mote's life
-            asked = {digest: known for digest, known in asked.items() if known[1] != "sealed"}
-        states = {digest: (reading, fate(reading)) for digest, (reading, _) in asked.items()}
-        self._note({digest: now for digest, now in states.items() if now[1] == "sealed"})
-        for digest, (_, state) in states.items():
-            if state not in _SAFE:
-                del self._known[digest]
-            elif state == "pending":
-                self._pending.append(digest)
+        if not self._is_of_this_life:
+            sealed = {
+                digest: reading for digest, (reading, state) in self._known.items() if state == "sealed"
+            }
+            if sealed and fate(next(reversed(sealed.values()))) != "sealed":
+                self._note({digest: (reading, "pending") for digest, reading in sealed.items()})
+            self._is_of_this_life = True
+        for payload in dict.fromkeys(payloads):
+            if (known := self.get(payload)) and known[1] == "pending":
+                if (state := fate(known[0])) == "pending":
+                    self._pending.append(payload)
+                else:
+                    self._note({_digest(payload): (known[0], state)})
 
     def _note(self, news: dict[str, tuple[str, str]]) -> None:
         self._known |= news

@@ -56,32 +56,29 @@ def read_times(cells: Sequence[str], order: str | None) -> list[Written | None]:
 
 
 def _days_of(written: Collection[str], order: str | None) -> dict[str, datetime]:
-    ways = {
-        way: {text: day for text in written if (day := _day_in(text, way, is_told=way == order))}
-        for way in _ORDERS
-    }
+    ways = {way: {text: day for text in written if (day := _day_in(text, way))} for way in _ORDERS}
     best = max(ways.values(), key=len)
     if order:
         if len(ways[order]) < len(best):
             unfit = next(text for text in best if text not in ways[order])
             raise UnclearDates(f"{unfit} is no date in the order {order}, so mend --dates")
         return ways[order]
-    rivals = {way: days for way, days in ways.items() if len(days) == len(best)}
+    rivals = {way: days for way, days in ways.items() if not days.keys() < best.keys()}
     for text in best:
-        if len({days.get(text) for days in rivals.values()}) > 1:
+        if len({days[text] for days in rivals.values() if text in days}) > 1:
             meanings = (f"{way} for {days[text]:%-d %B %Y}" for way, days in rivals.items() if text in days)
             raise UnclearDates(f"{text} has several meanings, so give --dates {' or '.join(meanings)}")
+    if any(days != best for days in rivals.values()):
+        raise UnclearDates(f"its dates have several orders, so give --dates {' or '.join(rivals)}")
     return best
 
 
-def _day_in(text: str, order: str, is_told: bool) -> datetime | None:
+def _day_in(text: str, order: str) -> datetime | None:
     parts = re.split("[-/., ]+", text)
     if len(parts[0]) == 4 and parts[0].isdecimal():
         order = "ymd"
     elif len(parts[2]) == 4 and any(part.isalpha() for part in parts):
         order = "mdy" if parts[0].isalpha() else "dmy"
-    elif order == "mdy" and not is_told and re.fullmatch(r"\d+\.\d+\.\d+", text):  # nobody's custom
-        return None
     year, month, day = (parts[order.index(part)] for part in "ymd")
     form = f"{'%Y' if len(year) == 4 else '%y'} {'%m' if month.isdecimal() else '%b'} %d"
     with suppress(ValueError):

@@ -6,7 +6,7 @@ and CET is often written for summer time too. A heading may hold only words that
 
 import re
 from collections.abc import Iterable
-from datetime import UTC, timedelta, timezone, tzinfo
+from datetime import UTC, datetime, timedelta, timezone, tzinfo
 from functools import cache
 from typing import NamedTuple
 from zoneinfo import ZoneInfo, available_timezones
@@ -18,7 +18,7 @@ _ZONE = re.compile(
     rf"(?<![a-z])(?P<name>(?:{_AREAS})/[a-z0-9_/+-]+)"
     r"|(?:(?<![a-z])(?:utc|gmt) ?|(?<![a-z0-9])(?=.\d\d:?\d\d))"
     r"(?P<sign>[-+−–]) ?(?P<hours>0?\d|1[0-4])(?::?(?P<minutes>[0-5]\d))?(?![\d:]|[.,]\d)"
-    r"|(?<![a-z])(?:utc|gmt|z)(?![a-z])",
+    r"|(?<![a-z])(?:utc|gmt|(?-i:Z))(?![a-z])",
     re.IGNORECASE,
 )
 _PLAIN_WORDS = re.compile(
@@ -48,7 +48,7 @@ class Stated(NamedTuple):
 
 
 def zone_named(text: str) -> tzinfo | None:
-    found = _ZONE.fullmatch(text.strip())
+    found = _ZONE.fullmatch(text.strip().upper())
     return _zone_of(found) if found else None
 
 
@@ -66,8 +66,20 @@ def stated_in(heading: str, titles: Iterable[str]) -> Stated:
     return Stated(zones.pop() if zones else None)
 
 
+def abbreviation_against(words: str, times: Iterable[datetime]) -> str:
+    """One in these words that is of the zone of these times, though some fall in its other season."""
+    found = set() if _CLOCK.search(words) else set(re.findall("[A-Z]+", words.upper()))
+    for time in times if found else ():
+        if time.tzname() not in found:
+            seasons = {str(time.replace(month=month, day=1).tzname()) for month in (1, 7)}
+            return min(seasons & found, default="")
+    return ""
+
+
 def _zones_in_a_title(title: str) -> set[tzinfo] | None:
     """None if it is unclear. The UTC of a date in a title, as of the download, is not said of the rows."""
+    if not (re.search("utc|gmt|zone|/", title, re.I) or _OF_TIMES.search(title) or _OF_A_ZONE.search(title)):
+        return set()  # so its Z or +1200 may be a height
     named, rest = _zones_in(title)
     if _CLOCK.search(rest):
         return None if named - {UTC} or _OF_A_ZONE.search(rest) else set()

@@ -1,0 +1,105 @@
+"""The signs that a line was cut, as by a power cut. Such a line is named, and costs no other line."""
+
+import csv
+import re
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from functools import cache
+from itertools import groupby
+
+from frostline.formats.probe import is_error_code
+from frostline.inputs.loggers.times import begins_as_a_date
+
+_CELL_LINES_MAX = 50
+_ROWS_FOR_A_HABIT = 8
+_WHOLE_START = re.compile(
+    r"\D|\d{4}|\d\d\W\w+\W\d{4}|\d+[,;\t]"
+)  # where 1.8.2026 may be the end of 21.8.2026
+
+
+def name_lines(numbers: Iterable[int]) -> str:
+    runs = [
+        [one for _, one in run] for _, run in groupby(enumerate(sorted(numbers)), lambda at: at[1] - at[0])
+    ]
+    named = ", ".join(f"{run[0]} to {run[-1]}" if run[1:] else str(run[0]) for run in runs)
+    return f"line {named}" if named.isdecimal() else f"lines {named}"
+
+
+def without_zeros(lines: Sequence[str], broken: dict[int, str]) -> list[str]:
+    """A card has zero bytes where it lost what was written. Lines that they may have cut join `broken`."""
+    kept = list(lines)
+    for at, line in enumerate(lines):
+        if "\0" in line:
+            kept[at] = rest = line.lstrip("\0")
+            if rest and ("\0" in rest or not _WHOLE_START.match(rest)):
+                text, kept[at] = re.sub("\0+", " ", rest).strip(), ""
+                broken[at + 1] = (
+                    f"zero bytes show that {text!r:.80} may be cut; if it is whole, take them out"
+                )
+    return kept
+
+
+def without_open_quotes(lines: Sequence[str], separator: str, broken: dict[int, str]) -> list[str]:
+    """Likewise lines that end within quotes, unless a note or heading goes on in the next."""
+    kept, at = list(lines), 0
+    while at < len(lines) - 1:
+        count = (
+            _lines_of_a_row(lines[at : at + _CELL_LINES_MAX], separator) if lines[at].count('"') % 2 else 1
+        )
+        if not count:
+            broken[at + 1] = f'{lines[at]!r:.80} has a " that is not closed, so it may be cut; mend it'
+            kept[at] = ""
+        at += count or 1
+    return kept
+
+
+def _lines_of_a_row(lines: Sequence[str], separator: str) -> int:
+    """Of the first. It is 0 if its quotes would swallow another row."""
+    reader = csv.reader([*lines, ""], delimiter=separator, skipinitialspace=True)
+    with suppress(csv.Error):
+        cells = next(reader)
+        later = [line.replace('"', "").split(separator) for line in lines[1 : reader.line_num]]
+        has_rows = any(len(one) >= len(cells) or any(map(begins_as_a_date, one)) for one in later)
+        return 0 if has_rows or reader.line_num > len(lines) else reader.line_num
+    return 0
+
+
+class Decimals:
+    """Whether a logger is seen to write each value with the same decimals. A cut one would have fewer."""
+
+    def __init__(self) -> None:
+        self._counts: set[int] = set()
+        self._pads = False
+        self._rows = 0
+        self._was_short = False
+
+    def ends_short(self, cells: list[str], values: list[float | None], last: int | None) -> bool:
+        """Notes a row, in which `last` ends the line. Two short ones in a row are a new habit."""
+        self._rows += 1
+        was_short, self._was_short = self._was_short, False
+        if len(self._counts) > 1 or (self._pads and _alike(*self._counts).fullmatch(" ".join([*cells, ""]))):
+            return False
+        for place in sorted(range(len(cells)), key=lambda place: place == last):
+            value, decimals = values[place], _decimals_of(cells[place])
+            if value is None or (is_error_code(value) and not decimals):
+                continue
+            has_a_habit = self._pads and len(self._counts) == 1 and self._rows > _ROWS_FOR_A_HABIT
+            if place == last and has_a_habit and not was_short and decimals < min(self._counts):
+                self._was_short = True
+            else:
+                self._counts.add(decimals)
+                self._pads |= cells[place].endswith("0") and decimals > 1
+        return self._was_short
+
+    def fit(self, cell: str) -> bool:
+        return self._pads and self._counts == {_decimals_of(cell)}
+
+
+@cache
+def _alike(decimals: int) -> re.Pattern[str]:
+    return re.compile(rf"(?:-?\d+[.,]\d{{{decimals}}} )*")
+
+
+def _decimals_of(cell: str) -> int:
+    found = re.search(r"[.,](\d+)-?$", cell)
+    return len(found[1]) if found else 0

@@ -1,0 +1,218 @@
+"""Known values and times in each maker's format. What comes out is what went in, or the cause is named."""
+
+import random
+import re
+from datetime import UTC, datetime, timedelta, timezone
+
+import pytest
+
+from frostline.errors import UserError
+from frostline.inputs.loggers.profiles import Told, read_values
+from frostline.inputs.loggers.zones import zone_named
+
+SPELLINGS = {
+    "C": ["C", "°C", "Deg C", "degC", "Celsius", "deg_C", "℃", "ºC"],
+    "F": ["F", "°F", "Deg F", "DegF", "degrees Fahrenheit", "℉", "*F", "oF"],
+    "K": ["K", "kelvin", "Deg K"],
+}
+NAMES = ["T1", "T_2_Avg", "Therm_F_Avg", "Therm_K", "Probe C", "TempF_1", "Tg(3)", "North"]
+OTHER_UNITS = ["mV", "10^-3 V", "0.01 in", "W/m^2", "1", "%", "seconds since the last update"]
+MAKES = ["TOA5", "HOBO", "HOBO apart", "FG2", "GP5W", "RBR", "typed", "long"]
+ZONE = timezone(timedelta(hours=-9))
+
+
+class Drawn:
+    """A file of two depths, and the least that a user must tell of it."""
+
+    def __init__(self, rng: random.Random, make: str) -> None:
+        unit = "C" if make == "RBR" else rng.choice("CF" if make == "GP5W" else "CFK")
+        spelt, (one, two), other = rng.choice(SPELLINGS[unit]), rng.sample(NAMES, 2), rng.choice(OTHER_UNITS)
+        self.order = "ymd" if make in ("TOA5", "RBR") else rng.choice(["ymd", "dmy", "mdy"])
+        year, mark = ("%Y", "/") if make == "RBR" else (rng.choice(["%Y", "%y"]), rng.choice("-/."))
+        day = mark.join({"y": year, "m": "%m", "d": "%d"}[part] for part in self.order)
+        clock = "%T" if make == "RBR" else rng.choice(["%T", "%H:%M", "%I:%M:%S %p"])
+        hobo = ",".join(f'"Temp, {spelt} (LGR S/N: 7, LBL: {name[:2]})"' for name in (one, two))
+        head, form = {
+            "TOA5": (
+                f'"TOA5","Site F","CR6","1","OS","k.CR6","2","Hourly"\nTIMESTAMP,RECORD,{one},{two},Tilt\n'
+                f'TS,RN,{spelt},{spelt},{other}\n"","","Avg","Avg","Smp"',
+                '"{day} {clock}",{n},{a},{b},0.25',
+            ),
+            "HOBO": (
+                f'"Plot Title: K"\n"#","Date Time, GMT-09:00",{hobo},End Of File',
+                "{n},{day} {clock},{a},{b},",
+            ),
+            "HOBO apart": (f'"#","Date","Time, GMT-09:00",{hobo}', "{n},{day},{clock},{a},{b}"),
+            "FG2": (f"<LOGGER: $A1>\nNO,TIME,#1({spelt}),#2({spelt}),HK-BAT(V)", "{n},{day} {clock},{a},{b}"),
+            "GP5W": (
+                f"Logger: #A1 - GP5W\nNo,Time,#1:o{unit},#2:o{unit},#HK-Bat:V",
+                "{n},{day} {clock},{a},{b},3.5",
+            ),
+            "RBR": ("RBR XR-420 6.20\n\n     Temp   Temp", "{day} {clock}   {a}   {b}"),
+            "typed": (
+                f"Time,{one},Date,{two},Tilt\n,{spelt},,{spelt},{other[:9]}",
+                "{clock},{a},{day},{b},0.25",
+            ),
+            "long": (
+                f"date,depth,temperature ({spelt}),site",
+                "{day} {clock},0,{a},Ridge\n{day} {clock},1,{b},Ridge",
+            ),
+        }[make]
+        first = datetime(2025, rng.randint(1, 12), rng.randint(1, 28), 0, 30, tzinfo=ZONE)
+        self.true = {
+            first + timedelta(hours=7 * row): [rng.randrange(-300, 300) / 20 for _ in range(2)]
+            for row in range(6)
+        }
+        convert = {"C": lambda c: c, "F": lambda c: c * 1.8 + 32, "K": lambda c: c + 273.15}[unit]
+        self.head, self.rows = head.split("\n"), []
+        for n, (time, values) in enumerate(self.true.items(), 1):
+            a, b = (f"{convert(value):.2f}" for value in values)
+            self.rows += form.format(n=n, day=f"{time:{day}}", clock=f"{time:{clock}}", a=a, b=b).split("\n")
+        self.told = Told(None if "HOBO" in make else ZONE, depths=[0, 1])
+        if make in ("TOA5", "typed") and rng.random() < 0.5:
+            self.told = Told(ZONE, by_heading={one: 0, two: 1})
+
+    def read(self, folder, end="\n"):
+        text = "\n".join(self.head + self.rows) + end
+        try:
+            return read(folder, text, self.told)
+        except UserError as error:
+            assert re.fullmatch(
+                rf"\S+ \S+ has several meanings, so give --dates [^.]*{self.order}[^.]*", str(error)
+            )
+        return read(folder, text, self.told._replace(dates=self.order))
+
+
+def read(folder, text: str, told: Told = Told(UTC)):  # noqa: B008
+    (path := folder / "logger.csv").write_text(text)
+    return read_values(path, told)
+
+
+@pytest.mark.parametrize("make", MAKES)
+def test_what_went_in_comes_out_and_only_an_open_date_is_asked_for(tmp_path, make) -> None:
+    for seed in range(150):
+        drawn = Drawn(random.Random(seed), make)
+        found = drawn.read(tmp_path)
+        assert ({time: values for time, _, values in found.rows}, found.faults) == (drawn.true, []), seed
+
+
+@pytest.mark.parametrize("make", MAKES)
+def test_a_cut_line_gives_no_wrong_value_is_named_and_costs_no_other(tmp_path, make) -> None:
+    for seed in range(300):
+        drawn = Drawn(rng := random.Random(seed), make)
+        how = rng.choice(["zeros", "end", *["line break"] * (make in ("TOA5", "typed", "long"))])
+        at = len(drawn.rows) - 1 if how == "end" else rng.randrange(len(drawn.rows))
+        drawn.rows[at] = drawn.rows[at][: rng.randrange(2, len(drawn.rows[at]))] + "\0" * 40 * (
+            how == "zeros"
+        )
+        found = drawn.read(tmp_path, "" if how == "end" else "\n")
+        cells = [
+            (drawn.true[time][at], one) for time, _, values in found.rows for at, one in enumerate(values)
+        ]
+        assert all(one in (true, None) for true, one in cells), seed
+        lacking = 12 - sum(one is not None for _, one in cells)
+        assert lacking <= (1 if make == "long" else 2), seed
+        assert not lacking or f"line {len(drawn.head) + at + 1}:" in "".join([*found.faults, found.cut]), seed
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        *(
+            f"time,{name}"
+            for name in ("T_F", "SoilTempF_1", "temp_f", "T_K_Avg", "T (mV)", "T (0.1 °C)", "T [°R]")
+        ),
+        *(f"{title}\ntime,T" for title in ("Temperatures in Fahrenheit", "Unit: F", "All in °F", "Temp (K)")),
+        *("time,T\n,Grad", "time,T (°C)\n,°F", "time,T\n,°C*100", "time (°F),T"),
+    ],
+)
+def test_a_unit_that_is_only_hinted_at_unknown_or_stated_twice_is_asked_for(tmp_path, header) -> None:
+    text = f"{header}\n2025-08-01T06:00Z,41\n"
+    with pytest.raises(UserError, match="give --unit"):
+        read(tmp_path, text, Told(depths=[0]))
+    assert [read(tmp_path, text, Told(depths=[0], unit=unit)).rows[0][2] for unit in "CF"] == [[41], [5]]
+
+
+def test_sensors_that_are_lettered_in_brackets_have_their_stated_unit(tmp_path) -> None:
+    text = "time,T (E),T (F),Air (°F)\n,°C,°C,°F\n2025-08-01T06:00Z,41,41,41\n"
+    assert read(tmp_path, text, Told(depths=[0, 1, None])).rows[0][2] == [41, 41]
+
+
+@pytest.mark.parametrize(
+    "header", ["time,P_psi", "time,P (ftWC)", "time,P\n,arb", "Pressures in psi\ntime,P"]
+)
+def test_a_fields_column_of_doubtful_unit_needs_the_site_files_word(tmp_path, header) -> None:
+    told = Told(by_heading={re.findall("time,(.*)", header)[0]: "p"}, field_units={"p": "kPa"})
+    text = f"{header}\n2025-08-01T06:00Z,10\n"
+    with pytest.raises(UserError, match="trust_units"):
+        read(tmp_path, text, told)
+    assert read(tmp_path, text, told._replace(trust_units=True)).rows[0][2] == [10]
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("time,T\n2025-08-01T06:00,1\n", "its times name no zone, so give --zone UTC"),
+        ("time,T\n2025-08-01T06:00-09:00,1\n2025-08-01T07:00,1\n", "line 3 names no zone"),
+        *((f"{title}\ntime,T\n2025-08-01T06:00,1\n", "no zone") for title in ("Depth z (m)", "Height,+1200")),
+        ("time UTC,T\n08.01.2025 06:00,1\n", "dmy for 8 January 2025 or mdy for 1 August 2025"),
+        ("time UTC,T\n13/08/2025,1\n14/08/2025,1\n08/15/2025,1\n09/01/2025,1\n", "give --dates"),
+        *(
+            (
+                f"Date UTC,T,{heading}\n2025-08-01{midnight},1,{cell}\n",
+                f"`{heading}` may hold the time of day",
+            )
+            for heading, cell in (("Time", "1830"), ("Time", "18.30.00"), ("Hour", "18"), ("Vreme", "6 PM"))
+            for midnight in ("", " 00:00:00")
+        ),
+    ],
+)
+def test_a_time_with_several_meanings_is_asked_for(tmp_path, text, cause) -> None:
+    with pytest.raises(UserError, match=cause):
+        read(tmp_path, text, Told(by_heading={"T": 0}))
+
+
+def test_standard_time_is_not_read_as_summer_time(tmp_path) -> None:
+    told = Told(zone_named("America/Anchorage"))
+    with pytest.raises(UserError, match="it says AKST"):
+        read(tmp_path, "time (AKST),0\n2025-08-01 06:00,1\n", told)
+    for heading, month, hours in ("AKST", 12, -9), ("AKST/AKDT", 8, -8):
+        [(time, _, _)] = read(tmp_path, f"time ({heading}),0\n2025-{month:02}-01 06:00,1\n", told).rows
+        assert time.utcoffset() == timedelta(hours=hours)
+
+
+def test_a_row_without_its_time_of_day_is_named_and_moves_no_other(tmp_path) -> None:
+    found = read(tmp_path, "Date,Time,AM/PM,0\n2025-08-01,,,1\n2025-08-02,6:30,PM,2\n")
+    assert [f"{time:%d %R}" for time, _, _ in found.rows] == ["02 18:30"] and "line 2" in found.faults[0]
+
+
+@pytest.mark.parametrize("row", ["#VALUE!,5.5,1", "########,5,1", "#REF!,NAN,NAN", "(lost),5,(1)"])
+@pytest.mark.parametrize("at", range(3))
+def test_a_row_with_no_time_is_never_a_remark_or_a_heading(tmp_path, row, at) -> None:
+    rows = ["2025-08-01T06:00,1,2", "2025-08-01T07:00,1,2"]
+    rows.insert(at, row)
+    found = read(tmp_path, "\n".join(["time,0,1", *rows, ""]))
+    assert (found.channels, len(found.rows)) == ([0, 1], 2) and f"line {at + 2}:" in found.faults[0]
+
+
+def test_nor_does_one_that_speaks_of_time_become_the_header(tmp_path) -> None:
+    with pytest.raises(UserError, match="line 2"):
+        read(tmp_path, "time,0,1\nno time,1,2\n2025-08-01T06:00,1,2\n")
+
+
+def test_a_last_number_that_lacks_the_loggers_decimals_is_named(tmp_path) -> None:
+    rows = [f"2025-08-01T{hour:02}:00,1.50,-12.73" for hour in range(12)]
+    rows[10] = rows[10][:-4]
+    found = read(tmp_path, "\n".join(["time,0,1", *rows, ""]))
+    assert len(found.rows) == 11 and "line 12: '-1' has fewer decimals" in found.faults[0]
+
+
+def test_a_row_that_only_notes_an_event_is_named(tmp_path) -> None:
+    found = read(tmp_path, "time,0,notes\n2025-08-01T06:00,,opened\n2025-08-01T07:00,1,\n")
+    assert any("line 2: no value" in note for note in found.notes)
+
+
+def test_a_depth_of_snow_does_not_make_a_row_for_each_depth(tmp_path) -> None:
+    text = "TOA5,a\nTIMESTAMP,T_10cm,Depth\nTS,C,m\n,Avg,Avg\n2025-08-01 06:00:00,5,0.41\n"
+    assert read(tmp_path, text).channels == [0.1]
+    assert read(tmp_path, "Date/Depth (in),10\n2025-08-01,5\n").channels == [0.254]

@@ -1,0 +1,254 @@
+"""Drawn histories of a logger, `--follow` and a mote: each row comes home once, or is named."""
+
+import os
+import random
+import signal
+from collections import Counter
+from datetime import UTC, datetime, timedelta
+from itertools import count
+from types import SimpleNamespace
+
+import pytest
+
+from frostline.cli import logger_file, logger_follow
+from frostline.device.sensor import NoDaemon, NotAccepted, Sensor
+from frostline.errors import UserError
+from frostline.formats.probe import ProbeLayout
+from frostline.inputs.loggers import followed
+from tests.support.commands import frostline
+
+START = datetime(2025, 9, 1, tzinfo=UTC)
+HEADER = '"time","0"\n'
+MISSED = "may have been missed"
+
+
+class Field:
+    """A logger's folder, and a mote with room for ten pending readings. Rows are known by their hours."""
+
+    def __init__(self, folder, patch) -> None:
+        self.path, self.patch = folder / "logger.csv", patch
+        self.hours, self.names = count(), count()
+        self.now_s = 1e9
+        self.written: list[int] = []
+        self.fates: dict[str, tuple[int, str]] = {}
+        self.mote, self.is_up, self.refusals = 0, True, 0
+        self.said = ""
+        self.append(HEADER)
+        patch.setattr(Sensor, "status", lambda *_: self._answer({"mote": self.mote, "depths_m": [0]}))
+        patch.setattr(Sensor, "wait", lambda _, one, _s: self._answer(self.fates[one][1]))
+        patch.setattr(Sensor, "submit", self._submit)
+        patch.setattr(followed, "time", SimpleNamespace(time=lambda: self.now_s))
+
+    def _answer(self, answer):
+        if not self.is_up:
+            raise NoDaemon("no mote listens")
+        return answer
+
+    def _submit(self, payload, _timeout_s, will_retry=False):
+        profile = self._answer(ProbeLayout([0]).unpack(payload))
+        if len(self.having("pending")) == 10:
+            self.refusals += not will_retry
+            raise NotAccepted("the mote refused the reading: the flash has no room")
+        assert profile.temperatures_c == (-12.75,)
+        self.fates[reading := f"0-{len(self.fates)}"] = (
+            (profile.time - START) // timedelta(hours=1),
+            "pending",
+        )
+        return reading
+
+    def having(self, state: str) -> list[int]:
+        return [hour for hour, its in self.fates.values() if its == state]
+
+    def end_pending(self, state: str) -> None:
+        self.fates = {
+            one: (hour, state if its == "pending" else its) for one, (hour, its) in self.fates.items()
+        }
+
+    def append(self, text: str) -> None:
+        with self.path.open("a") as file:
+            file.write(text)
+        os.utime(self.path, (self.now_s, self.now_s))
+
+    def row(self, hour: int) -> str:
+        return f'"{START + timedelta(hours=hour):%FT%TZ}",-12.75\n'
+
+    def write(self, rows: int = 1) -> None:
+        for _ in range(rows):
+            self.written.append(next(self.hours))
+            self.append(self.row(self.written[-1]))
+
+    def rotate(self, how: str = "rename") -> None:
+        old = self.path.with_suffix(f".{next(self.names)}")
+        if how == "rename":
+            self.path.rename(old)
+        elif how == "delete":
+            self.path.unlink()
+        else:
+            if how == "copy":
+                old.write_bytes(self.path.read_bytes())
+            os.truncate(self.path, 0)
+        self.append(HEADER)
+
+    def follow(self, steps) -> None:
+        """Each step is played between two looks. The command is interrupted after the last."""
+
+        def play(_seconds):
+            self.now_s += 3
+            if next(steps, "end") == "end":
+                raise KeyboardInterrupt
+
+        self.patch.setattr(logger_follow, "time", SimpleNamespace(sleep=play, monotonic=lambda: 0))
+        self.said += self.submit("--follow", "--skip-bad-rows").stderr
+
+    def submit(self, *options):
+        return frostline("sensor", "submit", self.path.parent / "socket", "--csv", self.path, *options)
+
+    def calm(self):
+        self.is_up = True
+        for _ in range(60):
+            self.end_pending("sealed")
+            yield
+
+
+@pytest.fixture
+def field(tmp_path, monkeypatch) -> Field:
+    (tmp_path / "card").mkdir()
+    return Field(tmp_path / "card", monkeypatch)
+
+
+def weather(field: Field, rng: random.Random) -> None:
+    if rng.random() < 0.15:
+        field.is_up = not field.is_up
+    if rng.random() < 0.2:
+        field.end_pending(rng.choice(["sealed", "sealed", "unknown", "expired"]))
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_while_it_runs_every_whole_row_comes_home_once_and_each_other_is_named(field, seed) -> None:
+    rng, spoilt = random.Random(seed), Counter()
+
+    def steps():
+        for _ in range(60):
+            field.write(rng.randrange(3))
+            row = field.row(next(field.hours))
+            if rng.random() < 0.2:
+                cuts = row[: rng.randrange(2, 22)], row[: rng.randrange(2, 29)] + "\0" * 9, row[:23] + "OPEN"
+                field.append(rng.choice(cuts) + "\n")
+                spoilt["That row is left out"] += 1
+            if rng.random() < 0.2:
+                if rng.random() < 0.5:
+                    field.append(row[: rng.randrange(24, 29)])
+                    spoilt["may be cut within this line"] += 1
+                field.rotate(rng.choice(["rename", "delete"]))
+            weather(field, rng)
+            yield
+        field.write()
+        yield from field.calm()
+
+    field.follow(steps())
+    assert sorted(field.having("sealed")) == field.written
+    assert {words: field.said.count(words) for words in spoilt} == spoilt
+    assert MISSED not in field.said and not field.refusals
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_through_a_restart_or_a_rewrite_a_row_comes_home_once_or_a_loss_is_told(field, seed) -> None:
+    rng = random.Random(seed)
+    how, rotations = rng.choice(["rename", "delete", "copy", "empty"]), rng.choice([1, 1, 2])
+    when = rng.choice(["early", "stopped", "late"])
+
+    def steps(now):
+        for step in range(10):
+            field.write()
+            for _ in range(rotations * (now == when and step == 5)):
+                field.rotate(how)
+                field.write()
+                field.now_s += 60 * (rotations > 1 and how == "delete")  # as while it is paused
+            weather(field, rng)
+            yield
+        if now == "late":
+            field.write()
+            yield from field.calm()
+
+    field.follow(steps("early"))
+    list(steps("stopped"))
+    field.is_up = True
+    field.follow(steps("late"))
+    home = field.having("sealed")
+    assert len(home) == len(set(home))
+    assert sorted(home) == field.written or (
+        MISSED in field.said and (rotations > 1 or how in ("delete", "empty"))
+    )
+
+
+def test_a_longer_copy_that_is_moved_over_the_file_is_no_rotation(field) -> None:
+    def steps():
+        for _ in range(3):
+            text = field.path.read_text()
+            field.path.unlink()
+            field.append(text)
+            field.write()
+            yield
+
+    field.write()
+    field.append("garbled,1\n")
+    field.follow(steps())
+    assert field.having("pending") == field.written and field.said.count("left out") == 1
+    assert "replaced" not in field.said
+
+
+def test_rows_are_not_given_to_another_mote_that_takes_the_socket(field) -> None:
+    def steps():
+        field.mote = 1
+        field.write()
+        yield
+
+    with pytest.raises(UserError, match="another mote now listens"):
+        field.follow(steps())
+    assert not field.fates
+
+
+@pytest.mark.parametrize("end", ["timeout", "interrupt", "signal", "follow"])
+def test_a_command_that_gives_up_has_its_refusal_counted_once(field, monkeypatch, end) -> None:
+    def stop(_seconds):
+        if end == "signal":
+            signal.getsignal(signal.SIGTERM)(signal.SIGTERM, None)
+        raise KeyboardInterrupt
+
+    def die(number):
+        raise SystemExit(128 + number)
+
+    monkeypatch.setattr(logger_file, "time", SimpleNamespace(sleep=stop, monotonic=lambda: 0))
+    monkeypatch.setattr(signal, "raise_signal", die)
+    field.write(15)
+    if end == "follow":
+        field.follow(iter(range(3)))
+    else:
+        assert field.submit(*["--timeout", 0] * (end == "timeout")).exit_code
+    assert (len(field.fates), field.refusals) == (10, 1)
+
+
+def test_again_goes_on_where_it_was_broken_off(field) -> None:
+    for _ in range(2):
+        field.write(8)
+        field.submit()
+        field.end_pending("sealed")
+    assert "first 10 of 16 rows" in (said := field.submit("--again", "--timeout", 0).stderr)
+    assert "without --again" in said
+    field.end_pending("sealed")
+    field.submit()
+    assert [hour for hour, _ in field.fates.values()] == 2 * field.written
+
+
+def test_what_an_earlier_mesh_sealed_is_not_taken_for_sealed_by_a_new_one(field) -> None:
+    def give(*hours):
+        field.path.write_text(HEADER + "".join(map(field.row, hours)))
+        field.submit()
+        field.end_pending("sealed")
+        field.submit()
+
+    give(0, 1)
+    field.fates = {one: (hour, "unknown") for one, (hour, _) in field.fates.items()}
+    give(2)
+    give(0, 1, 2)
+    assert field.having("sealed") == [2, 0, 1]

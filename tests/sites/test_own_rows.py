@@ -1,0 +1,98 @@
+"""A series has only its own rows, as they were given, and a mean has all its values."""
+
+import random
+from types import SimpleNamespace
+
+import pytest
+
+from frostline.cli import logger_file
+from frostline.device.sensor import Sensor
+from frostline.errors import UserError
+from tests.sites.camp import ONE, START, Camp, iso, table
+
+SWAPPED = (
+    f'{ONE}logger = "old"\nuntil = {iso(2)}\n'
+    f'[[borehole.deployment]]\nmote = 0\ndepths_m = [0, 0.5, 2]\nfrom = {iso(2)}\nlogger = "new"\n'
+)
+CELL = '[[sensor]]\nname = "Cell"\nevery = "1h"\nfield = [{ name = "k", unit = "m2" }]\n'
+CELL += 'deployment = [{ mote = 0, logger = "new" }]\n'
+
+
+@pytest.mark.parametrize("rows", [{1: 21}, {1: 21, 2: -1}])
+def test_a_file_of_one_of_several_loggers_must_say_which(camp, rows):
+    for text in SWAPPED, SWAPPED.replace('logger = "old"', ""):
+        camp.site.write_text(text)
+        for options in (), ("--for", "Ridge"):
+            with pytest.raises(UserError, match="several loggers"):
+                camp.submit(0, table("0", rows), *options)
+    camp.site.write_text(SWAPPED + CELL)
+    camp.submit(0, table("0", rows | {3: -1}), "--for", "Ridge", "--for", "new")
+    camp.fly()
+    assert {row[0] for row in camp.series().values()} == {-1}
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_whatever_the_jitter_a_day_has_a_mean_only_with_a_value_for_each_slot(camp, seed):
+    rng = random.Random(seed)
+    hours = [6 * slot + rng.choice([-1, 0, 0, 1]) / 3_600 for slot in range(1, 400) if rng.random() < 0.9]
+    camp.site.write_text(ONE.replace("1h", "6h"))
+    camp.submit(0, table("0", dict.fromkeys(hours, 1)), hour=2_400)
+    camp.fly(2_401)
+    site = camp.load().site
+    days = [(day - START).days for day in site.means("Ridge", "1D")[0].dropna().index]
+    assert len(days) > 20 and all(sum(hour // 24 == day for hour in hours) >= 4 for day in days)
+    assert not {(time - START).days for time in site.gaps["from"]} & set(days)
+
+
+@pytest.mark.parametrize("slow_s", [0, 300])
+def test_a_file_that_is_given_again_at_once_is_not_withdrawn_with_the_wrong_one(camp, monkeypatch, slow_s):
+    def pass_a_second(_seconds):
+        camp.hour += 1 / 3_600
+
+    status = {"mote": 0, "start_unix_s": START.timestamp()}
+    monkeypatch.setattr(Sensor, "status", lambda *_: status | {"hour": camp.hour})
+    monkeypatch.setattr(logger_file, "time", SimpleNamespace(sleep=pass_a_second, monotonic=lambda: 0))
+    camp.site.write_text(ONE)
+    camp.submit(0, table("0", {0: 41}), hour=24)
+    mend = ONE + '[[borehole.correction]]\nname = "unit"\ndiscard = true\ntaken_until = '
+    camp.site.write_text(mend + iso(48))
+    with pytest.raises(UserError, match="withdraws these rows too"):
+        camp.submit(0, table("0", {0: 41}), "--unit", "F", "--again")
+    camp.site.write_text(mend + iso(24 + (slow_s + 3) / 3_600))
+    camp.submit(0, table("0", {0: 41}), "--unit", "F", "--again", hour=24 + 5 / 3_600)
+    camp.fly()
+    assert camp.series() == {0: [5, None, None]}
+
+
+def test_a_value_that_a_record_cannot_hold_is_named(camp):
+    camp.site.write_text(CELL)
+    done = camp.submit(0, table("k", {0: 1.234e-14, 1: 3.2e-16, 2: 5e-12, 3: 0.1 + 0.2}), "--skip-bad-rows")
+    assert all(f"line {line}" in done.stderr for line in (2, 3, 5))
+    camp.fly()
+    assert camp.series("Cell") == {2: [5e-12], 3: [0.3]}
+
+
+def test_a_vast_error_code_costs_no_other_value(camp):
+    camp.site.write_text(ONE)
+    camp.submit(0, table("0,0.5,2", {0: "1,-2147483648,9.96921e36"}))
+    camp.fly()
+    assert camp.series() == {0: [1, None, None]}
+
+
+def test_a_site_file_that_speaks_of_a_basin_is_found(camp):
+    camp.site.write_text(f'summary = """In the upper\nbasin. Drilled in 2025."""\n{ONE}')
+    camp.submit(0, table("0", {0: 1}))
+    camp.fly()
+    assert camp.series() == {0: [1, None, None]}
+
+
+def test_old_profiles_do_not_join_a_borehole_that_their_motes_records_deny(tmp_path, monkeypatch):
+    camp = Camp(tmp_path, monkeypatch, (0, 0.5, 2))
+    valley = ONE.replace("Ridge", "Valley")
+    camp.site.write_text(ONE + valley.replace("mote = 0", "mote = 1"))
+    camp.submit(0, table("0", {0: 1}), site=False)
+    camp.submit(0, table("0", {1: 2}))
+    camp.fly()
+    assert len(camp.series()) == 2
+    camp.site.write_text(ONE.replace("mote = 0", "mote = 1") + valley)
+    assert camp.series("Valley") == {} and camp.export().count("UNREAD: 1 readings of mote 0") == 2
