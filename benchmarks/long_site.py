@@ -32,7 +32,7 @@ BOREHOLE = '[[borehole]]\nname = "TH-{0}"\nevery = "1h"\ndeployment = [{{ mote =
 
 
 def payloads_in(home: Path, mote: int) -> list[bytes]:
-    logger = SiteLogger(read_site(home / "site.toml"), mote, None, UNTOLD)
+    logger = SiteLogger(read_site(home / "site.toml"), mote, (), UNTOLD)
     return [row.payload for row in logger.read(home / "logger.csv").rows]
 
 

@@ -279,7 +279,8 @@ class SurveyData:
         complete = is_sure.groupby(keys).all().reindex(cells, fill_value=False)
         complete = complete.to_numpy(bool, copy=True).reshape(shape[:2])
         if every and len(steps):
-            complete &= ((counts == 0) | (counts == counts.max(axis=2, keepdims=True))).all(axis=2)
+            sizes = by_cell.size().reindex(cells, fill_value=0).to_numpy().reshape(*shape[:2], 1)
+            complete &= ((counts == 0) | (counts == sizes)).all(axis=2)
             starts = pd.DatetimeIndex(steps, tz="UTC")
             ends = starts + pd.tseries.frequencies.to_offset(every)
             series = {

@@ -7,7 +7,7 @@ from datetime import UTC, datetime, timedelta, timezone
 import pytest
 
 from frostline.errors import UserError
-from frostline.inputs.loggers.profiles import Told, read_values
+from frostline.inputs.loggers.profiles import Told, read_logged, read_values
 from frostline.inputs.loggers.zones import zone_named
 
 SPELLINGS = {
@@ -209,10 +209,20 @@ def test_a_last_number_that_lacks_the_loggers_decimals_is_named(tmp_path) -> Non
 
 def test_a_row_that_only_notes_an_event_is_named(tmp_path) -> None:
     found = read(tmp_path, "time,0,notes\n2025-08-01T06:00,,opened\n2025-08-01T07:00,1,\n")
-    assert any("line 2: no value" in note for note in found.notes)
+    notes = read_logged(tmp_path / "logger.csv", [0], Told(UTC)).notes
+    assert len(found.rows) == 1 and any("line 2: no value" in note for note in notes)
 
 
 def test_a_depth_of_snow_does_not_make_a_row_for_each_depth(tmp_path) -> None:
     text = "TOA5,a\nTIMESTAMP,T_10cm,Depth\nTS,C,m\n,Avg,Avg\n2025-08-01 06:00:00,5,0.41\n"
     assert read(tmp_path, text).channels == [0.1]
     assert read(tmp_path, "Date/Depth (in),10\n2025-08-01,5\n").channels == [0.254]
+
+
+@pytest.mark.parametrize(("year", "slip"), [("26", "31/09/26"), ("2026", "09/13/2026"), ("26", "41/09/26")])
+def test_one_mistyped_date_neither_picks_the_order_nor_outvotes_the_option(tmp_path, year, slip) -> None:
+    text = "time,0\n" + "".join(f"{day:02}/09/{year},1\n" for day in range(1, 12)) + f"{slip},1\n"
+    with pytest.raises(UserError, match="give --dates"):
+        read(tmp_path, text)
+    found = read(tmp_path, text, Told(UTC, "dmy"))
+    assert {time.month for time, _, _ in found.rows} == {9} and "line 13" in found.faults[0]

@@ -149,7 +149,7 @@ def test_a_live_meshs_report_takes_what_came_home_from_the_archive(tmp_path: Pat
     ("text", "mend"),
     [
         ("time,deep\n2026-08-01,1\n", "such as time,0"),
-        ("time,1,0.5\n2026-08-01,1,2\n", "each deeper"),
+        ("time UTC,1,0.5\n2026-08-01,1,2\n", "each deeper"),
         ("time,0\n", "no temperatures"),
         ("2026-02-01T00:00,-8.5,-5.1\n2026-02-01T01:00,-8.4,-5.1\n", "each deeper"),
         ("2026-02-01T00:00Z,-8.5,-5.1\n2026-02-01T01:00Z,-8.4,-5.1\n", "each deeper"),
@@ -167,9 +167,9 @@ def test_a_live_meshs_report_takes_what_came_home_from_the_archive(tmp_path: Pat
         ("20230815_time,0\n", "no temperatures"),
         ("Date GMT-09:00,0\n", "no temperatures"),
         ("Zeit (UTC+1),0\n", "no temperatures"),
-        ("time,0\n2026-08-01,1\nMonday,2\n", "line 3: the first column is no time"),
-        ("time,0\n2026-08-01,1\n2026-08-02,warm\n", "line 3: `0` is 'warm'"),
-        ("time,0\n2026-08-01,1\n2026-02-30,1\n", "line 3: the first column is no time"),
+        ("time UTC,0\n2026-08-01,1\nMonday,2\n", "line 3: the first column is no time"),
+        ("time UTC,0\n2026-08-01,1\n2026-08-02,warm\n", "line 3: `0` is 'warm'"),
+        ("time UTC,0\n2026-08-01,1\n2026-02-30,1\n", "line 3: the first column is no time"),
     ],
 )
 def test_no_row_of_a_bad_loggers_file_is_submitted(
@@ -183,7 +183,7 @@ def test_no_row_of_a_bad_loggers_file_is_submitted(
 
 
 def test_a_live_mesh_keeps_its_depths_and_goes_on_with_the_archive_that_it_was_given(tmp_path: Path) -> None:
-    (tmp_path / "logger.csv").write_text("time,0.5\n2026-08-01T14:00,1.5\n")
+    (tmp_path / "logger.csv").write_text("time,0.5\n2026-08-01T14:00Z,1.5\n")
     run = tmp_path / "run"
     frostline("up", run, "--scenario", write_toy(tmp_path), "--depths", "0,0.5")
     try:
@@ -200,7 +200,7 @@ def test_a_live_mesh_keeps_its_depths_and_goes_on_with_the_archive_that_it_was_g
 
 def test_a_loggers_rows_keep_their_zone_and_gaps_and_are_not_called_sealed_early(tmp_path: Path) -> None:
     path = tmp_path / "logger.csv"
-    path.write_text("Time,0,0.5\n2026-08-01T14:00,1.5,\n2026-08-01T17:00+02:00,-2,0.25\n")
+    path.write_text("Time,0,0.5\n2026-08-01T14:00Z,1.5,\n2026-08-01T17:00+02:00,-2,0.25\n")
     with live_mesh(tmp_path, hour_seconds=60) as mesh:  # too few motes to seal
         done = frostline("submit", mesh.run, 0, "--csv", path, "--timeout", 0)
         assert (done.exit_code, done.stdout) == (1, "mote 0 took every row of logger.csv: 2 pending\n")

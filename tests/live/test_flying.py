@@ -25,7 +25,9 @@ def test_temperatures_survive_a_landslide_and_come_out_of_tsp_equal(tmp_path: Pa
     with (tmp_path / "ground.csv").open("w") as file:
         lines = ([time.isoformat(), *profile] for time, profile in zip(times, profiles, strict=True))
         csv.writer(file).writerows([["timestamp", 0.0, 0.25, 1.5], *lines])
-    subprocess.run([sys.executable, EXAMPLE, tmp_path / "ground.csv", run, f"--hours={hours}"], check=True)
+    subprocess.run(
+        [sys.executable, EXAMPLE, tmp_path / "ground.csv", run, f"--hours={hours}", "--zone=UTC"], check=True
+    )
     destroyed = {int(row["mote"]) for row in rows(tmp_path, "faults.csv")}
     assert len(destroyed) == 48
     assert destroyed & set(range(0, 120, 6))

@@ -93,7 +93,7 @@ def test_a_whole_month_passes_between_two_flights(tmp_path, monkeypatch):
     for name, station in site.stations.items():
         file = tmp_path / f"loggers/{name.replace('Mast', 'TH-01')}.csv"
         for mote in station.motes:
-            for row in SiteLogger(site, mote, name, UNTOLD).read(file).rows:
+            for row in SiteLogger(site, mote, [name], UNTOLD).read(file).rows:
                 due[row.time] += [(mote, payload) for payload in row.payloads]
     desk.provision()
     desk.start(*range(12))

@@ -96,3 +96,29 @@ def test_old_profiles_do_not_join_a_borehole_that_their_motes_records_deny(tmp_p
     assert len(camp.series()) == 2
     camp.site.write_text(ONE.replace("mote = 0", "mote = 1") + valley)
     assert camp.series("Valley") == {} and camp.export().count("UNREAD: 1 readings of mote 0") == 2
+
+
+def test_a_bad_row_is_named_by_its_own_deployment_and_by_no_other(camp):
+    old, new = "columns = { T1 = 0 }", "columns = { T1 = 0, T2 = 1 }"
+    first = ONE.replace("depths_m = [0, 0.5, 2]", old)
+    camp.site.write_text(
+        f"{first}until = {iso(1)}\n[[borehole.deployment]]\nmote = 0\nfrom = {iso(1)}\n{new}"
+    )
+    with pytest.raises(UserError, match="line 3: `T2` is 'OPEN'"):
+        camp.submit(0, table("T1,T2", {0: "1,", 1: "1,OPEN"}))
+    assert "took every row" in camp.submit(0, table("T1,T2", {0: "1,OPEN", 1: "1,2"})).stdout
+
+
+def test_an_error_code_in_fahrenheit_flags_no_value_that_has_its_number_in_celsius(camp):
+    camp.site.write_text(ONE.replace("every", "error_codes = [0]\nevery") + 'unit = "F"')
+    camp.submit(0, table("0", {0: 32, 1: 0}))
+    camp.fly()
+    assert camp.load().site.flags("Ridge")[0].tolist() == ["good", "error_code"]
+
+
+def test_a_period_in_which_every_depth_lacks_a_value_is_not_complete(tmp_path, monkeypatch):
+    camp = Camp(tmp_path, monkeypatch, (0, 1))
+    camp.fly(0.5)
+    camp.submit(0, table("0,1", {2: "-9999,1", 2.5: "1,-9999", 3: "1,1", 3.5: "1,1"}), site=False)
+    camp.fly()
+    assert camp.load().to_xarray("1h").complete.values.tolist() == [[False, True]]

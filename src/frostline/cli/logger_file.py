@@ -16,7 +16,7 @@ from frostline.cli.options import limit_s
 from frostline.cli.progress import status_line
 from frostline.errors import UserError
 from frostline.inputs.loggers.cuts import name_lines
-from frostline.inputs.loggers.profiles import UNTOLD, Logged, LoggedRow, Told, read_logged
+from frostline.inputs.loggers.profiles import UNTOLD, Logged, LoggedRow, Told, line_of, read_logged
 from frostline.inputs.loggers.table import lines_in
 from frostline.inputs.loggers.taken import Taken
 
@@ -287,7 +287,7 @@ class LoggerFile:
         for words in dict.fromkeys([*self._logged.notes, *faults[:_FAULTS_NAMED], self._logged.cut]):
             tell(words)
         if others := faults[_FAULTS_NAMED:]:
-            lines = {int(one.removeprefix(f"{self.path}: line ").partition(":")[0]) for one in others}
+            lines = {line_of(one, self.path) for one in others}
             tell(
                 f"{self.path}: {len(faults):,} rows are left out in all; the others are in"
                 f" {name_lines(lines)}"

@@ -11,7 +11,16 @@ import numpy as np
 
 from frostline.errors import UserError
 from frostline.formats.dates import minute_of
-from frostline.inputs.loggers.profiles import Logged, LoggedRow, Told, Values, note_of_rounding, read_values
+from frostline.inputs.loggers.profiles import (
+    Logged,
+    LoggedRow,
+    Told,
+    Values,
+    line_of,
+    note_of_events,
+    note_of_rounding,
+    read_values,
+)
 from frostline.inputs.loggers.table import lines_in
 from frostline.sites import records
 from frostline.sites.stations import Channel, Deployment, Site, name_channel
@@ -78,7 +87,7 @@ class SiteLogger:
         if not read:
             raise failures[self._deployments[-1]]
         rows: dict[int, LoggedRow] = {}
-        others: dict[int, datetime] = {}
+        times: dict[int, datetime] = {}  # of each line that any deployment makes out
         used = []
         for one, values in read.items():
             its_own = self._packed(path, one, values)
@@ -87,21 +96,37 @@ class SiteLogger:
                     f"{path}: line {min(twice)} fits two deployments, by their zones; give --for its `logger`"
                 )
             rows |= its_own
-            others |= {line: time for time, line, _ in values.rows if not one.covers(time.timestamp())}
+            times |= {line: time for time, line, _ in values.rows}
             used += [values] if its_own else []
-        left_out = [time for line, time in others.items() if line not in rows]
         for one, failure in failures.items():
-            if any(one.covers(time.timestamp()) for time in left_out):
+            if any(one.covers(time.timestamp()) for line, time in times.items() if line not in rows):
                 raise failure
-        used = used or list(read.values())[-1:]
-        faults = dict.fromkeys(fault for values in used for fault in values.faults)
-        notes = [note for values in used for note in values.notes]
+        faults: dict[int, str] = {}
+        events: set[int] = set()
+        for one, values in read.items():  # a row is judged only by a deployment that it may be of
+            lacking = {line_of(fault, path): fault for fault in values.faults} | dict.fromkeys(
+                values.events, ""
+            )
+            for line, fault in lacking.items():
+                if line in rows or (line in times and not one.covers(times[line].timestamp())):
+                    continue
+                if fault:
+                    faults[line] = fault
+                else:
+                    events.add(line)
+        named = rows.keys() | faults.keys() | events
+        left_out = [time for line, time in times.items() if line not in named]
+        notes = [note for values in used or list(read.values())[-1:] for note in values.notes]
+        notes += [f"{path}: {note}" for note in note_of_events(sorted(events - faults.keys()))]
+        cuts = (
+            values.cut for values in read.values() if values.cut and line_of(values.cut, path) not in rows
+        )
         if left_out:
             notes.append(self._name_left_out(path, left_out))
         return Logged(
             [rows[line] for line in sorted(rows)],
-            list(faults),
-            used[-1].cut,
+            [faults[line] for line in sorted(faults)],
+            next(cuts, ""),
             notes,
             notes[-1] if left_out else "",
         )

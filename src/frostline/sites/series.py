@@ -125,9 +125,8 @@ def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
         is_code = np.isin(given, field.error_codes)
         for place, deployment in enumerate(station.deployments):
             if deployment.unit:
-                is_code |= (raw.deployments == place) & np.isin(
-                    given, _in_celsius(field.error_codes, deployment.unit)
-                )
+                its_own = raw.deployments == place  # whose codes are in the logger's unit
+                is_code[its_own] = np.isin(given[its_own], _in_celsius(field.error_codes, deployment.unit))
         if station.kind == "borehole":
             is_code |= np.abs(given) > MEASURED_C_MAX
         reasons = {

@@ -82,6 +82,7 @@ class Values(NamedTuple):
     cut: str
     notes: list[str]
     units: list[str | None]  # in which each column of temperatures was written
+    events: list[int]  # the lines that have no value in these columns
 
 
 class Logged(NamedTuple):
@@ -141,6 +142,7 @@ class _Reader:
         self._needs: list[str] = []
         self._notes: list[str] = []
         self._faults: dict[int, str] = {}
+        self._events: list[int] = []
         self._cut = ""
         table = read_table(path, text)
         if told.by_heading is None:
@@ -173,11 +175,14 @@ class _Reader:
 
     def logged(self) -> Logged:
         probe = self._probe_for(self._columns, self._depths_m)
+        self._notes += note_of_events(self._events)
         return Logged(list(self._packed(probe)), *self._texts(), probe=probe)
 
     def values(self) -> Values:
         channels = [one.field or _depth_of(one) for one in self._columns]
-        return Values(channels, list(self._rows()), *self._texts(), [one.unit for one in self._columns])
+        return Values(
+            channels, list(self._rows()), *self._texts(), [one.unit for one in self._columns], self._events
+        )
 
     def _texts(self) -> tuple[list[str], str, list[str]]:
         faults = [f"{self._path}: line {line}: {self._faults[line]}" for line in sorted(self._faults)]
@@ -285,7 +290,7 @@ class _Reader:
 
     def _lines_of(self, table: Table, columns: list[Column]) -> Iterator[_Line]:
         times, width = table.time_columns, len(table.headings)
-        decimals, places, events = Decimals(), [one.place for one in columns], []
+        decimals, places = Decimals(), [one.place for one in columns]
         needed = max(*times, *places) + 1
         last = places.index(needed - 1) if needed - 1 in places else None
         may_end = all(map(headed.is_optional, table.headings[needed:])) and not (
@@ -310,7 +315,7 @@ class _Reader:
             ):
                 self._faults[line] = f"{len(cells)} values; give one for each of {_named(table.headings)}"
             elif not any(own) and any(cells[needed:]):  # as HOBO notes an event
-                events.append(line)
+                self._events.append(line)
             elif times[1:] and not all(cells[at] for at in times[1:]):
                 self._faults[line] = "its time of day is lacking; write it as 14:00"
             elif times[1:] and cells[times[1]][0].isdecimal() and not CLOCK.match(cells[times[1]]):
@@ -328,8 +333,6 @@ class _Reader:
                     continue
                 elif None not in values or self._are_marks(line, own, values, columns):
                     yield _Line(line, " ".join([cells[at] for at in times]), values)
-        if events:
-            self._notes.append(f"{name_lines(events)}: no value is in the columns that are read, so left out")
 
     def _may_have_thousands(
         self, line: int, cells: list[str], values: list[float | None], columns: list[Column], grouping: str
@@ -466,6 +469,14 @@ class _Reader:
                 f"error codes count as missing, such as {codes[0][0]:g} in line {codes[0][1]} ({len(codes):,}"
                 " in all)"
             )
+
+
+def note_of_events(lines: Sequence[int]) -> list[str]:
+    return [f"{name_lines(lines)}: no value is in the columns that are read, so left out"] if lines else []
+
+
+def line_of(fault: str, path: Path) -> int:
+    return int(fault.removeprefix(f"{path}: line ").partition(":")[0])
 
 
 def note_of_rounding(rows: Iterable[tuple[datetime, int, list[float | None]]], decimals: int) -> list[str]:

@@ -1,7 +1,8 @@
 """A column of times: the order of its day, month and year, and the hours that summer time changes."""
 
 import re
-from collections.abc import Collection, Sequence
+from collections import Counter
+from collections.abc import Sequence
 from contextlib import suppress
 from datetime import datetime, timedelta, tzinfo
 from itertools import pairwise
@@ -11,6 +12,7 @@ from frostline.formats.dates import parse_time
 from frostline.inputs.loggers.zones import zone_named
 
 _ORDERS = "ymd", "dmy", "mdy"
+_SLIPS_MAX = 2  # rows of a file that may be mistyped, and so rule no order out
 
 _DAY = r"(\d{1,4}|[A-Za-z]{3,9})[-/. ]+(\d{1,2}|[A-Za-z]{3,9})[-/., ]+(\d{1,4})"
 _BEGINS_AS_A_DATE = re.compile(
@@ -38,7 +40,7 @@ def begins_as_a_date(cell: str) -> bool:
 
 
 def read_times(cells: Sequence[str], order: str | None) -> list[Written | None]:
-    """None for a cell that is no time. All of a file's dates have one order, so any of them may show it."""
+    """None for a cell that is no time. All of a file's dates have one order, so some of them may show it."""
     times: list[Written | None] = []
     others: dict[int, re.Match[str]] = {}
     for row, cell in enumerate(cells):
@@ -48,38 +50,50 @@ def read_times(cells: Sequence[str], order: str | None) -> list[Written | None]:
             times.append(None)
             if found := _WRITTEN.fullmatch(cell):
                 others[row] = found
-    days = _days_of(dict.fromkeys(found["day"] for found in others.values()), order)
+    days = _days_of(Counter(found["day"] for found in others.values()), order)
     for row, found in others.items():
         if day := days.get(found["day"]):
             times[row] = _time_on(day, found)
     return times
 
 
-def _days_of(written: Collection[str], order: str | None) -> dict[str, datetime]:
+def _days_of(written: Counter[str], order: str | None) -> dict[str, datetime]:
+    """An order is ruled out only by more than slips. A 31 September is always one."""
     ways = {way: {text: day for text in written if (day := _day_in(text, way))} for way in _ORDERS}
-    best = max(ways.values(), key=len)
+    rows = {text: written[text] for days in ways.values() for text in days}
+
+    def may_be(way: str) -> bool:
+        unfit = sum(
+            count for text, count in rows.items() if text not in ways[way] and not _day_in(text, way, True)
+        )
+        is_outvoted = 2 * unfit >= sum(rows.values()) and len(rows) in map(len, ways.values())
+        return not unfit or (unfit <= _SLIPS_MAX and not is_outvoted)
+
+    rivals = {way: days for way, days in ways.items() if may_be(way)}
     if order:
-        if len(ways[order]) < len(best):
-            unfit = next(text for text in best if text not in ways[order])
+        if rivals and order not in rivals:
+            unfit = next(text for text in rows if text not in ways[order])
             raise UnclearDates(f"{unfit} is no date in the order {order}, so mend --dates")
         return ways[order]
-    rivals = {way: days for way, days in ways.items() if not days.keys() < best.keys()}
+    rivals = rivals or {way: days for way, days in ways.items() if days}
+    best = max(rivals.values(), key=len)
     for text in best:
         if len({days[text] for days in rivals.values() if text in days}) > 1:
             meanings = (f"{way} for {days[text]:%-d %B %Y}" for way, days in rivals.items() if text in days)
             raise UnclearDates(f"{text} has several meanings, so give --dates {' or '.join(meanings)}")
     if any(days != best for days in rivals.values()):
-        raise UnclearDates(f"its dates have several orders, so give --dates {' or '.join(rivals)}")
+        raise UnclearDates(f"its dates may have several orders, so give --dates {' or '.join(rivals)}")
     return best
 
 
-def _day_in(text: str, order: str) -> datetime | None:
+def _day_in(text: str, order: str, in_any_month: bool = False) -> datetime | None:
     parts = re.split("[-/., ]+", text)
     if len(parts[0]) == 4 and parts[0].isdecimal():
         order = "ymd"
     elif len(parts[2]) == 4 and any(part.isalpha() for part in parts):
         order = "mdy" if parts[0].isalpha() else "dmy"
     year, month, day = (parts[order.index(part)] for part in "ymd")
+    day = "28" if in_any_month and day in ("29", "30", "31") else day
     form = f"{'%Y' if len(year) == 4 else '%y'} {'%m' if month.isdecimal() else '%b'} %d"
     with suppress(ValueError):
         return datetime.strptime(f"{year} {month[:3]} {day}", form)
