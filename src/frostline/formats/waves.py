@@ -217,7 +217,8 @@ class Terms:
         self.forecast = forecast  # whose `can_seal` is also this page's
         self.tag = bytes(TAG_BYTES)  # the end of the page's name
         self.batches = 0
-        self.ids = 0  # every lower one has a share
+        self.ids = 0  # every lower one has a share,
+        self.gaps = b""  # but for those in these (mote/pages/places.py)
         self.plan = 0  # its number (mote/thin_bound.py)
         self.symbol_bytes = 0  # of each batch but the last
         self.last_symbol_bytes = 0
@@ -226,7 +227,7 @@ class Terms:
         self.twin = 0  # one more than an id that two devices have, or 0
         self.sample = 0  # of those present, if there is no page and none could seal
         self.sooner_s = 0  # than its wave said, the next turn is due
-        self.heirs: list[int] = []  # who start the next turn, in order
+        self.heirs: list[int] = []  # who start the next turn, in order. There are three at most
         self.before: list[bytes] = []  # pages that were closed before this one
 
     def pack(self) -> bytes:
@@ -236,20 +237,22 @@ class Terms:
             self.earning,
             self.twin,
             self.sooner_s,
-            len(self.heirs),
+            len(self.gaps) << 2 | len(self.heirs),
             len(self.before),
         ]
-        return self.forecast.pack() + pack_integers(fields + self.heirs) + self.tag + b"".join(self.before)
+        head = self.forecast.pack() + pack_integers(fields + self.heirs)
+        return head + self.tag + b"".join(self.before) + self.gaps
 
 
 def _terms_in(reader: _Reader) -> Terms:
     terms = Terms(_forecast_in(reader))
     terms.batches, terms.ids, terms.plan, terms.symbol_bytes, terms.last_symbol_bytes = reader.integers(5)
     terms.sample, terms.max_age_hours, terms.earning, terms.twin = reader.integers(4)
-    terms.sooner_s, heirs, before = reader.integers(3)
-    terms.heirs = list(reader.integers(heirs))
+    terms.sooner_s, lengths, before = reader.integers(3)
+    terms.heirs = list(reader.integers(lengths & 3))
     terms.tag = reader.take(TAG_BYTES)
     terms.before = [reader.take(PAGE_NAME_BYTES) for _ in range(before)]
+    terms.gaps = reader.take(lengths >> 2)
     return terms
 
 

@@ -17,7 +17,7 @@ from frostline.formats.stripes import STRIPE_MOTES_MIN
 from frostline.formats.survey import DEFAULT_HOLDERS, Survey
 from frostline.mote import thin_bound
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.seal_bound import backed_needed, fewest_holders, most_silent
+from frostline.mote.seal_bound import backed_needed, fewest_holders, most_silent, spare_for_zeros
 from frostline.mote.sizes import room_of, shape_of
 
 _SEARCHED_QUORUM_MAX = 2_000  # of a stripe. A million motes need 580, and higher ones are slow to work out
@@ -107,10 +107,11 @@ def is_enough(survey: Survey, roster: int, joined: int) -> bool:
         return False
     config = survey.config_of(0)
     members, voters = roster // survey.stripes, joined // survey.stripes
-    if not (plan := _plan(voters, members - voters, shape_of(config), config.quorum)):
+    in_service = config.spread_against(survey.deployed)
+    has_spares = voters >= fewest_holders(in_service, 0, survey.holders, spare_for_zeros(survey.holders))
+    if not (plan := _plan(voters, members - voters, shape_of(config), config.quorum, has_spares)):
         return False
     spare = thin_bound.spare_holders(survey.holders, plan.coding)
-    in_service = config.spread_against(survey.deployed)
     return voters >= backed_needed(
         in_service, members, config.quorum, plan.blind_max(), survey.holders, spare
     )
@@ -125,9 +126,13 @@ def _is_chosen(survey: Survey) -> bool:
 
 
 @lru_cache(maxsize=1024)
-def _plan(heard: int, silent: int, shape: BatchShape, quorum: int) -> thin_bound.Plan | None:
+def _plan(
+    heard: int, silent: int, shape: BatchShape, quorum: int, has_spares: bool = True
+) -> thin_bound.Plan | None:
     """What a root would choose that has flash to spare."""
-    return thin_bound.choose_with_slack(max(heard, 1), silent, shape, quorum, thin_bound.PART_BYTES_MAX)
+    return thin_bound.choose_with_slack(
+        max(heard, 1), silent, shape, quorum, thin_bound.PART_BYTES_MAX, has_spares
+    )
 
 
 def _narrowed(survey: Survey, motes: int) -> Survey | None:

@@ -90,11 +90,14 @@ def spare_holders(holders: int, coding: Coding) -> int:
     return 0 if coding.rows_each == coding.degree == 1 else spare_for_zeros(holders)
 
 
-def choose(motes: int, blind_allowed: int, shape: BatchShape, quorum: int, most_bytes: int) -> Plan | None:
+def choose(
+    motes: int, blind_allowed: int, shape: BatchShape, quorum: int, most_bytes: int, has_spares: bool = True
+) -> Plan | None:
     """The plan that keeps blind sets so small with the least flash, and then with the least rank to send.
 
     A full batch may cost a mote `most_bytes` at most. Unless that forbids it, shares are also thick enough
     for two fifths of a quorum to decode, if they are picked at random.
+    Unless the basin `has_spares`, the plan is one that takes no `spare_holders`.
     """
     thicknesses = [one for one in _thicknesses(shape) if one[0] <= most_bytes]
     best: Plan | None = None
@@ -103,24 +106,24 @@ def choose(motes: int, blind_allowed: int, shape: BatchShape, quorum: int, most_
             break
         is_thick_enough = 5 * shape.generation_size * slices <= 2 * quorum * sums
         if is_thick_enough or cost >= min(thicknesses[-1][0], shape.symbol_bytes):
-            plan = _widest(motes, blind_allowed, shape, slices, sums)
+            plan = _widest(motes, blind_allowed, shape, slices, sums, has_spares)
             if plan and (best is None or plan.motes_per_row > best.motes_per_row):
                 best = plan
     return best
 
 
 def choose_with_slack(
-    motes: int, absent: int, shape: BatchShape, quorum: int, most_bytes: int
+    motes: int, absent: int, shape: BatchShape, quorum: int, most_bytes: int, has_spares: bool = True
 ) -> Plan | None:
     """One that still seals if `usual_slack` more motes fail before they vote, or as many as can."""
     allowed = quorum - 1 - absent
     low, high = allowed - usual_slack(quorum), allowed
-    if best := choose(motes, low, shape, quorum, most_bytes):
+    if best := choose(motes, low, shape, quorum, most_bytes, has_spares):
         return best
-    best = choose(motes, high, shape, quorum, most_bytes)
+    best = choose(motes, high, shape, quorum, most_bytes, has_spares)
     while best and high - low > 1:
         middle = (low + high) // 2
-        if stronger := choose(motes, middle, shape, quorum, most_bytes):
+        if stronger := choose(motes, middle, shape, quorum, most_bytes, has_spares):
             best, high = stronger, middle
         else:
             low = middle
@@ -176,15 +179,18 @@ def _thicknesses(shape: BatchShape) -> list[tuple[int, int, int]]:
     return sorted([one for one in found if one[0] <= PART_BYTES_MAX])
 
 
-def _widest(motes: int, blind_allowed: int, shape: BatchShape, slices: int, sums: int) -> Plan | None:
+def _widest(
+    motes: int, blind_allowed: int, shape: BatchShape, slices: int, sums: int, has_spares: bool
+) -> Plan | None:
     """The most motes to a row. Full rank is the strongest, unless a row each leaves nothing to chance."""
 
     def sound(motes_per_row: int) -> Plan | None:
         plan = Plan(motes, shape, _number(motes_per_row, slices, sums, shape.degree))
-        return plan if plan.keeps_within(blind_allowed) else None
+        has_holders = has_spares or not spare_holders(0, plan.coding)
+        return plan if has_holders and plan.keeps_within(blind_allowed) else None
 
-    best = sound(motes) if shape.generation_size == 1 else sound(1) or sound(0)
-    size = shape.generation_size
+    size, fewest = shape.generation_size, row_layout(motes, 0, 1, shape.degree)[0]  # to a row, at one each
+    best = sound(motes) if size == 1 else (sound(fewest) if fewest > 1 else None) or sound(1) or sound(0)
     high = min(blind_allowed // (size - 1), motes) + 1 if size > 1 else 0  # a lone symbol is every row
     while best and high - best.motes_per_row > 1:
         middle = (best.motes_per_row + high) // 2

@@ -201,7 +201,7 @@ class Branch:
         held = self.marks.held_bytes() + CARGO_BYTES * (len(self.cargo) + len(self._lifted))
         for child in self._children:
             held += child.held_bytes()
-        return held + (self.page.held_bytes if self.page else 0)
+        return held + (self.page.held_bytes + len(self.page.terms.gaps) if self.page else 0)
 
     def release_spare(self) -> None:
         """What it keeps only for those who come late."""

@@ -33,10 +33,11 @@ from frostline.mote import thin_bound
 from frostline.mote.events import Obstacle
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.context import Context
-from frostline.mote.pages.page import SUMS_BYTES_MAX, places_for
+from frostline.mote.pages.page import SUMS_BYTES_MAX
+from frostline.mote.pages.places import gaps_among, places_for
 from frostline.mote.pages.stakes import affordable, age_minutes
 from frostline.mote.pages.tally import Tally
-from frostline.mote.seal_bound import usual_slack
+from frostline.mote.seal_bound import spare_for_zeros, usual_slack
 from frostline.mote.store.spreading import has_grown, sample_of
 from frostline.mote.thin_bound import PART_BYTES_MAX, Plan
 
@@ -52,6 +53,8 @@ _SPARSE_SHARE: Final = 12  # of calls over good links. If more go unheard, many 
 _FADING_SHARE: Final = 20  # of the motes. If more then need helpers, links are fading
 _FOGGY_TRIES: Final = 155  # in hundredths. They are 130 to 140 in fair weather and in flicker
 _USUAL_PERIODS: Final = 2  # of traffic, which a page may take on when the flash has nothing to spare
+_GAP_SHARE: Final = 8  # of the members. A shorter gap is not worth its bytes in each offer,
+_GAP_MIN: Final = 16  # nor is one of fewer places
 _TWINS_MAX: Final = 4  # more doubled ids are likelier the branch of a relay that rebooted
 
 
@@ -73,18 +76,27 @@ class Closing:
         self._sums = branch.sums()
         self._has_reboots = _NEW_SHARE * (self._sums[NEW] - 1) > self._sums[MOTES] and branch.wave.turn > 1
         self._is_at_risk = has_failed or self._has_reboots
-        self._ids = max(tally.ids(), branch.marks.ids())
-        self._places = places_for(self._ids, mote.config.stripes)
+        self._usual = self._layout(True)
         store = mote.state.store
         batches = max(-(-len(branch.cargo) // mote.shape.readings), 1)
         self._most_bytes = store.room.batch_bytes + store.spare_bytes() // batches
         self._sealing = self._plan_to_seal(self._most_bytes, self._sums[DOUBTING])
         self.can_seal = self._sealing is not None
 
-    def _plan_for(self, absent: int, most_bytes: int) -> Plan | None:
+    def _layout(self, with_absent: bool) -> tuple[int, bytes]:
+        """The terms' ids and gaps. Absent members have places if that can be, since they may yet come."""
+        tally = self._tally
+        ids = max(tally.ids() * with_absent, self._branch.marks.ids())
+        least = max(tally.members // _GAP_SHARE, _GAP_MIN) if with_absent else 1
+        return ids, gaps_among(tally.motes(with_absent), self._mote.config.stripes, least)
+
+    def _places(self, layout: tuple[int, bytes]) -> int:
+        return places_for(layout[0], self._mote.config.stripes, layout[1])
+
+    def _plan_for(self, places: int, absent: int, most_bytes: int, has_spares: bool = True) -> Plan | None:
         """It spares as many votes as cost no more flash and, if all is calm, no more rows for each mote."""
         shape, quorum = self._mote.shape, self._mote.config.quorum
-        plan = thin_bound.choose_with_slack(self._places, absent, shape, quorum, most_bytes)
+        plan = thin_bound.choose_with_slack(places, absent, shape, quorum, most_bytes, has_spares)
         is_calm = not (self._is_at_risk or self._is_sparse())
         spare = (quorum - absent) * (_SPARE_PERCENT if is_calm else _WARY_SPARE_PERCENT) // 100
         size = plan.batch_bytes if plan else 0
@@ -92,31 +104,42 @@ class Closing:
             spare, size = (quorum - absent) * _THICK_SPARE_PERCENT // 100, min(size * 3 // 2, most_bytes)
         while plan and spare > usual_slack(quorum):
             blind = quorum - 1 - absent - spare
-            roomy = thin_bound.choose(self._places, blind, shape, quorum, size)
+            roomy = thin_bound.choose(places, blind, shape, quorum, size, has_spares)
             rows_max = max(plan.coding.rows_each, 1 if is_calm else _WARY_ROWS_MAX)
             if roomy and (roomy.coding.rows_each <= rows_max or self._has_reboots or 6 * spare <= quorum):
                 return roomy
             spare = spare * 5 // 6
         return plan
 
-    def _plan_to_seal(self, most_bytes: int, doubting: int) -> Plan | None:
-        if self._tally.members < self._mote.config.quorum:  # the bound would let the whole roster be blind
+    def _plan_to_seal(self, most_bytes: int, doubting: int) -> tuple[Plan, tuple[int, bytes]] | None:
+        """With its layout. It looks only among the codes for which those present are holders enough."""
+        config, tally, absent = self._mote.config, self._tally, self._tally.absent()
+        if tally.members < config.quorum:  # the bound would let the whole roster be blind
             return None
-        absent = self._tally.absent()
-        plan = self._plan_for(absent, most_bytes) if absent < self._mote.config.quorum else None
-        if plan is None:
+        if not tally.could_seal(0, 0, doubting):
             return None
-        spare_holders = thin_bound.spare_holders(self._mote.config.holders, plan.coding)
-        return plan if self._tally.could_seal(plan.blind_max(), spare_holders, doubting) else None
+        has_spares = tally.could_seal(0, spare_for_zeros(config.holders), doubting)
+        for with_absent in True, False:
+            layout = self._usual if with_absent else self._layout(False)
+            places = self._places(layout)
+            if places < tally.present():  # by the sums, which count some whose ids were lost on the way
+                break
+            plan = self._plan_for(places, absent, most_bytes, has_spares)
+            if plan and tally.could_seal(
+                plan.blind_max(), thin_bound.spare_holders(config.holders, plan.coding), doubting
+            ):
+                return plan, layout
+        return None
 
     def _plan_to_store(self) -> Plan:
         """Any quorum of its holders decodes it. Fewer may share few rows, so each then mixes them all."""
         mote, present = self._mote, max(self._tally.present(), 1)
-        if present >= mote.config.quorum and (usual := self._plan_for(0, mote.state.store.room.batch_bytes)):
+        places, usual_bytes = self._places(self._usual), mote.state.store.room.batch_bytes
+        if present >= mote.config.quorum and (usual := self._plan_for(places, 0, usual_bytes)):
             return usual
         roster = self._tally.members
         plan = thin_bound.choose_unsealed(present, roster, mote.shape, mote.config.quorum, self._most_bytes)
-        return Plan(self._places, mote.shape, plan.number % (SLICES_MAX * SUMS_MAX))
+        return Plan(places, mote.shape, plan.number % (SLICES_MAX * SUMS_MAX))
 
     def obstacle(self) -> Obstacle:
         if self.can_seal:
@@ -127,7 +150,8 @@ class Closing:
 
     def close(self, before: list[bytes]) -> tuple[Terms, list[bytes]]:
         """The terms and the batches."""
-        branch, plan = self._branch, self._sealing or self._plan_to_store()
+        branch = self._branch
+        plan, layout = self._sealing or (self._plan_to_store(), self._usual)
         room = min(
             self._affords(), self._mote.page_readings, self._flash_batches(plan) * self._mote.shape.readings
         )
@@ -141,7 +165,8 @@ class Closing:
         if not cargo:
             terms.sample = 0 if self.can_seal else sample_with(self._mote, branch, HERE)
             return terms, []
-        terms.ids, terms.plan, terms.before = self._ids, plan.number, before
+        terms.ids, terms.gaps = layout
+        terms.plan, terms.before = plan.number, before
         terms.earning = self._sums[EARNING]
         terms.max_age_hours = min(-(-max([age_minutes(one) for one in cargo]) // 60), AGE_HOURS_MAX)
         return terms, self._pack(terms, [one[RANK_BYTES:] for one in cargo])

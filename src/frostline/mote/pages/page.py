@@ -17,6 +17,7 @@ from frostline.formats.marks import PLACES_MAX
 from frostline.formats.reading import BODY_BYTES, source_of
 from frostline.formats.share import pack_shares
 from frostline.formats.waves import Terms
+from frostline.mote.pages.places import place_of, places_for
 from frostline.mote.store.pages import SHARE_BYTES_MAX
 from frostline.mote.thin_bound import PART_BYTES_MAX, Plan
 
@@ -35,11 +36,6 @@ def stripe_of_page(name: bytes, stripes: int) -> int:
     return int.from_bytes(name[3:], "big") % stripes
 
 
-def places_for(ids: int, stripes: int) -> int:
-    """The motes of one stripe among so many. Each run of `stripes` ids has one mote of each."""
-    return -(-ids // stripes)
-
-
 class Page:
     """Raises `Malformed` unless the terms are those of a page that has batches."""
 
@@ -54,7 +50,7 @@ class Page:
             raise Malformed("no page has these terms")
         self.name = name
         self.terms = terms
-        self.plan = Plan(places_for(terms.ids, config.stripes), shape, terms.plan)
+        self.plan = Plan(places_for(terms.ids, config.stripes, terms.gaps), shape, terms.plan)
         if self.plan.batch_bytes > PART_BYTES_MAX:
             raise Malformed("no page has this plan")
         self.batches: list[bytes] = []
@@ -113,6 +109,9 @@ class Page:
         self.batches, self._pieces, self._receipts, self.held_bytes = [], {}, {}, 0
         self._early = {}
 
+    def has_share(self, mote: int) -> bool:
+        return mote < self.terms.ids and place_of(mote, self._config.stripes, self.terms.gaps) >= 0
+
     def has_piece(self, mote: int) -> bool:
         return self.is_whole or mote in self._pieces
 
@@ -127,7 +126,7 @@ class Page:
 
     def _make_piece(self, mote: int) -> bytes:
         receipts = self._receipts_for(mote)
-        sums = self._sums_for(mote) if mote < self.terms.ids else bytes(sum(self._part_bytes))
+        sums = self._sums_for(mote) if self.has_share(mote) else bytes(sum(self._part_bytes))
         return mote.to_bytes(2, "big") + bytes((len(receipts) // RECEIPT_BYTES,)) + sums + receipts
 
     def _sums_for(self, mote: int) -> bytes:
@@ -145,7 +144,7 @@ class Page:
         return b"".join(parts)
 
     def _row_of(self, mote: int) -> int:
-        return self.plan.row_of(mote // self._config.stripes)
+        return self.plan.row_of(place_of(mote, self._config.stripes, self.terms.gaps))
 
     # The mote's own piece
 

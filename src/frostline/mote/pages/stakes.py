@@ -242,7 +242,7 @@ class Stakes:
             self._old_max = (
                 min(2 * self._old_max, RECEIPTS_MAX) if stake.receipted else 2 + self._old_max // 4
             )
-        has_share = self._mote.config.mote < terms.ids and self._can_store(page.name)
+        has_share = page.has_share(self._mote.config.mote) and self._can_store(page.name)
         if has_share and self.order.take_turn(page.name, terms.before, early, state.pages.visits):
             can_seal = bool(terms.forecast.can_seal)
             with suppress(OSError, NoRoom):

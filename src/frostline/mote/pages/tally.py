@@ -4,7 +4,9 @@ It lives in RAM, and ends with the owner's boot or roster.
 journal/page-round.md has the proof, and model/pages.pml checks it.
 """
 
-from frostline.formats.marks import CHUNK_BYTES, DOUBLED, HERE, HOLDS, SURE, count
+from collections.abc import Iterator
+
+from frostline.formats.marks import CHUNK_BYTES, DOUBLED, HERE, HOLDS, SURE, count, ids_in
 from frostline.mote.pages.marks import Marks
 from frostline.mote.seal_bound import backed_needed
 
@@ -28,6 +30,13 @@ class Tally:
         """Every member has a lower one."""
         members = self._members.rstrip(b"\0")
         return 8 * (len(members) - 1) + len(bin(members[-1])) - 2 if members else 0
+
+    def motes(self, with_absent: bool) -> Iterator[int]:
+        """The ids of all that were heard of, and perhaps of the other members, in order."""
+        known = self._marks.known
+        for chunk in range(max(len(known), -(-len(self._members) // CHUNK_BYTES))):
+            heard = known[chunk] if chunk < len(known) else 0
+            yield from ids_in(chunk, heard | self._members_in(chunk) if with_absent else heard)
 
     def present(self) -> int:
         """The motes that can vote, as far as this wave has shown."""
