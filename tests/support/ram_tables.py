@@ -28,6 +28,7 @@ from frostline.mote.link_layers.csl.timing import REPLY_WAITS
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.mote import Mote
 from frostline.mote.pages import branch, courier, rounds, search, stakes, ways
+from frostline.mote.pages.callers import ASKED_MAX
 from frostline.mote.pages.context import HELD_BYTES_MAX
 from frostline.mote.refill import asking
 from frostline.mote.roster import parts_max
@@ -232,6 +233,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Refill._unstored": SmallTable(2 + 255, 8),
         "Spreading._spans": SmallTable(spreading._SPANS_MAX, 40 + 16 + spreading.SAMPLE_BITS),
         "PageRounds._branches": SmallTable(waves, 8 * 200),  # its wave, its terms and its counts
+        "Callers._asked": SmallTable(ASKED_MAX, 16 + 30 + 8 * 40),  # a wave, without its outcomes
         "Branch._last_peers": SmallTable(waves * branch._CHILDREN_MAX, 16),
         "Flood._waiting": SmallTable(waves * peers, 6 + 16),
         "Courier.transfers": SmallTable(transfers, 16 + 32 + 48 + 4 * 32 + 64),

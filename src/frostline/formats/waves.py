@@ -308,6 +308,9 @@ def parse_seek(raw: bytes) -> Seek:
 
 
 HAS_REBOOTED: Final = 2  # as what a list `asks`
+IS_IT_DUE: Final = 3  # the next turn, by your clock. This and its two answers have no list
+IS_DUE: Final = 4
+IS_NOT_DUE: Final = 5
 
 
 class Links:

@@ -53,7 +53,7 @@ def leader_can_seal(context, roster: list[int], present: list[int], has_failed: 
 
 @pytest.mark.parametrize(
     ("motes", "k", "quorum", "holders"),
-    [(6, 6, 3, 3), (12, 72, 6, 4), (20, 120, 10, 7), (30, 400, 20, 10), (45, 270, 23, 15), (56, 800, 40, 8)],
+    [(6, 6, 3, 3), (12, 72, 6, 4), (20, 120, 10, 7), (30, 180, 15, 10), (45, 270, 23, 15), (56, 800, 40, 8)],
 )
 def test_where_a_safe_code_can_seal_the_leader_finds_one(motes, k, quorum, holders):
     survey = Survey("swept", motes, k, DEFAULT_PROTOCOL, bytes(32), 12, quorum, holders, flash_bytes=1 << 20)

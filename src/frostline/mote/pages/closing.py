@@ -162,12 +162,12 @@ class Closing:
         terms.heirs = [one % PLACES_MAX for one in reversed(branch.candidates())]
         twins = branch.marks.listed(DOUBLED)
         terms.twin = twins[0] + 1 if 0 < len(twins) <= _TWINS_MAX else 0
+        terms.earning = self._sums[EARNING]
         if not cargo:
             terms.sample = 0 if self.can_seal else sample_with(self._mote, branch, HERE)
             return terms, []
         terms.ids, terms.gaps = layout
         terms.plan, terms.before = plan.number, before
-        terms.earning = self._sums[EARNING]
         terms.max_age_hours = min(-(-max([age_minutes(one) for one in cargo]) // 60), AGE_HOURS_MAX)
         return terms, self._pack(terms, [one[RANK_BYTES:] for one in cargo])
 

@@ -16,9 +16,21 @@ from frostline.formats.limits import FRAME_BYTES
 from frostline.formats.malformed import Malformed
 from frostline.formats.page_log import PAGE_NAME_BYTES
 from frostline.formats.records import HintRecord, to_signed, to_unsigned
-from frostline.formats.waves import HAS_REBOOTED, Links, Offer, Outcome, Report, Seek, Wave
+from frostline.formats.waves import (
+    HAS_REBOOTED,
+    IS_DUE,
+    IS_IT_DUE,
+    IS_NOT_DUE,
+    Links,
+    Offer,
+    Outcome,
+    Report,
+    Seek,
+    Wave,
+)
 from frostline.mote.events import LeaveReason, RoundJoined, RoundStarted, StartReason
 from frostline.mote.pages.branch import Branch
+from frostline.mote.pages.callers import Callers
 from frostline.mote.pages.child import RELAYED_MIN, SILENCE_S
 from frostline.mote.pages.context import ARRIVING_BYTES_MIN, HELD_BYTES_MAX, Context
 from frostline.mote.pages.courier import ASLEEP_S, AWAKE_S, Courier, Transfer
@@ -40,6 +52,7 @@ _POOR_PERCENT: Final = 70  # over a poorer link a call takes several samples, so
 _SAMPLES_FOR_S: Final = 14 * 60  # after a wave's last event here, by when it has mostly gone on or failed
 _VOTED_SAMPLES_FOR_S: Final = 4 * 60  # likewise, once the branch has had its pieces
 _REJOIN_S: Final = 22  # after a reboot, by when its parent has been told, and has called it back
+_ASKED_MAX: Final = 5  # neighbours, whether a turn is due
 _ASKING_GAP_S: Final = 20  # at most, between requests for lists, which would otherwise collide
 
 
@@ -51,7 +64,7 @@ class PageRounds:
         self._mote = mote = Context(parts)
         self._courier = Courier(mote.radio, mote.timers, mote.rng, self._take_message)
         self._stakes = Stakes(mote, parts.on_missed)
-        self._timetable = Timetable(mote, self._start_turn)
+        self._timetable = Timetable(mote, self._start_turn, self._ask_if_due)
         self._branches: list[Branch] = []  # by rank, the highest last
         self._owner: Owner | None = None
         self._unasked: list[int] = []  # for their lists
@@ -140,7 +153,7 @@ class PageRounds:
         self._stakes.forget()
         self._courier.forget()
         self._caller = None
-        self._timetable.turn = 0
+        self._timetable.turn, self._timetable.callers = 0, Callers()
         self._timetable.start()
 
     def take_frame(self, sender: int, frame: bytes) -> bool | None:
@@ -199,7 +212,7 @@ class PageRounds:
             while self._branches and self._excess_bytes():
                 self._drop(self._branches[:1])
 
-    def _take_wave(self, sender: int, wave: Wave) -> None:
+    def _take_wave(self, sender: int, wave: Wave, has_answered: bool = False) -> None:
         """A mote follows the highest wave, and answers a lower one with it."""
         best = self._branches[-1] if self._branches else None
         if not best and self._mote.timers.is_set(self._rejoin):
@@ -211,10 +224,15 @@ class PageRounds:
             if not self._courier.is_crowded():
                 best.flood.call(sender)
             return
+        callers, now_s = self._timetable.callers, self._mote.now_s()
         for outcome in wave.outcomes:
             self._take_outcome(outcome)
         if best and wave.rank() == best.wave.rank():
             best.take_wave(sender, wave)
+        elif not has_answered and callers.is_doubted(sender, best, now_s):
+            wave.outcomes = []
+            if callers.hold(sender, wave, now_s):
+                self._tell_links(sender, IS_IT_DUE)
         else:
             self._mote.telemetry.report(RoundJoined(number_of(wave.name), sender))
             wave.depth += 1
@@ -262,6 +280,15 @@ class PageRounds:
         return awaiting[0].pack_wave(False) if awaiting else b""
 
     def _take_links(self, sender: int, links: Links) -> None:
+        if links.asks == IS_IT_DUE:
+            self._tell_links(sender, IS_NOT_DUE if self._timetable.due_in_s() else IS_DUE)
+            return
+        if links.asks > IS_IT_DUE:
+            self._timetable.take_answer(links.asks == IS_DUE)
+            wave = self._timetable.callers.release(sender, self._mote.now_s())
+            if wave and not any(one.wave.rank() >= wave.rank() for one in self._branches):
+                self._take_wave(sender, wave, True)
+            return
         self._courier.ways.take_list(sender, links.percents)
         if links.asks:
             self._tell_links(sender, 0)
@@ -270,7 +297,7 @@ class PageRounds:
 
     def _tell_links(self, neighbour: int, asks: int) -> None:
         if self._courier.may_answer(neighbour, Links):
-            message = Links(asks, self._courier.ways.own_list()).pack()
+            message = Links(asks, self._courier.ways.own_list() if asks < IS_IT_DUE else {}).pack()
             Transfer(
                 self._courier,
                 neighbour,
@@ -280,6 +307,11 @@ class PageRounds:
                 period_s=ASLEEP_S * bool(asks),
                 tries=3,
             )
+
+    def _ask_if_due(self) -> None:
+        best = sorted([(-percent, one) for one, percent in self._courier.ways.own_list().items()])
+        for _, neighbour in best[:_ASKED_MAX]:
+            self._tell_links(neighbour, IS_IT_DUE)
 
     def _ask_for_a_list(self) -> None:
         rng, is_urgent = self._mote.rng, self._asks == HAS_REBOOTED

@@ -217,6 +217,7 @@ class Stakes:
             stake.is_closed = True
         else:
             stake.offered, self.failures = [], 0
+            self._note_fresh(name, terms)
             if not terms.forecast.can_seal:
                 self._mote.source.note_spread([], max(terms.forecast.reach, 1), terms.sample)
 
@@ -250,9 +251,16 @@ class Stakes:
                     page.name, page.shares_in(piece), can_seal, state.now_s
                 )
                 stake.batches = ((1 << terms.batches) - 1) * can_seal
-                state.store.note_fresh(terms.earning, state.now_s)
-                state.store.save_marks()
+        self._note_fresh(page.name, terms)
         self._settle(stake)
+
+    def _note_fresh(self, name: bytes, terms: Terms) -> None:
+        """Also if nothing is stored, or a full flash could never show that its pages are old."""
+        state = self._mote.state
+        if (terms.earning or terms.batches) and self._can_store(name):
+            state.store.note_fresh(terms.earning, state.now_s)
+            with suppress(OSError):
+                state.store.save_marks()
 
     # Outcomes
 

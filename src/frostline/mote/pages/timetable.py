@@ -1,4 +1,9 @@
-"""When the next turn is due, and when this mote would start it. All times are relative."""
+"""When the next turn is due, and when this mote would start it. All times are relative.
+
+Nothing that other motes have said puts a turn off for long, unless they go on saying it. A wave puts it off
+by one period (callers.py has the waves that come to nothing). A mote whose clock seems fast holds its turns
+back only while most of the neighbours that answer say that none is due.
+"""
 
 from collections.abc import Callable
 from math import log
@@ -6,13 +11,13 @@ from typing import Final
 
 from frostline.formats.marks import PLACES_MAX
 from frostline.formats.waves import CERTAIN, Forecast, Terms, Wave
-from frostline.mote.pages.context import Context
+from frostline.mote.pages.callers import Callers
+from frostline.mote.pages.context import PERIOD_MAX_S, Context
 from frostline.mote.pages.courier import AWAKE_S
 
 HEIRS: Final = 3  # each waits a crossing longer than the last, and anybody else longer than all
 HINT_FIELDS: Final = 3
 _ELECTION_CROSSINGS: Final = 2  # over which the others' waits are spread
-_FEW_SHARE: Final = 6  # of a quorum. Promise 7 allows no delay for so many that are silent
 _TURN_CROSSINGS: Final = 3  # within which a turn is over, in calm weather
 _LEAD_S: Final = (
     5  # by which an heir's neighbours sample before it calls, since each has its own idea of when
@@ -24,7 +29,7 @@ _LINK_FRAMES: Final = 50  # of the last hour count against a candidate as much a
 _LINK_MJ: Final = 100  # and so does this much wear beyond the usual
 _CLEAR_SHARE: Final = 40  # of the motes. A smaller branch costs its relay little
 _WIDE_MOTES: Final = 8_000  # beyond which the middle is twice as many hops across
-_FAST_PERIODS: Final = 20  # more, after which a mote with a fast clock starts a turn if nobody else has
+_ASKINGS_MAX: Final = 13  # after which a mote with a fast clock starts a turn, whatever it is told
 _SCORE_MID: Final = 64
 _LINK_POINTS: Final = 3  # for each of those. A hop from the middle costs two
 
@@ -44,11 +49,12 @@ def passed_on(candidates: list[int], motes: int, reach: int, excess_frames: int)
 
 
 class Timetable:
-    """`on_due` is called when this mote is to start a turn."""
+    """`on_due` is called when this mote is to start a turn, and `ask` when it wonders whether one is due."""
 
-    def __init__(self, mote: Context, on_due: Callable[[], None]) -> None:
+    def __init__(self, mote: Context, on_due: Callable[[], None], ask: Callable[[], None]) -> None:
         self.turn = 0  # of the last wave that it joined
         self.forecast = Forecast(1, mote.roster.size() // mote.config.stripes, CERTAIN, CERTAIN, 0, 0)
+        self.callers = Callers()
         self.precedence = 0  # that its own wave would have
         self.is_heir = False
         self.is_early = False  # the turn that it is starting
@@ -61,6 +67,9 @@ class Timetable:
         self.is_sudden = False  # this turn came before then
         self._is_timely = False  # or it came since, and is the next that the mote expected
         self._is_fast = False  # its clock: a turn that was timely here was sudden to most
+        self._ask = ask
+        self._askings = 0  # since the last wave
+        self._nays = 0  # less the ayes, since the last asking
 
     def start(self) -> None:
         """It knows of no turn. If others do, they answer its wave with theirs."""
@@ -88,6 +97,7 @@ class Timetable:
     def follow(self, wave: Wave) -> None:
         mote = self._mote
         if wave.turn != self.turn:
+            self.callers.note_turn(mote.now_s())
             self._is_fast &= mote.now_s() > self._due_s + mote.period_s // 2
             self.is_sudden = mote.now_s() < self._soonest_s
             self._is_timely = wave.turn == self.turn + 1 and not self.is_sudden
@@ -96,11 +106,6 @@ class Timetable:
         self._soonest_s = self._due_s - mote.sooner_s - mote.crossing_s
         self._wait(HEIRS * mote.crossing_s + self._election_s())
         self._watch(wave, wave.forecast, max(self._rank - 1, 0) if self._rank >= 0 and wave.depth else -1)
-        # A few that are heard, and cannot hear, are their own heirs. Unless terms come, others elect first.
-        is_of_few = wave.forecast.reach <= max(mote.config.quorum // _FEW_SHARE, 1)
-        in_s = self.due_in_s() - (_ELECTION_CROSSINGS + 1) * mote.crossing_s
-        if wave.depth and is_of_few and not wave.forecast.can_seal and in_s > mote.crossing_s:
-            mote.timers.after(in_s + self._election_s(), self._start_early)
 
     def compare(self, turn: int, due_in_s: int) -> None:
         """With a neighbour's time for the turn after that. A call that was slow has told too late a one."""
@@ -133,6 +138,7 @@ class Timetable:
     def take_terms(self, wave: Wave, terms: Terms) -> None:
         mote, forecast = self._mote, terms.forecast
         self.is_new = False
+        self.callers.note_terms(wave.name)
         if forecast.can_seal:
             mote.radio.layer.note_connected(forecast.reach < mote.roster.size() // mote.config.stripes)
         if wave.turn == self.turn:
@@ -160,10 +166,29 @@ class Timetable:
         longest_s = (HEIRS + _ELECTION_CROSSINGS) * mote.crossing_s
         self._delay_s = delay_s
         self.precedence = delay_s + (0 if self.forecast.can_seal else longest_s)
-        held_s = _FAST_PERIODS * mote.period_s * self._is_fast  # or its turns would spend every budget
-        mote.timers.after(self.due_in_s() + _LEAD_S + delay_s + held_s, self._on_due)
+        start_s = self.due_in_s() + _LEAD_S + delay_s
+        if self._is_fast:  # so its turns would spend every budget
+            self._askings, self._nays = 0, 1
+            mote.timers.cancel(self._on_due)
+            mote.timers.after(start_s + mote.period_s // 2, self._hold_back)
+        else:
+            mote.timers.cancel(self._hold_back)
+            mote.timers.after(start_s, self._on_due)
         in_s = max(self.due_in_s() - _SLOW_CALL_S * self.forecast.is_sparse, 0)
         mote.radio.layer.expect_calls("awaiting", AWAKE_S, in_s, longest_s)
+
+    def _hold_back(self) -> None:
+        """Those that found its last turn sudden may have been slow themselves, or be gone."""
+        if self._nays > 0 and self._askings < _ASKINGS_MAX:
+            self._askings, self._nays = self._askings + 1, 0
+            self._mote.timers.after(3 * PERIOD_MAX_S // 2, self._hold_back)
+            self._ask()
+        else:
+            self._is_fast = False
+            self._start_early()
+
+    def take_answer(self, is_due: bool) -> None:
+        self._nays += -1 if is_due else 1
 
     def candidacy(self, forecast: Forecast) -> list[int]:
         """As a report has it. A mote that cannot trust its roster or its clock does not stand."""

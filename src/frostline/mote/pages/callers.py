@@ -1,0 +1,62 @@
+"""Which callers must show that they hear this mote, before it follows their wave.
+
+A mote that follows a wave puts its own turn off, and spends frames on its reports. If the caller cannot hear
+them, that is all that happens, turn after turn. So once waves have been followed in vain, a caller is first
+asked a question, and its wave waits for the answer. Motes that get none hold their own turns, as they do in
+any partition.
+"""
+
+from typing import TYPE_CHECKING, Final
+
+from frostline.formats.limits import HOUR_S
+
+if TYPE_CHECKING:
+    from frostline.formats.waves import Wave
+    from frostline.mote.pages.branch import Branch
+
+ASKED_MAX: Final = 6  # callers, whose waves are kept
+_VAIN_TURNS: Final = 2  # with no terms, since one is lost whenever an owner dies,
+_VAIN_S: Final = 30 * 60  # and for so long, since short turns overlap
+_AGAIN_S: Final = 10 * 60  # before a caller is asked again. Many questions would get through any link
+_WARY_S: Final = 3 * HOUR_S  # after a question about a wave that came to nothing
+
+
+class Callers:
+    def __init__(self) -> None:
+        self._asked: list[tuple[int, int, Wave]] = []  # whom and when, the latest last
+        self._vain_turns = 0  # since the last terms
+        self._vain_s = 0  # when the first of those began
+
+    def note_turn(self, now_s: int) -> None:
+        if not self._vain_turns:
+            self._vain_s = now_s
+        self._vain_turns += 1
+
+    def note_terms(self, name: bytes) -> None:
+        self._vain_turns = 0
+        self._asked = [one for one in self._asked if one[2].name != name]
+
+    def is_doubted(self, caller: int, last: "Branch | None", now_s: int) -> bool:
+        """`last` is the mote's part in the last wave that it followed."""
+        if last and last.terms and caller in last.peers():
+            return False
+        self._asked = [one for one in self._asked if now_s < one[1] + _WARY_S]
+        was_deaf = last is not None and last.is_cut_off and last.parent == caller
+        is_in_vain = self._vain_turns >= _VAIN_TURNS and now_s >= self._vain_s + _VAIN_S
+        return was_deaf or is_in_vain or bool(self._asked)
+
+    def hold(self, caller: int, wave: "Wave", now_s: int) -> bool:
+        """Return whether to ask that caller now."""
+        for one, asked_s, held in self._asked:
+            if one == caller and held.name == wave.name and now_s < asked_s + _AGAIN_S:
+                return False
+        self._asked = [one for one in self._asked if one[0] != caller][1 - ASKED_MAX :]
+        self._asked.append((caller, now_s, wave))
+        return True
+
+    def release(self, caller: int, now_s: int) -> "Wave | None":
+        """The wave of a caller that has answered."""
+        for one, asked_s, wave in self._asked:
+            if one == caller and now_s < asked_s + _AGAIN_S:
+                return wave
+        return None
