@@ -14,7 +14,7 @@ from frostline.drone.archive.summaries import Basis, Summary
 from frostline.drone.corrections import Correction
 from frostline.drone.coverage import Cover, CoverChain
 from frostline.drone.numbered import Numbered, condensed, proof_by
-from frostline.drone.sources import _account_of
+from frostline.drone.sources import _account_of, _Ground
 from frostline.errors import UserError
 from frostline.formats.health import Battery, Vitals
 from frostline.formats.survey import HOUR_S
@@ -179,7 +179,8 @@ def test_condensed_reports_give_the_account_that_all_do():
         summary = Summary()
         for _, some in groupby(reports, lambda row: row.flight // 7):
             summary = summary.after(Readings(), some, basis)
-        assert _account_of(summary.reports, inf, 500) == _account_of(reports, inf, 500)
+        ground, whole = _Ground(500, None, (), inf), Summary(reports=tuple(reports))
+        assert _account_of(summary, (), (), ground) == _account_of(whole, (), (), ground)
         left_out += len(reports) - len(summary.reports)
     assert left_out > 3_000
 

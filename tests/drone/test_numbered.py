@@ -15,7 +15,6 @@ from frostline.formats.reading import IN_DOUBT, describe_reading, salt_of, sign_
 from frostline.mote.ports import Refused
 from tests.support.bench import SIX
 from tests.support.desk import Desk
-from tests.support.known import known_bug, promised
 from tests.watch.watching import DEPTHS, PROBE, Watched
 
 pytestmark = pytest.mark.filterwarnings("ignore::frostline.analysis.SurveyWarning")
@@ -197,8 +196,6 @@ def test_a_clock_that_was_slow_does_not_end_an_outage_early(desk):
     assert float(outage["from"]) <= 2 and float(outage["until"]) == pytest.approx(5, abs=0.01)
 
 
-@known_bug("A31")
 def test_nor_does_it_cost_the_proof_of_readings_from_before_its_jump(desk):
     test_a_clock_that_was_slow_does_not_end_an_outage_early(desk)
-    with promised():
-        assert ("silent", 2.0, "", "") in rows_of_mote_0(desk)
+    assert ("silent", 2.0, "", "") in rows_of_mote_0(desk)

@@ -58,7 +58,8 @@ def flown(folder: Path, survey: Survey = SURVEY, since: float = 0, readings: lis
 
 @pytest.mark.filterwarnings("error::UserWarning")
 def test_values_come_with_their_dates_verdicts_and_places(tmp_path: Path) -> None:
-    data = load(flown(tmp_path))
+    with pytest.warns(SurveyWarning, match="SILENT: motes 2 gave the last flight no report"):
+        data = load(flown(tmp_path))
     borehole = data.borehole("HEF-1")
     assert list(borehole.index) == [after(0.25), after(2.25), after(2.5)]
     assert list(borehole.columns) == [0, 0.5, 2]

@@ -120,7 +120,7 @@ def test_a_survey_file_tells_the_time_and_so_the_next_flight(path: Path, tmp_pat
     assert watched.metric("next_flight_due_seconds") == pytest.approx(28 * HOUR_S, abs=HOUR_S)
     hours, end = watched.words("hours"), f"{start + timedelta(hours=41):%F %R}"
     assert f"{start:%F %R} to {end} UTC (hours 0 to 40): complete" in hours
-    assert re.search(rf" 0 0 0 {end} to \S+ \S+ UTC \(hours 41 to ", hours)
+    assert re.search(rf" 0 0 6 {end} to \S+ \S+ UTC \(hours 41 to ", hours)
 
 
 def test_temperatures_are_shown_by_depth_and_time_and_no_line_bridges_a_gap(path: Path) -> None:

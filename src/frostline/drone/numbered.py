@@ -1,7 +1,10 @@
 """What the numbers of one source's readings prove, with no quorum and no report (formats/numbers.py).
 
 Times are the readings' own. One whose time is in doubt still has its number, but bounds nothing.
-Nor does one that is stamped after the drone fetched it.
+Nor does one that is stamped after the drone fetched it. placing.py says how far those times are true.
+
+Two numbers prove something only within one boot. Each boot draws its first at random, so among many boots
+some are near each other. A hole is therefore named only where nothing tells of a restart across it.
 """
 
 from bisect import bisect_left, bisect_right
@@ -15,8 +18,8 @@ from frostline.formats import numbers
 from frostline.formats.reading import salt_of
 from frostline.upgrade.numbering import has_numbers
 
-_HOLE_MAX = 1 << 16  # two boots are so near once in 250,000 times. A longer hole is taken for a restart
-_RIGHT_TO_S = 60  # a sound clock's stamps
+_HOLE_MAX = 1 << 16  # a longer one is taken for a restart
+RIGHT_TO_S = 60  # a sound clock's stamps
 
 Span = tuple[float, float]
 
@@ -45,14 +48,29 @@ class Numbered(NamedTuple):
     follows_refusal: bool
     at_s: float | None
     is_bridged: bool = False  # those since the one before are left out by `condensed`, and are not missing
+    flight: int = 0  # the first to bring it, or any that it bridges
 
 
-def numbered(reading: Recovered, fetched_by_s: float) -> Numbered:
+class Boot(NamedTuple):
+    """What the readings of one boot prove."""
+
+    proof: Proof
+    flight: int  # the first to bring any
+    first_s: float  # of its stamps
+    last_s: float
+    set_backs: list[tuple[int, float]]  # the flight and the stamp of each reading that went back in time
+
+    def until_set_back(self, flight: int) -> list[Span]:
+        """Its whole spans from before its clock first went back, since that flight."""
+        back_s = min((at_s for by, at_s in self.set_backs if by > flight), default=inf)
+        return [span for span in self.proof.whole if span[1] <= back_s]
+
+
+def numbered(reading: Recovered, fetched_by_s: float, flight: int = 0) -> Numbered:
     salt = salt_of(reading.reading)
-    is_dated = not reading.is_in_doubt and reading.at_s <= fetched_by_s + _RIGHT_TO_S
-    return Numbered(
-        numbers.number_in(salt), numbers.follows_refusal(salt), reading.at_s if is_dated else None
-    )
+    is_dated = not reading.is_in_doubt and reading.at_s <= fetched_by_s + RIGHT_TO_S
+    at_s = reading.at_s if is_dated else None
+    return Numbered(numbers.number_in(salt), numbers.follows_refusal(salt), at_s, flight=flight)
 
 
 def condensed(earlier: Sequence[Numbered], new: Sequence[Numbered]) -> Sequence[Numbered] | None:
@@ -75,7 +93,7 @@ def condensed(earlier: Sequence[Numbered], new: Sequence[Numbered]) -> Sequence[
     for (before, one), goes_on in zip(pairwise(every), go_on[1:], strict=True):
         was_within, is_within = is_within, goes_on and not _spans_any(starts_s, before, one)
         if was_within and is_within:
-            kept[-1] = Numbered(one.number, False, one.at_s, is_bridged=True)
+            kept[-1] = Numbered(one.number, False, one.at_s, True, min(one.flight, kept[-1].flight))
         else:
             kept.append(one)
     return kept
@@ -103,27 +121,65 @@ def proof_of(readings: Iterable[Recovered], fetched_by_s: Callable[[str], float]
     return proof_by(sorted(every, key=lambda one: one.number))
 
 
-def proof_by(numbered: Sequence[Numbered], met_s: float | None = None) -> Proof:
-    """They are in the order of their numbers. `met_s` is for a source that may have been upgraded."""
-    times_s = _times_of(numbered)
-    proof = Proof([], [], [])
-    for boot in _boots(numbered):
-        if met_s is not None and not has_numbers(boot, met_s):
+def proof_by(numbered: Sequence[Numbered]) -> Proof:
+    return proof_of_all(boots_of(numbered))
+
+
+def proof_of_all(boots: Sequence[Boot]) -> Proof:
+    return Proof(
+        sorted(span for one in boots for span in one.proof.whole),
+        sorted(hole for one in boots for hole in one.proof.holes),
+        sorted(span for one in boots for span in one.proof.refusals),
+    )
+
+
+def boots_of(
+    numbered: Sequence[Numbered], up_s: Sequence[Span] = (), met_s: float | None = None
+) -> list[Boot]:
+    """They are in the order of their numbers. `up_s` has each report's boot and its own time.
+
+    `met_s` is for a source that may have been upgraded.
+    """
+    times_s, boots = _times_of(numbered), []
+    for readings in _parted(numbered, times_s, up_s):
+        if met_s is not None and not has_numbers([one[:4] for one in readings], met_s):
             continue
-        first_s = next((one.at_s for one in boot if one.at_s is not None), -inf)
-        earlier = bisect_left(times_s, first_s)
-        _add_boot(proof, boot, times_s[earlier - 1] if earlier else 0)
-    return Proof(sorted(proof.whole), sorted(proof.holes), sorted(proof.refusals))
+        dated = [(one.flight, one.at_s) for one in readings if one.at_s is not None]
+        stamps_s = [at_s for _, at_s in dated]
+        earlier = bisect_left(times_s, stamps_s[0]) if dated else 0
+        _add_boot(proof := Proof([], [], []), readings, times_s[earlier - 1] if earlier else 0)
+        set_backs = [one for before, one in pairwise(dated) if one[1] < before[1] - RIGHT_TO_S]
+        flight = min(one.flight for one in readings)
+        boots.append(Boot(proof, flight, min(stamps_s, default=inf), max(stamps_s, default=-inf), set_backs))
+    return boots
 
 
-def _boots(numbered: Sequence[Numbered]) -> Iterator[Sequence[Numbered]]:
+def _parted(
+    numbered: Sequence[Numbered], times_s: Sequence[float], up_s: Sequence[Span]
+) -> Iterator[Sequence[Numbered]]:
     start = 0
     for end in range(1, len(numbered) + 1):
-        if end == len(numbered) or (
-            numbered[end].number - numbered[end - 1].number > _HOLE_MAX and not numbered[end].is_bridged
-        ):
+        if end == len(numbered) or not _is_one_boot(numbered[end - 1], numbered[end], times_s, up_s):
             yield numbered[start:end]
             start = end
+
+
+def _is_one_boot(before: Numbered, one: Numbered, times_s: Sequence[float], up_s: Sequence[Span]) -> bool:
+    """No reading has a number between theirs. `times_s` are those of all the source's."""
+    lacking = one.number - before.number - 1
+    if one.is_bridged or lacking <= 0 or lacking < numbers.surely_before(one.number):
+        return True
+    if lacking >= _HOLE_MAX:
+        return False
+    may_be_a_first = not numbers.surely_before(one.number)
+    if before.at_s is None or one.at_s is None:
+        return not may_be_a_first
+    from_s, until_s = before.at_s, one.at_s
+    if any(booted_s + RIGHT_TO_S <= from_s <= until_s <= heard_s for booted_s, heard_s in up_s):
+        return True
+    has_others_between = bisect_right(times_s, from_s) < bisect_left(times_s, until_s)
+    has_booted = any(from_s + RIGHT_TO_S < booted_s <= until_s + RIGHT_TO_S for booted_s, _ in up_s)
+    return not (may_be_a_first or until_s < from_s or has_others_between or has_booted)
 
 
 def _add_boot(proof: Proof, boot: Sequence[Numbered], after_s: float) -> None:
@@ -133,10 +189,11 @@ def _add_boot(proof: Proof, boot: Sequence[Numbered], after_s: float) -> None:
     has_refused, is_joined, is_run = False, False, False
     # A clock that was later set back may have been ahead, so its stamps end no whole span.
     least_s = [*accumulate((inf if one.at_s is None else one.at_s for one in reversed(boot)), min)]
-    for number, follows_refusal, at_s, is_bridged in (*boot, Numbered(boot[-1].number + 1, False, inf)):
+    for number, follows_refusal, at_s, is_bridged, _ in (*boot, Numbered(boot[-1].number + 1, False, inf)):
         is_set_back = at_s != (least_s.pop() if least_s else inf)
         if number > expected and not is_bridged:
             holes.append((number - expected, expected))
+        is_joined &= number >= expected  # or else two boots have drawn one number
         expected, has_refused = number + 1, has_refused or follows_refusal
         if at_s is None:
             is_joined = False
@@ -154,17 +211,28 @@ def _add_boot(proof: Proof, boot: Sequence[Numbered], after_s: float) -> None:
         holes, has_refused, is_joined, after_s = [], False, True, at_s
 
 
-def surely(spans: Iterable[Span], jumps: Iterable[tuple[int, int, int]]) -> list[Span]:
+def surely(spans: Iterable[Span], jumps: Iterable[tuple[float, float, int]]) -> list[Span]:
     """What is left of spans of stamps, if between each two times their clock may have had that lead."""
     left = list(spans)
     for from_s, until_s, lead_s in jumps:
-        first_s, last_s = from_s + lead_s - _RIGHT_TO_S, until_s + lead_s + _RIGHT_TO_S  # of such stamps
+        first_s, last_s = from_s + lead_s - RIGHT_TO_S, until_s + lead_s + RIGHT_TO_S  # of such stamps
         for place, (start_s, end_s) in enumerate(left):
             if lead_s < 0 and first_s <= start_s <= last_s:
                 left[place] = start_s - lead_s, end_s
             elif lead_s > 0 and first_s <= end_s <= last_s:
                 left[place] = start_s, end_s - lead_s
     return [(start_s, end_s) for start_s, end_s in left if start_s <= end_s]
+
+
+def united(spans: Iterable[Span]) -> list[Span]:
+    """In order, with those that overlap as one."""
+    joined: list[Span] = []
+    for from_s, until_s in sorted(spans):
+        if joined and from_s < joined[-1][1]:
+            joined[-1] = joined[-1][0], max(joined[-1][1], until_s)
+        else:
+            joined.append((from_s, until_s))
+    return joined
 
 
 def without(spans: Iterable[Span], cuts: Sequence[Span]) -> list[Span]:

@@ -3,33 +3,41 @@
 A verdict speaks only of sealed readings. One that was refused, or was still pending when its source was lost,
 is in no verdict. A visit takes all that a source keeps, and ends with its health report. So two reports of
 one boot, at most a window apart, account for all that it accepted between them. Any other time is a
-*silence*, unless the readings' numbers say what it held (numbered.py). Times are survey seconds at which the
-mote took a reading.
+*silence*, unless the readings' numbers say what it held (numbered.py, placing.py). So is what damage may have
+taken from the archive, until the source has given it again. Times are survey seconds at which the mote took a
+reading.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cache
-from itertools import accumulate, starmap
+from itertools import accumulate
 from math import ceil, floor, inf
 from typing import NamedTuple
 
-from frostline.drone.archive import Archive, HealthRow, with_the_one_before
+from frostline.drone.archive import Archive, HealthRow
+from frostline.drone.archive.summaries import Summary
+from frostline.drone.clock_history import Jump
 from frostline.drone.coverage import name_spans
-from frostline.drone.numbered import Hole, Proof, Span, proof_by, surely, without
+from frostline.drone.numbered import (
+    RIGHT_TO_S,
+    Boot,
+    Hole,
+    Span,
+    boots_of,
+    proof_of_all,
+    surely,
+    united,
+    without,
+)
+from frostline.drone.placing import Interval, intervals_of
+from frostline.drone.refused import Refusal, refusals_of
 from frostline.drone.rosters import Rosters, Spell
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
 
 _NAMED_MAX = 8
-_CLOCK_ERROR_S = 60  # of a mote's, as promised
-
-
-class Refusal(NamedTuple):
-    """So many readings were offered in vain, at some times between these."""
-
-    from_s: float
-    until_s: float
-    readings: int
+# Each may have cost a reading at some unknown time. A mote that is frozen sees a gap of its clock.
+_FAULTS = "damage_found", "flash_errors", "clock_gaps"
 
 
 class Account(NamedTuple):
@@ -53,7 +61,12 @@ class Account(NamedTuple):
         """Each stretch: its kind, its ends, how many readings, and the number of the first."""
         yield from (("missing", *one) for one in self.holes)
         yield from (("refused", *one, None) for one in self.refusals)
-        yield from (("silent", *one, None, None) for one in self.silences_in_service)
+        yield from (("silent", *one, None, None) for one in self.named_silences)
+
+    @property
+    def named_silences(self) -> list[Span]:
+        """It may have run before `first_s`, and been wiped. A minute is too short for that."""
+        return self.silences if self.first_s > RIGHT_TO_S else self.silences_in_service
 
     @property
     def silences_in_service(self) -> list[Span]:
@@ -69,85 +82,109 @@ class HourDoubts(NamedTuple):
     lacking_sources: int = 0  # their numbers show readings to be missing
 
 
+class _Ground(NamedTuple):
+    """What all the accounts of an archive rest on."""
+
+    window_s: float
+    numbered_s: float | None
+    damaged_s: Sequence[tuple[int, float, float]]  # as in `Archive`, up to when the flights before had landed
+    landed_s: float  # the last flight
+
+
 def accounts_of(archive: Archive) -> dict[int, Account]:
-    """By mote, for each that has given a report or a reading."""
+    """By mote. Where motes give reports, one that has given nothing at all has an account too."""
     summaries = archive.summaries()
-    window_s = archive.window_s()
     rosters = archive.rosters() or Rosters.at_deployment(0)
-    accounts = {
-        mote: _account_of(one.reports, one.first_s, window_s)
-        if one.reports
-        else Account(one.first_s, None, [], [(0, inf)])
-        for mote, one in summaries.items()
+    landings_s = archive.landings_s()
+    damaged_s = [
+        (flight, from_s, min(until_s, max(landings_s.get(flight - 1, 0), from_s + HOUR_S)))
+        for flight, from_s, until_s in archive.damaged_times_s()
+    ]
+    ground = _Ground(archive.window_s(), archive.numbered_s(), damaged_s, max(landings_s.values(), default=0))
+    listed = (row.mote for row in archive.motes()) if archive.last_health() else ()
+    return {
+        mote: _account_of(
+            summaries.get(mote, Summary()),
+            rosters.refusals.get(mote, ()),
+            rosters.jumps.get(mote, ()),
+            ground,
+        )
+        for mote in sorted({*summaries, *rosters.refusals, *listed})
     }
-    for mote, spells in rosters.refusals.items():
-        account = accounts.get(mote) or Account(spells[0][0], None, [], [(0, inf)])
-        # Its counter spans all the time between two reports, and is needed only where the mote tells no more.
-        counted = [one for one in account.refusals if not any(_meet(one, spell) for spell in spells)]
-        accounts[mote] = account._replace(refusals=sorted([*counted, *starmap(Refusal, spells)]))
-    for mote, one in summaries.items():
-        if one.readings and (since_s := rosters.numbered_s) is not None:
-            met_s = (row.heard_s for row in one.reports if row.is_dated and row.heard_s + 1 >= since_s)
-            proof = proof_by(one.numbered, min(met_s, default=inf) if since_s else None)
-            whole = surely(proof.whole, rosters.jumps.get(mote, ()))
-            accounts[mote] = _with_proof(accounts[mote], proof._replace(whole=sorted(whole)))
-    return dict(sorted(accounts.items()))
 
 
-def _with_proof(account: Account, proof: Proof) -> Account:
-    """The source has told its last visit of no later number, so its last run reaches to there."""
-    proved = proof.whole
-    holes = [one._replace(from_s=max(one.from_s, min(account.first_s, one.until_s))) for one in proof.holes]
-    untold = [span for span in proof.refusals if not any(_meet(one, span) for one in account.refusals)]
-    refusals = sorted([*account.refusals, *(Refusal(*span, 1) for span in untold)])
-    silences = without(account.silences, proved)
-    account = account._replace(refusals=refusals, silences=silences, holes=holes)
+def _account_of(summary: Summary, spells: Sequence[Spell], jumps: Sequence[Jump], ground: _Ground) -> Account:
+    dated = [row for row in summary.reports if row.is_dated]
+    boots = _boots_of(summary, dated, ground.numbered_s)
+    proof = proof_of_all(boots)
+    proved = sorted(surely(proof.whole, jumps))
+    unwatched, silences = [], []
+    for interval in intervals_of(dated, jumps):
+        if (until_s := _vouched_from_s(interval, ground.window_s)) > interval.from_s:
+            unwatched.append((interval.from_s, min(until_s, ground.landed_s + HOUR_S)))
+            silences += without([(interval.from_s, until_s)], interval.surely_whole(boots))
+    silences = united([*silences, *_lost_to_damage(dated, proof.whole, jumps, ground)])
+    first_s = _first_s(summary, dated)
+    holes = [one._replace(from_s=max(one.from_s, min(first_s, one.until_s))) for one in proof.holes]
+    refusals = refusals_of(summary.reports, spells, proof.refusals, jumps, unwatched)
+    account = Account(first_s, dated[-1].heard_s if dated else None, refusals, silences, holes)
+    # The source has told its last visit of no later number, so its last run reaches to there.
     if proved and account.heard_s and account.is_whole(proved[-1][1], account.heard_s):
         proved = [*proved[:-1], (proved[-1][0], max(proved[-1][1], account.heard_s))]
     return account._replace(proved=proved)
 
 
-def _meet(counted: Refusal, spell: Spell | Span) -> bool:
-    return spell[0] - _CLOCK_ERROR_S <= counted.until_s and counted.from_s <= spell[1] + _CLOCK_ERROR_S
+def _boots_of(summary: Summary, dated: Sequence[HealthRow], since_s: float | None) -> list[Boot]:
+    if since_s is None:
+        return []
+    met_s = min((row.heard_s for row in dated if row.heard_s + 1 >= since_s), default=inf)
+    up_s = [(row.booted_s, row.heard_s) for row in dated if not row.vitals.clock_gaps]
+    return boots_of(summary.numbered, up_s, met_s if since_s else None)
 
 
-def _account_of(reports: Sequence[HealthRow], first_s: float, window_s: float) -> Account:
-    dated = [row for row in reports if row.is_dated]
-    silences: list[Span] = []
-    for before, row in with_the_one_before(dated):
-        from_s = before.heard_s if before else 0
-        is_same_boot = before is not None and row.continues(before)
-        faults = _faults(before) if before and is_same_boot else 0
-        kept_since_s = max(row.heard_s - window_s, from_s if is_same_boot else row.booted_s)
-        until_s = row.heard_s if _faults(row) > faults else kept_since_s
-        if until_s > from_s and not row.is_bridged:
-            silences.append((from_s, until_s))
-    heard_s = dated[-1].heard_s if dated else None
-    booted_s = dated[0].booted_s if dated else reports[0].heard_s
-    first_s = first_s if first_s < booted_s - _CLOCK_ERROR_S else booted_s
-    return Account(max(first_s, 0), heard_s, list(_refusals(reports)), [*silences, (heard_s or 0, inf)])
+def _first_s(summary: Summary, dated: Sequence[HealthRow]) -> float:
+    if not summary.reports:
+        return summary.first_s if summary.readings else 0
+    booted_s = dated[0].booted_s if dated else summary.reports[0].heard_s
+    return max(summary.first_s if summary.first_s < booted_s - RIGHT_TO_S else booted_s, 0)
 
 
-def _faults(row: HealthRow) -> int:
-    """Each may have cost a reading at some unknown time. A mote that is frozen sees a gap of its clock."""
-    return row.vitals.damage_found + row.vitals.flash_errors + row.vitals.clock_gaps
+def _vouched_from_s(interval: Interval, window_s: float) -> float:
+    """The visit at its end has taken all that the source accepted since then."""
+    if not (report := interval.report):
+        return inf
+    if report.is_bridged:
+        return interval.from_s
+    if interval.new(*_FAULTS):
+        return report.heard_s
+    return max(report.heard_s - window_s, interval.from_s if interval.is_one_boot else report.booted_s)
 
 
-def _refusals(reports: Sequence[HealthRow]) -> Iterator[Refusal]:
-    """A report that has no date came at some time before the next that has one."""
-    for place, (before, row) in enumerate(with_the_one_before(reports)):
-        counted = before.vitals.readings_refused if before and row.continues(before) else 0
-        if (readings := row.vitals.readings_refused - counted) and not row.is_bridged:
-            from_s = max(before.heard_s if before else 0, 0 if row.vitals.clock_gaps else row.booted_s)
-            yield Refusal(
-                from_s, next((one.heard_s for one in reports[place:] if one.is_dated), inf), readings
-            )
+def _lost_to_damage(
+    dated: Sequence[HealthRow], whole: Sequence[Span], jumps: Sequence[Jump], ground: _Ground
+) -> Iterator[Span]:
+    """No report from before it vouches for what it touched. The next is like the source's first."""
+    for flight, *stamps_s in ground.damaged_s:
+        report = next((row._replace(is_bridged=False) for row in dated if row.flight >= flight), None)
+        given_again_s = _vouched_from_s(Interval(None, report), ground.window_s)
+        for first_s, last_s in without([(stamps_s[0], stamps_s[1])], whole):
+            leads_s = [
+                0,
+                *(
+                    lead_s
+                    for set_s, at_s, lead_s in jumps
+                    if set_s <= last_s - lead_s and first_s - lead_s <= at_s
+                ),
+            ]
+            from_s, until_s = max(first_s - max(leads_s), 0), min(last_s - min(leads_s), given_again_s)
+            if from_s < until_s:
+                yield from_s, until_s
 
 
 def doubts_by_hour(accounts: Mapping[int, Account], hours: int) -> list[HourDoubts]:
     """From hour 0."""
     refusing = _count_by_hour((one.refusals for one in accounts.values()), hours)
-    silent = _count_by_hour((one.silences_in_service for one in accounts.values()), hours)
+    silent = _count_by_hour((one.named_silences for one in accounts.values()), hours)
     lacking = _count_by_hour((one.holes for one in accounts.values()), hours)
     return list(map(cache(HourDoubts), refusing, silent, lacking))
 

@@ -20,7 +20,7 @@ from frostline.drone.archive.blocks import MEMBERS_MAX, TIME
 from frostline.drone.archive.record import Record, fingerprint_of, of_another_survey, remembered
 from frostline.drone.archive.rows import HealthRow, MoteRow, Readings, with_the_one_before
 from frostline.drone.archive.series import FLIGHT, SERIES
-from frostline.drone.archive.summaries import Basis, Summary
+from frostline.drone.archive.summaries import VERSION, Basis, Summary
 from frostline.drone.archive.tables import Row, Tables, checksum
 from frostline.drone.corrections import Correction, Doubt, corrected
 from frostline.drone.decode import HourSummary, Recovered
@@ -211,7 +211,7 @@ class Queries(Record):
         """By source."""
         kept, flights = self._kept_summaries(), self.flights()
         finished = {one.flight for one in flights if one.finished}
-        basis = Basis(self.window_s(), self.numbered_s(), self.landings_s(), finished)
+        basis = Basis(self.window_s(), self.numbered_s(), self.landings_s(), finished, self._after_damage())
         totals, summaries = [self.tables.totals(table) for table in SERIES], {}
         for mote in self.sources():
             one, its_totals = kept.get(mote, KeptSummary()), tuple(some.get(mote, 0) for some in totals)
@@ -233,7 +233,12 @@ class Queries(Record):
         numbered_s = self.numbered_s()
         has_numbers = numbered_s is not None and numbered_s <= kept.summary.last_s
         undated = [pair for pair in self.undated_flights().items() if pair[0] < kept.flights]
-        return checksum("summaries", [has_numbers and [numbered_s], undated, self._corrections().get(mote)])
+        damaged = [flight for flight in self._after_damage() if flight < kept.flights]
+        basis = VERSION, has_numbers and [numbered_s], undated, damaged, self._corrections().get(mote)
+        return checksum("summaries", basis)
+
+    def _after_damage(self) -> list[int]:
+        return sorted({flight for flight, *_ in self.damaged_times_s()})
 
     def _brought_up(
         self, mote: int, kept: KeptSummary, basis: Basis, totals: tuple[int, ...]

@@ -94,7 +94,8 @@ class Record:
             "SELECT 1 FROM flights WHERE finished AND flight >= ?", (rows[-1][0],)
         ).fetchone()
         way_on = (
-            "a flight has since fetched again what it could, and only a GAP may still lack readings"
+            "a flight has since fetched again what it could, and only a GAP, or a time that is named MISSING"
+            " or SILENT, may still lack readings"
             if has_flown
             else "restore a backup with `frostline archive merge`, or fly at once: a flight fetches again"
             " what the motes still hold"
@@ -342,6 +343,12 @@ class Record:
         hours = self.chain().hours
         rows = self._run("SELECT flight, first_hour, last_hour FROM damage ORDER BY flight")
         return {hour: flight for flight, first, last in rows for hour in hours[max(first, 0) : last + 1]}
+
+    @remembered("damage")
+    def damaged_times_s(self) -> list[tuple[int, float, float]]:
+        """The first flight after each damage, and between which stamps it may have taken readings."""
+        rows = self._run("SELECT flight, first_hour, last_hour FROM damage WHERE first_hour <= last_hour")
+        return sorted((flight, first * HOUR_S, (last + 1) * HOUR_S) for flight, first, last in rows)
 
     def _ask(self, table: str, columns: str, rest: str = "", *values: Any) -> list[Row]:
         """Of a table that opening the archive has not checked."""

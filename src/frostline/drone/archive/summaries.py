@@ -15,6 +15,7 @@ from frostline.drone.numbered import Numbered, condensed, numbered
 from frostline.formats.probe import own_time_s
 from frostline.formats.survey import HOUR_S
 
+VERSION = 2  # of what a summary holds. One of another is made again
 _EVENTS = "damage_found", "flash_errors", "clock_gaps", "readings_refused"
 _RISE_PERCENT_MAX = 10  # a gauge wanders with the temperature; a larger rise is a new battery
 
@@ -53,6 +54,7 @@ class Basis(NamedTuple):
     numbered_s: float | None
     landings_s: Mapping[int, float]  # by flight
     finished: Container[int]  # flights
+    after_damage: Iterable[int] = ()  # the first flight after each that may have cost readings
 
 
 class Summary(NamedTuple):
@@ -73,7 +75,7 @@ class Summary(NamedTuple):
         """With those of later flights. None if that takes rows which it has left out."""
         rows, moved, since_s = list(readings.rows()), Counter(dict(self.moved)), basis.numbered_s
         new = [
-            numbered(one, basis.landings_s.get(flight, inf))
+            numbered(one, basis.landings_s.get(flight, inf), flight)
             for one, flight in zip(rows, readings.flight, strict=True)
             if since_s is not None and basis.landings_s.get(flight, inf) + 1 >= since_s
         ]
@@ -112,5 +114,6 @@ def _is_uneventful(before: HealthRow, report: HealthRow, basis: Basis) -> bool:
         and report.flight in basis.finished
         and report.heard_s - basis.window_s <= before.heard_s
         and report.continues(before)
+        and not any(before.flight < flight <= report.flight for flight in basis.after_damage)
         and all(getattr(report.vitals, event) == getattr(before.vitals, event) for event in _EVENTS)
     )

@@ -1,0 +1,74 @@
+"""How many readings a source refused, and when (docs/data.md).
+
+Three things tell of a refusal, and it is counted once. The mote's *spells* outlast a boot, but are by its
+clock. Its counter is of one boot, and lies between two reports in true time. The next reading has a mark.
+A spell stands unless the reports show that its times are wrong.
+"""
+
+from collections.abc import Iterator, Sequence
+from itertools import starmap
+from math import inf
+from typing import NamedTuple
+
+from frostline.drone.archive import HealthRow, with_the_one_before
+from frostline.drone.clock_history import Jump
+from frostline.drone.numbered import RIGHT_TO_S, Span
+from frostline.drone.placing import Interval, leads_within
+from frostline.drone.rosters import Spell
+
+
+class Refusal(NamedTuple):
+    """So many readings were offered in vain, at some times between these."""
+
+    from_s: float
+    until_s: float
+    readings: int
+
+    def meets(self, other: "Refusal | Span", lead_s: float = 0) -> bool:
+        """The other is by a clock with that lead."""
+        return (
+            other[0] - RIGHT_TO_S <= self.until_s + lead_s and self.from_s + lead_s <= other[1] + RIGHT_TO_S
+        )
+
+
+def refusals_of(
+    reports: Sequence[HealthRow],
+    spells: Sequence[Spell],
+    marked: Sequence[Span],
+    jumps: Sequence[Jump],
+    unwatched: Sequence[Span],
+) -> list[Refusal]:
+    """Readings have `marked` one in each of those spans. A boot that gave no report was `unwatched`."""
+    told, counted = list(starmap(Refusal, spells)), list(_counted(reports))
+    left, named = {spell: spell.readings for spell in told}, []
+    for one, has_stepped in counted:
+        leads_s = leads_within(jumps, one.from_s, one.until_s)
+        placed = [spell for spell in told if one.meets(spell)]
+        if placed and not (leads_s or has_stepped):
+            continue
+        shifted = [spell for spell in told if any(one.meets(spell, lead_s) for lead_s in leads_s)]
+        stray = sorted(told, key=lambda spell: any(other.meets(spell) for other, _ in counted))
+        named.append(one)
+        owed = one.readings
+        for spell in *shifted, *placed, *(stray if has_stepped or leads_s else ()):
+            taken = min(owed, left[spell])
+            owed, left[spell] = owed - taken, left[spell] - taken
+    for spell in filter(left.get, told):
+        is_possible = any(map(spell.meets, (*unwatched, *(one for one, _ in counted))))
+        span = spell[:2] if is_possible or not unwatched else (unwatched[0][0], unwatched[-1][1])
+        named.append(Refusal(*span, left[spell]))
+    untold = [span for span in marked if not any(one.meets(span) for one in (*named, *told))]
+    return sorted([*named, *(Refusal(*span, 1) for span in untold)])
+
+
+def _counted(reports: Sequence[HealthRow]) -> Iterator[tuple[Refusal, bool]]:
+    """Each with whether the clock may have stepped. A report with no date came before the next with one."""
+    for place, (before, row) in enumerate(with_the_one_before(reports)):
+        counted = before.vitals.readings_refused if before and row.continues(before) else 0
+        if (readings := row.vitals.readings_refused - counted) and not row.is_bridged:
+            # A lone gap between two visits of one boot was a stall, unless it has left the clock wrong.
+            stalls = before is not None and row.booted_s <= before.heard_s
+            has_stepped = Interval(before, row).new("clock_gaps") > stalls
+            from_s = max(before.heard_s if before else 0, 0 if row.vitals.clock_gaps else row.booted_s)
+            until_s = next((one.heard_s for one in reports[place:] if one.is_dated), inf)
+            yield Refusal(from_s, until_s, readings), has_stepped

@@ -1,0 +1,126 @@
+"""What a wrong clock has dated is taken back, and nothing else is."""
+
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from frostline.drone.archive import open_archive
+from tests.support.commands import frostline
+from tests.support.statements import Field, killed_after_reports
+
+
+@pytest.fixture
+def field(tmp_path, monkeypatch) -> Field:
+    """At hour 6, after two good flights."""
+    field = Field(tmp_path, monkeypatch)
+    for _ in range(2):
+        field.fly("--trust-clock")
+        field.log(3, 0)
+    return field
+
+
+def undated(field: Field) -> list[int]:
+    with open_archive(field.path) as archive:
+        return list(archive.undated_flights())
+
+
+def lose_readings_of(field: Field, mote: int) -> None:
+    field.apart = {mote}
+    field.log(2, mote)
+    field.restart(mote, wipes=True)
+    field.apart = set()
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+@pytest.mark.parametrize("route", [[0], [0, 1]], ids=str)
+def test_a_fast_clock_loses_its_dates_though_they_have_passed(field: Field, route, has_restarted):
+    field.fly("--trust-clock", lead_hours=8, route=range(5))
+    field.log(0.5)
+    assert field.facts(lead_hours=8, route=range(1, 5))["is_dated"]
+    field.apart = {0, 1}
+    field.log(9, 5)
+    field.restart(*route * has_restarted)
+    facts = field.facts("--trust-clock", route=route)
+    assert facts["clock"]["misdated_flights"] == [2, 3] and facts["next_flight"]["due_at"] == 3 + 48
+    assert not field.hold()
+
+
+@pytest.mark.parametrize("were_motes_wrong", [False, True])
+def test_a_slow_clock_loses_its_dates_and_hides_no_loss(field: Field, were_motes_wrong):
+    lose_readings_of(field, 4)
+    field.restart(*field.all if were_motes_wrong else (), jump_hours=-5)
+    field.log(3, 0)
+    field.fly("--trust-clock", lead_hours=-3)
+    field.log(1, 0)
+    assert field.facts("--trust-clock")["clock"]["misdated_flights"] == [2]
+    assert list(field.hold()) == list(range(1, 13)) or were_motes_wrong
+
+
+@pytest.mark.parametrize("sortie", ["1/1", "1/2", "2/2"])
+def test_a_killed_sortie_dates_nothing_by_a_clock_that_nobody_upheld(field: Field, sortie):
+    if sortie == "2/2":
+        field.fly("--trust-clock", "--sortie", "1/2", route=[0, 1])
+    with killed_after_reports([3, 4]):
+        field.fly("--sortie", sortie, lead_hours=3, route=[3, 4])
+    field.apart = {4}
+    field.log(2, 4)
+    field.kill(4)
+    field.hold()
+    with open_archive(field.path) as archive:
+        assert archive.motes()[3].heard_s is None
+    field.log(2)
+    assert field.facts("--trust-clock", "--sortie", sortie)["is_dated"]
+    field.hold()
+
+
+@pytest.mark.parametrize("lead_hours", [8, -2])
+def test_a_merge_takes_back_what_the_other_team_has_shown_wrong(field: Field, lead_hours):
+    shutil.copytree(field.folder / "drone", field.folder / "backup")
+    lose_readings_of(field, 4)
+    field.fly("--trust-clock", lead_hours=lead_hours, route=range(5))
+    field.apart = {0, 1}
+    field.log(2, 5)
+    field.fly_with_the_backup("--trust-clock", route=[0, 1])
+    frostline("archive", "merge", field.survey.parent, field.folder / "backup/archive.sqlite")
+    assert len(undated(field)) == 1 and not field.hold()
+
+
+def test_no_one_mote_undates_a_flight_and_no_power_cut(field: Field):
+    field.restart(*field.all, jump_hours=-1)
+    field.fly("--trust-clock")
+    field.log(5, 0)
+    field.fly()
+    for hours in 4, -3:
+        field.log(0.5)
+        field.jump(hours, 2)
+        field.fly("--trust-clock", route=[2])
+    assert 7 in field.hold()
+    field.restart(*field.all, down_hours=2, jump_hours=-2)
+    assert not field.facts("--trust-clock")["clock"]["misdated_flights"] and not undated(field)
+
+
+def test_a_clock_gets_its_dates_back_when_the_one_that_disputed_it_proves_wrong(field: Field):
+    field.restart(*field.all, jump_hours=-1)
+    for lead_hours, wrong in (0, []), (-2, [2]), (0, [3]):
+        field.fly("--trust-clock", lead_hours=lead_hours)
+        assert undated(field) == wrong
+        field.log(4, 0)
+
+
+def test_one_wrong_mote_does_not_part_the_clocks_of_two_sorties(field: Field):
+    field.fly("--trust-clock", "--sortie", "1/2", "--roll-call", route=range(3))
+    field.restart(0, jump_hours=-1)
+    facts = field.facts("--trust-clock", "--sortie", "2/2", route=[0, 3, 4, 5])
+    assert facts["is_dated"] and facts["roll_call"]["stands"] and 5 in field.hold()
+
+
+@pytest.mark.parametrize(("name", "flights"), [("fast", [1]), ("slow", [1]), ("killed", [1]), ("right", [])])
+def test_an_archive_of_0_4_0_is_put_right_when_it_is_opened(tmp_path, name, flights):
+    with tarfile.open(Path(__file__).with_name("earlier") / "0.4.0-clocks.tar.xz") as packed:
+        packed.extractall(tmp_path, filter="data")
+    with open_archive(tmp_path / f"{name}.sqlite") as archive:
+        assert list(archive.undated_flights()) == flights
+        assert sorted({one.flight for one in archive.health() if not one.is_dated}) == flights
+        assert not any(one.complete_until_flight in flights for one in archive.judged())
