@@ -48,6 +48,7 @@ def test_no_commit_of_a_landing_brings_back_a_verdict_that_was_withdrawn(tmp_pat
     for _ in range(2):
         field.log(1.5, 0)
         field.fly("--trust-clock")
+    field.wait(600)
     backup, field.apart, field.frozen = field.path.read_bytes(), set(range(5)), set(range(6, 11))
     with monkeypatch.context() as patch:
         brief = Flight._brief

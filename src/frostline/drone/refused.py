@@ -39,30 +39,32 @@ def refusals_of(
     unwatched: Sequence[Span],
 ) -> list[Refusal]:
     """Readings have `marked` one in each of those spans. A boot that gave no report was `unwatched`."""
-    told, counted = list(starmap(Refusal, spells)), list(_counted(reports))
-    left, named = {spell: spell.readings for spell in told}, []
-    for one, has_stepped in counted:
-        leads_s = leads_within(jumps, one.from_s, one.until_s)
-        placed = [spell for spell in told if one.meets(spell)]
-        if placed and not (leads_s or has_stepped):
-            continue
-        shifted = [spell for spell in told if any(one.meets(spell, lead_s) for lead_s in leads_s)]
-        stray = sorted(told, key=lambda spell: any(other.meets(spell) for other, _ in counted))
-        named.append(one)
+    told = list(starmap(Refusal, spells))
+    # After a merge, a report that has no date may be out of its order.
+    counted = list(_counted([row for row in reports if row.is_dated or not told], jumps))
+    left, free, named = {one: one.readings for one in told}, {one: one.readings for one in told}, []
+    for one, leads_s in sorted(counted, key=lambda pair: bool(pair[1])):
+        own = [spell for lead_s in (*leads_s, 0) for spell in told if one.meets(spell, lead_s)]
+        if leads_s or not own:
+            named.append(one)
         owed = one.readings
-        for spell in *shifted, *placed, *(stray if has_stepped or leads_s else ()):
-            taken = min(owed, left[spell])
-            owed, left[spell] = owed - taken, left[spell] - taken
+        for spell in *own, *(told if leads_s else ()):
+            taken = min(owed, free[spell])
+            owed, free[spell] = owed - taken, free[spell] - taken
+            left[spell] -= taken * bool(leads_s)
     for spell in filter(left.get, told):
-        is_possible = any(map(spell.meets, (*unwatched, *(one for one, _ in counted))))
+        is_possible = any(map(spell.meets, unwatched)) or any(spell.meets(one) for one, _ in counted)
         span = spell[:2] if is_possible or not unwatched else (unwatched[0][0], unwatched[-1][1])
         named.append(Refusal(*span, left[spell]))
     untold = [span for span in marked if not any(one.meets(span) for one in (*named, *told))]
     return sorted([*named, *(Refusal(*span, 1) for span in untold)])
 
 
-def _counted(reports: Sequence[HealthRow]) -> Iterator[tuple[Refusal, bool]]:
-    """Each with whether the clock may have stepped. A report with no date came before the next with one."""
+def _counted(reports: Sequence[HealthRow], jumps: Sequence[Jump]) -> Iterator[tuple[Refusal, list[int]]]:
+    """Each with the leads of the mote's clock, if it was wrong, and 0 for one that nobody has measured.
+
+    A report that has no date came at some time before the next that has one.
+    """
     for place, (before, row) in enumerate(with_the_one_before(reports)):
         counted = before.vitals.readings_refused if before and row.continues(before) else 0
         if (readings := row.vitals.readings_refused - counted) and not row.is_bridged:
@@ -71,4 +73,4 @@ def _counted(reports: Sequence[HealthRow]) -> Iterator[tuple[Refusal, bool]]:
             has_stepped = Interval(before, row).new("clock_gaps") > stalls
             from_s = max(before.heard_s if before else 0, 0 if row.vitals.clock_gaps else row.booted_s)
             until_s = next((one.heard_s for one in reports[place:] if one.is_dated), inf)
-            yield Refusal(from_s, until_s, readings), has_stepped
+            yield Refusal(from_s, until_s, readings), leads_within(jumps, from_s, until_s) + [0] * has_stepped

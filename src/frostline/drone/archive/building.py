@@ -66,7 +66,7 @@ def fill(archive: Archive, contents: Contents, progress: Progress = lambda *_: N
     hours.save(tables)
     for table in SERIES:  # in order of time, so that a page which is lost touches few hours
         tables.insert(table, sorted(loose[table], key=lambda row: row[TIME]), "IGNORE")
-    filed_s = dict(tables.run("SELECT flight, at_s FROM flights WHERE is_undated"))
+    filed_s = dict(tables.run("SELECT flight, at_s FROM flights WHERE is_undated = 1"))
     heard_s = {flight: filed_s.get(flight, at_s) for flight, at_s in heard_s.items()}
     tables.insert("landings", ((one, heard_s.get(one), brought[one]) for one in sorted({*brought, *heard_s})))
     _number_without_holes(tables, contents.sources)

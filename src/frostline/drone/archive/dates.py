@@ -3,16 +3,20 @@
 The tables keep what the drone's clock showed. Such a time is a date if its sortie's clock was trusted, which
 the record notes before any mote is told the time, and has not since proved wrong (clock_history.py). A flight
 with no date is filed just after the one before, and covers nothing.
+
+A flight that is dated after a later one is *displaced*. It has no date while that one's clock stands.
 """
 
 from bisect import bisect_left
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from math import inf, nextafter
 from typing import NamedTuple
 
 from frostline.drone.clock_history import sortie_at
 from frostline.drone.coverage import Cover, date_of
 from frostline.drone.rosters import Rosters
+
+DISPLACED = 2  # in the column `is_undated`. Such a row keeps its cover, and its reports their times
 
 
 class StoredFlight(NamedTuple):
@@ -37,25 +41,26 @@ class Dates:
         self.without_times: set[int] = set()  # of those: all but the ones whose row damage has taken
         self.given_up_s = 0.0
         self._rosters = rosters
-        self._stored = stored
         self._sorties: dict[int, dict[int, int]] = {}  # that were trusted, as in `Rosters.in_the_air_s`
         in_the_air = rosters.in_the_air_s
         self._wrong = rosters.clocks.misdated(in_the_air)
         self._void: dict[int, int] = {}  # the sorties of `misdated`
         self._noted_since_s: float = min(in_the_air, default=inf)  # the first releases noted no sorties
         wrong_s = rosters.clocks.misdated_flights_s(in_the_air)
+        self._filed_s = set[float]()  # the times that the tables give to visits with no date
         starts_s, take_offs_s = sorted(in_the_air), {date_of(one.began_s or 0) for one in stored}
-        stored_s = at_s = 0.0
-        for flight, one in enumerate(stored):
-            take_off_s = date_of(one.at_s)
-            is_filed = one.is_undated or one.at_s == nextafter(stored_s, inf)
-            if take_off_s in in_the_air and not is_filed:
+        self._stored = _put_back(stored, in_the_air.keys() - wrong_s)
+        at_s = 0.0
+        for flight, one in enumerate(self._stored):
+            take_off_s = date_of(one.at_s if one.began_s is None else one.began_s)
+            is_filed = one.is_undated or one.at_s == nextafter(stored[flight - 1].at_s if flight else 0, inf)
+            if take_off_s in in_the_air and (one.is_undated == DISPLACED or not is_filed):
                 sorties = self._sorties[flight] = {take_off_s: in_the_air[take_off_s]}
                 for place in range(bisect_left(starts_s, take_off_s) + 1, len(starts_s)):
                     if starts_s[place] in take_offs_s:
                         break
                     sorties[starts_s[place]] = in_the_air[starts_s[place]]
-            if date_of(one.at_s if one.began_s is None else one.began_s) in wrong_s:
+            if take_off_s in wrong_s or one.is_undated == DISPLACED:
                 self.misdated.add(flight)
                 self._void |= self._sorties.get(flight, {})
             if was_never_trusted := self._was_never_trusted(one):
@@ -63,13 +68,13 @@ class Dates:
             if one.is_undated or was_never_trusted or flight in self.misdated:
                 self.without_times.add(flight)
             if is_filed or flight in self.without_times:
+                self._filed_s.add(one.at_s)
                 at_s = self.undated[flight] = nextafter(at_s, inf)
                 self.covers.append(Cover(at_s))
             else:
                 at_s, self.given_up_s = one.at_s, max(self.given_up_s, one.given_up_s)
-                since_s = rosters.slow_clocks.latest_s(one.since_s, take_off_s)
+                since_s = rosters.slow_clocks.latest_s(one.since_s, date_of(at_s))
                 self.covers.append(Cover(at_s, since_s, one.in_round_s))
-            stored_s = one.at_s
 
     def _was_never_trusted(self, flight: StoredFlight) -> bool:
         """A real flight that was killed, or is still waiting for the motes to agree with its clock."""
@@ -79,6 +84,10 @@ class Dates:
         if not rosters.in_the_air_s:
             return not rosters.set_s
         return date_of(flight.began_s) not in rosters.in_the_air_s
+
+    def has_sorties(self, flight: int) -> bool:
+        """Whether the record tells when it was in the air, by a clock that was trusted."""
+        return flight in self._sorties
 
     def is_report_dated(self, flight: int, heard_s: float) -> bool:
         """A dated flight may have had a sortie that was killed before its clock was trusted."""
@@ -92,7 +101,7 @@ class Dates:
 
     def is_visit_dated(self, heard_s: float) -> bool:
         """Of a mote's last, for which no flight is named."""
-        if any(heard_s == self._stored[flight].at_s for flight in self.undated):
+        if heard_s in self._filed_s:
             return False
         is_trusted = (
             heard_s < self._noted_since_s or sortie_at(self._rosters.in_the_air_s, heard_s) is not None
@@ -118,3 +127,16 @@ class Dates:
         return next(
             (flight for flight, at_s in began_s.items() if at_s and date_of(at_s) == take_off_s), None
         )
+
+
+def _put_back(stored: Sequence[StoredFlight], standing_s: Container[int]) -> list[StoredFlight]:
+    """With the dates of those that only wrong clocks have displaced. The others took off at these times."""
+    flights, later_s = list(stored), inf
+    for flight, one in reversed(list(enumerate(stored))):
+        if one.began_s is None:  # damage has taken its row, which may have displaced any
+            break
+        if date_of(one.began_s) in standing_s and one.began_s <= later_s:
+            later_s = one.began_s
+            if one.is_undated == DISPLACED:
+                flights[flight] = one._replace(at_s=one.began_s, is_undated=0)
+    return flights

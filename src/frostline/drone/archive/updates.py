@@ -16,6 +16,7 @@ import msgspec
 
 from frostline.drone.archive import blocks, series
 from frostline.drone.archive.blocks import TIME
+from frostline.drone.archive.dates import DISPLACED
 from frostline.drone.archive.queries import KeptSummary, Queries
 from frostline.drone.archive.record import doubted, fingerprint_of
 from frostline.drone.archive.rows import Health, HealthRow, MissingBatch, MoteState
@@ -121,16 +122,23 @@ class Archive(Queries):
     def date_flight(self, at_s: float) -> list[int]:
         """Return the earlier flights that are dated after it. They lose their dates, and cover nothing."""
         query = "SELECT flight FROM flights WHERE at_s > ? AND flight < ? ORDER BY 1"
-        misdated = [flight for (flight,) in self._run(query, (at_s, self._flight))]
-        for flight in misdated:
-            self.undate_flight(flight)
+        later, dates = self._run(query, (at_s, self._flight)).fetchall(), self.dates()
+        for (flight,) in later:
+            if dates.has_sorties(flight):  # so that it has its date again, if this clock proves wrong
+                query = "UPDATE flights SET at_s = ?, is_undated = ? WHERE flight = ?"
+                self._run(query, (self._just_after(flight - 1), DISPLACED, flight))
+            else:
+                self.undate_flight(flight)
         self._run("UPDATE flights SET at_s = ?, began_s = ? WHERE flight = ?", (at_s, at_s, self._flight))
-        return misdated
+        return [flight for (flight,) in later if flight not in dates.undated]
+
+    def _just_after(self, flight: int) -> float:
+        query = "SELECT coalesce(max(at_s), 0) FROM flights WHERE flight <= ?"
+        return nextafter(self._run(query, (flight,)).fetchone()[0], inf)
 
     def undate_flight(self, flight: int) -> float:
         """File it, and the motes' reports to it, just after the flight before. Return that time."""
-        query = "SELECT coalesce(max(at_s), 0) FROM flights WHERE flight < ?"
-        at_s: float = nextafter(self._run(query, (flight,)).fetchone()[0], inf)
+        at_s = self._just_after(flight - 1)
         query = """
             UPDATE flights SET at_s = ?, since_s = ?, in_round_s = ?, given_up_s = 0, is_undated = 1
             WHERE flight = ?"""
@@ -144,7 +152,7 @@ class Archive(Queries):
         self._run(query, {"at_s": at_s, "flight": flight})
         self._run("UPDATE health SET heard_s = ? WHERE flight = ?", (at_s, flight))
         self._run("UPDATE landings SET heard_s = ? WHERE flight = ? AND heard_s NOTNULL", (at_s, flight))
-        return at_s
+        return self.undated_flights()[flight]
 
     def void_covers(self, from_s: float, rosters: Rosters) -> None:
         """The flights since then may have counted motes that a roster which could still seal had left out."""
