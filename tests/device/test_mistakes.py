@@ -263,9 +263,23 @@ def test_a_backup_gives_no_id_a_second_time(desk: Desk, back_up) -> None:
         desk.provision("--add", 1, "--first-id", 5, survey=backup, out="again")
     assert not (desk.folder / "again").exists()
     assert "New motes: 20." in desk.provision("--add", 1, "--first-id", 20, survey=backup, out="again")
-    assert "New motes: 21." in desk.provision("--add", 1, survey=backup, out="again")
+    with pytest.raises(UserError, match="give a --first-id"):  # the original may have given 21 since
+        desk.provision("--add", 1, survey=backup, out="again")
+    with pytest.raises(UserError, match="--first-id 21 or more"):
+        desk.provision("--add", 1, "--first-id", 20, survey=backup, out="again")
+    assert "New motes: 21." in desk.provision("--add", 1, "--first-id", 21, survey=backup, out="again")
     desk.provision("--motes", "0,6", "--again", survey=backup, out="again")
     assert images_in(desk.folder / "again") == [20, 21]
+
+
+def test_nor_does_the_original_once_its_drone_has_met_a_mote_that_a_copy_added(desk: Desk) -> None:
+    desk.provision("--add", 1, "--first-id", 6, survey=copy_the_folder(desk))
+    desk.start(6)
+    desk.fly("--trust-clock")
+    for word in (), ("--first-id", 6):
+        with pytest.raises(UserError, match="the archive has mote 6"):
+            desk.provision("--add", 1, *word, out="again")
+    assert "New motes: 7." in desk.provision("--add", 1, "--first-id", 7, out="again")
 
 
 @pytest.mark.parametrize(("options", "motes"), [((), list(ALL)), (("--add", 2), [6, 7])])

@@ -101,7 +101,7 @@ def test_numbers_count_from_the_upgrade_though_the_first_flight_is_later_and_mis
 @each_release
 def test_motes_that_either_release_has_added_join_the_others(desk) -> None:
     desk.provision("--add", 1, "--first-id", 16)
-    desk.provision("--add", 1)  # from the survey's file as this release writes it
+    desk.provision("--add", 1, "--first-id", 17)  # from the survey's file as this release writes it
     configs = [read_settings(desk.folder / f"motes/{mote}/mote.toml").config for mote in (0, 15, 16, 17)]
     assert len({config.shape for config in configs}) == 1
     desk.start(*LIVING, 15, 16, 17)

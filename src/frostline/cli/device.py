@@ -12,6 +12,7 @@ from frostline.cli.options import (
 )
 from frostline.device.radio import DRONE, RADIO_HELP
 from frostline.errors import UserError
+from frostline.formats.survey import Survey
 
 
 @click.command()
@@ -55,7 +56,7 @@ def provision(
     from frostline.formats.survey_file import read_survey
 
     path = survey_file / SURVEY_FILE if survey_file.is_dir() else survey_file
-    read_survey(path)  # before anything is written beside it
+    survey = read_survey(path)  # before anything is written beside it
     if add and motes is not None:
         raise UserError("--add chooses the new motes' ids itself; leave --motes out")
     if add and again:
@@ -64,6 +65,7 @@ def provision(
         raise UserError("--first-id means nothing without --add; leave it out")
     radios = _read_eui64s(eui64s) if eui64s else None
     if add:
+        _require_unknown_to_the_drone(path, survey, first_id)
         made = add_motes(path, add, out, first_id, radios)
     else:
         made = provision_motes(path, motes and sorted(set(motes)), out, again, radios)
@@ -75,11 +77,32 @@ def provision(
             f"New motes: {', '.join(map(str, made.motes))}. Give the drone the new {path.name}."
             " They join the roster at the first roll call that they answer."
         )
+    if add and made.is_from_a_copy:
+        click.echo(
+            "No other copy of this folder knows these ids. To add motes there, give a --first-id above them."
+        )
     if made.without_image:
         why = "Perhaps provisioned before, as this is a copy" if made.is_from_a_copy else "Provisioned before"
         click.echo(
             f"{why}, and so given no first image: {some(made.without_image)}."
             " With its old flash such a mote carries on. With a blank one it is behind until it catches up."
+        )
+
+
+def _require_unknown_to_the_drone(path: Path, survey: Survey, first_id: int | None) -> None:
+    """The archive has the ids that another copy of the survey's folder gave out, once it has met them."""
+    from frostline.drone.archive import open_archive
+    from frostline.drone.whereabouts import find_archive
+
+    try:
+        with open_archive(find_archive(path.resolve().parent, survey), survey=survey) as archive:
+            ids = max((row.mote + 1 for row in archive.motes()), default=0)
+    except UserError:  # there has been no flight, or the archive is with the drone
+        return
+    if ids > max(survey.motes, first_id or 0):
+        raise UserError(
+            f"the archive has mote {ids - 1}, which this {path.name} lacks; add motes in the folder that"
+            f" has it, or give a --first-id above every mote's, so {ids} or more"
         )
 
 

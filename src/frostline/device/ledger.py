@@ -3,7 +3,8 @@
 A backup cannot know what was provisioned after it was made. So the ledger's first line is the inode and the
 change time of a *stamp*: an empty file beside it, which is made anew when the ledger changes. No program can
 give a copy of that file the same two, even by restoring it to the same place. Only a snapshot of the whole
-file system can. Its second line is a mark of the survey, whose file may be swapped for another's.
+file system can. A copy stays one, since its original may still be in use.
+Its second line is a mark of the survey, whose file may be swapped for another's.
 
 It also has the radio that each id was last provisioned for, so that new settings are bound like the first.
 """
@@ -55,14 +56,14 @@ class Ledger:
         self._has_other_ids = False
 
     def write(self, motes: Iterable[int]) -> None:
-        """Durably, and as the original. Every earlier version is then a copy."""
+        """Durably. Every earlier version is then a copy."""
         if self._has_other_ids:
             self.set_aside()
         old, new = self._stamps
         _renew(new)
-        ids = sorted(motes)
+        first, ids = str(_line_of(new)) if self.is_original else "# a copy", sorted(motes)
         radios = [f"# mote {mote} has the radio {self.eui64s[mote]}" for mote in ids if mote in self.eui64s]
-        lines = [str(_line_of(new)), self._mark, *map(str, ids), *radios, ""]
+        lines = [first, self._mark, *map(str, ids), *radios, ""]
         write_private(self.path, "\n".join(lines).encode())
         self._stamps.reverse()
         try:

@@ -45,6 +45,7 @@ def create_survey(folder: Path, survey: Survey) -> Path:
         ledger = Ledger(folder, survey)
         if ledger.motes:  # an earlier survey's, with no mark to show it
             ledger.set_aside()
+        ledger.is_original = True
         ledger.write(())
         write_private(path, pack_survey(survey))
     return path
