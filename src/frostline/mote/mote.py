@@ -194,6 +194,7 @@ class Mote:
     ) -> str:
         """It was offered `ago_s` before that."""
         self._read_clock(clock_s)
+        self.state.save_minute()
         try:
             return self.source.accept(payload, ago_s, will_retry)
         finally:
@@ -305,6 +306,7 @@ class Mote:
             with suppress(OSError):
                 self.source.tidy()
                 self._make_good()
+                self.state.tidy()
 
     def _make_good(self) -> None:
         """Write what a failure of the flash may have left in RAM alone."""
@@ -323,3 +325,4 @@ class Mote:
             self._layer.air_bytes *= _LOAD_KEPT
             self._discovery.tell_news()
             self._refill.scrub()
+            self.state.store.chip.try_worn()

@@ -5,6 +5,7 @@ from typing import TypeVar
 
 from frostline.formats.config import MoteConfig
 from frostline.formats.frames import RosterPart, RoundName
+from frostline.formats.limits import HOUR_S
 from frostline.formats.malformed import Malformed
 from frostline.formats.packing import pack_integers, unpack_integers
 from frostline.formats.records import (
@@ -22,12 +23,15 @@ from frostline.mote.retry import succeeds
 from frostline.mote.store import registers
 from frostline.mote.store.holdings import Holdings
 from frostline.mote.store.pages import Pages
-from frostline.mote.store.readings import reading_in
+from frostline.mote.store.readings import lead_s, reading_in
 from frostline.mote.store.room import Room
 from frostline.mote.store.store import NoRoom, Store
 from frostline.mote.time.clock import LAST_S, Clock
 
 SHORT_OUTAGE_S = 12 * 60  # a boot so soon after the last save counts the time between
+_AHEAD_S_MAX = 24 * HOUR_S  # a reading that seems further ahead is old, since its minute wraps
+_LOST_S_MAX = 22 * 24 * HOUR_S  # likewise, where the state is lost: half of the wrap
+_UNSAVED_SHARE = 8  # of a boot's time so far, which a power cut may take from every age
 _IDS_BYTES = 7  # as many as a request can give
 _STATE_FIELDS = 8  # before the budget's
 _NO_STATE = (0,) * _STATE_FIELDS
@@ -64,7 +68,7 @@ class State:
         self.down_s = hardware_s - to_signed(then_s)
         self.clock = self._resume_clock(monotonic_s, self.down_s, hardware_s, setting)
         self.uncounted_s = int(monotonic_s + self.down_s) - self.now_s  # if the hardware's clock is right
-        store.resume_ages(stamp_s, aged_s or self.now_s, self.now_s)
+        store.ages.resume(stamp_s, aged_s or self.now_s, self.now_s)
         self.saved_setting = setting if fields else None
         self.clock.visited_s = visited_s
         is_in_doubt = self.has_stale_state or not (fields or (is_untouched and saved.get(registers.DEPLOYED)))
@@ -72,6 +76,7 @@ class State:
         self.roster_version = LOST_ROSTER if is_in_doubt else version
         self.booted_s = self.remembers_since_s = self.clock.monotonic_s
         self.saved_correction_s = self.clock.correction_s
+        self._saved_s = monotonic_s
         self.is_failing = False  # when it was last put to the test
         self._failures_tested = 0
         self.hint = self._saved(registers.HINT, HintRecord)
@@ -103,7 +108,14 @@ class State:
     def _resume_clock(self, saved_s: int, elapsed_s: float, hardware_s: float, setting: int) -> Clock:
         """Only a short outage counts as time, since a long one may be a jump of the clock."""
         resumed_s = saved_s + (max(elapsed_s - 1, 0) if saved_s and elapsed_s < SHORT_OUTAGE_S else 0)
-        clock = Clock(hardware_s, float(max(resumed_s, self.store.newest_stamp_s, SHORT_OUTAGE_S)), setting)
+        resumed_s = max(resumed_s, self.store.newest_stamp_s, SHORT_OUTAGE_S)
+        if (
+            newest := self.store.readings.newest
+        ):  # which format 8, or a lost state, may have left in the future
+            ahead_s = lead_s(newest, int(resumed_s))
+            if ahead_s <= (_AHEAD_S_MAX if saved_s and not self.has_stale_state else _LOST_S_MAX):
+                resumed_s += ahead_s
+        clock = Clock(hardware_s, float(resumed_s), setting)
         if saved_s and elapsed_s <= -1:
             clock.set_back_s = -elapsed_s
         return clock
@@ -122,10 +134,23 @@ class State:
     def save_state(self) -> None:
         clock = self.clock
         fields = self.now_s, to_unsigned(int(clock.hardware_s)), clock.setting, self.roster_version
-        ages = self.store.ages(self.now_s)
+        self.store.ages.advance(self.now_s)
+        ages = self.store.readings.stream.newest_stamp_s, self.store.ages.stream_s
         packed = pack_integers(fields + (self._is_disowned, clock.visited_s) + ages + self.frames)
         self._registers.put(registers.STATE, packed)
         self.saved_correction_s, self.saved_setting = clock.correction_s, clock.setting
+        self._saved_s = self.now_s
+
+    def save_minute(self) -> None:
+        """Before a reading is dated by it, so that no boot resumes from an earlier one."""
+        if self.now_s // 60 > self._saved_s // 60 and not self.is_failing:
+            succeeds(self.save_state, tries=1)  # or else `works` does, or says that it cannot
+
+    def tidy(self) -> None:
+        """At each heartbeat, so that short boots add up to an age. It may raise `OSError`."""
+        if _UNSAVED_SHARE * (self.now_s - self._saved_s) > self.clock.monotonic_s - self.booted_s:
+            self.save_state()
+        self.store.tidy(self.now_s)
 
     def save_setting(self) -> None:
         """As `save_state`, and leave what only a wipe may undo in two blocks, so that it outlasts either."""

@@ -157,7 +157,9 @@ class MoteView:
             with suppress(OSError, NoRoom):
                 state.save_setting()
                 # A page may have been stored since the opening, and that is all that the drone has dated.
-                state.pages.note_visit(sync.latest_s + ceil(self.open_for_s()), state.now_s)
+                latest_s = sync.latest_s + ceil(self.open_for_s())
+                state.store.note_visit(sync.earliest_s, latest_s, int(clock.hardware_s), state.now_s)
+                state.pages.note_visit(latest_s, state.now_s)
         if sync.newest:
             self._roster.end_doubt(sync.newest - 1)
 

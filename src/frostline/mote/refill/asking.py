@@ -122,14 +122,15 @@ class Refill:
         self._stop_asking()
         del self._peers[0]
         if self._peers and self._wanted + self._doubted > 0:
-            self._list(_AFTER_ALL)
-            self._ask()
+            if self._list(_AFTER_ALL):
+                self._ask()
         else:
             self._end(will_retry=self._wanted > 0)
 
     def _end(self, will_retry: bool) -> None:
         self._stop_asking()
         self._peers = []
+        self._state.store.end_refill()
         self._retries_left -= not self._gained
         if will_retry := will_retry and self._retries_left > 0:
             self._is_owed = True
@@ -138,7 +139,16 @@ class Refill:
         if self._gained > self._state.is_first_boot:  # a neighbour that missed the same one page knows that
             self._announce()
 
-    def _list(self, before: bytes) -> None:
+    def _list(self, before: bytes) -> bool:
+        """If the flash cannot be read, this refill ends, and another follows."""
+        try:
+            self._list_held(before)
+        except OSError:
+            self._end(will_retry=True)
+            return False
+        return True
+
+    def _list_held(self, before: bytes) -> None:
         """Make ready a request for as long a span before that name as its marks can tell."""
         state = self._state
         names: list[bytes] = []
@@ -182,8 +192,8 @@ class Refill:
         elif answer.is_busy:
             self._next_peer()
         elif answer.older not in (0, self._older) and self._first != _BEFORE_ALL:
-            self._list(self._first)
-            self._ask_after(_GAP_S)
+            if self._list(self._first):
+                self._ask_after(_GAP_S)
         else:
             own = len(self._marks) // 2 if self._state.is_first_boot else 2 * _FEW_PAGES
             self._wanted -= 1
@@ -206,8 +216,8 @@ class Refill:
             wait_s = 0.0 if is_last else self._radio.paced(_RETRIES, self._peers[0]).first_wait_s
             self._ask_after(_GAP_S + wait_s)
         elif self._reached < self._before:
-            self._list(self._reached)
-            self._ask_after(_GAP_S)
+            if self._list(self._reached):
+                self._ask_after(_GAP_S)
         else:
             self._next_peer()
 

@@ -6,5 +6,6 @@ stream.py      a log that only grows, in some of those
 registers.py   small values of which only the newest counts
 readings.py    the mote's own readings
 room.py        what a window takes, and what that leaves
-store.py       the four streams together, and the order of erasure
+ages.py        how old a segment is shown to be
+store.py       the five streams together, and the order of erasure
 """

@@ -2,11 +2,13 @@
 
 A block begins with the format's stamp, and has its header at both ends of its entries. Each call to the chip
 is tried several times, since most work takes many calls and a flaky chip would be taken for a dead one.
+A block that fails while others work is *bad*. It is passed over, and costs only what it holds.
 """
 
 from collections.abc import Callable
+from contextlib import suppress
 from struct import pack, unpack
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 from frostline.coding.primitives import crc32
 from frostline.formats.limits import BLOCK_BYTES, FORMAT
@@ -23,9 +25,46 @@ ROOM_START = _STAMP_BYTES + _HEADER_BYTES
 ROOM_END = BLOCK_BYTES - _HEADER_BYTES
 _HEADER_OFFSETS = (_STAMP_BYTES, ROOM_END)
 _TRIES = 10
-_READ_TRIES = 32  # a visit takes thousands of reads, and one that is given up hides the rest of its block
+_READ_TRIES = 32  # a visit takes thousands of reads
+_PROBES = 4  # of other blocks, which must all work at once. A flaky chip seldom passes
+_BAD_BLOCKS_MAX = 8  # that one piece of work passes over
+_PIECE_BYTES = 64  # in which a bad block is read
 _BLOCKS_MAX = 1 << 27  # half of what a position's five bytes can tell
 _STAMP_S_MAX = (1 << 30) - 1  # 34 years
+
+
+_Result = TypeVar("_Result")
+
+
+class BadBlock(OSError):
+    """One block cannot be read or written, while others can."""
+
+
+def past_bad_blocks(work: Callable[[], _Result]) -> _Result:
+    """Each try that meets one leaves it behind."""
+    for _ in range(_BAD_BLOCKS_MAX):
+        with suppress(BadBlock):
+            return work()
+    return work()
+
+
+class _Salvage:
+    """What could be read of one block, as a flash."""
+
+    def __init__(self, block: bytes) -> None:
+        self._block = block
+
+    def read(self, offset: int, size: int) -> bytes:
+        return self._block[offset % BLOCK_BYTES : offset % BLOCK_BYTES + size]
+
+    def program(self, offset: int, data: bytes) -> None:
+        raise BadBlock
+
+    def erase(self, block: int) -> None:
+        raise BadBlock
+
+    def sync(self) -> None:
+        pass
 
 
 class Header:
@@ -53,12 +92,25 @@ def _seed_at(address: int) -> int:
     return crc32(address.to_bytes(8, "big"))
 
 
+def _header_in(data: bytes, address: int) -> Header | None:
+    record = entry.unpack(data, _seed_at(address))
+    if not record and data[1] != 0xFF:
+        record = entry.mend(data, _seed_at(address))
+    if not record or len(record) + entry.OVERHEAD_BYTES != _HEADER_BYTES:
+        return None
+    header = Header(*unpack(_HEADER, record))
+    header.has_successor = entry.is_cleared(data[0])
+    return header
+
+
 class Chip:
     """Its calls raise `OSError` once every try has failed. `on_failure` is told of each try that does."""
 
     def __init__(self, flash: "Flash", flash_bytes: int, on_failure: Callable[[str], None]) -> None:
         self.blocks_each = flash_bytes // BLOCK_BYTES // SEGMENTS  # in a segment
         self.free: list[int] = []  # the places of segments, longest free first, which spreads the wear
+        self.worn: list[int] = []  # those that would be free, but take no writes
+        self.unread: list[int] = []  # those that may be any stream's, and are left as they are
         self.failures = 0  # calls that were given up
         self.is_damaged = False  # a reader has missed a block, or an entry that had been flagged
         self._flash = flash
@@ -73,26 +125,50 @@ class Chip:
         while True:
             try:
                 return self._flash.read(address, size)
-            except OSError:
+            except OSError as error:
                 if self._gives_up("read", tries):
-                    raise
+                    raise self._judged(error, address, False) from None
             tries += 1
 
     def write(self, address: int, data: bytes) -> None:
         """It is durable when this returns. To program the same bytes again does no harm."""
-        self._change("program", lambda: self._flash.program(address, data))
+        self._change("program", address, lambda: self._flash.program(address, data))
 
-    def _change(self, operation: str, change: Callable[[], None]) -> None:
+    def _change(self, operation: str, address: int, change: Callable[[], None]) -> None:
         tries = 1
         while True:
             try:
                 change()
                 self._flash.sync()
                 return
-            except OSError:
+            except OSError as error:
                 if self._gives_up(operation, tries):
-                    raise
+                    raise self._judged(error, address, True) from None
             tries += 1
+
+    def _judged(self, error: OSError, address: int, is_write: bool) -> OSError:
+        """A `BadBlock` if another segment works. Each time it is a different one, and none is changed."""
+        size = self.blocks_each * BLOCK_BYTES
+        other = (address + (1 + (29 * self.failures) % (SEGMENTS - 1)) * size) % (SEGMENTS * size)
+        try:
+            for _ in range(_PROBES):
+                if is_write:
+                    self._flash.program(other, b"\xff")
+                    self._flash.sync()
+                else:
+                    self._flash.read(other, 1)
+        except OSError:
+            return error
+        return BadBlock(*error.args)
+
+    def salvage(self, address: int) -> "Chip":
+        """A chip from which that one block can be read, with zeros for what this one will not give."""
+        block = bytearray(BLOCK_BYTES)
+        for at in range(0, BLOCK_BYTES, _PIECE_BYTES):
+            with suppress(OSError):
+                block[at : at + _PIECE_BYTES] = self._flash.read(address + at, _PIECE_BYTES)
+        self.is_damaged = True
+        return Chip(_Salvage(bytes(block)), SEGMENTS * BLOCK_BYTES, self._on_failure)
 
     def _gives_up(self, operation: str, tries: int) -> bool:
         self._on_failure(operation)
@@ -118,24 +194,39 @@ class Chip:
         return stamp[0] + 1 if stamp else 0
 
     def header_at(self, address: int) -> Header | None:
+        """It raises `BadBlock` if the block may have one that cannot be read."""
+        is_unread = is_blank = False
         for offset in _HEADER_OFFSETS:
-            data = self.read(address + offset, _HEADER_BYTES)
-            record = entry.unpack(data, _seed_at(address + offset))
-            if not record and data[1] != 0xFF:
-                record = entry.mend(data, _seed_at(address + offset))
-            if record and len(record) + entry.OVERHEAD_BYTES == _HEADER_BYTES:
-                header = Header(*unpack(_HEADER, record))
-                header.has_successor = entry.is_set(data[0])
+            try:
+                data = self.read(address + offset, _HEADER_BYTES)
+            except BadBlock:
+                is_unread = True
+                continue
+            if header := _header_in(data, address + offset):
                 return header
+            is_blank |= data[1] == 0xFF
+        if is_unread and not is_blank:
+            raise BadBlock("a block's header cannot be read")
         return None
 
-    def header_in(self, place: int) -> Header | None:
-        """Of the first block that has one, among a few. So a segment outlasts the loss of its first."""
-        each = self.blocks_each
-        for block in sorted({0, 1 % each, each // 2, each - 1}):
-            header = self.header_at(self.address_of(place, block))
+    def has_first_header(self, address: int) -> bool:
+        return (
+            _header_in(self.read(address + _STAMP_BYTES, _HEADER_BYTES), address + _STAMP_BYTES) is not None
+        )
+
+    def header_in(self, place: int, is_thorough: bool = False) -> Header | None:
+        """Of the first block that has one, among a few or all. It may raise `BadBlock` likewise."""
+        each, is_unread = self.blocks_each, False
+        for block in list(range(each)) if is_thorough else sorted({0, 1 % each, each // 2, each - 1}):
+            try:
+                header = self.header_at(self.address_of(place, block))
+            except BadBlock:
+                is_unread |= block == 0
+                continue
             if header and header.block % each == block and header.is_plausible():
                 return header
+        if is_unread:
+            raise BadBlock("a segment's first block cannot be read")
         return None
 
     def open_block(self, address: int, header: Header) -> None:
@@ -148,31 +239,51 @@ class Chip:
         self.write(address + ROOM_END + 1, second)
 
     def note_successor(self, address: int) -> None:
-        self.write(address + _STAMP_BYTES, entry.FLAG_SET)
+        self.write(address + _STAMP_BYTES, b"\0")
 
     def _erase(self, address: int) -> None:
-        self._change("erase", lambda: self._flash.erase(address // BLOCK_BYTES))
+        self._change("erase", address, lambda: self._flash.erase(address // BLOCK_BYTES))
 
     # Segments
 
-    def prepare(self) -> int:
-        """The place of a blank segment, which stays free until it is taken."""
+    def open_segment(self, header: Header) -> int:
+        """Take a free one, and return its place."""
         if not self.free:
             raise OSError("the flash is full")
-        if not self._is_blank[self.free[0]]:
-            self._blank(self.free[0])
-        self._is_blank[self.free[0]] = 0
-        return self.free[0]
+        place = self.free[0]
+        was_blank, self._is_blank[place] = self._is_blank[place], 0
+        try:
+            if not was_blank:
+                self._blank(place)
+            self.open_block(self.address_of(place, 0), header)
+        except BadBlock:
+            self.worn.append(self.free.pop(0))
+            raise
+        return self.free.pop(0)
 
     def release(self, place: int) -> None:
-        """It is free even if this raises."""
+        """It is free even if this raises, unless it is worn."""
         self.free.append(place)
-        self._blank(place)
-        self._is_blank[place] = 1
+        try:
+            self._blank(place)
+            self._is_blank[place] = 1
+        except BadBlock:
+            self.worn.append(self.free.pop())
+
+    def try_worn(self) -> None:
+        """Now and then, since a failure that has passed may have looked like wear."""
+        for place in list(self.worn):
+            with suppress(BadBlock):
+                self.write(self.address_of(place, 0), b"\0")
+                self.read(self.address_of(place, 0), 1)
+                self.worn.remove(place)
+                self.release(place)
 
     def _blank(self, place: int) -> None:
         """The first block goes last, so that what a power cut leaves is still the start of its segment."""
         for block in range(self.blocks_each - 1, -1, -1):
             address = self.address_of(place, block)
-            if self.written_end(address, address + BLOCK_BYTES) > address:
-                self._erase(address)
+            with suppress(BadBlock):  # an erase may mend it
+                if self.written_end(address, address + BLOCK_BYTES) == address:
+                    continue
+            self._erase(address)

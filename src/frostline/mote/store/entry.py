@@ -2,7 +2,7 @@
 
 The checksum also covers a *seed*, which says where the entry belongs. So bytes that are left from an earlier
 use of a block, or are quoted inside another record, are never taken for an entry. It does not cover the flag,
-which is written blank and may be set later.
+which is written blank and may be set later, to a value that neither zeros nor ones can give.
 """
 
 from frostline.coding.primitives import crc32
@@ -11,7 +11,8 @@ RECORD_BYTES_MAX = 250
 OVERHEAD_BYTES = 6
 ENTRY_BYTES_MAX = RECORD_BYTES_MAX + OVERHEAD_BYTES
 CHECK_BYTES = 4
-FLAG_SET = b"\x00"
+FLAG_SET = b"\x10"
+_KEPT_BIT = FLAG_SET[0]
 
 _RESIDUE = 0x2144DF1C  # the CRC-32 of any message followed by its own CRC-32
 _POLYNOMIAL = 0xEDB88320  # of CRC-32, lowest power first. It is the syndrome of a flip in the very last bit
@@ -23,9 +24,14 @@ def pack(record: bytes, seed: int) -> bytes:
     return body + crc32(body, seed).to_bytes(CHECK_BYTES, "little")
 
 
-def is_set(flag: int) -> bool:
-    """Seven of its bits must say so. Damage then sets the flag of a readable entry less than once in 2³²."""
+def is_cleared(flag: int) -> bool:
+    """All its bits but one at most. So a flag was set until format 8."""
     return flag & (flag - 1) == 0
+
+
+def is_set(flag: int) -> bool:
+    """One bit must be left, and six of the others cleared."""
+    return flag & _KEPT_BIT != 0 and is_cleared(flag ^ _KEPT_BIT)
 
 
 def unpack(data: bytes, seed: int) -> bytes | None:

@@ -12,12 +12,11 @@ from frostline.formats.page_log import AFTER_BOOT, CANNOT_SEAL, CLOSES_SHARE, KI
 from frostline.mote.store.entry import RECORD_BYTES_MAX
 from frostline.mote.store.registers import DISOWNED
 from frostline.mote.store.store import Store
-from frostline.mote.store.stream import UNFLAGGED, Entry
+from frostline.mote.store.stream import POSITION_BYTES, UNFLAGGED, Entry
 from frostline.mote.store.watch import Watch
 
 SHARE_BYTES_MAX = RECORD_BYTES_MAX - page_log.COPY_HEAD_BYTES  # so that a copy of it fits too
 _RECENT_MAX = 16
-_POSITION_BYTES = 5
 
 
 class Pages:
@@ -89,7 +88,7 @@ class Pages:
 
     def disown(self) -> None:
         """Seals may have counted another device under this id, so nothing so far vouches for anything."""
-        self._store.registers.put(DISOWNED, self._stream.end.to_bytes(_POSITION_BYTES, "big"))
+        self._store.registers.put(DISOWNED, self._stream.end.to_bytes(POSITION_BYTES, "big"))
         self._has_written, self._dated_s = False, -1
 
     def entries(self, start: int) -> Iterator[Entry]:

@@ -3,18 +3,25 @@
 A record is the minute of its acceptance, and the reading without its payload's trailing zeros.
 RAM has only a count of the pending for each segment. Every reading before `settled` is final, and its sensor
 has been told, so a boot reads only those from there on.
+
+A segment's pending readings are *moved* to the stream's end before it is dropped. One is left behind only if
+the same record has been read further on. So a move may be cut short and repeated at any point.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 
-from frostline.formats.limits import BLOCK_BYTES
+from frostline.coding.primitives import crc32
 from frostline.formats.page_log import CUT_READING_BYTES_MAX, cut_reading, whole_reading
+from frostline.mote.store.chip import BadBlock, Chip
 from frostline.mote.store.entry import OVERHEAD_BYTES
-from frostline.mote.store.stream import Entry, Segment, Stream
+from frostline.mote.store.registers import SEALS, Registers
+from frostline.mote.store.stream import NAME_BYTES, POSITION_BYTES, Entry, Segment, Stream
 
 MINUTE_BYTES = 2
 _MINUTES = 1 << 8 * MINUTE_BYTES
 READING_FOOTPRINT = MINUTE_BYTES + CUT_READING_BYTES_MAX + OVERHEAD_BYTES  # at most
+_SEALS_MAX = 11  # in their register. More wait until those have settled
 
 
 def record_of(raw: bytes, now_s: int) -> bytes:
@@ -30,11 +37,30 @@ def age_s(record: bytes, now_s: int) -> int:
     return (now_s // 60 - int.from_bytes(record[:MINUTE_BYTES], "big")) % _MINUTES * 60
 
 
+def lead_s(record: bytes, now_s: int) -> int:
+    """How long until its minute begins, or begins again."""
+    return max(-age_s(record, now_s) % (60 * _MINUTES) - now_s % 60, 0)
+
+
+def _next_with(entries: Iterator[Entry], record: bytes) -> Entry | None:
+    for one in entries:
+        if one.record == record:
+            return one
+    return None
+
+
 class Readings:
     """Three positions divide the stream. The store keeps them in a register."""
 
-    def __init__(self, stream: Stream, settled: int, expired: int, fetched: int) -> None:
+    def __init__(
+        self, chip: Chip, stream: Stream, saved: Registers, settled: int, expired: int, fetched: int
+    ) -> None:
         self.stream = stream
+        stream.flagged_elsewhere = saved.get(SEALS)
+        self.before_drop: Callable[[Segment], None] | None = None
+        self.newest = b""  # the last record that the boot found pending
+        self._chip = chip
+        self._saved = saved
         # A lost block may have taken the stream back to before any of them.
         self.settled = min(settled, stream.end)
         self.expired = min(expired, stream.start_of(stream.segments[-1]) if stream.segments else 0)
@@ -42,9 +68,30 @@ class Readings:
         self._pending: dict[int, int] = {}  # by the number of a segment
         self._flagging = -1  # a position whose flag a try that failed may have set, unsynced
         self._all_pending: set[int] = set()  # segments that were found to have nothing sealed
-        for one in stream.entries(max(self.settled, self.expired)):
-            if one.record and not one.is_flagged:
-                self._count(one.position, 1)
+        self._moves: dict[int, int] = {}  # by the number of a segment: where its copies begin
+        self._find_pending()
+        for number in [number for number in self._pending if number * stream.segment_bytes < self.expired]:
+            del self._pending[number]
+
+    def _find_pending(self) -> None:
+        """A move was cut short if a segment's first pending reading comes again in a later one."""
+        firsts: dict[int, int] = {}  # by the checksum of such a record: its segment's number
+        for segment in self.stream.segments:
+            for one in self.entries_of(segment, self.settled):
+                number = firsts.get(crc32(one.record), segment.number)
+                if number != segment.number and number not in self._moves:
+                    self._moves[number] = one.position
+                if not one.is_flagged:
+                    if not self.pending_in(segment):
+                        firsts[crc32(one.record)] = segment.number
+                    self._count(one.position, 1)
+                    self.newest = one.record
+            if (
+                self._chip.failures
+                and not self.pending_in(segment)
+                and self._may_have_pending(segment.number)
+            ):
+                self._count(self.stream.start_of(segment), 1)
 
     def _count(self, position: int, more: int) -> None:
         number = position // self.stream.segment_bytes
@@ -65,12 +112,12 @@ class Readings:
         return position
 
     def seal(self, position: int) -> bytes | None:
-        """Return its record, unless it has gone or had sealed already. If this raises, call it again."""
+        """Return its record, if it is sealed only now. If this raises, call it again."""
         one = self.stream.entry_at(position) if position >= self.expired else None
         if not one or (one.is_flagged and position != self._flagging):
             return None
         self._flagging = position
-        if not self.stream.set_flag(position):
+        if not (self._set_flag(position) or self._flag_elsewhere(one)):
             return None
         number = position // self.stream.segment_bytes
         if self._pending.get(number, 0) > 1 or not self._may_have_pending(number):
@@ -78,6 +125,26 @@ class Readings:
         self._all_pending.discard(number)
         self._flagging = -1
         return one.record
+
+    def _set_flag(self, position: int) -> bool:
+        """Return whether it reads as set, which damage or wear can prevent."""
+        with suppress(BadBlock):
+            one = self.stream.entry_at(position) if self.stream.set_flag(position) else None
+            return one is not None and one.is_flagged
+        return False
+
+    def _flag_elsewhere(self, one: Entry) -> bool:
+        stream, kept = self.stream, b""
+        for at in range(0, len(stream.flagged_elsewhere), NAME_BYTES):
+            name = stream.flagged_elsewhere[at : at + NAME_BYTES]
+            position = int.from_bytes(name[:POSITION_BYTES], "big")
+            if position >= self.settled and stream.entry_at(position):
+                kept += name
+        if len(kept) >= _SEALS_MAX * NAME_BYTES:
+            return False
+        self._saved.put(SEALS, kept + stream.name_of(one))
+        stream.flagged_elsewhere = self._saved.get(SEALS)
+        return True
 
     def _may_have_pending(self, number: int) -> bool:
         """A segment with none is skipped and erased, so only the flash may say so, and no count."""
@@ -94,7 +161,7 @@ class Readings:
     def _unflagged_in(self, number: int, start: int, skips_unread: bool) -> Iterator[Entry]:
         size = self.stream.segment_bytes
         for one in self.stream.entries(
-            max(number * size, start, self.settled), (number + 1) * size, skips_unread
+            max(number * size, start, self.settled), (number + 1) * size, skips_unread, not skips_unread
         ):
             if one.record and not one.is_flagged:
                 yield one
@@ -108,18 +175,24 @@ class Readings:
         return 0
 
     def advance_settled(self) -> None:
-        """The sensor has been told of every seal and expiry so far."""
+        """The sensor has been told of every seal and expiry so far. What cannot be read may be pending."""
+        if self._chip.unread:
+            return
         first = self.stream.end
-        for one in self.pending(skips_unread=False):
-            first = one.position
-            break
+        try:
+            for one in self.pending(skips_unread=False):
+                first = one.position
+                break
+        except BadBlock:
+            return
         self.settled = first
         for number in [number for number in self._pending if first >= self.stream.end]:
             del self._pending[number]  # they were damaged
 
-    def entries_of(self, segment: Segment) -> Iterator[Entry]:
-        start = self.stream.start_of(segment)
-        return (one for one in self.stream.entries(start, start + self.stream.segment_bytes) if one.record)
+    def entries_of(self, segment: Segment, start: int = 0) -> Iterator[Entry]:
+        first = self.stream.start_of(segment)
+        entries = self.stream.entries(max(first, start), first + self.stream.segment_bytes)
+        return (one for one in entries if one.record)
 
     def has_sealed(self, segment: Segment) -> bool:
         """Whether to drop it would give room, once its pending readings have been written again."""
@@ -130,33 +203,55 @@ class Readings:
         self._all_pending.add(segment.number)
         return False
 
-    def drop_sealed(self, segment: Segment, now_s: int, has_free_segment: bool) -> bool:
-        """Write its pending readings again, and drop it. Return False if they have nowhere to go.
+    def half_moved(self) -> list[Segment]:
+        stream = self.stream
+        segments = stream.segments[:-1] if self._moves else []
+        return [one for one in segments if one.number in self._moves and stream.start_of(one) >= self.expired]
 
-        After a power cut this goes on where it was, if nothing came between. Otherwise a reading is there
-        twice, and each seals by itself.
-        """
-        start, count = 0, 0
-        newest = self._newest_record() if self.pending_in(segment) else b""
-        for one in self._pending_of(segment, 0):
-            start, count = (one.position + 1, 0) if one.record == newest else (start, count + 1)
-        if not has_free_segment and count > self.stream.room_for(READING_FOOTPRINT):
+    def drop_sealed(self, segment: Segment, now_s: int) -> bool:
+        """Move its pending readings, and drop it. Return False if they cannot be read, or have no room."""
+        try:
+            fits = self.stream.fits(self._unmoved(segment))
+        except BadBlock:
             return False
-        for one in self._pending_of(segment, start):
+        if not (fits or self._chip.free or self._undo_move(segment)):
+            return False
+        for one in self._unmoved(segment):
+            self._moves[segment.number] = self._moves.get(segment.number, self.stream.end)
             self.add(one.record, now_s)
         self.drop(segment)
         return True
 
-    def _pending_of(self, segment: Segment, start: int) -> Iterator[Entry]:
-        for one in self.entries_of(segment) if self.pending_in(segment) else ():
-            if not one.is_flagged and one.position >= max(start, self.settled):
-                yield one
+    def _unmoved(self, segment: Segment) -> Iterator[Entry]:
+        if self.pending_in(segment):
+            for one, copy in self._with_copies(segment, self._unflagged_in(segment.number, 0, False)):
+                if not copy:
+                    yield one
 
-    def _newest_record(self) -> bytes:
-        newest = b""
-        for one in self.stream.entries(max(self.stream.end // BLOCK_BYTES - 1, 0) * BLOCK_BYTES):
-            newest = one.record or newest
-        return newest
+    def _with_copies(
+        self, segment: Segment, pending: Iterator[Entry]
+    ) -> "Iterator[tuple[Entry, Entry | None]]":
+        """Copies lie in the order of their originals."""
+        start = self._moves.get(segment.number, -1)
+        copies = self.stream.entries(start) if start >= 0 else None
+        for one in pending:
+            yield one, _next_with(copies, one.record) if copies else None
+
+    def _undo_move(self, segment: Segment) -> bool:
+        """Torn writes can use up a move's room. It gets back a segment that has only its copies."""
+        newest = self.stream.segments[-1]
+        start, copies = self.stream.start_of(newest), 0
+        for _, copy in self._with_copies(segment, self._unflagged_in(segment.number, 0, False)):
+            copies += copy is not None and copy.position >= start and not copy.is_flagged
+        if copies != sum(1 for one in self.stream.entries(start, is_strict=True) if one.record):
+            return False
+        self.drop(newest)
+        return True
+
+    def unsealed_of(self, segment: Segment) -> Iterator[Entry]:
+        """The readings that expire with it."""
+        pending = (one for one in self.entries_of(segment, self.settled) if not one.is_flagged)
+        return (one for one, copy in self._with_copies(segment, pending) if not copy)
 
     def expire(self, segment: Segment) -> None:
         """It is the oldest. Its readings stay on flash until it is dropped, but are no longer pending."""
@@ -164,6 +259,9 @@ class Readings:
         self._pending.pop(segment.number, None)
 
     def drop(self, segment: Segment) -> None:
+        if self.before_drop is not None:
+            self.before_drop(segment)
+        self._moves.pop(segment.number, None)
         self._pending.pop(segment.number, None)
         self._all_pending.discard(segment.number)
         self.stream.drop(segment)

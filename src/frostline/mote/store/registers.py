@@ -5,7 +5,7 @@ is set once it is durable, which tells damage from a torn write.
 """
 
 from frostline.formats.limits import BLOCK_BYTES
-from frostline.mote.store.chip import Chip
+from frostline.mote.store.chip import Chip, past_bad_blocks
 from frostline.mote.store.stream import LOSS, Stream
 
 # The kinds. A value's record is that byte and then the value.
@@ -22,6 +22,8 @@ DISOWNED = 9
 FATES = 10  # a daemon's, while its disk takes no writes
 SENT = 11
 LATE = 12  # the positions before which pages and copies were stored under a key that had been given up
+VISITS = 13  # that date the pages and the readings
+SEALS = 14  # of readings whose own flags cannot be set
 
 SEGMENTS_KEPT = 2  # so that each value outlasts the loss of any one
 _BLOCKS_READ = 3  # the newest may have been cut short in its copying, and the one before may be lost
@@ -69,13 +71,21 @@ class Registers:
         self._values[kind] = value
         self.tidy()
 
+    def update(self, kind: int, value: bytes) -> None:
+        """As `put`, unless it has that value."""
+        if value != self.get(kind):
+            self.put(kind, value)
+
     def copy_again(self) -> None:
         """Leave every value as it now is in two blocks, so that it outlasts the loss of either."""
         self.tidy()
+        past_bad_blocks(self._open_block)
+        self.tidy()
+
+    def _open_block(self) -> None:
         if not self._chip.free:
             self._give_up_older()
         self._stream.open_block(0)
-        self.tidy()
 
     def has_lost_a_copy(self) -> bool:
         return self._newest > 0 and not self._stream.has_block(self._newest - 1)
@@ -96,6 +106,9 @@ class Registers:
             self._stream.drop(self._stream.segments[0])
 
     def _write(self, kind: int, value: bytes) -> None:
+        past_bad_blocks(lambda: self._append(kind, value))
+
+    def _append(self, kind: int, value: bytes) -> None:
         stream = self._stream
         if not self._chip.free and stream.needs_segment(1 + len(value)):
             self._give_up_older()

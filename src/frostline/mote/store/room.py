@@ -1,9 +1,8 @@
 """What a window of shares takes of the flash, and what that leaves for thick shares and for readings.
 
-No clock can be trusted to say that a page has left the window. So the flash is kept from filling within one:
-each fresh reading that a page brings *earns* the bytes that it takes in fair weather, and what pages take
-beyond their earnings is their *excess*. While the excess since any page on flash is under `spare_bytes`, a
-full flash holds a window's readings, and its oldest page is older than that whatever any clock said.
+The usual load brings `hour_bytes` an hour. What the pages of the window take beyond that is their *excess*.
+While it is under `spare_bytes`, the flash cannot fill within a window. Each fresh reading *earns* the bytes
+that it takes in fair weather, so at no more than k an hour, earnings show that time has passed.
 """
 
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S

@@ -2,7 +2,9 @@
 
 From before the window go the sealed readings that the drone has fetched, then pages, then the other sealed
 readings, and then the pending, which expire. Within the window only sealed readings go. Nothing goes until
-its room is wanted. Copies of other motes' shares make way for anything.
+its room is wanted. Copies of other motes' shares make way for anything. ages.py says what is old.
+
+What is to spare follows from the pages on flash and their ages. No sum is kept that could run dry.
 """
 
 from collections.abc import Callable, Iterator
@@ -10,9 +12,9 @@ from struct import calcsize, pack, unpack
 from typing import TYPE_CHECKING
 
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
-from frostline.mote.link.token_bucket import TokenBucket
 from frostline.mote.store import registers
-from frostline.mote.store.chip import SEGMENTS, Chip
+from frostline.mote.store.ages import Ages
+from frostline.mote.store.chip import SEGMENTS, BadBlock, Chip, past_bad_blocks
 from frostline.mote.store.entry import OVERHEAD_BYTES
 from frostline.mote.store.readings import READING_FOOTPRINT, Readings, record_of
 from frostline.mote.store.registers import Registers
@@ -23,10 +25,9 @@ if TYPE_CHECKING:
     from frostline.mote.ports import Flash
 
 REGISTERS, _PAGES, _READINGS, _ROSTER, _COPIES = range(5)
-_MARKS = ">QQQI"
+_MARKS = ">QQQIQ"
+_MARKS_BYTES_MIN = 28  # as in format 8. The places that are worn follow them
 PAGES_STREAM = _PAGES  # for those who read a flash from outside
-_EXCESS_WRAPS = 1 << 29  # the count runs on for ever, and only differences of it matter
-_EARNING_HOURS = 4  # of the usual rate, which one page may bring
 _SLACK_SEGMENTS = SEGMENTS // 8  # that a source keeps for fresh pages, since all send their backlogs at once
 _FREE_MIN = 2  # before a stream of data may take one
 
@@ -48,15 +49,30 @@ def deploy(flash: "Flash", flash_bytes: int, owner: bytes = b"") -> None:
 def streams_on(chip: Chip) -> list[Stream]:
     """The registers, pages, readings, roster and copies. Nothing is written."""
     streams = [Stream(chip, kind) for kind in (REGISTERS, _PAGES, _READINGS, _ROSTER, _COPIES)]
+    _claim(chip, streams, False)
+    lacks_any = any(stream.has_lost_newest for stream in streams) or chip.unread
+    if chip.blocks_each > 1 and (lacks_any or not all(stream.segments for stream in streams[:_ROSTER])):
+        # A young segment may have lost its first blocks, and have any of the others.
+        streams = [Stream(chip, kind) for kind in range(len(streams))]
+        _claim(chip, streams, True)
+    return streams
+
+
+def _claim(chip: Chip, streams: list[Stream], is_thorough: bool) -> None:
+    chip.free, chip.unread = [], []
     for place in range(SEGMENTS):
-        header = chip.header_in(place)
+        try:
+            header = chip.header_in(place, is_thorough)
+        except BadBlock:
+            chip.unread.append(place)
+            chip.is_damaged = True
+            continue
         if header and header.stream < len(streams):
             streams[header.stream].claim(place, header)
         else:
             chip.free.append(place)
     for stream in streams:
         stream.find_head()
-    return streams
 
 
 class Store:
@@ -70,22 +86,29 @@ class Store:
         self.pages = streams[_PAGES]
         self.roster = streams[_ROSTER]
         self.copies = streams[_COPIES]
-        settled, expired, fetched, excess = self._saved_marks()
-        self.pages.note = excess
-        self.readings = Readings(streams[_READINGS], settled, expired, fetched)
+        own = streams[_READINGS]
+        if chip.unread:  # they may be its newest, and be read again one day
+            own.skip(len(chip.unread) * chip.blocks_each * (own.has_lost_newest or not own.segments))
+        settled, expired, fetched, note, self._last_reading = self._recall_marks()
+        chip.is_damaged |= self._last_reading >= max(settled, 1) and not own.entry_at(self._last_reading)
+        self.readings = Readings(chip, own, self.registers, settled, expired, fetched)
+        visits = b"" if self.registers.is_damaged else self.registers.get(registers.VISITS)
+        self.ages = Ages(room, self.pages, own, self.copies, note, visits)
         self.newest_stamp_s = max([stream.newest_stamp_s for stream in streams])
         self._streams = streams
-        self._copied_bytes = 0  # since `note_refilled`
-        self._earners = TokenBucket(_EARNING_HOURS * room.readings_per_hour, room.readings_per_hour / HOUR_S)
-        self.old_before_s: int | None = None  # by a host's second clock, if any. No later reading expires
+        self._newest_reading = self._last_reading  # its position, which the next `tidy` saves
+        self._copied_bytes = 0  # in a refill that has yet to end
+        self._peers_excess = 0, 0, 0, 0  # and the pages' end, their note and the time, when it was told
         self.has_data = any(stream.segments for stream in streams[_PAGES:])
 
-    def _saved_marks(self) -> tuple[int, ...]:
+    def _recall_marks(self) -> tuple[int, ...]:
         """Marks that may be of another history than the readings would hide pending ones."""
-        marks = self.registers.get(registers.MARKS)
-        if len(marks) == calcsize(_MARKS) and not self.registers.is_damaged:
-            return unpack(_MARKS, marks)
-        return 0, 0, 0, self.pages.segments[-1].note if self.pages.segments else 0
+        marks, size, chip = self.registers.get(registers.MARKS), calcsize(_MARKS), self.chip
+        if len(marks) < _MARKS_BYTES_MIN or self.registers.is_damaged:
+            return 0, 0, 0, self.pages.segments[-1].note if self.pages.segments else 0, 0
+        chip.worn = [place for place in chip.free if place in list(marks[size:])]
+        chip.free = [place for place in chip.free if place not in chip.worn]
+        return unpack(_MARKS, (marks + bytes(size))[:size])
 
     @property
     def blocks_written(self) -> int:
@@ -94,60 +117,70 @@ class Store:
 
     def save_marks(self) -> None:
         readings = self.readings
-        marks = pack(_MARKS, readings.settled, readings.expired, readings.fetched, self.pages.note)
-        if marks != self.registers.get(registers.MARKS):
-            self.registers.put(registers.MARKS, marks)
+        marks = readings.settled, readings.expired, readings.fetched, self.pages.note, self._last_reading
+        self.registers.update(registers.MARKS, pack(_MARKS, *marks) + bytes(self.chip.worn))
+        self.registers.update(registers.VISITS, self.ages.pack())
 
-    def ages(self, now_s: int) -> tuple[int, int]:
-        """For `resume_ages` at a boot: the readings' newest stamp, and the time by their stamps."""
-        stream = self.readings.stream
-        return stream.newest_stamp_s, now_s - stream.lag_s
+    def tidy(self, now_s: int) -> None:
+        """Now and then. A boot can tell damage to the newest reading from a torn write, once this has run."""
+        self.ages.advance(now_s)
+        self._finish_moves(now_s)
+        self._last_reading = self._newest_reading
+        self.save_marks()
 
-    def resume_ages(self, stamp_s: int, saved_s: int, now_s: int) -> None:
-        """Readings age only while the mote runs with them.
-
-        An outage may be a jump of the clock, and what was saved with other readings is of another history.
-        """
-        stream = self.readings.stream
-        stream.lag_s = max(
-            now_s - (saved_s if stamp_s == stream.newest_stamp_s else stream.newest_stamp_s), 0
-        )
+    def note_visit(self, earliest_s: int, latest_s: int, hardware_s: int, now_s: int) -> None:
+        """The drone says that true time is between those two."""
+        self.ages.advance(now_s)
+        self.ages.note_visit(earliest_s, latest_s, hardware_s)
+        self.save_marks()
 
     # Writing. Each may raise `NoRoom`.
 
     def add_reading(self, raw: bytes, now_s: int, is_upload: bool = False) -> int:
         """An upload leaves room for an hour of the usual readings, or a quarter of it if that is less."""
-        record = record_of(raw, now_s)
         kept = min(self.room.readings_per_hour, self.room.pending_max // 4) if is_upload else 0
-        if self._pending_of_window(now_s) >= self.room.pending_max - kept:
+        self._newest_reading = past_bad_blocks(lambda: self._add_reading(record_of(raw, now_s), now_s, kept))
+        return self._newest_reading
+
+    def _add_reading(self, record: bytes, now_s: int, kept: int) -> int:
+        self.ages.advance(now_s)
+        self._finish_moves(now_s)
+        if self._pending_of_window() >= self.room.pending_max - kept:
             raise NoRoom
         self._make_room(self.readings.stream, len(record), now_s)
         self.save_marks()  # those on flash may lie beyond this reading, if the boot found blocks lost
         return self.readings.add(record, now_s)
 
     def add_to_pages(self, record: bytes, now_s: int) -> int:
-        if self.pages.needs_segment(len(record)) and self._page_segments_left(now_s) <= 0:
-            raise NoRoom
+        self.ages.advance(now_s)
+        return past_bad_blocks(lambda: self._add_to_pages(record, now_s))
+
+    def _add_to_pages(self, record: bytes, now_s: int) -> int:
+        if self.pages.needs_segment(len(record)):
+            if self._page_segments_left() <= 0:
+                raise NoRoom
+            self.registers.update(registers.VISITS, self.ages.pack())  # likewise
         self._make_room(self.pages, len(record), now_s)
-        position = self.pages.append(record, now_s)
-        self._add_excess(len(record) + OVERHEAD_BYTES)
-        return position
+        return self.pages.append(record, now_s)
 
     def add_to_copies(self, record: bytes, now_s: int) -> None:
-        """No seal counts on one, so it takes only room that is free, or of no use whatever any clock says."""
-        copies = self.copies
-        if not self.pages.segments:  # from whose headers the excess is counted
-            self._make_room(self.pages, len(record), now_s)
-            self.pages.open_block(now_s)
-        while copies.needs_segment(len(record)) and len(self.chip.free) < _FREE_MIN:
+        """No seal counts on one, so it takes only room that is free, or is held by what is old."""
+        self.ages.advance(now_s)
+        past_bad_blocks(lambda: self._add_to_copies(record, now_s))
+        self._copied_bytes += len(record) + OVERHEAD_BYTES
+
+    def _add_to_copies(self, record: bytes, now_s: int) -> None:
+        while self.copies.needs_segment(len(record)) and len(self.chip.free) < _FREE_MIN:
             if not (self._drop_fetched(now_s) or self._drop_codewords(now_s, self.room.copied_s)):
                 raise NoRoom
-        copies.append(record, now_s)
-        self._copied_bytes += len(record) + OVERHEAD_BYTES
-        self._add_excess(len(record) + OVERHEAD_BYTES)
+        self.copies.append(record, now_s)
 
     def add_to_roster(self, record: bytes, now_s: int) -> int:
         """It takes the last free segment if it must, since a roll call may be what ends the want of room."""
+        self.ages.advance(now_s)
+        return past_bad_blocks(lambda: self._add_to_roster(record, now_s))
+
+    def _add_to_roster(self, record: bytes, now_s: int) -> int:
         while self.roster.needs_segment(len(record)) and len(self.chip.free) < _FREE_MIN:
             if not self._reclaim(now_s):
                 break
@@ -156,67 +189,94 @@ class Store:
     # What pages may take
 
     def note_fresh(self, readings: int, now_s: int) -> None:
-        """The last page brought so many that no earlier one had. Those beyond the usual rate earn nothing."""
-        readings = min(readings, int(self._earners.tokens(now_s)))
-        self._earners.spend(now_s, readings)
-        self._add_excess(-self.room.earned_bytes(readings))
+        """The last round was offered so many that no earlier one was."""
+        self.ages.advance(now_s)
+        self.ages.note_fresh(readings)
 
     def note_refilled(self, peer_spare_bytes: int) -> None:
-        """Copied pages count as excess, until the peer that they came from shows what they had earned."""
-        earned = min(self._copied_bytes, self._excess() + peer_spare_bytes - self.room.spare_bytes)
-        self._copied_bytes = 0
-        self._add_excess(-max(earned, 0))
-        self.save_marks()
+        """An owner's flash stands for all. So the pages that it lacks count as they do for that peer."""
+        copies = self.copies
+        recent = [one for one in copies.segments if self.ages.opened_s(copies, one) <= self.room.kept_s]
+        held = self._bytes_between(copies.start_of(recent[0]), copies.end) if recent else self._copied_bytes
+        excess = min(self._own_excess() + held, self.room.spare_bytes - peer_spare_bytes) if held else 0
+        self._peers_excess = excess, self.pages.end, self.pages.note, self.ages.stream_s
 
-    def _add_excess(self, size: int) -> None:
-        self.pages.note = (self.pages.note + size) % _EXCESS_WRAPS
+    def end_refill(self) -> None:
+        self._copied_bytes = 0
 
     def spare_bytes(self, pending: int = 0) -> int:
-        """How much more pages may take than they earn, on a mote that has so many pending readings."""
+        """How much more pages may take than the usual load, on a mote that has so many pending readings."""
         room = self.room
         beyond = (
             min(pending, room.pending_max) * READING_FOOTPRINT - READING_SEGMENTS_MIN * room.segment_bytes
         )
-        return max(room.spare_bytes - self._excess() - max(beyond, 0), 0)
+        excess = max(self._own_excess() + self._copied_bytes, self._excess_of_peers())
+        return max(room.spare_bytes - excess - max(beyond, 0) - self._bad_segments() * room.segment_bytes, 0)
 
     def can_take_backlog(self, now_s: int) -> bool:
         """Whether its own should go again. Its pending readings count against that, unless pages are few."""
-        room = self.room
-        has_slack = self._page_segments_left(now_s) > _SLACK_SEGMENTS
-        return self.spare_bytes(0 if has_slack else self.readings.pending_count) > room.batch_bytes
+        self.ages.advance(now_s)
+        has_slack = self._page_segments_left() > _SLACK_SEGMENTS
+        return self.spare_bytes(0 if has_slack else self.readings.pending_count) > self.room.batch_bytes
 
-    def _excess(self) -> int:
-        """What older pages have saved is no credit, since they are the first to go."""
-        return max([0] + [self._excess_since(one) for one in self.pages.segments])
+    def _own_excess(self) -> int:
+        """The most since any segment of the window. What older ones have saved is no credit."""
+        pages, most = self.pages, 0
+        for at, one in enumerate(pages.segments):
+            start = pages.start_of(pages.segments[-1]) - (len(pages.segments) - 1 - at) * pages.segment_bytes
+            most = max(
+                most, self._excess(self._bytes_between(start, pages.end), self.ages.opened_s(pages, one))
+            )
+        return most
 
-    def _excess_since(self, segment: Segment) -> int:
-        return (self.pages.note - segment.note + _EXCESS_WRAPS // 2) % _EXCESS_WRAPS - _EXCESS_WRAPS // 2
+    def _excess_of_peers(self) -> int:
+        excess, start, note, told_s = self._peers_excess
+        age_s = self.ages.stream_s - told_s
+        if excess <= 0 or age_s > self.room.kept_s:
+            return 0
+        return self._excess(
+            excess + self._bytes_between(start, self.pages.end), self.ages.of_a_page(age_s, note)
+        )
+
+    def _excess(self, size: int, age_s: int) -> int:
+        return size - age_s * self.room.hour_bytes // HOUR_S if age_s <= self.room.kept_s else 0
+
+    def _bytes_between(self, start: int, end: int) -> int:
+        """Of entries, as `Room` reckons them."""
+        return (end - start) * self.room.segment_bytes // self.pages.segment_bytes
 
     def page_room_bytes(self, now_s: int) -> int:
         """At least so much more fits beside the pages of the window."""
-        in_newest = -self.pages.end % self.pages.segment_bytes * self.room.segment_bytes
-        left = max(self._page_segments_left(now_s), 0)
-        return left * self.room.segment_bytes + in_newest // self.pages.segment_bytes
+        self.ages.advance(now_s)
+        in_newest = self._bytes_between(0, -self.pages.end % self.pages.segment_bytes)
+        return max(self._page_segments_left(), 0) * self.room.segment_bytes + in_newest
 
-    def _page_segments_left(self, now_s: int) -> int:
-        pending = 1 + self._pending_of_window(now_s) * READING_FOOTPRINT // self.room.segment_bytes
-        kept = sum([not self._is_old(self.pages, one, now_s) for one in self.pages.segments])
-        return DATA_SEGMENTS - max(pending, READING_SEGMENTS_MIN) - kept
+    def _page_segments_left(self) -> int:
+        pending = 1 + self._pending_of_window() * READING_FOOTPRINT // self.room.segment_bytes
+        kept = len(self.pages.segments) - len(self.ages.old(self.pages))
+        return DATA_SEGMENTS - self._bad_segments() - max(pending, READING_SEGMENTS_MIN) - kept
 
-    def _pending_of_window(self, now_s: int) -> int:
-        readings, stream = self.readings, self.readings.stream
-        held = [one for one in stream.segments if readings.pending_in(one)]
-        return sum([readings.pending_in(one) for one in held if not self._is_old(stream, one, now_s)])
+    def _bad_segments(self) -> int:
+        return len(self.chip.worn) + len(self.chip.unread)
 
-    def _is_old(self, stream: Stream, segment: Segment, now_s: int) -> bool:
-        return stream.age_s(segment, now_s) > self.room.kept_s
+    def _pending_of_window(self) -> int:
+        readings = self.readings
+        return readings.pending_count - sum(
+            [readings.pending_in(one) for one in self.ages.old(readings.stream)]
+        )
 
     # Erasure
+
+    def _finish_moves(self, now_s: int) -> None:
+        """Before any new reading takes the room that they need."""
+        for segment in self.readings.half_moved():
+            self.readings.drop_sealed(segment, now_s)
 
     def _make_room(self, stream: Stream, record_bytes: int, now_s: int) -> None:
         """A segment that has expired counts as free, since it goes as soon as the sensor has been told."""
         if not self.chip.free:  # a power cut may have come while the last free one was in use
             self.registers.tidy()
+            self._finish_moves(now_s)
         if not (self.chip.free or self.has_expired):
             self._reclaim(now_s)
         while stream.needs_segment(record_bytes):
@@ -226,48 +286,43 @@ class Store:
                 raise NoRoom
 
     def _reclaim(self, now_s: int) -> bool:
-        """Give up the first thing in the order. Return False if there is none."""
-        readings, stream = self.readings, self.readings.stream
-        live, old = self._live_readings(), self._old_readings(now_s)
+        """Give up the first thing in the order that can go. Return False if there is none."""
         if self._drop_fetched(now_s) or self._drop_codewords(now_s, 0):
             return True
-        if self.pages.segments and self._is_old(self.pages, self.pages.segments[0], now_s):
-            self.pages.drop(self.pages.segments[0])
-            return True
+        old = self._live(self.ages.old(self.readings.stream))
         if self._drop_sealed(old, now_s):
             return True
-        if self.old_before_s is not None:
-            old = [one for one in old if stream.age_s(one, self.old_before_s) > 0]
-        if old and not self._expired() and not any(readings.has_sealed(one) for one in old):
-            readings.expire(old[0])
+        if old and not self.has_expired:
+            self._expire(old[0])
             return True
-        return not old and self._drop_sealed(live, now_s)
+        return not old and self._drop_sealed(self._live(self.readings.stream.segments[:-1]), now_s)
 
-    def _live_readings(self) -> list[Segment]:
-        stream = self.readings.stream
-        return [one for one in stream.segments[:-1] if stream.start_of(one) >= self.readings.expired]
+    def _expire(self, segment: Segment) -> None:
+        """Its readings stay pending unless the flash takes this."""
+        readings, before = self.readings, self.readings.expired
+        readings.expired = readings.stream.start_of(segment) + readings.stream.segment_bytes
+        try:
+            self.save_marks()
+        finally:
+            readings.expired = before
+        readings.expire(segment)
 
-    def _old_readings(self, now_s: int) -> list[Segment]:
-        return [one for one in self._live_readings() if self._is_old(self.readings.stream, one, now_s)]
+    def _live(self, segments: list[Segment]) -> list[Segment]:
+        return [one for one in segments if self.readings.stream.start_of(one) >= self.readings.expired]
 
     def _drop_fetched(self, now_s: int) -> bool:
         stream = self.readings.stream
         last = self.readings.fetched - stream.segment_bytes
-        fetched = [one for one in self._old_readings(now_s) if stream.start_of(one) <= last]
+        fetched = [one for one in self._live(self.ages.old(stream)) if stream.start_of(one) <= last]
         return self._drop_sealed(fetched, now_s)
 
     def _drop_codewords(self, now_s: int, copy_age_s: int) -> bool:
-        """The oldest pages, if those since have earned a window's room, or copies of at least that age.
-
-        Copies can fill a flash within a window, so while there are any, a full one proves no page old.
-        """
-        pages, copies = self.pages.segments, self.copies.segments
+        """Pages from before the window, or copies of at least that age, whichever are older."""
+        pages, copies = self.ages.old(self.pages), self.copies.segments
         has_copies = bool(copies) and max(self.copies.age_s(copies[0], now_s), 0) >= copy_age_s
-        if pages and self._is_old(self.pages, pages[0], now_s):
-            earned = (len(pages) - 2) * self.room.segment_bytes - self._excess_since(pages[1])
-            if earned >= self.room.window_bytes and not (has_copies and copies[0].stamp_s < pages[0].stamp_s):
-                self.pages.drop(pages[0])
-                return True
+        if pages and not (has_copies and copies[0].stamp_s < pages[0].stamp_s):
+            self.pages.drop(pages[0])
+            return True
         if has_copies:
             self.copies.drop(copies[0])
         return has_copies
@@ -275,7 +330,7 @@ class Store:
     def _drop_sealed(self, segments: list[Segment], now_s: int) -> bool:
         readings = self.readings
         for segment in segments:
-            if readings.has_sealed(segment) and readings.drop_sealed(segment, now_s, bool(self.chip.free)):
+            if readings.has_sealed(segment) and readings.drop_sealed(segment, now_s):
                 return True
         return False
 
@@ -284,12 +339,9 @@ class Store:
         return [one for one in stream.segments if stream.start_of(one) < self.readings.expired]
 
     def expired_readings(self) -> Iterator[Entry]:
-        """Those of which the sensor must be told before `drop_expired`. They are durably expired by then."""
+        """Those of which the sensor must be told before `drop_expired`."""
         for segment in self._expired():
-            self.save_marks()
-            for one in self.readings.entries_of(segment):
-                if not one.is_flagged and one.position >= self.readings.settled:
-                    yield one
+            yield from self.readings.unsealed_of(segment)
 
     @property
     def has_expired(self) -> bool:

@@ -4,16 +4,19 @@ Its blocks are numbered for ever, and an entry's *position* is its block's numbe
 plus its offset. Each header links to the last entry of the block before. So a reader finds every place at
 which something may be missing, and the stream need remember none: a torn write, damage, a lost block and one
 that went back to an earlier content all show as what stands `before` the next entry.
+
+No checksum covers a flag. So one that follows damage, which may have reached it, counts as not set.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from struct import pack
 
 from frostline.coding.primitives import crc32
 from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.page_log import FLAGGED, UNSURE
 from frostline.mote.store import entry
-from frostline.mote.store.chip import ROOM_END, ROOM_START, Chip, Header
+from frostline.mote.store.chip import ROOM_END, ROOM_START, BadBlock, Chip, Header
 from frostline.mote.store.entry import CHECK_BYTES, ENTRY_BYTES_MAX, OVERHEAD_BYTES
 
 # What stands before an entry, from best to worst.
@@ -21,8 +24,14 @@ NOTHING = 0
 UNFLAGGED = 1  # unreadable bytes whose flag is not set, as a torn write leaves, or an entry that was mended
 LOSS = 2
 
+POSITION_BYTES = 5
+NAME_BYTES = POSITION_BYTES + CHECK_BYTES
+
 _GAP_BYTES = CHECK_BYTES  # after torn bytes, so that the next entry cannot supply the end of their checksum
+_GAP = b"\xff" * _GAP_BYTES
+_STRUCK = bytes(_GAP_BYTES)  # the end of a write that failed
 _READ_BYTES_MAX = 512
+_LAST_FORMAT_OF_ZEROS = 8  # in which those were a flag
 _WRITES_MAX = 3  # of one record, each at a new place, while it does not read back
 
 
@@ -58,6 +67,7 @@ class Stream:
         self.lag_s = 0  # of its stamps behind monotonic time
         self.segment_bytes = chip.blocks_each * BLOCK_BYTES
         self.note = 0  # for the headers of new blocks
+        self.flagged_elsewhere = b""  # the `name_of` each entry whose own flag cannot be set
         self.has_lost_newest = False  # blocks, as the boot found
         self._chip = chip
         self._kind = kind
@@ -90,15 +100,26 @@ class Stream:
             if header:
                 self._link, self.has_lost_newest = header.checksum(), header.has_successor
                 break
+        try:
+            self._find_end(self._chip)
+        except BadBlock:
+            self._find_end(self._chip.salvage(self._address_of(self._block)))
+            self._head = ROOM_END
+        if self.has_lost_newest:  # no position is given twice, and the evidence stays
+            self.skip(1)
+
+    def skip(self, blocks: int) -> None:
+        """Close the newest block, and leave out so many after it."""
+        self._block, self._head, self._unsure_bytes = self._block + blocks, ROOM_END, 0
+
+    def _find_end(self, chip: Chip) -> None:
         address = self._address_of(self._block)
-        written = self._chip.written_end(address + ROOM_START, address + ROOM_END) - address
-        for one in self._entries_in(self._block, ROOM_START, written):
+        written = chip.written_end(address + ROOM_START, address + ROOM_END) - address
+        for one in self._entries_in(chip, self._block, ROOM_START, written):
             if one.record:
                 self._last_end = one.position % BLOCK_BYTES + len(one.record) + OVERHEAD_BYTES
                 self._link = self._checksum_of(one)
         self._head = min(written + _GAP_BYTES, ROOM_END) if written > self._last_end else self._last_end
-        if self.has_lost_newest:  # no position is given twice, and the evidence stays
-            self._block, self._head = self._block + 1, ROOM_END
 
     # Positions
 
@@ -121,6 +142,7 @@ class Stream:
 
     def start_by(self, at_s: int) -> int:
         """Of the last block that was opened by then, or else of the first."""
+        at_s -= self.lag_s
         first = self.start_of(self.segments[0]) // BLOCK_BYTES if self.segments else 0
         later = [one.number for one in self.segments if one.stamp_s > at_s]
         last = min(later[0] * self._chip.blocks_each, self._block) if later else self._block
@@ -146,7 +168,10 @@ class Stream:
 
     def _header_of(self, block: int) -> Header | None:
         address = self._address_of(block)
-        header = self._chip.header_at(address) if address >= 0 else None
+        try:
+            header = self._chip.header_at(address) if address >= 0 else None
+        except BadBlock:
+            return None
         return header if header and header.stream == self._kind and header.block == block else None
 
     def _seed_of(self, position: int) -> int:
@@ -155,31 +180,66 @@ class Stream:
     def _checksum_of(self, one: Entry) -> bytes:
         return entry.pack(one.record, self._seed_of(one.position))[-CHECK_BYTES:]
 
+    def name_of(self, one: Entry) -> bytes:
+        """Its position and its checksum, which no entry of another history has."""
+        return one.position.to_bytes(POSITION_BYTES, "big") + self._checksum_of(one)
+
     # Reading
 
     def entry_at(self, position: int) -> Entry | None:
         address = self._address_of(position // BLOCK_BYTES)
-        is_inside = address >= 0 and ROOM_START <= position % BLOCK_BYTES < ROOM_END - OVERHEAD_BYTES
-        return self._read(address, position, True) if is_inside else None
+        if address < 0 or not ROOM_START <= position % BLOCK_BYTES < ROOM_END - OVERHEAD_BYTES:
+            return None
+        try:
+            return self._read(self._chip, address, position, True)
+        except BadBlock:
+            return self._read(self._chip.salvage(address), address, position, True)
 
-    def _read(self, address: int, position: int, may_mend: bool) -> Entry | None:
+    def _read(
+        self, chip: Chip, address: int, position: int, may_mend: bool, follows_entry: bool = False
+    ) -> Entry | None:
         offset = position % BLOCK_BYTES
-        data = self._chip.read(address + offset, min(ENTRY_BYTES_MAX, BLOCK_BYTES - offset))
+        data = chip.read(address + offset, min(ENTRY_BYTES_MAX, BLOCK_BYTES - offset))
         seed = self._seed_of(position)
         record = entry.unpack(data, seed)
         if record:
-            return Entry(position, record, entry.is_set(data[0]), NOTHING)
-        record = entry.mend(data, seed) if may_mend else None
-        if not record:
-            return None
-        mended = Entry(position, record, entry.is_set(data[0]), UNFLAGGED)
-        mended.is_sure = False
-        return mended
+            one = Entry(position, record, False, NOTHING)
+        else:
+            record = entry.mend(data, seed) if may_mend else None
+            if not record:
+                return None
+            one = Entry(position, record, False, UNFLAGGED)
+            one.is_sure = False
+        if data[0] != 0xFF:
+            one.is_flagged = self._is_flag(chip, address, position, data[0], follows_entry)
+        if self.flagged_elsewhere and self.name_of(one) in self.flagged_elsewhere:
+            one.is_flagged = True
+        return one
 
-    def entries(self, start: int = 0, stop: int = -1, skips_unread: bool = False) -> Iterator[Entry]:
+    def _is_flag(self, chip: Chip, address: int, position: int, flag: int, follows_entry: bool) -> bool:
+        is_set, offset = entry.is_set(flag), position % BLOCK_BYTES
+        if not (is_set or (entry.is_cleared(flag) and chip.format_at(address) <= _LAST_FORMAT_OF_ZEROS)):
+            return False
+        if follows_entry or (offset == ROOM_START and chip.has_first_header(address)):
+            return True
+        size = min(offset, ENTRY_BYTES_MAX)
+        before = chip.read(address + offset - size, size)
+        if before.endswith(_GAP) or (is_set and before.endswith(_STRUCK)):  # which cannot have made it
+            return True
+        for back in range(OVERHEAD_BYTES + 1, size + 1):
+            if entry.is_cleared(before[1 - back] ^ (back - OVERHEAD_BYTES)):  # its length, to a bit
+                data, seed = before[-back:], self._seed_of(position - back)
+                if len(entry.unpack(data, seed) or entry.mend(data, seed) or b"") == back - OVERHEAD_BYTES:
+                    return True
+        return False
+
+    def entries(
+        self, start: int = 0, stop: int = -1, skips_unread: bool = False, is_strict: bool = False
+    ) -> Iterator[Entry]:
         """From the entry or the block at `start`, and up to the block at `stop` if there is one.
 
-        With `skips_unread`, a block that the chip will not give counts as lost.
+        What a bad block will not give counts as lost, unless this `is_strict`. With `skips_unread`, so does
+        the rest of a block in which the whole chip fails.
         """
         first = start // BLOCK_BYTES
         last = self._block if stop < 0 else min(stop // BLOCK_BYTES - 1, self._block)
@@ -196,7 +256,7 @@ class Stream:
                 after_last = before
                 link, previous = header.checksum() if header and offset == ROOM_START else b"", block
                 latest = None
-                for one in self._entries_in(block, offset, self._written_in(block)):
+                for one in self._entries_from(block, offset, is_strict):
                     before = max(before, one.before)
                     self._chip.is_damaged |= one.before == LOSS
                     if one.record:
@@ -209,6 +269,7 @@ class Stream:
                     raise
                 before = after_last = LOSS
         has_other_end = previous != last or (last == self._block and link not in (b"", self._link))
+        self._chip.is_damaged |= has_other_end and previous == last
         yield Entry(self.end, b"", False, LOSS if has_other_end and first <= last else before)
 
     def raw(self, start: int, stop: int) -> Iterator[bytes]:
@@ -224,40 +285,61 @@ class Stream:
         for number in [segment.number for segment in self.segments]:
             yield from range(max(number * each, first), min((number + 1) * each, last + 1))
 
-    def _written_in(self, block: int) -> int:
+    def _written_in(self, chip: Chip, block: int) -> int:
         address = self._address_of(block)
         end = self._head if block == self._block else ROOM_END
-        return self._chip.written_end(address + ROOM_START, address + end) - address if address >= 0 else 0
+        return chip.written_end(address + ROOM_START, address + end) - address if address >= 0 else 0
 
-    def _entries_in(self, block: int, offset: int, written: int) -> Iterator[Entry]:
+    def _entries_from(self, block: int, offset: int, is_strict: bool) -> Iterator[Entry]:
+        try:
+            for one in self._entries_in(self._chip, block, offset, self._written_in(self._chip, block)):
+                if one.record:
+                    offset = one.position % BLOCK_BYTES + len(one.record) + OVERHEAD_BYTES
+                yield one
+            return
+        except BadBlock:
+            if is_strict:
+                raise
+        rest = self._chip.salvage(self._address_of(block))
+        yield from self._entries_in(rest, block, offset, self._written_in(rest, block))
+
+    def _entries_in(self, chip: Chip, block: int, offset: int, written: int) -> Iterator[Entry]:
         """Unreadable bytes come as an entry with no record."""
-        address, base = self._address_of(block), block * BLOCK_BYTES
+        address, base, follows_entry = self._address_of(block), block * BLOCK_BYTES, False
         while offset < written:
-            one = self._read(address, base + offset, True)
+            one = self._read(chip, address, base + offset, True, follows_entry)
             if not one:
-                head = self._chip.read(address + offset, 2)
-                yield Entry(base + offset, b"", False, UNFLAGGED if entry.is_set(head[0] ^ 0xFF) else LOSS)
-                one = self._search(address, base, offset, offset + head[1] + OVERHEAD_BYTES, written)
+                head = chip.read(address + offset, 2)
+                is_blank = entry.is_cleared(head[0] ^ 0xFF)
+                yield Entry(base + offset, b"", False, UNFLAGGED if is_blank else LOSS)
+                one = self._search(chip, block, offset, offset + head[1] + OVERHEAD_BYTES, written)
                 if not one:
                     return
-            offset = one.position - base + len(one.record) + OVERHEAD_BYTES
+                gap = chip.read(address + one.position - base - _GAP_BYTES, _GAP_BYTES)
+                chip.is_damaged |= gap not in (_GAP, _STRUCK)  # so it was no write that failed
+            offset, follows_entry = one.position - base + len(one.record) + OVERHEAD_BYTES, True
             yield one
 
-    def _search(self, address: int, base: int, offset: int, likely: int, written: int) -> Entry | None:
+    def _search(self, chip: Chip, block: int, offset: int, likely: int, written: int) -> Entry | None:
         """Only at the `likely` offset is a bit put right, or noise would sooner or later pass."""
+        address = self._address_of(block)
         for at in range(offset + 1, written):
-            one = self._read(address, base + at, at == likely)
+            one = self._read(chip, address, block * BLOCK_BYTES + at, at == likely)
             if one:
                 return one
         return None
 
     # Writing
 
-    def room_for(self, entry_bytes: int) -> int:
-        """How many entries of that size fit with no new segment."""
-        blocks = -(self._block + 1) % self._chip.blocks_each
-        in_newest = (ROOM_END - self._head - self._unsure_bytes) // entry_bytes
-        return in_newest + blocks * ((ROOM_END - ROOM_START) // entry_bytes)
+    def fits(self, entries: Iterable[Entry]) -> bool:
+        """Whether their records can be added with no new segment."""
+        blocks, head = -(self._block + 1) % self._chip.blocks_each, self._head + self._unsure_bytes
+        for one in entries:
+            size = len(one.record) + OVERHEAD_BYTES
+            blocks, head = (
+                (blocks, head + size) if head + size <= ROOM_END else (blocks - 1, ROOM_START + size)
+            )
+        return blocks >= 0
 
     def needs_segment(self, record_bytes: int) -> bool:
         """Whether such a record will take a free segment."""
@@ -271,12 +353,18 @@ class Stream:
             return False
         chip, address = self._chip, self._address_of(self._block)
         link_at = address + self._last_end - CHECK_BYTES
-        if self._last_end > ROOM_START and chip.read(link_at, CHECK_BYTES) != self._link:
+        try:
+            if self._last_end > ROOM_START and chip.read(link_at, CHECK_BYTES) != self._link:
+                return False
+            return chip.written_end(address + start, address + end) == address + start
+        except BadBlock:
             return False
-        return chip.written_end(address + start, address + end) == address + start
 
     def append(self, record: bytes, now_s: int) -> int:
-        """Return its position. After a failure a boot may find it even so, until `settle` has returned."""
+        """Return its position. After a failure a boot may find it even so, until `settle` has returned.
+
+        After a `BadBlock` the next try goes elsewhere, and may need a segment for that.
+        """
         if not 0 < len(record) <= entry.RECORD_BYTES_MAX:
             raise ValueError("a record of this size does not fit an entry")
         for _ in range(_WRITES_MAX):
@@ -286,8 +374,14 @@ class Stream:
             position, address = self.end, self._address_of(self._block) + self._head
             packed = entry.pack(record, self._seed_of(position))
             self._unsure_bytes = 1 + len(packed)
-            self._chip.write(address + 1, packed)
-            if self._chip.read(address, 1 + len(packed)) == b"\xff" + packed:
+            try:
+                self._chip.write(address + 1, packed)
+                is_kept = self._chip.read(address, 1 + len(packed)) == b"\xff" + packed
+            except BadBlock:
+                self.settle()
+                self.skip(0)
+                raise
+            if is_kept:
                 self._head = self._last_end = self._head + 1 + len(packed)
                 self._link, self._unsure_bytes = packed[-CHECK_BYTES:], 0
                 return position
@@ -298,9 +392,12 @@ class Stream:
         """Strike out whatever has landed of a write that failed."""
         if self._unsure_bytes:
             address = self._address_of(self._block) + self._head
-            if self._chip.written_end(address, address + self._unsure_bytes) > address:
-                self._chip.write(address + 1, bytes(self._unsure_bytes - 1))
-                self._head += self._unsure_bytes
+            try:
+                if self._chip.written_end(address, address + self._unsure_bytes) > address:
+                    self._chip.write(address + 1, bytes(self._unsure_bytes - 1))
+                    self._head += self._unsure_bytes
+            except BadBlock:
+                self.skip(0)
             self._unsure_bytes = 0
 
     def open_block(self, now_s: int) -> None:
@@ -309,17 +406,19 @@ class Stream:
         header = Header(self._kind, block, self._link, now_s - self.lag_s, self.note)
         address = self._address_of(block)
         if address >= 0:
-            chip.open_block(address, header)
+            try:
+                chip.open_block(address, header)
+            except BadBlock:
+                self.skip(1)
+                raise
         else:
-            place = chip.prepare()
             header.block = block = -(-block // chip.blocks_each) * chip.blocks_each
-            chip.open_block(chip.address_of(place, block), header)
-            chip.free.remove(place)
-            self.segments.append(Segment(block // chip.blocks_each, place, header))
+            self.segments.append(Segment(block // chip.blocks_each, chip.open_segment(header), header))
         previous = self._block
         self._block, self._head, self._last_end, self._link = block, ROOM_START, ROOM_START, header.checksum()
         if self._header_of(previous):
-            chip.note_successor(self._address_of(previous))
+            with suppress(BadBlock):
+                chip.note_successor(self._address_of(previous))
 
     def set_flag(self, position: int) -> bool:
         """Return False if the entry is no longer there."""

@@ -1,0 +1,48 @@
+# What evidence may free what
+
+## The problem
+Three bugs pulled against each other. Fast clocks erased sealed shares of the window ([M33](bug-m33-fast-clocks.md)). A full mote that restarted often never found anything old ([M34](bug-m34-full-mote-restarts.md)).
+And the account of spare room ran dry beside a free flash ([S20](bug-s20-spare-room.md)). Each had its own notion of age: monotonic time, a time of the readings with `ages.txt`, and a capped sum of earnings.
+
+## The witnesses
+| witness | what it shows | how it can lie |
+| --- | --- | --- |
+| the mote's clock | the time for which it has run, and across an outage the hardware clock's step | It runs fast, or jumps |
+| the host's uptime | the time for which it has run | Only with its crystal. A bare board has none |
+| two visits | that all from before the first was so old at the second | The drone's clock was wrong, and confirmed |
+| the count of fresh readings since | that many hours over k have passed | A burst |
+
+## The rule
+It was written before the code. No witness counts alone where another can be had.
+
+| to give up | takes |
+| --- | --- |
+| a copy of another mote's share | nothing |
+| the mote's own sealed reading | nothing, since promise 3 lets it go within the window. Its age only decides the order |
+| a page | the mote's clock, **and** the uptime, or two visits, or the count |
+| a pending reading | the mote's clock, **and** the uptime if there is one. A bare board goes by its clock, for [the reason that stands](expiry-and-a-fast-crystal.md) |
+| either, for time in which the mote was down | two visits, **and** the hardware clock |
+
+Where that is lacking, the page is not stored, and its readings wait. The count goes on while pages are empty or find no room, so a mesh of full bare boards frees itself with no drone.
+
+**Spare room** uses the same age. A segment of pages that is *a* old must stay for the rest of the window, in which the usual load brings `hour_bytes` an hour.
+So the flash holds if the bytes since that segment, less `hour_bytes` times *a*, are within `Room.spare_bytes`, for each segment of the window. What is left is to spare. Nothing is summed, so nothing can be forgotten.
+
+## Options that lost
+These were weighed on paper.
+
+| option | why it lost |
+| --- | --- |
+| a larger cap on earnings | It mends daily loggers, and neither an old upload nor a refill |
+| only the count or the drone, on a daemon too | A mote off the route with half the load would store pages at half the pace once thick shares had filled it |
+| the drone alone | One confirmed wrong clock would erase the window on every mote that it met |
+| the clock alone after several windows | It moves the fault to a faster clock |
+| notes of the uptime in a register | 128 notes do not fit, and fewer put each erasure off by hours. To hold the store's own time back to the uptime takes no notes |
+| spare room by the clock, erasure by evidence | A bare board would fill its flash with pages that it may not erase |
+
+## What is left
+- A bare board with a fast clock that is also offered more than k an hour can erase early. Both of its witnesses then lie, and promise 2 excepts it. A page with one reading counts for 48 bytes, which at the very lowest k is a little more than its share of an hour.
+- A bare board that the drone never meets gets back the room of thick shares and backlogs only by the count, which is slow under a light load. It would take the drone's time by gossip to do better.
+- A bare board that is cut off keeps pages whose age nothing has shown, and so expires its old pending readings sooner than a daemon would.
+- A daemon whose crystal is fast has two clocks that agree.
+- A slow clock only puts erasure off, and readings are refused meanwhile.
