@@ -93,7 +93,6 @@ def test_no_clock_and_no_restart_expires_a_reading(board: Board, rate: float, st
     assert {path.name for path in board.folder.path.iterdir()} == {
         "flash",
         "fates.txt",
-        "ages.txt",
         "sensor.sock",
         "system-clock.txt",
     }

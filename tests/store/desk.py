@@ -54,6 +54,10 @@ class Desk:
         self.store = Store(self.flash, self.room, lambda _: None)
         return self.store
 
+    def trust_clock(self):
+        """Until the next boot, a second clock agrees with it."""
+        self.store.ages.hold_to(lambda: self.now_s, self.now_s)
+
     def add_page(self, number):
         return self.store.add_to_pages(page(number), self.now_s)
 

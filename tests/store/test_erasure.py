@@ -22,6 +22,7 @@ def test_time_alone_erases_nothing():
 
 def test_from_before_the_window_go_the_fetched_then_pages_then_the_sealed_and_last_the_pending():
     desk = Desk()
+    desk.trust_clock()
     for number in range(94):
         desk.add_reading(number)
     for number in range(94, 282):
@@ -98,6 +99,7 @@ def test_a_month_that_cannot_seal_refuses_nothing_and_goes_on():
 
     def add(hour):
         desk.add_page(hour)
+        desk.store.note_fresh(800, desk.now_s)
         desk.add_reading(hour)
         desk.store.drop_expired()
         if hour % 50 == 0:

@@ -33,7 +33,7 @@ from frostline.mote.pages.context import HELD_BYTES_MAX
 from frostline.mote.refill import asking
 from frostline.mote.roster import parts_max
 from frostline.mote.source import CHOSEN_MAX
-from frostline.mote.store import pages, registers, spreading
+from frostline.mote.store import ages, pages, registers, spreading
 from frostline.mote.store.chip import SEGMENTS
 from frostline.mote.store.entry import RECORD_BYTES_MAX
 
@@ -212,9 +212,13 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
     waves = rounds._WAVES_MAX + 1  # an owner may not yet have let go of its last
     peers = PEERS_MAX if config.link_layer == DEFAULT_SLEEPING else NEIGHBOURS_MAX
     transfers = 2 * peers
-    kinds = registers.LATE + 1
+    kinds = registers.SEALS + 1
     listed = {
         "Chip.free": SmallTable(SEGMENTS, 6),
+        "Chip.worn": SmallTable(SEGMENTS, 1),
+        "Chip.unread": SmallTable(SEGMENTS, 1),
+        "Ages._visits": SmallTable(ages._VISITS_MAX, 0),  # they are the value of their register
+        "Readings._moves": SmallTable(2, 27 + 40),
         "Chip._is_blank": SmallTable(SEGMENTS, 1),
         "Stream.segments": SmallTable(SEGMENTS, 2 + 27 + 6 + 30 + 29),  # stream, number, place, time and note
         "Readings._pending": SmallTable(SEGMENTS, 16),

@@ -11,7 +11,6 @@ from pathlib import Path
 from socket import socket
 from typing import Any, NoReturn
 
-from frostline.device.aging import Aging
 from frostline.device.battery import check_battery, read_battery
 from frostline.device.binding import Binding
 from frostline.device.clock import Pace, Standstill, uptime_s
@@ -76,7 +75,7 @@ def run_daemon(
     if battery:
         check_battery(battery)
     socket_path = socket_path or folder.socket
-    deleted = folder.first_image, folder.fates, folder.clock_setting, folder.radio_lead, folder.ages
+    deleted = folder.first_image, folder.fates, folder.clock_setting, folder.radio_lead
     if flash_path and flash_path.resolve() in map(Path.resolve, (*deleted, folder.upgrade)):
         raise UserError(
             f"{flash_path} cannot be the flash, as the daemon deletes that file; leave --flash out"
@@ -95,8 +94,7 @@ def run_daemon(
             if not folder.first_image.exists():
                 flash.skip_bad_blocks()
             prepare_flash(flash, settings.config, folder.first_image)
-            if not flash.is_partial:
-                flash.check()
+            flash.check()
             daemon = Daemon(settings, flash, open_radio, listener, folder, battery, listening_s, binding)
         except OSError as error:
             if not flash.last_error:
@@ -159,8 +157,8 @@ class Daemon:
         self._mote = self._host.mote
         saved = self._mote.state.store.registers
         self._fates = Fates(folder.fates, saved.get(FATES), partial(saved.put, FATES))
-        self._aging = Aging(folder.ages, self._mote.clock, config.window_s / settings.clock.speed)
-        self.note_timer()
+        ages = self._mote.state.store.ages
+        ages.hold_to(lambda: uptime_s() * settings.clock.speed, self._mote.state.now_s)
         self._setting = ClockSetting(folder.clock_setting, self._mote.state)
         self._outages = OutageWatch(folder.system_clock, settings.clock, self._mote.clock)
         has_system_time = not coprocessor or coprocessor.has_system_time
@@ -213,12 +211,12 @@ class Daemon:
             _log.log(level, "hour %.3f: %s: %s", self._clock.now_s() / HOUR_S, type(event).__name__, fields)
 
     def note_timer(self) -> None:
-        self._mote.source.expire_only_before(self._aging.old_before())
+        pass
 
     def _tend(self) -> None:
         self._host.later(_TEND_EVERY_REAL_S, self._tend)
         mote = self._mote
-        if self._flash.is_whole_again():
+        if mote.state.store.chip.is_damaged and self._flash.is_whole_again():
             _log.warning("all of the flash can be read again, so the daemon starts anew")
             os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
         # The clock was set back, and the mote's deadline would otherwise be that much later.
@@ -317,8 +315,8 @@ class Daemon:
                 return {"state": state}
             if self._mote.source.is_sealed(reading):
                 return {"state": "sealed"}
-            if self._flash.is_partial:  # it may be in the part that cannot be read
-                self._flash.check()
+            if self._mote.state.store.chip.unread:
+                raise OSError("it may be in a segment that cannot be read")
         except OSError:
             return {"error": f"the flash failed: {self._flash.last_error}; ask again later"}
         except UserError as error:

@@ -49,7 +49,7 @@ def first_image(config: MoteConfig) -> bytes:
 
 def prepare_flash(flash: DeviceFlash, config: MoteConfig, image_path: Path) -> None:
     """Refuse the flash of another mote or release without writing. Move any first image onto it."""
-    held = flash.read(0, flash.size)
+    held = flash.contents()
     owner = former_owner(held) or _owner_of(flash, held) or _owner_of(flash, held + flash.beyond())
     if owner is not None and owner != owner_record(config):
         whose = f"mote {owner.mote}" + (" under another key" if owner.mote == config.mote else "")

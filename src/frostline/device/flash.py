@@ -14,11 +14,12 @@ from math import inf
 from pathlib import Path
 
 from frostline.device.files import OWNER_ONLY, is_private, open_locked, sync_folder
-from frostline.device.flash_contents import has_store, may_be_in_use, records_in
+from frostline.device.flash_contents import has_store, records_in
 from frostline.device.image_flash import ERASED, ImageFlash, programmed
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, FLASH_BYTES_MAX
 from frostline.mote.retry import succeeds
+from frostline.mote.store.chip import readable_part
 from frostline.upgrade.ring import has_ring
 
 # From the kernel's mtd/mtd-abi.h. The numbers of the ioctls are those of x86, Arm and RISC-V.
@@ -29,6 +30,7 @@ _MTD_BIT_WRITEABLE = 0x800
 
 _COMPLAIN_EVERY_S = 60.0
 _READS_MAX = 3  # of a block at the start, before the mote goes without it
+_UPGRADED_BAD_MAX = 8  # blocks. More are a fault of the whole chip, which may pass
 
 _log = logging.getLogger("frostline.mote")
 
@@ -41,8 +43,7 @@ class _Device:
         self.size = size  # that the mote uses
         self._device_bytes = size
         self.last_error = ""  # since the daemon started
-        self.is_partial = False  # a part of the log may be in `_bad_blocks`, so nothing may be written
-        self._bad_blocks: set[int] = set()  # they read as zeros, until they are written whole
+        self.bad_blocks: set[int] = set()  # that could not be read at the start
         self._descriptor = descriptor
         self._complained_s = -inf
 
@@ -51,27 +52,32 @@ class _Device:
 
     def check(self) -> None:
         """Raise `OSError` if it must not be written."""
-        if self.is_partial:
-            with self._doing("use"):
-                raise OSError(
-                    errno.EIO,
-                    f"block {min(self._bad_blocks)} cannot be read; to go on without it, stop the daemon and"
-                    f" give it a copy made by `dd bs={BLOCK_BYTES} count={self.size // BLOCK_BYTES}"
-                    " conv=noerror,sync`",
-                )
 
     def skip_bad_blocks(self) -> None:
-        """Take blocks that cannot be read for lost, so that the mote boots and gives the drone the rest.
+        """Find the blocks that cannot be read. The store goes on without them, and leaves them as they are."""
+        blocks = self.size // BLOCK_BYTES
+        self.bad_blocks = {block for block in range(blocks) if not self._can_read(block)}
+        if not self.bad_blocks or has_store(image := self.contents()):
+            return
+        if not has_ring(image):
+            raise OSError(errno.EIO, self.last_error)
+        if len(self.bad_blocks) > _UPGRADED_BAD_MAX:
+            with self._doing("upgrade"):
+                raise OSError(
+                    errno.EIO,
+                    f"{len(self.bad_blocks)} blocks cannot be read; to go on without them, give the daemon a"
+                    f" copy made by `dd bs={BLOCK_BYTES} count={blocks} conv=noerror,sync`",
+                )
+        _log.warning("the upgrade goes without what cannot be read of blocks %s", sorted(self.bad_blocks))
 
-        They may yet be read, so the log must not go on without them: it would drop what they hold.
-        """
-        self._bad_blocks = {block for block in range(self.size // BLOCK_BYTES) if not self._can_read(block)}
-        if self._bad_blocks:
-            if not has_store(image := self._read(0, self.size)):
-                self.is_partial = has_ring(image)  # an upgrade would drop what they hold, so say the way on
-                _Device.check(self)
-                raise OSError(errno.EIO, self.last_error)
-            self.is_partial = may_be_in_use(image, self._bad_blocks)
+    def contents(self) -> bytes:
+        """All of it, with zeros for what cannot be read of the `bad_blocks`."""
+        return b"".join(
+            readable_part(self._read, at)
+            if at // BLOCK_BYTES in self.bad_blocks
+            else self._read(at, BLOCK_BYTES)
+            for at in range(0, self.size, BLOCK_BYTES)
+        )
 
     def beyond(self) -> bytes:
         """The rest of a chip that is larger than this mote needs, which another may have used."""
@@ -80,22 +86,13 @@ class _Device:
         return b""
 
     def is_whole_again(self) -> bool:
-        """Whether it `is_partial`, and a boot would now find it otherwise."""
-        return self.is_partial and all(map(self._can_read, self._bad_blocks))
+        """Whether it had bad blocks, and a boot would now find none."""
+        return bool(self.bad_blocks) and all(map(self._can_read, self.bad_blocks))
 
     def _can_read(self, block: int) -> bool:
-        return succeeds(partial(self._read_device, block * BLOCK_BYTES, BLOCK_BYTES), _READS_MAX)
+        return succeeds(partial(self._read, block * BLOCK_BYTES, BLOCK_BYTES), _READS_MAX)
 
     def _read(self, offset: int, size: int) -> bytes:
-        if self._bad_blocks.isdisjoint(blocks := _blocks_of(offset, size)):
-            return self._read_device(offset, size)
-        held = [
-            bytes(BLOCK_BYTES) if one in self._bad_blocks else self._read(one * BLOCK_BYTES, BLOCK_BYTES)
-            for one in blocks
-        ]
-        return b"".join(held)[offset % BLOCK_BYTES :][:size]
-
-    def _read_device(self, offset: int, size: int) -> bytes:
         with self._doing("read"):
             if len(data := os.pread(self._descriptor, size, offset)) < size:
                 raise OSError(errno.EIO, "it has become too short")
@@ -118,7 +115,7 @@ class _Device:
             if time.monotonic() >= self._complained_s + _COMPLAIN_EVERY_S:
                 self._complained_s = time.monotonic()
                 _log.error(
-                    "the flash is failing: %s. Until it works, this mote refuses readings and does not vote",
+                    "the flash is failing: %s. While no part of it works, this mote refuses readings and does not vote",
                     self.last_error,
                 )
             raise
@@ -176,7 +173,8 @@ class FileFlash(_Device):
     """A file. Blocks that were written stay in memory until a `sync` has succeeded.
 
     After a failed fsync Linux forgets which pages it has yet to write, and the next one succeeds without
-    them. So every `sync` writes those blocks again.
+    them. So every `sync` writes those blocks again. One whose own write fails is given up, so that it holds
+    up no other.
 
     Others can get at a file. It fails like a chip once it is not the one that the next start would open, or
     has records that this process did not write, as a restored backup may. To lose records is only damage.
@@ -185,7 +183,7 @@ class FileFlash(_Device):
     def __init__(self, path: Path, descriptor: int, size: int = FLASH_BYTES) -> None:
         super().__init__(path, descriptor, size)
         self._unsynced: dict[int, bytes] = {}  # by block
-        self._known: list[bytes] = []  # each block, as it was at the first `check` or was last written
+        self._known: dict[int, bytes] = {}  # each block, as `check` first read it or it was last written
         self._half_written: set[int] = set()  # by a `sync` that failed, so they may hold the old or the new
         self._changed_ns: int | None = None  # the file's time, when it was last found to have nothing else
         found = os.fstat(descriptor).st_size
@@ -233,14 +231,14 @@ class FileFlash(_Device):
     def sync(self) -> None:
         self.check()
         with self._doing("write"):
-            for number, block in self._unsynced.items():
-                self._known[number] = block
+            for number in list(self._unsynced):
                 self._half_written.add(number)
+                block = self._unsynced.pop(number)
                 self._write(number * BLOCK_BYTES, block)
-                self._bad_blocks.discard(number)
+                self._known[number] = self._unsynced[number] = block
             self._changed_ns = os.fstat(self._descriptor).st_mtime_ns
             os.fdatasync(self._descriptor)
-        self._half_written.clear()
+        self._half_written -= self._unsynced.keys()
         self.check()
         self._unsynced.clear()
 
@@ -262,9 +260,12 @@ class FileFlash(_Device):
             raise OSError(errno.ESTALE, "its size has been changed; restart the daemon")
 
     def _check_nothing_added(self) -> None:
-        blocks = [self._read(start, BLOCK_BYTES) for start in range(0, self.size, BLOCK_BYTES)]
-        self._known = self._known or blocks
-        for number, (block, known) in enumerate(zip(blocks, self._known, strict=True)):
+        for number in range(self.size // BLOCK_BYTES):
+            try:
+                block = self._read(number * BLOCK_BYTES, BLOCK_BYTES)
+            except OSError:
+                continue
+            known = self._known.setdefault(number, block)
             if block == known or number in self._half_written:
                 continue
             if not records_in(block, number) <= records_in(known, number):

@@ -3,7 +3,7 @@
 Each block is read by itself, so a flash is known whatever size it was made for.
 """
 
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 
 from frostline.device.image_flash import ImageFlash
@@ -12,7 +12,7 @@ from frostline.formats.records import RECORDS, OwnerRecord
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.store import registers
 from frostline.mote.store.chip import Chip
-from frostline.mote.store.store import REGISTERS, streams_on
+from frostline.mote.store.store import REGISTERS
 from frostline.mote.store.stream import Stream
 
 
@@ -39,28 +39,6 @@ def owner_of(image: bytes) -> OwnerRecord | None:
 def records_in(block: bytes, index: int) -> set[bytes]:
     """`index` is the block's place on the flash."""
     return set(_records_in(_by_blocks(_LoneBlock(block)), index))
-
-
-def may_be_in_use(image: bytes, bad: Collection[int]) -> bool:
-    """Of the blocks that could not be read: any may be, unless the pages and the readings lack no block.
-
-    A stream that seems empty may lie wholly in them, unless they are beyond all that has been used, since
-    segments are first taken in the order of their places.
-    """
-    chip = Chip(ImageFlash(image), len(image), lambda _: None)
-    saved, pages, readings, *_ = streams = streams_on(chip)
-    if not saved.segments or any(stream.has_lost_newest for stream in streams):
-        return True
-    used = sum(stream.segments[-1].number + 1 for stream in streams if stream.segments)
-    if min(bad) // chip.blocks_each >= used + len(bad):
-        return False
-    headers = filter(None, map(chip.header_at, range(0, len(image), BLOCK_BYTES)))
-    found = {(header.stream, header.block) for header in headers}
-    return not all(
-        (streams.index(stream), block) in found
-        for stream in (pages, readings)
-        for block in range(stream.end // BLOCK_BYTES + 1)
-    )
 
 
 class _LoneBlock(ImageFlash):

@@ -15,7 +15,6 @@ class MoteFolder:
         self.upgrade = path / "upgrade.img"  # only while a former release's flash is being rewritten
         self.fates = path / "fates.txt"
         self.clock_setting = path / "clock.txt"  # only while the flash will not take it
-        self.ages = path / "ages.txt"  # of its timestamps, by the system's uptime
         self.system_clock = path / "system-clock.txt"  # how it last stood to the system's uptime
         self.radio_lead = path / "radio-lead.txt"  # of a co-processor's clock on the system's
         self.socket = path / "sensor.sock"  # unless the daemon is given another

@@ -5,6 +5,7 @@ mote's folder. The flash is rewritten from that, from the beginning if need be, 
 """
 
 import logging
+from collections.abc import Collection
 from pathlib import Path
 
 from frostline.device.files import sync_folder, write_private
@@ -37,8 +38,8 @@ def former_owner(image: bytes) -> OwnerRecord | None:
     return owner and OwnerRecord(*owner)._replace(life=0)
 
 
-def upgraded(image: bytes, config: MoteConfig) -> bytes:
-    write_store(FormerMote(image), config, flash := ImageFlash())
+def upgraded(image: bytes, config: MoteConfig, bad_blocks: Collection[int] = ()) -> bytes:
+    write_store(FormerMote(image), config, flash := ImageFlash(), bad_blocks)
     return bytes(flash.image)
 
 
@@ -53,7 +54,7 @@ def upgrade_mote(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, hel
     old, new = _read_images(folder, config)
     # The former release may have run again since those were saved.
     if is_former(held) and not (old and {*read_ring(held).records} <= {LOSS, *read_ring(old).records}):
-        old, new = held, upgraded(held, config)
+        old, new = held, upgraded(held, config, flash.bad_blocks)
     first = folder.first_image.read_bytes() if folder.first_image.exists() else b""
     if is_former(first):
         bits = int.from_bytes(first)
@@ -99,8 +100,10 @@ def _has_more(held: bytes, new: bytes) -> bool:
 
 def _rewrite(flash: DeviceFlash, image: bytes) -> bytes:
     for index, at in enumerate(range(0, FLASH_BYTES, BLOCK_BYTES)):
-        flash.erase(index)  # also one that reads as blank, since an erase that was cut short may
-        if block := image[at : at + BLOCK_BYTES].rstrip(ERASED):
+        block = image[at : at + BLOCK_BYTES].rstrip(ERASED)
+        if block or index not in flash.bad_blocks:
+            flash.erase(index)  # also one that reads as blank, since an erase that was cut short may
+        if block:
             flash.program(at, block)
     flash.sync()
     _log.info("the flash %s was of an earlier release, and has been upgraded", flash.path)

@@ -5,7 +5,7 @@ they leave the window, and give up their room, just as if this release had store
 """
 
 from bisect import bisect_left
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
 from frostline.formats.frames import RosterPart
@@ -39,12 +39,15 @@ class _Entry(NamedTuple):
     worth: int  # if not all fit, those of the least go, oldest first
 
 
-def write_store(former: FormerMote, config: MoteConfig, blank: Flash) -> None:
-    """The same mote always gives the same bytes."""
+def write_store(
+    former: FormerMote, config: MoteConfig, blank: Flash, bad_blocks: Collection[int] = ()
+) -> None:
+    """The same mote always gives the same bytes. None of them are in the `bad_blocks`."""
     if former.is_unused:
         deploy(blank, config.flash_bytes, RECORDS.pack(OwnerRecord(*former.owner)) if former.owner else b"")
         return
     state = State(config, blank, room_of(config), 0, Telemetry())
+    state.store.chip.free = [place for place in state.store.chip.free if place not in bad_blocks]
     _write_state(former, state, former.is_in_doubt(config.window_s))
     store, now_s = state.store, state.now_s
     pages = list(_pages_of(former, now_s - store.room.kept_s, now_s))

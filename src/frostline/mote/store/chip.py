@@ -23,7 +23,7 @@ _HEADER = ">BI4sII"
 _HEADER_BYTES = 17 + entry.OVERHEAD_BYTES
 ROOM_START = _STAMP_BYTES + _HEADER_BYTES
 ROOM_END = BLOCK_BYTES - _HEADER_BYTES
-_HEADER_OFFSETS = (_STAMP_BYTES, ROOM_END)
+_HEADER_OFFSETS = [_STAMP_BYTES, ROOM_END]
 _TRIES = 10
 _READ_TRIES = 32  # a visit takes thousands of reads
 _PROBES = 4  # of other blocks, which must all work at once. A flaky chip seldom passes
@@ -46,6 +46,15 @@ def past_bad_blocks(work: Callable[[], _Result]) -> _Result:
         with suppress(BadBlock):
             return work()
     return work()
+
+
+def readable_part(read: Callable[[int, int], bytes], address: int) -> bytes:
+    """The block there, with zeros for the pieces that fail."""
+    block = bytearray(BLOCK_BYTES)
+    for at in range(0, BLOCK_BYTES, _PIECE_BYTES):
+        with suppress(OSError):
+            block[at : at + _PIECE_BYTES] = read(address + at, _PIECE_BYTES)
+    return bytes(block)
 
 
 class _Salvage:
@@ -147,28 +156,33 @@ class Chip:
             tries += 1
 
     def _judged(self, error: OSError, address: int, is_write: bool) -> OSError:
-        """A `BadBlock` if another segment works. Each time it is a different one, and none is changed."""
+        """A `BadBlock` if another segment works. Writes are slow, so they try one, and each time another."""
         size = self.blocks_each * BLOCK_BYTES
-        other = (address + (1 + (29 * self.failures) % (SEGMENTS - 1)) * size) % (SEGMENTS * size)
+        for step in range(1 if is_write else SEGMENTS - 1):
+            further = 1 + 29 * (self.failures + step) % (SEGMENTS - 1)
+            if self._works_at((address + further * size) % (SEGMENTS * size), is_write):
+                return BadBlock(*error.args)
+        return error
+
+    def _works_at(self, address: int, is_write: bool) -> bool:
+        """It changes nothing."""
         try:
             for _ in range(_PROBES):
                 if is_write:
-                    self._flash.program(other, b"\xff")
+                    self._flash.program(address, b"\xff")
                     self._flash.sync()
                 else:
-                    self._flash.read(other, 1)
+                    self._flash.read(address, 1)
         except OSError:
-            return error
-        return BadBlock(*error.args)
+            return False
+        return True
 
     def salvage(self, address: int) -> "Chip":
-        """A chip from which that one block can be read, with zeros for what this one will not give."""
-        block = bytearray(BLOCK_BYTES)
-        for at in range(0, BLOCK_BYTES, _PIECE_BYTES):
-            with suppress(OSError):
-                block[at : at + _PIECE_BYTES] = self._flash.read(address + at, _PIECE_BYTES)
+        """A chip from which that one block can be read, as far as this one will give it."""
         self.is_damaged = True
-        return Chip(_Salvage(bytes(block)), SEGMENTS * BLOCK_BYTES, self._on_failure)
+        return Chip(
+            _Salvage(readable_part(self._flash.read, address)), SEGMENTS * BLOCK_BYTES, self._on_failure
+        )
 
     def _gives_up(self, operation: str, tries: int) -> bool:
         self._on_failure(operation)
@@ -193,10 +207,10 @@ class Chip:
         stamp = entry.unpack(self.read(address, _STAMP_BYTES), _seed_at(address))
         return stamp[0] + 1 if stamp else 0
 
-    def header_at(self, address: int) -> Header | None:
+    def header_at(self, address: int, copies: int = 2) -> Header | None:
         """It raises `BadBlock` if the block may have one that cannot be read."""
         is_unread = is_blank = False
-        for offset in _HEADER_OFFSETS:
+        for offset in _HEADER_OFFSETS[:copies]:
             try:
                 data = self.read(address + offset, _HEADER_BYTES)
             except BadBlock:
@@ -219,7 +233,7 @@ class Chip:
         each, is_unread = self.blocks_each, False
         for block in list(range(each)) if is_thorough else sorted({0, 1 % each, each // 2, each - 1}):
             try:
-                header = self.header_at(self.address_of(place, block))
+                header = self.header_at(self.address_of(place, block), 2 if is_thorough or not block else 1)
             except BadBlock:
                 is_unread |= block == 0
                 continue
