@@ -40,7 +40,7 @@ def test_nor_does_a_rollback_or_a_damaged_file(board: Board, loss: str) -> None:
     image = board.folder.flash.read_bytes()
     board.wait(1.5 * WINDOW_S)
     if loss == "file":
-        board.folder.ages.write_bytes(b"damaged")
+        board.lose_side_files()
     board.restart(image if loss == "rollback" else b"")
     board.rate, reading = 1.7, board.first_reading()
     board.wait(WINDOW_S - 120)

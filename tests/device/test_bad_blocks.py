@@ -8,7 +8,7 @@ import pytest
 
 from frostline.csv_files import rows_of
 from frostline.device.clock import SurveyClock
-from frostline.device.sensor import NoDaemon, NoReply, NotAccepted
+from frostline.device.sensor import NoDaemon, NoReply
 from frostline.errors import UserError
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
 from frostline.formats.survey_file import read_survey
@@ -79,12 +79,11 @@ def test_a_daemon_gives_the_rest_of_its_log_and_drops_nothing_of_a_block_that_ma
 
     bench.bad.write_text(str(bench.older))
     bench.restart()
-    before = bench.flash.read_bytes()
-    with pytest.raises(NotAccepted, match=f"block {bench.older} cannot be read"):
-        bench.sensor(0).submit(b"refused")
-    with pytest.raises(UserError, match=f"block {bench.older} cannot be read"):
+    before = bench.flash.read_bytes()[bench.older * BLOCK_BYTES :][:BLOCK_BYTES]
+    later = bench.sensor(0).submit(b"later")
+    with pytest.raises(UserError, match="cannot read"):
         bench.sensor(0).fate(bench.first)
-    assert bench.last in bench.flown_home() and bench.flash.read_bytes() == before
+    assert {bench.last, later} <= bench.flown_home() and before in bench.flash.read_bytes()
     bench.bad.write_text("")
     wait_until(is_back, "the daemon has started anew")
     assert bench.sensor(0).fate(bench.first) == "pending"
@@ -94,7 +93,7 @@ def test_a_daemon_gives_the_rest_of_its_log_and_drops_nothing_of_a_block_that_ma
 def test_a_mote_goes_on_with_a_copy_that_lacks_the_bad_block(bench: BadBench) -> None:
     bench.bad.write_text(str(bench.older))
     bench.restart()
-    assert "`dd bs=4096 count=64 conv=noerror,sync`" in bench.sensor(0).status()["troubles"][0]
+    assert "cannot read" in bench.sensor(0).status()["troubles"][0]
     bench.kill(0)
     copy = bench.flash.with_name("copy")
     image, at = bench.flash.read_bytes(), bench.older * BLOCK_BYTES

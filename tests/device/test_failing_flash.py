@@ -69,30 +69,35 @@ def restart_without(board, block, patch):
 
 
 @pytest.mark.parametrize("which", ["registers", "pages", "oldest", "middle", "newest", "next free", "free"])
-def test_only_a_bad_block_that_may_be_in_use_stops_it(board, monkeypatch, which):
+def test_no_bad_block_stops_it_and_what_that_holds_comes_back_with_it(board, monkeypatch, which):
     board.visit(time.time())
-    for _ in range(100):
-        board.offer()
+    readings = [board.offer() for _ in range(100)]
     store = board.mote.state.store
     oldest, middle, newest = [one.place for one in store.readings.stream.segments]
     blocks = {"oldest": oldest, "middle": middle, "newest": newest, "pages": store.pages.segments[0].place}
     blocks |= {"registers": store.registers._stream.segments[-1].place, "next free": store.chip.free[0]}
-    restart_without(board, blocks.get(which, 40), monkeypatch)
-    assert ("refused" in board.submit()) == ("free" not in which)
+    with monkeypatch.context() as bad:
+        restart_without(board, blocks.get(which, 40), bad)
+        readings += [board.offer() for _ in range(100)]
+        board.wait(HOUR_S)
+    board.restart()
+    assert {board.fate(one) for one in readings} == {"pending"}
 
 
-def test_with_a_block_that_cannot_be_read_it_boots_and_writes_nothing(board, monkeypatch):
+def test_with_a_block_that_cannot_be_read_it_boots_and_leaves_that_alone(board, monkeypatch):
     readings = [board.offer() for _ in range(100)]
     before = board.folder.flash.read_bytes()
     with monkeypatch.context() as bad:
         block = board.mote.state.store.readings.stream.segments[0].place
         restart_without(board, block, bad)
         board.wait(HOUR_S)
-        assert f"block {block} cannot be read" in board.submit()["refused"]
+        assert "cannot read" in board.ask(do="status")["troubles"][0]
         assert "error" in board.ask(do="fate", reading=readings[0]) and board.fate(readings[-1]) == "pending"
-        assert board.folder.flash.read_bytes() == before
+        board.seal()
+        board.wait(HOUR_S)
+        assert before[block * BLOCK_BYTES :][:BLOCK_BYTES] in board.folder.flash.read_bytes()
     board.restart()
-    assert board.ask(do="status")["pending"] == 100
+    assert [board.fate(one) for one in readings] == ["pending"] * 46 + ["sealed"] * 54
 
 
 @pytest.mark.parametrize("before", range(5))

@@ -44,12 +44,12 @@ def refusal(tmp_path, held, config):
 
 
 def test_earlier_releases_find_a_format_that_they_refuse():
-    assert newest_format(used(SMALL, 2_000)) == 8
+    assert newest_format(used(SMALL, 2_000)) == 9
 
 
 def test_a_later_format_is_refused(tmp_path, monkeypatch):
-    monkeypatch.setattr(chip, "FORMAT", 9)
-    assert "has format 9, and this program knows only up to 8" in refusal(tmp_path, used(SMALL), SMALL)
+    monkeypatch.setattr(chip, "FORMAT", 10)
+    assert "has format 10, and this program knows only up to 9" in refusal(tmp_path, used(SMALL), SMALL)
 
 
 def test_another_motes_flash_is_refused(tmp_path):

@@ -24,6 +24,7 @@ from tests.support.stored import (
     seal_all,
     sealed_pages,
     store_page,
+    trust_clock,
     write_blocks,
 )
 
@@ -37,6 +38,8 @@ def fill(host: MoteHost) -> None:
 @pytest.mark.parametrize("is_visited", [False, True])
 @pytest.mark.parametrize("hours", [50.1, 96])
 def test_a_full_flash_gives_up_rounds_that_are_past_before_unsealed_ones(host, hours, is_visited) -> None:
+    if not is_visited:
+        trust_clock(host.mote)
     fill(host)
     old = pages_on(host.mote)
     for seconds in 60, hours * HOUR_S:

@@ -19,7 +19,7 @@ from tests.support.bench import SIX
 from tests.support.mote_host import SEGMENT_READINGS, MoteHost
 from tests.support.seasons_on_a_desk import started
 from tests.support.small_mesh import SURVEY, small_mesh
-from tests.support.stored import held, pages_on, seal_all, store_page, write_blocks
+from tests.support.stored import held, pages_on, seal_all, store_page, trust_clock, write_blocks
 from tests.support.stub_motes import traffic
 
 
@@ -46,6 +46,7 @@ def test_sealed_readings_outlast_the_window_and_laps_of_the_log(host: MoteHost) 
 
 
 def test_rounds_from_long_before_the_window_go_before_its_own_sealed_readings(host: MoteHost) -> None:
+    trust_clock(host.mote)
     readings = [host.offer() for _ in range(500)]
     seal_all(host)
     for lap in range(3):

@@ -33,6 +33,7 @@ from tests.support.stored import (
     lose,
     registers_of,
     store_page,
+    trust_clock,
     vote_in,
     write_blocks,
 )
@@ -208,6 +209,7 @@ class Life:
 
     def boot(self) -> None:
         self.state = State(FULL_SIZE, self.flash, ROOM, 0, Telemetry())
+        trust_clock(self)
         assert self.has_lost or not self.state.store.registers.is_damaged, "a power cut was taken for a loss"
         assert not (self.state.is_first_boot and self.rounds)
 

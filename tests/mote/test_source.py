@@ -112,13 +112,14 @@ class PartlyUnreadable(MemoryFlash):
 def test_a_reading_that_cannot_be_read_expires_only_once_it_can_be() -> None:
     host = MoteHost(flash := PartlyUnreadable(deployed()))
     unreadable = host.offer_a_segment()
-    flash.failing = [address_of(host.mote.state.store.readings.stream, pending_on(host.mote)[0].address)]
+    address = address_of(host.mote.state.store.readings.stream, pending_on(host.mote)[0].address)
+    flash.failing = range(address, address + 64)
     with pytest.raises(OSError):
         host.mote.source.is_pending(unreadable)
     host.wait(WINDOW_S + MARGIN_S + HOUR_S / 2)
     assert unreadable not in host.expired_for_room()
     flash.failing = ()
-    assert unreadable in host.expired_for_room()
+    assert (unreadable, "expired") in host.reboot().notices
 
 
 def test_nor_does_it_hide_the_readings_after_it() -> None:

@@ -16,6 +16,7 @@ from frostline.mote.store.room import Room
 from frostline.mote.store.stream import Segment, Stream
 
 _SLACK_S = 300  # of one clock on the other, since they are not read at one instant
+_AGREED_SHARE = 16  # of the time between two visits, by which the hardware clock may differ
 _VISITS_MAX = 4  # half a window apart, so that one is from before it
 _VISIT_FIELDS = 5
 _EARNED_WRAPS = 1 << 29  # the count runs on for ever, and only differences of it matter
@@ -110,8 +111,9 @@ class Ages:
         kept_s, now_s = self._room.kept_s, self.stream_s
         visits = [one for one in self._visits if one.true_s <= latest_s]  # or one of two drones was wrong
         for one in visits:
-            passed_s = min(earliest_s - one.true_s, hardware_s - one.hardware_s)
-            one.stream_s = min(one.stream_s, now_s - passed_s)
+            passed_s, shown_s = earliest_s - one.true_s, hardware_s - one.hardware_s
+            if abs(shown_s - passed_s) <= _SLACK_S + passed_s // _AGREED_SHARE:
+                one.stream_s = min(one.stream_s, now_s - min(passed_s, shown_s))
         while len(visits) > 1 and min(earliest_s - visits[1].true_s, now_s - visits[1].stream_s) > kept_s:
             del visits[0]
         if not visits or (len(visits) < _VISITS_MAX and 2 * (latest_s - visits[-1].true_s) > kept_s):

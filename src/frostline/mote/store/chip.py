@@ -7,11 +7,13 @@ A block that fails while others work is *bad*. It is passed over, and costs only
 
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from struct import pack, unpack
 from typing import TYPE_CHECKING, TypeVar
 
 from frostline.coding.primitives import crc32
 from frostline.formats.limits import BLOCK_BYTES, FORMAT
+from frostline.mote.retry import succeeds
 from frostline.mote.store import entry
 
 if TYPE_CHECKING:
@@ -27,6 +29,7 @@ _HEADER_OFFSETS = [_STAMP_BYTES, ROOM_END]
 _TRIES = 10
 _READ_TRIES = 32  # a visit takes thousands of reads
 _PROBES = 4  # of other blocks, which must all work at once. A flaky chip seldom passes
+_PROBE_STRIDE = 29  # segments. Neighbours wear together, and this has no factor in common with 63
 _BAD_BLOCKS_MAX = 8  # that one piece of work passes over
 _PIECE_BYTES = 64  # in which a bad block is read
 _BLOCKS_MAX = 1 << 27  # half of what a position's five bytes can tell
@@ -46,6 +49,10 @@ def past_bad_blocks(work: Callable[[], _Result]) -> _Result:
         with suppress(BadBlock):
             return work()
     return work()
+
+
+def _works(call: Callable[[], object]) -> bool:
+    return all(succeeds(call, 1) for _ in range(_PROBES))
 
 
 def readable_part(read: Callable[[int, int], bytes], address: int) -> bytes:
@@ -136,7 +143,7 @@ class Chip:
                 return self._flash.read(address, size)
             except OSError as error:
                 if self._gives_up("read", tries):
-                    raise self._judged(error, address, False) from None
+                    raise self._read_failure(error, address, size) from None
             tries += 1
 
     def write(self, address: int, data: bytes) -> None:
@@ -147,35 +154,39 @@ class Chip:
         tries = 1
         while True:
             try:
-                change()
-                self._flash.sync()
+                self._durably(change)
                 return
             except OSError as error:
                 if self._gives_up(operation, tries):
-                    raise self._judged(error, address, True) from None
+                    raise self._write_failure(error, address, change) from None
             tries += 1
 
-    def _judged(self, error: OSError, address: int, is_write: bool) -> OSError:
-        """A `BadBlock` if another segment works. Writes are slow, so they try one, and each time another."""
-        size = self.blocks_each * BLOCK_BYTES
-        for step in range(1 if is_write else SEGMENTS - 1):
-            further = 1 + 29 * (self.failures + step) % (SEGMENTS - 1)
-            if self._works_at((address + further * size) % (SEGMENTS * size), is_write):
-                return BadBlock(*error.args)
+    def _read_failure(self, error: OSError, address: int, size: int) -> OSError:
+        """A `BadBlock` if any other segment can be read, and this still cannot."""
+        for step in range(SEGMENTS - 1):
+            if _works(partial(self._flash.read, self._elsewhere(address, step), 1)):
+                return (
+                    error if succeeds(partial(self._flash.read, address, size), 1) else BadBlock(*error.args)
+                )
         return error
 
-    def _works_at(self, address: int, is_write: bool) -> bool:
-        """It changes nothing."""
-        try:
-            for _ in range(_PROBES):
-                if is_write:
-                    self._flash.program(address, b"\xff")
-                    self._flash.sync()
-                else:
-                    self._flash.read(address, 1)
-        except OSError:
-            return False
-        return True
+    def _write_failure(self, error: OSError, address: int, change: Callable[[], None]) -> OSError:
+        """Likewise, by a write that changes nothing. Those are slow, so it tries only one other segment."""
+        probe = partial(self._flash.program, self._elsewhere(address, 0), b"\xff")
+        if _works(partial(self._durably, probe)) and not succeeds(partial(self._durably, change), 1):
+            return BadBlock(*error.args)
+        return error
+
+    def _elsewhere(self, address: int, step: int) -> int:
+        """In another segment, which differs with the step and from failure to failure."""
+        size = self.blocks_each * BLOCK_BYTES
+        return (address + (1 + _PROBE_STRIDE * (self.failures + step) % (SEGMENTS - 1)) * size) % (
+            SEGMENTS * size
+        )
+
+    def _durably(self, change: Callable[[], None]) -> None:
+        change()
+        self._flash.sync()
 
     def salvage(self, address: int) -> "Chip":
         """A chip from which that one block can be read, as far as this one will give it."""

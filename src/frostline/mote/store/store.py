@@ -350,4 +350,4 @@ class Store:
 
     def drop_expired(self) -> None:
         for segment in self._expired():
-            self.readings.drop(segment)
+            self.readings.drop_expired(segment)

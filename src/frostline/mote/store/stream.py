@@ -436,3 +436,8 @@ class Stream:
             self._head, self._unsure_bytes = ROOM_END, 0
         self.segments.remove(segment)
         self._chip.release(segment.place)
+
+    def set_aside(self, segment: Segment) -> None:
+        """It is not erased, so a boot finds it again."""
+        self.segments.remove(segment)
+        self._chip.unread.append(segment.place)
