@@ -117,9 +117,9 @@ def worn(flash: MemoryFlash, config: MoteConfig) -> Snapshot:
     """The same records, but each stream is about to take a new segment, which it must erase first."""
     flash = MemoryFlash(flash.snapshot())
     store = Store(flash, room_of(config), print)
-    while store.registers._stream.room_for(200):
+    while not store.registers._stream.needs_segment(194):
         store.registers.put(registers.STATE, store.registers.get(registers.STATE))
-    while store.pages.room_for(300):
+    while not store.pages.needs_segment(294):
         store.pages.append(page_log.visit_record(HOUR_S), 0)
     lose(flash, store.chip.free, bytes(BLOCK_BYTES))
     return flash.snapshot()

@@ -118,6 +118,7 @@ def step(desk, number, owed):
     """One hour of a busy mote. `owed` is changed only when a write has returned."""
     desk.now_s += HOUR_S
     desk.add_page(number)
+    desk.store.note_fresh(800, desk.now_s)
     owed["pages"] = [*owed["pages"][-47:], number]
     for own in 3 * number, 3 * number + 1, 3 * number + 2:
         position = desk.add_reading(own)

@@ -54,7 +54,7 @@ class _Device:
         """Raise `OSError` if it must not be written."""
 
     def skip_bad_blocks(self) -> None:
-        """Find the blocks that cannot be read. The store goes on without them, and leaves them as they are."""
+        """Find the blocks that cannot be read. The store goes on without them, and leaves them alone."""
         blocks = self.size // BLOCK_BYTES
         self.bad_blocks = {block for block in range(blocks) if not self._can_read(block)}
         if not self.bad_blocks or has_store(image := self.contents()):
@@ -159,7 +159,6 @@ class MtdFlash(_Device):
         with self._doing("erase"):
             fcntl.ioctl(self._descriptor, _MEMERASE, struct.pack("II", block * BLOCK_BYTES, BLOCK_BYTES))
             self._verify(block * BLOCK_BYTES, ERASED * BLOCK_BYTES)
-        self._bad_blocks.discard(block)
 
     def sync(self) -> None:
         pass

@@ -152,10 +152,6 @@ class Source:
         entries = self._readings.stream.entries()
         return any(one.is_flagged and one.is_sure and _id_in(one.record) == reading for one in entries)
 
-    def expire_only_before(self, timestamp: int) -> None:
-        """For a host that has a second clock, by which no later reading is a window old."""
-        self._store.old_before_s = timestamp
-
     def tell_expired(self) -> None:
         """At the end of any call, which may have needed their room."""
         if self._store.has_expired and not self._has_told_expired:
