@@ -1,0 +1,45 @@
+"""Flashes of 0.4.0 that M30 left half moved or stuck, and its seals beside damage (M31)."""
+
+import json
+
+import pytest
+
+from frostline.formats.limits import HOUR_S
+from frostline.sim.flash import MemoryFlash, snapshot_of
+from tests.support.mote_host import MoteHost
+from tests.support.stored import address_of, held, overwrite, seal_all
+from tests.upgrade.seasons import unpack
+
+
+def boot(name, folder):
+    folder = unpack("0.4.0-full-flashes", folder)
+    facts = json.loads((folder / f"{name}.json").read_text())
+    flash = MemoryFlash(snapshot_of((folder / f"{name}.img").read_bytes()))
+    return MoteHost(flash, facts["clock_s"] + 60), facts["fates"]
+
+
+@pytest.mark.parametrize("name", ["half-moved", "stuck"])
+def test_it_opens_whole_and_logs_again(name, tmp_path):
+    host, fates = boot(name, tmp_path)
+    pending = {one for one, fate in fates.items() if fate == "pending"}
+    assert pending == {one for one, is_sealed in held(host).items() if not is_sealed}
+    for _ in range(200):
+        host.wait(HOUR_S / 40)
+        pending.add(host.offer())
+    expired = {one for one, fate in host.notices if fate == "expired"}
+    assert expired and held(host) == dict.fromkeys(pending - expired, False)
+    assert host.mote.source.pending_count == len(pending - expired)
+
+
+@pytest.mark.parametrize("hit", [1, 20])
+def test_a_zero_that_follows_damage_is_no_seal_and_other_seals_stay(hit, tmp_path):
+    host, fates = boot("young", tmp_path)
+    stream, readings = host.mote.state.store.readings.stream, list(fates)
+    assert held(host) == {one: fate == "sealed" for one, fate in fates.items()}
+    overwrite(host.flash, address_of(stream, list(stream.entries())[hit + 1].position) - 19, bytes(20))
+    host = host.reboot()
+    sealed = readings[: min(hit, 3)]
+    del readings[hit]
+    assert held(host) == {one: one in sealed for one in readings}
+    seal_all(host)
+    assert held(host.reboot()) == dict.fromkeys(readings, True)
