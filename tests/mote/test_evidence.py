@@ -32,7 +32,7 @@ def test_no_restart_puts_a_reading_in_the_future(host, down_s, loses_state):
 
 
 class Season:
-    """A lone mote with a true uptime, and little room. It is offered readings and pages faster than they fit."""
+    """A lone mote with a true uptime, and little room. It is offered more readings and pages than fit."""
 
     def __init__(self, rate, resumes):
         self.rate, self.resumes = rate, resumes
@@ -98,7 +98,9 @@ def has_room_for_a_page(host):
     return False
 
 
-@pytest.mark.parametrize("witnesses", ["clock", "drone", "count", "clock drone", "clock count", "outage", "outage drone"])
+@pytest.mark.parametrize(
+    "witnesses", ["clock", "drone", "count", "clock drone", "clock count", "outage", "outage drone"]
+)
 def test_it_takes_two_witnesses_to_erase_a_page(host, witnesses):
     fill_with_pages(host)
     host.tell_time(0)
@@ -122,7 +124,7 @@ def test_readings_that_two_visits_show_to_have_aged_in_an_outage_make_way(host):
 
 
 def store_hours(desk, hours, earns=True):
-    """The pages of so many hours' readings, as far as a round may store them. Return how many hours' are left."""
+    """The pages of so many hours' readings, as far as a round may store them. Return the rest."""
     for left in range(hours, 0, -1):
         if not desk.store.can_take_backlog(desk.now_s):
             return left

@@ -3,6 +3,7 @@
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
 from frostline.formats.reading import reading_id
 from frostline.mote.store.readings import reading_in
+from frostline.mote.store.store import NoRoom
 from frostline.sim.flash import MemoryFlash
 from tests.store.desk import Desk, reading
 
@@ -57,17 +58,28 @@ class Logger(Desk):
     def log(self, seals=False):
         self.now_s, self.taken = self.now_s + 600, self.taken + 1
         raw = reading(self.taken, self.payload_bytes)
-        position = self.store.add_reading(raw, self.now_s)
+        try:
+            position = self.store.add_reading(raw, self.now_s)
+        except NoRoom:
+            chip = self.store.chip
+            assert self.store.has_expired and (chip.worn or chip.unread), (
+                "it was refused, and not for a bad block"
+            )
+            self.take_expired()
+            position = self.store.add_reading(raw, self.now_s)
         if seals:
             self.sealed.add(reading_id(raw))
             assert self.store.readings.seal(position)
         else:
             self.pending[reading_id(raw)] = self.now_s
+        self.take_expired()
+        return position
+
+    def take_expired(self):
         for one in self.store.expired_readings():
             assert self.pending.pop(id_of(one), 0) < self.now_s - 2 * HOUR_S, "it expired within its window"
             self.expired += 1
         self.store.drop_expired()
-        return position
 
     def log_segments(self, count):
         stream = self.store.readings.stream

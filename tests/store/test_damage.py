@@ -32,7 +32,11 @@ def in_use(flash_bytes):
     while len(store.chip.free) > 6:
         store.roster.open_block(0)
     each, stream = store.chip.blocks_each, store.readings.stream
-    unused = {each * store.chip.free[0], each * store.chip.free[-1], address_of(stream, stream.end) // BLOCK_BYTES + 1}
+    unused = {
+        each * store.chip.free[0],
+        each * store.chip.free[-1],
+        address_of(stream, stream.end) // BLOCK_BYTES + 1,
+    }
     return logger, sorted({*used, *unused})
 
 
@@ -42,12 +46,17 @@ def damage(logger, fault, address, size):
     hit = {
         id_of(one)
         for one in stream.entries()
-        if one.record and -len(one.record) - OVERHEAD_BYTES < address_of(stream, one.position) - address < size - 1
+        if one.record
+        and -len(one.record) - OVERHEAD_BYTES < address_of(stream, one.position) - address < size - 1
     }
     if fault in ("unreadable", "unwritable"):
         setattr(logger.flash, fault, bad)
     else:
-        fills = {"zeroed": bytes(size), "erased": b"\xff" * size, "garbled": random.Random(address).randbytes(size)}
+        fills = {
+            "zeroed": bytes(size),
+            "erased": b"\xff" * size,
+            "garbled": random.Random(address).randbytes(size),
+        }
         logger.flash.overwrite(address, fills[fault])
     return set() if fault == "unwritable" else hit
 

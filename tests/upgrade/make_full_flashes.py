@@ -20,7 +20,9 @@ from tests.support.stored import seal_all
 
 class Season:
     def __init__(self, like=None):
-        self.host = MoteHost(MemoryFlash(like.host.flash.snapshot()), like.host.clock_s) if like else MoteHost()
+        self.host = (
+            MoteHost(MemoryFlash(like.host.flash.snapshot()), like.host.clock_s) if like else MoteHost()
+        )
         self.fates = dict(like.fates) if like else {}
 
     def offer(self):

@@ -6,6 +6,7 @@ import pytest
 
 from frostline.formats.limits import HOUR_S
 from frostline.sim.flash import MemoryFlash, snapshot_of
+from tests.store.chips import id_of
 from tests.support.mote_host import MoteHost
 from tests.support.stored import address_of, held, overwrite, seal_all
 from tests.upgrade.seasons import unpack
@@ -22,7 +23,7 @@ def boot(name, folder):
 def test_it_opens_whole_and_logs_again(name, tmp_path):
     host, fates = boot(name, tmp_path)
     pending = {one for one, fate in fates.items() if fate == "pending"}
-    assert pending == {one for one, is_sealed in held(host).items() if not is_sealed}
+    assert pending == {id_of(one) for one in host.mote.state.store.readings.pending()}
     for _ in range(200):
         host.wait(HOUR_S / 40)
         pending.add(host.offer())

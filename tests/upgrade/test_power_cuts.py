@@ -42,11 +42,14 @@ class Power:
 class Nor(ImageFlash):
     """As an MTD device: each write lands at once, and one that is cut short leaves any of its bits."""
 
-    path, size = Path("/dev/mtd0"), FLASH_BYTES
+    path, size, bad_blocks = Path("/dev/mtd0"), FLASH_BYTES, ()
 
     def __init__(self, image: bytes, power: Power) -> None:
         super().__init__(image)
         self._power, self._rng = power, random.Random(power.writes)
+
+    def contents(self) -> bytes:
+        return bytes(self.image)
 
     def beyond(self) -> bytes:
         return b""

@@ -216,8 +216,8 @@ class Daemon:
     def _tend(self) -> None:
         self._host.later(_TEND_EVERY_REAL_S, self._tend)
         mote = self._mote
-        if mote.state.store.chip.is_damaged and self._flash.is_whole_again():
-            _log.warning("all of the flash can be read again, so the daemon starts anew")
+        if self._flash.is_whole_again():
+            _log.warning("all of the flash works again, so the daemon starts anew")
             os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
         # The clock was set back, and the mote's deadline would otherwise be that much later.
         if (clock_s := self._clock.now_s()) < mote.clock.hardware_s - 1:

@@ -43,8 +43,9 @@ class _Device:
         self.size = size  # that the mote uses
         self._device_bytes = size
         self.last_error = ""  # since the daemon started
-        self.bad_blocks: set[int] = set()  # that could not be read at the start
+        self.bad_blocks: frozenset[int] = frozenset()  # that could not be read at the start
         self._descriptor = descriptor
+        self._is_read_only = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY
         self._complained_s = -inf
 
     def close(self) -> None:
@@ -56,7 +57,7 @@ class _Device:
     def skip_bad_blocks(self) -> None:
         """Find the blocks that cannot be read. The store goes on without them, and leaves them alone."""
         blocks = self.size // BLOCK_BYTES
-        self.bad_blocks = {block for block in range(blocks) if not self._can_read(block)}
+        self.bad_blocks = frozenset(block for block in range(blocks) if not self._can_read(block))
         if not self.bad_blocks or has_store(image := self.contents()):
             return
         if not has_ring(image):
@@ -86,7 +87,9 @@ class _Device:
         return b""
 
     def is_whole_again(self) -> bool:
-        """Whether it had bad blocks, and a boot would now find none."""
+        """Whether it was read-only or had bad blocks, and a boot would now find it otherwise."""
+        if self._is_read_only:
+            return succeeds(lambda: os.close(os.open(self.path, os.O_RDWR)), tries=1)
         return bool(self.bad_blocks) and all(map(self._can_read, self.bad_blocks))
 
     def _can_read(self, block: int) -> bool:
@@ -99,6 +102,8 @@ class _Device:
             return data
 
     def _write(self, offset: int, data: bytes) -> None:
+        if self._is_read_only:
+            raise OSError(errno.EROFS, os.strerror(errno.EROFS))
         while data:
             written = os.pwrite(self._descriptor, data, offset)
             if not written:
@@ -115,7 +120,8 @@ class _Device:
             if time.monotonic() >= self._complained_s + _COMPLAIN_EVERY_S:
                 self._complained_s = time.monotonic()
                 _log.error(
-                    "the flash is failing: %s. While no part of it works, this mote refuses readings and does not vote",
+                    "the flash is failing: %s. While all of it does,"
+                    " this mote refuses readings and does not vote",
                     self.last_error,
                 )
             raise
@@ -281,7 +287,13 @@ def open_flash(path: Path, size: int = FLASH_BYTES) -> DeviceFlash:
     """It is this process's alone until it is closed. A file that does not exist is made, and is blank."""
     # A mistyped device must not become a file in memory, which the next boot would find gone.
     flags = os.O_RDWR if path.resolve().is_relative_to("/dev") else os.O_RDWR | os.O_CREAT
-    descriptor = open_locked(path, flags, "another daemon, and two would ruin it; stop that one first")
+    if_taken = "another daemon, and two would ruin it; stop that one first"
+    try:
+        descriptor = open_locked(path, flags, if_taken)
+    except OSError as error:  # a failing card is made read-only, and its mote can still answer the drone
+        if error.errno != errno.EROFS or not path.exists():
+            raise
+        descriptor = open_locked(path, os.O_RDONLY, if_taken)
     try:
         mode = os.fstat(descriptor).st_mode
         if not stat.S_ISCHR(mode) and not stat.S_ISREG(mode):

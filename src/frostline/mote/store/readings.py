@@ -211,10 +211,9 @@ class Readings:
     def drop_sealed(self, segment: Segment, now_s: int) -> bool:
         """Move its pending readings, and drop it. Return False if they cannot be read, or have no room."""
         try:
-            fits = self.stream.fits(self._unmoved(segment))
+            if not (self.stream.fits(self._unmoved(segment)) or self._chip.free or self._undo_move(segment)):
+                return False
         except BadBlock:
-            return False
-        if not (fits or self._chip.free or self._undo_move(segment)):
             return False
         for one in self._unmoved(segment):
             self._moves[segment.number] = self._moves.get(segment.number, self.stream.end)
@@ -246,7 +245,7 @@ class Readings:
         if copies != sum(1 for one in self.stream.entries(start, is_strict=True) if one.record):
             return False
         self.drop(newest)
-        return True
+        return bool(self._chip.free)
 
     def unsealed_of(self, segment: Segment) -> Iterator[Entry]:
         """The readings that expire with it."""

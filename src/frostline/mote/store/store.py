@@ -25,7 +25,7 @@ if TYPE_CHECKING:
     from frostline.mote.ports import Flash
 
 REGISTERS, _PAGES, _READINGS, _ROSTER, _COPIES = range(5)
-_MARKS = ">QQQIQ"
+_MARKS = ">QQQIQB"
 _MARKS_BYTES_MIN = 28  # as in format 8. The places that are worn follow them
 PAGES_STREAM = _PAGES  # for those who read a flash from outside
 _SLACK_SEGMENTS = SEGMENTS // 8  # that a source keeps for fresh pages, since all send their backlogs at once
@@ -89,8 +89,9 @@ class Store:
         own = streams[_READINGS]
         if chip.unread:  # they may be its newest, and be read again one day
             own.skip(len(chip.unread) * chip.blocks_each * (own.has_lost_newest or not own.segments))
-        settled, expired, fetched, note, self._last_reading = self._recall_marks()
-        chip.is_damaged |= self._last_reading >= max(settled, 1) and not own.entry_at(self._last_reading)
+        settled, expired, fetched, note, self._last_reading, self._own_segments = self._recall_marks()
+        chip.is_damaged |= len(own.segments) < self._own_segments
+        chip.is_damaged |= self._lacks_last_reading(own, settled)
         self.readings = Readings(chip, own, self.registers, settled, expired, fetched)
         visits = b"" if self.registers.is_damaged else self.registers.get(registers.VISITS)
         self.ages = Ages(room, self.pages, own, self.copies, note, visits)
@@ -101,11 +102,15 @@ class Store:
         self._peers_excess = 0, 0, 0, 0  # and the pages' end, their note and the time, when it was told
         self.has_data = any(stream.segments for stream in streams[_PAGES:])
 
+    def _lacks_last_reading(self, own: Stream, settled: int) -> bool:
+        is_owed = self._own_segments > 0 and self._last_reading >= max(settled, 1)
+        return is_owed and not own.entry_at(self._last_reading)
+
     def _recall_marks(self) -> tuple[int, ...]:
         """Marks that may be of another history than the readings would hide pending ones."""
         marks, size, chip = self.registers.get(registers.MARKS), calcsize(_MARKS), self.chip
         if len(marks) < _MARKS_BYTES_MIN or self.registers.is_damaged:
-            return 0, 0, 0, self.pages.segments[-1].note if self.pages.segments else 0, 0
+            return 0, 0, 0, self.pages.segments[-1].note if self.pages.segments else 0, 0, 0
         chip.worn = [place for place in chip.free if place in list(marks[size:])]
         chip.free = [place for place in chip.free if place not in chip.worn]
         return unpack(_MARKS, (marks + bytes(size))[:size])
@@ -117,15 +122,18 @@ class Store:
 
     def save_marks(self) -> None:
         readings = self.readings
-        marks = readings.settled, readings.expired, readings.fetched, self.pages.note, self._last_reading
-        self.registers.update(registers.MARKS, pack(_MARKS, *marks) + bytes(self.chip.worn))
+        marks = readings.settled, readings.expired, readings.fetched, self.pages.note
+        packed = pack(_MARKS, *(marks + (self._last_reading, self._own_segments)))
+        self.registers.update(registers.MARKS, packed + bytes(self.chip.worn))
         self.registers.update(registers.VISITS, self.ages.pack())
 
     def tidy(self, now_s: int) -> None:
-        """Now and then. A boot can tell damage to the newest reading from a torn write, once this has run."""
+        """Now and then. A boot can then tell the loss of readings from a torn write, and from an erasure."""
         self.ages.advance(now_s)
         self._finish_moves(now_s)
         self._last_reading = self._newest_reading
+        if not (self.has_expired or self.readings.half_moved()):
+            self._own_segments = len(self.readings.stream.segments)
         self.save_marks()
 
     def note_visit(self, earliest_s: int, latest_s: int, hardware_s: int, now_s: int) -> None:
@@ -297,9 +305,14 @@ class Store:
             return True
         return not old and self._drop_sealed(self._live(self.readings.stream.segments[:-1]), now_s)
 
+    def _allow_erasure(self) -> None:
+        if self._own_segments:
+            self._own_segments = 0
+            self.save_marks()
+
     def _expire(self, segment: Segment) -> None:
         """Its readings stay pending unless the flash takes this."""
-        readings, before = self.readings, self.readings.expired
+        readings, before, self._own_segments = self.readings, self.readings.expired, 0
         readings.expired = readings.stream.start_of(segment) + readings.stream.segment_bytes
         try:
             self.save_marks()
@@ -330,8 +343,10 @@ class Store:
     def _drop_sealed(self, segments: list[Segment], now_s: int) -> bool:
         readings = self.readings
         for segment in segments:
-            if readings.has_sealed(segment) and readings.drop_sealed(segment, now_s):
-                return True
+            if readings.has_sealed(segment):
+                self._allow_erasure()
+                if readings.drop_sealed(segment, now_s):
+                    return True
         return False
 
     def _expired(self) -> list[Segment]:

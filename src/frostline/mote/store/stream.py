@@ -248,8 +248,9 @@ class Stream:
             offset = max(start - block * BLOCK_BYTES, ROOM_START)
             try:
                 header = self._header_of(block)
-                self._chip.is_damaged |= not header
-                if not header or block != previous + 1 or link not in (b"", header.link):
+                is_broken = not header or (block == previous + 1 and link not in (b"", header.link))
+                self._chip.is_damaged |= is_broken
+                if is_broken or block != previous + 1:
                     before = LOSS
                 elif link:  # so whatever cannot be read at the end of the block before was never an entry
                     before = after_last
