@@ -1,12 +1,9 @@
 """Open bugs of the mote and its daemon."""
 
-from frostline.formats.frames import RoundName
 from frostline.formats.survey import HOUR_S
-from tests.mote.test_aged_store import fill
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import fail
-from tests.support.stored import MANY_BATCHES, pages_on, store_page
 
 
 @known_bug("M15")
@@ -17,17 +14,6 @@ def test_a_fast_clock_expires_no_reading_within_its_window(host: MoteHost) -> No
     host.wait(1.7 * 30 * HOUR_S)
     with promised():
         assert not host.expired_for_room()
-
-
-@known_bug("M15")
-def test_nor_does_it_erase_a_page_of_the_window_from_a_flash_that_failed_rounds_have_filled(host) -> None:
-    fill(host)
-    pages = pages_on(host.mote)
-    host.wait(1.7 * 30 * HOUR_S)
-    for tick in range(1_000, 1_020):
-        store_page(host.mote, RoundName(tick, 0), MANY_BATCHES)
-    with promised():
-        assert pages <= pages_on(host.mote)
 
 
 @known_bug("A15")

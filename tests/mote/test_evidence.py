@@ -113,6 +113,14 @@ def test_it_takes_two_witnesses_to_erase_a_page(host, witnesses):
     assert has_room_for_a_page(host) == (len(witnesses.split()) == 2)
 
 
+def test_a_fast_clock_erases_no_page_of_the_window_from_a_flash_that_failed_rounds_have_filled(host):
+    fill_with_pages(host)
+    pages = pages_on(host.mote)
+    host.wait(1.7 * 30 * HOUR_S)
+    assert not any(has_room_for_a_page(host) for _ in range(20))
+    assert pages <= pages_on(host.mote)
+
+
 def test_readings_that_two_visits_show_to_have_aged_in_an_outage_make_way(host):
     first = host.offer_a_segment()
     host.tell_time(0)

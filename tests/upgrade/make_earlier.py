@@ -8,6 +8,7 @@ It imports that release's own product and desk. `make upgrade-fixtures` runs it 
 import json
 import random
 import shutil
+import subprocess
 import sys
 import tarfile
 from contextlib import suppress
@@ -155,6 +156,10 @@ def live(folder):
             mesh.submit(mote, payload_of(next(numbers)))
     finally:
         mesh.down()
+
+
+def full_flashes(folder):
+    subprocess.run([sys.executable, Path(__file__).with_name("make_full_flashes.py"), folder], check=True)
 
 
 def _without_owner(member):

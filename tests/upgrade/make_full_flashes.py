@@ -1,16 +1,15 @@
 """Keep flashes that release 0.4.0 leaves when it is killed as it makes room. They are those of earlier/.
 
-    cd RELEASE && PYTHONPATH=$PWD/src:$PWD python THIS_FILE OUT.tar.xz
+    cd RELEASE && PYTHONPATH=$PWD/src:$PWD python THIS_FILE FOLDER
 
-It imports that release's own mote and host. Each flash comes with its clock, and what its sensor was told.
+make_earlier.py runs it. It imports that release's own mote and host. Each flash has its clock and its fates.
 """
 
-import io
 import json
 import random
 import sys
-import tarfile
 from contextlib import suppress
+from pathlib import Path
 
 from frostline.mote.ports import Refused
 from frostline.sim.flash import MemoryFlash, PowerCut
@@ -37,40 +36,36 @@ class Season:
         self.host = self.host.reboot()
 
     def keep(self, name, out):
-        facts = json.dumps({"clock_s": self.host.clock_s, "fates": self.fates}).encode()
-        for suffix, data in ("img", self.host.flash.read(0, self.host.config.flash_bytes)), ("json", facts):
-            member = tarfile.TarInfo(f"{name}.{suffix}")
-            member.size = len(data)
-            out.addfile(member, io.BytesIO(data))
+        (out / f"{name}.json").write_text(json.dumps({"clock_s": self.host.clock_s, "fates": self.fates}))
+        (out / f"{name}.img").write_bytes(self.host.flash.read(0, self.host.config.flash_bytes))
 
 
-def main(path):
-    with tarfile.open(path, "w:xz") as out:
-        full = Season()
-        for number in range(40):
+def main(out):
+    full = Season()
+    for number in range(40):
+        full.offer()
+        if number == 2:
+            seal_all(full.host)
+    full.keep("young", out)
+    store = full.host.mote.state.store
+    while len(store.chip.free) > 1 or not store.readings.stream.needs_segment(40):
+        try:
             full.offer()
-            if number == 2:
-                seal_all(full.host)
-        full.keep("young", out)
-        store = full.host.mote.state.store
-        while len(store.chip.free) > 1 or not store.readings.stream.needs_segment(40):
-            try:
-                full.offer()
-            except Refused:
-                full.host.wait(52 * 3600)
-        season = Season(full)
-        season.cut(40)
-        season.keep("half-moved", out)
-        with suppress(Refused):
-            for _ in range(200):
-                season.offer()
-            raise AssertionError("it is not stuck")
-        season.host.wait(52 * 3600)
-        with suppress(Refused):
+        except Refused:
+            full.host.wait(52 * 3600)
+    season = Season(full)
+    season.cut(40)
+    season.keep("half-moved", out)
+    with suppress(Refused):
+        for _ in range(200):
             season.offer()
-            raise AssertionError("it is not stuck for good")
-        season.keep("stuck", out)
+        raise AssertionError("it is not stuck")
+    season.host.wait(52 * 3600)
+    with suppress(Refused):
+        season.offer()
+        raise AssertionError("it is not stuck for good")
+    season.keep("stuck", out)
 
 
 if __name__ == "__main__":
-    main(sys.argv[1])
+    main(Path(sys.argv[1]))

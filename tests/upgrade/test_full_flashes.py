@@ -5,8 +5,8 @@ import json
 import pytest
 
 from frostline.formats.limits import HOUR_S
+from frostline.mote.ports import Refused
 from frostline.sim.flash import MemoryFlash, snapshot_of
-from tests.store.chips import id_of
 from tests.support.mote_host import MoteHost
 from tests.support.stored import address_of, held, overwrite, seal_all
 from tests.upgrade.seasons import unpack
@@ -23,7 +23,10 @@ def boot(name, folder):
 def test_it_opens_whole_and_logs_again(name, tmp_path):
     host, fates = boot(name, tmp_path)
     pending = {one for one, fate in fates.items() if fate == "pending"}
-    assert pending == {id_of(one) for one in host.mote.state.store.readings.pending()}
+    assert pending == {one for one, is_sealed in held(host).items() if not is_sealed}
+    if name == "stuck":  # it has no free segment, and its sensor hears of an expiry before the erasure
+        with pytest.raises(Refused):
+            host.offer()
     for _ in range(200):
         host.wait(HOUR_S / 40)
         pending.add(host.offer())

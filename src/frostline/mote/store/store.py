@@ -286,21 +286,21 @@ class Store:
             self.registers.tidy()
             self._finish_moves(now_s)
         if not (self.chip.free or self.has_expired):
-            self._reclaim(now_s)
+            self._reclaim(now_s, may_expire=stream is self.readings.stream)
         while stream.needs_segment(record_bytes):
             if self.chip.free and len(self.chip.free) + len(self._expired()) >= _FREE_MIN:
                 return
             if not self._reclaim(now_s):
                 raise NoRoom
 
-    def _reclaim(self, now_s: int) -> bool:
+    def _reclaim(self, now_s: int, may_expire: bool = True) -> bool:
         """Give up the first thing in the order that can go. Return False if there is none."""
         if self._drop_fetched(now_s) or self._drop_codewords(now_s, 0):
             return True
         old = self._live(self.ages.old(self.readings.stream))
         if self._drop_sealed(old, now_s):
             return True
-        if old and not self.has_expired:
+        if old and may_expire and not self.has_expired:
             self._expire(old[0])
             return True
         return not old and self._drop_sealed(self._live(self.readings.stream.segments[:-1]), now_s)

@@ -35,6 +35,19 @@ _LAST_FORMAT_OF_ZEROS = 8  # in which those were a flag
 _WRITES_MAX = 3  # of one record, each at a new place, while it does not read back
 
 
+def _before(chip: Chip, address: int, offset: int) -> bytes:
+    """As much of that block as the entry before that offset can take."""
+    size = min(offset, ENTRY_BYTES_MAX)
+    return chip.read(address + offset - size, size)
+
+
+def _ends_as_a_failed_write(data: bytes) -> bool:
+    """With a gap of just the right size, or struck out from its blank flag on."""
+    if data.endswith(_STRUCK):
+        return data.rstrip(b"\0").endswith(b"\xff")
+    return data.endswith(_GAP) and not data.endswith(b"\xff" + _GAP)
+
+
 class Entry:
     """One that has been read. The last of every series has no record, and stands for the stream's end."""
 
@@ -222,11 +235,10 @@ class Stream:
             return False
         if follows_entry or (offset == ROOM_START and chip.has_first_header(address)):
             return True
-        size = min(offset, ENTRY_BYTES_MAX)
-        before = chip.read(address + offset - size, size)
+        before = _before(chip, address, offset)
         if before.endswith(_GAP) or (is_set and before.endswith(_STRUCK)):  # which cannot have made it
             return True
-        for back in range(OVERHEAD_BYTES + 1, size + 1):
+        for back in range(OVERHEAD_BYTES + 1, len(before) + 1):
             if entry.is_cleared(before[1 - back] ^ (back - OVERHEAD_BYTES)):  # its length, to a bit
                 data, seed = before[-back:], self._seed_of(position - back)
                 if len(entry.unpack(data, seed) or entry.mend(data, seed) or b"") == back - OVERHEAD_BYTES:
@@ -316,8 +328,7 @@ class Stream:
                 one = self._search(chip, block, offset, offset + head[1] + OVERHEAD_BYTES, written)
                 if not one:
                     return
-                gap = chip.read(address + one.position - base - _GAP_BYTES, _GAP_BYTES)
-                chip.is_damaged |= gap not in (_GAP, _STRUCK)  # so it was no write that failed
+                chip.is_damaged |= not _ends_as_a_failed_write(_before(chip, address, one.position - base))
             offset, follows_entry = one.position - base + len(one.record) + OVERHEAD_BYTES, True
             yield one
 

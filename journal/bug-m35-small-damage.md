@@ -1,0 +1,16 @@
+# Small damage cost much more than it hit
+
+**Who found it.** Independent tests of the store and of the project's suspects, on real daemons.
+
+**How it showed.** One worn block ended a mote. One unreadable byte hid 38 readings. Two lost blocks of a large flash took 1,308. An unused bad block stopped an upgrade.
+
+**The cause.** The store could not tell a bad block from a failing chip, so it tried the same place for ever, or gave up the block. A file's flash wrote a failed block again at each sync. A boot looked at four blocks of a segment. The daemon wrote nothing while any used block was unreadable.
+
+**The fix.** A call that fails while another segment works, and then fails again, raises `BadBlock`. Writers pass over that block, and a worn segment is set aside and tried each hour. Readers take what they can of it, in pieces of 64 bytes.
+A segment that cannot be read is never erased, and nothing settles past it, so its readings come back if it does. The daemon therefore logs on. A boot that misses the end of a stream looks at every block.
+An upgrade goes on without up to eight bad blocks, and puts nothing in them. The marks count the readings' segments, so the loss of a whole one is told to the drone.
+
+**The test.** `tests/store/test_damage.py`, `tests/device/test_failing_flash.py` and `tests/device/test_worn_flash.py`.
+
+**What it costs.** A bad block can take a 64th of the room. If it is the last free segment of a full flash, one reading is refused. What an upgrade could not read stays lost, even if it can be read later.
+A block that takes no writes still stops an upgrade or a first start, which says so and loses nothing.

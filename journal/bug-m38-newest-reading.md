@@ -1,0 +1,15 @@
+# Damage to the newest pending reading passed for a torn write
+
+**Who found it.** An independent test of the drone, on real daemons.
+
+**How it showed.** Two flipped bits took the last reading of a boot. No damage was told, and the archive said that it had all.
+
+**The cause.** An unreadable entry with a blank flag was always taken for a torn write.
+
+**The fix.** A running mote knows its last entry, and tells when that is gone. Each heartbeat saves the newest reading's position, for the next boot. Unreadable bytes that the next entry follows with no gap are damage too.
+
+**The test.** `test_damage_to_the_newest_reading_…` in `tests/store/test_damage.py`.
+
+**What is left.** A reading of the last two minutes before a power cut, damaged before the next boot, is just what a torn write leaves.
+
+**What it costs.** One small record at each heartbeat after a reading.

@@ -1,0 +1,82 @@
+"""A daemon whose file has a bad spot, or is read-only (M35, M43)."""
+
+import errno
+import os
+from contextlib import closing
+
+import pytest
+
+from frostline.device.first_image import prepare_flash
+from frostline.device.flash import open_flash
+from frostline.device.settings_file import read_settings
+from frostline.formats.limits import BLOCK_BYTES
+from frostline.formats.reading import reading_id
+from frostline.upgrade.former_mote import PENDING, FormerMote
+from tests.support.mote_host import MoteHost, pull
+from tests.support.stored import held
+from tests.upgrade.test_power_cuts import mote_of
+
+
+def fail_at(patch, call, address):
+    real = getattr(os, call)
+
+    def failing(descriptor, what, offset):
+        if 0 <= address - offset < (what if call == "pread" else len(what)):
+            raise OSError(errno.EIO, "Input/output error")
+        return real(descriptor, what, offset)
+
+    patch.setattr(os, call, failing)
+
+
+def for_the_drone(board):
+    return {reading_id(own.raw) for own in pull(board.mote, board.mote.config, board._clock_s).readings}
+
+
+@pytest.mark.parametrize("block", range(7))
+def test_it_logs_and_seals_past_a_block_that_takes_no_writes(board, monkeypatch, block):
+    readings = [board.offer() for _ in range(10)]
+    fail_at(monkeypatch, "pwrite", block * BLOCK_BYTES)
+    for _ in range(2):
+        readings += [board.offer() for _ in range(150)]
+        board.seal()
+        board.restart()
+    assert for_the_drone(board) == set(readings) and not board.mote.source.pending_count
+
+
+def test_an_unreadable_byte_hides_two_readings_at_most(board, monkeypatch):
+    readings = {board.offer() for _ in range(40)}
+    fail_at(
+        monkeypatch, "pread", board.mote.state.store.readings.stream.segments[0].place * BLOCK_BYTES + 400
+    )
+    for _ in range(2):
+        readings.add(board.offer())
+        assert 1 <= len(readings - for_the_drone(board)) <= 2
+        board.restart()
+
+
+@pytest.mark.parametrize("block", [0, 1, 2, 40])
+def test_an_unreadable_byte_stops_no_upgrade(tmp_path, monkeypatch, block):
+    folder = mote_of("0.3.0-coded", 3, tmp_path)
+    config, former = read_settings(folder.settings).config, FormerMote(folder.flash.read_bytes())
+    pending = {reading_id(one.raw) for one in former.readings.values() if one.fate == PENDING}
+    fail_at(monkeypatch, "pread", block * BLOCK_BYTES + 20)
+    with closing(open_flash(folder.flash)) as flash:
+        flash.skip_bad_blocks()
+        prepare_flash(flash, config, folder.first_image)
+        host = MoteHost(flash, 100_000, config)
+        assert pending and pending | {host.offer() for _ in range(100)} <= held(host).keys()
+
+
+def test_on_a_read_only_disk_it_answers_the_drone_and_sees_when_that_ends(board, monkeypatch):
+    def refusing(path, flags, *more, real=os.open):
+        if flags & os.O_ACCMODE != os.O_RDONLY:
+            raise OSError(errno.EROFS, "Read-only file system")
+        return real(path, flags, *more)
+
+    reading = board.offer()
+    with monkeypatch.context() as read_only:
+        read_only.setattr(os, "open", refusing)
+        board.restart()
+        assert "Read-only" in board.submit()["refused"] and for_the_drone(board) == {reading}
+        assert not board.daemon._flash.is_whole_again()
+    assert board.daemon._flash.is_whole_again()
