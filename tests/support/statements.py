@@ -138,11 +138,8 @@ class Field(Desk):
                 rows,
             )
         for mote, account in accounts.items():
-            assert sum(one.readings for one in account.holes) <= sum(
-                self.taken_s[one][0] == mote for one in lacking
-            )
-            assert sum(one.readings for one in account.refusals) <= sum(
-                one == mote for one, _ in self.refused_s
-            )
+            holes, refused = (sum(one.readings for one in some) for some in (account.holes, account.refusals))
+            assert holes <= sum(self.taken_s[one][0] == mote for one in lacking), (mote, self.now_s, account)
+            assert refused <= sum(one == mote for one, _ in self.refused_s), (mote, self.now_s, account)
         self.home, self.fetched_s = home, due_at * HOUR_S - self.settings.window_s
         return as_of_s

@@ -102,7 +102,7 @@ class ClockHistory:
 
     def after(self, check: ClockCheck, sortie: int, flight_s: int, in_the_air: InTheAir) -> "ClockHistory":
         """With the votes that a trusted clock has had so far."""
-        if not self.unproved and len(check.agreeing) == len(check.leads_s):
+        if not check.leads_s or (not self.unproved and len(check.agreeing) == len(check.leads_s)):
             return self
         keeping = defaultdict[int, list[int]](list)  # by clock that is unproved or unknown
         for mote, (set_s, by) in check.last_set.items():
@@ -110,11 +110,13 @@ class ClockHistory:
                 keeping[-1 - set_s // _SORTIE_S].append(mote)
             elif by in self.unproved:
                 keeping[self.unproved[by].clock].append(mote)
-        found = (_dispute(check, sortie, keeping[clock]) for clock in sorted(keeping))
-        disputes = (*self.disputes, *filter(None, found))
-        upheld = {clock: len(check.agreeing.intersection(keeping[clock])) for clock in keeping if clock >= 0}
-        if not check.has_overruled and 2 * sum(upheld.values()) <= len(check.agreeing):
+        found = {clock: _dispute(check, sortie, keeping[clock]) for clock in sorted(keeping)}
+        disputes = (*self.disputes, *filter(None, found.values()))
+        swayed = {mote for clock, motes in keeping.items() if clock >= 0 or found[clock] for mote in motes}
+        agreeing, free = len(check.agreeing - swayed), len(check.leads_s) - len(swayed)
+        if 2 * agreeing > free and agreeing >= min(_WITNESSES, len(check.leads_s)):
             return ClockHistory(self.unproved, disputes)
+        upheld = {clock: len(check.agreeing.intersection(keeping[clock])) for clock in keeping if clock >= 0}
         same = {clock for clock, count in upheld.items() if 2 * count > len(keeping[clock])}
         same -= self.findings(in_the_air).keys()  # which stay wrong
         clock = min([sortie, *same])
@@ -122,7 +124,8 @@ class ClockHistory:
             at_s: one._replace(clock=clock) if one.clock in same else one
             for at_s, one in self.unproved.items()
         }
-        unproved[sortie] = Unproved(flight_s, clock, check.median_lead_s if check.has_overruled else None)
+        out_s = [lead_s for mote, lead_s in check.leads_s.items() if mote not in check.agreeing]
+        unproved[sortie] = Unproved(flight_s, clock, median_low(out_s) if check.has_overruled else None)
         return ClockHistory(unproved, disputes)
 
     def findings(self, in_the_air: InTheAir) -> dict[int, Finding]:
@@ -135,13 +138,23 @@ class ClockHistory:
                 against[self.unproved[sortie].clock].append(one)
         judged: dict[int, Finding | None] = {}
 
+        def clock_of(dispute: Dispute) -> int | None:
+            return self.unproved[dispute.sortie].clock if dispute.sortie in self.unproved else None
+
+        def has_answered(clock: int, dispute: Dispute) -> bool:
+            """Whether it has since disputed the other in its turn."""
+            answers = against.get(clock_of(dispute) or 0, ())
+            return any(
+                clock_of(one) == clock and one.sortie > dispute.sortie - dispute.lead_s for one in answers
+            )
+
         def judge(clock: int, waiting: frozenset[int]) -> Finding | None:
             """The clocks that are `waiting` for this one's verdict cannot speak against it."""
             if clock not in judged:
                 heard = []
                 for one in against.get(clock, ()):
-                    witness = self.unproved[one.sortie].clock if one.sortie in self.unproved else None
-                    if witness not in waiting and witness != clock:
+                    witness = clock_of(one)
+                    if witness not in waiting and witness != clock and not has_answered(clock, one):
                         own = None if witness is None else judge(witness, waiting | {clock})
                         heard.append((one, own.lead_s if own else 0.0))
                 leads_s = [one.lead_s for one in self.unproved.values() if one.clock == clock and one.lead_s]

@@ -42,21 +42,40 @@ def refusals_of(
     told = list(starmap(Refusal, spells))
     # After a merge, a report that has no date may be out of its order.
     counted = list(_counted([row for row in reports if row.is_dated or not told], jumps))
-    left, free, named = {one: one.readings for one in told}, {one: one.readings for one in told}, []
-    for one, leads_s in sorted(counted, key=lambda pair: bool(pair[1])):
-        own = [spell for lead_s in (*leads_s, 0) for spell in told if one.meets(spell, lead_s)]
-        if leads_s or not own:
-            named.append(one)
-        owed = one.readings
-        for spell in *own, *(told if leads_s else ()):
-            taken = min(owed, free[spell])
-            owed, free[spell] = owed - taken, free[spell] - taken
-            left[spell] -= taken * bool(leads_s)
+    left = {one: one.readings for one in told}
+    near = {
+        one: [spell for lead_s in (*leads_s, 0) for spell in told if one.meets(spell, lead_s)]
+        for one, leads_s in counted
+    }
+    # A spell that a wrong clock has timed may lie among those of any other count.
+    may_have_strays = any(leads_s for _, leads_s in counted)
+    sound = {
+        one
+        for one, leads_s in counted
+        if not leads_s
+        and near[one]
+        and not (may_have_strays and sum(map(left.__getitem__, near[one])) > one.readings)
+    }
+    loose = [spell for spell in told if not any(spell in near[one] for one in sound)]
+    owed = {one: one.readings for one, _ in counted if one not in sound}
+    named = list(owed)
+    for one, spells_of_it in (
+        *((one, near[one]) for one in owed),
+        *((one, loose) for one, leads_s in counted if leads_s),
+    ):
+        for spell in filter(loose.__contains__, spells_of_it):
+            taken = min(owed[one], left[spell])
+            owed[one], left[spell] = owed[one] - taken, left[spell] - taken
     for spell in filter(left.get, told):
         is_possible = any(map(spell.meets, unwatched)) or any(spell.meets(one) for one, _ in counted)
         span = spell[:2] if is_possible or not unwatched else (unwatched[0][0], unwatched[-1][1])
         named.append(Refusal(*span, left[spell]))
-    untold = [span for span in marked if not any(one.meets(span) for one in (*named, *told))]
+    known = [*((one, [0]) for one in (*named, *told)), *counted]
+    untold = [
+        span
+        for span in marked
+        if not any(one.meets(span, lead_s) for one, leads_s in known for lead_s in leads_s)
+    ]
     return sorted([*named, *(Refusal(*span, 1) for span in untold)])
 
 

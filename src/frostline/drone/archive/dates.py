@@ -15,6 +15,7 @@ from typing import NamedTuple
 from frostline.drone.clock_history import sortie_at
 from frostline.drone.coverage import Cover, date_of
 from frostline.drone.rosters import Rosters
+from frostline.drone.slow_clocks import SlowClocks
 
 DISPLACED = 2  # in the column `is_undated`. Such a row keeps its cover, and its reports their times
 
@@ -73,7 +74,13 @@ class Dates:
                 self.covers.append(Cover(at_s))
             else:
                 at_s, self.given_up_s = one.at_s, max(self.given_up_s, one.given_up_s)
-                since_s = rosters.slow_clocks.latest_s(one.since_s, date_of(at_s))
+                doubts = rosters.slow_clocks
+                if stored[flight].is_undated:  # the clocks that displaced it have dated nothing that it saw
+                    later_s = {date_of(other.began_s or 0) for other in stored[flight + 1 :]}
+                    doubts = SlowClocks(
+                        spells=tuple(spell for spell in doubts.spells if spell.from_s not in later_s)
+                    )
+                since_s = doubts.latest_s(one.since_s, date_of(at_s))
                 self.covers.append(Cover(at_s, since_s, one.in_round_s))
 
     def _was_never_trusted(self, flight: StoredFlight) -> bool:
