@@ -35,3 +35,28 @@ def test_a_script_gets_the_same_warnings(desk):
 def test_a_surveys_folder_stands_for_its_file(desk):
     flown = frostline("fly", desk.survey.parent, "--radio", "-", "--wait", 2, "--json")
     assert json.loads(flown.stdout)["flight"] == 1
+
+
+def test_a_key_is_not_called_in_use_before_any_mote_is_told(desk):
+    said = desk.fly("--trust-clock", "--retire", 5, "--new-key", route=range(4)).stdout
+    assert "is in use" not in said and "FLY AGAIN: the key is NOT changed yet" in said
+    said = desk.fly("--trust-clock").stdout
+    assert "key: number 1 is in use" in said and "NOT changed" not in said
+
+
+def test_a_mote_that_is_added_after_all_were_named_is_not_retired_unsaid(desk):
+    desk.fly("--trust-clock", "--new-key-for", "0-5")
+    desk.provision("--add", 1)
+    desk.start(6)
+    assert "with --reinstate 6 --roll-call" in desk.fly("--roll-call", route=range(6)).stdout
+    facts = desk.facts("--reinstate", 6, "--roll-call")
+    assert facts["roster"]["motes"] == 7 and not facts["unnamed"]
+
+
+def test_a_flight_that_sees_nothing_seal_says_so(desk):
+    desk.kill(3, 4, 5)
+    desk.awake()[1].offer()
+    desk.wait(3600)
+    assert not desk.facts("--trust-clock")["not_sealing"]
+    desk.wait(4 * 3600)
+    assert "CHECK MOTES: motes 1 have had readings pending" in desk.fly("--trust-clock").stdout

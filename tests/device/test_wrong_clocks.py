@@ -2,11 +2,13 @@
 
 import shutil
 import tarfile
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
-from frostline.drone.archive import open_archive
+from frostline.drone.archive import open_archive, open_for_flight
+from frostline.drone.coverage import date_of
 from tests.support.commands import frostline
 from tests.support.statements import Field, killed_after_reports
 
@@ -124,3 +126,36 @@ def test_an_archive_of_0_4_0_is_put_right_when_it_is_opened(tmp_path, name, flig
         assert list(archive.undated_flights()) == flights
         assert sorted({one.flight for one in archive.health() if not one.is_dated}) == flights
         assert not any(one.complete_until_flight in flights for one in archive.judged())
+
+
+def test_a_confirmed_clock_from_before_good_flights_undates_them_only_while_it_stands(field: Field):
+    field.log(2, 0)
+    field.fly()
+    lasting = [hour for hour in field.hold() if hour <= 4]
+    field.restart(*field.all)
+    field.fly("--trust-clock", lead_hours=-7)
+    assert lasting and undated(field) == [1, 2]
+    field.log(1)
+    assert field.facts("--trust-clock")["clock"]["misdated_flights"] == undated(field) == [3]
+    assert lasting == list(field.hold())
+
+
+def test_sorties_set_clocks_with_no_word_from_the_operator(tmp_path, monkeypatch):
+    field = Field(tmp_path, monkeypatch, ("--motes", 9, "-k", 9, "--quorum", 4, "--holders", 3))
+    for _ in range(2):
+        field.log(4, 0, 1)
+        for number in range(3):
+            flown = field.fly("--sortie", f"{number + 1}/3", route=range(3 * number, 3 * number + 3))
+    assert flown.exit_code == 0 and list(field.hold()) == [5, 6, 7, 8]
+
+
+def test_a_wrong_clock_at_the_first_flight_after_an_upgrade_does_not_put_the_numbers_off(field: Field):
+    assert not field.facts(lead_hours=9_000)["is_dated"]
+    with open_for_flight(field.path) as archive:  # as that flight notes it in an upgraded survey
+        ((began_s,),) = archive.tables.run("SELECT began_s FROM flights WHERE flight = 2")
+        archive.keep_rosters(replace(archive.rosters(), numbered_s=date_of(began_s)))
+    field.log(1, 5)
+    field.hosts[5].mote.source.next_number += 1
+    field.fly("--trust-clock")
+    field.log(1, 5)
+    assert "MISSING: motes 5 took 1 readings" in field.fly().stdout

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import astuple
+from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +16,7 @@ from rich.text import Text
 
 from frostline.csv_files import append_rows, as_text
 from frostline.drone.archive import ARCHIVE, Archive
-from frostline.drone.coverage import in_hours, name_spans
+from frostline.drone.coverage import SETTLES_WITHIN_S, in_hours, name_spans
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.next_flight import NextFlight, next_flight
 from frostline.drone.sources import accounts_of, doubts_by_hour, source_lines
@@ -84,6 +85,7 @@ def facts_of(
         "motes_pulled": sum(visit.useful > 0 for visit in flight.visits.values()),
         "quorum": survey.quorum,
         "next_flight": next_flight(survey, archive.chain(), now_s, archive.damaged_hours())._asdict(),
+        "not_sealing": _not_sealing(flight, archive),
         "awaited": outcome.awaited,
         "suspects": sorted(flight.decoder.suspects),
         "other_formats": dict(sorted(flight.other_formats.items())),
@@ -107,6 +109,21 @@ def facts_of(
         "damage": archive.damage(),
         "folder": str(archive.path.parent),
     }
+
+
+def _not_sealing(flight: Flight, archive: Archive) -> list[int]:
+    """The motes whose readings wait while none seals, unless a roll call has just done what it can."""
+    since_s = flight.at_s - SETTLES_WITHIN_S
+    lately = archive.every_hour()[max(int(since_s // HOUR_S), 0) :]
+    if flight.briefed or any(hour.readings > hour.pending for hour in lately):
+        return []
+    met = (row for row in archive.motes() if row.mote in flight.answered and row.state != "retired")
+    return [
+        row.mote
+        for row in met
+        if row.health and row.health.pending
+        if min(archive.pending_or_since(row.mote, inf).at_s, default=inf) < since_s
+    ]
 
 
 def _health_of(archive: Archive, flight: int) -> dict[str, Any]:

@@ -208,6 +208,13 @@ def _of_the_retired(facts: _Facts, name: _Namer) -> Iterator[FlightWarning]:
             f"motes {motes} are retired, but may speak, and so keep others from counting",
             "--reinstate them, or --retire them again if they are gone",
         )
+    if unnamed := [mote for mote in facts.get("unnamed", ()) if mote not in heard]:
+        yield FlightWarning(
+            MOTES,
+            f"motes {name(unnamed)} are new since you named all your motes, so they count as retired",
+            f"if they are yours, fly over them with --reinstate {id_ranges(unnamed)} --roll-call, and"
+            " otherwise --retire them",
+        )
     if motes := name(facts.get("retired_with_key", ())):
         yield FlightWarning(
             MOTES,
@@ -256,6 +263,9 @@ def _of_the_roll_call(facts: _Facts, name: _Namer) -> Iterator[FlightWarning]:
     if (key := facts.get("key")) and key["next"] > key["in_use"] and not facts["may_lack_retirements"]:
         what = f"the key is NOT changed yet; number {key['next']} waits for a roll call that stands"
         yield FlightWarning(AGAIN, what, "fly over the whole basin with --roll-call")
+    if facts.get("is_key_untold"):
+        what = "the key is NOT changed yet, since no mote was in reach to be told of the roll call"
+        yield FlightWarning(AGAIN, what, "fly over any mote, which passes it on")
     if wanted := facts.get("awaits_recovery"):
         what = f"after the recovery no mote counts until {wanted:,} more have been met or retired"
         yield FlightWarning(AGAIN, what, _MEET_OR_RETIRE)
@@ -269,6 +279,13 @@ def _of_the_roll_call(facts: _Facts, name: _Namer) -> Iterator[FlightWarning]:
 
 
 def _of_the_readings(facts: _Facts, geography: Geography) -> Iterator[FlightWarning]:
+    if stuck := facts["not_sealing"]:
+        yield FlightWarning(
+            MOTES,
+            f"motes {some_motes(stuck, geography)} have had readings pending for over three hours, and no"
+            " reading of that time has sealed",
+            "if motes have died, call the roll. Otherwise look at their links in `frostline health`",
+        )
     if awaited := facts["awaited"]:
         yield FlightWarning(
             AGAIN,

@@ -52,6 +52,7 @@ from frostline.inputs.layouts import MOTES_FILE, load_places
 from frostline.mote.settings import most_suited
 from frostline.mote.time.clock import LAST_S
 
+_SORTIES_MIN = 2  # of a flight whose sorties have no numbers
 _LANDING_SIGNALS = signal.SIGINT, signal.SIGTERM
 _LANDS_WITHIN_REAL_S = 2.0  # of a signal. The visit under way may come to its end meanwhile
 
@@ -153,7 +154,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         def is_cut_short() -> bool:
             return since_signal_s() >= 0 or link.is_down
 
-        check = ClockCheck(orders.trust_clock, len(motes), rosters.set_s)
+        check = ClockCheck(orders.trust_clock, len(motes), rosters.set_s, orders.sortie.of or _SORTIES_MIN)
         setup = FlightSetup(survey, positions_m, rosters, lambda _: None, geography, check, inf, True)
         setup = setup._replace(
             expect=link.expect, is_recovery=orders.recover is not None and not paused, vouched_for=vouched_for
@@ -199,6 +200,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             if not (paused or is_last):  # so that a kill loses neither its orders nor the motes that it met
                 keep_for_the_next_sortie(flight.so_far())
         keep_note(survey_path.parent, survey, out)
+        epoch_before = rosters.key_epoch
         take_off_s = flight.at_s  # which it loses if it lands undated
 
         spared = set[int]()
@@ -264,6 +266,8 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             "next": rosters.key_epochs.index(rosters.next_key_epoch),
         },
         "may_lack_retirements": rosters.may_lack_retirements and not rosters.is_old,
+        "is_key_untold": rosters.key_epoch != epoch_before and not flight.briefed,
+        "unnamed": sorted(rosters.unnamed & rosters.retired),
         "owed_key": sorted(flight.keyless),
         "retired_with_key": sorted(rosters.given_key_in_use(rosters.retired & named_or_heard)),
         "with_declined_key": sorted(flight.with_declined_key),
@@ -399,7 +403,8 @@ def radio_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]
     if facts["cut_short"]:
         why = "" if facts["may_have_missed_motes"] else ", at a signal"
         of_the_link.append(f"landed early{why}" + ("" if facts["roll_call"] else ", with no roll call"))
-    if 0 < facts["key"]["in_use"] >= facts["key"]["next"] and not facts["may_lack_retirements"]:
+    is_in_use = 0 < facts["key"]["in_use"] >= facts["key"]["next"] and not facts["is_key_untold"]
+    if is_in_use and not facts["may_lack_retirements"]:
         of_the_link.append(
             f"key: number {facts['key']['in_use']} is in use; a mote without it is cut off until the drone"
             " meets it"

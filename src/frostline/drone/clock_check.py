@@ -2,6 +2,7 @@
 
 It may if its operator has confirmed it, or if most of the motes that it meets agree with it. That is certain
 once more than half of those that it could meet have agreed, and otherwise only when it has met its last.
+A sortie can expect only its share of the motes, and has left them all behind by the time that it is sure.
 """
 
 from collections.abc import Collection, Mapping
@@ -21,6 +22,7 @@ class ClockCheck:
     is_trusted: bool  # at the take-off: whether the operator has confirmed it
     motes: int = 0  # that the flight could meet
     set_s: Mapping[int, int] = field(default_factory=dict)  # by mote: when its clock was set, if after hour 0
+    sorties: int = 1  # among which those motes are shared
     leads_s: dict[int, float] = field(default_factory=dict)  # by mote: of the drone's clock on that mote's
     agreeing: set[int] = field(default_factory=set)
     timeless: set[int] = field(default_factory=set)  # their clocks showed no time of the survey
@@ -43,7 +45,8 @@ class ClockCheck:
             self.timeless.add(mote)
         elif abs(lead_s) <= self._allowed_s(mote, earliest_s, set_s):
             self.agreeing.add(mote)
-        self.is_trusted |= 2 * len(self.agreeing) > self.motes
+        has_its_share = 2 * len(self.agreeing) > max(self.motes / self.sorties, 2) and self.do_most_agree
+        self.is_trusted |= has_its_share or 2 * len(self.agreeing) > self.motes
 
     def note_last_setting(self, mote: int, set_s: int, sortie: int | None) -> None:
         if set_s and mote in self.leads_s and mote not in self.timeless:

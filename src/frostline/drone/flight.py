@@ -466,6 +466,11 @@ class Flight:
                 self.misdated = self._dated_after = self._archive.date_flight(self.at_s)
                 self.rosters.bring_back_to(self._link.now_s())
                 self.rosters.missed_s = min(self.rosters.missed_s, date_of(self.at_s))
+                now_s = date_of(self._link.now_s())
+                for mote in sorted(
+                    self.without_time & self.clock.leads_s.keys()
+                ):  # their reports have dates now
+                    self.rosters.note_jump(mote, now_s - round(self.clock.leads_s[mote]), now_s)
                 self._keep_news(True)
 
     def _keep_news(self, has_news: bool) -> None:

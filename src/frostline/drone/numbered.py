@@ -146,7 +146,7 @@ def boots_of(
             continue
         dated = [(one.flight, one.at_s) for one in readings if one.at_s is not None]
         stamps_s = [at_s for _, at_s in dated]
-        earlier = bisect_left(times_s, stamps_s[0]) if dated else 0
+        earlier = bisect_left(times_s, min(stamps_s)) if dated else 0
         _add_boot(proof := Proof([], [], []), readings, times_s[earlier - 1] if earlier else 0)
         set_backs = [one for before, one in pairwise(dated) if one[1] < before[1] - RIGHT_TO_S]
         flight = min(one.flight for one in readings)

@@ -21,6 +21,7 @@ from typing import NamedTuple
 
 from msgspec import UNSET, UnsetType
 
+from frostline.drone.clock_check import allowed_s
 from frostline.drone.clock_history import ClockHistory, Jump
 from frostline.drone.corrections import Correction, Doubt
 from frostline.drone.coverage import date_of, whole_hour_s
@@ -37,8 +38,6 @@ UNKNOWN_VISIT_S = -2  # stands for a missed visit of which the time is not known
 _LATELY_S = HOUR_S  # about a flight
 _AHEAD_S = 60  # a flight notes that it is in the air so far ahead, to spare a write at each visit
 _STEP_S_MIN = 10 * 60  # a smaller setting hardly changes how long a reading seems to have waited
-_RIGHT_TO_S = 60  # a sound clock, when it has just been set
-_DRIFT_MAX = 100e-6
 _RANDOM_BITS = 32  # of a real drone's epoch, below its count. So no copy of a record makes the same key
 _LEAP = 16  # of versions and keys, at a recovery: over those that only motes which were not met have seen
 # A mote that shows more is lying, and there would be no room above it.
@@ -714,9 +713,23 @@ class Rosters:
     def note_jump(self, mote: int, its_clock_s: int, now_s: int) -> bool:
         """Before `set_s` has this visit. Return whether it is news."""
         before_s, lead_s = min(self.set_s.get(mote, 0), now_s), its_clock_s - now_s
-        if has_jumped := abs(lead_s) > _RIGHT_TO_S + (now_s - before_s) * _DRIFT_MAX:
-            self.jumps.setdefault(mote, []).append((before_s, now_s, lead_s))
+        if has_jumped := abs(lead_s) > allowed_s(now_s - before_s):
+            known = self.jumps.setdefault(mote, [])
+            if (
+                known
+                and known[-1][0] == before_s
+                and abs(known[-1][2] - lead_s) <= allowed_s(now_s - known[-1][1])
+            ):
+                del known[-1]  # the visit that found it did not set the clock
+            known.append((before_s, now_s, lead_s))
         return has_jumped
+
+    def jumps_of(self, mote: int) -> list[Jump]:
+        """The last has no end, if no visit has put it right."""
+        known = self.jumps.get(mote, [])
+        if known and self.set_s.get(mote, 0) == known[-1][0] < known[-1][1] - allowed_s(0):
+            return [*known[:-1], (known[-1][0], LAST_S, known[-1][2])]
+        return known
 
     def horizon_s(self, mote: int, its_version: int) -> float:
         """The rosters let the mote count towards the quorum for every page that was assigned after this."""

@@ -106,7 +106,7 @@ def accounts_of(archive: Archive) -> dict[int, Account]:
         mote: _account_of(
             summaries.get(mote, Summary()),
             rosters.refusals.get(mote, ()),
-            rosters.jumps.get(mote, ()),
+            rosters.jumps_of(mote),
             ground,
         )
         for mote in sorted({*summaries, *rosters.refusals, *listed})
