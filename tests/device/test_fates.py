@@ -119,6 +119,13 @@ def test_no_fate_is_forgotten_for_those_that_came_after_it(board: Board, state: 
         board.restart()
 
 
+def test_the_status_says_when_it_counts_only_the_latest_fates(board: Board) -> None:
+    for told in range(3_000, 4 * fates.KEPT, 3_000):
+        board.daemon.notify([ReadingEvent(f"0-000000-{told + one:016x}", "sealed") for one in range(3_000)])
+        status = board.ask(do="status")
+        assert status["sealed"] == (status.get("of_latest") or told)
+
+
 def test_the_fate_of_an_erased_reading_outlasts_a_disk_that_takes_no_writes(board, monkeypatch):
     with monkeypatch.context() as broken:
         broken.setattr(fates.Fates, "_append", fail)

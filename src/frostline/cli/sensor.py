@@ -180,7 +180,8 @@ def status(client: Sensor, as_json: bool) -> None:
     now = Calendar.from_unix(found.get("start_unix_s")).when(found["hour"])
     lines = [
         "mote {mote} of {survey} at {now}, with {neighbours} neighbours".format(now=now, **found),
-        "readings: {pending:,} pending, {sealed:,} sealed, {expired:,} expired".format_map(found),
+        "readings: {pending:,} pending, {sealed:,} sealed, {expired:,} expired".format_map(found)
+        + (", of the latest {of_latest:,} with a fate".format_map(found) if found.get("of_latest") else ""),
         "flash: room for {room_bytes:,} more bytes".format_map(found),
         *(f"trouble: {trouble}" for trouble in found["troubles"]),
         *(f"in doubt: {doubt}" for doubt in found.get("doubts", ())),

@@ -17,7 +17,7 @@ from frostline.device.clock import Pace, Standstill, uptime_s
 from frostline.device.clock_setting import ClockSetting
 from frostline.device.coprocessor.line import Line, line_opener
 from frostline.device.coprocessor.port import CoprocessorPort
-from frostline.device.fates import Fates
+from frostline.device.fates import KEPT, Fates
 from frostline.device.files import open_locked
 from frostline.device.first_image import begin_life, prepare_flash
 from frostline.device.flash import DeviceFlash, open_flash
@@ -211,7 +211,7 @@ class Daemon:
             _log.log(level, "hour %.3f: %s: %s", self._clock.now_s() / HOUR_S, type(event).__name__, fields)
 
     def note_timer(self) -> None:
-        pass
+        """Only the testbed has a use for it."""
 
     def _tend(self) -> None:
         self._host.later(_TEND_EVERY_REAL_S, self._tend)
@@ -367,6 +367,7 @@ class Daemon:
             "pending": mote.source.pending_count,
             "sealed": fates.count("sealed"),
             "expired": fates.count("expired"),
+            "of_latest": len(fates) if len(fates) >= KEPT else None,
             "room_bytes": max(mote.state.room_bytes(), 0),
             "troubles": [trouble for trouble in troubles if trouble],
             "doubts": list(self._doubts()),
