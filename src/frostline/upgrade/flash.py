@@ -5,7 +5,7 @@ they leave the window, and give up their room, just as if this release had store
 """
 
 from bisect import bisect_left
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import NamedTuple
 
 from frostline.formats.frames import RosterPart
@@ -24,6 +24,7 @@ from frostline.mote.store.stream import Stream
 from frostline.mote.time.clock import LAST_S, Clock
 from frostline.upgrade.codewords import records_of
 from frostline.upgrade.former_mote import EXPIRED, PENDING, SEALED, FormerMote
+from frostline.upgrade.shape import readings_in
 
 _DISOWNED = 2 * LAST_S  # as its `lost_until`
 _TIME_LEADS_S = 3  # at most, of a record's on the monotonic time
@@ -37,6 +38,7 @@ class _Entry(NamedTuple):
     record: bytes
     is_sealed: bool
     worth: int  # if not all fit, those of the least go, oldest first
+    sealed_batches: int = 0  # of its round, on the first record of that
 
 
 def write_store(
@@ -53,7 +55,7 @@ def write_store(
     pages = list(_pages_of(former, now_s - store.room.kept_s, now_s))
     expired, others = (_readings_of(former, fates, now_s) for fates in ((EXPIRED,), (PENDING, SEALED)))
     least = _least_that_fits(store, pages, expired + others)
-    _append(store.pages, pages, least)
+    _append(store.pages, pages, least, lambda batches: store.ages.note_fresh(readings_in(batches, config)))
     # The sensor has been told of those, so they are settled and never seal. The drone still gets them.
     _append(store.readings.stream, expired, least)
     store.readings.settled = store.readings.stream.end
@@ -91,8 +93,9 @@ def _write_state(former: FormerMote, state: State, is_in_doubt: bool) -> None:
 def _pages_of(former: FormerMote, window_start_s: int, now_s: int) -> Iterator[_Entry]:
     for _, held in sorted(former.rounds.items(), key=lambda pair: (pair[1].at_s, pair[0])):
         worth = _OLD_PAGE if held.at_s < window_start_s else _UNSEALED if held.sealed == 0 else _PAGE
-        for record, is_sealed in records_of(held.codewords, held.sealed):
-            yield _Entry(min(held.at_s, now_s), record, is_sealed, worth)
+        batches = (held.sealed or 0).bit_count()
+        for number, (record, is_sealed) in enumerate(records_of(held.codewords, held.sealed)):
+            yield _Entry(min(held.at_s, now_s), record, is_sealed, worth, 0 if number else batches)
 
 
 def _readings_of(former: FormerMote, fates: tuple[int, ...], now_s: int) -> list[_Entry]:
@@ -127,8 +130,12 @@ def _blocks_for(entries: Iterable[_Entry]) -> int:
     return blocks
 
 
-def _append(stream: Stream, entries: list[_Entry], least: tuple[int, int]) -> None:
-    for at_s, record, is_sealed, _ in _kept(entries, least):
+def _append(
+    stream: Stream, entries: list[_Entry], least: tuple[int, int], count: Callable[[int], object] = bool
+) -> None:
+    for at_s, record, is_sealed, _, batches in _kept(entries, least):
         position = stream.append(record, max([at_s, *(one.stamp_s for one in stream.segments[-1:])]))
         if is_sealed:
             stream.set_flag(position)
+        if batches:
+            count(batches)

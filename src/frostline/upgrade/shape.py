@@ -11,6 +11,7 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL, with_shape
 from frostline.mote.seal_bound import most_silent, usual_slack
 from frostline.mote.settings import shaped_to_grow
 from frostline.mote.shape_search import best_shape, blind_at_full_rank, most_motes_per_row
+from frostline.mote.sizes import shape_of
 
 # Of the ring log.
 _CODEWORDS_BYTES = 220_120
@@ -42,6 +43,12 @@ def _todays_shape(config: MoteConfig) -> tuple[int, int, int] | None:
 def former_shape(survey: Survey) -> BatchShape:
     """A survey's file has it only if it is not the usual one."""
     return BatchShape(*survey.shape) if survey.shape else _usual_shape(survey.config_of(0))
+
+
+def readings_in(batches: int, config: MoteConfig) -> int:
+    """In a former round. Upgraded settings lack its shape, so this takes the narrower of two likely ones."""
+    each = min(_usual_shape(config).readings, shape_of(config).readings)
+    return batches and (batches - 1) * each + 1
 
 
 @lru_cache(maxsize=4)
