@@ -102,22 +102,22 @@ def test_so_is_one_that_a_sealing_round_had_no_room_for(tmp_path, monkeypatch) -
     assert readings <= set(desk.export()[0])
 
 
-def spread_among(host: MoteHost, motes: int) -> int:
+def spread_among(host: MoteHost, motes: int, spared: int = 0, has_sample: bool = True) -> int:
     """The first so many motes store a round that cannot seal. Return how many readings went in it."""
     readings, _ = host.mote.source.choose(False, 1)
     sample = sum({sample_of(mote, 4 * host.config.quorum) for mote in range(motes)})
-    host.mote.source.note_spread(readings, motes, sample)
+    host.mote.source.note_spread(readings, motes, sample * has_sample, spared)
     return len(readings)
 
 
 @pytest.mark.parametrize("more", [0, 1])
-def test_one_that_a_quorum_stored_goes_again_once_another_quorum_has_joined(
+def test_one_that_a_quorum_stored_goes_again_once_more_have_joined_than_its_code_spares(
     host: MoteHost, more: int
 ) -> None:
     host.offer()
-    quorum = host.config.quorum
-    sizes = quorum, 2 * quorum - 1 + more, 2 * quorum - 1 + more, 2 * quorum - 1 + more
-    assert [spread_among(host, motes) for motes in sizes] == [1, 0, more, 0]
+    quorum, spared = host.config.quorum, host.config.quorum // 2
+    sizes = quorum, *[quorum + spared + more] * 3
+    assert [spread_among(host, motes, spared, False) for motes in sizes] == [1, 0, more, 0]
 
 
 @pytest.mark.parametrize("quorums", [0.25, 1])

@@ -235,7 +235,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Refill._marks": SmallTable(2 * asking._LISTED_MAX, 8),
         "Refill._newcomers": SmallTable(asking._PEERS, 20),
         "Refill._unstored": SmallTable(2 + 255, 8),
-        "Spreading._spans": SmallTable(spreading._SPANS_MAX, 40 + 16 + spreading.SAMPLE_BITS),
+        "Spreading._spans": SmallTable(spreading._SPANS_MAX, 40 + 2 * 16 + spreading.SAMPLE_BITS),
         "PageRounds._branches": SmallTable(waves, 8 * 200),  # its wave, its terms and its counts
         "Callers._asked": SmallTable(ASKED_MAX, 16 + 30 + 8 * 40),  # a wave, without its outcomes
         "Branch._last_peers": SmallTable(waves * branch._CHILDREN_MAX, 16),
@@ -247,7 +247,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Ways._lists": SmallTable(ways._LISTS_MAX, 16 + ways.LINKS_MAX * (16 + 7)),
         "Ways._vias": SmallTable(ways._LISTS_MAX, 16 + ways.LINKS_MAX),
         "Ways.silent": SmallTable(ways._LISTS_MAX, 16),
-        "Stakes._stakes": SmallTable(stakes._STAKES_MAX, 56 + 30 + 64 + 17 + spreading.SAMPLE_BITS),
+        "Stakes._stakes": SmallTable(stakes._STAKES_MAX, 56 + 30 + 64 + 17 + 40 + spreading.SAMPLE_BITS),
         # Its place on a flash of up to 16 MB, and whether it has a receipt.
         "_Stake.offered": SmallTable(stakes.OFFERED_MAX, 24 + 1),
         "_Stake.positions": SmallTable(stakes._STAKES_MAX * 16, 24),

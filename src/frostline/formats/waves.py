@@ -79,7 +79,7 @@ def _forecast_in(reader: _Reader) -> Forecast:
 
 
 class Outcome:
-    """A page has sealed, or its owner has given it up. So many members were known to hold it."""
+    """A page has sealed, or its owner has given it up. So many motes were known to hold it."""
 
     def __init__(self, name: bytes, is_sealed: int, holders: int, sample: int = 0) -> None:
         self.name = name
@@ -225,7 +225,7 @@ class Terms:
         self.max_age_hours = 0
         self.earning = 0  # the sum of that name
         self.twin = 0  # one more than an id that two devices have, or 0
-        self.sample = 0  # of those present, if there is no page and none could seal
+        self.sample = 0  # of those present, if there is no page and none could seal. `ids` then counts them
         self.sooner_s = 0  # than its wave said, the next turn is due
         self.heirs: list[int] = []  # who start the next turn, in order. There are three at most
         self.before: list[bytes] = []  # pages that were closed before this one

@@ -24,14 +24,15 @@ from frostline.mote.retry import succeeds
 from frostline.mote.state import OwnReading, State
 from frostline.mote.store import registers
 from frostline.mote.store.readings import age_s, reading_in
-from frostline.mote.store.spreading import Spreading
+from frostline.mote.store.spreading import Span, Spreading
 from frostline.mote.store.store import NoRoom
 from frostline.mote.store.stream import Entry
 from frostline.mote.time.clock import HEARTBEAT_S, LAST_S
 from frostline.mote.time.stamps import Stamper
 
-CHOSEN_MAX = 960  # readings in one round, which is as many as it can take on in the best case
-_BACKLOG_MAX = 128  # that are looked at for one round
+CHOSEN_MAX = 960  # readings for one round. Half of them fill any page
+_UNSPENT_MAX = 128
+_YOUNG, _WAITING, _STORED = range(3)  # the kinds of pending reading, in the order of their claims to a round
 _RETOLD_AT_ONCE = 256
 _URGENT_S_MIN = 1.6 * HOUR_S  # a reading this young goes in every round that can seal,
 _URGENT_S_MAX = 3 * HOUR_S  # and so does one this young if it came after the boot
@@ -59,7 +60,7 @@ class Source:
         self._unspent = 0  # refusals. Each leaves room for an old reading, or a full source would stay so
         self._refusal_writes = TokenBucket(_REFUSALS_SAVED_AT_ONCE, 1 / HEARTBEAT_S)
         self._usual = TokenBucket(config.readings_per_hour, config.readings_per_hour / HOUR_S)
-        self._spreading = Spreading(store, config.quorum)
+        self._spreading = Spreading(store, config.quorum, config.deployed)
         self._sent_until = self._spreading.until  # the pending before this have been in a round
         self._counted_until = self._readings.stream.end  # and those from here on are yet to earn their room
         self._retold_until = self._readings.settled  # the power may have gone between a seal and its notice
@@ -132,7 +133,7 @@ class Source:
     def note_refusal(self, reason: str, ago_s: float) -> None:
         """Count the refusal of a reading that was offered up to so long ago, durably if the flash allows."""
         self._telemetry.report(ReadingRefused(reason))
-        self._has_refused, self._unspent = True, min(self._unspent + 1, _BACKLOG_MAX)
+        self._has_refused, self._unspent = True, min(self._unspent + 1, _UNSPENT_MAX)
         self.refusals = with_refusal(self.refusals, self._clock.wall_s - ago_s, ago_s)
         if self._refusal_writes.tokens(self._state.now_s) >= 1 and not self._state.is_failing:
             self._refusal_writes.spend(self._state.now_s, 1)
@@ -189,52 +190,62 @@ class Source:
     # With the round
 
     def choose(self, can_seal: bool, backlog_share: float) -> tuple[list[OwnReading], int]:
-        """The readings to put in a round, and how many are backlog.
+        """The readings that may go in a round, by position, and how many are backlog.
 
-        A reading is spread once whatever the prospects. It goes again to be sealed, or to reach other motes,
-        and once it is old only as the round has room, so that a backlog does not delay new readings.
+        The young have the first claim, then the others that wait for a seal or for a first copy, and last
+        those that would only be stored again. Of a kind that has too many, the oldest and the newest are
+        chosen, so that the round can fill a page from either end.
+        """
+        now_s = int(self._clock.monotonic_s)
+        kinds: list[list[OwnReading]] = [[], [], []]
+        count = young = 0
+        for kind, one in self._wanted(can_seal, backlog_share):
+            if one.position not in self._owed:
+                kinds[kind].append(OwnReading(now_s - self._age_s(one), one.position))
+                count, young = count + 1, young + (kind == _YOUNG)
+                if count > CHOSEN_MAX:
+                    last = kinds[_STORED] or kinds[_WAITING] or kinds[_YOUNG]
+                    del last[(len(last) - 1) // 2]
+        chosen = sorted(kinds[_YOUNG] + kinds[_WAITING] + kinds[_STORED], key=lambda one: one.address)
+        return chosen, max(self.pending_count - len(self._owed) - young, 0)
+
+    def _wanted(self, can_seal: bool, backlog_share: float) -> Iterator[tuple[int, Entry]]:
+        """A reading is spread once whatever the prospects. It goes again to be sealed, or to reach other
+        motes, and once it is old only as the round has room.
+
         Nor does it go again while no decision reaches this mote, or the others would store it in each round.
         """
-        now_s = self._clock.monotonic_s
-        is_deaf = self._unanswered >= _UNANSWERED_MIN and now_s - self._unanswered_s >= _URGENT_S_MAX
-        if is_deaf:
-            wanted = self._readings.pending(self._sent_until)
-        else:
-            wanted = self._for_a_seal(backlog_share) if can_seal else self._for_storing(backlog_share)
-        chosen = [
-            OwnReading(int(now_s) - self._age_s(one), one.position)
-            for one in islice(wanted, CHOSEN_MAX)
-            if one.position not in self._owed
-        ]
-        fresh = sum(self._is_fresh(one.address, self._clock.age_s(one.created)) for one in chosen)
-        return chosen, max(self.pending_count - len(self._owed) - fresh, 0)
+        readings, waited_s = self._readings, self._clock.monotonic_s - self._unanswered_s
+        is_deaf = self._unanswered >= _UNANSWERED_MIN and waited_s >= _URGENT_S_MAX
+        if can_seal and not is_deaf:
+            in_place_of_refused = self._unspent
+            for one in readings.pending(min(readings.start_of_newest(CHOSEN_MAX), self._sent_until)):
+                if self._is_young(one):
+                    yield _YOUNG, one
+                elif self._rng.random() < backlog_share:
+                    yield _WAITING, one
+                elif in_place_of_refused:
+                    in_place_of_refused -= 1
+                    yield _WAITING, one
+            return
+        for one in readings.pending(self._sent_until) if is_deaf else self._spreading.unstored():
+            yield _YOUNG if self._is_young(one) else _WAITING, one
+        if due := 0 if is_deaf else sum(1 for _ in islice(self._spreading.due(), CHOSEN_MAX // 2)):
+            for one in islice(self._spreading.due(), int(due * backlog_share + self._rng.random())):
+                yield _STORED, one
+
+    def is_stored(self, reading: OwnReading) -> bool:
+        """By other motes, in a round that could not seal."""
+        return self._spreading.is_stored(reading.address)
 
     def _urgent_s(self) -> float:
         return min(max(self._clock.monotonic_s - self._state.booted_s, _URGENT_S_MIN), _URGENT_S_MAX)
 
-    def _is_fresh(self, position: int, age_s: float) -> bool:
+    def _is_young(self, one: Entry) -> bool:
         """One that the store has moved lies among the new, but is older than the last decision."""
-        is_new = (
-            position >= self._sent_until and self._clock.monotonic_s - age_s > self._decided_s - _URGENT_S_MAX
-        )
-        return is_new or age_s < self._urgent_s()
-
-    def _for_a_seal(self, backlog_share: float) -> Iterator[Entry]:
-        """Of a long backlog only the newest, whose deadline is nearest."""
-        in_place_of_refused = self._unspent
-        for one in self._readings.pending(
-            min(self._readings.start_of_newest(_BACKLOG_MAX), self._sent_until)
-        ):
-            if self._is_fresh(one.position, float(self._age_s(one))) or self._rng.random() < backlog_share:
-                yield one
-            elif in_place_of_refused:
-                in_place_of_refused -= 1
-                yield one
-
-    def _for_storing(self, backlog_share: float) -> Iterator[Entry]:
-        if due := sum(1 for _ in islice(self._spreading.due(), CHOSEN_MAX // 2)):
-            yield from islice(self._spreading.due(), int(due * backlog_share + self._rng.random()))
-        yield from self._readings.pending(self._spreading.until)
+        age_s = self._age_s(one)
+        is_since = self._clock.monotonic_s - age_s > self._decided_s - _URGENT_S_MAX
+        return (one.position >= self._sent_until and is_since) or age_s < self._urgent_s()
 
     def age_max_s(self, reading: OwnReading) -> float:
         """Its own time shows what monotonic time leaves out, for as long as the mote was down."""
@@ -249,16 +260,24 @@ class Source:
         if not self._unanswered:
             self._unanswered_s = self._clock.monotonic_s
         self._unanswered += 1
-        new = [reading for reading in sent if reading.address >= self._counted_until]
-        if new:
-            self._counted_until = self._after(new[-1])
+        fresh = self._count_until(self._after(sent[-1]))
         if self._unanswered >= _UNANSWERED_MIN:
             self._sent_until = max(self._sent_until, self._after(sent[-1]))
         self._save_sent()
-        fresh = sum(self._clock.age_s(reading.created) < _URGENT_S_MAX for reading in new)
-        spent = min(self._unspent, len(sent) - fresh)
+        spent = min(self._unspent, max(len(sent) - fresh, 0))
         self._unspent -= spent
         return fresh + spent
+
+    def _count_until(self, end: int) -> int:
+        """The new readings before there, and with them those that newer ones have overtaken."""
+        start, fresh = self._counted_until, 0
+        self._counted_until = max(start, end)
+        with suppress(OSError):
+            for one in self._readings.pending(start):
+                if one.position >= end:
+                    break
+                fresh += self._age_s(one) < _URGENT_S_MAX
+        return fresh
 
     def _save_sent(self) -> None:
         """Or a source that lost power in every round would send all its readings in each."""
@@ -292,9 +311,9 @@ class Source:
             self._unanswered = 0
             self._save_sent()
 
-    def note_spread(self, passed: list[OwnReading], motes: int, sample: int) -> None:
-        """That company has stored those that `passed`, in a round that could not seal."""
-        self._spreading.note_round({reading.address for reading in passed}, motes, sample)
+    def note_spread(self, passed: list[OwnReading], motes: int, sample: int, spared: int = 0) -> None:
+        """That company has stored those that `passed`, in a round that could not seal (see `Span`)."""
+        self._spreading.note_round({reading.address for reading in passed}, Span(0, motes, sample, spared))
         self._sent_until = self._spreading.until
         succeeds(self._spreading.save, tries=1)
 

@@ -8,6 +8,7 @@ from typing import Final
 from frostline.formats.batch import AGE_HOURS_MAX, BatchName, pack_batch
 from frostline.formats.limits import HOUR_S
 from frostline.formats.marks import DOUBLED, HERE, PLACES_MAX
+from frostline.formats.reading import source_of
 from frostline.formats.share import HEAD_BYTES_MAX, SLICES_MAX, SUMS_MAX, WIDTH_BYTES_MAX
 from frostline.formats.waves import (
     CALLS,
@@ -33,7 +34,7 @@ from frostline.mote import thin_bound
 from frostline.mote.events import Obstacle
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.context import Context
-from frostline.mote.pages.page import SUMS_BYTES_MAX
+from frostline.mote.pages.page import SUMS_BYTES_MAX, receipts_max
 from frostline.mote.pages.places import gaps_among, places_for
 from frostline.mote.pages.stakes import affordable, age_minutes
 from frostline.mote.pages.tally import Tally
@@ -155,7 +156,8 @@ class Closing:
         room = min(
             self._affords(), self._mote.page_readings, self._flash_batches(plan) * self._mote.shape.readings
         )
-        cargo = affordable(branch.cargo, self._affords())[:room] if self._is_worth_storing() else []
+        cargo = affordable(branch.cargo, self._affords()) if self._is_worth_storing() else []
+        cargo = self._with_receipts(cargo, room, plan)
         sooner_s = self._mote.sooner_s if self._should_hurry(len(cargo)) else 0
         terms = Terms(self._forecast(room, len(cargo), self._mote.period_s - sooner_s))
         terms.sooner_s, terms.tag = sooner_s, branch.wave.name[-TAG_BYTES:]
@@ -164,12 +166,25 @@ class Closing:
         terms.twin = twins[0] + 1 if 0 < len(twins) <= _TWINS_MAX else 0
         terms.earning = self._sums[EARNING]
         if not cargo:
-            terms.sample = 0 if self.can_seal else sample_with(self._mote, branch, HERE)
+            if not self.can_seal:
+                terms.ids, terms.sample = self._tally.present(), sample_with(self._mote, branch, HERE)
             return terms, []
         terms.ids, terms.gaps = layout
         terms.plan, terms.before = plan.number, before
         terms.max_age_hours = min(-(-max([age_minutes(one) for one in cargo]) // 60), AGE_HOURS_MAX)
         return terms, self._pack(terms, [one[RANK_BYTES:] for one in cargo])
+
+    def _with_receipts(self, cargo: list[bytes], room: int, plan: Plan) -> list[bytes]:
+        """The first so many, or fewer if the piece of their busiest source would not fit a message."""
+        counts: dict[int, int] = {}
+        most = 0
+        for taken, one in enumerate(cargo[:room]):
+            source = source_of(one[RANK_BYTES:])
+            counts[source] = counts.get(source, 0) + 1
+            most = max(most, counts[source])
+            if most > receipts_max((1 + taken // self._mote.shape.readings) * plan.batch_bytes):
+                return cargo[:taken]
+        return cargo[:room]
 
     def _is_worth_storing(self) -> bool:
         """Not by a mote alone, nor if readings have come again for the sake of motes that have gone since."""
@@ -204,13 +219,15 @@ class Closing:
 
     def _should_hurry(self, taken: int) -> bool:
         mote, sums, tally = self._mote, self._sums, self._tally
-        if not self.can_seal or self._is_foggy() or sums[LOAD] > _HURRIED_LOAD_MAX * sums[MOTES]:
+        if self._is_foggy() or sums[LOAD] > _HURRIED_LOAD_MAX * sums[MOTES]:
             return False
         is_heavy = (
             self._is_fading() and 2 * sums[FRESH] > mote.page_readings
         )  # for a trunk that needs helpers
         missed = min(self._branch.wave.forecast.reach, tally.members) - tally.members + tally.absent()
         has_left = _LEFT_SHARE * (sums[FRESH] + sums[OLD] - taken) > max(taken, mote.page_readings // 4)
+        if not self.can_seal:
+            return has_left and taken > 0 and mote.state.store.spare_bytes() > 0
         return (
             has_left or is_heavy or self._is_at_risk or _MISSED_SHARE * (missed - 1) > tally.members
         ) and mote.state.store.spare_bytes() > 0
@@ -241,7 +258,7 @@ class Closing:
         forecast.is_sudden = int(2 * sums[SUDDEN] > sums[MOTES])
         was_overloaded = self._branch.wave.forecast.is_overloaded
         most = room // 2 if was_overloaded else max(self._mote.config.readings_per_hour, room)
-        forecast.is_overloaded = int(self.can_seal and sums[FRESH] - taken > most)
+        forecast.is_overloaded = int(sums[FRESH] - taken > most)
         return forecast
 
     def _pack(self, terms: Terms, readings: list[bytes]) -> list[bytes]:

@@ -168,7 +168,7 @@ class Owner:
     def _decide(self, branch: Branch, tally: Tally, is_sealed: bool) -> None:
         """Only this boot of this mote counts the page, so one that it gives up never seals."""
         sample = 0 if is_sealed else sample_with(self._mote, branch, HOLDS)
-        outcome, page = Outcome(self.name, int(is_sealed), tally.voters(), sample), branch.page
+        outcome, page = Outcome(self.name, int(is_sealed), tally.holders(), sample), branch.page
         self._wave = None
         if page:
             self._tell(
@@ -178,7 +178,7 @@ class Owner:
             branch.step()
 
     def _tell(self, outcome: Outcome, batches: int, tally: Tally, needed: int) -> None:
-        counts = batches, batches * outcome.is_sealed, tally.members - tally.absent(), outcome.holders, needed
+        counts = batches, batches * outcome.is_sealed, tally.members - tally.absent(), tally.voters(), needed
         self._mote.telemetry.report(
             RoundDecided(number_of(self.name), word_for(outcome), self._obstacle, *counts)
         )

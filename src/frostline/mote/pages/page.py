@@ -1,6 +1,6 @@
 """A closed page in a mote's RAM: all its batches, or the *pieces* that the mote's branch wants.
 
-A piece is all that one mote needs of a page: its id in two bytes, the count of its receipts in one, its sums
+A piece is all that one mote needs of a page: its id in two bytes, the count of its receipts, its sums
 of each batch, and a *receipt* for each of its readings that the page has.
 """
 
@@ -14,6 +14,7 @@ from frostline.formats.batch import AGE_HOURS_MAX, bodies_of
 from frostline.formats.limits import mac
 from frostline.formats.malformed import Malformed
 from frostline.formats.marks import PLACES_MAX
+from frostline.formats.packing import pack_integers
 from frostline.formats.reading import BODY_BYTES, source_of
 from frostline.formats.share import pack_shares
 from frostline.formats.waves import Terms
@@ -26,14 +27,26 @@ if TYPE_CHECKING:
     from frostline.mote.batch_shape import BatchShape
 
 BATCHES_MAX: Final = 64  # which binds only where a batch has a reading or a few
-SUMS_BYTES_MAX: Final = 3_400  # in a piece, so that it fits a message with its receipts
-RECEIPTS_MAX: Final = 128  # in a piece, and so the readings that one source may offer
-RECEIPT_BYTES: Final = 6  # any of those matches another's by chance less often than 2⁻³²
-_HEAD_BYTES: Final = 3
+SUMS_BYTES_MAX: Final = 3_400  # in a piece
+_BODY_BYTES_MAX: Final = 4_168  # of its sums and receipts, so that it fits a message
+# Of a page's readings, one that is left out matches the receipt of another by chance less often than 2⁻³².
+RECEIPT_BYTES: Final = 6
+_HEAD_BYTES: Final = 3  # with under 128 receipts
+
+
+def receipts_max(sums_bytes: int) -> int:
+    """The readings that one source may have in a page whose pieces have such sums."""
+    return max(_BODY_BYTES_MAX - sums_bytes, 0) // RECEIPT_BYTES
 
 
 def stripe_of_page(name: bytes, stripes: int) -> int:
     return int.from_bytes(name[3:], "big") % stripes
+
+
+def _count_in(data: bytes, at: int) -> tuple[int, int]:
+    """The receipts of the piece that begins there, and whether their count takes a second byte."""
+    longer = data[at + 2] >> 7
+    return data[at + 2] & 127 | longer * data[at + 3] << 7, longer
 
 
 class Page:
@@ -97,7 +110,8 @@ class Page:
     def add_pieces(self, data: bytes) -> None:
         at = 0
         while at + _HEAD_BYTES < len(data):
-            end = at + self._receipts_start + RECEIPT_BYTES * data[at + 2]
+            count, longer = _count_in(data, at)
+            end = at + longer + self._receipts_start + RECEIPT_BYTES * count
             if end > len(data):
                 raise Malformed("a piece ends early")
             mote = data[at] << 8 | data[at + 1]
@@ -122,12 +136,14 @@ class Page:
         return self._pieces.get(mote) or self._make_piece(mote)
 
     def _receipts_for(self, mote: int) -> bytes:
-        return self._receipts.get(mote, b"")[: RECEIPTS_MAX * RECEIPT_BYTES]
+        return self._receipts.get(mote, b"")[
+            : receipts_max(self._receipts_start - _HEAD_BYTES) * RECEIPT_BYTES
+        ]
 
     def _make_piece(self, mote: int) -> bytes:
         receipts = self._receipts_for(mote)
         sums = self._sums_for(mote) if self.has_share(mote) else bytes(sum(self._part_bytes))
-        return mote.to_bytes(2, "big") + bytes((len(receipts) // RECEIPT_BYTES,)) + sums + receipts
+        return mote.to_bytes(2, "big") + pack_integers([len(receipts) // RECEIPT_BYTES]) + sums + receipts
 
     def _sums_for(self, mote: int) -> bytes:
         coding = self.plan.coding
@@ -152,13 +168,12 @@ class Page:
         return mac(self._config.mesh_key, b"receipt", self.name + reading[:BODY_BYTES], RECEIPT_BYTES)
 
     def receipts_in(self, piece: bytes) -> list[bytes]:
-        return [
-            piece[at : at + RECEIPT_BYTES] for at in range(self._receipts_start, len(piece), RECEIPT_BYTES)
-        ]
+        start = self._receipts_start + _count_in(piece, 0)[1]
+        return [piece[at : at + RECEIPT_BYTES] for at in range(start, len(piece), RECEIPT_BYTES)]
 
     def shares_in(self, piece: bytes) -> list[bytes]:
         """As they go on flash."""
-        parts, at = [], _HEAD_BYTES
+        parts, at = [], _HEAD_BYTES + _count_in(piece, 0)[1]
         for size in self._part_bytes:
             parts.append(piece[at : at + size])
             at += size

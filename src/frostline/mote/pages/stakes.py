@@ -14,14 +14,16 @@ from frostline.formats.waves import CERTAIN, EARNING, FRESH, OLD, RANK_BYTES, Fo
 from frostline.mote.events import RoundEnded, TwinFound
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.order import VoteOrder
-from frostline.mote.pages.page import RECEIPTS_MAX, Page, stripe_of_page
+from frostline.mote.pages.page import Page, stripe_of_page
 from frostline.mote.store.store import NoRoom
 
 if TYPE_CHECKING:
     from frostline.mote.state import OwnReading
+    from frostline.mote.thin_bound import Plan
 
 _STAKES_MAX: Final = 16  # pages, which at the shortest period is as long as a reading is held back
-OFFERED_MAX: Final = 4 * RECEIPTS_MAX  # readings, in all of those
+OFFERED_MAX: Final = 512  # readings, in all of those. It is more than a page
+_OFFERED_MIN: Final = 128  # for which earlier offers are forgotten, though their pages may yet be decided
 _TOLD_MAX: Final = 2  # outcomes in a wave, and earlier pages in an offer. One may have passed a mote by
 _FRESH_S: Final = 75 * 60  # an older reading cannot seal within 90 minutes
 _HELD_BACK_S: Final = 10 * 60  # once offered, so that a slow page is not stored twice,
@@ -62,8 +64,9 @@ class _Stake:
         self.repeat = -1  # of the last of its waves that the mote has joined
         self.has_rejoined = False  # one of them, having dropped it, and so has doubled itself
         self.offered: list[OwnReading] = []
-        self.receipted: list[OwnReading] | None = None  # once its piece has come
         self.offered_s = 0
+        self.receipted: list[OwnReading] | None = None  # once its piece has come
+        self.plan: Plan | None = None  # likewise
         self.positions: list[int] = []  # of its share
         self.batches = 0  # as a bitmap, if the page could seal
         self.outcome: Outcome | None = None
@@ -78,7 +81,7 @@ class Stakes:
         self._mote = mote
         self._on_missed = on_missed
         self._stakes: list[_Stake] = []  # the newest last
-        self._old_max = RECEIPTS_MAX  # fewer after none got through, since they may hold up the fresh
+        self._old_max = OFFERED_MAX  # fewer after none got through, since they may hold up the fresh
         self._was_named = False  # as a twin, by the last page
 
     def _stake_in(self, name: bytes) -> _Stake:
@@ -123,29 +126,57 @@ class Stakes:
         stake.repeat = wave.repeat
         if wave.is_closed or stake.is_closed or not mote.source.pending_count or not mote.state.works():
             return []
-        fresh, old = self._free_readings(wave.forecast)
-        sums[FRESH], sums[OLD] = len(fresh), len(old)
-        is_overloaded, turn_s = wave.forecast.is_overloaded, mote.period_s - mote.sooner_s + 60
-        newest = [one for one in fresh if is_overloaded and one.created > mote.state.now_s - turn_s]
-        rest = [one for one in fresh if one not in newest]
-        admitted = (
-            newest
-            + self._admit(rest, wave.forecast.fresh)
-            + self._admit(old, wave.forecast.old)[: self._old_max]
-        )
-        admitted = admitted[: min(RECEIPTS_MAX, mote.page_readings)]
-        self._make_room(len(admitted), stake)
-        stake.offered, stake.offered_s = sorted(admitted, key=lambda one: one.address), mote.now_s()
+        ranked = self._ranked(wave.forecast, sums)
+        self._make_room(len(ranked), stake)
+        stake.offered = sorted([reading for _, reading in ranked], key=lambda one: one.address)
+        stake.offered_s = mote.now_s()
         cargo = []
-        for reading in admitted:
+        for bits, reading in ranked:
             if raw := mote.state.readable(reading):
                 minutes = min(max(int(mote.source.age_max_s(reading)) // 60 + 1, 0), _OLDEST_FIRST - 1)
-                rank = _IS_OLD * (reading not in fresh) + _IS_OLD - 1 - minutes
-                rank = minutes if is_overloaded and rank < _IS_OLD else rank
+                rank = bits + (_OLDEST_FIRST - 1 - minutes if bits & _OLDEST_FIRST else minutes)
                 cargo.append(rank.to_bytes(RANK_BYTES, "big") + raw)
         if cargo:
             sums[EARNING] = mote.source.note_assignment(stake.offered)
         return sorted(cargo)
+
+    def _ranked(self, forecast: Forecast, sums: list[int]) -> "list[tuple[int, OwnReading]]":
+        """Up to a whole page, the best first, each with the bits of its rank. Relays keep that order.
+
+        Fresh readings go first: the oldest of them, or the newest if not all can be in time. While nothing
+        can seal, that is so only of those which no other mote has, and every such reading goes before any
+        repeat, however fresh that is.
+        """
+        mote, (chosen, left_out), held = self._mote, self._chosen(forecast), self._held(forecast)
+        since_s = mote.state.now_s - _FRESH_S
+        fresh: list[OwnReading] = []
+        unstored: list[OwnReading] = []
+        old: list[OwnReading] = []
+        for one in [one for one in chosen if one.address not in held]:
+            if forecast.can_seal:
+                (fresh if one.created > since_s else old).append(one)
+            else:
+                (old if mote.source.is_stored(one) else fresh if one.created > since_s else unstored).append(
+                    one
+                )
+        sums[FRESH], sums[OLD] = len(fresh) + len(unstored), len(old)
+        if 2 * len(fresh) > len(chosen):  # so those from the middle are fresh too
+            sums[FRESH] += left_out
+        if forecast.is_overloaded:
+            fresh.reverse()
+        if forecast.can_seal:
+            turn_s = mote.period_s - mote.sooner_s + 60
+            newest = [
+                one for one in fresh if forecast.is_overloaded and one.created > mote.state.now_s - turn_s
+            ]
+            fresh = newest + self._admit([one for one in fresh if one not in newest], forecast.fresh)
+            old.reverse()
+        ranked = [(0 if forecast.is_overloaded else _OLDEST_FIRST, one) for one in fresh]
+        if not forecast.can_seal:
+            unstored.reverse()
+            ranked += [(_IS_OLD, one) for one in self._admit(unstored, forecast.fresh)]
+        ranked += [(_IS_OLD | _OLDEST_FIRST, one) for one in self._admit(old, forecast.old)[: self._old_max]]
+        return ranked[: min(mote.page_readings, max(OFFERED_MAX - len(held), _OFFERED_MIN))]
 
     def _make_room(self, readings: int, newest: _Stake) -> None:
         """The oldest offers are forgotten, and their readings go again."""
@@ -154,29 +185,28 @@ class Stakes:
             if readings > OFFERED_MAX:
                 stake.offered, stake.receipted = [], None if stake.receipted is None else []
 
-    def _free_readings(self, forecast: Forecast) -> "tuple[list[OwnReading], list[OwnReading]]":
-        """The fresh and the old. A backlog goes again for its seal only while the flash has room to spare."""
-        mote, store = self._mote, self._mote.state.store
-        held: list[int] = []
-        crossings = _HELD_BACK_CROSSINGS + _FADING_CROSSINGS * bool(forecast.is_fading or forecast.is_foggy)
-        can_seal, held_since_s = (
-            bool(forecast.can_seal),
-            mote.now_s() - _HELD_BACK_S - crossings * mote.crossing_s,
-        )
-        for stake in self._stakes:
-            if stake.offered_s > held_since_s and not (stake.outcome or forecast.is_early):
-                held += [
-                    one.address for one in (stake.offered if stake.receipted is None else stake.receipted)
-                ]
-        has_room = not can_seal or store.can_take_backlog(mote.state.now_s)
+    def _chosen(self, forecast: Forecast) -> "tuple[list[OwnReading], int]":
+        """And how many young ones were left out. A backlog goes for its seal only while there is room."""
+        source, state = self._mote.source, self._mote.state
+        has_room = not forecast.can_seal or state.store.can_take_backlog(state.now_s)
         try:
-            chosen, _ = mote.source.choose(can_seal, float(has_room))
+            chosen, backlog = source.choose(bool(forecast.can_seal), float(has_room))
         except OSError:
-            return [], []
-        free = [one for one in chosen if one.address not in held]
-        since_s = mote.state.now_s - _FRESH_S
-        old = [one for one in free if one.created <= since_s]
-        return [one for one in free if one.created > since_s], list(reversed(old)) if can_seal else old
+            return [], 0
+        return chosen, max(source.pending_count - backlog - len(chosen), 0)
+
+    def _held(self, forecast: Forecast) -> set[int]:
+        """The positions of the readings whose pages may yet be decided."""
+        mote = self._mote
+        held: set[int] = set()
+        crossings = _HELD_BACK_CROSSINGS + _FADING_CROSSINGS * bool(forecast.is_fading or forecast.is_foggy)
+        since_s = mote.now_s() - _HELD_BACK_S - crossings * mote.crossing_s
+        for stake in self._stakes:
+            if stake.offered_s > since_s and not (stake.outcome or forecast.is_early):
+                held.update(
+                    [one.address for one in (stake.offered if stake.receipted is None else stake.receipted)]
+                )
+        return held
 
     def _admit(self, readings: "list[OwnReading]", chance: int) -> "list[OwnReading]":
         return readings[: (len(readings) * chance + self._mote.rng.randrange(CERTAIN)) // CERTAIN]
@@ -219,7 +249,7 @@ class Stakes:
             stake.offered, self.failures = [], 0
             self._note_fresh(name, terms)
             if not terms.forecast.can_seal:
-                self._mote.source.note_spread([], max(terms.forecast.reach, 1), terms.sample)
+                self._mote.source.note_spread([], max(terms.ids, 1), terms.sample)
 
     def _note_twin(self, name: bytes, is_named: bool) -> None:
         """A reboot, its own or a relay's, can double a lone device once. Twice running is a twin."""
@@ -235,13 +265,15 @@ class Stakes:
     def take_piece(self, page: Page, piece: bytes, early: tuple[int, int] | None) -> None:
         """`early` is as `VoteOrder` takes it."""
         state, stake, terms = self._mote.state, self._stake_in(page.name), page.terms
-        receipts = page.receipts_in(piece)
+        stake.plan, receipts = page.plan, set(page.receipts_in(piece))
         stake.receipted = [
             one for one in stake.offered if page.receipt_of(state.readable(one) or b"") in receipts
         ]
         if stake.offered:
             self._old_max = (
-                min(2 * self._old_max, RECEIPTS_MAX) if stake.receipted else 2 + self._old_max // 4
+                min(2 * self._old_max, OFFERED_MAX)
+                if stake.receipted
+                else 2 + min(self._old_max, _OFFERED_MIN) // 4
             )
         has_share = page.has_share(self._mote.config.mote) and self._can_store(page.name)
         if has_share and self.order.take_turn(page.name, terms.before, early, state.pages.visits):
@@ -292,7 +324,8 @@ class Stakes:
             mote.source.seal(sealed)
             mote.source.note_decision(receipted)
             if not outcome.is_sealed:
-                mote.source.note_spread(receipted, max(outcome.holders, 1), outcome.sample)
+                spared = mote.config.quorum - 1 - stake.plan.blind_max() if receipted and stake.plan else 0
+                mote.source.note_spread(receipted, max(outcome.holders, 1), outcome.sample, max(spared, 0))
             if batches:
                 passed = batches if outcome.is_sealed else 0
                 mote.state.pages.note_outcome(stake.name, stake.positions, batches, passed, mote.state.now_s)

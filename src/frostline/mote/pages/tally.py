@@ -55,6 +55,10 @@ class Tally:
     def voters(self) -> int:
         return self._count(HOLDS)[0]
 
+    def holders(self) -> int:
+        """The voters, and the motes off the roster that have stored the page too."""
+        return sum(self._count(HOLDS))
+
     def needed(self, blind_max: int, spare_holders: int) -> int:
         """So many voters seal it. The two bounds are those of the page's own coding (thin_bound.py)."""
         voters, strangers = self._count(HOLDS)

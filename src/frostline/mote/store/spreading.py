@@ -1,14 +1,19 @@
-"""Which pending readings go again while nothing can seal (promise 3).
+"""Which pending readings no other mote has, and which go again, while nothing can seal (promise 3).
 
 A round's *company* is the motes that stored it, known by their number and by a sample of their ids. A source
-keeps a company for each span of its readings. A span goes again only when the last round's company has
-*outgrown* its own, which it then joins. So no reading is sent twice for the same motes.
+keeps a company for each span of its readings, and an empty one for a span that no round has stored. A span
+goes again only when the last round's company has *outgrown* its own, which it then joins.
+
+- A company is outgrown once a quorum of the motes that are there now might not decode its page.
+- No reading is sent twice for the same motes, unless there are more spans than a register holds.
+- Spans that are merged keep only what both can claim. So no reading passes for better spread than it is.
 """
 
-from collections.abc import Container, Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 
 from frostline.formats.malformed import Malformed
+from frostline.formats.marks import PLACES_MAX
 from frostline.formats.packing import pack_integers, unpack_integers
 from frostline.mote.store import registers
 from frostline.mote.store.store import Store
@@ -16,6 +21,8 @@ from frostline.mote.store.stream import Entry
 
 SAMPLE_BITS = 49  # as many as one integer of a frame has
 _SPANS_MAX = 12  # so that they fit a register
+# By the tries in a row that reached nobody new. After two, the next still comes within three hours.
+_RESTS = 0, 2, 4, 16, 64
 
 
 def sample_of(mote: int, deployed: int) -> int:
@@ -29,95 +36,157 @@ def has_grown(before: int, motes: int, quorum: int) -> bool:
     return motes >= (min(2 * before, quorum) if before < quorum else before + quorum)
 
 
-def _are_half_new(before: int, sample: int) -> bool:
-    return 0 < bin(sample).count("1") <= 2 * bin(sample & ~before).count("1")
+def _bits(sample: int) -> int:
+    return bin(sample).count("1")
+
+
+class Span:
+    """From its `start` in the readings stream to the next one's.
+
+    A quorum decodes its readings if no more than `spared` of that quorum are outside its company.
+    """
+
+    def __init__(self, start: int, motes: int = 0, sample: int = 0, spared: int = 0) -> None:
+        self.start = start
+        self.motes = motes
+        self.sample = sample
+        self.spared = spared
+
+    def joined(self, other: "Span", start: int) -> "Span":
+        """Both companies have stored the readings from there on."""
+        spared = min(self.spared, other.spared) if self.motes and other.motes else self.spared + other.spared
+        return Span(start, max(self.motes, other.motes), self.sample | other.sample, spared)
+
+    def merged(self, later: "Span") -> "Span":
+        motes, spared = min(self.motes, later.motes), min(self.spared, later.spared)
+        return Span(self.start, motes, self.sample & later.sample, spared)
+
+
+_NOBODY = Span(0)
 
 
 class Spreading:
-    """Positions are those of the readings stream. A span is its first position and its company."""
-
-    def __init__(self, store: Store, quorum: int) -> None:
+    def __init__(self, store: Store, quorum: int, deployed: int) -> None:
         self._store = store
         self._quorum = quorum
-        self.until = 0  # every pending reading before this has been stored by other motes
-        self._spans: list[tuple[int, int, int]] = []
-        self._last = 0, 0  # the company of the last round since the boot
-        self._rest = 0  # rounds in a row that must want readings again, after a try that reached nobody new
-        self._last_rest = 0
+        # The motes for which a sampled id may stand. Unless all are sampled, that leaves room for chance.
+        self._stands_for = 2 * -(-deployed // SAMPLE_BITS) - 1
+        self.until = 0  # no round that could not seal has stored a reading from here on
+        self._spans: list[Span] = []
+        self._last = Span(0)  # the company of the last round since the boot
+        self._misses = 0  # tries in a row that reached nobody new
+        self._rest = 0  # rounds in a row that must want readings again, before the next try
         with suppress(Malformed, IndexError):
             saved = unpack_integers(store.registers.get(registers.SPREAD))
             if saved[0] <= store.readings.stream.end and not store.registers.is_damaged:
-                self._spans = [(saved[at], saved[at + 1], saved[at + 2]) for at in range(1, len(saved), 3)]
+                self._spans = [
+                    Span(saved[at], saved[at + 1] % PLACES_MAX, saved[at + 2], saved[at + 1] // PLACES_MAX)
+                    for at in range(1, len(saved), 3)
+                ]
                 self.until = saved[0]
+
+    def unstored(self) -> Iterator[Entry]:
+        """The readings that no other mote is known to have, oldest first."""
+        for place, span in enumerate(self._spans):
+            if not span.motes:
+                yield from self._pending_of(place)
+        yield from self._store.readings.pending(self.until)
 
     def due(self) -> Iterator[Entry]:
         """The readings that should go again, oldest first."""
         for place, span in enumerate(self._spans):
-            if not self._rest and self._is_outgrown(span, *self._last):
+            if not self._rest and self._is_due(span):
                 yield from self._pending_of(place)
 
+    def is_stored(self, position: int) -> bool:
+        return bool(self._span_at(position).motes)
+
+    def _span_at(self, position: int) -> Span:
+        for span in reversed(self._spans):
+            if span.start <= position < self.until:
+                return span
+        return _NOBODY
+
     def _pending_of(self, place: int) -> Iterator[Entry]:
-        end = self._spans[place + 1][0] if place + 1 < len(self._spans) else self.until
-        for one in self._store.readings.pending(self._spans[place][0]):
+        end = self._spans[place + 1].start if place + 1 < len(self._spans) else self.until
+        for one in self._store.readings.pending(self._spans[place].start):
             if one.position >= end:
                 return
             yield one
 
-    def _is_outgrown(self, span: tuple[int, int, int], motes: int, sample: int) -> bool:
-        """Growth ends by itself. A change of motes need not, so it may take only room that is to spare."""
-        return has_grown(span[1], motes, self._quorum) or (
-            _are_half_new(span[2], sample) and self._store.spare_bytes() > 0
-        )
+    def _is_outgrown(self, span: Span, by: Span) -> bool:
+        """Short of a quorum nothing is owed, and only a great change is worth another copy."""
+        new = _bits(by.sample & ~span.sample)
+        if has_grown(span.motes, by.motes, self._quorum) or 0 < _bits(by.sample) <= 2 * new:
+            return True
+        return by.motes >= self._quorum and max(by.motes - span.motes, new * self._stands_for) > span.spared
 
-    def note_round(self, stored: Container[int], motes: int, sample: int) -> None:
+    def _is_due(self, span: Span) -> bool:
+        """Growth by leaps ends by itself. Other changes need not, so they take only room that is to spare."""
+        if not (span.motes and self._is_outgrown(span, self._last)):
+            return False
+        return has_grown(span.motes, self._last.motes, self._quorum) or self._store.spare_bytes() > 0
+
+    def note_round(self, stored: Collection[int], company: Span) -> None:
         """That company has stored the readings at these positions, in a round that could not seal."""
-        spans, gains = [], []
-        for place, span in enumerate(self._spans):
-            count, rest = _stored_first(self._pending_of(place), stored)
-            if count:
-                spans.append((span[0], max(span[1], motes), span[2] | sample))
-                if self._is_outgrown(span, *self._last):
-                    gains.append(self._is_outgrown(span, motes, sample))
-            if rest >= 0:
-                spans.append((rest, span[1], span[2]))
-        readings = self._store.readings
-        count, rest = _stored_first(readings.pending(self.until), stored)
-        if count:
-            spans.append((self.until, motes, sample))
-            self.until = readings.stream.end if rest < 0 else rest
-        self._last = motes, sample
-        self._keep(spans)
-        is_due = any(self._is_outgrown(span, motes, sample) for span in self._spans)
-        self._rest = max(self._rest - 1, 0) if is_due else self._last_rest
-        if gains:
-            self._rest = self._last_rest = 0 if all(gains) else 2 * self._last_rest + 2
+        tried = [
+            one for one in self._spans if self._is_due(one) and any(self._span_at(at) is one for at in stored)
+        ]
+        self._last = company
+        self._keep(self._spans_with(stored, company))
+        if tried:
+            self._misses = 0 if all(self._is_outgrown(one, company) for one in tried) else self._misses + 1
+        if tried or not any(self._is_due(span) for span in self._spans):
+            self._rest = _RESTS[min(self._misses, len(_RESTS) - 1)]
+        else:
+            self._rest = max(self._rest - 1, 0)
 
-    def _keep(self, spans: list[tuple[int, int, int]]) -> None:
-        """One that is like the one before becomes part of it. So does one too many, and weakens it."""
-        kept = self._spans = spans[:1]
+    def _spans_with(self, stored: Collection[int], company: Span) -> list[Span]:
+        """Those that have pending readings, cut where the round stored only some. The last is of nobody."""
+        readings = self._store.readings
+        spans: list[Span] = []
+        run: tuple[Span, bool] | None = None
+        last = max([self.until] + list(stored))
+        for one in readings.pending():
+            span, is_stored = self._span_at(one.position), one.position in stored
+            if (span, is_stored) != run:
+                spans.append(span.joined(company if is_stored else _NOBODY, one.position))
+                run = span, is_stored
+            if one.position > last:
+                break
+        spans.append(Span(readings.stream.end))
+        return spans
+
+    def _keep(self, spans: list[Span]) -> None:
+        """Neighbours are merged if that sends nothing again, and then the cheapest until the rest fit."""
+        kept = spans[:1]
         for span in spans[1:]:
             before = kept[-1]
-            if (
-                self._is_outgrown(before, span[1], span[2])
-                or self._is_outgrown(span, before[1], before[2])
-                or self._is_outgrown(before, *self._last) != self._is_outgrown(span, *self._last)
-            ):
-                if len(kept) < _SPANS_MAX:
-                    kept.append(span)
-                else:
-                    kept[-1] = before[0], min(before[1], span[1]), before[2] & span[2]
+            merged, everyone = before.merged(span), before.joined(span, 0)
+            is_alike = not (everyone.motes and self._is_outgrown(merged, everyone))
+            if is_alike and self._need_of(merged) == self._need_of(before) == self._need_of(span):
+                kept[-1] = merged
+            else:
+                kept.append(span)
+        while len(kept) > _SPANS_MAX + 1:
+            costs = [
+                (
+                    self._need_of(kept[at]) != self._need_of(kept[at + 1]),
+                    kept[at + 2].start - kept[at].start,
+                    at,
+                )
+                for at in range(len(kept) - 2)
+            ]
+            at = min(costs)[2]
+            kept[at] = kept[at].merged(kept.pop(at + 1))
+        self._spans, self.until = kept[:-1], kept[-1].start
+
+    def _need_of(self, span: Span) -> tuple[bool, bool]:
+        return not span.motes, self._is_outgrown(span, self._last)
 
     def save(self) -> None:
-        packed = pack_integers([self.until] + [field for span in self._spans for field in span])
-        if packed != self._store.registers.get(registers.SPREAD):
+        fields = [self.until]
+        for span in self._spans:
+            fields += [span.start, span.spared * PLACES_MAX + span.motes % PLACES_MAX, span.sample]
+        if (packed := pack_integers(fields)) != self._store.registers.get(registers.SPREAD):
             self._store.registers.put(registers.SPREAD, packed)
-
-
-def _stored_first(pending: Iterator[Entry], stored: Container[int]) -> tuple[int, int]:
-    """How many were stored before the first that was not, and that one's position or -1."""
-    count = 0
-    for one in pending:
-        if one.position not in stored:
-            return count, one.position
-        count += 1
-    return count, -1

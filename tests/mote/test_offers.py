@@ -1,0 +1,106 @@
+"""No reading starves at its source while pages have room for it, whatever else that source has."""
+
+from math import inf
+
+import pytest
+
+from frostline.audit.check import check_run
+from frostline.formats.limits import HOUR_S
+from frostline.mote.store.spreading import Spreading
+from tests.mote.test_schedules import one_source, traffic
+from tests.store.test_thin_mote import accepted, home
+from tests.support.small_mesh import play_mesh
+
+AMPLE = {"flash_bytes": 1 << 22, "loss": 0.0, "holders": 2}
+
+
+def destroy(at: float, motes) -> dict:
+    return {"at": at, "kind": "destroy", "motes": list(motes)}
+
+
+def outliving(folder, offers, faults, hours: float, **keys):
+    """What the checker makes of promise 3, where mote 0 dies just before the flight at the end."""
+    faults = [*faults, destroy(hours - 0.1, [0])]
+    keys = AMPLE | {"neighbours": keys["motes"] * 2 // 3} | keys
+    play_mesh(
+        folder / "run",
+        hours=hours,
+        traffic=traffic(folder, offers),
+        fault=faults,
+        flight=[{"at": hours}],
+        **keys,
+    )
+    return check_run(folder / "run")["3"]
+
+
+def assert_all_home(finding, at_least: int) -> None:
+    assert not finding.breaches
+    assert finding.figures["home_of_dead_sources"] == finding.figures["owed_of_dead_sources"] >= at_least
+
+
+def waits_of(run, since: float, until: float) -> list[float]:
+    entries = [one for one in run.ledger if since * HOUR_S < one.offer.at_s < until * HOUR_S]
+    return [((one.sealed_at_s or inf) - one.offer.at_s) / HOUR_S for one in entries]
+
+
+def test_one_source_may_take_all_of_k(tmp_path):
+    keys = AMPLE | {"motes": 56, "k": 800, "quorum": 40, "window_hours": 12, "hours": 6}
+    run = play_mesh(tmp_path / "run", traffic=traffic(tmp_path, one_source(800, 6)), **keys)
+    assert max(waits_of(run, 0, 4.5)) < 1.5
+
+
+def test_and_spreads_as_many_while_nothing_can_seal(tmp_path):
+    keys = {"motes": 40, "k": 600, "quorum": 20, "window_hours": 12}
+    assert_all_home(outliving(tmp_path, one_source(590, 9), [destroy(0.5, range(21, 40))], 9, **keys), 2_800)
+
+
+@pytest.mark.parametrize("fog_hours", [3, 8])
+def test_readings_that_no_other_mote_has_go_before_any_repeat(tmp_path, fog_hours):
+    hours = 8 + fog_hours
+    offers = [(number / 35, number % 4) for number in range(35, 35 * hours)]
+    fog = {"at": 4, "kind": "loss", "loss": 1, "until": 4 + fog_hours}
+    keys = {"motes": 8, "neighbours": 7, "k": 70, "quorum": 3}
+    assert_all_home(outliving(tmp_path, offers, [destroy(0.9, range(4, 8)), fog], hours, **keys), 55)
+
+
+def after_a_group_has_grown(folder, joining: int):
+    """Of 36 motes 24 live, with a quorum of 12. So many of them join the source's side late."""
+    cut = {"at": 0.5, "kind": "partition", "motes": list(range(24 - joining, 24)), "until": 4}
+    faults = [destroy(0.5, range(24, 36)), cut, destroy(7.9, range(1, 12))]
+    return outliving(folder, [(2, 0)] * 10, faults, 8, motes=36, k=120, quorum=12)
+
+
+@pytest.mark.parametrize("joining", [1, 4, 6, 8, 11])
+def test_motes_that_join_later_get_the_pending_readings(tmp_path, joining):
+    assert_all_home(after_a_group_has_grown(tmp_path, joining), 10)
+
+
+def test_the_checker_sees_it_if_they_do_not(tmp_path, monkeypatch):
+    monkeypatch.setattr(Spreading, "due", lambda _: iter(()))
+    [breach] = after_a_group_has_grown(tmp_path, 11).breaches
+    assert "only 0 of 10 pending readings outlived their sources" in breach
+
+
+FILE = [(2, 0)] * 3_000
+LIVE = [(0.99 + number / 12, number % 2) for number in range(12 * 8)]
+SMALL = AMPLE | {"motes": 6, "neighbours": 5, "k": 36, "quorum": 3, "hours": 9}
+
+
+def test_live_readings_seal_in_time_on_both_sides_of_a_loggers_file(tmp_path):
+    run = play_mesh(tmp_path / "run", traffic=traffic(tmp_path, FILE + LIVE), **SMALL)
+    assert inf in waits_of(run, 1.999, 2.001), "the file has gone too soon to hold anything up"
+    assert max(waits_of(run, 0, 1.999) + waits_of(run, 2.001, 7.5)) < 1.5
+
+
+def test_and_are_spread_in_time_while_nothing_can_seal(tmp_path):
+    faults = [destroy(0.5, range(4, 8)), destroy(8.9, [0, 1])]
+    keys = SMALL | {
+        "motes": 10,
+        "neighbours": 9,
+        "fault": [*faults, destroy(0.5, [8])],
+        "flight": [{"at": 9}],
+    }
+    run = play_mesh(tmp_path / "run", traffic=traffic(tmp_path, FILE + LIVE), **keys)
+    file = accepted(run, 2.001).keys() - accepted(run, 1.999).keys()
+    assert file - home(run).keys(), "the file has gone too soon to hold anything up"
+    assert accepted(run, 7.5).keys() - file <= home(run).keys()
