@@ -104,3 +104,18 @@ def test_and_are_spread_in_time_while_nothing_can_seal(tmp_path):
     file = accepted(run, 2.001).keys() - accepted(run, 1.999).keys()
     assert file - home(run).keys(), "the file has gone too soon to hold anything up"
     assert accepted(run, 7.5).keys() - file <= home(run).keys()
+
+
+@pytest.mark.parametrize("camps", [3, 5, 8])
+def test_a_hub_that_joins_several_camps_has_frames_enough(tmp_path, camps):
+    ids = range(40)
+    (tmp_path / "motes.csv").write_text("id,x,y\n" + "".join(f"{n},{50 * n},0\n" for n in ids))
+    links = [f"{a},{b},1\n" for a in ids for b in ids if a != b and (a * b == 0 or (a - b) % camps == 0)]
+    (tmp_path / "links.csv").write_text("src,dst,delivery\n" + "".join(links))
+    files = {
+        "basin": {"layout": str(tmp_path / "motes.csv")},
+        "radio": {"links": str(tmp_path / "links.csv")},
+        "traffic": traffic(tmp_path, [(number / 240, number % 40) for number in range(240, 6 * 240)]),
+    }
+    run = play_mesh(tmp_path / "run", k=240, quorum=20, holders=13, hours=6, **files)
+    assert max(waits_of(run, 0, 4.5)) < 1.5

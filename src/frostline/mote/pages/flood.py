@@ -28,6 +28,10 @@ _TRYING_MS: Final = 20_000  # after which a call is not waited for. Its child wo
 _JOIN_MS: Final = 2_000  # after the last call, for a first report, where radios do not acknowledge
 _SETTLE_S: Final = 7  # for which a mote stays awake at least, by when most neighbours have called
 _AGAIN_S: Final = 20  # until calls that failed are made again, and twice as long each time
+# Each child is sent its own share. Where those of all its neighbours would take a third of a mote's frames,
+# it calls them one by one, so that the first to join call the others and then serve them.
+_SERVED_BYTES_MAX: Final = 50_000  # an hour
+_APART_MS: Final = 1_500
 _PASSES: Final = 3
 _GONE_HOURS: Final = 2  # of silence, where a living neighbour is overheard in every turn
 
@@ -104,6 +108,8 @@ class Flood:
             if neighbour not in ways.silent and (wait_ms <= _AWAITED_MS or not ways_round[neighbour]):
                 self._awaited.append(neighbour)
         self._waiting.sort()
+        if len(self._waiting) * mote.state.store.room.hour_bytes > _SERVED_BYTES_MAX:
+            self._waiting = [(at_ms + at * _APART_MS, one) for at, (at_ms, one) in enumerate(self._waiting)]
         last_ms = max([0] + [at_ms for at_ms, one in self._waiting if one in self._awaited])
         mote.timers.after((last_ms + _TRYING_MS + 8 * self._courier.patience_ms) / 1_000, self._finish)
         self._spare = [one for one in sorted(ways_round) if ways_round[one] and one not in peers]
