@@ -66,6 +66,7 @@ class Source:
         self._retold_until = self._readings.settled  # the power may have gone between a seal and its notice
         self._boot_end = self._readings.stream.end
         self._owed: list[int] = []  # the positions of seals that the flash would not take
+        self._asked_at = -1  # the position of the last that was found pending, since sensors ask in order
         self._is_settled = False
         self._has_told_expired = False
         self._unanswered = 0  # rounds in a row, since `_unanswered_s`
@@ -145,8 +146,12 @@ class Source:
 
     def is_pending(self, reading: str) -> bool:
         """Raises `OSError` if it may be one that the flash will not give."""
-        entries = (one for skips_unread in (True, False) for one in self._readings.pending(0, skips_unread))
-        return any(_id_in(one.record) == reading for one in entries)
+        for start, skips_unread in (self._asked_at, True), (0, True), (0, False):
+            for one in self._readings.pending(start, skips_unread) if start >= 0 else ():
+                if _id_in(one.record) == reading:
+                    self._asked_at = one.position
+                    return True
+        return False
 
     def is_sealed(self, reading: str) -> bool:
         """As far as the flash still has it. It may raise `OSError`."""

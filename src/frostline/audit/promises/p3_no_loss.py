@@ -70,7 +70,7 @@ class NoLoss(Checker):
             self.finding.breach(f"{evidence.name}: {what}", lost)
 
     def _owed_by_company(self, evidence: FlightEvidence) -> dict[tuple[int, ...], list[LedgerRow]]:
-        """The window's pending readings of the dead, by the surviving motes that their source was joined to."""
+        """The window's pending readings of the dead, by the survivors that their source was joined to."""
         history, survey = self.history, self.record.survey
         owed = defaultdict[tuple[int, ...], list[LedgerRow]](list)
         for source, offers in self._offers.items():
@@ -95,7 +95,7 @@ class NoLoss(Checker):
     def _company(
         self, source: int, first_at: float, died: float, evidence: FlightEvidence
     ) -> tuple[int, ...]:
-        """The motes that it was joined to for all its last three hours, and that gave the flight all they had."""
+        """Those joined to it for all its last three hours, which gave the flight all that they had."""
         history, flight = self.history, evidence.flight
         joined = self.record.mask(flight.current) & ~self.record.unread_by(flight)
         for interval in range(len(history.starts))[history.intervals(died - _SPREADING_HOURS, died)]:
