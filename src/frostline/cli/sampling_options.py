@@ -132,7 +132,8 @@ class Words(NamedTuple):
             each = k / boreholes
         else:
             raise UserError("--every is missing; say how often each borehole logs, as in --every 10min")
-        return Sampling(each * boreholes, _mean_of(lengths), each * -(-boreholes // motes))
+        at_once = boreholes * len(lengths) if self.every else 0
+        return Sampling(each * boreholes, _mean_of(lengths), each * -(-boreholes // motes), at_once)
 
     @property
     def motes(self) -> int | None:
@@ -149,7 +150,14 @@ class Words(NamedTuple):
         refuse_options(
             {"boreholes", "every", "thermistors", "record_bytes", "readings_per_hour"}, "with --site"
         )
-        traffic = read_site(path).traffic()
+        site = read_site(path)
+        traffic = site.traffic()
+        at_once = sum(
+            max((len(station.lengths(one)) for one in station.deployments), default=0)
+            for station in site.stations.values()
+        )
         if traffic.motes > ids_max(motes):
             raise UserError(f"{path} names mote {traffic.motes - 1:,}, and the survey has only {motes:,}")
-        return Sampling(traffic.readings_per_hour, traffic.payload_bytes, traffic.busiest_mote_per_hour)
+        return Sampling(
+            traffic.readings_per_hour, traffic.payload_bytes, traffic.busiest_mote_per_hour, at_once
+        )

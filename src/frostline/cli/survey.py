@@ -23,6 +23,7 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL, protocol_names
 
 if TYPE_CHECKING:
     from frostline.inputs.layouts import Layout
+    from frostline.plan.sampling import Sampling
 
 _POSITIVE = click.IntRange(min=1)
 _rate_option = click.option(
@@ -157,14 +158,16 @@ def new(
         clock_speed=speed,
         depths_m=depths or (),
     )
+    sampling = None
     if any(words):
-        made = sized(made, words.sampling(motes, readings_per_hour, depths), quorum, holders, flash_bytes)
+        sampling = words.sampling(motes, readings_per_hour, depths)
+        made = sized(made, sampling, quorum, holders, flash_bytes)
     else:
         made = settled(made, quorum, holders)
     kept, site = folder / SITE_FILE, words.site_file and words.site_file.read_bytes()
     if site and kept.exists() and kept.read_bytes() != site:
         raise UserError(f"{kept} is where the survey keeps its site's file; rename the one there")
-    _create(folder, made, places, quorum, holders)
+    _create(folder, made, places, quorum, holders, sampling)
     if site and not kept.exists():
         kept.write_bytes(site)
         click.echo(f"The site's file is now {kept}. Edit that copy, which later commands find by themselves.")
@@ -199,12 +202,17 @@ def _new_as_planned(
 
 
 def _create(
-    folder: Path, made: Survey, places: "Layout | None", quorum: int | None, holders: int | None
+    folder: Path,
+    made: Survey,
+    places: "Layout | None",
+    quorum: int | None,
+    holders: int | None,
+    sampling: "Sampling | None" = None,
 ) -> None:
     from frostline.device.provision import SURVEY_FILE, create_survey
     from frostline.inputs.layouts import MOTES_FILE, write_layout
     from frostline.mote.settings import shaped_to_grow
-    from frostline.plan.sampling import describe_size
+    from frostline.plan.sampling import describe_shortfalls, describe_size
     from frostline.plan.sizing import describe_settings
 
     made = shaped_to_grow(made)
@@ -219,7 +227,8 @@ def _create(
     if made.depths_m:
         click.echo(f"Its readings are temperatures at {name_depths(made.depths_m)} m.")
     click.echo("Keep it secret, and keep a copy: no reading can be recovered without it.")
-    click.echo("\n".join([*describe_size(made), *describe_settings(made, quorum, holders)]))
+    shortfalls = describe_shortfalls(made, sampling) if sampling else []
+    click.echo("\n".join([*describe_size(made), *shortfalls, *describe_settings(made, quorum, holders)]))
     caution_about(made)
 
 
@@ -238,7 +247,7 @@ def change(survey_file: Path, readings_per_hour: int | None, **given: Any) -> No
     from frostline.device.ledger import sole_provisioner
     from frostline.device.provision import SURVEY_FILE
     from frostline.formats.survey_file import pack_survey, read_survey
-    from frostline.plan.sampling import describe_size, quickened
+    from frostline.plan.sampling import describe_shortfalls, describe_size, quickened
 
     path = survey_file / SURVEY_FILE if survey_file.is_dir() else survey_file
     words = Words.take(given)
@@ -247,11 +256,17 @@ def change(survey_file: Path, readings_per_hour: int | None, **given: Any) -> No
         before = read_survey(path)
         if not before.depths_m:
             words.require_a_length(before.record_bytes)
-        sampling = words.sampling(before.deployed, readings_per_hour, before.depths_m, before.record_bytes)
+        if before.added and words.every and not words.boreholes:
+            raise UserError(
+                f"motes have been added to the first {before.deployed:,}, so give --boreholes, which is"
+                " how many will log"
+            )
+        sampling = words.sampling(before.motes, readings_per_hour, before.depths_m, before.record_bytes)
         after = quickened(before, sampling.k, sampling.record_bytes)
         if after != before:
             write_private(path.resolve(), pack_survey(after))
-    click.echo("\n".join(describe_size(after)))
+    click.echo("\n".join([*describe_size(after), *describe_shortfalls(after, sampling)]))
+    caution_about(after)
     click.echo(
         f"That is enough for {sampling.k:,} of {sampling.record_bytes} bytes, so nothing was changed."
         if after == before

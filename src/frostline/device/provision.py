@@ -90,6 +90,7 @@ def provision_motes(
 ) -> Provisioned:
     """Make a folder in `out` for each of these motes, or for all that are deployed.
 
+    With `again`, "all" includes those that have been added.
     `again` is the operator's word that no other device will ever run under one of these ids.
     `eui64s` are those of the motes' radios, to which their ids are then bound. Without them an id is bound as
     it was last provisioned.
@@ -97,6 +98,10 @@ def provision_motes(
     with sole_provisioner(home := path.resolve().parent):
         survey = read_survey(path)
         ledger = Ledger(home, survey)
+        if motes is None and again and survey.added:
+            if not ledger.is_original:
+                raise UserError(f"{ledger.path} {_NOT_ORIGINAL}, so name the added motes too, with --motes")
+            motes = [one for one in range(survey.motes) if one < survey.deployed or one in ledger.motes]
         motes = range(survey.deployed) if motes is None else motes
         if unknown := [mote for mote in motes if mote >= survey.motes]:
             raise UserError(

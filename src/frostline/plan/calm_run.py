@@ -121,5 +121,6 @@ class CalmRun:
     def _quorum(self) -> Budget:
         left = survivors_of(len(self.joined))
         quorum = self.record.survey.quorum
-        detail = f"{left:,} for {quorum:,} needed, after losing 40%"
+        loss = "after losing 40%" if left < len(self.joined) else "with none lost"
+        detail = f"{left:,} for {quorum:,} needed, {loss}"
         return Budget("Quorum", left >= quorum, detail, "add motes, or lower k or the quorum")

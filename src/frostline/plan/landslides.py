@@ -139,6 +139,8 @@ class LandslideRun:
         name = "40% loss"
         worst = self.worst
         cut_off = f"{worst.cut_off:,} of {survivors_of(self._survey.deployed):,} survivors cut off"
+        if not worst.lost.any():
+            return Budget(name, None, "not tried, since one mote is more than 40% of these", "add motes")
         if worst.severs:
             return Budget(name, False, f"{cut_off}, over the {_CUT_OFF_PERCENT_MAX}% allowed", self._cause())
         if self.failing and (self.percent is None or self.percent >= PERCENT_IN_TIME):
@@ -156,6 +158,8 @@ class LandslideRun:
         return Budget(name, holds, detail, "" if holds else self._cause())
 
     def describe(self) -> str:
+        if not self.worst.lost.any():
+            return "No landslide was tried. With so few motes, the loss of one stops all sealing."
         where = self._geography.place_text(*self.worst.place_m)
         return (
             f"Of {len(self.slides)} landslides tried, {len(self.failing) or 'none'} would cut off over"

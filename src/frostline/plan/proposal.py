@@ -26,7 +26,7 @@ from frostline.plan.grid import PLANNED_MAX, motes_needed, spread
 from frostline.plan.landslides import BURIED_PERCENT
 from frostline.plan.load_model import LinkGraph
 from frostline.plan.radio import Radio, gain_needed_db, range_of
-from frostline.plan.sampling import Sampling, describe_size, sized
+from frostline.plan.sampling import Sampling, describe_shortfalls, describe_size, sized
 from frostline.plan.site import Site
 from frostline.plan.sizing import describe_settings, settled, survivors_of
 from frostline.sim.scenario.resolve import load_scenario
@@ -107,7 +107,9 @@ class Proposal:
     def describe_settings(self) -> list[str]:
         survey = self.scenario.survey(DEFAULT_PROTOCOL, b"")
         given = survey if self.is_scenario else self.options
-        return [*describe_size(survey), *describe_settings(survey, given.quorum, given.holders)]
+        every = self.options.every
+        shortfalls = describe_shortfalls(survey, every(survey.deployed)) if every else []
+        return [*describe_size(survey), *shortfalls, *describe_settings(survey, given.quorum, given.holders)]
 
     def describe_ground(self) -> str:
         if not self.terrain:

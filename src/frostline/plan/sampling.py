@@ -3,6 +3,7 @@
 The settings follow from those. journal/small-sites.md has the reasons.
 """
 
+from collections.abc import Iterator
 from dataclasses import astuple, replace
 from math import ceil
 from statistics import fmean
@@ -34,6 +35,7 @@ class Sampling(NamedTuple):
     readings_per_hour: float
     record_bytes: int  # of the mean payload, without its trailing zeros
     busiest_mote_per_hour: float
+    at_once: int = 0  # readings, if every sensor logs at the same moment
 
     @property
     def k(self) -> int:
@@ -91,17 +93,47 @@ def _chip_for(survey: Survey, sampling: Sampling) -> int:
 
 
 def _is_ample(survey: Survey, sampling: Sampling) -> bool:
-    """For the window, for the thicker shares while motes die, and for all that a mote logs while cut off."""
+    has_spare_hours = survey.window_hours + _SPARE_HOURS <= longest_window_hours(survey)
+    return has_spare_hours and not any(_shortfalls(survey, sampling))
+
+
+def _shortfalls(survey: Survey, sampling: Sampling) -> Iterator[str]:
+    """Beside the window, a flash should hold what a mote logs while cut off, what all loggers give at one
+    moment, and the thicker shares while motes die."""
     config = survey.config_of(0)
     room = room_of(config)
     hours = room.kept_s / HOUR_S
+    if hours * sampling.busiest_mote_per_hour > room.pending_max:
+        lasts = int(room.pending_max / sampling.busiest_mote_per_hour)
+        yield f"a mote that is cut off refuses readings after {_name_hours(lasts)}"
+    beyond_an_hour = sampling.at_once / survey.readings_per_hour - 1
+    if beyond_an_hour * room.hour_bytes > room.spare_bytes:
+        yield f"if all log at once, some readings wait up to {_name_hours(ceil(beyond_an_hour))} to seal"
     dead = min(_DYING_SHARE * config.stripe_motes, most_silent(config.quorum))
     stages = (int(dead * (1 + at) / _STAGES) for at in range(_STAGES))
-    return (
-        survey.window_hours + _SPARE_HOURS <= room.longest_window_hours()
-        and hours * fmean(hourly_excess_bytes(config, absent) for absent in stages) <= room.spare_bytes
-        and hours * sampling.busiest_mote_per_hour <= room.pending_max
-    )
+    if hours * fmean(hourly_excess_bytes(config, absent) for absent in stages) > room.spare_bytes:
+        yield "seals may wait for a roll call before a fifth of the motes have died"
+
+
+def describe_shortfalls(survey: Survey, sampling: Sampling) -> list[str]:
+    """For a person: what its flash is too small for, if anything, and what would do."""
+    survey = survey if survey.shape else shaped_to_grow(survey)
+    if not (faults := list(_shortfalls(survey, sampling))):
+        return []
+    larger = replace(survey, flash_bytes=_chip_for(survey, sampling))
+    if _is_ample(larger, sampling):
+        mend = f"{name_bytes(larger.flash_bytes)} would do"
+    elif hours := last_that(
+        1, survey.window_hours, lambda one: _is_ample(replace(survey, window_hours=one), sampling)
+    ):
+        mend = f"It would do for a window of {_name_hours(hours)}"
+    else:
+        mend = "Log less"
+    return [f"With {name_bytes(survey.flash_bytes)} of flash, {', and '.join(faults)}. {mend}."]
+
+
+def _name_hours(hours: int) -> str:
+    return f"{hours:,} hours{f' ({hours // 24:,} days)' if hours > 72 else ''}"
 
 
 def quickened(survey: Survey, k: int, record_bytes: int) -> Survey:
@@ -135,7 +167,7 @@ def describe_size(survey: Survey) -> list[str]:
     hours, most = survey.window_hours, most_readings_per_hour(survey)
     lines = [
         f"It is sized for {survey.readings_per_hour:,} readings an hour of {survey.record_bytes} bytes, and a"
-        f" visit at least every {hours:,} hours{f' ({hours // 24:,} days)' if hours > 72 else ''}."
+        f" visit at least every {_name_hours(hours)}."
         f" Each mote needs {name_bytes(survey.flash_bytes)} of flash."
     ]
     if most > survey.readings_per_hour:
