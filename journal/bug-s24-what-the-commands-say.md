@@ -1,0 +1,19 @@
+# S24: settings did not do what the commands said
+
+**Who found it.** Independent tests of plain use and of the operator's tools.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A cut-off mote that was sized for a year refused from day 225 | If no chip was ample, the largest was named without a word | One function lists what a flash is too small for. It picks the chip, and `survey new`, `survey change` and `plan` print what it leaves, with the flash or the window that would do |
+| `survey change` counted 12 motes of 17, and `provision --again` wrote for those 12 | Both went by the number first deployed | The first asks for `--boreholes`, since an added mote may replace a dead one. The second includes the added motes |
+| `survey change` used up the spare hours unsaid | It lacked the warning of `survey new` | It has it |
+| A plan of two motes passed its 40% loss | That rounds down to nobody | The budget is not judged, so the plan does not pass |
+
+A flash must now also have room for what all loggers give at one moment.
+
+**The tests.** `tests/plan/test_what_is_said.py`.
+
+**What was not done.** Such a site is warned of and not refused, since it works for as long as no mote is cut off for months. The store still reckons each pending reading at the longest size, so that mote refuses with most of its flash blank.
+The limit on k still rests on one seed (K26), and `plan` still simulates an even load.
+
+**What it costs.** After motes have been added, `survey change --every` needs `--boreholes`.
