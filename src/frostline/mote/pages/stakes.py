@@ -147,7 +147,9 @@ class Stakes:
         can seal, that is so only of those which no other mote has, and every such reading goes before any
         repeat, however fresh that is.
         """
-        mote, (chosen, left_out), held = self._mote, self._chosen(forecast), self._held(forecast)
+        mote = self._mote
+        chosen, left_out = self._chosen(forecast)
+        held = self._held(forecast)
         since_s = mote.state.now_s - _FRESH_S
         fresh: list[OwnReading] = []
         unstored: list[OwnReading] = []
@@ -265,7 +267,8 @@ class Stakes:
     def take_piece(self, page: Page, piece: bytes, early: tuple[int, int] | None) -> None:
         """`early` is as `VoteOrder` takes it."""
         state, stake, terms = self._mote.state, self._stake_in(page.name), page.terms
-        stake.plan, receipts = page.plan, set(page.receipts_in(piece))
+        stake.plan = page.plan
+        receipts = set(page.receipts_in(piece))
         stake.receipted = [
             one for one in stake.offered if page.receipt_of(state.readable(one) or b"") in receipts
         ]

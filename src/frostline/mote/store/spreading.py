@@ -9,7 +9,7 @@ goes again only when the last round's company has *outgrown* its own, which it t
 - Spans that are merged keep only what both can claim. So no reading passes for better spread than it is.
 """
 
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 
 from frostline.formats.malformed import Malformed
@@ -127,10 +127,12 @@ class Spreading:
             return False
         return has_grown(span.motes, self._last.motes, self._quorum) or self._store.spare_bytes() > 0
 
-    def note_round(self, stored: Collection[int], company: Span) -> None:
+    def note_round(self, stored: set[int], company: Span) -> None:
         """That company has stored the readings at these positions, in a round that could not seal."""
         tried = [
-            one for one in self._spans if self._is_due(one) and any(self._span_at(at) is one for at in stored)
+            one
+            for one in self._spans
+            if self._is_due(one) and any(self._span_at(at) is one for at in sorted(stored))
         ]
         self._last = company
         self._keep(self._spans_with(stored, company))
@@ -141,12 +143,12 @@ class Spreading:
         else:
             self._rest = max(self._rest - 1, 0)
 
-    def _spans_with(self, stored: Collection[int], company: Span) -> list[Span]:
+    def _spans_with(self, stored: set[int], company: Span) -> list[Span]:
         """Those that have pending readings, cut where the round stored only some. The last is of nobody."""
         readings = self._store.readings
         spans: list[Span] = []
         run: tuple[Span, bool] | None = None
-        last = max([self.until] + list(stored))
+        last = max([self.until] + sorted(stored))
         for one in readings.pending():
             span, is_stored = self._span_at(one.position), one.position in stored
             if (span, is_stored) != run:
