@@ -27,3 +27,20 @@ def test_twenty_restarts_make_an_expiry_neither_early_nor_long_overdue(
     assert board.fate_for_room(reading) == "pending"
     board.wait(20 * (up_s + down_s) + MARGIN_S + HOUR_S)  # so short a life may count for nothing
     assert board.fate_for_room(reading) == "expired"
+
+
+def test_a_full_mote_that_never_runs_for_long_logs_again(board):
+    reading, ends_s = board.first_reading(), board.up_s + 1.5 * CONFIG.window_s
+    while board.up_s < ends_s:
+        board.wait(18 * 60)
+        board.restart()
+    assert board.fate_for_room(reading) == "expired"
+
+
+def test_its_ages_need_no_file_but_the_flash(board):
+    reading = board.first_reading()
+    board.wait(CONFIG.window_s + MARGIN_S + HOUR_S)
+    for path in board.folder.path.glob("*.txt"):
+        path.unlink()
+    board.restart()
+    assert board.fate_for_room(reading) == "expired"

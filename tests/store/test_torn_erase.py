@@ -52,3 +52,12 @@ def test_lost_entries_are_damage_only_in_a_segment_that_is_kept(block, is_damage
     assert registers.is_damaged == chip.is_damaged == is_damage
     assert registers.get(KEYS) == b"keys"
     assert registers.may_be_stale(STATE) == (registers.get(STATE)[0] != count) == (block == 2)
+
+
+def test_nor_if_the_erase_has_taken_their_flags_too():
+    _, registers = boot(flash := Flash())
+    with pytest.raises(EOFError):
+        for count in range(256):
+            registers.put(STATE, bytes([count]) * 100)
+    flash.image[ROOM_START : ROOM_START + 20] = b"\xff" * 20
+    assert not boot(flash)[0].is_damaged

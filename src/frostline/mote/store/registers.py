@@ -51,7 +51,7 @@ class Registers:
                 kind = one.record[0]
                 self._values[kind], self._blocks[kind] = one.record[1:], one.position // BLOCK_BYTES
                 self._stale = [other for other in self._stale if other != kind]
-        if self.is_damaged and len(stream.segments) == SEGMENTS_KEPT + 1:
+        if len(stream.segments) == SEGMENTS_KEPT + 1:
             # A power cut may have half erased the oldest, so only the others can show damage.
             self._chip.is_damaged, self.is_damaged = was_damaged, bool(self._stale)
             for one in stream.entries(max(start, stream.start_of(stream.segments[1]))):
