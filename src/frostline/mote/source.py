@@ -26,7 +26,7 @@ from frostline.mote.store import registers
 from frostline.mote.store.readings import age_s, reading_in
 from frostline.mote.store.spreading import Span, Spreading
 from frostline.mote.store.store import NoRoom
-from frostline.mote.store.stream import Entry
+from frostline.mote.store.stream import Entry, Segment
 from frostline.mote.time.clock import HEARTBEAT_S, LAST_S
 from frostline.mote.time.stamps import Stamper
 
@@ -75,6 +75,7 @@ class Source:
         with suppress(Malformed):
             self.refusals = parse_spells(store.registers.get(registers.REFUSALS))
         self._recall_sent()
+        self._readings.before_drop = self._retell_segment
         self._retell()
         self.tell_expired()
 
@@ -119,17 +120,14 @@ class Source:
         except OSError as error:
             if succeeds(self._readings.stream.settle, tries=1):
                 raise Refused(f"the flash failed: {error}") from error
-            self._use(salt)  # which that one may have
+            self.stamps.count(salt)  # its number stays free, since this boot takes no more until it is struck
             doubt = f"it may have kept the reading even so, as {reading_id(raw)}"
             raise Refused(f"the flash failed: {error}; {doubt}") from error
-        self._use(salt)
+        self.next_number += 1
+        self.stamps.count(salt)
         self._usual.spend(self._state.now_s, float(not is_upload))
         self._has_refused = False
         return reading_id(raw)
-
-    def _use(self, salt: int) -> None:
-        self.next_number += 1
-        self.stamps.count(salt)
 
     def note_refusal(self, reason: str, ago_s: float) -> None:
         """Count the refusal of a reading that was offered up to so long ago, durably if the flash allows."""
@@ -174,11 +172,22 @@ class Source:
             succeeds(self._store.drop_expired, tries=1)
 
     def _retell(self) -> None:
-        if self._retold_until < self._boot_end:
-            for one in islice(self._readings.stream.entries(self._retold_until), _RETOLD_AT_ONCE):
-                self._retold_until = one.position
+        untold = list(islice(self._sealed_before_boot(self._retold_until, -1), _RETOLD_AT_ONCE + 1))
+        self._retold_until = untold.pop().position if len(untold) > _RETOLD_AT_ONCE else self._boot_end
+        self.notices += [ReadingEvent(_id_in(one.record), "sealed") for one in untold]
+
+    def _retell_segment(self, segment: Segment) -> None:
+        """It is about to be erased, and cannot wait for its turn."""
+        stream = self._readings.stream
+        start = stream.start_of(segment)
+        untold = self._sealed_before_boot(max(start, self._retold_until), start + stream.segment_bytes)
+        self.notices += [ReadingEvent(_id_in(one.record), "sealed") for one in untold]
+
+    def _sealed_before_boot(self, start: int, stop: int) -> Iterator[Entry]:
+        if start < self._boot_end:
+            for one in self._readings.stream.entries(start, stop):
                 if one.is_flagged and one.position < self._boot_end:
-                    self.notices.append(ReadingEvent(_id_in(one.record), "sealed"))
+                    yield one
 
     def tidy(self) -> None:
         """Now and then, while the flash works. It may raise `OSError`."""

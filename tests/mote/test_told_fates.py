@@ -1,0 +1,48 @@
+"""A kill or a failing flash makes no fate unknown, and no number missing (M15, M44)."""
+
+from random import Random
+
+import pytest
+
+from frostline.formats.limits import HOUR_S, WINDOW_S
+from frostline.formats.numbers import number_in
+from frostline.formats.reading import salt_of
+from frostline.mote.ports import Refused
+from frostline.sim.flash import MemoryFlash
+from tests.support.mote_host import MARGIN_S, SEGMENT_READINGS
+from tests.support.small_mesh import fail
+from tests.support.stored import held, pending_on
+
+
+@pytest.mark.parametrize(("pending", "sealed"), [(15 * SEGMENT_READINGS, 100), (0, 1_200)])
+def test_seals_that_a_kill_left_untold_are_told_before_they_are_erased(host, pending, sealed):
+    readings = [host.offer() for _ in range(pending + sealed)]
+    host.mote.source.seal(pending_on(host.mote)[pending:])
+    host = host.reboot()
+    del host.mote.state.store.chip.free[1:]
+    for _ in range(sealed - SEGMENT_READINGS):
+        host.offer()
+    erased = set(readings) - held(host).keys()
+    assert erased and erased <= {one for one, fate in host.notices if fate == "sealed"}
+
+
+def test_readings_stay_pending_if_the_flash_will_not_take_their_expiry(host):
+    first, *_ = [host.offer() for _ in range(2 * SEGMENT_READINGS - 1)]
+    host.wait(WINDOW_S + MARGIN_S + HOUR_S)
+    host.offer()
+    del host.mote.state.store.chip.free[1:]
+    host.flash.fail("write", 1, Random(1))
+    with pytest.raises(Refused):
+        host.offer()
+    assert host.mote.source.is_pending(first)
+
+
+def test_a_write_that_failed_and_was_struck_out_uses_up_no_number(host, monkeypatch):
+    first = host.offer()
+    with monkeypatch.context() as failing:
+        failing.setattr(MemoryFlash, "sync", fail)
+        with pytest.raises(Refused, match="may have kept"):
+            host.offer()
+    second = host.offer()
+    assert number_in(salt_of(second)) == number_in(salt_of(first)) + 1
+    assert held(host.reboot()).keys() == {first, second}
