@@ -45,3 +45,15 @@ def test_a_timeout_is_kept_while_the_mesh_is_paused(tmp_path: Path) -> None:
             assert time.monotonic() - began_s < PATIENCE_S
         finally:
             os.kill(daemon, signal.SIGCONT)
+
+
+def test_rows_that_may_have_gone_with_a_block_are_offered_again(tmp_path: Path) -> None:
+    (path := tmp_path / "logger.csv").write_text("time,0\n2026-08-01T00:00Z,1\n")
+    with live_mesh(tmp_path, hour_seconds=60) as mesh:
+        mesh.inject("freeze", motes=[1, 2, 3], for_hours=1e5)
+        for _ in range(2):
+            assert (
+                "took every row of logger.csv: 1 pending"
+                in program("submit", mesh.run, 0, "--csv", path).stdout
+            )
+            mesh.inject("corrupt", motes=[0], blocks=8)

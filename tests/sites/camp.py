@@ -82,6 +82,7 @@ class Camp:
         self.taken: list[Recovered] = []
         self.killed_after: int | None = None  # so many readings. The last is taken, but gets no reply
         self.has_refused = False
+        self.links = []  # that each mote reports
         self._counts: Counter[int] = Counter()
         patch.setattr(
             Sensor, "status", lambda client, *_: {"mote": int(client.socket.name), "depths_m": depths_m}
@@ -107,7 +108,7 @@ class Camp:
         options += ("--site", self.site) * site
         return frostline("sensor", "submit", self.folder / str(mote), "--csv", file, *options)
 
-    def fly(self, hour: float = 25, lost=(), dead=()) -> None:
+    def fly(self, hour: float = 25, lost=(), dead=(), silent=()) -> None:
         """`lost` are places among the readings that were taken."""
         at_s, path = hour * HOUR_S, self.folder / "drone/archive.sqlite"
         path.parent.mkdir(exist_ok=True)
@@ -117,9 +118,11 @@ class Camp:
         with open_archive(path, create=True, scratch=True) as archive, archive.saving():
             flight = archive.begin_flight(self.survey, [], at_s)
             for mote in range(self.survey.motes):
-                if mote not in dead:
+                if mote in silent:
+                    archive.note_mote(mote, "silent", None)
+                elif mote not in dead:
                     archive.note_mote(mote, "current", Health(at_s + 60, 0, 0, 0, 1, 0, 0))
-                    archive.note_health(HealthRow(mote, flight, at_s + 60, Battery(), vitals), [])
+                    archive.note_health(HealthRow(mote, flight, at_s + 60, Battery(), vitals), self.links)
             archive.add_readings([one for place, one in enumerate(self.taken) if place not in lost])
             archive.end_flight(Cover(at_s, 0), [], 0, True)
         with open_archive(path, create=True, scratch=True) as archive:

@@ -33,7 +33,10 @@ from frostline.testbed.live import Injected, LiveMesh, MeshIsDown, NotAccepted, 
 from frostline.testbed.live.client import UnknownReading
 
 if TYPE_CHECKING:
+    from collections.abc import Sequence
+
     from frostline.drone.next_flight import NextFlight
+    from frostline.watch.risks import Risk
 
 DOWN = 1
 NOT_SEALED = 1
@@ -42,13 +45,20 @@ NOT_SEALED = 1
 mesh_argument = click.argument("mesh", metavar="RUN", type=LiveMesh)
 
 
-def print_status(mesh: LiveMesh, status: Status, as_json: bool, due: "NextFlight | None" = None) -> None:
+def print_status(
+    mesh: LiveMesh,
+    status: Status,
+    as_json: bool,
+    due: "NextFlight | None" = None,
+    risks: "Sequence[Risk]" = (),
+) -> None:
     calendar = Calendar.of(mesh.survey())
     if status.running:
         state = f"up at {calendar.when(status.hour)}; an hour takes {status.hour_seconds:g} s or more"
     else:
         state = f"down at {calendar.when(status.hour)}; `frostline up {mesh.run}` resumes it"
     counts = ", ".join(f"{count:,} {fate}" for fate, count in status.readings.items() if count)
+    headlines = {risk.kind: risk.headline for risk in risks}
     lines = {
         str(mesh.run): state,
         "why": status.failure,
@@ -59,10 +69,15 @@ def print_status(mesh: LiveMesh, status: Status, as_json: bool, due: "NextFlight
         "faults": "; ".join(describe_fault(fault, calendar) for fault in status.faults),
         "snapshots": ", ".join(calendar.when(hour, ".3f") for hour in status.snapshots),
         "flights": status.flights,
-        "next flight": due and due.describe(),
+        "next flight": "now, since nothing seals" if "not_sealing" in headlines else due and due.describe(),
     }
-    facts = asdict(status) | ({"next_flight": due._asdict()} if due else {})
-    print_result(facts, (f"{label}: {text}" for label, text in lines.items() if text), as_json)
+    facts = asdict(status) | ({"next_flight": due._asdict(), "risks": headlines} if due else {})
+    said = [f"{label}: {text}" for label, text in lines.items() if text]
+    print_result(
+        facts,
+        [*said, *(line for risk in risks if risk.kind != "damaged" for line in risk.describe())],
+        as_json,
+    )
 
 
 def describe_fault(fault: Injected, calendar: Calendar) -> str:
@@ -149,13 +164,17 @@ def up(
 
 
 def show_mesh_status(run: Path, archive: Path | None, as_json: bool) -> None:
+    from frostline.cli.real_survey import view_of
+    from frostline.watch.risks import risks_of
+
     mesh = LiveMesh(run)
     found = mesh.status()
-    due = None
+    due, risks = None, []
     try:
         due = _next_flight(mesh.run, archive, found.hour)
+        risks = risks_of(view_of(mesh.run, archive))
     finally:  # the rest holds even if the archive is out of reach
-        print_status(mesh, found, as_json, due)
+        print_status(mesh, found, as_json, due, risks)
     if not found.running:
         sys.exit(DOWN)
 
@@ -244,7 +263,11 @@ def _submit_profiles(
             found = mesh.wait(reading_id, left_s)
         except UnknownReading:  # of an earlier mesh in this folder
             return "unknown"
-        return "unknown" if found.state == "pending" and found.source_wiped else found.state
+        return (
+            "unknown"
+            if found.state == "pending" and (found.source_wiped or found.source_damaged)
+            else found.state
+        )
 
     file = logger_file(path, mesh.survey().depths_m, (str(mesh.run.resolve()), mote), of_csv)
     failures = NotAccepted, MeshIsDown

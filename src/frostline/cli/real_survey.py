@@ -28,7 +28,7 @@ def is_real(source: Path) -> bool:
 def show_status(source: Path, archive: Path | None, as_json: bool) -> None:
     from frostline.watch.survey_status import status_facts, status_lines
 
-    facts = status_facts(view := _view_of(source, archive))
+    facts = status_facts(view := view_of(source, archive))
     print_result(facts, status_lines(view), as_json)
     if facts["troubles"]:
         sys.exit(IN_TROUBLE)
@@ -38,13 +38,13 @@ def report_on(source: Path, as_json: bool) -> None:
     from frostline.watch.survey_status import status_facts, status_lines, write_report
 
     path = (source if source.is_dir() else source.parent) / "report.html"
-    write_report(view := _view_of(source, None), path)
+    write_report(view := view_of(source, None), path)
     print_result(
         {"report": str(path), **status_facts(view)}, [*status_lines(view), f"report: {path}"], as_json
     )
 
 
-def _view_of(source: Path, archive: Path | None) -> "View":
+def view_of(source: Path, archive: Path | None) -> "View":
     from frostline.drone.exports.metadata import SurveyMetadata
     from frostline.watch.motes import Thresholds
     from frostline.watch.watcher import Watcher, sources_at

@@ -6,7 +6,7 @@ import click
 
 from frostline.cli.options import jobs_option, json_option, print_result
 from frostline.cli.progress import status_line
-from frostline.cli.real_survey import is_real, report_on, show_status
+from frostline.cli.real_survey import is_real, report_on, show_status, view_of
 
 
 @click.command()
@@ -46,12 +46,20 @@ def report(run: Path, quick: bool, as_json: bool, jobs: int | None) -> None:
         report_on(run, as_json)
         return
     from frostline.audit.workers import cores
+    from frostline.record.run_folder import is_live
     from frostline.report.fates import headline
     from frostline.report.run_report import RunReport
+    from frostline.watch.risks import risks_of
 
     with status_line() as say:
         page = RunReport(run, jobs or cores(), quick, say)
-        path = page.write()
+        risks = risks_of(view_of(run, None)) if is_live(run) else []  # any other run is over
+        warnings = [line for risk in risks if risk.kind != "gap" or not page.gaps for line in risk.describe()]
+        path = page.write(warnings, any(risk.kind == "not_sealing" for risk in risks))
     breaches = [f"breach of {one.promise}: {breach}" for one in page.findings for breach in one.breaches]
-    lines = [headline(page.fates), *breaches, *page.gaps, *page.obstacles, f"report: {path}"]
-    print_result({"report": str(path), **page.summary()}, lines, as_json)
+    lines = [headline(page.fates), *breaches, *page.gaps, *page.obstacles, *warnings, f"report: {path}"]
+    print_result(
+        {"report": str(path), "risks": {risk.kind: risk.headline for risk in risks}, **page.summary()},
+        lines,
+        as_json,
+    )

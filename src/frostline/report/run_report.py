@@ -75,16 +75,24 @@ class RunReport:
         """The readings, if they are known, and when the next flight is due.
 
         A scenario's flights are the drone's own. A live mesh records more of each flight than the drone took,
-        for the checker, so there the archive tells.
+        for the checker, so there the archive tells. So does one that has all of a scenario's flights.
         """
         path, survey, now_s = archive_at(self.record.path), self.record.survey, self.record.hours * HOUR_S
-        if not is_live(self.record.path) or not path.exists():
-            return in_answers, next_flight(survey, chain_of(self.record), now_s)
+        by_the_record = in_answers, next_flight(survey, chain_of(self.record), now_s)
+        if not path.exists():
+            return by_the_record
         with open_archive(path) as archive, archive.snapshot():
+            flown_s = [flight.at_s for flight in archive.flights() if flight.finished]
+            has_all = all(
+                any(abs(one.at * HOUR_S - at_s) < 1 for at_s in flown_s) for one in self.record.flights
+            )
+            if not is_live(self.record.path) and not (has_all and archive.is_of(survey)):
+                return by_the_record
             due = next_flight(survey, archive.chain(), now_s, archive.damaged_hours())
             return {found.reading for found in archive.readings()}, due
 
-    def write(self) -> Path:
+    def write(self, warnings: Sequence[str] = (), must_fly: bool = False) -> Path:
+        """Those are what a live mesh's page says too."""
         record = self.record
         readings = Readings(self.record)
         path = self.record.path / "report.html"
@@ -92,6 +100,8 @@ class RunReport:
             path,
             "report.html",
             report=self,
+            warnings=warnings,
+            must_fly=must_fly,
             calendar=Calendar.of(record.survey),
             basin_map=run_map(self._history, readings, self.energy, self._necks),
             timeline=timeline(record, readings),

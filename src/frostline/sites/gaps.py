@@ -37,7 +37,7 @@ class Gap(NamedTuple):
 
     from_s: int  # the first of them
     until_s: int  # the slot after the last
-    records: int
+    records: int  # 0 if that is not known, as before the first record of a deployment with no `from`
     cause: str  # of `CAUSES`, with spaces between them if several may apply
     mote: int | None
     logger: str
@@ -73,6 +73,12 @@ class Causes:
         if "missing" in cause or self._last_loss_s is None or self._last_loss_s + self._start_s < from_s:
             return cause
         return f"{cause} missing"
+
+    def before(self, first: int) -> str:
+        """What its mote is known to have lost before that reading."""
+        return " ".join(
+            one for one in self._if_in_order(None, first).split() if one in ("missing", "refused")
+        )
 
     def _if_in_order(self, before: int | None, after: int | None) -> str:
         """A file's rows may all have one stamp, so their numbers are asked first."""
@@ -112,6 +118,8 @@ def gaps_in(deployment: Deployment, arrivals: NDArray[Any], causes: Causes, due_
         return
     if deployment.from_s > -inf and (records := (times_s[0] - deployment.from_s) // every_s):
         yield gap(times_s[0] - records * every_s, records, causes.between(None, firsts[0], deployment.from_s))
+    if deployment.from_s == -inf and (cause := causes.before(firsts[0])):
+        yield gap(times_s[0], 0, cause)
     skips = np.diff(times_s) >= _LATE * every_s
     for slot in np.flatnonzero(skips):
         before_s, after_s = times_s[slot : slot + 2]

@@ -61,7 +61,11 @@ def map_figure(view: View, layer: str, depth: int, selected: int | None) -> Figu
     else:
         styles = _FINE, *_DEFECTS
         traces = _classes(view, styles, lambda mote: mote.defect.value if mote.defect else _FINE.label)
-    roots = {one.root for one in view.mesh.rounds if one.outcome == "under way"} if view.mesh else set()
+    roots = (
+        {one.root for one in view.mesh.rounds if one.outcome == "under way"}
+        if view.mesh and view.mesh.phase != "stopped"
+        else set()
+    )
     for label, motes, symbol in ("root of a round", roots, "star"), ("selected", {selected}, "square-open"):
         if chosen := [mote for mote in view.placed if mote.mote in motes]:
             marker = {

@@ -13,6 +13,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.report.states import STATES, VISITS, Cause, Whereabouts
 from frostline.watch.archive_view import CAUSES, ArchiveView
 from frostline.watch.motes import Defect
+from frostline.watch.risks import risks_of
 from frostline.watch.rounds import RoundOutcome
 from frostline.watch.view import NOT_FETCHED, View
 
@@ -58,6 +59,10 @@ def _of_any(view: View) -> Iterator[Metric]:
         meaning = "Time left until the next flight must take off: 0 if nothing seals, negative once overdue."
         yield _gauge("next_flight_due_seconds", meaning, view.hours_to_fly * HOUR_S)
     yield _gauge("archived_readings", "Readings in the drone's archive.", view.archived)
+    at_risk = GaugeMetricFamily("frostline_at_risk", "1 for each risk that the page names.", labels=["risk"])
+    for risk in risks_of(view):
+        at_risk.add_metric([risk.kind], 1)
+    yield at_risk
     if not (view.mesh or (view.archive and view.archive.flights)):
         return
     if view.survey:

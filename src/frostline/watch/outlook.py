@@ -3,9 +3,11 @@
 from math import inf
 from typing import NamedTuple
 
+from frostline.formats.probe import own_time_s
 from frostline.report.states import Fate, FateCount
 from frostline.watch.archive_view import LATE
 from frostline.watch.motes import Defect
+from frostline.watch.site_view import SiteView
 from frostline.watch.view import View
 
 
@@ -21,6 +23,7 @@ class Outlook(NamedTuple):
     unsealed: int  # of those
     unopened: int  # readings that a run's own flights may have brought, though no archive has them
     in_doubt: list[FateCount]  # or lost. Only the testbed knows these too
+    made_good: int  # of those, the rows that were submitted again and are home
     silent: int  # motes, by an archive. Only their later readings are at risk: the drone took the rest
     unlinked: int  # likewise
     late: int  # motes that had good links, and yet readings that had waited long for a seal
@@ -59,6 +62,7 @@ def outlook_of(view: View) -> Outlook:
         unsealed=sum(line.readings for line in fates if line.fate == Fate.PENDING.name.lower()),
         unopened=unopened,
         in_doubt=[line for line in fates if line.whereabouts in ("doubt", "lost")],
+        made_good=_made_good(view),
         silent=0 if mesh else view.defects[Defect.SILENT],
         unlinked=len(archive.unlinked) if archive and not mesh else 0,
         late=len(mesh.late) if mesh else sum(line.motes for line in view.waiting if line.cause == LATE[0]),
@@ -68,4 +72,17 @@ def outlook_of(view: View) -> Outlook:
         spare=sound - quorum if quorum and sound >= quorum else None,
         has_too_few_sound=quorum is not None and sound < quorum <= standing and not is_young,
         is_young=is_young,
+    )
+
+
+def _made_good(view: View) -> int:
+    """Only a payload with a time of its own is the same row as another that equals it."""
+    ledger = view.mesh.ledger if view.mesh else []
+    lost = [entry.offer.payload for entry, fate in ledger if fate.whereabouts in ("doubt", "lost")]
+    home = {entry.offer.payload for entry, fate in ledger if fate is Fate.HOME} if lost else set()
+    probe, site = view.metadata.probe, view.site if isinstance(view.site, SiteView) else None
+    return sum(
+        bool((probe and probe.has_packed([one]) and own_time_s(one)) or (site and site.name_payload(one)))
+        for one in lost
+        if one in home
     )

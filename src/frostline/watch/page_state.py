@@ -1,5 +1,6 @@
 """All that the page shows of a view: the HTML of its panels and the JSON of its figures."""
 
+import re
 from collections.abc import Mapping
 from html import escape
 from math import inf
@@ -13,6 +14,7 @@ from frostline.watch import figures
 from frostline.watch.map_figure import layers_of, map_figure
 from frostline.watch.outlook import outlook_of
 from frostline.watch.profiles import LISTED_MAX, MoteReadings, latest_of, series_of
+from frostline.watch.risks import risks_of
 from frostline.watch.site_view import SiteState, SiteView
 from frostline.watch.view import View
 from frostline.watch.watcher import Watcher
@@ -34,9 +36,7 @@ def page_state(
     home, series = [one for one in readings.singled_out if one.is_home], series_of(readings)
     the_map = map_figure(view, layer, depth, mote)
     temperatures = figures.temperature_figure(readings, series, depths_m)
-    others = {
-        name: view.find_mote(name) for name in map(str.strip, chosen.get("compare", "").split(",")) if name
-    }
+    others = _named_in(chosen.get("compare", ""), view)
     compared = _compared(mote, list(others.values()))
     of_each = {one: readings if one == mote else watcher.readings_of(view, one) for one in compared}
     boreholes = {view.geography.label(one): series_of(its_own) for one, its_own in of_each.items()}
@@ -44,6 +44,7 @@ def page_state(
     addressed = {"mote": [mote], "compare": list(others.values())}
     context = {
         "outlook": outlook_of(view),
+        "risks_found": risks_of(view),
         "compared": dict(zip(compared, figures.BOREHOLE_COLOURS, strict=False)),
         "compared_max": len(figures.BOREHOLE_COLOURS),
         "unknown": [name for name, one in others.items() if one is None],
@@ -66,7 +67,7 @@ def page_state(
         "colours": figures.VERDICT_COLOURS,
     }
     panels: Any = templates.get_template("panels.html").make_module(context)
-    of_site, station = _site_state(watcher.site, templates, chosen)
+    of_site, station = _site_state(watcher.site, templates, chosen, mote if chosen.get("mote") else None)
     return {
         "version": view.version,
         "name": view.name,
@@ -91,11 +92,18 @@ def page_state(
 
 
 def _site_state(
-    site: SiteView | str | None, templates: jinja2.Environment, chosen: Mapping[str, str]
+    site: SiteView | str | None, templates: jinja2.Environment, chosen: Mapping[str, str], mote: int | None
 ) -> SiteState:
     if isinstance(site, SiteView):
-        return site.state(templates, chosen)
+        return site.state(templates, chosen, mote)
     return {"site": f'<p class="alert">{escape(site)}</p>' if site else "", "station": ""}, None
+
+
+def _named_in(text: str, view: View) -> dict[str, int | None]:
+    """Commas part the names, unless one is within a mote's."""
+    with_commas = sorted((name for name in view.geography.names if "," in name), key=len, reverse=True)
+    names = re.findall(rf"\s*({'|'.join([*map(re.escape, with_commas), '[^,]*'])})\s*(?:,|$)", text)
+    return {name: view.find_mote(name) for name in map(str.strip, names) if name}
 
 
 def _compared(selected: int | None, others: list[int | None]) -> list[int]:

@@ -24,6 +24,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.record.ledger import LedgerEntry
 from frostline.report.states import Fate, Whereabouts
 
+_EVEN_STEPS = 1.1  # the longest of a run of steps to its shortest, with a clock's jitter
 _BREAK_STEPS = 1.75  # of the usual step: less than one missed profile, and more than a sensor's jitter
 _INTERVAL_STEPS = 4  # so many long steps in a row are a new interval, and fewer are missed profiles
 _LEAD_MAX_S = 24 * HOUR_S  # of a sensor's time on its mote's stamp. It allows for a logger in any zone
@@ -275,7 +276,12 @@ def _breaks_in(times: Sequence[float]) -> Iterator[float]:
     """At both ends of each gap, to keep the cells' widths."""
     if not len(steps := np.diff(times)):
         return
-    shortest = sliding_window_view(steps, min(_INTERVAL_STEPS, len(steps))).min(axis=1)
+    runs = sliding_window_view(steps, min(_INTERVAL_STEPS, len(steps)))
+    shortest = runs.min(axis=1)
+    if len(even := np.flatnonzero(runs.max(axis=1) <= _EVEN_STEPS * shortest)):  # only those show an interval
+        after = even.searchsorted(np.arange(len(runs)))
+        beside = shortest[even.take([after - 1, after], mode="clip")]
+        shortest = np.minimum(shortest, beside.max(axis=0))
     # A logger may be set to another interval, so each run of steps that has this one may vouch for it.
     usual = shortest.take(np.arange(1 - _INTERVAL_STEPS, 1)[:, None] + np.arange(len(steps)), mode="clip")
     for number in np.flatnonzero(steps > _BREAK_STEPS * usual.max(axis=0)).tolist():

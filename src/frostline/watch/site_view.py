@@ -19,7 +19,7 @@ from frostline.sites.stations import Site, Station, name_channel
 from frostline.watch import figures
 from frostline.watch.profiles import Series
 
-_LISTED_MAX = 50  # stations. Each costs a reading of its whole history, whenever the archive has changed
+_LISTED_MAX = 50  # stations, in the table. The warnings are of all
 _TIMES_MAX = 1_500  # of a chart, which has fewer pixels
 _CURVES_MAX = 8
 _MEAN_DECIMALS = 9
@@ -33,13 +33,19 @@ class SiteView:
     def __init__(self, site: Site, archive: Path | None, metadata: SurveyMetadata) -> None:
         self._site, self._archive, self._metadata = site, archive, metadata
         self._shown = lru_cache(maxsize=2 * len(figures.BOREHOLE_COLOURS))(self._work_out)
-        self.stopped: list[str] = []  # of those that are listed: the ones in a gap that lasts
-        rows, listed = [], list(site.stations.values())[:_LISTED_MAX]
+        self.stopped: list[str] = []  # in a gap that lasts
+        self.empty: list[str] = []  # though they were deployed by the last flight
+        self.is_whole = archive is not None
+        rows, listed = [], list(site.stations.values())
         with self._holdings(listed) as holdings:
             flown = holdings.metadata.time_of(holdings.flown_s)
             for station in listed:
                 history = history_of(site, station, holdings)
                 rows.append(tables.station_row(history))
+                self.is_whole &= not history.gaps
+                if flown and not len(history.series.times_s):
+                    first = station.deployments[0]
+                    self.empty += [station.name] * (first.from_s + first.every_s < flown.timestamp())
                 # One record may merely be on its way from the logger.
                 if flown and any(
                     gap.until_s >= flown.timestamp() and gap.records > 1 and gap.mote is not None
@@ -47,7 +53,11 @@ class SiteView:
                 ):
                     self.stopped.append(station.name)
             self.unread = list(unread_in(site, holdings))
-        self._stations = _by_heading(tables.STATIONS, rows)
+        self.is_whole &= not (self.empty or self.unread)
+        self._stations = _by_heading(tables.STATIONS, rows[:_LISTED_MAX])
+
+    def place_of(self, mote: int) -> tuple[float, float] | None:
+        return next((one.place for one, _ in self._site.by_mote.get(mote, []) if one.place), None)
 
     def name_payload(self, payload: bytes) -> str:
         """Empty unless it is of a station."""
@@ -57,9 +67,12 @@ class SiteView:
         which = "a part of the record" if body is None else "the record"
         return f"{which} of {station.name} for {iso(tables.time_of(time_s))}"
 
-    def state(self, templates: jinja2.Environment, chosen: Mapping[str, str]) -> SiteState:
+    def state(self, templates: jinja2.Environment, chosen: Mapping[str, str], mote: int | None) -> SiteState:
         """The reader may have `chosen` a `station`, its `field`, and a depth with the others `beside` it."""
-        station = self._site.stations.get(chosen.get("station") or self._stations[0]["name"])
+        served = [one.name for one, _ in self._site.by_mote.get(mote, [])] if mote is not None else []
+        station = self._site.stations.get(
+            chosen.get("station") or next(iter(served), self._stations[0]["name"])
+        )
         context: dict[str, Any] = {
             "site": self._site,
             "stations": self._stations,
@@ -83,17 +96,22 @@ class SiteView:
             if any(depth in one.fields for one in others)
         }
         if beside not in shared:
-            return {"shared": shared, "beside": ""}
-        depth_m, curves = shared[beside], {}
+            return {"shared": shared, "beside": "", "left_out": []}
+        depth_m, curves = shared[beside], dict[str, Series]()
         alike = [station, *(one for one in others if depth_m in one.fields)]
-        for one in alike[: len(figures.BOREHOLE_COLOURS)]:
-            shown = self._shown(one, "")
-            if depth_m in shown["channels"] and shown["drawn"].times:
+        left_out, has_means = [], False
+        for one in alike:
+            if len(curves) == len(figures.BOREHOLE_COLOURS):
+                left_out.append(one.name)
+            elif depth_m in (shown := self._shown(one, ""))["channels"] and shown["drawn"].times:
                 curves[one.name] = shown["drawn"].of_depths([shown["channels"].index(depth_m)])
+                has_means |= shown["has_means"]
         figure, _ = figures.comparison_figures(curves, [depth_m], 0)
         return {
             "shared": shared,
             "beside": beside,
+            "left_out": left_out,
+            "has_means": has_means,
             "figure": figure,
             "curves": dict(zip(curves, figures.BOREHOLE_COLOURS, strict=False)),
         }
@@ -147,7 +165,7 @@ def _drawn(history: History) -> Series:
     ends_s = [
         end_s
         for from_s, until_s, records, *_ in history.gaps
-        if 0 < times_s.searchsorted(from_s) == times_s.searchsorted(until_s) < len(times_s)
+        if records and 0 < times_s.searchsorted(from_s) == times_s.searchsorted(until_s) < len(times_s)
         for end_s in (from_s, until_s - (until_s - from_s) // records)
     ]
     if len(times_s) > _TIMES_MAX:

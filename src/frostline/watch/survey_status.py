@@ -5,10 +5,9 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from frostline.drone.coverage import name_spans
 from frostline.formats.survey import HOUR_S
 from frostline.report.page import counted, write_page
-from frostline.watch.outlook import outlook_of
+from frostline.watch.risks import risks_of
 from frostline.watch.view import View
 
 _NAMED_MAX = 8
@@ -27,6 +26,7 @@ def status_facts(view: View) -> dict[str, Any]:
         "motes": dict(archive.visits) if archive else {},
         "to_replace": {one.mote: one.defect and one.defect.value for one in view.to_replace},
         "next_flight": view.next_flight._asdict() if view.next_flight else None,
+        "risks": {risk.kind: risk.headline for risk in risks_of(view)},
         "troubles": list(troubles(view)),
         "remarks": list(remarks(view)),
     }
@@ -57,20 +57,11 @@ def overview(view: View) -> Iterator[str]:
 
 def troubles(view: View) -> Iterator[str]:
     """What the team must act on, or bear in mind when it uses the readings."""
-    yield from view.archive.damage if view.archive else ()
-    if view.archive and view.archive.is_old:
-        yield "OLD ARCHIVE: its flights cover nothing; merge the newest into it, or fly with --recover"
-    if view.next_flight and view.next_flight.hours_left < 0:
-        yield f"OVERDUE: the next flight was due {-view.next_flight.hours_left:g} hours ago"
-    if view.gaps:
-        yield f"GAP: {name_spans(view.gaps, view.calendar)} may lack sealed readings"
-    if view.stoppage:
-        yield f"NOT SEALING: {'. '.join(view.stoppage)}"
-    if (outlook := outlook_of(view)).lacks_a_quorum:
-        yield f"NO QUORUM: only {counted(outlook.standing, 'mote')} answered when last called"
+    return (line for risk in risks_of(view) if risk.fails for line in risk.describe())
 
 
 def remarks(view: View) -> Iterator[str]:
+    yield from (line for risk in risks_of(view) if not risk.fails for line in risk.describe())
     yield from view.archive.source_lines if view.archive else ()
     for line in view.waiting:
         yield f"pending: {counted(line.readings, 'reading')} on {counted(line.motes, 'mote')}. {line.cause}"
@@ -82,7 +73,7 @@ def remarks(view: View) -> Iterator[str]:
 
 def write_report(view: View, path: Path) -> None:
     lines = {one.__name__: list(one(view)) for one in (overview, troubles, remarks)}
-    write_page(path, "survey.html", view=view, **lines)
+    write_page(path, "survey.html", view=view, risks=risks_of(view), **lines)
 
 
 def _tally(counts: Counter[Any]) -> str:

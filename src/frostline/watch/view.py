@@ -22,6 +22,7 @@ from frostline.watch.profiles import ShownReading, latest_of, shown_readings
 
 if TYPE_CHECKING:  # it needs the testbed, and a real survey has none
     from frostline.watch.mesh_view import MeshView
+    from frostline.watch.site_view import SiteView
 
 NOT_FETCHED: Literal["not fetched"] = "not fetched"  # later than the archive's last take-off
 EARLY = "before the first flight"
@@ -73,9 +74,11 @@ class View:
         archive: ArchiveView | None,
         metadata: SurveyMetadata,
         thresholds: Thresholds,
+        site: "SiteView | str | None" = None,
     ) -> None:
         self.version = secrets.token_hex(8)
         self.mesh = mesh
+        self.site = site  # or why its file cannot be read
         self.archive = archive
         self.thresholds = thresholds
         self.name = survey.name if survey else archive.name if archive else ""
@@ -90,6 +93,11 @@ class View:
             self.geography = mesh.record.geography
         elif archive:
             self.places_m, self.geography = archive.places
+            if (
+                site and not isinstance(site, str) and (origin := self.geography.origin)
+            ):  # as of a replacement
+                places = ((known, site.place_of(mote)) for mote, known in enumerate(self.places_m))
+                self.places_m = [known or (place and origin.metres(*place)) for known, place in places]
 
     def where(self, mote: int) -> str:
         place_m = self.places_m[mote]

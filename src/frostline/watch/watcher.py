@@ -175,7 +175,7 @@ class Watcher:
             self._follower.catch_up()
             flown_s = [flight.at_s for flight in self._archive.flights] if self._archive else []
             mesh = MeshView(self._follower, hour, phase, self._archived, flown_s)
-        return View(hour, self._survey, mesh, self._archive, self._declared(), self._thresholds)
+        return View(hour, self._survey, mesh, self._archive, self._declared(), self._thresholds, self.site)
 
 
 def _stamp(*paths: Path) -> _Stamp:

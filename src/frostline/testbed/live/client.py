@@ -73,6 +73,15 @@ def _is_still_on_flash(mote: int, at_s: float, faults: Iterable[FaultBegan]) -> 
     return at_s <= as_of_s or math.isclose(at_s, as_of_s)
 
 
+def _was_damaged(mote: int, at_s: float, faults: Iterable[FaultBegan]) -> bool:
+    kinds = {one.kind for one in faults if mote in one.motes and at_s <= one.at_s} - {"wipe", "rollback"}
+    if not kinds:
+        return False
+    from frostline.sim.faults import KINDS
+
+    return any(KINDS[kind].loses_data for kind in kinds if kind in KINDS)
+
+
 class LiveMesh:
     """The mesh in one folder, up or down. It keeps no connection, so threads may share it and it outlasts a
     restart. Times are survey hours. What a person can mend raises `UserError`."""
@@ -238,7 +247,16 @@ class LiveMesh:
         settled_s = found.expired_at_s if found.sealed_at_s is None else found.sealed_at_s
         settled_at = None if settled_s is None else settled_s / HOUR_S
         fate, is_wiped = cast(State, found.state), not _is_still_on_flash(mote, at_s, faults)
-        return Reading(reading_id, mote, at_s / HOUR_S, fate, settled_at, mote in dead, is_wiped)
+        return Reading(
+            reading_id,
+            mote,
+            at_s / HOUR_S,
+            fate,
+            settled_at,
+            mote in dead,
+            is_wiped,
+            _was_damaged(mote, at_s, faults),
+        )
 
     def wait(self, reading_id: str, timeout_s: float = math.inf) -> Reading:
         """Until it seals or expires, its source has lost it, it is two windows old, or that many real seconds

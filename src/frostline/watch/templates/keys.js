@@ -12,7 +12,7 @@ function along(axis, value) {
   return `${title}: ${value}`;
 }
 
-// A trace with `hovertext` says just that. The colours by depth and time repeat the lines, and are passed over.
+// A trace with `hovertext` says just that. The colours by depth and time are read for the depths that have no line.
 function seriesOf({ data, layout }) {
   const series = data.map((trace, curveNumber) => {
     const texts = trace.hovertext?.flat();
@@ -20,6 +20,14 @@ function seriesOf({ data, layout }) {
     const numbers = isRead ? [...(texts ?? trace.x).keys()].filter(n => texts || (trace.x[n] ?? null) !== null && trace.y[n] !== null) : [];
     const say = n => plain(texts?.[n] ?? `${trace.name}<br>${along(layout.xaxis, trace.x[n])}<br>${along(layout.yaxis, trace.y[n])}`);
     return { trace, curveNumber, numbers, say };
+  });
+  const names = new Set(data.map(trace => parseFloat(trace.name)));
+  data.forEach((trace, curveNumber) => {
+    if (trace.type !== "heatmap" || trace.hovertext) return;
+    trace.y.forEach((depth, level) => {
+      const say = n => `${depth} m, ${along(layout.xaxis, trace.x[n])}, °C: ${trace.z[level][n]}`;
+      if (!names.has(depth)) series.push({ trace, curveNumber, level, say, numbers: [...trace.x.keys()].filter(n => trace.z[level][n] !== null) });
+    });
   });
   return series.filter(one => one.numbers.length);
 }
@@ -52,14 +60,14 @@ export function readByKeys(chart, on = {}) {
     if (!(columns || rows || factor || isPicked)) return;
     event.preventDefault();
     row = (row + (rows ?? 0) + all.length) % all.length;
-    const { trace, curveNumber, numbers, say } = all[row];
+    const { trace, curveNumber, numbers, say, level = 0 } = all[row];
     column = Math.min(Math.max(column + (columns ?? 0), 0), numbers.length - 1);
     const number = numbers[column];
     line.textContent = `${say(number)} (${column + 1} of ${numbers.length})`;
     if (isPicked) return on.pick(trace, number);
     if (factor) await on.zoom(factor, trace, number);
     await on.move?.(trace, number);
-    const pointNumber = trace.z ? [0, number] : number;
+    const pointNumber = trace.z ? [level, number] : number;
     Plotly.Fx.hover(chart, [{ curveNumber, pointNumber }], `x${trace.yaxis ?? "y"}`);
   });
 }

@@ -72,7 +72,7 @@ async function drawMap(ranges) {
   const isFirst = !map.on;
   // Until it is zoomed, a finger on the map scrolls the page.
   await draw(map, figure, moves, zoom > 1 && "pan");
-  if (isFirst) map.on("plotly_click", event => choose({ mote: event.points[0].customdata }));
+  if (isFirst) map.on("plotly_click", event => pickOnTheMap(event.points[0].customdata));
 }
 
 function zoomBy(factor) {
@@ -165,6 +165,11 @@ function choose(choices) {
   refresh();
 }
 
+// Without a station of its own choice, the page shows the mote's.
+function pickOnTheMap(mote) {
+  choose(chosen.get("station") ? { mote, station: "" } : { mote });
+}
+
 // An address that is new and names a mote opens on it. Back and Forward return to where the reader was.
 function followTheAddress() {
   chosen = new URLSearchParams(location.hash.slice(1));
@@ -210,7 +215,7 @@ addEventListener("popstate", followTheAddress);
 readByKeys(map, {
   move: ({ x, y }, point) => drawMap(rangesAround([x[point], y[point]])),
   zoom: zoomBy,
-  pick: ({ customdata }, point) => choose({ mote: customdata[point] }),
+  pick: ({ customdata }, point) => pickOnTheMap(customdata[point]),
 });
 for (const chart of ["station", "temperatures", "comparison"].map(name => element(`${name}-figure`))) {
   readByKeys(chart, {
